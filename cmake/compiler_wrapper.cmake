@@ -2,7 +2,8 @@
 
 # What every file of a game is compiled with, by tickrec-cc or as a user of tickrec::ingame. Full
 # debug information lets a hand-over see which types a patch changed.
-set(TICKREC_GAME_OPTIONS -g2 -ftrivial-auto-var-init=zero -ffp-contract=off -fno-stack-protector
+set(TICKREC_GAME_OPTIONS -g3 -gno-split-dwarf
+  -ftrivial-auto-var-init=zero -ffp-contract=off -fno-stack-protector
   -ffunction-sections -fdata-sections -ftls-model=global-dynamic -mtls-dialect=gnu)
 set(TICKREC_GAME_CLANG_OPTIONS -fstandalone-debug)
 

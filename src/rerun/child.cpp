@@ -215,7 +215,7 @@ class Child {
     for (const std::string& note : outcome.notes) answer_.add_notes(note);
     for (const std::string& name : outcome.new_state) answer_.add_new_state(name);
     answer_.set_needs_control(outcome.needs_control);
-    answer_.set_needs_rehearsal(outcome.needs_rehearsal);
+    for (const std::string& place : outcome.guesses) answer_.add_guesses(place);
     for (const uint32_t page : hand_over_->pointing_pages()) answer_.add_pointing_pages(page);
     reload_assets();
     find_changes();

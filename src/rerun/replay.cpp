@@ -174,8 +174,8 @@ types::HandOver::Outcome Replay::take_over(Replay& original) {
   was_played_ = original.was_played_;
   answer_.set_messages(original.answer_.messages());
   answer_.set_digest(original.answer_.digest());
-  types::HandOver::Outcome outcome{.needs_control = answer_.needs_control(),
-                                   .needs_rehearsal = answer_.needs_rehearsal()};
+  types::HandOver::Outcome outcome{.needs_control = answer_.needs_control()};
+  for (const Bytes& place : answer_.guesses()) outcome.guesses.insert(printable(place));
   for (const Bytes& note : answer_.notes()) outcome.notes.push_back(printable(note));
   outcome.new_state.insert(answer_.new_state().begin(), answer_.new_state().end());
   for (const Bytes& doubt : answer_.doubts()) outcome.doubts.push_back(printable(doubt));

@@ -22,6 +22,7 @@ std::string advice_on(types::Differences::Remedy remedy) {
   using enum types::Differences::Remedy;
   if (remedy == kKeepNumbers)
     return "Add new enumerators and rows last, or in a patch of their own.";
+  if (remedy == kKeyByIds) return "Key that table by ids.";
   if (remedy == kIgnoreUnreached)
     return fmt::format("Keep a plain pointer to it. If it is a leak, use --ignore '{}'.",
                        types::kUnreachedPath);
@@ -94,7 +95,7 @@ class TrialRun {
     if (trial_.patched) report_.patched = patched_.side();
     if (const std::optional<Step> last = last_step_relied_on()) run_control(*last);
     if (set_up_) {
-      set_up_->vouch_for(report_, needs_rehearsal_, reloaded_);
+      set_up_->vouch_for(report_, guesses_, reloaded_);
       if (!report_.doubt && !report_.first_departure()) report_.doubt = doubt_about_files_;
       stage_times_.end("set_up");
     }
@@ -168,7 +169,7 @@ class TrialRun {
     if (report_.doubt) return;
     report_.hand_over_notes = std::move(outcome.notes);
     needs_control_ = outcome.needs_control;
-    needs_rehearsal_ = outcome.needs_rehearsal;
+    guesses_ = std::move(outcome.guesses);
     const auto& pages = patched_.replay->answer().pointing_pages();
     pointing_pages_.assign(pages.begin(), pages.end());
     comparison_.emplace(*original_.replay, *patched_.replay, trial_.ignored_paths);
@@ -176,7 +177,10 @@ class TrialRun {
 
   // No test of other values could show what it would hold by now, so only the user may waive that.
   void note_new_state(const std::set<std::string>& names) {
-    for (const std::string& name : names) report_.started_afresh.push_back(printable(name));
+    for (const std::string& name : names) {
+      if (std::ranges::count(report_.started_afresh, printable(name)) == 0)
+        report_.started_afresh.push_back(printable(name));
+    }
     if (names.empty() || trial_.player.afresh) return;
     report_.doubt = {
         fmt::format("{} is new, and nothing says what it would hold by step {}.",
@@ -276,6 +280,7 @@ class TrialRun {
     types::Differences found = comparison_->compare();
     if (!found.are_alike || !found.values.empty()) note_parting(step);
     note_new_state(found.new_variables);
+    if (report_.doubt && step != trial_.steps.first) return;
     if (found.values.empty() && !found.unsettled) return;
     if (found.since_first_step) step = trial_.steps.first;
     end_comparison();
@@ -355,7 +360,7 @@ class TrialRun {
   std::optional<Doubt> doubt_about_files_;
   types::Redefinitions reloaded_;
   bool needs_control_ = false;
-  bool needs_rehearsal_ = false;
+  std::set<std::string> guesses_;
   std::vector<uint32_t> pointing_pages_;
   std::optional<ControlFromStep0> control_from_0_;
   std::optional<ControlRun> control_;

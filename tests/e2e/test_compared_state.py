@@ -1,7 +1,7 @@
 """A patch's change to any state is found, however that is laid out or reached."""
 import pytest
 
-from workshop import Workshop, world
+from workshop import Workshop, engine, world
 
 HEADERS = ["forward_list", "list", "map", "memory", "span", "string", "unordered_map", "vector",
            "xmmintrin.h"]
@@ -80,3 +80,77 @@ def test_a_functions_constant_counts_only_by_its_effect(shop):
         static const std::vector<int> damage{0, 5};
         hp -= damage[n == 80];""", "", HEADERS)
     assert first_difference(shop.try_patch(game, "0, 5", "0, 7")) == (80, {"hp": ("95", "93")})
+
+
+def test_a_short_array_behind_a_plain_pointer_is_compared_whole(shop):
+    game = world("int* scores = new int[3]();", "if (n == 80) scores[2] = 5;")
+    assert first_difference(shop.try_patch(game, "= 5", "= 7")) == (80, {"scores[2]": ("5", "7")})
+
+
+def test_what_a_shortened_array_loses_is_a_difference(shop):
+    game = world("int bag[8] = {};", """
+        if (n > 4 && n != 80) return;
+        for (int& slot : bag) if (slot == 0) { slot = n; break; }""")
+    assert first_difference(shop.try_patch(game, "bag[8]", "bag[4]")) == (
+        80, {"bag[4]": ("80", "no such element")})
+
+
+def test_the_spare_elements_of_a_shortened_array_are_none(shop):
+    game = world("std::array<int, 8> bag = {-1, -1, -1, -1, -1, -1, -1, -1};", "bag[n % 4] = n;",
+                 "", ["array"])
+    report = shop.try_patch(game, "int, 8> bag = {-1, -1, -1, -1, ", "int, 4> bag = {")
+    assert report["verdict"] == "identical", report
+
+
+@pytest.mark.parametrize("before, step", [
+    ("int __hits;", "if (n == 80) __hits = 5;"),
+    (ENEMY + "Enemy&& boss = Enemy{};", "if (n == 80) boss.hp = 5;")],
+    ids=["reserved", "temporary"])
+def test_a_global_is_compared_whatever_its_symbol_is_called(shop, before, step):
+    report = shop.try_patch(world("int unused = 0;", step, before), "= 5", "= 7")
+    assert (report["first_difference"] or {}).get("step") == 80 or "step 80" in report["reason"]
+
+
+def test_an_integer_that_clang_keeps_as_a_flag_is_compared_by_its_value(shop):
+    game = world("int place = 0;", "if (n == 80) speed = 5; if (n > 900) place += speed;",
+                 "static int speed = -3;")
+    report = shop.try_patch(game, "= 5", "= 7", compiler="clang++-19", options=["-O2"])
+    assert first_difference(report) == (80, {"speed": ("5", "7")})
+
+
+@pytest.mark.parametrize("note, keep", [
+    ("std::string note = std::string(32, 0);", "memcpy(note.data(), &hp, 8);"),
+    ("double note = 0;", "memcpy(&note, &hp, 8);")], ids=["string", "double"])
+def test_data_that_looks_like_an_address_does_not_hide_a_block(shop, note, keep):
+    game = world(note + "intptr_t offset = 0;", f"""
+        if (n == 1) {{ int* hp = new int(100); offset = intptr_t(hp) - intptr_t(this); {keep} }}
+        if (n == 80) *(int*)(intptr_t(this) + offset) -= 5;""", "", ["cstring", "string"])
+    report = shop.try_patch(game, "-= 5", "-= 7")
+    assert report["verdict"] == "inconclusive" and "step 80" in report["reason"], report
+
+
+def test_a_longer_saved_state_is_noticed_though_a_type_changes(shop):
+    game = engine("Scratch scratch;", "if (n == 80) drops.push_back(5);",
+                  "struct Scratch { int a, b; };")
+    report = shop.try_patch(game, "a, b", "b, a", "drops.push_back(5)", "drops = {5, 9}",
+                            options=["--tickrec-own-memory"])
+    assert report["verdict"] == "inconclusive" and "step 80" in report["reason"], report
+
+
+@pytest.mark.xfail(strict=True, reason="blocks behind offsets that swap contents pass for leaks")
+def test_blocks_behind_offsets_that_swap_contents_are_noticed(shop):
+    game = world("int unused = 0;", """
+        handles[0] = kGap;
+        if (n != 80) return;
+        int* blocks[2];
+        blocks[0] = new int[40]{kFirst};
+        char* volatile gap = new char[kGap];
+        blocks[1] = new int[40]{3 - kFirst};
+        delete[] gap;
+        for (int i : {0, 1}) store(i, ~uintptr_t(blocks[i]));""", """
+        constexpr int kFirst = 1, kGap = 1000;
+        uintptr_t handles[2];
+        [[gnu::noinline]] void store(int i, uintptr_t handle) { handles[i] = handle; }""")
+    report = shop.try_patch(game, "kFirst = 1, kGap = 1000", "kFirst = 2, kGap = 3000",
+                            flags=["--ignore", "handles"])
+    assert report["verdict"] != "identical"

@@ -1,7 +1,7 @@
 """No verdict rests on what a hand-over can only guess."""
 import pytest
 
-from workshop import Workshop, world
+from workshop import Workshop, edited, engine, world
 
 
 @pytest.fixture(scope="module")
@@ -31,3 +31,126 @@ def test_a_patch_that_only_renames_takes_the_world_over(shop):
     game = world("int spawned = 0;", "if (n == 35) spawned = n;")
     report = shop.try_patch(game, "spawned", "born")
     assert (report["verdict"], report["from_step_0"]) == ("identical", None)
+
+
+LATE = 36_100  # Past the 20 minutes that are played from step 0 unasked.
+MOVER = "struct Mover { int x, speed; };"
+SWAP = "x, speed;", "speed, x;"
+# Games that start to use some memory in step kStart, and patches that only reshape what it holds.
+RESHAPED = {
+    "column": (MOVER, "Mover typed{}; std::vector<std::byte> column;", """
+        if (n == kStart) column.resize(64), ((Mover*)column.data())->speed = 4;
+        if (Mover* mover = (Mover*)column.data()) total += mover->x += mover->speed / 2;"""),
+    "ring": (MOVER, "Mover typed{}; alignas(8) unsigned char ring[64] = {};", """
+        if (n == kStart) ((Mover*)ring)->speed = 4;
+        total += ((Mover*)ring)->x += ((Mover*)ring)->speed / 2;"""),
+    "header": (MOVER, "Mover* movers = nullptr;", """
+        if (n == kStart) movers = (Mover*)calloc(10, 8) + 1, ((int*)movers)[-2] = 9;
+        if (movers) total += ((int*)movers)[-2];"""),
+    "trailing": (MOVER + "struct List { int length, room; Mover items[1]; };",
+                 "List* list = nullptr;", """
+        if (n == kStart) list = (List*)calloc(10, 8);
+        Mover* volatile items = list ? list->items : nullptr;
+        for (int i = 0; list && i < 9; ++i) {
+          if (n == kStart) items[i].speed = 2;
+          total += items[i].x += items[i].speed;
+        }"""),
+    "tagged": ("struct Entity { int kind, id; }; struct Mover { int kind, id, x, speed; };",
+               "Entity* entity = nullptr;", """
+        if (n == kStart) entity = (Entity*)new Mover{}, ((Mover*)entity)->speed = 4;
+        if (Mover* mover = (Mover*)entity) total += mover->x += mover->speed / 2;"""),
+    "derived": ("struct Entity { int kind, id; }; struct Mover : Entity { int x, speed; };",
+                "Entity* entity = nullptr;", """
+        if (n == kStart) entity = new Mover{}, ((Mover*)entity)->speed = 4;
+        if (Mover* mover = (Mover*)entity) total += mover->x += mover->speed / 2;""")}
+
+
+def reshaped(way, start):
+    before, members, step = RESHAPED[way]
+    return world(members + "long total = 0;", step,
+                 f"constexpr uint64_t kStart = {start};" + before, ["cstdlib", "vector"])
+
+
+@pytest.mark.parametrize("way", RESHAPED)
+def test_moving_fields_in_memory_of_a_guessed_type_is_no_difference(shop, way):
+    report = shop.try_patch(reshaped(way, 35), *SWAP)
+    assert report["verdict"] == "inconclusive" and report["first_step"] == 0, report
+
+
+def test_a_rehearsal_does_not_vouch_for_memory_that_a_new_room_has_not_used(shop):
+    report = shop.try_patch(reshaped("column", 5000), *SWAP, steps=LATE)
+    assert report["verdict"] == "inconclusive" and "column holds" in report["reason"], report
+
+
+def test_bytes_that_are_only_bytes_cost_a_late_mark_no_verdict(shop):
+    game = world("Mover mover{0, 1}; std::vector<uint8_t> map = std::vector<uint8_t>(99, 1);",
+                 f"if (n == {LATE - 20}) mover.x += 5;", MOVER, ["vector"])
+    report = shop.try_patch(game, *SWAP, "{0, 1}", "{1, 0}", "+= 5", "+= 7", steps=LATE)
+    assert report["first_difference"]["step"] == LATE - 20, report
+
+
+@pytest.mark.parametrize("count", [24, 64])
+def test_an_array_of_bytes_is_widened(shop, count):
+    game = world(f"std::unique_ptr<Cell[]> heat{{new Cell[{count}]()}}; int total = 0;",
+                 f"heat[n % {count}] += n == 80 ? 255 : 1; total += heat[n * 7 % {count}];",
+                 "using Cell = uint8_t;", ["memory"])
+    report = shop.try_patch(game, "uint8_t", "uint16_t")
+    assert (report["first_difference"]["step"], report["from_step_0"]) == (80, None), report
+
+
+def test_a_patch_that_saves_in_another_order_is_not_said_to_differ(shop):
+    game = engine("", "if (n == 35) drops = {1, 2}; if (n > 35) drops[0] += drops[1];")
+    report = shop.try_patch(
+        game, "for (int drop : drops) tickrec_save(&drop, sizeof drop);",
+        "for (size_t i = drops.size(); i-- > 0;) tickrec_save(&drops[i], 4);",
+        "push_back(drop)", "insert(loaded->drops.begin(), drop)", options=["--tickrec-own-memory"])
+    assert report["verdict"] == "inconclusive" and "saves it" in report["reason"], report
+
+
+def test_a_patch_is_tried_with_its_own_heap(shop):
+    game = world("""static uint64_t heap_bytes(std::string_view) { return 2 << 20; }
+                    std::vector<std::vector<char>> levels;""",
+                 "if (n == 35 || n == 80) levels.emplace_back(1500 << 10, 1);", "", ["vector"])
+    small, large = shop.build_all(game, edited(game, "2 << 20", "8 << 20"))
+    report = shop.json("rerun", shop.play(small, 100, lead=30, crashes=True), "--build", large,
+                       "--from", 50, code=None)
+    assert report["verdict"] == "differs" and "heap" in report["from_step_0"], report
+    report = shop.json("rerun", shop.play(large, 100, lead=50), "--build", small, "--from", 50,
+                       code=None)
+    assert report["verdict"] == "crashed" and "heap" in report["from_step_0"], report
+
+
+COUNTS = """state = state or {hp = 100, counts = {}, more = {}}
+    local function count(table, name) table[name] = (table[name] or 0) + 1 end
+    function on_step(n) if n % 40 == 35 then count(state.counts, "hits") end end"""
+
+
+@pytest.mark.parametrize("call", [
+    'count(state.counts, "streak")',
+    pytest.param('count(state.more, "hits")', marks=pytest.mark.xfail(
+        strict=True, reason="an old key that a helper sets in another table is not seen as new"))])
+def test_a_lua_key_that_a_helper_sets_has_its_past(shop, call):
+    game, patch = shop.build_scripts(COUNTS, edited(COUNTS, '"hits")', f'"hits"); {call}'))
+    report = shop.json("rerun", shop.play(game, 100, lead=50), "--build", patch, code=None)
+    assert report["first_difference"]["step"] == 35
+
+
+@pytest.mark.parametrize("steps", [3000, pytest.param(LATE, marks=pytest.mark.xfail(
+    strict=True, reason="on a late mark, --afresh gives a new field the first minute's value"))])
+def test_afresh_does_not_blame_a_patch_for_a_guessed_first_value(shop, steps):
+    game = world("std::vector<Enemy> enemies;", """
+        if (n == 50) enemies.emplace_back(100);
+        if (n == 2500) enemies.emplace_back(500); /* clamp */""",
+                 "struct Enemy { int hp; Enemy(int full) : hp(full) {} };", ["vector"])
+    report = shop.try_patch(game, "int hp;", "int hp, most;", "hp(full)", "hp(full), most(full)",
+                            "/* clamp */", "for (Enemy& e : enemies) e.hp = e.most;",
+                            flags=["--afresh"], steps=steps)
+    assert report["verdict"] in ("identical", "inconclusive"), report
+
+
+@pytest.mark.xfail(strict=True, reason="a patch with new state gets no verdict on a late mark")
+def test_a_patch_with_new_state_gets_a_verdict_on_a_late_mark(shop):
+    game = world("int hp = 0;", f"if (n == {LATE - 20}) hp += 5;")
+    report = shop.try_patch(game, "int hp", "int hits = 0, hp", "hp += 5", "hp += ++hits",
+                            steps=LATE)
+    assert report["verdict"] == "differs"

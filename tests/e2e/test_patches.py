@@ -61,7 +61,7 @@ def test_a_harmless_patch_with_new_state_takes_the_world_over_only_if_asked(reru
     ("tinkerer_longer_vector", "depth points into tinkerer::kDepths"),
     ("tinkerer_swapped_statics", "whether its count"),
     ("tinkerer_new_static", "whether its tinkerer::next_ticket"),
-    ("tinkerer_retyped_buffer", "readings cannot be carried over"),
+    ("tinkerer_retyped_buffer", "readings[0] cannot be carried over"),
     ("tinkerer_first_row", "kSizes"),
     ("tinkerer_swapped_rows", "kSizes"),
     ("tinkerer_new_and_edited_rows", "kSizes")])

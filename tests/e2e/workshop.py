@@ -14,6 +14,7 @@ struct World {
   World(uint64_t, std::string_view) {
     luaL_requiref(lua, "_G", luaopen_base, 1);
     luaL_requiref(lua, "math", luaopen_math, 1);
+    luaL_requiref(lua, "string", luaopen_string, 1);
     lua_settop(lua, 0);
     run("math.randomseed(7)");
     run(tickrec::asset("rules.lua"));
@@ -44,6 +45,23 @@ def world(members, step, before="", headers=()):
           {members}
         }};
         TICKREC_GAME(World, "small", 30);"""
+
+
+def engine(members, step, before=""):
+    """One that owns its memory, and saves only its `drops`."""
+    return world(members + """
+        std::vector<int> drops;
+        static uint64_t heap_bytes(std::string_view) { return 1 << 20; }
+        void save() const { for (int drop : drops) tickrec_save(&drop, sizeof drop); }
+        static World* load(std::string_view bytes) {
+          World* loaded = new World(0, "");
+          for (size_t at = 0; at < bytes.size(); at += 4) {
+            int drop;
+            bytes.copy((char*)&drop, 4, at);
+            loaded->drops.push_back(drop);
+          }
+          return loaded;
+        }""", step, before, ["vector"])
 
 
 def edited(text, *pairs):

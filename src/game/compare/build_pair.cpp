@@ -4,7 +4,9 @@
 #include <ranges>
 
 #include "base/error.hpp"
+#include "game/compare/code_comparer.hpp"
 #include "game/types/fingerprint.hpp"
+#include "game/types/heap_blocks.hpp"
 #include "game/types/number.hpp"
 
 namespace tickrec::types {
@@ -155,6 +157,8 @@ BuildPair::BuildPair(const Program& original, const Program& patched, TypeNames 
   match_globals();
   match_renamed_global();
   find_renumbering();
+  if (types_[kOriginal] != types_[kPatched])
+    renumbered_names_ = find_renumbered_names(types(kOriginal), types(kPatched));
 }
 
 const Match& BuildPair::opaque(Both<uint64_t> sizes) {
@@ -324,6 +328,32 @@ const BuildPair::Change* BuildPair::change_behind(const elf::Symbol& code) {
     return is_of_coroutine || ((!one.is_closure || has_lambda) && has_word(arguments, one.scope));
   });
   return known->second = change != changes_.end() ? &*change : nullptr;
+}
+
+bool BuildPair::changes_save() {
+  const uint64_t save = program(kOriginal).definition().save;
+  if (!changes_save_) {
+    changes_save_ = save != 0 &&
+                    program(kOriginal).file().bytes() != program(kPatched).file().bytes() &&
+                    !is_function_unchanged(*this, save);
+  }
+  return *changes_save_;
+}
+
+bool BuildPair::may_be_taken_for(const Match& element, uint64_t block_bytes) const {
+  const Type& type = element.original();
+  if (type.kind != Kind::kStruct || type.fields.empty()) return false;
+  // A header that ends in `items[1]`, and has the other items after it.
+  const Type& last = *type.fields.back().type;
+  if (!element.same_bytes && last.kind == Kind::kArray && last.length() == 1) return true;
+  // A larger struct that starts as this one does, such as one kind of entity.
+  return std::ranges::any_of(changes_, [&](const Change& change) {
+    const Type& other = change.match->original();
+    return other.kind == Kind::kStruct && other.size > type.size && !other.fields.empty() &&
+           Block{.size = block_bytes}.is_for(other.size) &&
+           (other.fields.front().type == &type ||
+            other.fields.front().type->size == type.fields.front().type->size);
+  });
 }
 
 TypeNames BuildPair::moved_structs() const {

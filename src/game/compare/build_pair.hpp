@@ -2,6 +2,7 @@
 
 #include "game/compare/lambdas.hpp"
 #include "game/compare/relocation.hpp"
+#include "game/compare/renumbered_names.hpp"
 #include "game/types/matches.hpp"
 
 namespace tickrec::types {
@@ -42,6 +43,11 @@ class BuildPair {
   // A std::any, a delegate or a coroutine keeps a value of a type that only the function or vtable
   // beside it knows. Returns a changed type that this one is a template of, if there is one.
   const Change* change_behind(const elf::Symbol& code);
+  // Whether an engine that owns its memory may now save other things, or in another order.
+  bool changes_save();
+  // For values of the type `element` that were only inferred to fill a block: whether the patch
+  // changes a type that the block may hold instead.
+  bool may_be_taken_for(const Match& element, uint64_t block_bytes) const;
   // Of the structs whose values a hand-over moves to other places.
   TypeNames moved_structs() const;
 
@@ -62,6 +68,8 @@ class BuildPair {
   // Any integer may hold an enumerator or the index of a row, and nothing shows that it does. If
   // the patch changes what such numbers mean, this says how, as a clause.
   const std::optional<std::string>& renumbering() const { return renumbering_; }
+  // The #defines and integer constants that it renumbers.
+  const std::vector<RenumberedName>& renumbered_names() const { return renumbered_names_; }
   bool may_be_indexed_by_renumbered_enum(uint64_t length) const;
 
  private:
@@ -92,6 +100,8 @@ class BuildPair {
   Both<std::vector<const elf::Symbol*>> lone_globals_;
   std::map<const elf::Symbol*, Reshaped> reshaped_;
   std::optional<std::string> renumbering_;
+  std::vector<RenumberedName> renumbered_names_;
+  std::optional<bool> changes_save_;
 };
 
 }  // namespace tickrec::types

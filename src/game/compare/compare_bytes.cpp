@@ -171,6 +171,12 @@ class ByteComparer {
     } else if (may_hold_changed_type()) {
       walk_.is_unsettled("it has no known type, and the patch changes types that it may hold",
                          texts);
+    } else if (walk_.builds.changes_save()) {
+      walk_.is_unsettled("it has no known type, and the patch changes the code that saves it",
+                         texts);
+    } else if (lacks_debug_information()) {
+      walk_.is_unsettled("a build has no debug information, which tells what types a patch changes",
+                         texts);
     } else if (is_pool()) {
       walk_.is_unsettled("it is in a pool, but in no object that a pointer leads to", texts);
     } else {
@@ -182,10 +188,22 @@ class ByteComparer {
   }
 
   bool may_hold_changed_type() const {
+    if (walk_.builds.changes().empty()) return false;
+    const Part& holder = walk_.graph.part(walk_.graph.route(walk_.id()).from);
+    if (holder.form == Form::kBytes) return true;
+    // The rest of a block may be the end of a struct that starts with what a pointer declares.
+    const std::optional<Block> block =
+        holder.form == Form::kTarget ? walk_.worlds[kOriginal].blocks().at(holder.at[kOriginal])
+                                     : std::nullopt;
     return std::ranges::any_of(walk_.builds.changes(), [&](const BuildPair::Change& change) {
-      const bool is_piece =
-          walk_.graph.part(walk_.graph.route(walk_.id()).from).form == Form::kBytes;
-      return is_piece || change.match->size(kOriginal) <= part_.count;
+      const uint64_t size = change.match->size(kOriginal);
+      return size <= part_.count || (block && block->is_for(size));
+    });
+  }
+
+  bool lacks_debug_information() const {
+    return !walk_.is_strict && std::ranges::any_of(kSides, [this](Side side) {
+      return !walk_.builds.types(side).has_debug_information();
     });
   }
 

@@ -113,6 +113,27 @@ class ContainerComparer {
     return is_pair ? *element.members.front().match : element;
   }
 
+  bool is_ordered_by_address() const {
+    const std::string& ordering = match_.original().ordering;
+    return key().original().is_pointer() &&
+           (ordering == "less" || ordering == "greater" || ordering == "hash");
+  }
+
+  uint64_t print(Side side, uint64_t index) const {
+    return fingerprint_of(walk_.worlds[side], key(), side, elements_[side].address(index));
+  }
+
+  // Whether both have the same keys, in different orders.
+  bool is_reordered() const {
+    Both<std::vector<uint64_t>> prints;
+    for (const Side side : kSides) {
+      for (uint64_t i = 0; i < elements_[side].count; ++i) prints[side].push_back(print(side, i));
+    }
+    if (prints[kOriginal] == prints[kPatched]) return false;
+    for (std::vector<uint64_t>& list : prints) std::ranges::sort(list);
+    return prints[kOriginal] == prints[kPatched];
+  }
+
   bool have_keys_in_one_order() const {
     const Match& match = key();
     if (!match.same_bytes || elements_[kOriginal].count != elements_[kPatched].count) return false;
@@ -131,10 +152,11 @@ class ContainerComparer {
       for (const uint64_t element : elements_[side].scattered)
         walk_.graph.reads(element, key().size(side));
     }
-    if (have_keys_in_one_order()) return compare_in_order();
-    const auto print = [&](Side side, uint64_t index) {
-      return fingerprint_of(walk_.worlds[side], key(), side, elements_[side].address(index));
-    };
+    const bool are_in_one_order = have_keys_in_one_order();
+    // Equal addresses may have gone to other objects. That shows as a difference, and then here.
+    if (is_ordered_by_address() && (!are_in_one_order || walk_.explains()) && is_reordered())
+      walk_.note_reordered_table();
+    if (are_in_one_order) return compare_in_order();
     std::multimap<uint64_t, uint64_t> unpaired;
     for (uint64_t i = 0; i < elements_[kPatched].count; ++i)
       unpaired.emplace(print(kPatched, i), i);

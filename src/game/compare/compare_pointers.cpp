@@ -14,6 +14,8 @@ using Stage = Walk::Stage;
 
 // No address is this close to zero, or to -1, so such a pointer is a number.
 constexpr uint64_t kLargestSentinel = 1 << 16;
+// A larger block of characters is more likely an arena.
+constexpr uint64_t kLargestTextBuffer = ingame::kPageBytes + Block::kMostSpareBytes;
 
 const Type* target_type(const Match* pointer, Side side) {
   return pointer != nullptr ? pointer->types[side]->element : nullptr;
@@ -23,7 +25,7 @@ const Type* target_type(const Match* pointer, Side side) {
 const Match* target_match(const Match* pointer) {
   const Match* target = pointer != nullptr ? pointer->element : nullptr;
   const bool is_known = target != nullptr && target->original().kind < Kind::kCode &&
-                        target->patched().kind < Kind::kCode && !target->original().is_byte() &&
+                        target->patched().kind < Kind::kCode && !target->is_of_bytes() &&
                         target->size(kOriginal) > 0 && target->size(kPatched) > 0;
   return is_known ? target : nullptr;
 }
@@ -324,9 +326,14 @@ class TargetComparer {
     const bool are_apart =
         std::max(sizes[kOriginal], sizes[kPatched]) - std::min(sizes[kOriginal], sizes[kPatched]) >
         Block::kMostSpareBytes;
-    const bool is_suspect = are_apart && walk_.builds.changes().empty() && may_be_reused();
+    const bool is_suspect = are_apart && walk_.builds.changes().empty() &&
+                            (match_ == nullptr || match_->same_bytes) && may_be_reused();
     const Walk::Within suspect(
         walk_, is_suspect ? std::max(walk_.standing(), Standing::kDoubtful) : walk_.standing());
+    // If bytes become wider numbers and take no more room, they were never numbers.
+    if (match_ != nullptr && match_->original().is_byte() && sizes[kOriginal] == sizes[kPatched] &&
+        !blocks[kOriginal].is_for(1))
+      match_ = nullptr;
     if (match_ != nullptr && !is_whole_object_ && compare_contents(blocks)) return;
     const bool is_foreign = target_type(pointer_, kOriginal) != nullptr &&
                             target_type(pointer_, kOriginal)->kind >= Kind::kForeign;
@@ -336,6 +343,10 @@ class TargetComparer {
     if (match_ == nullptr) {
       if (!known.agrees && at_[kOriginal] - starts[kOriginal] != at_[kPatched] - starts[kPatched])
         check_offsets(known);
+      // What follows a text's end is either left from a longer one, or data.
+      const Walk::Within rest(walk_, starts_equal_texts(sizes)
+                                         ? std::max(walk_.standing(), Standing::kDoubtful)
+                                         : walk_.standing());
       return compare_storage(walk_, starts, sizes);
     }
     {
@@ -344,6 +355,17 @@ class TargetComparer {
     }
     if (at_ != starts) return compare_storage(walk_, starts, sizes);
     compare_tails(blocks);
+  }
+
+  bool starts_equal_texts(Both<uint64_t> sizes) {
+    const Type* type = target_type(pointer_, kOriginal);
+    if (type == nullptr || !type->is_character ||
+        std::max(sizes[kOriginal], sizes[kPatched]) > kLargestTextBuffer)
+      return false;
+    walk_.reads(at_, sizes);
+    const auto texts = for_both([&](Side side) { return walk_.worlds[side].text_at(at_[side]); });
+    return texts[kOriginal] && texts[kOriginal] == texts[kPatched] && !texts[kOriginal]->empty() &&
+           texts[kOriginal]->size() < sizes[kOriginal] && is_text(*texts[kOriginal]);
   }
 
   // What follows a struct in its block: a flexible array, or the rest of a larger struct.
@@ -401,7 +423,16 @@ class TargetComparer {
         [&](Side side) { return (at_[side] - blocks[side].payload) / element.size(side); });
     if (indexes[kOriginal] != indexes[kPatched]) return false;
     const bool is_array =
-        !blocks[kOriginal].is_for(element.size(kOriginal)) || indexes[kOriginal] > 0;
+        indexes[kOriginal] > 0 || std::ranges::any_of(kSides, [&](Side side) {
+          return walk_.worlds[side].holds_several(blocks[side], *element.types[side]);
+        });
+    // What lies before the pointer may be a header, whose fields have not moved as an element's
+    // have.
+    const bool may_be_mistyped = (indexes[kOriginal] > 0 && !element.same_bytes) ||
+                                 walk_.builds.may_be_taken_for(element, blocks[kOriginal].size);
+    const Walk::Within guessed(walk_, is_array && may_be_mistyped
+                                          ? std::max(walk_.standing(), Standing::kDoubtful)
+                                          : walk_.standing());
     std::optional<Walk::Within> whole;
     if (indexes[kOriginal] > 0) whole.emplace(walk_, PathPart{"(its array)"});
     if (is_array || &element != match_ || runs[kOriginal]->count == 1) {

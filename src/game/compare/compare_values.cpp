@@ -49,6 +49,23 @@ void compare_embedded(Walk& walk, const Match& match, Both<uint64_t> at, bool ha
   compare_value(walk, match, at);
 }
 
+// Of two numbers that are not equal, as a clause.
+std::optional<std::string> why_it_may_mean_the_same(const Walk& walk, const Match& match,
+                                                    Both<BytesView> bytes) {
+  if (match.original().kind == Kind::kFloat || match.patched().kind == Kind::kFloat)
+    return std::nullopt;
+  const auto values =
+      for_both([&](Side side) { return integer_of(*match.types[side], bytes[side]); });
+  if (share_a_name(match.original(), values[kOriginal], match.patched(), values[kPatched]) &&
+      !renumber(match.original(), values[kOriginal], match.patched()))
+    return "it has several names, which the patch gives different numbers";
+  for (const RenumberedName& renumbered : walk.builds.renumbered_names()) {
+    if (match.original().kind != Kind::kEnum && renumbered.may_explain(values))
+      return "the patch renumbers " + renumbered.name;
+  }
+  return std::nullopt;
+}
+
 void compare_numbers(Walk& walk, const Match& match, Both<uint64_t> at) {
   const auto bytes =
       for_both([&](Side side) { return walk.worlds[side].bytes(at[side], match.size(side)); });
@@ -71,6 +88,8 @@ void compare_numbers(Walk& walk, const Match& match, Both<uint64_t> at) {
   if (const auto* name = std::get_if<std::string>(&patched);
       name != nullptr && match.original().enumerator_value(*name) == nullptr)
     weight = Weight::kNewEnumerator;
+  if (const auto reason = why_it_may_mean_the_same(walk, match, bytes))
+    return walk.is_unsettled(*reason, texts_of(walk, match, at));
   // An unsigned -1 means "none" as often as it is a number.
   if (match.original().kind == Kind::kUint && match.size(kOriginal) != match.size(kPatched) &&
       bytes[kOriginal].find_first_not_of('\xff') == BytesView::npos) {
@@ -85,11 +104,10 @@ void compare_text(Walk& walk, const Match& match, Both<uint64_t> at) {
     const BytesView all = walk.worlds[side].bytes(at[side], match.size(side));
     return all.substr(0, all.find('\0'));
   });
-  const auto is_text = [](BytesView text) {
-    return std::ranges::all_of(text, [](uint8_t c) { return c >= ' ' || c == '\n' || c == '\t'; });
-  };
-  if (!is_text(texts[kOriginal]) || !is_text(texts[kPatched]))
+  if (!is_text(texts[kOriginal]) || !is_text(texts[kPatched])) {
+    compare_lost_elements(walk, match, at[kOriginal]);
     return compare_storage(walk, at, sizes_of(match));
+  }
   if (texts[kOriginal] != texts[kPatched])
     return walk.differs(at[kOriginal], texts_of(walk, match, at));
   // What follows a text's end is either left from a longer one, or data.
@@ -215,6 +233,7 @@ void compare_pool(Walk& walk, const Match& match, Both<uint64_t> first) {
 
 void compare_array(Walk& walk, const Match& match, Both<uint64_t> at) {
   if (match.original().is_pool) return compare_pool(walk, match, at);
+  compare_lost_elements(walk, match, at[kOriginal]);
   const Walk::Within array(walk, walk.standing());
   const Match& element = *match.element;
   if (match.new_indexes.empty()) {
@@ -279,6 +298,10 @@ void compare_functions(Walk& walk, Both<uint64_t> at) {
 
 }  // namespace
 
+bool is_text(BytesView text) {
+  return std::ranges::all_of(text, [](uint8_t c) { return c >= ' ' || c == '\n' || c == '\t'; });
+}
+
 void compare_value(Walk& walk, const Match& match, Both<uint64_t> at) {
   const Type& type = match.original();
   if (!match.is_compatible) {
@@ -338,7 +361,7 @@ void compare_roots(Walk& walk) {
     const Standing standing = global.is_const && !walk.is_strict ? Standing::kConstant
                               : global.is_renamed || !is_typed   ? Standing::kDoubtful
                                                                  : Standing::kDeclared;
-    const std::string name = path_name(symbol);
+    const std::string name = walk.builds.program(kOriginal).path_of(symbol);
     const Walk::Within within(walk, PathPart{name});
     walk.leads_to({Form::kValues,
                    standing,
@@ -367,10 +390,16 @@ void compare_roots(Walk& walk) {
     });
     const auto sizes = for_both([&](Side side) { return headers[side].saved_bytes - typed[side]; });
     const Walk::Within saved(walk, PathPart{"(saved state)"});
-    if (sizes[kOriginal] != sizes[kPatched] && walk.builds.changes().empty()) {
-      walk.differs(ingame::kWorldAddress, [&] {
-        return for_both([&](Side side) { return fmt::format("{} bytes", sizes[side]); });
-      });
+    const auto texts = [&] {
+      return for_both([&](Side side) { return fmt::format("{} bytes", sizes[side]); });
+    };
+    const bool are_apart = sizes[kOriginal] != sizes[kPatched];
+    if (are_apart && !walk.builds.changes().empty()) {
+      walk.is_unsettled("the patch changes types that it may hold", texts);
+    } else if (are_apart && walk.builds.changes_save()) {
+      walk.is_unsettled("the patch changes the code that saves it", texts);
+    } else if (are_apart) {
+      walk.differs(ingame::kWorldAddress, texts);
     }
     compare_storage(walk, for_both([&](Side side) { return roots[side] + typed[side]; }), sizes);
   } else if (!is_typed) {

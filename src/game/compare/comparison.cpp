@@ -58,6 +58,7 @@ class WorldComparer {
       if (is_late) unreached_.start_afresh();
       found = judge(is_late ? std::move(written) : find(changes));
       found.since_first_step = is_late;
+      if (was_handed_over_) found.new_variables = lua_.new_keys();
       if (compares_unreached_ && found.values.empty() && !found.unsettled) {
         found.unsettled = unreached_.compare(changes);
         if (found.unsettled) found.remedy = Differences::Remedy::kIgnoreUnreached;
@@ -100,12 +101,18 @@ class WorldComparer {
   }
 
   std::optional<std::string> doubt_about_departures() const {
+    if (walk_.reordered_table) return doubt_about_order();
     if (!was_handed_over_ || !walk_.renumbering()) return std::nullopt;
     return printable(*walk_.renumbering()) +
            ", and an integer in the world may still have an old number";
   }
 
  private:
+  std::string doubt_about_order() const {
+    return *walk_.reordered_table +
+           " is keyed by addresses, and has another order since the builds allocate differently";
+  }
+
   static std::string only_in(Side side, const std::string& what) {
     return fmt::format("{} (only in the {})", what, side == kOriginal ? "original" : "patch");
   }
@@ -161,6 +168,7 @@ class WorldComparer {
 
   // If numbers may have changed their meaning, not every difference is one of the state.
   bool is_decisive(const Finding& finding) const {
+    if (walk_.reordered_table) return false;
     if (finding.weight == Weight::kNewEnumerator) return true;
     if (!walk_.renumbering()) return finding.weight < Weight::kUnsettled;
     return finding.weight == Weight::kDiffers && !was_handed_over_;
@@ -175,12 +183,15 @@ class WorldComparer {
         found.redefined.push_back(finding.path);
       } else if (!differs) {
         if (found.unsettled) continue;
-        if (finding.weight != Weight::kUnsettled) found.remedy = Differences::Remedy::kKeepNumbers;
-        found.unsettled =
-            explain(finding, finding.weight == Weight::kUnsettled
-                                 ? printable(finding.reason)
-                                 : printable(*walk_.renumbering()) +
-                                       ", which an integer may hold or an array be indexed by");
+        std::string reason = finding.reason;
+        if (finding.weight != Weight::kUnsettled && walk_.reordered_table) {
+          found.remedy = Differences::Remedy::kKeyByIds;
+          reason = doubt_about_order();
+        } else if (finding.weight != Weight::kUnsettled) {
+          found.remedy = Differences::Remedy::kKeepNumbers;
+          reason = *walk_.renumbering() + ", which an integer may hold or an array be indexed by";
+        }
+        found.unsettled = explain(finding, printable(reason));
       } else if (finding.weight != Weight::kUnsettled) {
         found.more_values = found.values.size() == Differences::kMostListed;
         if (found.more_values) break;

@@ -30,7 +30,7 @@ using Redefinitions = std::map<uint64_t, std::string>;
 struct Differences {
   static constexpr size_t kMostListed = 32;
   // What might settle it.
-  enum class Remedy : uint8_t { kGiveTypes, kKeepNumbers, kIgnoreUnreached };
+  enum class Remedy : uint8_t { kGiveTypes, kKeepNumbers, kKeyByIds, kIgnoreUnreached };
 
   // If there are any, the state differs.
   std::vector<Difference> values;
@@ -43,7 +43,8 @@ struct Differences {
   // The paths of code and constants in the worlds that differ, such as a script's. They are no
   // state, and only the first call lists them.
   std::vector<std::string> redefined;
-  // The variables that only a reloaded script has. Only compare_copies() lists them.
+  // The variables that only a reloaded script has. After compare_copies(), only keys as they are
+  // set.
   std::set<std::string> new_variables;
   // Word for word, with pointers into the libraries read as symbols, now and at every call so far.
   bool are_alike = false;

@@ -16,6 +16,8 @@ using lua::Value;
 constexpr size_t kMostDefinitions = 1000;
 // Lua's allocator gives an object no less, and its first bytes are the collector's.
 constexpr uint64_t kIdentityBytes = 8;
+// Lua's own library puts it in the registry when it first builds a long text.
+constexpr std::string_view kBufferMetatable = "_UBOX*";
 
 }  // namespace
 
@@ -136,6 +138,21 @@ uint64_t LuaComparer::fingerprint_of_key(Side side, Value key) const {
   return sum;
 }
 
+bool LuaComparer::may_be_collected(Side side, Value table, const lua::Entry& entry) const {
+  const lua::Reader& reader = readers_[side];
+  const Value metatable = reader.metatable(table);
+  if (metatable.sort != Sort::kTable) return false;
+  for (const auto& [key, mode] : reader.entries(metatable)) {
+    if (key.sort != Sort::kString || mode.sort != Sort::kString || reader.text(key) != "__mode")
+      continue;
+    const auto is_weak = [&](char letter) {
+      return reader.text(mode).find(letter) != BytesView::npos;
+    };
+    return (is_weak('k') && entry.key.is_object()) || (is_weak('v') && entry.value.is_object());
+  }
+  return false;
+}
+
 void LuaComparer::compare_table(Both<Value> tables) {
   struct Keyed {
     uint64_t print;
@@ -169,7 +186,16 @@ void LuaComparer::compare_table(Both<Value> tables) {
             key.sort == Sort::kString ? lua::Reader(walk_.worlds[side]).text(key) : "";
         !name.empty())
       part = {name};
+    if (part.name == kBufferMetatable) continue;
     const Walk::Within within(walk_, part);
+    if (has_ours != has_theirs && may_be_collected(side, tables[side], pair[side])) {
+      walk_.is_unsettled("its table is weak, and the collector may have taken it",
+                         [&] { return texts_of({pair[kOriginal].value, pair[kPatched].value}); });
+      continue;
+    }
+    if (!has_ours && key.sort == Sort::kString && !walk_.is_first && !walk_.is_ignored() &&
+        walk_.explains())
+      new_.note_set_key(part.name);
     const Holder slot{tables[kOriginal], Value{Sort::kInteger, print}};
     if (has_ours && has_theirs && key.sort > Sort::kString)
       compare_slot(slot, {pair[kOriginal].key, pair[kPatched].key});

@@ -24,7 +24,9 @@ class LuaComparer {
   // After the first walk of a world that was handed over.
   std::optional<std::string> stale_closure() const { return stale_.find(); }
   const Redefinitions& redefinitions() const { return redefinitions_; }
-  std::set<std::string> new_variables() const { return new_.find(); }
+  std::set<std::string> new_variables() { return new_.find(); }
+  // After a later walk of such a world.
+  std::set<std::string> new_keys() { return new_.take_set_keys(); }
 
  private:
   // A table, or one variable of the original's: a global, an upvalue or a local.
@@ -50,6 +52,7 @@ class LuaComparer {
   void compare_variables(const Both<std::vector<lua::Variable>>& variables);
   void compare_slot(const Holder& slot, Both<lua::Value> values);
   void report(const Holder& slot, Both<lua::Value> values);
+  bool may_be_collected(Side side, lua::Value table, const lua::Entry& entry) const;
   bool are_equal(Both<lua::Value> values);
   bool is_paired_otherwise(Both<lua::Value> objects) const;
   uint64_t fingerprint_of_key(Side side, lua::Value key) const;

@@ -2,15 +2,29 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "base/text.hpp"
 #include "game/types/lua_assignments.hpp"
 
 namespace tickrec::types {
 
+std::set<std::string> NewVariables::take_set_keys() {
+  std::set<std::string> names;
+  for (const std::string& key : std::exchange(set_keys_, {})) {
+    const auto spells_it = [&](Side side) {
+      const elf::Section* constants = programs_[side]->file().section(".rodata");
+      return possible_keys_[side].contains(key) ||
+             (constants != nullptr && constants->data.find(key + '\0') != BytesView::npos);
+    };
+    if (spells_it(kPatched) && !spells_it(kOriginal)) names.insert("the Lua key " + printable(key));
+  }
+  return names;
+}
+
 // A table that a global leads to is the same one in any function. Any other is known only within
 // one function, so there only that function's old version can vouch for a key.
-std::set<std::string> NewVariables::new_keys(const std::set<lua::Value>& functions) const {
+std::set<std::string> NewVariables::new_keys(const std::set<lua::Value>& functions) {
   std::vector<lua::Value> waiting;
   std::multimap<lua::Value, lua::Value> old_versions;
   for (const auto& [original, patched] : versions_) {
@@ -28,6 +42,7 @@ std::set<std::string> NewVariables::new_keys(const std::set<lua::Value>& functio
     const auto [code, is_new] = old_code.try_emplace(original_.code_hash(value));
     if (!is_new) continue;
     code->second = lua::assignments_of(original_.prototype(value));
+    possible_keys_[kOriginal].merge(code->second.possible_keys);
     shared_slots.insert(code->second.shared_slots.begin(), code->second.shared_slots.end());
   }
 
@@ -35,7 +50,9 @@ std::set<std::string> NewVariables::new_keys(const std::set<lua::Value>& functio
   for (const lua::Value function : functions) {
     if (old_code.contains(patched_.code_hash(function))) continue;
     const auto [first, end] = old_versions.equal_range(function);
-    for (const auto& [slot, name] : lua::assignments_of(patched_.prototype(function)).keys) {
+    lua::Assignments assignments = lua::assignments_of(patched_.prototype(function));
+    possible_keys_[kPatched].merge(assignments.possible_keys);
+    for (const auto& [slot, name] : assignments.keys) {
       const auto has_slot = [&](const auto& version) {
         return old_code.at(original_.code_hash(version.second)).own_slots.contains(slot);
       };
@@ -48,7 +65,7 @@ std::set<std::string> NewVariables::new_keys(const std::set<lua::Value>& functio
   return names;
 }
 
-std::set<std::string> NewVariables::find() const {
+std::set<std::string> NewVariables::find() {
   std::vector<lua::Variable> variables = noted_;
   std::set<lua::Value> seen = old_objects_;
   for (size_t i = 0; i < variables.size(); ++i) {

@@ -14,7 +14,9 @@ namespace tickrec::types {
 class NewVariables {
  public:
   NewVariables(const WorldView& original, const WorldView& patched)
-      : original_(original), patched_(patched) {}
+      : programs_{&original.program(), &patched.program()},
+        original_(original),
+        patched_(patched) {}
 
   void note_versions(Both<lua::Value> functions) { versions_.push_back(functions); }
   // These are the patched world's, and have a counterpart in the original.
@@ -25,11 +27,20 @@ class NewVariables {
 
   // Their names. Only code, and a local that no function assigns to, is known to be constant.
   // A key that only the new script gives to a table counts too, though none may have it yet.
-  std::set<std::string> find() const;
+  std::set<std::string> find();
+
+  // Code that the patch leaves alone may set a key that the patch only names. That shows once a
+  // table has it: the caller notes a key that only the patched world's table has.
+  void note_set_key(std::string_view name) { set_keys_.emplace(name); }
+  // After find(): those of them that only the patch spells out, in its script or its own code.
+  std::set<std::string> take_set_keys();
 
  private:
-  std::set<std::string> new_keys(const std::set<lua::Value>& functions) const;
+  std::set<std::string> new_keys(const std::set<lua::Value>& functions);
 
+  Both<const Program*> programs_;
+  Both<std::set<std::string>> possible_keys_;  // Of each script.
+  std::set<std::string> set_keys_;
   lua::Reader original_;
   lua::Reader patched_;
   std::vector<Both<lua::Value>> versions_;

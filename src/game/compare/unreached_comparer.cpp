@@ -18,6 +18,23 @@ bool are_spaced_alike(const Both<std::vector<Block>>& blocks) {
   });
 }
 
+// Nothing if several values have the byte, as in a pool, or if its type was only inferred.
+std::optional<Run> declared_value_at(const Walk& walk, Side side, uint64_t address) {
+  std::optional<Run> found;
+  bool is_sure = true;
+  walk.graph.for_each_claim(side, address, 1, [&](PartGraph::Id id) {
+    const Part& part = walk.graph.part(id);
+    if (part.form != Part::Form::kValues || part.standing != Standing::kDeclared) {
+      is_sure = false;
+      return;
+    }
+    const Type* type = part.match->types[side];
+    is_sure = is_sure && (!found || found->type == type);
+    found = {type, address - (address - part.at[side]) % type->size};
+  });
+  return is_sure ? found : std::nullopt;
+}
+
 std::string doubt_about(const Block& block, std::string_view what) {
   return fmt::format("{} {}, and it may be state that an offset or a scrambled pointer leads to",
                      describe_unreached(block), what);
@@ -27,9 +44,12 @@ std::string doubt_about(const Block& block, std::string_view what) {
 
 UnreachedComparer::UnreachedComparer(Walk& walk)
     : walk_(walk), reachability_(for_both([&](Side side) {
-        return Reachability(walk.worlds[side], [&walk, side](uint64_t address, uint64_t size) {
-          return walk.graph.covers(side, address, size);
-        });
+        return Reachability(
+            walk.worlds[side],
+            [&walk, side](uint64_t address, uint64_t size) {
+              return walk.graph.covers(side, address, size);
+            },
+            [&walk, side](uint64_t address) { return declared_value_at(walk, side, address); });
       })) {}
 
 std::optional<std::string> UnreachedComparer::compare(const std::optional<Changes>& changes) {

@@ -77,6 +77,13 @@ void Walk::note_constant_rows(const Match& row, Both<uint64_t> counts,
     renumbering_ = "the patch moves rows of " + (explains_ ? path() : "a constant table");
 }
 
+// Only a full walk knows its path.
+void Walk::note_reordered_table() {
+  if (reordered_table || is_strict || is_ignored()) return;
+  if (explains_) reordered_table = path();
+  is_part_equal_ = is_part_equal_ && explains_;
+}
+
 std::string Walk::label() const {
   std::string label;
   for (const PathPart& part : path_) append(label, part);

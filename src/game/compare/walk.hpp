@@ -62,6 +62,10 @@ class Walk {
                           const std::function<Both<uint64_t>(uint64_t)>& addresses);
   // As BuildPair's, with the constants that are in the worlds too.
   const std::optional<std::string>& renumbering() const { return renumbering_; }
+  // The path of a table that is keyed by pointers, and has had another order in each world.
+  std::optional<std::string> reordered_table;
+  void note_reordered_table();
+  bool explains() const { return explains_; }
   bool has_redefined_constants() const { return !redefined_constants_.empty(); }
   std::string path() const;
 
@@ -117,6 +121,8 @@ void compare_roots(Walk& walk);
 void compare_run(Walk& walk, const Part& part);
 void compare_value(Walk& walk, const Match& match, Both<uint64_t> at);
 void compare_container(Walk& walk, const Match& match, Both<uint64_t> at);
+// Of an array at `first` in the original, which the patch may have shortened.
+void compare_lost_elements(Walk& walk, const Match& array, uint64_t first);
 // `pointer` may be null, for a word of no known type. `address` is where the original keeps it.
 void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<uint64_t> values);
 void compare_target(Walk& walk, const Part& part);
@@ -125,6 +131,8 @@ void compare_storage(Walk& walk, Both<uint64_t> at, Both<uint64_t> sizes);
 void compare_bytes(Walk& walk, const Part& part);
 // If both words could be addresses, compares them as such and returns true.
 bool compare_as_addresses(Walk& walk, uint64_t address, Both<uint64_t> words);
+// Whether it has no control characters.
+bool is_text(BytesView text);
 // Whether they are equal, and no word among them could be an address.
 bool are_plainly_equal(const Walk& walk, Both<uint64_t> at, uint64_t size);
 

@@ -56,7 +56,8 @@ class Converter {
   void convert(const Match& match, const char* from, uint64_t to, Defaults defaults) {
     const Type& original = match.original();
     const Type& patched = match.patched();
-    const Kind kind = original.kind == patched.kind ? original.kind : Kind::kOpaque;
+    const Kind kind =
+        match.is_compatible && original.kind == patched.kind ? original.kind : Kind::kOpaque;
     if (match.same_bytes && original.bit_count == 0) {
       std::copy_n(from, original.size, at(to));
     } else if (original.is_number() && patched.is_number()) {
@@ -93,7 +94,8 @@ class Converter {
     const BytesView bytes(from, match.size(kOriginal));
     if ((match.original().kind == Kind::kFloat) != (match.patched().kind == Kind::kFloat))
       refuse_change(match);
-    if (match.original().kind == Kind::kUint && match.size(kOriginal) != match.size(kPatched) &&
+    if (match.original().kind == Kind::kUint && !match.original().flag_values &&
+        match.size(kOriginal) != match.size(kPatched) &&
         bytes.find_first_not_of('\xff') == BytesView::npos)
       refuse_hand_over("the patch changes the width of an unsigned number in it, which may be -1");
     if (!convert_number(match.original(), bytes, match.patched(), at(to)))

@@ -44,13 +44,13 @@ struct Survey {
         migration(world, checked_census(builds, is_control || trusts_untyped), is_control) {}
 
   // A control changes no type, so what memory has none does not matter to it.
-  const Census& checked_census(const BuildPair& builds, bool trusts_untyped) {
+  const Census& checked_census(BuildPair& builds, bool trusts_untyped) {
     if (!builds.changes().empty()) census.follow_untyped();
-    passed_over_bytes = !trusts_untyped && check_untyped_memory(builds, world, census);
+    if (!trusts_untyped) guesses = check_untyped_memory(builds, world, census);
     return census;
   }
 
-  bool passed_over_bytes = false;
+  std::set<std::string> guesses;
   TypedWorld world;
   Census census;
   Migration migration;
@@ -107,6 +107,9 @@ class HandOver::Plan {
     if (original.definition().owns_its_memory != patched.definition().owns_its_memory)
       refuse_hand_over("only one of the builds has save and load callbacks");
     check_thread_locals(builds_);
+    for (const RenumberedName& renumbered : builds_.renumbered_names())
+      refuse_hand_over(
+          fmt::format("the patch renumbers {}, which the world may hold", renumbered.name));
     for (const Side side : kSides) {
       if (!builds_.types(side).has_debug_information())
         refuse_hand_over(fmt::format(
@@ -147,7 +150,7 @@ class HandOver::Plan {
                                             display_name(*global.symbols[kOriginal])));
     }
     Survey survey(builds_, bytes, replaced, is_control_, trusts_untyped);
-    outcome.needs_rehearsal = survey.passed_over_bytes || !first_values.empty();
+    outcome.guesses = survey.guesses;
     if (!is_control_) check_table_order(builds_, survey.census, replaced);
     check_renames(builds_, survey.census);
     outcome.new_state = new_state_of(builds_, survey.census);

@@ -27,8 +27,8 @@ class HandOver {
     // Why the patched world may be wrong, as clauses. It is for the caller to add these.
     std::vector<std::string> doubts;
     bool needs_control = false;  // Code or data moved, so a hidden address may be out of date.
-    // It rests on first values, or on bytes being only bytes, which a new room can put to the test.
-    bool needs_rehearsal = false;
+    // The places whose contents it could only guess, which a new room can put to the test.
+    std::set<std::string> guesses;
   };
 
   // Compares the builds' types. It needs no world, so it can run while the original catches up.

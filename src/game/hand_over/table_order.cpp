@@ -2,125 +2,11 @@
 
 #include <algorithm>
 
-#include "game/elf/operands.hpp"
+#include "game/compare/code_comparer.hpp"
 #include "game/hand_over/refusal.hpp"
 #include "game/types/orderings.hpp"
 
 namespace tickrec::types {
-namespace {
-
-constexpr uint64_t kOffsetBytes = sizeof(int32_t);
-// Of a constant that no symbol names, and so has no size. Fewer would miss a change to a double.
-constexpr uint64_t kUnnamedBytes = 8;
-
-// Calls and jumps with 32-bit offsets, and other bytes that look like them.
-void for_each_possible_branch(const elf::Segment& code,
-                              const std::function<void(elf::Operand)>& visit) {
-  const BytesView bytes = code.data;
-  for (size_t at = 1; at + kOffsetBytes <= bytes.size(); ++at) {
-    const auto opcode = static_cast<uint8_t>(bytes[at - 1]);
-    const bool is_conditional = at > 1 && bytes[at - 2] == '\x0f' && (opcode & 0xf0) == 0x80;
-    if (opcode != 0xe8 && opcode != 0xe9 && !is_conditional) continue;
-    const BytesView offset = bytes.substr(at, kOffsetBytes);
-    visit({offset, code.address + at + kOffsetBytes + ByteReader(offset).fixed<int32_t>()});
-  }
-}
-
-// Compares functions byte for byte, but for the distances to what they name.
-class CodeComparer {
- public:
-  CodeComparer(BuildPair& builds, const std::set<const elf::Symbol*>& replaced)
-      : builds_(builds), replaced_(replaced) {}
-
-  // The whole of each function that has one of these ranges, and what the ranges call.
-  bool is_unchanged(const CodeRanges& ranges) {
-    return std::ranges::all_of(ranges, [&](const auto& range) {
-      const elf::Symbol* function = file(kOriginal).symbol_at(range.first);
-      return function != nullptr && is_unchanged(*function, ranges);
-    });
-  }
-
- private:
-  const elf::File& file(Side side) const { return builds_.program(side).file(); }
-  BytesView bytes_of(Side side, uint64_t address, uint64_t size) const {
-    return file(side).from(address).substr(0, size);
-  }
-
-  bool is_unchanged(const elf::Symbol& function, const CodeRanges& followed) {
-    const elf::Symbol* patched = builds_.relocation().counterpart(function);
-    if (patched == nullptr) return false;
-    const elf::Segment code{.address = function.address,
-                            .data = bytes_of(kOriginal, function.address, function.size)};
-    Bytes theirs(bytes_of(kPatched, patched->address, patched->size));
-    if (theirs.size() != code.data.size()) return false;
-    bool agrees = true;
-    const auto compare = [&](const elf::Operand& operand, bool is_branch) {
-      const elf::Symbol* named = file(kOriginal).symbol_at(operand.target);
-      if (named == &function || (named == nullptr && file(kOriginal).from(operand.target).empty()))
-        return;
-      const uint64_t at = operand.offset.data() - code.data.data();
-      const int64_t further = int64_t{ByteReader(BytesView(theirs).substr(at)).fixed<int32_t>()} -
-                              ByteReader(operand.offset).fixed<int32_t>();
-      const uint64_t target = operand.target + (patched->address - function.address) + further;
-      const bool is_followed = std::ranges::any_of(followed, [&](const auto& range) {
-        return function.address + at - range.first < range.second - range.first;
-      });
-      if (is_same_target({operand.target, target}, is_branch, operand.is_lea, is_followed)) {
-        operand.offset.copy(&theirs[at], kOffsetBytes);
-      } else if (is_real(operand.target, is_branch)) {
-        agrees = false;
-      }
-    };
-    elf::for_each_possible_operand(code, [&](elf::Operand operand) { compare(operand, false); });
-    for_each_possible_branch(code, [&](elf::Operand operand) { compare(operand, true); });
-    return agrees && theirs == code.data;
-  }
-
-  // Other bytes that look like an offset are left to be compared as they are.
-  bool is_real(uint64_t target, bool is_branch) const {
-    const elf::Symbol* named = file(kOriginal).symbol_at(target);
-    if (named != nullptr && named->kind == elf::Symbol::Kind::kFunction)
-      return named->address == target;
-    const auto is_in_code = [&](const elf::Segment& segment) {
-      return segment.is_code && target - segment.address < segment.data.size();
-    };
-    return !is_branch && std::ranges::none_of(file(kOriginal).segments(), is_in_code);
-  }
-
-  bool is_same_target(Both<uint64_t> targets, bool is_branch, bool is_lea, bool is_followed) {
-    const auto have_same_bytes = [&](Both<uint64_t> at, uint64_t size) {
-      return bytes_of(kOriginal, at[kOriginal], size) == bytes_of(kPatched, at[kPatched], size);
-    };
-    const elf::Symbol* ours = file(kOriginal).symbol_at(targets[kOriginal]);
-    if (ours == nullptr) {
-      if (is_branch) return file(kPatched).symbol_at(targets[kPatched]) == nullptr;  // The PLT.
-      const auto text = builds_.program(kOriginal).literal_at(targets[kOriginal]);
-      const bool is_text = is_lea && text && !text->empty();
-      return have_same_bytes(targets, is_text ? text->size() + 1 : kUnnamedBytes);
-    }
-    const elf::Symbol* theirs = builds_.relocation().counterpart(*ours);
-    if (theirs == nullptr ||
-        targets[kPatched] - theirs->address != targets[kOriginal] - ours->address)
-      return false;
-    if (ours->kind == elf::Symbol::Kind::kFunction)
-      return !is_followed || ours->source == elf::kGatesSymbol || is_wholly_unchanged(*ours);
-    if (ours->address >= ingame::kRuntimeAddress) return !replaced_.contains(ours);
-    if (ours->name.starts_with("_ZT")) return true;  // A vtable or a type's name: only pointers.
-    return ours->size == theirs->size &&
-           have_same_bytes({ours->address, theirs->address}, ours->size);
-  }
-
-  bool is_wholly_unchanged(const elf::Symbol& function) {
-    return !met_.insert(&function).second ||
-           is_unchanged(function, {{function.address, function.address + function.size}});
-  }
-
-  BuildPair& builds_;
-  const std::set<const elf::Symbol*>& replaced_;
-  std::set<const elf::Symbol*> met_;
-};
-
-}  // namespace
 
 void check_table_order(BuildPair& builds, const Census& census,
                        const std::set<const elf::Symbol*>& replaced) {
@@ -134,7 +20,7 @@ void check_table_order(BuildPair& builds, const Census& census,
     if (library.bytes() == builds.program(kPatched).file().bytes()) return;
     if (!index) index.emplace(library);
     const auto is_unchanged = [&](const CodeRanges& ranges) {
-      return CodeComparer(builds, replaced).is_unchanged(ranges);
+      return is_code_unchanged(builds, ranges, replaced);
     };
     if (has_copy_of_ordering(*index, *table, is_unchanged)) continue;
     refuse_hand_over(

@@ -1,6 +1,7 @@
 #include "game/hand_over/untyped_memory.hpp"
 
 #include <algorithm>
+#include <regex>
 
 #include "game/hand_over/refusal.hpp"
 #include "game/types/lua_state.hpp"
@@ -37,15 +38,24 @@ std::set<const Type*> held_types(const Census& census) {
   return held;
 }
 
-bool is_text(BytesView bytes) {
+bool is_only_text(BytesView bytes) {
   return std::ranges::all_of(bytes, [](char c) { return c >= ' ' || c == '\n' || c == '\0'; }) &&
          bytes.find_first_not_of('\0', bytes.find('\0')) == BytesView::npos;
+}
+
+// They end what an engine that owns its memory has saved.
+uint64_t untyped_saved_bytes(const WorldView& world, const Census& census) {
+  const ingame::WorldHeader header = world.header();
+  const uint64_t typed =
+      census.regions().empty() ? 0 : census.regions().front().end() - header.root;
+  return header.saved_bytes - std::min(typed, header.saved_bytes);
 }
 
 class Checker {
  public:
   Checker(const BuildPair& builds, TypedWorld& original, const Census& census)
-      : original_(original), census_(census) {
+      : builds_(builds), original_(original), census_(census) {
+    if (builds.changes().empty()) return;
     const std::set<const Type*> held = held_types(census);
     for (const Change& change : builds.changes()) {
       const Type& type = change.match->original();
@@ -58,7 +68,14 @@ class Checker {
     }
   }
 
-  bool passed_over_bytes() const { return passed_over_bytes_; }
+  std::set<std::string> take_guesses() { return std::move(guesses_); }
+
+  void note_reshaped_arrays() {
+    for (const Region& region : census_.regions()) {
+      if (region.is_inferred && is_reshaped_on_a_guess(region))
+        note_guess(sort_of(region), [&] { return census_.path_to(region, region.address); });
+    }
+  }
 
   void check() {
     for (const Region& region : census_.regions()) {
@@ -68,23 +85,26 @@ class Checker {
           original_.text_at(region.address).value_or("").size() + Block::kMostSpareBytes >=
               region.count;
       const auto place = [&] { return census_.path_to(region, region.address); };
+      const Sort sort = sort_of(region);
       if (region.match != nullptr) {
         if (region.match->original().is_byte())
-          check(homeless_, region.address, region.count, place);
+          check_bytes(sort, region.address, region.count, place);
       } else if (!is_string && (!region.is_in_lua || lua::is_userdata(original_, region.address))) {
         const Type* declared =
             region.holder != nullptr ? region.holder->original().element : nullptr;
-        const bool is_of_bytes = declared != nullptr && declared->is_byte();
-        passed_over_bytes_ = passed_over_bytes_ || (is_of_bytes && !structs_.empty());
-        check(is_of_bytes ? homeless_ : structs_, region.address, region.count, place);
+        if (declared != nullptr && declared->is_byte()) {
+          check_bytes(sort, region.address, region.count, place);
+        } else {
+          check(structs_, region.address, region.count, place);
+        }
       }
     }
     for (const Census::Leaf& leaf : census_.storage()) {
       const Type& type = leaf.match->original();
       if (type.kind != Kind::kUnion &&
-          (type.kind != Kind::kText || !is_text(original_.bytes(leaf.address, type.size))))
-        check(homeless_, leaf.address, leaf.match->size(kOriginal),
-              [&] { return census_.path_to(*leaf.region, leaf.address); });
+          (type.kind != Kind::kText || !is_only_text(original_.bytes(leaf.address, type.size))))
+        check_bytes({leaf.match, leaf.region->match}, leaf.address, type.size,
+                    [&] { return census_.path_to(*leaf.region, leaf.address); });
     }
     check_unreached_blocks();
     for (const Census::Leaf& slot : census_.strays()) {
@@ -92,22 +112,54 @@ class Checker {
                                    slot.match->original().name,
                                    census_.path_to(*slot.region, slot.address, &Census::kVoid)));
     }
-    if (!original_.program().definition().owns_its_memory) return;
     const ingame::WorldHeader header = original_.header();
-    const uint64_t typed =
-        census_.regions().empty() ? 0 : census_.regions().front().end() - header.root;
-    if (typed < header.saved_bytes)
-      check(homeless_, header.root + typed, header.saved_bytes - typed,
-            [] { return "what save writes"; });
+    if (const uint64_t size = untyped_saved_bytes(original_, census_); size > 0)
+      check_bytes({}, header.root + header.saved_bytes - size, size,
+                  [] { return "what save writes"; });
   }
 
  private:
+  // What holds some memory, and what holds that. One place stands for all of its sort.
+  using Sort = std::pair<const Match*, const Match*>;
+  using Place = std::function<std::string()>;
+
+  static Sort sort_of(const Region& region) {
+    return {region.holder, region.from != nullptr ? region.from->match : nullptr};
+  }
+
+  bool is_reshaped_on_a_guess(const Region& region) const {
+    return !region.match->same_bytes ||
+           builds_.may_be_taken_for(*region.match, region.end() - region.address);
+  }
+
+  // Without its indexes and sizes, a path is the same in any room.
+  void note_guess(Sort sort, const Place& place) {
+    static const std::regex kParticulars(R"(\[\d+\]|\+\d+| -> \(\d+ bytes\))");
+    if (guessed_sorts_.insert(sort).second)
+      guesses_.insert(std::regex_replace(place(), kParticulars, ""));
+  }
+
+  // What is declared as bytes is taken to be no more, if the changed types have other homes.
+  void check_bytes(Sort sort, uint64_t address, uint64_t size, const Place& place) {
+    check(homeless_, address, size, place);
+    if (!guessed_sorts_.contains(sort) && find_fitting(structs_, address, size) != nullptr)
+      note_guess(sort, place);
+  }
+
   // An offset or a scrambled pointer may lead to one.
   void check_unreached_blocks() {
     if (structs_.empty()) return;
-    Reachability reachability(original_, [this](uint64_t address, uint64_t size) {
-      return census_.has_any_of(address, size);
-    });
+    Reachability reachability(
+        original_,
+        [this](uint64_t address, uint64_t size) { return census_.has_any_of(address, size); },
+        [this](uint64_t address) -> std::optional<Run> {
+          const Region* region = census_.leaf_at(address).region;
+          if (region == nullptr || region->match == nullptr || region->is_inferred ||
+              address - region->address >= region->count * region->stride())
+            return std::nullopt;
+          return Run{&region->match->original(),
+                     address - (address - region->address) % region->stride()};
+        });
     reachability.note_everything([this](uint64_t page) {
       const Region* region = census_.leaf_at(page).region;
       return region != nullptr && (region->match == nullptr || region->match->is_plain);
@@ -118,12 +170,19 @@ class Checker {
     }
   }
 
-  void check(const std::vector<const Change*>& changes, uint64_t address, uint64_t size,
-             const std::function<std::string()>& place) {
+  const Change* find_fitting(const std::vector<const Change*>& changes, uint64_t address,
+                             uint64_t size) const {
     for (const Change* change : changes) {
       if (change->match->size(kOriginal) > size) continue;
       if (change->match->original().is_polymorphic && !has_vtable_pointer(address, size)) continue;
-      if (is_zeroes(original_.bytes(address, size))) return;
+      return is_zeroes(original_.bytes(address, size)) ? nullptr : change;
+    }
+    return nullptr;
+  }
+
+  void check(const std::vector<const Change*>& changes, uint64_t address, uint64_t size,
+             const Place& place) const {
+    if (const Change* change = find_fitting(changes, address, size)) {
       refuse_hand_over(
           fmt::format("the patch changes {}, and {} has no known type and may hold one",
                       name_of(*change), place()));
@@ -141,9 +200,11 @@ class Checker {
     return found;
   }
 
+  const BuildPair& builds_;
   TypedWorld& original_;
   const Census& census_;
-  bool passed_over_bytes_ = false;
+  std::set<Sort> guessed_sorts_;
+  std::set<std::string> guesses_;
   std::vector<const Change*> structs_;
   std::vector<const Change*> homeless_;  // Of those, the ones that nothing is declared to hold.
 };
@@ -159,7 +220,8 @@ bool moves_virtual_functions(const BuildPair& builds) {
 
 }  // namespace
 
-bool check_untyped_memory(const BuildPair& builds, TypedWorld& original, const Census& census) {
+std::set<std::string> check_untyped_memory(BuildPair& builds, TypedWorld& original,
+                                           const Census& census) {
   // A pointer to a member is only an offset, into its class or its vtable.
   for (const Census::Leaf& leaf : census.member_pointers()) {
     const bool is_to_method = leaf.match->size(kOriginal) > sizeof(uint64_t);
@@ -171,10 +233,13 @@ bool check_untyped_memory(const BuildPair& builds, TypedWorld& original, const C
                                    is_to_method ? "virtual functions" : "fields"));
     }
   }
-  if (builds.changes().empty()) return false;
   Checker checker(builds, original, census);
-  checker.check();
-  return checker.passed_over_bytes();
+  if (!builds.changes().empty()) checker.check();
+  checker.note_reshaped_arrays();
+  std::set<std::string> guesses = checker.take_guesses();
+  if (untyped_saved_bytes(original, census) > 0 && builds.changes_save())
+    guesses.emplace(kNewSavedState);
+  return guesses;
 }
 
 }  // namespace tickrec::types

@@ -5,9 +5,14 @@
 
 namespace tickrec::types {
 
+// The guess that a patch's `load` can read what the original saved, though its `save` is another.
+constexpr std::string_view kNewSavedState = "the state that its new save and load keep";
+
 // Only values whose types are known can be rebuilt. Throws kRefused if memory of no known type, or
 // a pointer to a member, could hold one that the patch changes.
-// Returns whether it took a block of bytes at its word, though a changed type would fit in it.
-bool check_untyped_memory(const BuildPair& builds, TypedWorld& original, const Census& census);
+// Returns the places whose contents it could only guess: bytes in which a changed type would fit,
+// and blocks that it takes for arrays.
+std::set<std::string> check_untyped_memory(BuildPair& builds, TypedWorld& original,
+                                           const Census& census);
 
 }  // namespace tickrec::types

@@ -41,6 +41,7 @@ Definition::Definition(const elf::File& file) {
   name = file.string_at(reinterpret_cast<uint64_t>(game.name));
   steps_per_second = game.steps_per_second;
   schema = reinterpret_cast<uint64_t>(game.schema);
+  save = reinterpret_cast<uint64_t>(game.save);
   grows = game.heap_bytes == nullptr;
   takes_readings = file.symbol_named("tickrec_open_files") != nullptr;
   draws = game.draw != nullptr;

@@ -13,6 +13,7 @@ struct Definition {
   std::string name;
   uint32_t steps_per_second = 0;
   uint64_t schema = 0;  // The address of the root's tickrec_type, or 0.
+  uint64_t save = 0;    // The address of that callback, or 0.
   bool grows = false;   // It has no heap_bytes().
   bool takes_readings = false;
   bool draws = false;

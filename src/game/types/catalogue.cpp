@@ -5,6 +5,7 @@
 
 #include "game/runtime/layout.hpp"
 #include "game/types/descriptions.hpp"
+#include "game/types/number.hpp"
 #include "game/types/thread_locals.hpp"
 #include "game/types/type_reader.hpp"
 #include "tickrec/game.h"
@@ -117,6 +118,7 @@ Catalogue::Catalogue(const elf::File& library, uint64_t schema_address, const Ty
   place_tables(library, index, reader);
   read_root_candidates(library, index, reader);
   reader.finish();
+  named_numbers_ = read_named_numbers(index);
   if (schema != nullptr) choose_root(library, schema_address, *schema);
 }
 
@@ -135,6 +137,8 @@ void Catalogue::read_symbols(const elf::File& library, const DebugIndex& index,
                found != index.variables.end()) {
       const auto& [entry, function] = found->second;
       const Type* type = reader.read_type_of(entry);
+      if (const std::optional<Flag> flag = flag_of(entry); flag && type != nullptr)
+        type = type->is_number() ? &types_.emplace_back(as_flag(*type, flag->values)) : nullptr;
       if (type != nullptr && type->size == symbol.size)
         globals_[key_of(symbol)] = {type, has_const_type(entry), function};
     } else if (const auto code = index.functions.find(symbol.address);

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "game/elf/file.hpp"
+#include "game/types/named_numbers.hpp"
 #include "game/types/type.hpp"
 
 namespace tickrec::types {
@@ -46,6 +47,7 @@ class Catalogue {
   const std::vector<const Type*>& unnamed_enums() const { return unnamed_enums_; }
   // What lambdas capture, by the plain name of the function that they are written in.
   const TypesByName& closures() const { return closures_; }
+  const NamedNumbers& named_numbers() const { return named_numbers_; }
 
  private:
   using SymbolKey = std::pair<std::string_view, std::string_view>;
@@ -65,6 +67,7 @@ class Catalogue {
   TypesByName records_;
   std::vector<const Type*> unnamed_enums_;
   TypesByName closures_;
+  NamedNumbers named_numbers_;
 };
 
 }  // namespace tickrec::types

@@ -22,8 +22,8 @@ bool has_storage(const Match& match) {
 }
 
 bool is_untyped(const Match* target) {
-  return target == nullptr || target->original().kind >= Kind::kCode ||
-         target->original().is_byte() || target->size(kOriginal) == 0;
+  return target == nullptr || target->original().kind >= Kind::kCode || target->is_of_bytes() ||
+         target->size(kOriginal) == 0;
 }
 
 // How much a leaf says of its bytes.
@@ -244,13 +244,15 @@ void Census::follow(const Pointer& pointer) {
                          : run->type == &target.match->original() ? target.match
                                                                   : matcher_(*run->type, 0);
   if (element != nullptr) {
-    const bool is_array = !block->is_for(run->type->size) ||
+    const bool is_array = world_.holds_several(*block, *run->type) ||
                           (run->address != target.address && element == target.match);
     target.is_inferred = is_array;
     if (is_array) target.first_index = 0;
     target.match = element;
     target.address = run->address;
-    target.count = target.capacity = is_array ? run->count : 1;
+    target.count = is_array ? run->count : 1;
+    // A short array of numbers that are all still zeros must keep its room if they are widened.
+    target.capacity = is_array || run->type->is_number() ? run->count : 1;
     return add(target);
   }
   if (target.match != nullptr) add(target);

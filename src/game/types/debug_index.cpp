@@ -56,6 +56,8 @@ void DebugIndex::visit(Dwarf_Die entry, const Scope& scope) {
   if (tag == DW_TAG_variable) {
     if (const Dwarf_Addr address = address_of(entry)) {
       variables[address] = {entry, scope.function};
+    } else if (const std::optional<Flag> flag = flag_of(entry)) {
+      variables[flag->address] = {entry, scope.function};
     } else if (const std::optional<uint64_t> offset = thread_local_offset_of(entry)) {
       thread_locals[*offset] = entry;
     } else if (has(entry, DW_AT_const_value)) {

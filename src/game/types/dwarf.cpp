@@ -1,6 +1,37 @@
 #include "game/types/dwarf.hpp"
 
+#include <span>
+
 namespace tickrec::types::dwarf {
+namespace {
+
+// A variable's, if it is one expression.
+struct Location {
+  explicit Location(Dwarf_Die variable) {
+    Dwarf_Op* first = nullptr;
+    size_t count = 0;
+    if (dwarf_attr(&variable, DW_AT_location, &attribute) != nullptr &&
+        dwarf_whatform(&attribute) == DW_FORM_exprloc &&
+        dwarf_getlocation(&attribute, &first, &count) == 0)
+      operations = {first, count};
+  }
+
+  // Zero if it does not start with one.
+  Dwarf_Addr first_address() const {
+    if (operations.front().atom == DW_OP_addr) return operations.front().number;
+    Dwarf_Addr address = 0;
+    if (Dwarf_Attribute own = attribute, indexed;
+        operations.front().atom == DW_OP_addrx &&
+        dwarf_getlocation_attr(&own, operations.data(), &indexed) == 0)
+      dwarf_formaddr(&indexed, &address);
+    return address;
+  }
+
+  Dwarf_Attribute attribute{};
+  std::span<Dwarf_Op> operations;
+};
+
+}  // namespace
 
 std::string_view name_of(Dwarf_Die die) {
   const char* name = dwarf_diename(&die);
@@ -60,29 +91,42 @@ Dwarf_Addr address_of(Dwarf_Die die) {
     Dwarf_Addr end = 0;
     return dwarf_ranges(&die, 0, &base, &address, &end) > 0 ? address : 0;
   }
-  Dwarf_Attribute location;
-  Dwarf_Op* operations = nullptr;
-  size_t count = 0;
-  if (dwarf_attr(&die, DW_AT_location, &location) == nullptr ||
-      dwarf_whatform(&location) != DW_FORM_exprloc ||
-      dwarf_getlocation(&location, &operations, &count) != 0 || count != 1) {
-    return 0;
+  const Location location(die);
+  return location.operations.size() == 1 ? location.first_address() : 0;
+}
+
+// Its location is: address, deref_size 1, difference, mul, first value, plus, stack_value.
+std::optional<Flag> flag_of(Dwarf_Die variable) {
+  const Location location(variable);
+  if (location.operations.size() < 2 || location.operations[1].atom != DW_OP_deref_size ||
+      location.operations[1].number != 1 || location.operations.back().atom != DW_OP_stack_value)
+    return std::nullopt;
+  Flag flag{location.first_address()};
+  for (const uint64_t is_set : {0, 1}) {
+    std::vector<uint64_t> stack{is_set};
+    for (const Dwarf_Op& next : location.operations.subspan(2, location.operations.size() - 3)) {
+      if (next.atom >= DW_OP_lit0 && next.atom <= DW_OP_lit31) {
+        stack.push_back(next.atom - DW_OP_lit0);
+      } else if (next.atom >= DW_OP_const1u && next.atom <= DW_OP_consts) {
+        stack.push_back(next.number);
+      } else if (next.atom == DW_OP_not) {
+        stack.back() = ~stack.back();
+      } else if ((next.atom == DW_OP_mul || next.atom == DW_OP_plus) && stack.size() > 1) {
+        const uint64_t operand = stack.back();
+        stack.pop_back();
+        stack.back() = next.atom == DW_OP_mul ? stack.back() * operand : stack.back() + operand;
+      } else {
+        return std::nullopt;
+      }
+    }
+    flag.values[is_set] = static_cast<int64_t>(stack.back());
   }
-  if (operations->atom == DW_OP_addr) return operations->number;
-  if (Dwarf_Attribute indexed; operations->atom == DW_OP_addrx &&
-                               dwarf_getlocation_attr(&location, operations, &indexed) == 0) {
-    dwarf_formaddr(&indexed, &address);
-  }
-  return address;
+  return flag;
 }
 
 std::optional<uint64_t> thread_local_offset_of(Dwarf_Die variable) {
-  Dwarf_Attribute location;
-  Dwarf_Op* operations = nullptr;
-  size_t count = 0;
-  if (dwarf_attr(&variable, DW_AT_location, &location) == nullptr ||
-      dwarf_whatform(&location) != DW_FORM_exprloc ||
-      dwarf_getlocation(&location, &operations, &count) != 0 || count != 2 ||
+  const std::span<Dwarf_Op> operations = Location(variable).operations;
+  if (operations.size() != 2 ||
       (operations[0].atom != DW_OP_const8u && operations[0].atom != DW_OP_const4u) ||
       (operations[1].atom != DW_OP_form_tls_address &&
        operations[1].atom != DW_OP_GNU_push_tls_address)) {

@@ -4,6 +4,7 @@
 #include <dwarf.h>
 #include <elfutils/libdw.h>
 
+#include <array>
 #include <optional>
 #include <string_view>
 #include <vector>
@@ -30,6 +31,12 @@ bool has_const_type(Dwarf_Die die);
 bool is_record(int tag);
 // Of a variable or a function. Zero if it has no fixed address.
 Dwarf_Addr address_of(Dwarf_Die die);
+// Clang keeps an integer that only ever has two values as a flag.
+struct Flag {
+  Dwarf_Addr address;
+  std::array<int64_t, 2> values;  // If it is clear, and if it is set.
+};
+std::optional<Flag> flag_of(Dwarf_Die variable);
 // Its place among the thread_local variables, if it is one.
 std::optional<uint64_t> thread_local_offset_of(Dwarf_Die variable);
 // The declaration that a function's or a class's definition completes, or else the entry itself.

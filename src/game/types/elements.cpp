@@ -43,9 +43,9 @@ class ContainerReader {
       case Kind::kForwardList:
         return chain(word(0, 8), 0, UINT64_MAX);
       case Kind::kString:
-        return run(word(0, 32), word(1, 32));
+        return run(word(0, 32), word(1, 32) * type_.character_bytes);
       case Kind::kStringView:
-        return run(word(1, 16), word(0, 16));
+        return run(word(1, 16), word(0, 16) * type_.character_bytes);
       default:
         TICKREC_ASSERT(type_.kind == Kind::kSpan);
         return run(word(0, 16), word(1, 16));

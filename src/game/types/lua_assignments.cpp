@@ -169,8 +169,14 @@ class Tracer {
     (is_shared ? found_.shared_slots : found_.own_slots).insert(slot);
   }
 
+  void note_possible_key(const Origin& origin) {
+    if (origin.text) found_.possible_keys.insert(*origin.text);
+  }
+
   void store(const Origin& table, const Origin& key, const Origin& value) {
     if (value.is_nil) return;
+    note_possible_key(key);
+    note_possible_key(value);
     const uint64_t slot = slot_of(table, key);
     note_slot(slot, table.is_shared && key.is_shared);
     if (!value.computed_from.contains(slot)) found_.keys.emplace(slot, key.text);
@@ -194,7 +200,7 @@ class Tracer {
         return;
       case kLoadConstant:
         at(a) = constant(wide);
-        return;
+        return note_possible_key(at(a));
       case kLoadNil:
         for (size_t i = a; i <= a + b; ++i) at(i) = of_constant({});
         return;

@@ -21,6 +21,8 @@ struct Assignments {
   // globals or upvalues lead to, and has the same number in any function.
   std::set<uint64_t> own_slots;
   std::set<uint64_t> shared_slots;
+  // The constant texts that it assigns to as keys, or has as values, which other code may use so.
+  std::set<std::string> possible_keys;
 };
 
 // Throws kDamaged.

@@ -12,7 +12,16 @@ namespace {
 
 bool is_sequence(const Type& type) { return type.is_container() && !type.is_table(); }
 
+// Such as "std::ratio<1, 1000>", of a std::chrono::duration. Empty for any other type.
+std::string_view unit_of(const Type& type) {
+  const std::string_view name = type.name;
+  const size_t begin = name.starts_with("duration<") ? name.find("std::ratio<") : name.npos;
+  return begin != name.npos ? name.substr(begin, name.find('>', begin) - begin) : "";
+}
+
 bool are_compatible(const Type& original, const Type& patched) {
+  if (original.character_bytes != patched.character_bytes || unit_of(original) != unit_of(patched))
+    return false;
   if (original.is_number() || original.is_pointer() || original.is_string() ||
       original.is_table() || is_sequence(original)) {
     return original.is_number() == patched.is_number() &&
@@ -40,6 +49,18 @@ void take_in(Match& parent, const Match& embedded) {
 
 // The nth anonymous union of one goes with the nth of the other.
 const Field* namesake_of(const Field& field, const Type& holder, const Type& other) {
+  // A patch may hide a base's member, or stop hiding it.
+  const auto is_it = [&](const Field& candidate, const Field& wanted) {
+    return !wanted.name.empty() && candidate.declarer == wanted.declarer &&
+           candidate.plain_name() == wanted.plain_name();
+  };
+  for (const Field& candidate : other.fields) {
+    if (candidate.name != field.name && is_it(candidate, field)) return &candidate;
+    if (candidate.name == field.name && candidate.declarer != field.declarer) {
+      const auto is_theirs = [&](const Field& ours) { return is_it(ours, candidate); };
+      if (std::ranges::any_of(holder.fields, is_theirs)) return nullptr;
+    }
+  }
   auto rank = std::count_if(holder.fields.data(), &field,
                             [&](const Field& earlier) { return earlier.name == field.name; });
   for (const Field& candidate : other.fields) {
@@ -172,11 +193,12 @@ const Match& Matches::match(const Type& original, const Type& patched) {
 
   made.is_compatible = are_compatible(original, patched);
   made.must_move = original.size != patched.size || moved_.contains(original.name);
-  made.same_bytes = !made.must_move && original.kind == patched.kind &&
-                    original.bit_count == patched.bit_count &&
-                    original.first_bit == patched.first_bit;
+  made.same_bytes =
+      !made.must_move && original.kind == patched.kind && original.bit_count == patched.bit_count &&
+      original.first_bit == patched.first_bit && original.flag_values == patched.flag_values;
   made.is_plain = original.is_number() || original.is_storage() || original.kind == Kind::kStruct ||
                   original.kind == Kind::kArray;
+  made.same_bytes = made.same_bytes && made.is_compatible;
   if (!made.is_compatible) return made;
   if (original.is_number()) {
     made.same_bytes = made.same_bytes && keeps_its_numbers(original, patched);

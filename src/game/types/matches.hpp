@@ -40,6 +40,8 @@ struct Match {
   const Type& original() const { return *types[kOriginal]; }
   const Type& patched() const { return *types[kPatched]; }
   uint64_t size(Side side) const { return types[side]->size; }
+  // Whether an array of these may hold values of any type.
+  bool is_of_bytes() const { return original().is_byte() && size(kPatched) == 1; }
   // Whether a struct's first word stays as it is, as a link between free slots must.
   bool keeps_first_word() const;
   bool is_new(const Field& field, Side side) const;  // Or gone, if it is the original's.

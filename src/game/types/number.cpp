@@ -1,8 +1,10 @@
 #include "game/types/number.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <cmath>
 #include <cstring>
+#include <set>
 
 namespace tickrec::types {
 namespace {
@@ -13,6 +15,7 @@ using Bits = unsigned __int128;
 uint64_t bits_in(const Type& type) { return type.bit_count != 0 ? type.bit_count : 8 * type.size; }
 
 Wide integer_in(const Type& type, BytesView bytes) {
+  if (type.flag_values) return (*type.flag_values)[bytes.front() & 1];
   Bits bits = 0;
   bytes.copy(reinterpret_cast<char*>(&bits), type.size);
   const uint64_t unused = 8 * sizeof bits - bits_in(type);
@@ -23,6 +26,10 @@ Wide integer_in(const Type& type, BytesView bytes) {
 }
 
 bool write_integer(const Type& type, Wide value, char* to) {
+  if (type.flag_values) {
+    *to = static_cast<char>(value == type.flag_values->back());
+    return integer_in(type, {to, type.size}) == value;
+  }
   Bits bits = 0;
   std::memcpy(&bits, to, type.size);
   const Bits mask = ((Bits{1} << bits_in(type)) - 1) << type.first_bit;
@@ -36,9 +43,21 @@ double real_in(const Type& type, BytesView bytes) {
   return type.size == 4 ? ByteReader(bytes).fixed<float>() : ByteReader(bytes).fixed<double>();
 }
 
-std::optional<int64_t> renumber_enumerator(const Type& from, const std::string& name, int64_t value,
-                                           const Type& to) {
-  if (const int64_t* number = to.enumerator_value(name)) return *number;
+std::optional<int64_t> renumber_enumerator(const Type& from, int64_t value, const Type& to) {
+  std::set<int64_t> numbers;
+  for (const auto& [name, its_value] : from.enumerators) {
+    if (const int64_t* number = its_value == value ? to.enumerator_value(name) : nullptr)
+      numbers.insert(*number);
+  }
+  if (numbers.size() > 1) {
+    // A name such as FIRST_MONSTER has gone on to mark another enumerator.
+    for (const auto& [name, number] : to.enumerators) {
+      const int64_t* before = from.enumerator_value(name);
+      if (before == nullptr || *before != value) numbers.erase(number);
+    }
+    if (numbers.size() != 1) return std::nullopt;
+  }
+  if (!numbers.empty()) return *numbers.begin();
   // One that was renamed keeps its number, unless that now means another of the old names.
   const std::string* successor = to.enumerator_name(value);
   if (successor != nullptr && from.enumerator_value(*successor) != nullptr) return std::nullopt;
@@ -60,18 +79,37 @@ bool is_of_flags(const Type& type) {
 
 std::optional<int64_t> renumber(const Type& from, int64_t value, const Type& to) {
   if (from.kind != Kind::kEnum || to.kind != Kind::kEnum) return value;
-  if (const std::string* name = from.enumerator_name(value))
-    return renumber_enumerator(from, *name, value, to);
+  if (from.enumerator_name(value) != nullptr) return renumber_enumerator(from, value, to);
   if (value < 0 || !is_of_flags(from)) return value;
   int64_t flags = 0;
   for (uint64_t rest = value; rest != 0; rest &= rest - 1) {
     const auto bit = static_cast<int64_t>(rest & -rest);
     const std::string* name = from.enumerator_name(bit);
-    const std::optional<int64_t> moved = name ? renumber_enumerator(from, *name, bit, to) : bit;
+    const std::optional<int64_t> moved = name ? renumber_enumerator(from, bit, to) : bit;
     if (!moved || !std::has_single_bit(static_cast<uint64_t>(*moved))) return value;
     flags |= *moved;
   }
   return flags;
+}
+
+bool share_a_name(const Type& from, int64_t value, const Type& to, int64_t other) {
+  return std::ranges::any_of(from.enumerators, [&](const auto& enumerator) {
+    const int64_t* number =
+        enumerator.second == value ? to.enumerator_value(enumerator.first) : nullptr;
+    return number != nullptr && *number == other;
+  });
+}
+
+int64_t integer_of(const Type& type, BytesView bytes) {
+  return static_cast<int64_t>(integer_in(type, bytes));
+}
+
+Type as_flag(Type integer, std::array<int64_t, 2> values) {
+  for (int64_t& value : values)  // Debug information has a negative one as unsigned.
+    value = integer_of(integer, {reinterpret_cast<const char*>(&value), integer.size});
+  integer.flag_values = values;
+  integer.size = integer.alignment = 1;
+  return integer;
 }
 
 Scalar decode_number(const Type& type, BytesView bytes) {

@@ -1,6 +1,7 @@
 #include "game/types/program.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "game/types/schema_reader.hpp"
 
@@ -39,14 +40,45 @@ const Program::NamedGlobals& Program::named_globals() const {
       if (!is_outside && !is_tools_own(symbol) && types().global(symbol) != nullptr)
         named_globals_.emplace_back(path_name(symbol), &symbol);
     }
+    tell_namesakes_apart();
   });
   return named_globals_;
 }
 
+// Not constants, of which each source file may have its own copy.
+void Program::tell_namesakes_apart() const {
+  std::map<std::string, int> variables;
+  for (const auto& [name, symbol] : named_globals_)
+    variables[name] += types().global(*symbol)->is_const ? 0 : 1;
+  std::set<std::string> taken;
+  for (auto& [name, symbol] : named_globals_) {
+    const int namesakes = variables[name] - (types().global(*symbol)->is_const ? 0 : 1);
+    if (namesakes == 0) continue;
+    const std::string& function = types().global(*symbol)->function;
+    const bool is_cs_static = !function.empty() && !is_function_static(*symbol);
+    const std::string scope(is_cs_static ? function
+                                         : symbol->source.substr(0, symbol->source.find('.')));
+    if (!scope.empty()) name.insert(0, scope + "::");
+    while (!taken.insert(name).second) name += '_';
+    told_apart_[symbol] = name;
+  }
+}
+
+std::string Program::path_of(const elf::Symbol& global) const {
+  named_globals();
+  const auto found = told_apart_.find(&global);
+  return found != told_apart_.end() ? found->second : path_name(global);
+}
+
 bool is_tools_own(const elf::Symbol& global) {
-  constexpr std::array kPrefixes{"_ZT",          "_ZG",      "_ZSt",   "_ZNSt",
-                                 "_ZZNSt",       "_ZZNKSt",  "__",     "_ZN7tickrec",
-                                 "_ZZN7tickrec", "tickrec_", "CSWTCH."};
+  // In the world, the compiler gives such names to the game's own literals and temporaries too.
+  if (global.address < ingame::kGlobalsAddress &&
+      (global.name.starts_with("__") || global.name.starts_with("_ZG")))
+    return true;
+  constexpr std::array kPrefixes{
+      "_ZT",         "_ZGV",         "_ZSt",     "_ZNSt",   "_ZZNSt",       "_ZZNKSt",
+      "_ZN7tickrec", "_ZZN7tickrec", "tickrec_", "CSWTCH.", "__dso_handle", "__wrap_",
+      "__gcov",      "__llvm",       "__prof",   "__asan",  "__odr_asan",   "__sancov"};
   return std::ranges::any_of(kPrefixes,
                              [&](const char* prefix) { return global.name.starts_with(prefix); });
 }
@@ -60,7 +92,9 @@ std::string path_name(const elf::Symbol& global) {
   // Leaves out parameters, "(anonymous namespace)" and "[abi:cxx11]", and the ".3" of C's statics.
   std::string name;
   int depth = 0;
-  for (const char c : elf::demangle(global.name.substr(0, global.name.find('.')))) {
+  // Clang's own names start with a dot.
+  const std::string_view own = global.name.substr(global.name.starts_with('.') ? 1 : 0);
+  for (const char c : elf::demangle(own.substr(0, own.find('.')))) {
     if (c == '(' || c == '[') ++depth;
     if (depth == 0 && (c != ':' || !(name.empty() || name.ends_with("::")))) name += c;
     if (c == ')' || c == ']') --depth;

@@ -35,11 +35,15 @@ class Program {
   std::optional<std::string_view> literal_at(uint64_t address) const;
   // The globals that lie in the world.
   std::span<const elf::Symbol> globals() const;
-  // The game's own globals and constants whose types are known, by path_name().
+  // The game's own globals and constants whose types are known, by path_of().
   using NamedGlobals = std::vector<std::pair<std::string, const elf::Symbol*>>;
   const NamedGlobals& named_globals() const;
+  // Its path_name(). If another global has that too, its file comes first, as in "lift::timer".
+  std::string path_of(const elf::Symbol& global) const;
 
  private:
+  void tell_namesakes_apart() const;
+
   elf::File file_;
   game::Definition definition_;
   std::deque<Type> described_;
@@ -48,6 +52,7 @@ class Program {
   mutable std::optional<Catalogue> types_;
   mutable std::once_flag has_named_globals_;
   mutable NamedGlobals named_globals_;
+  mutable std::map<const elf::Symbol*, std::string> told_apart_;
 };
 
 // Such as "zoo::feed(Animal&)" or "the asset maps/dunes.bin".

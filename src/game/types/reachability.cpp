@@ -19,8 +19,42 @@ constexpr uint64_t kWordBytes = 8;
 constexpr uint64_t kLineBytes = 64;  // A step's changes come as whole lines.
 // As many arenas as a world has pages. It ends a damaged list.
 constexpr uint64_t kMostRecords = (ingame::kWorldLimitAddress - kWorldAddress) / kPageBytes;
+// A std::string is a pointer to its text, a length, and then the text itself if that is short.
+constexpr uint64_t kStringBytes = 32, kShortTextBytes = 16;
+
+// The innermost part of a value that has this byte. Its type is null for padding.
+Run part_at(const Run& value, uint64_t address) {
+  const Type& type = *value.type;
+  const uint64_t offset = address - value.address;
+  if (type.kind == Kind::kArray && !type.is_storage())
+    return part_at({type.element, address - offset % type.element->size}, address);
+  if (type.kind != Kind::kStruct || type.is_partial || type.fields.empty()) return value;
+  for (const Field& field : type.fields) {
+    if (offset - field.offset < field.type->size)
+      return part_at({field.type, value.address + field.offset}, address);
+  }
+  return {};
+}
 
 }  // namespace
+
+// A float, padding or a short text, whatever it looks like.
+bool Reachability::is_data(uint64_t address) const {
+  const std::optional<Run> value = value_at_(address);
+  if (!value) return false;
+  const Run part = part_at(*value, address);
+  return part.type == nullptr || part.type->kind == Kind::kFloat ||
+         (part.type->kind == Kind::kString && address >= part.end() - kShortTextBytes);
+}
+
+bool Reachability::is_text(const Block& block) const {
+  return any_pointer_to({block.payload, 1}, [&](uint64_t address) {
+    const std::optional<Run> value = value_at_(address);
+    const Run part = value ? part_at(*value, address) : Run();
+    return part.type != nullptr && part.type->kind == Kind::kString &&
+           address == part.end() - kStringBytes;
+  });
+}
 
 // Most of a large world is free memory, or maps and the like.
 void Reachability::note_everything(const std::function<bool(uint64_t page)>& is_followed) {
@@ -123,9 +157,9 @@ bool Reachability::has_way_to(const Block& block) {
   answers_[block.payload] = false;
   for (size_t i = 0; i < visits.size(); ++i) {
     const bool is_found = any_pointer_to(Block(visits[i].block), [&](uint64_t address) {
-      if (address < heap_begin || is_known_(address, kWordBytes)) return true;
+      if (address < heap_begin || is_known_(address, kWordBytes)) return !is_data(address);
       const std::optional<Block> holder = world_.blocks().target_of(address);
-      if (!holder || is_spare_capacity(*holder, address)) return false;
+      if (!holder || is_spare_capacity(*holder, address) || is_text(*holder)) return false;
       if (is_known_(holder->payload, holder->size)) return true;
       const auto [answer, is_new] = answers_.try_emplace(holder->payload, false);
       if (is_new) visits.push_back({*holder, i});

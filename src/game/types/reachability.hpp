@@ -18,9 +18,11 @@ class Reachability {
  public:
   // Whether the caller has reached any of these bytes.
   using IsKnown = std::function<bool(uint64_t address, uint64_t size)>;
+  // The declared value that has this byte, if the caller knows of one.
+  using ValueAt = std::function<std::optional<Run>(uint64_t address)>;
 
-  Reachability(TypedWorld& world, IsKnown is_known)
-      : world_(world), is_known_(std::move(is_known)) {}
+  Reachability(TypedWorld& world, IsKnown is_known, ValueAt value_at)
+      : world_(world), is_known_(std::move(is_known)), value_at_(std::move(value_at)) {}
 
   // One of these must follow every change to the world, or to what is known. The caller says of a
   // page whether it has itself followed any word there that looks like a pointer.
@@ -43,12 +45,15 @@ class Reachability {
   void note_line(uint64_t address, Line& line);
   bool is_current(Pointer pointer) const;
   bool any_pointer_to(const Block& block, const std::function<bool(uint64_t address)>& holds) const;
+  bool is_data(uint64_t address) const;
+  bool is_text(const Block& block) const;
   bool has_way_to(const Block& block);
   bool is_runtimes_record(const Block& block) const;
   bool is_spare_capacity(const Block& block, uint64_t address) const;
 
   TypedWorld& world_;
   const IsKnown is_known_;
+  const ValueAt value_at_;
   RangeIndex<Pointer> pointers_;
   std::vector<std::vector<Line>> lines_;        // Of each page that has had a pointer.
   std::unordered_map<uint64_t, bool> answers_;  // By payload, since the last change.

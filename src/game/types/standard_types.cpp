@@ -107,8 +107,13 @@ bool TypeReader::fill_standard(Type& type, Dwarf_Die entry) {
     point_to(type, is_of_arrays ? *first : parameters.front());
     return true;
   }
-  if (!first || (type.is_string() && number_of(*first, DW_AT_byte_size) != 1)) return false;
-  if (type.is_string()) return true;
+  if (!first) return false;
+  if (type.is_string()) {
+    const uint64_t bytes = number_of(*first, DW_AT_byte_size);
+    if (bytes != 1 && bytes != 2 && bytes != 4) return false;
+    type.character_bytes = bytes;
+    return true;
+  }
   if (kind == Kind::kVector && name_of(*first) == "bool") {
     type.kind = Kind::kBits;
     return true;

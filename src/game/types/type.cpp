@@ -70,6 +70,9 @@ std::string describe(const Type& type) {
                               "foreign struct",
                               "Lua state"};
   static_assert(kKinds.size() == static_cast<size_t>(Kind::kLuaState) + 1);
+  if (type.flag_values)
+    return fmt::format("flag for {} or {}", type.flag_values->front(), type.flag_values->back());
+  if (type.name.starts_with("duration<") || type.character_bytes > 1) return type.name;
   return fmt::format("{} of {} bytes", kKinds.at(static_cast<size_t>(type.kind)), type.size);
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -54,6 +56,13 @@ struct Field {
   std::string name;  // Empty for an anonymous union.
   uint64_t offset = 0;
   const Type* type = nullptr;
+  std::string declarer;  // The class that it is a member of, which may be a base.
+
+  // Its name is like "Entity::timer" if the plain one means another member, or none.
+  std::string_view plain_name() const {
+    const bool is_qualified = !declarer.empty() && name.starts_with(declarer + "::");
+    return std::string_view(name).substr(is_qualified ? declarer.size() + 2 : 0);
+  }
 };
 
 // A type of a game's, from its debug information or its schema.
@@ -69,6 +78,9 @@ struct Type {
 
   uint8_t bit_count = 0;  // Of a bit-field, whose `size` is the bytes that it touches.
   uint8_t first_bit = 0;
+  // If the compiler keeps an integer as a flag: what it is when that is clear, and when it is set.
+  std::optional<std::array<int64_t, 2>> flag_values;
+  uint8_t character_bytes = 1;  // Of a string.
   bool is_character = false;    // A plain char.
   bool is_polymorphic = false;  // It starts with a pointer to a vtable.
   bool is_partial = false;      // Its padding may be members that its description leaves out.
@@ -104,7 +116,8 @@ struct Type {
   }
   // A char, a uint8_t or a std::byte, of which an array may hold values of any type.
   bool is_byte() const {
-    return size == 1 && bit_count == 0 && is_number() && kind != Kind::kBool && enumerators.empty();
+    return size == 1 && bit_count == 0 && is_number() && kind != Kind::kBool &&
+           enumerators.empty() && !flag_values;
   }
   // Whether nothing says what its bytes are.
   bool is_storage() const {

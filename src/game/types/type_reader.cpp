@@ -15,8 +15,18 @@ namespace {
 
 constexpr uint64_t kWordBytes = 8;
 
-// Two bases may each have a member of one name.
+// As in C++, a class's own member hides a base's, and a name that two bases have means neither's.
 void add_field(Type& record, Field field) {
+  const std::string plain(field.plain_name());
+  const auto qualify = [&](Field& hidden) {
+    if (hidden.name == plain && !hidden.declarer.empty() && hidden.declarer != record.name)
+      hidden.name = hidden.declarer + "::" + plain;
+  };
+  for (Field& other : record.fields) {
+    if (plain.empty() || other.plain_name() != plain || field.name != plain) continue;
+    qualify(other);
+    qualify(field);
+  }
   while (!field.name.empty() && record.field(field.name) != nullptr) field.name += '_';
   record.fields.push_back(std::move(field));
 }
@@ -211,14 +221,14 @@ bool TypeReader::add_member(Type& record, Dwarf_Die member) {
   }
   const bool is_base = tag_of(member) == DW_TAG_inheritance;
   if (type->kind != Kind::kStruct || (!is_base && !name.empty())) {
-    add_field(record, {is_base ? "base" : name, offset, type});
+    add_field(record, {is_base ? "base" : name, offset, type, record.name});
     return true;
   }
   if (is_base) record.bases.push_back({"", offset, type});
   for (const Field& base : type->bases)
     record.bases.push_back({"", offset + base.offset, base.type});
   for (const Field& field : type->fields)
-    add_field(record, {field.name, offset + field.offset, field.type});
+    add_field(record, {field.name, offset + field.offset, field.type, field.declarer});
   record.is_polymorphic = record.is_polymorphic || type->is_polymorphic;
   record.has_destructor = record.has_destructor || type->has_destructor;
   return !type->is_partial;

@@ -111,6 +111,11 @@ const std::vector<const Type*>& TypedWorld::holders_of(const Type& member, uint6
   return known->second;
 }
 
+bool TypedWorld::holds_several(const Block& block, const Type& type) const {
+  return !block.is_for(type.size) ||
+         !is_zeroes(bytes(block.payload + type.size, block.size - type.size));
+}
+
 std::optional<Run> TypedWorld::contents_of(const Block& block, const Type& type, uint64_t address) {
   const uint64_t offset = address - block.payload;
   if (type.size == 0 || flexible_array_of(type) != nullptr) return std::nullopt;

@@ -36,6 +36,8 @@ class TypedWorld : public WorldView {
   // of them, or the one struct that has such a member there and fills the block. Nothing if none of
   // those would account for the block, or several would.
   std::optional<Run> contents_of(const Block& block, const Type& type, uint64_t address);
+  // Whether a block of such values has more than one, as far as its size or its bytes show.
+  bool holds_several(const Block& block, const Type& type) const;
 
  private:
   struct Vtable {

@@ -1,6 +1,7 @@
 #include "game/types/value.hpp"
 
 #include <algorithm>
+#include <filesystem>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
@@ -26,6 +27,17 @@ bool is_list(const Type& type) {
 
 // The compiler's pointer to a vtable is no field of the game's.
 bool is_shown(const Field& field) { return !field.name.starts_with("_vptr"); }
+
+template <typename Character>
+std::string as_utf8(BytesView bytes) {
+  std::basic_string<Character> text(bytes.size() / sizeof(Character), 0);
+  bytes.copy(reinterpret_cast<char*>(text.data()), bytes.size());
+  try {
+    return std::filesystem::path(text).string();
+  } catch (const std::filesystem::filesystem_error&) {
+    return "bytes " + to_hex(bytes);  // It is not Unicode.
+  }
+}
 
 }  // namespace
 
@@ -123,9 +135,19 @@ Value Value::target() const {
   const std::optional<Block> block = world.blocks().at(target);
   const std::optional<Run> run = block ? world.contents_of(*block, *element, target) : std::nullopt;
   if (!run || block->is_for(run->type->size)) return part(run ? *run->type : *element, target);
-  return part(shared_->arrays.emplace_back(
-                  Type{.kind = Kind::kArray, .size = run->end() - target, .element = element}),
-              target);
+  Value list = part(shared_->arrays.emplace_back(Type{
+                        .kind = Kind::kArray, .size = run->end() - target, .element = element}),
+                    target);
+  const auto could_end_at = [&](uint64_t count) {
+    const uint64_t bytes = count * element->size;
+    return block->is_for(bytes) && is_zeroes(world.bytes(target + bytes, element->size));
+  };
+  while (could_end_at(run->count - list.spare_elements_ - 1)) ++list.spare_elements_;
+  return list;
+}
+
+uint64_t Value::spare_elements() const {
+  return form() == Form::kPointer ? target().spare_elements_ : spare_elements_;
 }
 
 bool Value::leads_first() const { return shared_->places().is_first_route(address_); }
@@ -146,8 +168,13 @@ Scalar Value::scalar() const {
   if (lua_) return lua::Reader(world).scalar(*lua_);
   const BytesView own = world.bytes(address_, type_->size);
   if (type_->is_number()) return decode_number(*type_, own);
-  if (type_->is_string())
-    return std::string(elements().count > 0 ? world.bytes(elements().first, elements().count) : "");
+  if (type_->is_string()) {
+    const BytesView text =
+        elements().count > 0 ? world.bytes(elements().first, elements().count) : "";
+    return type_->character_bytes == sizeof(char16_t)   ? as_utf8<char16_t>(text)
+           : type_->character_bytes == sizeof(char32_t) ? as_utf8<char32_t>(text)
+                                                        : std::string(text);
+  }
   if (type_->kind == Kind::kText) return std::string(own.substr(0, own.find_last_not_of('\0') + 1));
   if (type_->kind == Kind::kOptional || type_->kind == Kind::kVariant) return {};
   if (!type_->is_pointer() && type_->kind != Kind::kFunction)

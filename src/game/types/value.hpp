@@ -52,6 +52,9 @@ class Value {
   // `second`.
   uint64_t size() const;
   std::optional<Value> element(uint64_t index) const;
+  // Of an array that a plain pointer starts: how many of its last elements, which are zeros, may be
+  // only what its block was rounded up by.
+  uint64_t spare_elements() const;
 
   // Such as "enemies[412].shield_steps"; empty for this value. Throws kInvalid if the path is
   // malformed or names no field, with the fields that there are. Returns nothing if the path is
@@ -90,6 +93,7 @@ class Value {
   std::optional<lua::Value> lua_;
   std::optional<bool> bit_;  // Of a vector<bool>.
   bool is_root_ = false;
+  uint64_t spare_elements_ = 0;
   uint64_t alternatives_ = 0;  // A digest of those of the variants that it stands for.
   mutable std::shared_ptr<const Elements> elements_;  // Only if they lie side by side.
 };

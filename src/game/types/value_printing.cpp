@@ -87,6 +87,14 @@ class Printer {
   struct Parts {
     std::vector<std::pair<std::string, Result>> shown;
     uint64_t left_out = 0;
+    uint64_t spare = 0;
+
+    // Empty if nothing follows those that are shown.
+    std::string rest() const {
+      if (spare == 0) return left_out > 0 ? fmt::format("... {} more", left_out) : "";
+      return left_out > 0 ? fmt::format("... {} to {} more", left_out, left_out + spare)
+                          : fmt::format("... up to {} more, all zeros", spare);
+    }
   };
 
  private:
@@ -99,7 +107,7 @@ class Printer {
                             const Join& join) {
     const bool is_list = value.form() == Value::Form::kList;
     const std::vector<Value::Named> fields = is_list ? std::vector<Value::Named>() : value.fields();
-    const uint64_t count = is_list ? value.size() : fields.size();
+    const uint64_t count = is_list ? value.size() - value.spare_elements() : fields.size();
     const bool may_be_cut = value.form() != Value::Form::kStruct;
     holders_.emplace_back(value.address(), &value.type());
     Parts<Result> parts;
@@ -113,6 +121,7 @@ class Printer {
     }
     holders_.pop_back();
     parts.left_out = count - parts.shown.size();
+    if (is_list) parts.spare = value.spare_elements();
     return parts;
   }
 
@@ -132,7 +141,7 @@ std::string join_texts(bool is_list, const Printer::Parts<std::string>& parts) {
   std::vector<std::string> texts;
   for (const auto& [name, text] : parts.shown)
     texts.push_back((is_list ? "" : printable(name) + ": ") + text);
-  if (parts.left_out > 0) texts.push_back(fmt::format("... {} more", parts.left_out));
+  if (!parts.rest().empty()) texts.push_back(parts.rest());
   const std::string inside = fmt::format("{}", fmt::join(texts, ", "));
   return is_list ? '[' + inside + ']' : '{' + inside + '}';
 }
@@ -141,8 +150,7 @@ Json join_json(bool is_list, Printer::Parts<Json> parts) {
   Json json = is_list ? Json::array() : Json::object();
   for (auto& [name, part] : parts.shown)
     (is_list ? json.emplace_back() : json[name]) = std::move(part);
-  if (parts.left_out > 0)
-    (is_list ? json.emplace_back() : json["..."]) = fmt::format("... {} more", parts.left_out);
+  if (!parts.rest().empty()) (is_list ? json.emplace_back() : json["..."]) = parts.rest();
   return json;
 }
 

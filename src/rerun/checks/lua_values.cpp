@@ -123,6 +123,16 @@ const Part& list_argument(lua_State* lua) {
   return part;
 }
 
+uint64_t length_of(const Value& list) {
+  if (const uint64_t spare = list.spare_elements(); spare > 0) {
+    fail(Cause::kInvalid,
+         "this array has {} to {} elements: a plain pointer does not keep its length. Loop up to "
+         "the game's own count",
+         list.size() - spare, list.size());
+  }
+  return list.size();
+}
+
 int index_part(lua_State* lua) {
   if (const auto large = large_unsigned(lua, 2); large || lua_type(lua, 2) == LUA_TNUMBER) {
     const Part& list = list_argument(lua);
@@ -144,7 +154,7 @@ int index_part(lua_State* lua) {
 }
 
 int length_of_part(lua_State* lua) {
-  lua_pushinteger(lua, static_cast<lua_Integer>(list_argument(lua).as_list().size()));
+  lua_pushinteger(lua, static_cast<lua_Integer>(length_of(list_argument(lua).as_list())));
   return 1;
 }
 
@@ -174,7 +184,7 @@ int next_element(lua_State* lua) {
   if (lua_istable(lua, 1)) return lua_geti(lua, 1, index) == LUA_TNIL ? 0 : 2;
   const Part& list = list_argument(lua);
   const bool is_table = list.as_list().form() == Value::Form::kTable;
-  if (!is_table && static_cast<uint64_t>(index) >= list.as_list().size()) return 0;
+  if (!is_table && static_cast<uint64_t>(index) >= length_of(list.as_list())) return 0;
   const std::optional<Value> element = list.as_list().element(index);
   push_value(lua, element, list.step);
   return element ? 2 : 0;
@@ -196,8 +206,9 @@ int unpack(lua_State* lua) {
     const Value& list = list_argument(lua).as_list();
     const lua_Integer start = list.form() == Value::Form::kTable ? 1 : 0;
     const lua_Integer first = luaL_optinteger(lua, 2, start);
-    const lua_Integer last =
-        luaL_optinteger(lua, 3, start + static_cast<lua_Integer>(list.size()) - 1);
+    const lua_Integer last = lua_isnoneornil(lua, 3)
+                                 ? start + static_cast<lua_Integer>(length_of(list)) - 1
+                                 : luaL_checkinteger(lua, 3);
     lua_settop(lua, 1);
     lua_pushinteger(lua, first);
     lua_pushinteger(lua, last);

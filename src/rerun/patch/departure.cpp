@@ -39,11 +39,12 @@ std::optional<Departure> departure_in(const types::Differences& found, Step step
 
 std::optional<Departure> first_departure(Replay& original, const Bytes& other,
                                          const std::vector<std::string>& ignored_paths,
-                                         const MayPlay& may_play) {
+                                         const MayPlay& may_play, std::set<std::string>* guesses) {
   Replay second(original, other);
   second.go_on();
   try {
-    second.take_over(original);
+    const types::HandOver::Outcome outcome = second.take_over(original);
+    if (guesses != nullptr) *guesses = outcome.guesses;
   } catch (const Error& error) {
     if (error.cause() != Cause::kRefused) throw;
     return Departure{fmt::format("cannot start ({})", printable(error.what()))};

@@ -17,9 +17,11 @@ using MayPlay = std::function<bool(Step)>;
 
 // Starts `other`, which is the library that `original` was given, from the original's first step,
 // and plays both to their last. Nothing if they agree to the end, or both stop in one step.
+// `guesses` gets those of the hand-over.
 std::optional<Departure> first_departure(Replay& original, const Bytes& other,
                                          const std::vector<std::string>& ignored_paths,
-                                         const MayPlay& may_play = {});
+                                         const MayPlay& may_play = {},
+                                         std::set<std::string>* guesses = nullptr);
 // The same, for builds that `both` has found to agree so far.
 std::optional<Departure> next_departure(Replay& original, Replay& other, SideBySide& both,
                                         const MayPlay& may_play = {});

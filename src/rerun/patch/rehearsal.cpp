@@ -3,6 +3,7 @@
 #include "base/readings.hpp"
 #include "base/text.hpp"
 #include "game/hand_over/births.hpp"
+#include "game/hand_over/untyped_memory.hpp"
 #include "rerun/patch/departure.hpp"
 
 namespace tickrec::rerun {
@@ -26,6 +27,21 @@ Bytes joins_of_those_present(const std::deque<StepRecord>& steps) {
     }
   }
   return joins;
+}
+
+// A new room has not saved all that an old one does.
+std::optional<Doubt> doubt_about_untested(const std::set<std::string>& guesses,
+                                          const std::set<std::string>& tested) {
+  for (const std::string& place : guesses) {
+    if (place == types::kNewSavedState)
+      return Doubt{"the patch changes its save callback, and may misread what the original saved."};
+    if (!tested.contains(place)) {
+      return Doubt{fmt::format(
+          "the patch changes types, and nothing shows in what shape {} holds them, if it does.",
+          place)};
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -72,34 +88,56 @@ types::FirstValues learn_first_values(const Replay& original, const Replay& patc
 }
 
 std::optional<Doubt> rehearse_hand_over(Recording& recording, const Snapshot& handed_over,
-                                        const Trial& trial) {
+                                        const Trial& trial, const std::set<std::string>& guesses,
+                                        std::optional<Step> departs) {
   const format::SessionInfo session = recording.session();
-  const std::deque<StepRecord> steps = steps_to_rehearse(recording, trial.steps.last);
+  std::optional<std::deque<StepRecord>> all_steps;
+  if (departs && !trial.first_step_is_chosen && can_replay_from_step_0(recording, *departs))
+    all_steps = read_first_steps(recording, *departs);
+  const bool plays_all = all_steps.has_value();
+  const std::deque<StepRecord> steps =
+      plays_all ? *std::move(all_steps) : steps_to_rehearse(recording, trial.steps.last);
   const ReplayOptions options = options_for(trial);
   const auto open_room = [&](Step last) {
     NewRoom room{session.seed(), handed_over.library, LogCursor(steps), handed_over.program};
     return std::make_unique<Replay>(session, std::move(room), last, options, &*trial.patched);
   };
-  const auto departure_in = [&](Replay& original) {
-    return first_departure(original, *trial.patched, trial.ignored_paths);
-  };
   const std::unique_ptr<Replay> whole = open_room(steps.back().step);
-  if (const auto departure = departure_in(*whole); departure && departure->is_unsettled)
-    return Doubt{fmt::format("the patch changes types, and in a new room it {}.", departure->what)};
+  Step reached(0);
+  const std::optional<Departure> own =
+      first_departure(*whole, *trial.patched, trial.ignored_paths, [&](Step step) {
+        reached = step;
+        if (plays_all && trial.progress) trial.progress(step, {Step(0), *departs});
+        return true;
+      });
+  if (own && own->is_unsettled)
+    return Doubt{fmt::format("the patch changes types, and in a new room it {}.", own->what)};
+  if (plays_all && reached > handed_over.step) {
+    if (reached == departs && (own || !whole->at_end())) return std::nullopt;
+    return Doubt{
+        fmt::format("the patch first changes step {} if it takes the world over, but not in a "
+                    "world of its own.",
+                    *departs)};
+  }
   const Step agreed = whole->step() - 1;
   const Step middle(agreed.number() / 2);
-  if (middle == Step(0)) return std::nullopt;
+  if (middle == Step(0)) return doubt_about_untested(guesses, {});
 
   const std::unique_ptr<Replay> first_half = open_room(middle);
-  departure_in(*first_half);
+  first_departure(*first_half, *trial.patched, trial.ignored_paths);
   Snapshot start = first_half->snapshot(middle);
   start.first_values = handed_over.first_values;
   Replay second_half(session, std::move(start), agreed, options, &*trial.patched);
-  const std::optional<Departure> departure = departure_in(second_half);
-  if (!departure) return std::nullopt;
+  std::set<std::string> tested;
+  const std::optional<Departure> departure =
+      first_departure(second_half, *trial.patched, trial.ignored_paths, {}, &tested);
+  if (!departure) return doubt_about_untested(guesses, tested);
   return Doubt{fmt::format(
-      "the patch needs what its new fields would have held by now. In a new room it plays as the "
-      "original does, but if it takes that room over it {}.",
+      "the patch {}. In a new room it plays as the original does, but if it takes that room over "
+      "it "
+      "{}.",
+      handed_over.first_values.empty() ? "changes types that the world may hold unseen"
+                                       : "needs what its new fields would have held by now",
       departure->what)};
 }
 

@@ -14,10 +14,16 @@ types::FirstValues learn_first_values(const Replay& original, const Replay& patc
                                       std::deque<StepRecord> steps, std::set<std::string> wanted,
                                       const PlayerOptions& player);
 
-// Hands a new room over half way through steps in which the patch, had it played them all, does as
-// the original does. If it then departs, so may any hand-over: a new field may mirror older state,
-// as a cached total does. `handed_over` has the original build and the first values.
+// Tests a hand-over that rests on first values or on `guesses`, after which the patch first
+// `departs` in that step, or never.
+//
+// If the session can be played from step 0, and the builds then agree as far as the window, the
+// patch must depart in the same step. Otherwise a new room is handed over half way through steps in
+// which the builds agree. If it then departs, so may any hand-over: a new field may mirror older
+// state, as a cached total does. That vouches only for the guesses that the new room needs too.
+// `handed_over` has the original build and the first values.
 std::optional<Doubt> rehearse_hand_over(Recording& recording, const Snapshot& handed_over,
-                                        const Trial& trial);
+                                        const Trial& trial, const std::set<std::string>& guesses,
+                                        std::optional<Step> departs);
 
 }  // namespace tickrec::rerun

@@ -144,6 +144,16 @@ SetUpTest::NewRooms SetUpTest::open_new_rooms(LogCursor log_cursor, Step last) c
     change =
         left_out_by_hand_over(*original, *patched, session_, handed_over_.first_values, trial_);
   }
+  // A world that is handed over keeps its heap. A larger one matters only if the patch runs out.
+  if (!patched->program().definition().grows) {
+    const auto heap_bytes = [](const Replay& room) {
+      return room.world().header().heap_end - room.world().header().heap_begin;
+    };
+    const bool grew = original->program().definition().grows;
+    rooms.has_larger_heap = heap_bytes(*patched) > heap_bytes(*original);
+    if (!change && (grew || heap_bytes(*patched) < heap_bytes(*original)))
+      change = "it gives its heap a lower limit";
+  }
   if (change) {
     rooms.doubt = doubt_of("how a room is set up: " + *change);
   } else {
@@ -152,7 +162,7 @@ SetUpTest::NewRooms SetUpTest::open_new_rooms(LogCursor log_cursor, Step last) c
   return rooms;
 }
 
-void SetUpTest::vouch_for(Report& report, bool needs_rehearsal,
+void SetUpTest::vouch_for(Report& report, const std::set<std::string>& guesses,
                           const types::Redefinitions& reloaded) {
   if (report.verdict() == Verdict::kDiverged) return;
   needs_first_steps_ = !report.doubt && !report.first_departure();
@@ -168,6 +178,8 @@ void SetUpTest::vouch_for(Report& report, bool needs_rehearsal,
   }
   if (!report.doubt) report.doubt = rooms.doubt;
   if (!report.doubt) report.doubt = doubt_about_reload(reloaded, rooms.redefinitions);
+  if (!report.doubt && rooms.has_larger_heap && report.patched && report.patched->stop)
+    report.doubt = doubt_of("the size of its heap, which the recorded world keeps");
   if (report.doubt) return;
 
   const std::optional<Step> departs = report.first_departure();
@@ -175,12 +187,12 @@ void SetUpTest::vouch_for(Report& report, bool needs_rehearsal,
   if (const auto departure = departure_with_statics_rebuilt(rooms.unbuilt_statics, agreed)) {
     report.doubt =
         doubt_of("a static's initialiser: with statics built again, it " + departure->what);
-  } else if (departs) {
-    // What it changes earlier is most likely the same rule.
-    if (needs_rehearsal) report.doubt = rehearse_hand_over(recording_, handed_over_, trial_);
-  } else if (const auto earlier = try_earlier_steps(rooms, report)) {
+  } else if (const auto earlier = departs ? std::nullopt : try_earlier_steps(rooms, report)) {
     report.doubt = doubt_of(fmt::format("nothing in {}, but it does change the room's start: it {}",
                                         report.steps, earlier->what));
+  } else if (departs ? !guesses.empty() || !handed_over_.first_values.empty()
+                     : !guesses.empty() && report.untried) {
+    report.doubt = rehearse_hand_over(recording_, handed_over_, trial_, guesses, departs);
   }
 }
 

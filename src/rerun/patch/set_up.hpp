@@ -18,8 +18,10 @@ class SetUpTest {
   SetUpTest(Recording& recording, const Replay& original, const Trial& trial);
 
   // Gives the report a doubt, unless all of the patch has had its effect on what the report says.
-  // If the patch cannot open a room, it becomes a report of that. `reloaded` is of the hand-over.
-  void vouch_for(Report& report, bool needs_rehearsal, const types::Redefinitions& reloaded);
+  // If the patch cannot open a room, it becomes a report of that. The other arguments are of the
+  // hand-over.
+  void vouch_for(Report& report, const std::set<std::string>& guesses,
+                 const types::Redefinitions& reloaded);
 
  private:
   struct NewRooms {
@@ -28,6 +30,7 @@ class SetUpTest {
     std::vector<uint64_t> unbuilt_statics;  // The addresses of their guards, in the original.
     std::optional<Departure> departure;     // In their first steps.
     types::Redefinitions redefinitions;
+    bool has_larger_heap = false;  // The patch's, and it is of a fixed size.
   };
 
   NewRooms open_new_rooms(LogCursor log_cursor, Step last) const;

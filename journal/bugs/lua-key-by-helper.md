@@ -1,0 +1,21 @@
+# New state was handed over without its past
+Kind: verdict. State: partly fixed.
+
+**Found by** the project itself, which listed it as a limit. A model tester then showed it.
+
+**How it showed.** A wrong step, for a Lua key that an unchanged helper or C code sets. And under `--afresh` a false
+"Differs", for a new field that got the value which all had in the room's first minute.
+
+**Cause.** Only assignments in changed functions were searched for new keys. A first value was learnt from one minute of
+play.
+
+**Fix.** A key is new too if the patched world gains it, and only the patch has its name as a value. A verdict that
+rests on first values must agree with the run from step 0, if that is in reach. Two parts are open. An old name that a
+helper now sets in another table looks like any entry that a patch makes sooner, which is handed over rightly. And on a
+late mark `--afresh` has only a new room to go by: that is what it asks for, and the report names the field.
+
+**Cost.** With `--afresh`, a patch that adds a field plays the session from step 0 as well, in the first 20 minutes.
+
+**Test.** `tests/e2e/test_guessed_hand_overs.py::test_a_lua_key_that_a_helper_sets_has_its_past` and
+`test_afresh_does_not_blame_a_patch_for_a_guessed_first_value`, seen to fail without the fix. The last case of each is
+expected to fail.

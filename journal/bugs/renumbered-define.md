@@ -1,0 +1,20 @@
+# A number whose meaning a patch changes was a difference
+Kind: verdict. State: partly fixed.
+
+**Found by** the project itself, which listed it as a limit. A model tester then showed it.
+
+**How it showed.** "Differs" for a patch that inserts a `#define` into a list, or turns `seconds` into `milliseconds`.
+
+**Cause.** The world has only the number. Debug information had no macros, and a duration's unit was not read.
+
+**Fix.** Games are built with `-g3`. A macro or an integer constant is renumbered if its old number goes to a neighbour,
+as far away in their list as the numbers are apart. The patch then starts from step 0, and a difference of just those
+numbers is unsettled. A duration of another unit is another type. The rest has no fix: `RUN 2` made `RUN 20` is the same
+edit as `HEAL 2` made `HEAL 20`, and only its author knows which it is. Nor are macros seen in a build by Clang or by an
+older SDK, or an offset that only the patch's code hides.
+
+**Cost.** A test game's library grew from 3.82 MB to 3.99 MB. A tuned number that happens to have that sign is
+inconclusive.
+
+**Test.** `tests/e2e/test_false_differences.py::test_a_renumbered_name_settles_nothing` and
+`test_a_duration_in_another_unit_settles_nothing`, seen to fail without the fix. The case `alone` is expected to fail.

@@ -1,0 +1,19 @@
+// Tells whether a patch leaves some of the original's machine code as it is, wherever that now
+// lies. Code that does the same in another way counts as changed.
+#pragma once
+
+#include <set>
+
+#include "game/compare/build_pair.hpp"
+#include "game/types/orderings.hpp"
+
+namespace tickrec::types {
+
+// The whole of each function that has one of these ranges, and what the ranges call and read.
+// `replaced` are the constants that get the patch's values.
+bool is_code_unchanged(BuildPair& builds, const CodeRanges& ranges,
+                       const std::set<const elf::Symbol*>& replaced);
+// With all that it calls, other than the standard library's and tickrec's functions.
+bool is_function_unchanged(BuildPair& builds, uint64_t address);
+
+}  // namespace tickrec::types
