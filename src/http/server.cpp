@@ -15,6 +15,7 @@
 #include "os/address.hpp"
 #include "os/connection.hpp"
 #include "os/scope.hpp"
+#include "os/server_tls.hpp"
 
 namespace tickrec::http {
 namespace {
@@ -35,8 +36,8 @@ constexpr auto kBodyTime = 2min;
 // A socket, with TLS if it is given a session. Its calls throw once it is of no use.
 class Stream {
  public:
-  Stream(os::Loop& loop, os::Socket socket, std::unique_ptr<os::TlsSession> tls)
-      : loop_(loop), socket_(std::move(socket)), tls_(std::move(tls)) {
+  Stream(os::Loop& loop, os::Socket socket, os::ServerTls& server_tls)
+      : loop_(loop), socket_(std::move(socket)), undecided_(&server_tls) {
     socket_.non_blocking(true);
     socket_.set_option(asio::ip::tcp::no_delay(true));
   }
@@ -44,6 +45,7 @@ class Stream {
   // Appends what arrives next. That is nothing, while TLS is being set up.
   os::Task<> read(Bytes& plain, os::Time deadline) {
     co_await until(os::Socket::wait_read, deadline);
+    if (undecided_ != nullptr) tls_ = std::exchange(undecided_, nullptr)->open(socket_);
     Bytes arrived(64 * limits::kKiB, '\0');
     ErrorCode error;
     arrived.resize(socket_.read_some(asio::buffer(arrived), error));
@@ -57,6 +59,7 @@ class Stream {
   }
 
   os::Task<> write(Bytes plain, os::Time deadline) {
+    if (undecided_ != nullptr) fail(Cause::kUnavailable, "the peer has said nothing");
     if (!tls_) return write_raw(std::move(plain), deadline);
     tls_->send(plain);
     return write_raw(tls_->take_output(), deadline);
@@ -100,6 +103,7 @@ class Stream {
 
   os::Loop& loop_;
   os::Socket socket_;
+  os::ServerTls* undecided_;  // Until the first bytes have come.
   std::unique_ptr<os::TlsSession> tls_;
 };
 
@@ -237,10 +241,8 @@ class Server::Acceptor {
       : real_(real),
         handler_(handler),
         acceptor_(os::bind_to(real.io(), address)),
+        tls_(acceptor_.local_endpoint().address(), identity),
         tasks_(real.loop()) {
-    if (!os::is_loopback(acceptor_.local_endpoint().address())) {
-      tls_.emplace(os::TlsContext::Side::kServer, identity);
-    }
     acceptor_.non_blocking(true);
     tasks_.spawn(accept());
   }
@@ -271,9 +273,8 @@ class Server::Acceptor {
 
   os::Task<> converse(os::Socket socket) {
     try {
-      const bool local = os::is_loopback(socket.local_endpoint().address());
       std::string peer = socket.remote_endpoint().address().to_string();
-      Stream stream(real_.loop(), std::move(socket), local ? nullptr : tls_->open());
+      Stream stream(real_.loop(), std::move(socket), tls_);
       Conversation conversation(real_.loop(), handler_, idle_, std::move(stream), std::move(peer));
       co_await conversation.run();
     } catch (const std::exception& error) {
@@ -284,7 +285,7 @@ class Server::Acceptor {
   os::RealHost& real_;
   Handler& handler_;
   asio::ip::tcp::acceptor acceptor_;
-  std::optional<os::TlsContext> tls_;
+  os::ServerTls tls_;
   IdleStreams idle_;
   os::Scope tasks_;
 };

@@ -95,6 +95,7 @@ void Connection::resume_reading() {
 void Connection::read_available() {
   thread_local Bytes raw(kBatchBytes, '\0');
   thread_local Bytes decrypted;
+  if (callbacks_.choose_tls) tls_ = std::exchange(callbacks_.choose_tls, nullptr)(socket_);
   const tcp_info info = info_of(socket_);
   if (tls_ && !tls_->ready() && info.tcpi_state == TCP_CLOSE_WAIT) {
     fail(Cause::kUnavailable, "it closed the connection during the handshake");

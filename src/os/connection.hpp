@@ -34,13 +34,15 @@ class Connection : public std::enable_shared_from_this<Connection> {
     std::function<void(uint32_t id, Bytes payload)> on_frame;  // Throwing an Error closes it.
     std::function<void(const Error&)> on_failure;              // Not called after close().
     std::function<bool()> wants_more = [] { return true; };    // See resume_reading().
+    // For a server, in place of start()'s `tls`. It is called when the first bytes have come.
+    std::function<std::unique_ptr<TlsSession>(Socket&)> choose_tls = nullptr;
   };
 
   Connection(Socket socket, uint64_t& bytes_sent, Callbacks callbacks)
       : socket_(std::move(socket)), bytes_sent_(bytes_sent), callbacks_(std::move(callbacks)) {}
 
   Socket& socket() { return socket_; }
-  // Call once the socket is connected. `tls` is null on loopback.
+  // Call once the socket is connected. `tls` is null for a plain one.
   // It breaks off once what it sends has gone unacknowledged for `dead_path`.
   void start(std::unique_ptr<TlsSession> tls, Duration dead_path = kLongestRetransmission);
   void close();

@@ -25,11 +25,12 @@ constexpr auto kSlowConnect = 1s;
 // One connection to a server, and the calls that wait on it.
 class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
  public:
-  Peer(TcpNetwork& network, Address address, Lane lane)
+  Peer(TcpNetwork& network, Address address, Lane lane, bool always_tls)
       : network_(network),
         loop_(network.loop_),
         address_(std::move(address)),
         lane_(lane),
+        always_tls_(always_tls),
         made_(loop_.now()) {
     connection_ = std::make_shared<Connection>(
         Socket(network.io_), network.bytes_sent_,
@@ -81,6 +82,9 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
     return connection_->started() ? !connection_->is_retransmitting()
                                   : loop_.now() < made_ + kSlowConnect;
   }
+  bool answered() const { return answered_; }
+  // A port on loopback may be forwarded to a server elsewhere, which hangs up on what is plain.
+  bool may_want_tls() const { return plain_ && !answered_ && failure_; }
   bool idle() const { return pending_.empty() && loop_.now() - last_used_ > kIdleLife; }
 
  private:
@@ -111,7 +115,8 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
       if (error) fail(Cause::kUnavailable, "{}", error.message());
       network_.resolver_->prefer(split_address(address_).host, reached.address());
       connection_->socket() = std::move(socket);
-      connection_->start(is_loopback(reached.address()) ? nullptr : network_.client_tls().open(),
+      plain_ = !always_tls_ && is_loopback(reached.address());
+      connection_->start(plain_ ? nullptr : network_.client_tls().open(),
                          lane_ == Lane::kUpkeep ? kDeadPath : kLongestRetransmission);
     } catch (const Error& failure) {
       give_up(failure);
@@ -120,6 +125,7 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
 
   void on_reply(uint32_t id, Bytes reply) {
     overdue_ = false;
+    answered_ = true;
     if (id == kGreetingId) throw Error(Cause::kDenied, printable(reply));
     const auto call = pending_.find(id);
     if (call == pending_.end()) return;
@@ -136,6 +142,9 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
   Loop& loop_;
   const Address address_;
   const Lane lane_;
+  const bool always_tls_;
+  bool plain_ = false;
+  bool answered_ = false;
   const Time made_;
   std::shared_ptr<Connection> connection_;
   std::shared_ptr<TcpConnector> connector_;  // Until it is connected.
@@ -159,14 +168,26 @@ TcpNetwork::~TcpNetwork() = default;
 
 Task<Bytes> TcpNetwork::call(Address to, Bytes request, Duration timeout, Lane lane) {
   limits::check_bytes("the request", request.size(), limits::kMessageBytes);
-  const std::shared_ptr<Peer> peer = peer_for(to, lane);
-  co_return co_await peer->call(std::move(request), timeout);
+  const Time deadline = loop_.now() + timeout;
+  const std::shared_ptr<Peer> peer = peer_for(to, lane, false);
+  if (peer->answered()) co_return co_await peer->call(std::move(request), timeout);
+  Outcome<Bytes> reply = co_await attempt(peer->call(request, timeout));
+  if (reply) co_return std::move(*reply);
+  if (peer->may_want_tls() && !credentials_.authority.empty()) {
+    const std::shared_ptr<Peer> again = peer_for(to, lane, true);
+    Outcome<Bytes> second =
+        co_await attempt(again->call(std::move(request), deadline - loop_.now()));
+    if (second) co_return std::move(*second);
+    if (again->answered()) throw Error(second.error());
+  }
+  throw Error(reply.error());
 }
 
-std::shared_ptr<TcpNetwork::Peer> TcpNetwork::peer_for(const Address& address, Lane lane) {
+std::shared_ptr<TcpNetwork::Peer> TcpNetwork::peer_for(const Address& address, Lane lane,
+                                                       bool always_tls) {
   const auto known = peers_.find({address, lane});
   if (known != peers_.end() && known->second->usable()) return known->second;
-  const auto peer = std::make_shared<Peer>(*this, address, lane);
+  const auto peer = std::make_shared<Peer>(*this, address, lane, always_tls);
   peer->connect();
   return peers_[{address, lane}] = peer;
 }

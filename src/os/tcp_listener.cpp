@@ -7,6 +7,7 @@
 #include "base/text.hpp"
 #include "os/address.hpp"
 #include "os/scope.hpp"
+#include "os/server_tls.hpp"
 #include "os/tcp_network.hpp"
 
 namespace tickrec::os {
@@ -55,10 +56,8 @@ class TcpNetwork::TcpListener : public Listener {
       : network_(network),
         service_(service),
         acceptor_(bind_to(network.io_, address)),
+        tls_(acceptor_.local_endpoint().address(), network.credentials_),
         answers_(network.loop_) {
-    if (!is_loopback(acceptor_.local_endpoint().address())) {
-      tls_.emplace(TlsContext::Side::kServer, network.credentials_);
-    }
     accept();
   }
 
@@ -95,9 +94,6 @@ class TcpNetwork::TcpListener : public Listener {
   }
 
   void welcome(Socket socket) {
-    boost::system::error_code gone;
-    const bool local = is_loopback(socket.local_endpoint(gone).address());
-    if (gone) return;
     const auto place = clients_.insert(clients_.end(), std::make_shared<Client>());
     Client& client = **place;
     client.connection = std::make_shared<Connection>(
@@ -108,11 +104,12 @@ class TcpNetwork::TcpListener : public Listener {
             [&client] {
               return !client.refused && client.in_progress < kCallsInProgress &&
                      client.connection->queued_bytes() < kQueuedReplyBytes;
-            }});
+            },
+            std::bind_front(&ServerTls::open, &tls_)});
     client.greeting_deadline =
         network_.loop_.after(kGreetingTimeout, [this, place] { drop(place); });
     client.connection->limit_frames(kGreetingBytes);
-    client.connection->start(local ? nullptr : tls_->open());
+    client.connection->start(nullptr);
   }
 
   void drop(Place place) {
@@ -154,7 +151,7 @@ class TcpNetwork::TcpListener : public Listener {
   TcpNetwork& network_;
   Service& service_;
   tcp::acceptor acceptor_;
-  std::optional<TlsContext> tls_;
+  ServerTls tls_;
   std::list<std::shared_ptr<Client>> clients_;
   Timer retry_;
   const std::shared_ptr<bool> alive_ = std::make_shared<bool>();

@@ -25,7 +25,8 @@ class TcpNetwork : public Network {
   class Peer;
   class TcpListener;
 
-  std::shared_ptr<Peer> peer_for(const Address& address, Lane lane);
+  // `always_tls` matters only if a new connection is made.
+  std::shared_ptr<Peer> peer_for(const Address& address, Lane lane, bool always_tls);
   void forget_idle_peers();
   const TlsContext& client_tls();
 

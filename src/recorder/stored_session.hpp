@@ -42,8 +42,8 @@ struct SessionEntry {
 };
 
 // What a re-run does not need, and repair does not copy. Only a drain does.
-inline constexpr std::array<format::Piece::Kind, 3> kExtraKinds{format::Piece::REPORT, format::Piece::FRAMES,
-                                 format::Piece::SCREENSHOT};
+inline constexpr std::array<format::Piece::Kind, 3> kExtraKinds{
+    format::Piece::REPORT, format::Piece::FRAMES, format::Piece::SCREENSHOT};
 
 class StoredSession;
 

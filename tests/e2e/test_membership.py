@@ -1,14 +1,14 @@
 """F8 and re-runs while zones are retired or renamed, folders are copied, and addresses change."""
 import json
-import select
 import shutil
 import socket
-import threading
 
 import pytest
 
+from forwarding import Forwarder
 from harness import Cluster, wait_until
 from recordings import newest_step
+from wire import endpoint
 
 PRESSES = ",".join(map(str, range(30, 20_000, 30)))
 
@@ -80,45 +80,6 @@ def test_recorders_that_start_together_on_copies_of_one_folder_meet(empty):
                                          code=None).returncode == 0, f"{server.name} finds it")
 
 
-class Balancer:
-    """Forwards each connection to the first gateway that takes it."""
-
-    def __init__(self, cluster):
-        self.gateways, self.listener = cluster.gateways, socket.create_server((cluster.ip, 0))
-        self.reached = []
-        self.address = "{}:{}".format(*self.listener.getsockname())
-        threading.Thread(target=self.serve, daemon=True).start()
-
-    def serve(self):
-        try:
-            while True:
-                threading.Thread(target=self.forward, args=[self.listener.accept()[0]],
-                                 daemon=True).start()
-        except OSError:
-            return
-
-    def forward(self, caller):
-        with caller:
-            for gateway in self.gateways:
-                host, port = gateway.listen.split(":")
-                try:
-                    with socket.create_connection((host, int(port))) as callee:
-                        self.reached.append(gateway)
-                        return self.pump({caller: callee, callee: caller})
-                except ConnectionRefusedError:
-                    continue
-                except OSError:
-                    return
-
-    @staticmethod
-    def pump(other_end):
-        while True:
-            for end in select.select(other_end, [], [])[0]:
-                if not (data := end.recv(2**16)):
-                    return
-                other_end[end].sendall(data)
-
-
 def heard_by(cluster, gateway):
     done = cluster.tickrec("status", "--json", "--gateways", gateway.listen, code=None)
     return sum(bool(r["up"]) for r in json.loads(done.stdout).get("recorders", []))
@@ -126,15 +87,25 @@ def heard_by(cluster, gateway):
 
 def test_a_gateway_behind_a_balancer_is_heard_again_after_a_restart(empty):
     empty.gateways.append(empty.add("gateway"))
-    balancer = Balancer(empty)
-    empty.recorders = [empty.add("recorder", gateways=balancer.address) for _ in range(3)]
+    first, second = empty.gateways
+    sent_to_second = []
+
+    def dial():
+        try:
+            return socket.create_connection(endpoint(first.listen))
+        except ConnectionRefusedError:
+            sent_to_second.append(None)
+            return socket.create_connection(endpoint(second.listen))
+    balancer = Forwarder(socket.create_server((empty.ip, 0)), dial)
+    address = "{}:{}".format(*balancer.listener.getsockname())
+    empty.recorders = [empty.add("recorder", gateways=address) for _ in range(3)]
     empty.start()
-    first = empty.gateways[0]
+    sent_to_second.clear()
     first.kill()
-    wait_until(lambda: balancer.reached.count(empty.gateways[1]) >= 3, "it leads to the other")
+    wait_until(lambda: len(sent_to_second) >= 3, "it leads to the other")
     first.start()
     wait_until(lambda: heard_by(empty, first) == 3, "it hears them all")
-    balancer.listener.shutdown(socket.SHUT_RDWR)
+    balancer.close()
 
 
 def test_gateways_that_give_one_name_are_both_reported_to(tmp_path):
