@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_http_connections.py::test_an_empty_parameter_of_a_rerun_is_refused`.
+**Test.** `tests/e2e/test_http_connections.py::test_an_empty_parameter_of_a_rerun_is_refused`, seen to fail without the fix.

@@ -7,7 +7,7 @@ Kind: verdict. State: fixed.
 
 **Cause.** After the first holder's answer the others had 15 ms, unless more than three were up.
 
-**Fix.** They have a second, if those that have not answered, silent ones included, could have every copy of a hold.
+**Fix.** They have a second, if those that have not answered, silent ones included, could have every copy of a hold. If so many stay silent, the mark opens with the window that is in reach, and commands say that it may be incomplete.
 
 **Cost.** Such a look-up takes up to a second longer.
 

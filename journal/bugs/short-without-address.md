@@ -7,8 +7,8 @@ Kind: promise. State: fixed.
 
 **Cause.** It compared only machines' names.
 
-**Fix.** It takes any name that `--holder` does, and refuses one that fits no recorder.
+**Fix.** It takes any name that `--holder` does, and the command refuses one that fits no recorder. At first the gateway refused it, which broke the load driver: that asks about machines which have been replaced and forgotten. So JSON lists such names beside the answer.
 
-**Cost.** A machine that the gateway has forgotten can no longer be named.
+**Cost.** A machine that the gateway has forgotten can be named only with `--json`.
 
-**Test.** `SearchTest.ShortWithoutTakesAnyNameOfARecorderAndRefusesOthers`.
+**Test.** `SearchTest.ShortWithoutTakesAnyNameOfARecorderAndNamesOthers`.

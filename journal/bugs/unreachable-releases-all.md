@@ -7,7 +7,7 @@ Kind: loss. State: fixed.
 
 **Cause.** One gateway chose from its cache. Another was given bare ids, and checked nothing.
 
-**Fix.** A new call, `ReleaseMatching`, carries the filter. Its gateway has every recorder report, and matches each mark again. It keeps a mark if three machines are silent and one of its holders is, or if it matches only for a holder's silence. The read is the old `ReportNow`, so it works with recorders of any version. After a pause, a gateway waits for new reports and counts the rest as silent. An edit through another gateway between that read and the tombstone is still lost with its mark: the two are concurrent.
+**Fix.** A new call, `ReleaseMatching`, carries the filter. Its gateway has every recorder report, and matches each mark again. It keeps a mark if three machines are silent and one of its holders is, or if it matches only for a holder's silence. The read is the old `ReportNow`, so it works with recorders of any version. After a pause, a gateway waits for new reports and counts the rest as silent. An edit through another gateway could still come between that read and the tombstone, so both now claim their marks at the holders first.
 
 **Cost.** One report from every recorder for each 2,000 marks. `unreachable` marks are released by id, or after `drain --lost`. Older commands send no filter, and stay unsafe.
 

@@ -7,8 +7,8 @@ Kind: loss. State: fixed.
 
 **Cause.** The route checked the cache, and then edited.
 
-**Fix.** The check is part of the edit, after the fresh read. A gateway changes a mark one request at a time, and an edit with `was` claims the mark at each holder in turn. Two gateways that reach no holder in common, or only older recorders, can still both pass at the same instant.
+**Fix.** The check is part of the edit, after the fresh read. A gateway changes a mark one request at a time, and claims it at its holders first. Two gateways that reach no holder in common, or only older recorders, can still both pass at the same instant.
 
-**Cost.** Four more round trips for such an edit. If its gateway dies meanwhile, others with `was` wait up to 8 s.
+**Cost.** One more round trip for an edit. If its gateway dies meanwhile, other edits of that mark wait up to 8 s.
 
 **Test.** `Changes.OfTwoEditsAtOnceThatExpectNoOwnerOneIsRefused`.

@@ -45,6 +45,11 @@ struct Marks {
       fmt::print("{}\n", api::as_line(found));
       return Exit::kOk;
     }
+    // It may be mistyped, and "no marks" would then let someone switch the wrong machine off.
+    if (!found.unknown_recorders().empty()) {
+      fail(Cause::kInvalid, "--short-without: no recorder is called '{}'; see 'tickrec status'",
+           printable(found.unknown_recorders(0)));
+    }
     if (found.total() == 0) {
       fmt::print("No marks{}.\n", choice.empty() && words.empty() ? "" : " match");
     } else if (usage) {

@@ -45,6 +45,7 @@ ReleaseMatching::Reply release(Context& context, Names marks,
     ReleaseMatching request;
     request.mutable_marks()->Add(marks.begin(), marks.end());
     *request.mutable_filter() = *filter;
+    request.set_nonce(context.host().random());
     return context.ask(request);
   }
   ReleaseMarks request;

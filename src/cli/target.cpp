@@ -8,6 +8,7 @@
 #include "base/limits.hpp"
 #include "base/text.hpp"
 #include "cli/mark_choice.hpp"
+#include "cli/table.hpp"
 #include "game/loader/definition.hpp"
 #include "rerun/file_recording.hpp"
 
@@ -55,6 +56,7 @@ std::unique_ptr<rerun::Recording> Target::open(Context& context) const {
   const rerun::Cluster cluster = cluster_of(context);
   if (!names_session(context, name)) {
     auto recording = rerun::ClusterRecording::of_mark(cluster, name);
+    warn_of_silence(recording->silent_recorders());
     warn_of_obstacle(*recording);
     return recording;
   }

@@ -153,6 +153,24 @@ TEST_F(Changes, AReleaseByFilterKeepsAMarkThatWasReopenedOutOfItsGatewaysHearing
   EXPECT_EQ(ask(about<LocateMark>(mark)).error().cause(), Cause::kNotFound);
 }
 
+TEST_F(Changes, AnEditThatRacesAReleaseByFilterIsRefusedOrSavesItsMark) {
+  std::set<bool> outcomes;
+  for (os::Duration lead{}; lead < 30ms; lead += 500us) {
+    const std::string mark = settled_mark();
+    ASSERT_TRUE(ask(setting(mark, "status", "fixed")));
+    ReleaseMatching request;
+    request.add_marks(mark);
+    *request.mutable_filter() = fixed();
+    os::Group<bool, ReleaseMatching::Reply> releasing(user.host().loop);
+    releasing.add(true, call(user.host(), "west:1", request, 10s));
+    universe.run_for(lead);
+    const bool reopened = static_cast<bool>(ask(setting(mark, "status", "open"), "east"));
+    EXPECT_EQ(user.run(releasing.next())->outcome->released_size(), reopened ? 0 : 1);
+    outcomes.insert(reopened);
+  }
+  EXPECT_EQ(outcomes.size(), 2);
+}
+
 TEST_F(Changes, SilenceAloneReleasesNoMarkAsShortOrUnreachable) {
   for (const char* name : {"g", "h"}) start_recorder(name);
   const std::string mark = settled_mark();

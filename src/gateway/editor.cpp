@@ -109,11 +109,8 @@ os::Task<EditMark::Reply> Editor::edit(std::string by, EditMark request) {
   for (const auto& [key, value] : in_order(request.facts())) check_fact(key, value);
   if (request.nonce() == 0) request.set_nonce(host_.random());
   const MarkRef mark = co_await locator_.find_unreleased_mark(request.mark());
-  os::Task<> editing = store_edit(std::move(by), mark, request);
-  if (!request.was().empty())
-    editing = locks_.run_claimed(mark, request.nonce(), std::move(editing));
   const std::vector<MarkRef> marks(1, mark);
-  co_await locks_.run_alone(marks, std::move(editing));
+  co_await locks_.run_alone(marks, request.nonce(), store_edit(by, mark, request));
   EditMark::Reply reply;
   *reply.mutable_summary() = summarize(*mark);
   co_return reply;

@@ -9,23 +9,13 @@
 namespace tickrec::gateway {
 namespace {
 
-using protocol::ClaimMark;
+using protocol::ClaimMarks;
 
-constexpr auto kClaimPoll = 10ms;  // About as long as an edit takes.
+constexpr auto kFirstRetry = 10ms;  // About as long as an edit takes.
 
-// All take them in one order, so no two wait for each other. A holder that does not answer, or is
-// too old to know the call, is passed over.
-os::Task<> claim_in_turn(os::Host& host, std::set<os::Address> holders, ClaimMark claim) {
-  const os::Time deadline = host.loop.now() + kFreshReportTime;
-  for (const os::Address& holder : holders) {
-    for (;;) {
-      auto reply = co_await os::attempt(protocol::call(host, holder, claim, kPatience));
-      if (!reply || reply->granted()) break;
-      if (host.loop.now() >= deadline)
-        fail(Cause::kUnavailable, "nothing was changed: someone else is editing it; try again");
-      co_await os::sleep(host.loop, kClaimPoll);
-    }
-  }
+os::Task<> end_claim(os::Host& host, os::Address holder, ClaimMarks claim) {
+  claim.set_time_ms(0);
+  co_await os::attempt(protocol::call(host, holder, claim, kRequestTime));
 }
 
 }  // namespace
@@ -46,33 +36,63 @@ class MarkLocks::Lock {
   const std::vector<MarkRef>& marks_;
 };
 
-os::Task<> MarkLocks::run_alone(std::vector<MarkRef> marks, os::Task<> change) {
-  const os::Time deadline = host_.loop.now() + kRequestTime;
-  const auto is_locked = [this](const MarkRef& mark) { return locked_.contains(mark->id); };
-  while (std::ranges::any_of(marks, is_locked)) {
-    if (!co_await unlocked_.wait_until(deadline))
-      fail(Cause::kUnavailable, "nothing was changed: earlier changes are still being stored");
+// One attempt to claim marks at their holders. Whatever it got ends with it.
+class MarkLocks::Claims {
+ public:
+  Claims(MarkLocks& locks, const std::vector<MarkRef>& marks, uint64_t request) : locks_(locks) {
+    const uint64_t attempt = locks.host_.random();
+    for (const MarkRef& mark : marks) {
+      for (const Recorder* holder : mark->holders()) {
+        ClaimMarks& claim = by_holder_[holder->info.address()];
+        claim.add_marks(mark->id.bytes());
+        claim.set_claimant(request);
+        claim.set_attempt(attempt);
+        claim.set_time_ms(kRequestTime / 1ms);
+      }
+    }
   }
-  const Lock lock(*this, marks);
-  co_await change;
-}
+  Claims(const Claims&) = delete;
+  ~Claims() {
+    for (auto& [holder, claim] : by_holder_)
+      locks_.endings_.spawn(end_claim(locks_.host_, holder, std::move(claim)));
+  }
 
-os::Task<> MarkLocks::run_claimed(MarkRef mark, uint64_t request, os::Task<> change) {
-  std::set<os::Address> holders;
-  for (const Recorder* holder : mark->holders()) holders.insert(holder->info.address());
-  ClaimMark claim;
-  claim.set_mark(mark->id.bytes());
-  claim.set_claimant(request);
-  claim.set_time_ms(kRequestTime / 1ms);
-  os::Outcome<> outcome = co_await os::attempt(claim_in_turn(host_, holders, claim));
-  if (outcome) outcome = co_await os::attempt(std::move(change));
+  // A holder that does not answer, or is too old to know the call, is passed over.
+  os::Task<bool> take() {
+    os::Host& host = locks_.host_;
+    os::Group<os::Address, ClaimMarks::Reply> calls(host.loop);
+    for (const auto& [holder, claim] : by_holder_)
+      calls.add(holder, protocol::call(host, holder, claim, kFreshReportTime));
+    os::Time deadline = os::kNever;
+    while (auto finished = co_await calls.next(deadline)) {
+      if (!finished->outcome) continue;
+      if (!finished->outcome->granted()) co_return false;
+      deadline = std::min(deadline, host.loop.now() + kPatience);
+    }
+    co_return true;
+  }
 
-  claim.set_time_ms(0);
-  os::Group<os::Address, ClaimMark::Reply> endings(host_.loop);
-  for (const os::Address& holder : holders)
-    endings.add(holder, protocol::call(host_, holder, claim, kPatience));
-  while (endings.pending() > 0) co_await endings.next();
-  if (!outcome) throw Error(outcome.error());
+ private:
+  MarkLocks& locks_;
+  std::map<os::Address, ClaimMarks> by_holder_;
+};
+
+os::Task<> MarkLocks::run_alone(std::vector<MarkRef> marks, uint64_t request, os::Task<> change) {
+  const os::Time deadline = host_.loop.now() + kRequestTime / 2;
+  const auto is_locked = [this](const MarkRef& mark) { return locked_.contains(mark->id); };
+  for (protocol::Backoff backoff(kFirstRetry, kPatience); host_.loop.now() < deadline;) {
+    if (std::ranges::any_of(marks, is_locked)) {
+      co_await unlocked_.wait_until(deadline);
+      continue;
+    }
+    {
+      const Lock lock(*this, marks);
+      Claims claims(*this, marks, request);
+      if (co_await claims.take()) co_return co_await change;
+    }
+    co_await backoff.wait(host_);
+  }
+  fail(Cause::kUnavailable, "nothing was changed: another change is still under way; try again");
 }
 
 }  // namespace tickrec::gateway

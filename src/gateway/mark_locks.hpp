@@ -5,27 +5,28 @@
 
 #include "gateway/mark.hpp"
 #include "os/host.hpp"
-#include "os/signal.hpp"
+#include "os/scope.hpp"
 
 namespace tickrec::gateway {
 
 // Keeps a change of a mark from coming between another's look at that mark and its own change.
+// Between gateways that works so long as they reach one of its holders in common.
 class MarkLocks {
  public:
-  explicit MarkLocks(os::Host& host) : host_(host), unlocked_(host.loop) {}
+  explicit MarkLocks(os::Host& host) : host_(host), unlocked_(host.loop), endings_(host.loop) {}
 
-  // Runs `change` once no other of these marks is running in this gateway.
-  os::Task<> run_alone(std::vector<MarkRef> marks, os::Task<> change);
-  // The same among all gateways that call this, so long as they reach one holder in common.
-  // `request` is the same for every attempt at one change. Throws kUnavailable after a short wait.
-  os::Task<> run_claimed(MarkRef mark, uint64_t request, os::Task<> change);
+  // Runs `change` once no other change of these marks is running. `request` is the same wherever
+  // one request is repeated. Throws kUnavailable if the wait is long.
+  os::Task<> run_alone(std::vector<MarkRef> marks, uint64_t request, os::Task<> change);
 
  private:
   class Lock;
+  class Claims;
 
   os::Host& host_;
   std::set<MarkId> locked_;
   os::Signal unlocked_;
+  os::Scope endings_;
 };
 
 }  // namespace tickrec::gateway

@@ -71,15 +71,20 @@ os::Task<ReleaseMarks::Reply> Releaser::release(std::string by, ReleaseMarks req
 os::Task<ReleaseMatching::Reply> Releaser::release(std::string by, ReleaseMatching request) {
   const std::vector<MarkRef> marks = co_await find(request.marks());
   ReleaseMatching::Reply reply;
-  co_await locks_.run_alone(marks, release_if_matching(by, marks, request.filter(), reply));
+  const uint64_t nonce = request.nonce() != 0 ? request.nonce() : host_.random();
+  co_await locks_.run_alone(marks, nonce, release_if_matching(by, marks, request.filter(), reply));
   co_return reply;
 }
 
 os::Task<> Releaser::release_if_matching(std::string by, std::vector<MarkRef> marks,
                                          const MarkFilter& filter, ReleaseMatching::Reply& reply) {
+  const os::Time start = host_.loop.now();
   FreshReports reports(host_, index_);
   co_await reports.ask_all();
   co_await reports.wait_for_stragglers();
+  // Only a pause takes so long, and its claims may then end before the tombstones are stored.
+  if (host_.loop.now() - start > kRequestTime / 2)
+    fail(Cause::kUnavailable, "nothing was released: this gateway was held up; try again");
   const auto matches = matcher_for(index_, filter, agreed_now(index_.fleet(), host_.loop));
   std::vector<MarkRef> chosen;
   for (const MarkRef& mark : marks) {

@@ -6,7 +6,6 @@
 
 #include "base/limits.hpp"
 #include "base/prefix.hpp"
-#include "base/text.hpp"
 #include "gateway/summaries.hpp"
 
 namespace tickrec::gateway {
@@ -219,12 +218,10 @@ auto adding_to(google::protobuf::RepeatedPtrField<Summary>* summaries) {
   };
 }
 
-// A mistyped name would say that nothing is short without the machine that was meant.
-void require_known(const Fleet& fleet, const std::string& name) {
+// Such a name may be mistyped, or of a machine that has been replaced and forgotten.
+bool is_unknown(const Fleet& fleet, const std::string& name) {
   const auto is_it = [&](const auto& entry) { return is_called(entry.second.info, name); };
-  if (name == "none" || std::ranges::any_of(fleet.all(), is_it)) return;
-  fail(Cause::kInvalid, "short_without: no recorder is called '{}'; see 'tickrec status'",
-       printable(name));
+  return name != "none" && std::ranges::none_of(fleet.all(), is_it);
 }
 
 // Whether a page can be read straight from the index by age.
@@ -238,8 +235,9 @@ template <typename Add>
 void search_into(SearchMarks::Reply& reply, Add add, const Index& index, const SearchMarks& request,
                  AgreedTime now) {
   const MarkMatcher matcher(request.filter(), index.copies(), now);
-  for (const std::string& name : request.filter().short_without())
-    require_known(index.fleet(), name);
+  for (const std::string& name : request.filter().short_without()) {
+    if (is_unknown(index.fleet(), name)) reply.add_unknown_recorders(name);
+  }
   Page<Mark> page(request.after(), request.limit());
   UsageByOwner usage;
   // In any other list, a release must not move a mark from one page to another.

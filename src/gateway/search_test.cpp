@@ -77,12 +77,12 @@ TEST_F(SearchTest, WordsAreFoundInEditsButNotInWhatWorkersSay) {
   EXPECT_EQ(run().total(), 0);
 }
 
-TEST_F(SearchTest, ShortWithoutTakesAnyNameOfARecorderAndRefusesOthers) {
+TEST_F(SearchTest, ShortWithoutTakesAnyNameOfARecorderAndNamesOthers) {
   const format::Hold hold = new_mark({0, 1, 2});
   filter.add_short_without(mark_of(hold).holders().front()->info.address());
   EXPECT_EQ(run().total(), 1);
   filter.set_short_without(0, "mistyped");
-  EXPECT_THROW(run(), Error);
+  EXPECT_THAT(run().unknown_recorders(), ::testing::ElementsAre("mistyped"));
 }
 
 TEST_F(SearchTest, EveryConditionMustHold) {

@@ -113,9 +113,11 @@ class MarkLookup {
 
   bool is_new() const { return !std::ranges::all_of(answers_, &ListHolds::Reply::settled); }
 
+  size_t unheard() const { return pending_ + failed_.size() + unasked_; }
+  bool may_lack_a_hold() const { return unheard() >= seeds_.copies(); }
+
   os::Duration time_for_stragglers() const {
-    const bool may_lack_a_hold = pending_ + failed_.size() + unasked_ >= seeds_.copies();
-    if (may_lack_a_hold) return kCrowdedTime;
+    if (may_lack_a_hold()) return kCrowdedTime;
     return asked_.size() <= seeds_.copies() ? kStragglerTime : kWitnessTime;
   }
 
@@ -156,6 +158,7 @@ class MarkLookup {
         reply.add_holders()->set_address(holder);
     }
     reply.set_settled(!is_new());
+    if (may_lack_a_hold()) reply.set_unheard(unheard());
     return reply;
   }
 

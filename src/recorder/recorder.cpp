@@ -399,7 +399,7 @@ class Recorder::Service {
     co_return reply;
   }
 
-  Answer<protocol::ClaimMark> claim(Caller, protocol::ClaimMark request) {
+  Answer<protocol::ClaimMarks> claim(Caller, protocol::ClaimMarks request) {
     co_return claims_.answer(request, host_.loop.now());
   }
 

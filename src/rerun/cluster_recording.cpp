@@ -51,6 +51,7 @@ void ClusterRecording::locate_mark(const std::string& mark) {
     fail(Cause::kUnavailable, "no holder of mark {} is in reach; see `tickrec status`", mark);
   }
   settled_ = reply.settled();
+  silent_recorders_ = reply.unheard();
   if (!holds().empty() && std::ssize(holds()) >= reply.holds_size()) return;
   choose_mark({reply.holds().begin(), reply.holds().end()}, {});
   add_holders(reply.holders());

@@ -56,6 +56,7 @@ def test_a_mark_reruns_from_its_last_holder_with_three_machines_down(cluster, ga
     last_holder_with_three_machines_down(cluster, answer)
     for gateway in cluster.gateways if gateways_restart else []:
         gateway.start()
+    assert "may be incomplete" in cluster.tickrec("rerun", answer["mark"]).stderr
     expect_exact(cluster, room, answer["mark"])
     assert "3 of the recorders cannot be heard" in refusal(cluster, "0" * 20)
 

@@ -99,14 +99,14 @@ def test_the_web_page_can_scrub_both_ways_through_both_builds(cluster):
     report = json.load(api.connection.getresponse())
     assert report["first_difference"]["step"] == 112
 
-    def healths(build_id):
-        film = api.json("GET", f"{views}/frames?step=120&count=9&every=40&build={build_id}")
+    def healths(more=""):
+        film = api.json("GET", f"{views}/frames?step=120&count=9&every=40{more}")
         opening = film["frames"][0]["shapes"]
         drawn = {frame["step"]: opening[:3 * frame["shared"]] + frame["shapes"]
                  for frame in film["frames"]}
         return {step: film["looks"][shapes[3 * 2]][2] for step, shapes in drawn.items()}
-    assert healths("") == {120: 950, 160: 950, 200: 950}
-    assert healths(report["build"]) == {120: 950, 160: 930, 200: 910}
+    assert healths() == {120: 950, 160: 950, 200: 950}
+    assert healths(f"&build={report['build']}") == {120: 950, 160: 930, 200: 910}
 
     for wrong in ["frames?step=99", "frames?step=x", "inspect?path=nothing", "nonsense"]:
         api.json("GET", f"{views}/{wrong}", status=400)

@@ -163,6 +163,7 @@ std::string as_line(const SearchMarks::Reply& reply) {
   std::string line = to_line({{"total", reply.total()},
                               {"next", reply.next()},
                               {"silent_recorders", reply.silent_recorders()},
+                              {"unknown_recorders", array_of(reply.unknown_recorders(), std::identity())},
                               {"usage", array_of(reply.usage(), usage_json)}});
   line.back() = ',';
   line += R"("marks":[)";
