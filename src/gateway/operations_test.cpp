@@ -264,6 +264,17 @@ TEST_F(Operations, ARevocationThatMostMachinesMissSaysSo) {
   EXPECT_THAT(revoked.unconfirmed_gateways(), ::testing::ElementsAre("east:1"));
 }
 
+TEST_F(Operations, ADrainedRecorderThatStillRunsDoesNotMakeHalfTheMachinesAMajority) {
+  start_seventh_recorder();
+  const std::string mark = save_mark({"a", "b", "c"});
+  drain("g");
+  universe.run_for(2 * kGrace);
+  ASSERT_TRUE(drain("g", Drain::NONE).safe_to_stop());
+  cut({"west", "a", "b", "c", "g"}, {"east", "d", "e", "f"});
+  universe.run_for(2 * kSilence);
+  EXPECT_FALSE(release(mark));
+}
+
 TEST_F(Operations, HalfTheMachinesNeitherReleaseAMarkNorGiveTheOthersUp) {
   const std::string mark = save_mark({"a", "b", "c"});
   cut({"west", "a", "b", "c"}, {"east", "d", "e", "f"});

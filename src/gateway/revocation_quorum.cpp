@@ -23,7 +23,8 @@ constexpr auto kAnswerTime = 3s;
 std::map<std::string, RecorderInfo> witnesses_in(const Fleet& fleet) {
   std::map<std::string, RecorderInfo> witnesses;
   for (const auto& [id, recorder] : fleet.all()) {
-    if (recorder.is_given_up()) continue;
+    // Up or not, since the two sides of a partition must count the same machines.
+    if (recorder.retired) continue;
     const std::string& machine = recorder.info.machine();
     if (witnesses.contains(machine) ? recorder.up() : witnesses.size() < kMostWitnesses)
       witnesses[machine] = recorder.info;

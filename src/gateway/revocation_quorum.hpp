@@ -5,7 +5,7 @@
 
 // A release cannot be undone, so it must not rest on a token that has been revoked elsewhere. The
 // witnesses are the cluster's machines, or a fixed few of a large fleet, but for those that have
-// been given up. A release first asks over half of them for their revocations, so one that half
+// been retired. A release first asks over half of them for their revocations, so one that half
 // have synced stops every release.
 namespace tickrec::gateway {
 

@@ -113,7 +113,9 @@ class MarkLookup {
 
   bool is_new() const { return !std::ranges::all_of(answers_, &ListHolds::Reply::settled); }
 
-  size_t unheard() const { return pending_ + failed_.size() + unasked_; }
+  size_t unheard() const {
+    return std::max<size_t>(pending_ + failed_.size() + unasked_, silent_.value_or(0));
+  }
   bool may_lack_a_hold() const { return unheard() >= seeds_.copies(); }
 
   os::Duration time_for_stragglers() const {

@@ -1,7 +1,10 @@
-"""Tokens that are revoked or renewed."""
+"""Tokens that are revoked, renewed or shared."""
 import tomllib
 
+import pytest
+
 from harness import BIN, COULD_NOT_RUN, clean_environment, run, wait_until
+from recordings import Recorded
 from test_access import connect, issue
 from wire import DENIED
 
@@ -30,3 +33,11 @@ def test_a_servers_new_file_has_the_settings_of_the_old_one(tmp_path):
 
     old.write_text("")  # As a shell does, for `> server.toml`.
     assert "emptied" in tickrec(*renew, code=COULD_NOT_RUN).stderr
+
+
+@pytest.mark.xfail(strict=True, reason="rooms whose tokens have one name are one writer")
+def test_a_rooms_token_does_not_open_the_session_of_another_room(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    session = bytes.fromhex(Recorded(cluster, steps=100).session)
+    token = tomllib.loads((cluster.folder / "room.toml").read_text())["token"]
+    assert connect(cluster.recorders[0], token).call("ListPieces", {1: session})[0] == DENIED

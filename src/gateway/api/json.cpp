@@ -160,11 +160,12 @@ std::string as_line(const SearchMarks::Reply& reply) {
   const auto usage_json = [](const SearchMarks::Usage& usage) {
     return Json{{"owner", usage.owner()}, {"marks", usage.marks()}, {"bytes", usage.bytes()}};
   };
-  std::string line = to_line({{"total", reply.total()},
-                              {"next", reply.next()},
-                              {"silent_recorders", reply.silent_recorders()},
-                              {"unknown_recorders", array_of(reply.unknown_recorders(), std::identity())},
-                              {"usage", array_of(reply.usage(), usage_json)}});
+  std::string line =
+      to_line({{"total", reply.total()},
+               {"next", reply.next()},
+               {"silent_recorders", reply.silent_recorders()},
+               {"unknown_recorders", array_of(reply.unknown_recorders(), std::identity())},
+               {"usage", array_of(reply.usage(), usage_json)}});
   line.back() = ',';
   line += R"("marks":[)";
   for (const MarkSummary& mark : reply.marks()) {

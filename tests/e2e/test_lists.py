@@ -1,0 +1,40 @@
+"""What a list of marks says when the facts behind it are wrong or gone."""
+import shutil
+
+import pytest
+
+from harness import Cluster, wait_until
+from recordings import Recorded
+from test_clocks import FAKETIME, set_calendar
+
+
+def restart_all(cluster, meanwhile):
+    for server in cluster.servers.values():
+        server.kill()
+        meanwhile(server)
+    for server in cluster.servers.values():
+        server.start()
+    cluster.wait_ready()
+
+
+@pytest.mark.skipif(not FAKETIME, reason="libfaketime is not installed")
+@pytest.mark.xfail(strict=True, reason="no right time was stored with the mark")
+def test_a_mark_is_not_old_for_having_been_saved_while_all_clocks_were_slow(tmp_path, request):
+    cluster = Cluster(tmp_path / "cluster", recorders=3, gateways=1)
+    request.addfinalizer(cluster.close)
+    right = cluster.env
+    for program in cluster, *cluster.servers.values():
+        set_calendar(program, "-40d")
+    Recorded(cluster.start(), 100, steps=200)
+    cluster.env = right
+    restart_all(cluster, lambda server: setattr(server, "env", right))
+    wait_until(lambda: cluster.json("marks")["total"], "the mark is listed")
+    assert cluster.json("release", "--older-than", "30d", "--yes")["released"] == []
+
+
+@pytest.mark.xfail(strict=True, reason="nothing names a mark once all its disks are gone")
+def test_a_mark_that_lost_every_disk_is_listed_as_lost_by_a_new_gateway(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    Recorded(cluster, 100, steps=200)
+    restart_all(cluster, lambda server: shutil.rmtree(server.data, ignore_errors=True))
+    assert cluster.json("marks", "--state", "lost")["total"] == 1
