@@ -8,7 +8,7 @@ mark.
 
 **Cause.** Both checks expected `identical` or `differs`.
 
-**Fix.** They expect `crashed` if the recorded build stops too, with the planted step as the first difference. The verdict itself
+**Fix.** They expect `crashed` if the room was told to die there, with the planted step as the first difference. The verdict itself
 stays: exit code 0 for a patch that leaves the crash in would read as a pass.
 
 **Cost.** None.

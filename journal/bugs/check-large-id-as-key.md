@@ -11,10 +11,9 @@ number.
 
 **Fix.** Each number has one object. A numeral of 2^63 or more is rewritten to that object before the check is compiled.
 `string.format`, `pack` and `unpack`, and the game's own tables, take and give them. Going back to negative integers would have
-made `<` and `%d` silently wrong instead. What Lua computes from small integers, such as `~0`, is still negative, as the manual
-says.
+made `<` and `%d` silently wrong instead.
 
-**Cost.** A check that wrote `0xffffffffffffffff` for a signed -1 must write -1.
+**Cost.** The source of a check is rewritten. That [needed more](check-numerals-do-not-wrap.md).
 
 **Test.** `tests/e2e/test_check_values.py::test_a_large_id_is_a_key_and_equals_its_numeral` and
 `test_a_large_id_is_printed_and_packed_as_any_other`, seen to fail without the fix.

@@ -8,10 +8,10 @@ or a string equalled no value.
 
 **Cause.** Only trailing zeros were cut, and every pointer was an object.
 
-**Fix.** In a check a text ends at its first zero, and a pointer to a scalar is that scalar. The heap cannot tell `new int` from
-`new int[3]`, so a field that the check indexes by name stays a list, and checks that did so keep working.
+**Fix.** In a check a text ends at its first zero, and a pointer to a scalar compares and calculates as that. At first it was made
+the scalar itself, which [broke other checks](check-numerals-do-not-wrap.md).
 
-**Cost.** A check cannot read past a zero in a `char` array. One that indexes such a pointer through a local gets an error.
+**Cost.** A check cannot read past a zero in a `char` array.
 
 **Test.** `tests/e2e/test_check_values.py::test_a_text_ends_at_its_zero_and_a_pointer_is_what_it_points_to`, seen to fail without
 the fix.

@@ -9,9 +9,9 @@ left in it, or if the higher id had come first.
 **Cause.** Only kind 0 moved against other players. A leaver whose join was not known stayed away after the first lap. Inputs were
 sorted by client, and their sequence numbers lost their gaps.
 
-**Fix.** A custom kind that one client sends ten times is an input. A rarer one may be the game's own join, so it moves against
-other clients but keeps its place among its client's events. A leaver whose join is not known leaves only in the last lap. Inputs
-keep their places unless the server always sorts them, and gaps in sequences are kept.
+**Fix.** A client's actions of custom kinds keep their order, and move against other clients'. Taking the frequent ones for inputs
+[was wrong](custom-leave-then-inputs.md). A leaver whose join is not known leaves only in the last lap. Inputs keep their places
+unless the server always sorts them, and gaps in sequences are kept.
 
 **Cost.** None measured.
 

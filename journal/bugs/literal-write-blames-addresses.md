@@ -9,6 +9,8 @@ Kind: verdict. State: fixed.
 
 **Fix.** The pages before the copy's first writable segment are read-only. If one build hangs and the other took over half that
 time, neither has departed. Constants that hold pointers are still writable in the copy.
+Once the log preferred a stalled step's finished record, the original was no longer played in that step, and did not hang. It is
+now always played on such a mark.
 
 **Cost.** None.
 

@@ -10,6 +10,6 @@ Kind: hang. State: fixed.
 **Fix.** Both keep the call's deadline. The caller's ping, once a second, now names its query, and a worker drops one that has not
 been named for 15 s. An older worker takes that for an unknown call, as it did the ping.
 
-**Cost.** A caller that is paused for 15 s must ask again.
+**Cost.** The re-run of a caller that is paused for 15 s starts again.
 
 **Test.** `tests/e2e/test_worker_views.py::test_a_worker_drops_a_rerun_whose_caller_has_gone`, seen to fail without the fix.

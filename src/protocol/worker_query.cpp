@@ -86,6 +86,7 @@ class Inquiry {
     try {
       reply_ = format::parse<Query::Reply>(detail::open_reply(frame), "a reply");
     } catch (const Error& error) {
+      if (std::string_view(error.what()).ends_with(kQueryDropped)) return;
       const bool lacks_build = error.cause() == Cause::kNotFound && query_.body().empty() &&
                                query_.params().contains("build");
       if (!lacks_build && error.cause() != Cause::kUnavailable) throw;

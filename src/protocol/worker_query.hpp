@@ -16,7 +16,9 @@ constexpr os::Duration kWorkerReturn = std::chrono::seconds(10);
 
 // How long a worker keeps a query whose caller says nothing. That speaks every second, unless it is
 // waiting for other workers that are down.
-constexpr os::Duration kCallerSilence = std::chrono::seconds(15);
+constexpr int kCallerSilenceSeconds = 15;
+// What it then answers. A caller that was only paused asks again.
+constexpr std::string_view kQueryDropped = "nobody waits for this re-run any more";
 
 struct WorkerChoice {
   std::function<std::vector<os::Address>()> workers;  // Best first. The list may change.

@@ -25,6 +25,7 @@ struct ScriptedWorker {
   }
   os::Task<Query::Reply> answer() {
     if (refusal) fail(*refusal, "no");
+    if (std::exchange(drops_one, false)) fail(Cause::kUnavailable, "{}", kQueryDropped);
     co_await os::sleep(loop, kRerunTime);
     Query::Reply reply;
     reply.set_body(name);
@@ -35,6 +36,7 @@ struct ScriptedWorker {
   os::Loop& loop;
   std::string name;
   std::optional<Cause> refusal;
+  bool drops_one = false;
   Server server;
 };
 
@@ -155,6 +157,12 @@ TEST_F(WorkerQuery, WorkersThatAreBusyAreAskedOnceAndOnlyThreeOfThem) {
   begin();
   EXPECT_EQ(finish(1s).error().cause(), Cause::kUnavailable);
   EXPECT_EQ(queries, 3);
+}
+
+TEST_F(WorkerQuery, AWorkerThatTookItsCallerForGoneIsAskedAgain) {
+  start("a").drops_one = true;
+  begin();
+  EXPECT_EQ(finish(25s)->body(), "a");
 }
 
 TEST_F(WorkerQuery, ARefusalIsTheAnswer) {

@@ -87,6 +87,7 @@ class Child {
       case Order::LOAD:
         game_.emplace(library_path(), marks_);
         if (order.doubts_unknown_files()) game_->surroundings().doubt_unknown_files();
+        if (order.has_usual_readings()) game_->surroundings().assume(order.usual_readings());
         game_->surroundings().begin_recorded({});
         game_->surroundings().log_to(readings_);
         return false;

@@ -1,5 +1,6 @@
 #include "rerun/interruption.hpp"
 
+#include <poll.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -73,7 +74,9 @@ os::Duration OwnTime::of(os::Duration waited) {
   const os::Duration used = processor_time_of(pid_);
   const std::optional<os::Duration> before = std::exchange(used_, used);
   if (!before) return {};
-  const os::Duration own = is_asleep(pid_) ? waited : std::clamp(used - *before, {}, waited);
+  const bool sleeps = is_asleep(pid_);
+  if (pollfd room{output_, POLLOUT}; sleeps && output_ >= 0 && poll(&room, 1, 0) == 0) return {};
+  const os::Duration own = sleeps ? waited : std::clamp(used - *before, {}, waited);
   held_ = own > os::Duration() ? os::Duration() : held_ + waited;
   if (held_ > longest_hold_) throw Interrupted("was paused, or got no time to run");
   return own;

@@ -45,8 +45,9 @@ bool is_from_outside(const ProcessEnd& end);
 // Counts the time that a process has had, while it is waited for.
 class OwnTime {
  public:
-  // It may be held up for `longest_hold` on end.
-  OwnTime(pid_t pid, os::Duration longest_hold) : pid_(pid), longest_hold_(longest_hold) {}
+  // It may be held up for `longest_hold` on end, and for any time by whoever reads its `output`.
+  OwnTime(pid_t pid, os::Duration longest_hold, int output)
+      : pid_(pid), longest_hold_(longest_hold), output_(output) {}
 
   // The part of the last `waited` in which it ran or chose to sleep. The rest it was paused, or
   // waiting for a core or a disk. Throws Interrupted if that has gone on too long.
@@ -55,6 +56,7 @@ class OwnTime {
  private:
   const pid_t pid_;
   const os::Duration longest_hold_;
+  const int output_;                  // Or -1.
   std::optional<os::Duration> used_;  // Processor time, at the last look.
   os::Duration held_{};
 };

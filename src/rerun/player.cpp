@@ -111,6 +111,7 @@ void Player::load(BytesView library) {
 void Player::order_load() {
   Order order;
   order.set_kind(Order::LOAD);
+  if (options_.usual_readings) order.set_usual_readings(*options_.usual_readings);
   order.set_doubts_unknown_files(is_patched_ && !options_.afresh);
   send(order);
 }
@@ -136,7 +137,7 @@ Answer Player::receive_within(os::Duration timeout) {
   Channel::Patience patience;
   if (!options_.debuggable) {
     patience.left = timeout;
-    patience.peer.emplace(pid(), kLongestHold);
+    patience.peer.emplace(pid(), kLongestHold, options_.show_output ? STDERR_FILENO : -1);
   }
   Answer answer;
   while (channel_->receive(answer, patience), answer.has_wanted_chunk()) {

@@ -19,6 +19,7 @@ struct PlayerOptions {
   // environment too, as it would have a server's.
   bool sandboxed = true;
   std::map<std::string, std::string> environment;  // All that a sandboxed child has.
+  std::shared_ptr<const Bytes> usual_readings;     // See game::Surroundings::assume().
 
   // For a run of which the user sees only the outcome.
   PlayerOptions silent() const {

@@ -120,9 +120,15 @@ class TrialRun {
 
   bool is_handed_over() const { return trial_.steps.first != Step(0); }
 
+  // The live room's hash of a step that it came out of would hide that the original hangs in it.
+  bool ends_in_a_stall() const {
+    return recording_.mark() != nullptr && recording_.mark()->origin() != format::MarkInfo::CRASH &&
+           recording_.unfinished_step_after(trial_.steps.last - 1) != nullptr;
+  }
+
   void start() {
     const bool watch = trial_.patched || trial_.check;
-    const bool mimics = way_ == Way::kQuick && trial_.patched;
+    const bool mimics = way_ == Way::kQuick && trial_.patched && !ends_in_a_stall();
     ReplayOptions options{
         .player = trial_.player,
         .watch = watch,

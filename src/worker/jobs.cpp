@@ -2,6 +2,7 @@
 
 #include <sys/eventfd.h>
 
+#include "protocol/worker_query.hpp"
 #include "worker/work_time.hpp"
 
 namespace tickrec::worker {
@@ -42,8 +43,8 @@ void Jobs::work(const std::function<void(const Bench&)>& job, const std::stop_to
            "{} are over {} minutes' work for a worker; re-run them with the command", steps,
            kLongest.count());
     }
-    if (now >= std::min(wait.deadline, wait.next_word.load()))
-      fail(Cause::kUnavailable, "nobody waits for this re-run any more");
+    if (now >= wait.deadline || wait.has_gone)
+      fail(Cause::kUnavailable, "{}", protocol::kQueryDropped);
   };
   keep_within_bounds({}, {});
   const auto& folder = settings_.data.empty() ? settings_.cache : settings_.data;

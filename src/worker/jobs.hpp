@@ -20,7 +20,7 @@ struct Bench {
 // How long a job's caller waits for it.
 struct Wait {
   os::Time deadline = os::kNever;
-  std::atomic<os::Time> next_word = os::kNever;  // If it has not spoken again by then, it has gone.
+  std::atomic<bool> has_gone = false;
 };
 
 // Runs re-runs, which block, on threads beside the worker's loop.

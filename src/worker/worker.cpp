@@ -66,18 +66,26 @@ os::Task<protocol::Query::Reply> Worker::answer(protocol::Query query, os::Time 
   protocol::Query::Reply reply;
   reply.set_content_type("application/json");
   const auto job = [&](const Bench& bench) { reply.set_body(views_.answer(query, bench)); };
-  const auto wait = std::make_shared<Wait>(gives_up);
-  std::erase_if(waits_, [](const auto& entry) { return entry.second.expired(); });
-  if (query.id() != 0) waits_[query.id()] = wait;
-  note_waiting(query.id());
-  co_await jobs_.run(job, *wait);
+  Wait wait{gives_up};
+  os::Scope listening(host_.loop);
+  if (query.id() != 0) listening.spawn(listen_for_caller(query.id(), wait));
+  co_await jobs_.run(job, wait);
   co_return reply;
 }
 
+// Counts seconds as they pass here, since a worker that was frozen has yet to read what was said.
+os::Task<> Worker::listen_for_caller(uint64_t query, Wait& wait) {
+  const auto silent_seconds = std::make_shared<int>(0);
+  std::erase_if(silences_, [](const auto& entry) { return entry.second.expired(); });
+  silences_[query] = silent_seconds;
+  for (; *silent_seconds < protocol::kCallerSilenceSeconds; ++*silent_seconds)
+    co_await os::sleep(host_.loop, 1s);
+  wait.has_gone = true;
+}
+
 void Worker::note_waiting(uint64_t query) {
-  const auto found = waits_.find(query);
-  if (const auto wait = found != waits_.end() ? found->second.lock() : nullptr)
-    wait->next_word = host_.loop.now() + protocol::kCallerSilence;
+  const auto found = silences_.find(query);
+  if (const auto seconds = found != silences_.end() ? found->second.lock() : nullptr) *seconds = 0;
 }
 
 os::Task<> Worker::stay_enlisted(os::Address gateway) {

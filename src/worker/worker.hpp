@@ -20,6 +20,7 @@ class Worker {
 
  private:
   os::Task<protocol::Query::Reply> answer(protocol::Query query, os::Time gives_up);
+  os::Task<> listen_for_caller(uint64_t query, Wait& wait);
   void note_waiting(uint64_t query);
   void measure(http::Metrics& metrics) const;
   void enlist_with(const os::Address& gateway);
@@ -29,7 +30,7 @@ class Worker {
   protocol::Gatekeeper gatekeeper_;
   protocol::Gateways gateways_;
   Views views_;
-  std::map<uint64_t, std::weak_ptr<Wait>> waits_;  // By the id of each query.
+  std::map<uint64_t, std::weak_ptr<int>> silences_;  // Of each query's caller, in seconds.
   Jobs jobs_;
   Prover prover_;
   protocol::Server server_;

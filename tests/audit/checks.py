@@ -205,8 +205,8 @@ def patches_are_reported_at_their_first_step(evidence: Evidence) -> Cases:
         if rerun["why"] == "patched" and rerun["code"] in (OK, DIFFERS):
             step, got = rerun["changed_step"], rerun["got"]
             expected = (OK, "identical", None) if step is None else (DIFFERS, "differs", step)
-            if "stop_step" in got:  # The room crashed, and no planted patch mends that.
-                expected = (DIFFERS, "crashed", None if step == got["stop_step"] else step)
+            if evidence.ends_in_its_fatal_step(got):  # No planted patch mends that.
+                expected = (DIFFERS, "crashed", None if step == got["last_step"] else step)
             reported = (rerun["code"], got["verdict"], got.get("first_difference"))
             yield rerun, unless(reported == expected, f"{expected} is right")
 

@@ -56,6 +56,10 @@ class Evidence:
             groups[values if len(keys) > 1 else values[0]].append(event)
         return groups
 
+    def ends_in_its_fatal_step(self, got: Event) -> bool:
+        """By what its room was told to do, and not by the report's own word."""
+        return "last_step" in got and self.fatal_steps.get(got["session"]) == got["last_step"]
+
     def was_held_throughout(self, event: Event) -> bool:
         """Whether a command ran after its mark was acknowledged and before any release."""
         saved, releasing = self.saved.get(event.get("mark")), self.releasing.get(event.get("mark"))

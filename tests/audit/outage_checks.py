@@ -40,8 +40,10 @@ def probes_without_gateways(evidence: Evidence) -> list[Event]:
 @met_only_in("outage")
 def marks_rerun_with_every_gateway_down(evidence: Evidence) -> Cases:
     for rerun in probes_without_gateways(evidence):
-        yield rerun, unless(rerun["code"] == OK or rerun["why"] == "patched" and rerun["got"].get(
-            "verdict") in ("differs", "crashed"), "it could not be opened")
+        got = rerun["got"]
+        departure = "crashed" if evidence.ends_in_its_fatal_step(got) else "differs"
+        yield rerun, unless(rerun["code"] == OK or rerun["why"] == "patched"
+                            and got.get("verdict") == departure, "it could not be opened")
 
 
 @about_time

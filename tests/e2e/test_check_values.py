@@ -10,10 +10,13 @@ import pytest
 from harness import BIN, CHECK_FAILED, COULD_NOT_RUN
 from workshop import Workshop, world
 
-GAME = world("std::vector<Unit> units{{0x9e3779b97f4a7c15, 3, 100}, {42, 3, 100}};", """
+GAME = world("std::vector<Unit> units{{0x9e3779b97f4a7c15, 3, 100}, {42, 3, 100}};"
+             "int64_t bits = 0, slot = 0;", """
     tickrec::send_message(1, std::string_view(reinterpret_cast<char*>(&units[0].id), 8));
     if (n != 70) return;
     units[0].hp += 5;
+    bits = units[0].id;
+    slot = (1000 * units[0].id + 0xf000000000000001) % 1000;
     units[0].owner = ~0ULL;
     units.push_back(units[0]);""", "struct Unit { uint64_t id, owner; int hp; };", ["vector"])
 
@@ -42,6 +45,15 @@ def test_a_large_id_is_a_key_and_equals_its_numeral(shop, file, body):
     assert found["step"] == 70
 
 
+@pytest.mark.parametrize("body", [
+    "expect(w.units[0].owner ~= ~0 and w.units[0].owner ~= -1)",
+    "expect(w.bits ~= 0x9e3779b97f4a7c15)",
+    "expect(w.bits == 0 or string.unpack('<I8', string.pack('<i8', w.bits)) ~= w.bits)",
+    "expect(w.slot ~= (1000 * 0x9e3779b97f4a7c15 + 0xf000000000000001) % 1000)"])
+def test_a_large_number_equals_its_bits_and_wraps_round(shop, file, body):
+    assert shop.json("find", file, *shop.check(body), code=CHECK_FAILED)["step"] == 70
+
+
 def test_a_large_id_is_printed_and_packed_as_any_other(shop, file):
     check = shop.check("""
         if step.number ~= 1 then return end
@@ -63,14 +75,19 @@ def hero(shop):
         int ammo = 5, *held = &ammo, **held_twice = &held, *slots = new int[3]{1, 1, 1};
         Phase phase = Phase::kPlaying;
         const Phase& match = phase;
-        std::string name = "ana", *leader = &name;""", """
+        std::string name = "ana", *leader = &name;
+        int spare = 0, *aim = &ammo, *rows[2] = {new int[3]{}, new int[3]{}};
+        bool is_open = false, *door = nullptr;""", """
+        if (n == 70) door = &is_open, aim = &spare, rows[1][2] = 9;
         if (n == 70) strcpy(anim, "dead"), ammo = slots[2] = 0, phase = Phase::kOver, name = "bot";
         """, "enum class Phase { kPlaying, kOver };", ["cstring"])), 100)
 
 
 @pytest.mark.parametrize("condition", [
     'w.anim ~= "dead"', "w.held ~= 0", "w.held_twice ~= 0", 'w.match ~= "kOver"',
-    'w.leader ~= "bot"', "w.held[0] ~= 0", "w.slots[2] ~= 0"])
+    'w.leader ~= "bot"', "w.held[0] ~= 0", "w.slots[2] ~= 0", "w.held > 0", "w.held - 1 > 0",
+    "not w.door", "w.aim == w.held", "w.rows[1][2] == 0", "w.held ~= 0 and w.slots[0] == 1",
+    "(w.held == 5) == (nil == w.door) and w.door == nil"])
 def test_a_text_ends_at_its_zero_and_a_pointer_is_what_it_points_to(shop, hero, condition):
     found = shop.json("find", hero, *shop.check(f"expect({condition})"), code=CHECK_FAILED)
     assert found["step"] == 70

@@ -2,7 +2,7 @@
 import signal
 
 from harness import BIN, Program, wait_until
-from workshop import Workshop, edited, world
+from workshop import Workshop, edited, mark_in, world
 
 
 def test_the_fix_of_a_write_to_a_literal_is_proved(tmp_path):
@@ -27,3 +27,13 @@ def test_a_step_that_ends_soon_after_its_time_is_up_is_not_blamed_on_addresses(t
     room.wait()
     proof = shop.prove(shop.marked_file_in(tmp_path), fix, "--step-timeout", "3s")
     assert "addresses" not in proof["explanation"]
+
+
+def test_the_fix_of_a_stall_that_the_room_came_out_of_is_proved(tmp_path, make_cluster):
+    shop, cluster = Workshop(tmp_path), make_cluster(recorders=3, gateways=1)
+    game = world("int steps = 0;", "if (++steps == 20) sleep(15);", headers=["unistd.h"])
+    original, fix = shop.build_all(game, edited(game, "== 20", "== 0"))
+    mark_in(cluster, original, 100)
+    hang, = wait_until(lambda: [mark["id"] for mark in cluster.json("marks")["marks"]
+                                if mark["origin"] == "hang"], "the stall is marked")
+    cluster.tickrec("prove", hang, "--build", fix, "--step-timeout", "3s")

@@ -30,3 +30,13 @@ def test_a_late_mark_is_inconclusive_unless_its_steps_were_chosen(shop):
     shop.tickrec("rerun", file, "--build", original)
     shop.tickrec("export", file, "-o", shop.folder / "late.tickrec")
     shop.tickrec("batch", shop.folder / "late.tickrec", "--build", patch)
+
+
+@pytest.mark.parametrize("seconds", [2, 4])
+def test_a_slow_step_before_the_window_hides_no_hang(shop, seconds):
+    game = world("volatile int loads = 1;", f"if (n == 100) {{ sleep({seconds}); /* more */ }}",
+                 headers=["unistd.h"])
+    original, patch = shop.build_all(game, edited(game, "/* more */", "while (loads) sleep(1);"))
+    report = shop.json("rerun", shop.play(original, 900), "--build", patch, "--step-timeout", "3s",
+                       code=None)
+    assert report["verdict"] != "identical"

@@ -2,11 +2,12 @@
 import os
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
-from harness import BIN, COULD_NOT_RUN, DIFFERS, PATIENCE_S, wait_until
+from harness import BIN, COULD_NOT_RUN, DIFFERS, PATIENCE_S, Program, wait_until
 from test_api import Client
 from workshop import Workshop, edited, mark_in, world
 
@@ -67,6 +68,31 @@ def test_a_rerun_whose_player_is_disturbed_starts_again(shop, talker, number):
 def test_a_player_that_is_killed_every_time_is_an_error(shop, talker):
     code, output = rerun_and_disturb(shop, 3 * [signal.SIGKILL], talker[1])
     assert code == COULD_NOT_RUN and "from outside" in output
+
+
+def test_a_game_that_waits_for_its_output_to_be_read_has_not_hung(shop, talker):
+    game, file = talker
+    with subprocess.Popen([BIN / "tickrec", "rerun", file, "--build", game, "--game-output",
+                           "--step-timeout", "2s"], env=shop.env, stdout=subprocess.PIPE,
+                          stderr=subprocess.PIPE) as rerun:
+        wait_until(lambda: writing_players(rerun), "a player waits")
+        time.sleep(4)
+        rerun.communicate(timeout=PATIENCE_S)
+    assert rerun.returncode == 0
+
+
+def test_a_pause_is_not_a_checks_time(shop, talker):
+    check = shop.check("for _ = 1, 1e7 do end expect(true)")
+    rerun = Program(shop.folder, "paused", [BIN / "tickrec", "rerun", talker[1], *check], shop.env)
+    try:
+        ticks = Path(f"/proc/{rerun.start().process.pid}/stat")
+        wait_until(lambda: int(ticks.read_text().split()[13]) > 10, "the check has run for a while")
+        rerun.signal(signal.SIGSTOP)
+        time.sleep(6)
+        rerun.signal(signal.SIGCONT)
+        assert rerun.wait() == 0
+    finally:
+        rerun.kill()
 
 
 @pytest.mark.parametrize("name", ["SIGKILL", "SIGTERM"])

@@ -139,6 +139,55 @@ def test_no_play_has_inputs_from_a_player_who_is_not_there(shop, reply_step):
     assert proof["verdict"] == "proved", proof
 
 
+@pytest.mark.parametrize("fire", [INPUT, CUSTOM + 1])
+def test_a_games_own_way_to_leave_ends_a_players_inputs(shop, fire):
+    game = world("std::map<uint32_t, volatile int*> guns; int shots = 0, ammo = 1;", f"""
+        for (const auto& action : actions) {{
+          if (action.kind == 256) guns[action.client] = action.client == 3 ? nullptr : &ammo;
+          if (action.kind == 258) guns.erase(action.client);
+          if (action.kind != {fire}) continue;
+          volatile int* gun = guns.at(action.client);
+          shots += *gun;
+        }}""", headers=["map"])
+    actions = [(1, CUSTOM, 3, "-"), (200, CUSTOM, 2, "-"), (700, CUSTOM + 2, 2, "-"),
+               *[(step, fire, 2, "fire") for step in range(201, 700, 3)], (950, fire, 3, "fire")]
+    proof = proof_of(shop, game, ("shots += *", "if (gun) shots += *"), 1000, actions, crashes=True)
+    assert proof["verdict"] == "proved", proof
+
+
+@pytest.mark.parametrize("save, limit, words", [
+    ('rename("save.tmp", "save")', "> 100", "for longer"),
+    ('rename("save.tmp", "save")', "< 0", "It passes there"),
+    ('fclose(fopen("save.tmp", "r"))', "> 100", "cannot be followed")])
+def test_long_plays_go_on_past_an_autosave_or_prove_nothing(shop, monkeypatch, save, limit, words):
+    monkeypatch.chdir(shop.folder)
+    game = world("int used = 0; bool is_full = false;", f"""
+        if (FILE* file = n % 300 == 250 ? fopen("save.tmp", "w") : nullptr)
+          fprintf(file, "%d", int(n)), fclose(file), {save};
+        for (const auto& action : actions) is_full = ++used > 20;""", headers=["cstdio"])
+    proof = proof_of(shop, game, ("> 20", limit), 1000,
+                     [(step, INPUT, 1, "build") for step in range(710, 950, 10)], "--from", 700,
+                     *shop.check("expect(not w.is_full)"))
+    assert words in proof["explanation"]
+
+
+@pytest.mark.parametrize("fix, verdict", [("1", "proved"), ("n % 2 ? 2 : 1", "inconclusive")])
+def test_an_input_that_is_moved_still_finds_the_file_that_it_reads(shop, monkeypatch, fix, verdict):
+    monkeypatch.chdir(shop.folder)
+    shop.write("loot", 5000 * "7")
+    game = world("int opened = 0, paid = 0, loot = 0;", """
+        for (const auto& action : actions) {
+          char bytes[8192];
+          FILE* file = fopen("loot", "r");
+          loot = fread(bytes, 1, sizeof bytes, file), fclose(file);
+          ++opened, paid += 2;
+        }""", headers=["cstdio"])
+    proof = proof_of(shop, game, ("+= 2", f"+= {fix}"), 1800, [(1200, INPUT, 1, "open")],
+                     *shop.check("expect(w.paid == w.opened)"), lead=900)
+    assert proof["verdict"] == verdict
+    assert verdict == "proved" or "fails the check" in proof["reason"]
+
+
 @pytest.mark.parametrize("client, kind", [(1, CUSTOM), (0, BACKEND)])
 def test_no_play_piles_many_steps_actions_into_one(shop, client, kind):
     game = world("int moved = 0;", """moved = 0;
@@ -161,6 +210,16 @@ def test_a_patch_that_cures_the_bug_only_in_a_rooms_first_hours_is_not_proved(sh
     proof = proof_of(shop, SHIELD, ("? -5 :", "? (n < 400000 ? 0 : -5) :"), 900, SHIELD_BUG,
                      *shop.check(NO_HEALING))
     assert proof["verdict"] == "inconclusive" and "much older" in proof["reason"]
+
+
+def test_a_fix_is_not_failed_for_a_timer_whose_end_was_leapt_over(shop):
+    game = world("uint64_t until = 0; int hits = 0, dealt = 0; bool buffed = false;", """
+        if (n == until) buffed = false;
+        if (n == 5) until = n + 108000, buffed = true;
+        for (const auto& action : actions) ++hits, dealt += n < until ? 1 : 1;""")
+    proof = proof_of(shop, game, ("? 1 :", "? 2 :"), 900, [(800, INPUT, 1, "hit")],
+                     *shop.check("if w.buffed then expect(w.dealt == 2 * w.hits) end"))
+    assert proof["verdict"] == "proved", proof
 
 
 @pytest.mark.parametrize("state, cure, verdict", [

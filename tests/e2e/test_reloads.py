@@ -49,3 +49,17 @@ def test_a_reload_that_only_resets_a_stuck_flag_proves_nothing(shop, top, additi
     proof = shop.json("prove", shop.play(original, 37001), "--build", patch,
                       *shop.check("expect(w.lua.state.x == 0)"), code=INCONCLUSIVE)
     assert "stuck, which is the game's state" in proof["reason"]
+
+
+@pytest.mark.parametrize("top, flag, old, new", [
+    ("local stuck = true", "stuck", "local stuck = true", "local stuck = false"),
+    ("door = { stuck = true }", "door.stuck", "{ stuck = true", "{ stuck = false"),
+    ("local door = { stuck = false } SHOP = { stuck = true }", "door['st' .. 'uck']",
+     "SHOP = { stuck = true", "SHOP = { stuck = false")])
+def test_state_does_not_pass_for_a_constant_that_the_patch_edits(shop, top, flag, old, new):
+    script = RULES % (top, f"if n == 100 or n == 36000 then {flag} = n > 100 end "
+                           f"state.x = {flag} and n > 36800 and n % 40 == 0 and 1 or 0")
+    original, patch = shop.build_scripts(script, edited(script, old, new))
+    proof = shop.json("prove", shop.play(original, 37001), "--build", patch,
+                      *shop.check("expect(w.lua.state.x == 0)"), code=INCONCLUSIVE)
+    assert "stuck, which is the game's state" in proof["reason"]

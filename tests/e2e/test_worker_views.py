@@ -1,6 +1,9 @@
 """A worker shows what the commands show, and stops work that nobody waits for."""
 import http.client
 import json
+import signal
+import time
+from urllib.parse import quote
 
 import pytest
 
@@ -90,6 +93,19 @@ def test_a_worker_drops_a_rerun_whose_caller_has_gone(shop, cluster):
     wait_until(worker.children, "the worker has begun")
     batch.kill()
     wait_until(lambda: not worker.children(), "the worker has given up")
+
+
+def test_a_rerun_outlasts_a_pause_of_its_worker(shop, cluster):
+    mark, worker = verified_mark(cluster, shop.build(COUNTER)), cluster.workers[0]
+    api = Client(cluster)
+    slow = quote("function check() for _ = 1, 1e7 do end expect(true) end")
+    wait_until(lambda: not worker.children(), "the worker is idle")
+    send(api, "GET", f"marks/{mark}/rerun/report?check={slow}")
+    wait_until(worker.children, "the worker has begun")
+    worker.signal(signal.SIGSTOP)
+    time.sleep(17)
+    worker.signal(signal.SIGCONT)
+    assert json.load(api.connection.getresponse()).get("verdict") == "identical"
 
 
 def test_a_long_history_does_not_keep_a_worker_from_stopping(shop, cluster):

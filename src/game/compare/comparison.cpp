@@ -81,6 +81,7 @@ class WorldComparer {
   bool is_first() const { return walk_.is_first; }
 
   const Redefinitions& redefinitions() const { return lua_.redefinitions(); }
+  Redefinitions redefined_constants() const { return lua_.redefined_constants(); }
 
   std::vector<std::string> not_compared() const {
     std::vector<std::string> phrases;
@@ -253,6 +254,8 @@ Differences Comparison::compare_copies(Changes changes) {
 std::vector<std::string> Comparison::not_compared() const { return state_->not_compared(); }
 
 const Redefinitions& Comparison::redefinitions() const { return state_->redefinitions(); }
+
+Redefinitions Comparison::redefined_constants() const { return state_->redefined_constants(); }
 
 std::optional<std::string> Comparison::doubt_about_departures() const {
   return state_->doubt_about_departures();

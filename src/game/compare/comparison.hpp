@@ -23,7 +23,7 @@ struct Difference {
   std::string patched;
 };
 
-// The paths at which two Lua states differ from the start, by a fingerprint of each one's name and
+// The paths at which two Lua states differ from the start, by a fingerprint of each one's path and
 // both its values.
 using Redefinitions = std::map<uint64_t, std::string>;
 
@@ -76,6 +76,8 @@ class Comparison {
   std::vector<std::string> not_compared() const;
   // What the first call has taken for changes of a script, and not of its state.
   const Redefinitions& redefinitions() const;
+  // Just after that call: those that the original script is not seen to assign to.
+  Redefinitions redefined_constants() const;
   // Why a crash of the patched build, or another message, need not be the patch's doing.
   std::optional<std::string> doubt_about_departures() const;
 

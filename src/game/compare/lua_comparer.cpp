@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "game/types/fingerprint.hpp"
+#include "game/types/lua_assignments.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -43,6 +44,7 @@ void LuaComparer::compare(const Part& part) {
     return walk_.is_unsettled("it has been collected", [] { return Both<std::string>(); });
   if (walk_.is_first && sort == Sort::kFunction) {
     stale_.note(objects[kOriginal], objects[kPatched]);
+    old_functions_.insert(objects[kOriginal]);
     new_.note_versions(objects);
   }
   if (walk_.is_first) new_.note_old_object(objects[kPatched]);
@@ -357,9 +359,8 @@ void LuaComparer::report(const Holder& slot, Both<Value> values) {
   }
   redefined_[slot] = prints;
   const std::string path = walk_.path();
-  // Not by its whole path, which may be another in an older room.
-  const size_t name = std::hash<std::string>()(path.substr(path.find_last_of(".[") + 1));
-  note_redefinition(name, for_both([&](Side side) { return print_of(side, values[side]); }));
+  note_redefinition(std::hash<std::string>()(path),
+                    for_both([&](Side side) { return print_of(side, values[side]); }));
   walk_.is_redefined(texts);
   if (values[kOriginal].sort == Sort::kNil) new_.note({walk_.path(), values[kPatched]});
   if (is_new || is_code) return;
@@ -387,6 +388,23 @@ uint64_t LuaComparer::print_of(Side side, Value value) const {
 void LuaComparer::note_redefinition(uint64_t name, Both<uint64_t> prints) {
   if (!walk_.is_ignored())
     redefinitions_.try_emplace(mix(mix(name, prints[kOriginal]), prints[kPatched]), walk_.path());
+}
+
+Redefinitions LuaComparer::redefined_constants() const {
+  if (redefinitions_.empty()) return {};
+  std::set<std::string> endings;
+  for (const Value function : old_functions_) {
+    const lua::Assignments assigned = lua::assignments_of(unwatched_.prototype(function));
+    for (const std::string& name : assigned.upvalues) endings.insert('.' + name);
+    for (const std::string& key : assigned.named_keys)
+      endings.insert(key.starts_with("_ENV.") ? key.substr(key.find('.')) : '.' + key);
+  }
+  Redefinitions constants = redefinitions_;
+  std::erase_if(constants, [&](const auto& redefinition) {
+    return std::ranges::any_of(
+        endings, [&](const std::string& ending) { return redefinition.second.ends_with(ending); });
+  });
+  return constants;
 }
 
 uint64_t LuaComparer::contents_of(const Holder& holder) const {

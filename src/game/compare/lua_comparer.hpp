@@ -27,6 +27,8 @@ class LuaComparer {
   std::set<std::string> new_variables() { return new_.find(); }
   // After a later walk of such a world.
   std::set<std::string> new_keys() { return new_.take_set_keys(); }
+  // Just after the first walk: those that none of the original's functions assigns to by name.
+  Redefinitions redefined_constants() const;
 
  private:
   // A table, or one variable of the original's: a global, an upvalue or a local.
@@ -75,6 +77,7 @@ class LuaComparer {
   std::map<Holder, Both<uint64_t>> redefined_;  // With fingerprints of both values.
   std::vector<Definition> definitions_;
   Redefinitions redefinitions_;
+  std::set<lua::Value> old_functions_;
 };
 
 }  // namespace tickrec::types

@@ -127,6 +127,25 @@ void Surroundings::begin_recorded(Bytes readings) {
 
 void Surroundings::doubt_unknown_files() { unknown_files_ = std::make_unique<UnknownFiles>(); }
 
+void Surroundings::assume(Bytes usual_readings) {
+  for (const Reading& reading : unpack_readings(usual_.emplace(std::move(usual_readings))))
+    usual_by_path_[reading.path].push_back(reading);
+}
+
+// Runs of bytes must not overlap, so they all come from one step.
+void Surroundings::add_usual_answers(const char* path) {
+  const auto usual = usual_by_path_.find(path);
+  if (usual == usual_by_path_.end() || !usual_paths_in_step_.insert(usual->first).second) return;
+  const auto run = answers_.lower_bound({ReadingKind::kBytes, path, 0, 0});
+  const bool has_runs =
+      run != answers_.end() && run->first.kind == ReadingKind::kBytes && run->first.path == path;
+  for (const Reading& reading : usual->second) {
+    if (!has_runs || reading.kind != ReadingKind::kBytes)
+      answers_.try_emplace({reading.kind, path, reading.version, reading.number},
+                           Answer{-reading.error, reading.answer});
+  }
+}
+
 void Surroundings::end_step() {
   settle_runs();
   const FileChanges::Digests changes = changes_->take();
@@ -143,6 +162,7 @@ void Surroundings::forget_step() {
   changes_->forget_step();
   seen_paths_.clear();
   read_back_paths_.clear();
+  usual_paths_in_step_.clear();
   clock_.reset();
   answers_.clear();
   unsettled_runs_.clear();
@@ -426,7 +446,7 @@ int64_t Surroundings::change(ReadingKind kind, const char* path, const std::stri
                              uint64_t number, const auto& act) {
   const uint64_t version = changes_->version_of(subject);
   const auto otherwise =
-      kind == ReadingKind::kMakeFolder ? IfUnrecorded::kSucceed : IfUnrecorded::kStop;
+      kind == ReadingKind::kMakeFolder || usual_ ? IfUnrecorded::kSucceed : IfUnrecorded::kStop;
   const int64_t error = find({kind, subject, version, number}, act, otherwise).error;
   if (error == 0)
     changes_->note_change(path, fmt::format("{} {}", static_cast<int>(kind), version));
@@ -513,6 +533,7 @@ void Surroundings::note_if_unknown(Request request, const char* path, const File
 int64_t Surroundings::answer(Request request, const char* path, uint64_t number, void* data,
                              uint64_t size, const FileHandle* file) {
   note_new_feature();
+  if (usual_ && path != nullptr) add_usual_answers(path);
   if (request == Request::kRead || request == Request::kReadLine)
     return read(path, *file, number, data, size, request == Request::kReadLine);
   cursor_ = {};

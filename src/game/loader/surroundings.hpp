@@ -49,6 +49,9 @@ class Surroundings {
   void begin_recorded(Bytes readings);
   // For a patch. Once it has written to a path that the room did not use, no file can be read.
   void doubt_unknown_files();
+  // For steps that no room has played. What a step's own readings lack is taken from these, and any
+  // change to a file is taken to work.
+  void assume(Bytes usual_readings);
 
   // ---- For the Game ----
   int64_t answer(ingame::Request request, const char* path, uint64_t number, void* data,
@@ -132,6 +135,7 @@ class Surroundings {
   int64_t recall_state(const char* subject, void* to, uint64_t size) const;
   void note_if_unknown(ingame::Request request, const char* path, const ingame::FileHandle& file);
   void look_for_link(const char* path);
+  void add_usual_answers(const char* path);
   void log_if_read_back(const Question& question);
   void forget_step();
   void log(const Reading& reading);
@@ -147,6 +151,9 @@ class Surroundings {
   const char* obstacle_ = nullptr;
   std::optional<ClockTimes> clock_;
   Bytes recorded_;
+  std::optional<Bytes> usual_;
+  std::map<BytesView, std::vector<Reading>> usual_by_path_;
+  std::set<BytesView> usual_paths_in_step_;
   Bytes packed_;  // The reading that is being logged.
   std::map<Question, Answer> answers_;
   std::deque<UnsettledRun> unsettled_runs_;  // They are the log's last readings, in order.

@@ -79,6 +79,7 @@ struct Origin {
   std::optional<std::string> text;   // If it is a constant one.
   uint64_t slot = 0;                 // That it was read from.
   std::set<uint64_t> computed_from;  // Slots that would have raised an error if they were empty.
+  std::string name;                  // Of the upvalue or the key that it was read from.
 };
 
 Origin simple(uint64_t sort, uint64_t number, bool is_shared = true) {
@@ -107,11 +108,14 @@ Origin entry_of(const Origin& table, const Origin& key) {
   return {.exact = mix(table.exact, key.exact),
           .rough = mix(table.rough, key.text ? key.exact : 0),
           .is_shared = table.is_shared && key.is_shared,
-          .slot = slot_of(table, key)};
+          .slot = slot_of(table, key),
+          .name = key.text.value_or("")};
 }
 
 Origin upvalue_named(const std::string& name) {
-  return simple(kGetUpvalue, std::hash<std::string>()(name));
+  Origin origin = simple(kGetUpvalue, std::hash<std::string>()(name));
+  origin.name = name;
+  return origin;
 }
 
 template <typename T>
@@ -174,6 +178,7 @@ class Tracer {
   }
 
   void store(const Origin& table, const Origin& key, const Origin& value) {
+    if (key.text) found_.named_keys.insert(table.name + '.' + *key.text);
     if (value.is_nil) return;
     note_possible_key(key);
     note_possible_key(value);

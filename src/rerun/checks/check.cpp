@@ -3,13 +3,11 @@
 #include "base/files.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
-#include "rerun/checks/lua_unsigned.hpp"
+#include "rerun/checks/lua_source.hpp"
 #include "rerun/checks/lua_values.hpp"
 
 namespace tickrec::rerun {
 namespace {
-
-using Clock = std::chrono::steady_clock;
 
 constexpr uint64_t kSourceBytes = 1 * limits::kMiB;
 constexpr size_t kMemoryBytes = 256 * limits::kMiB;
@@ -18,6 +16,13 @@ constexpr int kInstructionsBetweenLooksAtTheClock = 100'000;
 // On average. A check that keeps more has its tables looked through less often.
 constexpr size_t kEntriesLookedAtInAStep = 1000;
 constexpr size_t kMessageBytes = 1000;
+
+// Not the time of day, since a pause is not the check's doing.
+std::chrono::nanoseconds thread_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
 
 void open_harmless_libraries(lua_State* lua) {
   constexpr luaL_Reg kLibraries[] = {{LUA_GNAME, luaopen_base},
@@ -59,7 +64,7 @@ Check::Check(const CheckSource& source)
     : memory_(kMemoryBytes), lua_(lua_newstate(allocate, this), lua_close) {
   limits::check_bytes("the check", source.lua.size(), kSourceBytes);
   const auto watch_clock = [](lua_State* lua, lua_Debug* /*event*/) {
-    if (Clock::now() > of(lua).deadline_) luaL_error(lua, "it ran for over %d s", kSecondsPerStep);
+    if (thread_time() > of(lua).deadline_) luaL_error(lua, "it ran for over %d s", kSecondsPerStep);
   };
   lua_sethook(lua_.get(), watch_clock, LUA_MASKCOUNT, kInstructionsBetweenLooksAtTheClock);
   run(guarded<load>, &source, "could not be loaded");
@@ -75,7 +80,7 @@ void Check::look_at(const Sight& sight) {
 void Check::run(lua_CFunction function, const void* argument, std::string_view occasion) {
   lua_State* const lua = lua_.get();
   TICKREC_ASSERT(lua != nullptr);
-  deadline_ = Clock::now() + std::chrono::seconds(kSecondsPerStep);
+  deadline_ = thread_time() + std::chrono::seconds(kSecondsPerStep);
   lua_settop(lua, 0);
   lua_pushcfunction(lua, function);
   lua_pushlightuserdata(lua, const_cast<void*>(argument));
@@ -94,13 +99,14 @@ void Check::run(lua_CFunction function, const void* argument, std::string_view o
 int Check::load(lua_State* lua) {
   const auto& source = *static_cast<const CheckSource*>(lua_touserdata(lua, 1));
   open_harmless_libraries(lua);
-  open_world_library(lua, source.lua);
+  open_world_library(lua);
   lua_register(lua, "expect", guarded<expect>);
   lua_register(lua, "note", guarded<note>);
   const std::string name = "@" + source.name;
-  const std::string text = with_large_numerals(source.lua);
-  if (luaL_loadbufferx(lua, text.data(), text.size(), name.c_str(), "t") != LUA_OK) {
-    return lua_error(lua);
+  // As it is written first, so that a syntax error quotes that.
+  for (const std::string& text : {source.lua, adapted_source(source.lua)}) {
+    if (luaL_loadbufferx(lua, text.data(), text.size(), name.c_str(), "t") != LUA_OK)
+      return lua_error(lua);
   }
   call_watched(lua, 0, 0);
   if (lua_getglobal(lua, "check") != LUA_TFUNCTION) {

@@ -66,7 +66,7 @@ class Check {
   std::optional<types::Value> root_;  // Of that step.
   Step next_look_at_keys_;
   LuaMemory memory_;
-  std::chrono::steady_clock::time_point deadline_;
+  std::chrono::nanoseconds deadline_{};  // Of this thread's processor time.
   std::unique_ptr<lua_State, void (*)(lua_State*)> lua_;
 };
 

@@ -56,6 +56,17 @@ int calculate(lua_State* lua) {
   return push_result(lua, Operation()(real_argument(lua, 1), real_argument(lua, 2)), is_whole);
 }
 
+// A whole result that is too large for a word wraps round, in Lua as in the game: a hash needs
+// that.
+template <typename Operation>
+int calculate_in_a_word(lua_State* lua) {
+  const long double exact = Operation()(real_argument(lua, 1), real_argument(lua, 2));
+  if (!whole_argument(lua, 1) || !whole_argument(lua, 2) || (exact >= INT64_MIN && exact < 0))
+    return calculate<Operation>(lua);
+  push_unsigned(lua, Operation()(bits_argument(lua, 1), bits_argument(lua, 2)));
+  return 1;
+}
+
 struct Modulo {
   long double operator()(long double number, long double divisor) const {
     const long double rest = std::fmod(number, divisor);
@@ -129,37 +140,6 @@ int literal(lua_State* lua) {
   return 1;
 }
 
-// The length of the text or comment in long brackets that `source` starts with, or 0.
-size_t long_bracket_length(std::string_view source) {
-  const size_t second = source.find_first_not_of('=', 1);
-  if (!source.starts_with('[') || second == source.npos || source[second] != '[') return 0;
-  const std::string closing = ']' + std::string(second - 1, '=') + ']';
-  return std::min(source.find(closing), source.size()) + closing.size();
-}
-
-// The length of the comment, text, name or numeral that `source` starts with, or else 1.
-size_t token_length(std::string_view source) {
-  if (source.starts_with("--")) {
-    const size_t length = long_bracket_length(source.substr(2));
-    return length > 0 ? 2 + length : source.find_first_of("\r\n");
-  }
-  if (source.starts_with("..")) return 2;
-  if (const size_t length = long_bracket_length(source)) return length;
-  size_t length = 1;
-  if (source[0] == '"' || source[0] == '\'') {
-    while (length < source.size() && source[length] != source[0])
-      length += source[length] == '\\' ? 2 : 1;
-    return length + 1;
-  }
-  const auto is_in_word = [](unsigned char c) {
-    return std::isalnum(c) != 0 || c == '_' || c == '.';
-  };
-  while (is_in_word(source[0]) && length < source.size() && is_in_word(source[length]) &&
-         !source.substr(length).starts_with(".."))
-    ++length;
-  return length;
-}
-
 void replace_by_bits(lua_State* lua, int argument) {
   lua_pushinteger(lua, static_cast<lua_Integer>(bits_argument(lua, argument)));
   lua_replace(lua, argument);
@@ -229,9 +209,9 @@ void open_unsigned_library(lua_State* lua) {
   constexpr luaL_Reg kMethods[] = {{"__eq", are_equal},
                                    {"__lt", compare<std::less<>>},
                                    {"__le", compare<std::less_equal<>>},
-                                   {"__add", calculate<std::plus<>>},
+                                   {"__add", calculate_in_a_word<std::plus<>>},
                                    {"__sub", calculate<std::minus<>>},
-                                   {"__mul", calculate<std::multiplies<>>},
+                                   {"__mul", calculate_in_a_word<std::multiplies<>>},
                                    {"__div", calculate<std::divides<>, false>},
                                    {"__mod", calculate<Modulo>},
                                    {"__idiv", calculate<FloorDivision>},
@@ -259,14 +239,16 @@ void open_unsigned_library(lua_State* lua) {
   replace_function(lua, LUA_STRLIBNAME, "unpack", unpack);
 }
 
-std::string with_large_numerals(std::string_view source) {
-  std::string changed;
-  while (!source.empty()) {
-    const std::string_view token = source.substr(0, token_length(source));
-    changed += large_numeral(token) ? fmt::format("{}'{}'", kLiteralFunction, token) : token;
-    source.remove_prefix(token.size());
-  }
-  return changed;
+std::optional<std::string> as_large_numeral(std::string_view token) {
+  if (!large_numeral(token)) return std::nullopt;
+  return fmt::format("{}'{}'", kLiteralFunction, token);
+}
+
+bool equals_large_unsigned(lua_State* lua, int large, int other) {
+  const std::optional<uint64_t> bits = large_unsigned(lua, large);
+  if (!bits || lua_type(lua, other) != LUA_TNUMBER) return false;
+  return lua_isinteger(lua, other) != 0 ? bits == bits_argument(lua, other)
+                                        : real_argument(lua, large) == real_argument(lua, other);
 }
 
 std::optional<uint64_t> large_unsigned(lua_State* lua, int argument) {

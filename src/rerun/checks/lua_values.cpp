@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "game/loader/game.hpp"
 #include "rerun/checks/identity.hpp"
+#include "rerun/checks/lua_equality.hpp"
 #include "rerun/checks/lua_kept_keys.hpp"
 #include "rerun/checks/lua_plumbing.hpp"
 #include "rerun/checks/lua_unsigned.hpp"
@@ -15,7 +16,6 @@ using types::Value;
 constexpr const char* kPartType = "tickrec.part";
 constexpr const char* kCurrentStep = "tickrec.step";
 constexpr const char* kPartsOfThisStep = "tickrec.parts";
-constexpr const char* kSource = "tickrec.source";
 constexpr int kMostPointersToAScalar = 4;  // They may form a ring.
 
 // A struct, a list or a table in the world, as Lua holds it. Lua keys a table by an object's
@@ -50,12 +50,12 @@ struct PushScalar {
 
 void push_part(lua_State* lua, const Value& value, lua_Integer step) {
   const bool is_pointer = value.form() == Value::Form::kPointer;
-  // A pointer to a number is pushed only for its elements.
+  // A pointer to a number stays one, since it may start a short array.
   const Value target = object_of(value);
   const Value& object =
       target.form() == Value::Form::kScalar || target.form() == Value::Form::kPointer ? value
                                                                                       : target;
-  const auto identity = static_cast<lua_Integer>(identity_of(object));
+  const auto identity = static_cast<lua_Integer>(identity_of(target));
   lua_getfield(lua, LUA_REGISTRYINDEX, kPartsOfThisStep);
   if (lua_rawgeti(lua, -1, identity) == LUA_TNIL) {
     lua_pop(lua, 1);
@@ -72,7 +72,6 @@ void push_part(lua_State* lua, const Value& value, lua_Integer step) {
   part.shown_as = is_pointer ? std::optional(value) : std::nullopt;
 }
 
-// Lua would find no object equal to a number or a text, so a pointer to one must be that itself.
 std::optional<Value> scalar_behind(Value value) {
   for (int links = 0; links < kMostPointersToAScalar && value.form() == Value::Form::kPointer;
        ++links) {
@@ -85,37 +84,25 @@ std::optional<Value> scalar_behind(Value value) {
 
 void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer step) {
   if (!value) return lua_pushnil(lua);
-  const std::optional<Value> leaf = scalar_behind(*value);
-  if (!leaf) return push_part(lua, *value, step);
-  types::Scalar scalar = leaf->scalar();
-  if (leaf->type().kind == types::Kind::kText) {
+  if (value->form() != Value::Form::kScalar) return push_part(lua, *value, step);
+  types::Scalar scalar = value->scalar();
+  if (value->type().kind == types::Kind::kText) {
     std::string& text = std::get<std::string>(scalar);
     text.resize(std::min(text.find('\0'), text.size()));
   }
   std::visit(PushScalar{lua}, scalar);
 }
 
-// A pointer to a number may as well start a short array. Only the check can say, by indexing it.
-bool is_indexed_by_check(lua_State* lua, std::string_view name) {
-  lua_getfield(lua, LUA_REGISTRYINDEX, kSource);
-  const std::string_view source = lua_tostring(lua, -1);
-  lua_pop(lua, 1);
-  const std::string field = fmt::format(".{}", name);
-  for (size_t at = source.find(field); at != source.npos; at = source.find(field, at + 1)) {
-    const size_t next = source.find_first_not_of(" \t", at + field.size());
-    if (next != source.npos && source[next] == '[') return true;
-  }
-  return false;
-}
-
-const Part& first_argument(lua_State* lua) {
-  const auto& part = *static_cast<Part*>(luaL_checkudata(lua, 1, kPartType));
+const Part& current_part(lua_State* lua, int argument) {
+  const auto& part = *static_cast<Part*>(luaL_checkudata(lua, argument, kPartType));
   if (part.step != current_step(lua)) {
     fail(Cause::kInvalid, "this part of the world is from step {}; keep its numbers instead",
          part.step);
   }
   return part;
 }
+
+const Part& first_argument(lua_State* lua) { return current_part(lua, 1); }
 
 const Part& list_argument(lua_State* lua) {
   const Part& part = first_argument(lua);
@@ -144,12 +131,7 @@ int index_part(lua_State* lua) {
   const std::optional<Value> field = part.object.field(name);
   // A misspelt field must not read as nil. This throws, and lists the fields that there are.
   if (!field) part.object.check_path(name);
-  if (field && field->form() == Value::Form::kPointer && scalar_behind(*field) &&
-      is_indexed_by_check(lua, name)) {
-    push_part(lua, *field, part.step);
-  } else {
-    push_value(lua, field, part.step);
-  }
+  push_value(lua, field, part.step);
   return 1;
 }
 
@@ -170,6 +152,46 @@ int are_same_part(lua_State* lua) {
   lua_pushboolean(
       lua, static_cast<int>(one != nullptr && other != nullptr &&
                             are_one_object(object_of(one->object), object_of(other->object))));
+  return 1;
+}
+
+// For an operator: in place of each pointer to a number or a text, that itself.
+void follow_pointers(lua_State* lua) {
+  for (int operand = 1; operand <= lua_gettop(lua); ++operand) {
+    const auto* const part = static_cast<Part*>(luaL_testudata(lua, operand, kPartType));
+    if (part == nullptr || part->object.form() != Value::Form::kPointer) continue;
+    if (const std::optional<Value> scalar = scalar_behind(current_part(lua, operand).object)) {
+      push_value(lua, scalar, part->step);
+      lua_replace(lua, operand);
+    }
+  }
+}
+
+int equals_plain_value(lua_State* lua) {
+  if (!lua_isnil(lua, 1) && !lua_isnil(lua, 2)) follow_pointers(lua);
+  lua_pushboolean(
+      lua, static_cast<int>(lua_rawequal(lua, 1, 2) != 0 || equals_large_unsigned(lua, 1, 2) ||
+                            equals_large_unsigned(lua, 2, 1)));
+  return 1;
+}
+
+void require_numbers_or_texts(lua_State* lua) {
+  follow_pointers(lua);
+  if (luaL_testudata(lua, 1, kPartType) != nullptr || luaL_testudata(lua, 2, kPartType) != nullptr)
+    fail(Cause::kInvalid, "a struct or a list is no number or text");
+}
+
+template <int Operator>
+int order_targets(lua_State* lua) {
+  require_numbers_or_texts(lua);
+  lua_pushboolean(lua, lua_compare(lua, 1, 2, Operator));
+  return 1;
+}
+
+template <int Operator>
+int calculate_with_targets(lua_State* lua) {
+  require_numbers_or_texts(lua);
+  lua_arith(lua, Operator);
   return 1;
 }
 
@@ -268,11 +290,15 @@ void set_list(lua_State* lua, const char* name, const std::vector<Item>& items) 
 
 }  // namespace
 
-void open_world_library(lua_State* lua, const std::string& source) {
-  lua_pushstring(lua, source.c_str());
-  lua_setfield(lua, LUA_REGISTRYINDEX, kSource);
+void open_world_library(lua_State* lua) {
   constexpr luaL_Reg kMethods[] = {{"__index", guarded<index_part>},
                                    {"__gc", destroy_part},
+                                   {"__lt", guarded<order_targets<LUA_OPLT>>},
+                                   {"__le", guarded<order_targets<LUA_OPLE>>},
+                                   {"__add", guarded<calculate_with_targets<LUA_OPADD>>},
+                                   {"__sub", guarded<calculate_with_targets<LUA_OPSUB>>},
+                                   {"__mul", guarded<calculate_with_targets<LUA_OPMUL>>},
+                                   {"__div", guarded<calculate_with_targets<LUA_OPDIV>>},
                                    {"__len", guarded<length_of_part>},
                                    {"__pairs", guarded<pairs_of_part>},
                                    {"__eq", guarded<are_same_part>},
@@ -283,6 +309,7 @@ void open_world_library(lua_State* lua, const std::string& source) {
   set_field(lua, "__metatable", 0);  // Keeps __gc out of a check's reach.
   lua_pop(lua, 1);
   open_unsigned_library(lua);
+  open_equality(lua, guarded<equals_plain_value>);
   lua_register(lua, "each", guarded<each>);
   // Lua's own would skip element 0 without a word.
   lua_register(lua, "ipairs", guarded<each>);

@@ -8,8 +8,8 @@
 // How a check sees a step. Lua is built as C++ here, so its errors unwind like any exception.
 namespace tickrec::rerun {
 
-// Defines the type of the world's parts, and the function each(), for a check of this source.
-void open_world_library(lua_State* lua, const std::string& source);
+// Defines the type of the world's parts, and the function each().
+void open_world_library(lua_State* lua);
 
 // Pushes the world, and then the step. Parts of the world that were pushed earlier can no longer be
 // read, since they would show this step's values and not the ones that the check meant to keep.

@@ -20,16 +20,29 @@ struct Sighting {
 using InputKey = std::pair<uint32_t, format::Digest>;
 using Sightings = std::multimap<InputKey, Sighting>;
 
+// A key that the room applies again and again is of that many inputs, as when a short sequence
+// number wraps round. Sendings of one of those lie much closer together than that.
+uint64_t silence_between_inputs(const Sightings& applied, InputKey key) {
+  uint64_t steps = kLongestWaitToResend;
+  const auto [first, end] = applied.equal_range(key);
+  for (auto one = first; one != end && std::next(one) != end; ++one)
+    steps = std::min(steps, (std::next(one)->second.step - one->second.step) / 2);
+  return steps;
+}
+
 // A game may send an input again until it is answered. It is one input, which left the first time.
-Sightings first_sendings(const Frames& frames, std::map<std::pair<InputKey, Step>, Step>& origins) {
+Sightings first_sendings(const Frames& frames, const Sightings& applied,
+                         std::map<std::pair<InputKey, Step>, Step>& origins) {
   Sightings sightings;
   std::map<InputKey, std::pair<Step, Step>> spans;  // When it first and last left.
+  std::map<InputKey, uint64_t> silences;
   for (const auto& [number, frame] : frames) {
     for (const format::SentInput& input : frame.sent) {
       const InputKey key(input.sequence, input.digest);
+      if (!silences.contains(key)) silences[key] = silence_between_inputs(applied, key);
       const auto [span, is_new] = spans.try_emplace(key, frame.shown, frame.shown);
       auto& [first, last] = span->second;
-      if (is_new || frame.shown < last || frame.shown - last > kLongestWaitToResend) {
+      if (is_new || frame.shown < last || frame.shown - last >= silences.at(key)) {
         first = frame.shown;
         sightings.emplace(key, Sighting{first, sightings.size()});
       }
@@ -60,11 +73,11 @@ const Sighting* partner(InputKey key, const Sighting& own, const Sightings& own_
 class Journeys {
  public:
   Journeys(const Frames& frames, const std::map<Step, std::vector<format::SentInput>>& applied) {
-    sent_ = first_sendings(frames, origins_);
     for (const auto& [step, inputs] : applied) {
       for (const format::SentInput& input : inputs)
         applied_.emplace(InputKey(input.sequence, input.digest), Sighting{step, applied_.size()});
     }
+    sent_ = first_sendings(frames, applied_, origins_);
     std::vector<uint64_t> delays;
     for (const auto& [key, sent] : sent_) {
       const Sighting* arrival = partner(key, sent, sent_, applied_);

@@ -89,6 +89,18 @@ TEST(Matcher, AnInputThatIsSentAgainIsOneInput) {
   EXPECT_THAT(view.applied, ElementsAre(Input{98, Step(97), Step(100), Fate::kArrived}));
 }
 
+TEST(Matcher, InputsWhoseSequenceNumbersWrapRoundAreNotOne) {
+  for (const uint32_t numbers : {1, 64}) {
+    Play play = Play().run();
+    for (uint64_t step = 0; step + 1 < kSteps; ++step) {
+      const uint32_t sequence = step % numbers;
+      play.frames[step].sent.at(0).sequence = sequence;
+      append_action(play.log[step + 1].actions = {}, {0, kClient, sequence, "fire"});
+    }
+    EXPECT_EQ(play.view(300).applied.at(0).fate, Fate::kArrived);
+  }
+}
+
 TEST(Matcher, AnInputThatWasPassedIsLateAndALongUsualDelayIsNot) {
   const Play play = Play{.up = usually(20, 100, 22)}.run();
   EXPECT_THAT(play.view(100).sent, ElementsAre(Input{101, Step(100), Step(122), Fate::kLate}));

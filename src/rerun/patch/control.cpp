@@ -19,7 +19,7 @@ bool is_like_the_patch(const std::vector<types::Difference>& fields, const Repor
 }
 
 std::optional<Doubt> doubt_of(const std::optional<Departure>& departure) {
-  if (!departure) return std::nullopt;
+  if (!departure || departure->may_be_timing) return std::nullopt;
   return Doubt{fmt::format("the game depends on where its code lies. With no patch, but moved to "
                            "other addresses, the original {}.",
                            departure->what),

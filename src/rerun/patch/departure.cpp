@@ -60,9 +60,10 @@ std::optional<Departure> next_departure(Replay& original, Replay& other, SideByS
     const std::optional<Stop> theirs = advance(other);
     if (!original.advance_like(theirs ? nullptr : &other)) {
       const std::optional<Stop> ours = advance(original);
-      if (theirs && (ours || is_as_slow(original, *theirs))) break;
+      if (ours && theirs) break;
       if (ours) return Departure{fmt::format("finishes step {}", ours->step)};
-      if (theirs) return Departure{theirs->how};
+      if (theirs)
+        return Departure{.what = theirs->how, .may_be_timing = is_as_slow(original, *theirs)};
     }
     if (auto departure = departure_in(both.compare(), original.step())) return departure;
   }

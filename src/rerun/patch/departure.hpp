@@ -10,6 +10,7 @@ struct Departure {
   std::string what;  // Completes "the other build ...", and names the step.
   std::vector<types::Difference> fields;
   bool is_unsettled = false;
+  bool may_be_timing = false;  // It hung in a step that took the original nearly as long.
 };
 
 // Asked before each step. If it says no, the builds count as having agreed to the end.

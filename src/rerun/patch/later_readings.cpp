@@ -7,8 +7,10 @@
 namespace tickrec::rerun {
 namespace {
 
-// Each of a long play's 30,000 steps has a copy.
-constexpr size_t kMostBytes = 4096;
+// Each play's process is sent them in one message.
+constexpr size_t kMostUsualBytes = 16 << 20;
+// Each of a long play's 30,000 steps has its own.
+constexpr size_t kMostRandomBytes = 4096;
 
 int64_t age_us_of(const StepRecord& record) {
   const std::vector<Reading> readings = unpack_readings(record.readings);
@@ -16,51 +18,60 @@ int64_t age_us_of(const StepRecord& record) {
   return clock != readings.end() ? times_of(*clock).age_us : 0;
 }
 
-bool only_looks(ReadingKind kind) {
+bool looks_at_a_file(ReadingKind kind) {
   using enum ReadingKind;
-  constexpr ReadingKind kLooks[] = {kOpen,   kStatus, kAccess, kBytes,
-                                    kDevice, kFolder, kLink,   kFact};
+  constexpr ReadingKind kLooks[] = {kOpen, kStatus, kAccess, kBytes, kFolder, kLink, kFact};
   return std::ranges::count(kLooks, kind) > 0;
 }
 
+bool takes_random_bytes(ReadingKind kind) { return kind == ReadingKind::kDevice; }
+
 BytesView name_of(BytesView path) { return path.substr(path.rfind('/') + 1); }
 
-size_t bytes_of(const std::vector<Reading>& readings) {
-  size_t bytes = 0;
-  for (const Reading& reading : readings) bytes += reading.path.size() + reading.answer.size() + 1;
-  return bytes;
-}
-
-}  // namespace
-
-LaterReadings::LaterReadings(const std::deque<StepRecord>& recorded)
-    : clock_(clock_after(recorded.back().readings, 0)),
-      step_us_((age_us_of(recorded.back()) - age_us_of(recorded.front())) / std::ssize(recorded)),
-      random_(recorded.size()) {
+// For each path, those of the last step that has any.
+std::vector<Reading> last_readings(const std::deque<StepRecord>& recorded,
+                                   bool (*is_wanted)(ReadingKind), size_t most_bytes) {
+  std::vector<Reading> kept;
   std::set<BytesView> seen, changed;
-  size_t bytes = 0;
   for (auto record = recorded.rbegin(); record != recorded.rend(); ++record) {
     std::map<BytesView, std::vector<Reading>> by_path;
     for (const Reading& reading : unpack_readings(record->readings)) {
       if (reading.kind == ReadingKind::kWritten) changed.insert(name_of(reading.path));
-      if (only_looks(reading.kind)) by_path[reading.path].push_back(reading);
+      if (is_wanted(reading.kind)) by_path[reading.path].push_back(reading);
     }
     for (const auto& [path, readings] : by_path) {
-      if (!seen.insert(path).second || changed.contains(name_of(path)) ||
-          bytes + bytes_of(readings) > kMostBytes)
+      size_t bytes = 0;
+      for (const Reading& reading : readings) bytes += path.size() + reading.answer.size() + 1;
+      if (!seen.insert(path).second || changed.contains(name_of(path)) || bytes > most_bytes)
         continue;
-      bytes += bytes_of(readings);
-      kept_.insert(kept_.end(), readings.begin(), readings.end());
+      most_bytes -= bytes;
+      kept.insert(kept.end(), readings.begin(), readings.end());
     }
   }
+  return kept;
 }
+
+}  // namespace
+
+Bytes usual_readings(const std::deque<StepRecord>& recorded) {
+  Bytes packed;
+  for (const Reading& reading : last_readings(recorded, looks_at_a_file, kMostUsualBytes))
+    append_reading(packed, reading);
+  return packed;
+}
+
+LaterReadings::LaterReadings(const std::deque<StepRecord>& recorded)
+    : clock_(clock_after(recorded.back().readings, 0)),
+      step_us_((age_us_of(recorded.back()) - age_us_of(recorded.front())) / std::ssize(recorded)),
+      dice_(last_readings(recorded, takes_random_bytes, kMostRandomBytes)),
+      random_(recorded.size()) {}
 
 Bytes LaterReadings::next() {
   Bytes packed = clock_ = clock_after(clock_, step_us_);
-  for (Reading reading : kept_) {
-    Bytes dice(reading.kind == ReadingKind::kDevice ? reading.answer.size() : 0, '\0');
-    std::ranges::generate(dice, [this] { return static_cast<char>(random_()); });
-    if (!dice.empty()) reading.answer = dice;
+  for (Reading reading : dice_) {
+    Bytes bytes(reading.answer.size(), '\0');
+    std::ranges::generate(bytes, [this] { return static_cast<char>(random_()); });
+    reading.answer = bytes;
     append_reading(packed, reading);
   }
   return packed;

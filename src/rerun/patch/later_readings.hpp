@@ -6,10 +6,13 @@
 #include "base/readings.hpp"
 #include "base/step_record.hpp"
 
+// What a game could read in steps that its room did not play.
 namespace tickrec::rerun {
 
-// What a game could read in the steps after its recording. The clock runs on, files stay as they
-// were last seen, and random bytes are new. A file that the game changed is not known.
+// Of each file, as it was last seen. One that the game has changed since is not known.
+Bytes usual_readings(const std::deque<StepRecord>& recorded);
+
+// For the steps after the recording. The clock runs on, and there are new random bytes.
 class LaterReadings {
  public:
   // `recorded` must outlive this.
@@ -20,7 +23,7 @@ class LaterReadings {
  private:
   Bytes clock_;
   int64_t step_us_ = 0;
-  std::vector<Reading> kept_;
+  std::vector<Reading> dice_;
   std::mt19937_64 random_;
 };
 

@@ -3,9 +3,11 @@
 #include <atomic>
 #include <future>
 #include <mutex>
+#include <numeric>
 #include <set>
 
 #include "base/limits.hpp"
+#include "rerun/patch/later_readings.hpp"
 #include "rerun/patch/nudges.hpp"
 
 namespace tickrec::rerun {
@@ -71,12 +73,13 @@ class Plays {
   Plays(Recording& recording, const Trial& trial, const Report& report, Step failure, Step first)
       : session_(recording.session()),
         trial_(trial),
+        player_(trial.player),
         steps_(report.steps),
         failure_(failure),
         is_a_crash_(report.original.stop.has_value()) {
     const uint64_t second = session_.steps_per_second();
     const Step last = std::min(steps_.last, std::max(first, failure + kLeadSeconds * second));
-    past_the_bug_ = (is_a_crash_ ? last : failure) + second;
+    past_the_bug_ = std::max(last, (is_a_crash_ ? last : failure) + second);
     Replay original(recording, {steps_.first, last},
                     {.player = trial.player.silent(),
                      .watch = true,
@@ -93,6 +96,7 @@ class Plays {
     builds_ = {copy_of(original), copy_of(patched)};
     window_ = {LogCursor(original.log_cursor()).take({first, last}),
                last - first + kTailSeconds * second};
+    player_.usual_readings = std::make_shared<Bytes>(usual_readings(window_.records));
     const uint64_t fitting =
         std::max<uint64_t>(kMemoryForPlays / builds_.patched.world->view().size(), 1);
     lanes_.resize(std::min<uint64_t>({trial.jobs, kPlaysInRound, fitting}), builds_);
@@ -124,7 +128,7 @@ class Plays {
       if (index == 0)
         return try_window(delay(window_.records, window_.steps, 0), "when play goes on after them");
       if (--index < kLongPlays) {
-        return try_patch(lane, long_play(index), Excuse::kStopInThatStep);
+        return try_patch(lane, long_play(index), Excuse::kStopInThatStep, window_.steps);
       }
       index -= kLongPlays;
       if (index == kDelays.size()) return try_far_ahead(lane);
@@ -181,11 +185,6 @@ class Plays {
                          session_.seed(), steps_.first});
   }
 
-  // Whether it has shown what comes of the bug.
-  bool went_far_enough(const Ending& ending) const {
-    return ending.kind == kFinished || (ending.kind == kCutShort && ending.step > past_the_bug_);
-  }
-
   // Whether the original has met this bug, and not another.
   bool shows_the_bug(const Ending& ending) const {
     return ending.kind == kFailedCheck || (ending.kind == kStopped && is_a_crash_);
@@ -232,13 +231,17 @@ class Plays {
             session_.seed() + number};
   }
 
-  Result try_patch(Contenders& lane, const Play& play, Excuse excuse) const {
+  // It counts as finished once it is `more_steps` past the bug and the recording.
+  Result try_patch(Contenders& lane, const Play& play, Excuse excuse,
+                   uint64_t more_steps = 0) const {
     Ending ending = run(lane.patched, play);
-    if (went_far_enough(ending)) ending.kind = kFinished;
+    // One that ends while it still has recorded inputs to play may not have met the bug yet.
+    if (ending.kind == kCutShort && !play.seed && ending.step > past_the_bug_ + more_steps)
+      ending.kind = kFinished;
     const bool may_be_the_bug = is_a_crash_ && ending.step != play.records.front().step;
     if (ending.kind == kStopped && !may_be_the_bug && excuse != Excuse::kNone) {
       const Ending theirs =
-          play_out(session_, trial_.player, lane.original, play, nullptr, [this] { keep_going(); });
+          play_out(session_, player_, lane.original, play, nullptr, [this] { keep_going(); });
       if (theirs.kind == kStopped && (theirs.step == ending.step ||
                                       (excuse == Excuse::kStopByThen && theirs.step < ending.step)))
         return {};
@@ -249,21 +252,42 @@ class Plays {
   // No room could leap so, and the world's timers all run out. So it counts only if both builds
   // fail in the very step in which the original did.
   Result try_far_ahead(Contenders& lane) const {
-    const std::deque<StepRecord>& recorded = window_.records;
-    Play play{leap(delay(recorded, failure_ - recorded.front().step, 0), kStepsFarAhead,
-                   session_.steps_per_second()),
-              "when the room is much older"};
-    const auto fails_as_before = [&](const Ending& ending) {
-      return shows_the_bug(ending) && ending.step == failure_ + kStepsFarAhead;
-    };
+    if (!fails_after_leap(lane.patched, kStepsFarAhead) ||
+        !fails_after_leap(lane.original, kStepsFarAhead) || is_for_a_skipped_step(lane.patched))
+      return {};
+    Play play = leaping(kStepsFarAhead, 0);
     const Ending ending = run(lane.patched, play);
-    if (!fails_as_before(ending) || !fails_as_before(run(lane.original, play))) return {};
     return {std::move(play), ending};
   }
 
+  // A timer may end in one exact step, and a leap over that leaves a world which no room could
+  // have. Then the shortest leap that fails does so for where it lands, and not for when the bug
+  // comes.
+  bool is_for_a_skipped_step(Contender& patched) const {
+    uint64_t passes = 0, fails = kStepsFarAhead;
+    while (fails - passes > 1) {
+      const uint64_t middle = std::midpoint(passes, fails);
+      (fails_after_leap(patched, middle) ? fails : passes) = middle;
+    }
+    return fails_after_leap(patched, fails, 1) && !fails_after_leap(patched, passes, 1);
+  }
+
+  bool fails_after_leap(Contender& build, uint64_t steps, uint64_t steps_late = 0) const {
+    const Ending ending = run(build, leaping(steps, steps_late));
+    return shows_the_bug(ending) && ending.step == failure_ + steps + steps_late;
+  }
+
+  Play leaping(uint64_t steps, uint64_t steps_late) const {
+    const std::deque<StepRecord>& recorded = window_.records;
+    return {leap(delay(recorded, failure_ + steps_late - recorded.front().step, steps_late), steps,
+                 session_.steps_per_second()),
+            "when the room is much older"};
+  }
+
   Ending run(Contender& build, const Play& play) const {
-    return play_out(session_, trial_.player, build, play, trial_.check ? &*trial_.check : nullptr,
-                    [this] { keep_going(); });
+    const bool is_the_session = play.seed == session_.seed();
+    return play_out(session_, is_the_session ? trial_.player : player_, build, play,
+                    trial_.check ? &*trial_.check : nullptr, [this] { keep_going(); });
   }
 
   void keep_going() const {
@@ -274,6 +298,7 @@ class Plays {
 
   const format::SessionInfo session_;
   const Trial& trial_;
+  PlayerOptions player_;
   const StepRange steps_;
   const Step failure_;
   const bool is_a_crash_;
@@ -325,7 +350,13 @@ OtherPlays play_rounds(Plays& plays, Step first, Search search) {
 void play_last_round(Plays& plays, Step first, OtherPlays& found) {
   std::vector<Result> results = plays.last_round();
   if (const Ending& recorded = results.front().patched; recorded.kind == kCutShort)
-    found.cut_short_on_recorded_inputs = fmt::format("{}, in step {}", recorded.how, recorded.step);
+    found.cut_short_too_soon = fmt::format("{}, in step {}", recorded.how, recorded.step);
+  const auto long_plays = std::span(results).subspan(1, kLongPlays);
+  if (std::ranges::all_of(long_plays,
+                          [](const Result& one) { return one.patched.kind == kCutShort; })) {
+    const Ending& ending = long_plays.front().patched;
+    found.cut_short_too_soon = fmt::format("{}, in step {}", ending.how, ending.step);
+  }
   const auto failed = std::ranges::find_if(results, &Ending::is_failure, &Result::patched);
   if (failed != results.end()) found.failure = {failed->patched, std::move(failed->play), first};
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <functional>
 #include <random>
-#include <set>
 
 #include "base/error.hpp"
 #include "rerun/patch/later_readings.hpp"
@@ -19,9 +18,9 @@ constexpr uint64_t kStrengths = 10;
 constexpr int64_t kLongestEventShift = 90;
 // Those within one stretch of this many steps move together.
 constexpr size_t kEventStretchSteps = 60;
-// A game's own kind that one client sends so often is taken for its inputs. A rarer one may be its
-// way to join or leave, and so keeps its place among that client's other actions.
-constexpr size_t kFewestCustomInputs = 10;
+// A client's first or last action may be the game's own way to join or leave, if it has no other of
+// that kind, and so many of other kinds.
+constexpr size_t kFewestActionsInAStay = 3;
 // A longer leap in a client's sequence numbers is no run of lost inputs, but another way to count.
 constexpr uint32_t kMostLostInputs = 64;
 
@@ -29,45 +28,69 @@ constexpr uint32_t kMostLostInputs = 64;
 struct Move {
   Action action;
   uint32_t lost_before = 0;
-  size_t place = 0;     // Among the actions of its recorded step.
-  bool admits = false;  // Its client's inputs start with it.
+  size_t place = 0;  // Among the actions of its recorded step.
 };
 
+bool is_input(const Action& action) { return action.kind == TICKREC_ACTION_INPUT; }
+
+bool is_of_own_kind(const Action& action) {
+  return action.client != 0 && action.kind >= TICKREC_ACTION_FIRST_CUSTOM;
+}
+
 // What holds of all the recorded actions, and so must hold of a play.
-struct Habits {
+class Habits {
+ public:
   explicit Habits(const std::deque<StepRecord>& recorded) {
-    std::map<std::pair<uint32_t, uint16_t>, size_t> counts;
-    std::set<uint32_t> known;
-    for (size_t index = 1; index < recorded.size(); ++index) {
-      for (const Action& action : unpack_actions(recorded[index].actions)) {
-        if (is_clients_own_kind(action) &&
-            ++counts[{action.client, action.kind}] == kFewestCustomInputs)
-          input_kinds.insert(action.kind);
-      }
-    }
     for (size_t index = 1; index < recorded.size(); ++index) {
       uint32_t last_client = 0;
       for (const Action& action : unpack_actions(recorded[index].actions)) {
         if (is_input(action) && std::exchange(last_client, action.client) > action.client)
-          sorts_inputs_by_client = false;
-        const bool is_join = action.kind == TICKREC_ACTION_JOIN;
-        const bool tells = is_join || is_input(action) || action.kind == TICKREC_ACTION_LEAVE;
-        if (tells && known.insert(action.client).second && is_join) newcomers.insert(action.client);
+          sorts_inputs_by_client_ = false;
+        note(action);
       }
     }
   }
 
-  static bool is_clients_own_kind(const Action& action) {
-    return action.client != 0 && action.kind >= TICKREC_ACTION_FIRST_CUSTOM;
+  bool sorts_inputs_by_client() const { return sorts_inputs_by_client_; }
+  bool joins(const Action& action) const {
+    return action.kind == TICKREC_ACTION_JOIN || bounds_a_stay(action, &Stay::first_kind);
   }
-  bool is_input(const Action& action) const {
-    return action.kind == TICKREC_ACTION_INPUT ||
-           (action.client != 0 && input_kinds.contains(action.kind));
+  bool leaves(const Action& action) const {
+    return action.kind == TICKREC_ACTION_LEAVE || bounds_a_stay(action, &Stay::last_kind);
+  }
+  // The others are there from the start.
+  bool is_newcomer(uint32_t client) const {
+    const auto stay = stays_.find(client);
+    return stay != stays_.end() && joins({.kind = stay->second.first_kind, .client = client});
   }
 
-  std::set<uint16_t> input_kinds;
-  std::set<uint32_t> newcomers;  // The other clients are there from the start.
-  bool sorts_inputs_by_client = true;
+ private:
+  struct Stay {
+    uint16_t first_kind = 0;
+    uint16_t last_kind = 0;
+    std::map<uint16_t, size_t> counts;
+    size_t actions = 0;
+  };
+
+  // A backend's reply, say, may come whether the client is there or not.
+  void note(const Action& action) {
+    if (!is_input(action) && !is_of_own_kind(action) && action.kind != TICKREC_ACTION_JOIN &&
+        action.kind != TICKREC_ACTION_LEAVE)
+      return;
+    Stay& stay = stays_.try_emplace(action.client, Stay{action.kind}).first->second;
+    stay.last_kind = action.kind;
+    ++stay.counts[action.kind], ++stay.actions;
+  }
+
+  bool bounds_a_stay(const Action& action, uint16_t Stay::* kind) const {
+    if (!is_of_own_kind(action)) return false;
+    const Stay& stay = stays_.at(action.client);
+    return stay.*kind == action.kind && stay.counts.at(action.kind) == 1 &&
+           stay.actions > kFewestActionsInAStay;
+  }
+
+  std::map<uint32_t, Stay> stays_;
+  bool sorts_inputs_by_client_ = true;
 };
 
 struct Client {
@@ -122,15 +145,15 @@ class Nudger {
   std::vector<Move> moves_at(size_t index) {
     std::vector<Move> moves = events_[index];
     for (const Move& event : moves) {
-      if (event.admits || event.action.kind == TICKREC_ACTION_LEAVE)
-        clients_[event.action.client].is_present = event.admits;
+      if (habits_.joins(event.action) || habits_.leaves(event.action))
+        clients_[event.action.client].is_present = habits_.joins(event.action);
     }
     const auto events = std::ssize(moves);
     for (const auto& [id, client] : clients_) {
       if (client.is_present && !client.inputs.empty())
         std::ranges::copy(client.inputs_at(index), std::back_inserter(moves));
     }
-    if (!habits_.sorts_inputs_by_client)
+    if (!habits_.sorts_inputs_by_client())
       std::ranges::stable_sort(moves.begin() + events, moves.end(), {}, &Move::place);
     return moves;
   }
@@ -142,27 +165,26 @@ class Nudger {
 
   void add(Move move, size_t index) {
     const Action& action = move.action;
-    const bool is_input = habits_.is_input(action);
     const auto [found, is_new] = clients_.try_emplace(action.client);
     Client& client = found->second;
     if (is_new) {
-      const bool is_newcomer = habits_.newcomers.contains(action.client);
-      move.admits = !is_newcomer && !is_input && Habits::is_clients_own_kind(action);
       client = {.shift = draw(reach_),
-                .is_present = !is_newcomer && !move.admits,
+                .is_present = !habits_.is_newcomer(action.client),
                 .last_recorded_sequence = action.sequence};
     }
     const uint32_t lost = action.sequence - client.last_recorded_sequence - 1;
-    move.lost_before = is_input && lost <= kMostLostInputs ? lost : 0;
+    move.lost_before =
+        (is_input(action) || is_of_own_kind(action)) && lost <= kMostLostInputs ? lost : 0;
     client.last_recorded_sequence = action.sequence;
-    if (!is_input) return add_event(move, client, index);
+    if (!is_input(action)) return add_event(move, client, index);
     client.inputs.resize(index - client.joined + 1);
     client.inputs.back().push_back(move);
   }
 
   void add_event(Move move, Client& client, size_t index) {
     const Action& action = move.action;
-    const bool moves_alone = Habits::is_clients_own_kind(action);
+    const bool moves_alone =
+        is_of_own_kind(action) && !habits_.joins(action) && !habits_.leaves(action);
     if (moves_alone && !client.own_kinds_shift) client.own_kinds_shift = draw_event_shift();
     Queue& own = queues_[action.client];
     const int64_t at = std::max(
@@ -170,12 +192,11 @@ class Nudger {
          own.earliest_for(index), moves_alone ? 1 : shared_queue_.earliest_for(index)});
     own.note(index, at);
     if (!moves_alone) shared_queue_.note(index, at);
-    if (action.kind == TICKREC_ACTION_JOIN) {
-      move.admits = true;
+    if (habits_.joins(action)) {
       client.has_left = false;
       if (client.inputs.empty()) client.joined = index;
     }
-    if (action.kind == TICKREC_ACTION_LEAVE) client.has_left = true;
+    if (habits_.leaves(action)) client.has_left = true;
     events_[at].push_back(move);
   }
 
@@ -232,7 +253,7 @@ class Roster {
     is_last_lap_ = is_last;
     std::vector<Move> joins;
     for (auto& [client, is_present] : present_) {
-      if (habits_.newcomers.contains(client) || std::exchange(is_present, true)) continue;
+      if (habits_.is_newcomer(client) || std::exchange(is_present, true)) continue;
       joins.push_back({unpack_actions(joins_.at(client)).front()});
     }
     return joins;
@@ -240,12 +261,14 @@ class Roster {
 
   // Whether it is to be played.
   bool admit(const Action& action) {
+    // The game's own ways to join and leave are only guessed at, so no more is done than is safe.
+    if (is_of_own_kind(action))
+      return !habits_.leaves(action) || habits_.is_newcomer(action.client) || is_last_lap_;
     const bool is_join = action.kind == TICKREC_ACTION_JOIN;
     if (action.client == 0 || (!is_join && action.kind != TICKREC_ACTION_LEAVE)) return true;
     if (!is_last_lap_ && !joins_.contains(action.client)) return false;
     bool& is_present =
-        present_.try_emplace(action.client, !habits_.newcomers.contains(action.client))
-            .first->second;
+        present_.try_emplace(action.client, !habits_.is_newcomer(action.client)).first->second;
     return std::exchange(is_present, is_join) != is_join;
   }
 

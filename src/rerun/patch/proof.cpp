@@ -155,12 +155,12 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
     report.proof = fails_otherwise(report, plays.failure->ending);
   } else if (!plays.are_enough()) {
     report.proof = has_too_few_plays(plays);
-  } else if (plays.cut_short_on_recorded_inputs) {
-    report.proof = {
-        kInconclusive,
-        fmt::format("the patch passes on the recorded inputs, but may fail just after them: it {}.",
-                    *plays.cut_short_on_recorded_inputs),
-        kRecordAllThatItReads};
+  } else if (plays.cut_short_too_soon) {
+    report.proof = {kInconclusive,
+                    fmt::format("the patch passes on the recorded inputs, but may fail later, and "
+                                "cannot be followed: it {}.",
+                                *plays.cut_short_too_soon),
+                    kRecordAllThatItReads};
   } else if (is_direct && !new_state.empty() && !plays.bug_recurs()) {
     report.proof = may_cure_only_once(new_state.front());
   } else if (is_direct) {

@@ -134,7 +134,7 @@ SetUpTest::NewRooms SetUpTest::open_new_rooms(LogCursor log_cursor, Step last) c
   }
   SideBySide both(*original, *patched, trial_.ignored_paths);
   const types::Differences found = both.compare();
-  rooms.redefinitions = both.redefinitions();
+  rooms.redefinitions = both.redefined_constants();
   std::optional<std::string> change = first_of(found);
   const bool may_be_applied =
       change ? found.values.empty()
@@ -243,14 +243,15 @@ std::optional<Departure> SetUpTest::try_earlier_steps(const NewRooms& rooms, Rep
   const Step last = trial_.steps.last;
   auto log = read_first_steps(recording_, last);
   if (!log) return std::nullopt;
-  note_agreement(last);
   NewRoom room{session_.seed(), handed_over_.library, LogCursor(*std::move(log)),
                handed_over_.program};
   Replay original(session_, std::move(room), last, options_for(trial_), &*trial_.patched);
-  return first_departure(original, *trial_.patched, trial_.ignored_paths, [&](Step step) {
+  auto departure = first_departure(original, *trial_.patched, trial_.ignored_paths, [&](Step step) {
     if (trial_.progress) trial_.progress(step, {Step(0), last});
     return true;
   });
+  note_agreement(original.step());  // Both builds may have been too slow for a step.
+  return departure;
 }
 
 }  // namespace tickrec::rerun

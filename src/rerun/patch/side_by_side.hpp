@@ -19,6 +19,7 @@ class SideBySide {
   types::Differences compare();
   std::vector<std::string> not_compared() const { return worlds_.not_compared(); }
   const types::Redefinitions& redefinitions() const { return worlds_.redefinitions(); }
+  types::Redefinitions redefined_constants() const { return worlds_.redefined_constants(); }
   std::optional<std::string> doubt_about_departures() const {
     return worlds_.doubt_about_departures();
   }
