@@ -12,7 +12,9 @@ play.
 **Fix.** A key is new too if the patched world gains it, and only the patch has its name as a value. A verdict that
 rests on first values must agree with the run from step 0, if that is in reach. Two parts are open. An old name that a
 helper now sets in another table looks like any entry that a patch makes sooner, which is handed over rightly. And on a
-late mark `--afresh` has only a new room to go by: that is what it asks for, and the report names the field.
+late mark `--afresh` has only a new room to go by: that is what it asks for, and the report names the field. The bench's
+set 4 still counts `tavern-errand-urgent` as wrong under `--late --afresh`, before and after: the report names the step
+in which the new key is first set, as the manual says it will.
 
 **Cost.** With `--afresh`, a patch that adds a field plays the session from step 0 as well, in the first 20 minutes.
 

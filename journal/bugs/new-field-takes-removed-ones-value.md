@@ -10,7 +10,9 @@ hand-over, with values that no room could have.
 itself was doubted.
 
 **Fix.** The hand-over is refused, for enumerators and a lambda's captures too, unless the two builds have the same
-machine code. A rehearsal cannot settle it: two unrelated fields may agree for a room's first minute.
+machine code. A rehearsal cannot settle it: two unrelated fields may agree for a room's first minute. At first any
+renamed enumerator was refused. A model tester showed that this cost verdicts for nothing, so now some value must hold
+it.
 
 **Cost.** A patch that renames a field and also changes code starts from step 0, and on a mark after 20 minutes needs
 `--from 0`.

@@ -18,7 +18,10 @@ unsettled, and so is one in bytes that other code has saved. Refusing every gues
 then cost each patch of a struct its verdict on a late mark.
 
 **Cost.** Such a patch plays the session once more from step 0. On a late mark it is inconclusive if a new room's first
-half minute does not use that memory, or if the machine code of `save` changes.
+half minute does not use that memory, or if the machine code of `save` changes. With such a `save`, a difference in
+untyped saved bytes is inconclusive, though the compiler may only have inlined differently. Comparing the data and the
+library functions that it uses too doubted 7 of 10 trial engines whose `save` was not edited. Without those it is 1 of
+10.
 
 **Test.** `tests/e2e/test_guessed_hand_overs.py::test_moving_fields_in_memory_of_a_guessed_type_is_no_difference`,
 `test_a_rehearsal_does_not_vouch_for_memory_that_a_new_room_has_not_used`, `test_an_array_of_bytes_is_widened` and

@@ -27,6 +27,13 @@ def test_a_new_enumerator_does_not_get_the_values_of_a_removed_one(shop):
     assert report["first_difference"]["step"] == 35
 
 
+def test_an_enumerator_that_no_value_holds_may_be_renamed(shop):
+    game = world("Mood mood = kCalm; int x = 0;", "if (n == 80) x = 5;",
+                 "enum Mood { kCalm, kBored };")
+    report = shop.try_patch(game, "kBored", "kIdle", "= 5", "= 7")
+    assert (report["first_difference"]["step"], report["from_step_0"]) == (80, None)
+
+
 def test_a_patch_that_only_renames_takes_the_world_over(shop):
     game = world("int spawned = 0;", "if (n == 35) spawned = n;")
     report = shop.try_patch(game, "spawned", "born")
@@ -105,6 +112,24 @@ def test_a_patch_that_saves_in_another_order_is_not_said_to_differ(shop):
         "for (size_t i = drops.size(); i-- > 0;) tickrec_save(&drops[i], 4);",
         "push_back(drop)", "insert(loaded->drops.begin(), drop)", options=["--tickrec-own-memory"])
     assert report["verdict"] == "inconclusive" and "saves it" in report["reason"], report
+
+
+@pytest.mark.parametrize("compiler", ["g++", "clang++-19"])
+def test_a_save_that_has_only_moved_is_not_doubted(shop, compiler):
+    game = edited(engine("", "if (n == 35 || n == 80) drops.push_back(5);", "#include <cstdio>\n"),
+                  "tickrec_save(&drop, sizeof drop);", """{
+        switch (drop) {
+          case 101: puts("a"); break;
+          case 102: printf("%d", drop); break;
+          case 103: putchar(1); break;
+          case 104: delete new volatile int; break;
+          case 105: throw 1;
+        }
+        tickrec_save(&drop, sizeof drop); }""")
+    report = shop.try_patch(game, "push_back(5);",
+                            'push_back(n == 80 ? 7 : 5); if (!n) puts("new");',
+                            options=["--tickrec-own-memory", "-O2"], compiler=compiler)
+    assert (report["verdict"], report["from_step_0"]) == ("differs", None), report
 
 
 def test_a_patch_is_tried_with_its_own_heap(shop):

@@ -24,11 +24,24 @@ void for_each_possible_branch(const elf::Segment& code,
   }
 }
 
+// The standard library's, operator new and delete, the unwinder's or tickrec's.
+bool is_librarys(const elf::Symbol& function) {
+  constexpr std::array kPrefixes{"_ZS", "_ZNS", "_ZNKS", "_ZN9__gnu_cxx", "_Zn", "_Zd", "_Unwind_"};
+  return is_tools_own(function) || std::ranges::any_of(kPrefixes, [&](const char* prefix) {
+           return function.name.starts_with(prefix);
+         });
+}
+
+enum class Reach : uint8_t {
+  kEverything,
+  kOwnCode,  // No library's functions, and no data: a table of jumps differs wherever code moves.
+};
+
 // Compares functions byte for byte, but for the distances to what they name.
 class CodeComparer {
  public:
-  CodeComparer(BuildPair& builds, const std::set<const elf::Symbol*>& replaced, bool follows_tools)
-      : builds_(builds), replaced_(replaced), follows_tools_(follows_tools) {}
+  CodeComparer(BuildPair& builds, const std::set<const elf::Symbol*>& replaced, Reach reach)
+      : builds_(builds), replaced_(replaced), reach_(reach) {}
 
   // The whole of each function that has one of these ranges, and what the ranges call.
   bool is_unchanged(const CodeRanges& ranges) {
@@ -79,6 +92,7 @@ class CodeComparer {
     const elf::Symbol* named = file(kOriginal).symbol_at(target);
     if (named != nullptr && named->kind == elf::Symbol::Kind::kFunction)
       return named->address == target;
+    if (reach_ == Reach::kOwnCode) return false;
     const auto is_in_code = [&](const elf::Segment& segment) {
       return segment.is_code && target - segment.address < segment.data.size();
     };
@@ -92,6 +106,7 @@ class CodeComparer {
     const elf::Symbol* ours = file(kOriginal).symbol_at(targets[kOriginal]);
     if (ours == nullptr) {
       if (is_branch) return file(kPatched).symbol_at(targets[kPatched]) == nullptr;  // The PLT.
+      if (reach_ == Reach::kOwnCode) return !file(kPatched).from(targets[kPatched]).empty();
       const auto text = builds_.program(kOriginal).literal_at(targets[kOriginal]);
       const bool is_text = is_lea && text && !text->empty();
       return have_same_bytes(targets, is_text ? text->size() + 1 : kUnnamedBytes);
@@ -102,7 +117,8 @@ class CodeComparer {
       return false;
     if (ours->kind == elf::Symbol::Kind::kFunction)
       return !is_followed || ours->source == elf::kGatesSymbol ||
-             (!follows_tools_ && is_tools_own(*ours)) || is_wholly_unchanged(*ours);
+             (reach_ == Reach::kOwnCode && is_librarys(*ours)) || is_wholly_unchanged(*ours);
+    if (reach_ == Reach::kOwnCode) return true;
     if (ours->address >= ingame::kRuntimeAddress) return !replaced_.contains(ours);
     if (ours->name.starts_with("_ZT")) return true;  // A vtable or a type's name: only pointers.
     return ours->size == theirs->size &&
@@ -116,7 +132,7 @@ class CodeComparer {
 
   BuildPair& builds_;
   const std::set<const elf::Symbol*>& replaced_;
-  const bool follows_tools_;
+  const Reach reach_;
   std::set<const elf::Symbol*> met_;
 };
 
@@ -124,12 +140,12 @@ class CodeComparer {
 
 bool is_code_unchanged(BuildPair& builds, const CodeRanges& ranges,
                        const std::set<const elf::Symbol*>& replaced) {
-  return CodeComparer(builds, replaced, true).is_unchanged(ranges);
+  return CodeComparer(builds, replaced, Reach::kEverything).is_unchanged(ranges);
 }
 
 bool is_function_unchanged(BuildPair& builds, uint64_t address) {
   const elf::Symbol* function = builds.program(kOriginal).file().symbol_at(address);
-  return function != nullptr && CodeComparer(builds, {}, false)
+  return function != nullptr && CodeComparer(builds, {}, Reach::kOwnCode)
                                     .is_unchanged({{address, function->address + function->size}});
 }
 

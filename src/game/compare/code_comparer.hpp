@@ -13,7 +13,7 @@ namespace tickrec::types {
 // `replaced` are the constants that get the patch's values.
 bool is_code_unchanged(BuildPair& builds, const CodeRanges& ranges,
                        const std::set<const elf::Symbol*>& replaced);
-// With all that it calls, other than the standard library's and tickrec's functions.
+// With the game's own functions that it calls, but not the data that they read.
 bool is_function_unchanged(BuildPair& builds, uint64_t address);
 
 }  // namespace tickrec::types

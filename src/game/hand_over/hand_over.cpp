@@ -152,7 +152,7 @@ class HandOver::Plan {
     Survey survey(builds_, bytes, replaced, is_control_, trusts_untyped);
     outcome.guesses = survey.guesses;
     if (!is_control_) check_table_order(builds_, survey.census, replaced);
-    check_renames(builds_, survey.census);
+    check_renames(builds_, original, survey.census);
     outcome.new_state = new_state_of(builds_, survey.census);
     survey.migration.allocate(game);
     Transplant transplant(builds_, survey.world, survey.census, survey.migration, is_control_);
