@@ -7,8 +7,10 @@ Kind: promise. State: fixed.
 
 **Cause.** The SDK noted the signal for good, and left the handler's place for good.
 
-**Fix.** Between steps and at an ending, a fault is forgotten once the server's handler is still installed and its thread no longer blocks the signal. The SDK then takes the signal again. Forgetting at the next step would have lost the crash of another thread, whose reporter is still running.
+**Fix.** Between steps and at an ending, a fault is forgotten once its handler is over. The faulting thread tells that from its own backtrace. Another sees that the handler is still installed, and that the thread no longer blocks the signal. The SDK then takes the signal again. Forgetting at the next step would have lost the crash of another thread, whose reporter is still running.
 
-**Cost.** A backtrace for at most one fault a step. A handler with `SA_NODEFER` cannot be seen, and is given 5 s: an end within that time still counts as a crash.
+The first fix went by the signal mask alone. A model tester showed that `finish` then made a crash mark after a handler with `SA_NODEFER`, or one that jumps out with the signal blocked. Between steps, `finish` now counts as a crash only within the handler.
+
+**Cost.** A backtrace for at most one fault a step. A server that ends without `finish` still gets a crash mark if another thread's handler cannot be seen to be over: for 5 s with `SA_NODEFER`, and while that thread blocks the signal.
 
 **Test.** `tests/e2e/test_server_habits.py::test_a_fault_from_which_the_server_recovers_is_no_crash`, seen to fail without the fix.

@@ -200,6 +200,29 @@ def test_a_fault_from_which_the_server_recovers_is_no_crash(in_cluster, shared_c
     assert failure_of(shared_cluster, server) is None
 
 
+@pytest.mark.parametrize("handler", ["nest", "escape"])
+@pytest.mark.parametrize("order, finishes", [("fault", True), ("fault", False),
+                                             ("fault-elsewhere", True)])
+def test_nor_is_one_whose_handler_leaves_the_signal_mask_as_it_is(in_cluster, shared_cluster,
+                                                                  handler, order, finishes):
+    server = in_cluster(fault=handler)
+    server.do("play", 10)
+    server.do(order)
+    if finishes:
+        server.finish()
+    server.process.terminate()
+    assert failure_of(shared_cluster, server) is None
+
+
+@pytest.mark.parametrize("order", ["fault", "fault-elsewhere"])
+def test_a_crash_between_steps_is_marked_though_its_reporter_finishes(in_cluster, shared_cluster,
+                                                                      order):
+    server = in_cluster(fault="finish")
+    server.do("play", 10)
+    server.tell(order)
+    assert "crashed at step 10" in failure_of(shared_cluster, server)["note"]
+
+
 def test_a_kill_is_not_given_the_backtrace_of_an_earlier_hang(in_cluster, shared_cluster, tmp_path):
     server = in_cluster()
     server.do("play", 10)

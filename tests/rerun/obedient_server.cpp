@@ -9,7 +9,8 @@
 //   reaper       SIGCHLD is ignored
 //   locked       all memory is locked
 //   term         a handler of SIGTERM calls exit(0)
-//   fault        a handler of SIGSEGV, from before the room, does this: recover or finish
+//   fault        a handler of SIGSEGV, from before the room, does this: recover, escape (which
+//                leaves the signal blocked), nest (which never blocks it) or finish
 #include <dlfcn.h>
 #include <fmt/format.h>
 #include <poll.h>
@@ -102,7 +103,8 @@ std::string describe() {
 
 void fault() {
   void* const forbidden = mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  if (sigsetjmp(recovery, 1) == 0) *static_cast<volatile char*>(forbidden) = 1;
+  if (sigsetjmp(recovery, settings["fault"] != "escape") == 0)
+    *static_cast<volatile char*>(forbidden) = 1;
 }
 
 std::string obey(const Words& words) {
@@ -125,6 +127,7 @@ std::string obey(const Words& words) {
   if (order == "dlopen" && dlopen(settings["game"].c_str(), RTLD_NOW | RTLD_NOLOAD) == nullptr)
     return "error";
   if (order == "fault") fault();
+  if (order == "fault-elsewhere") std::thread(fault).join();
   return "ok";
 }
 
@@ -145,10 +148,10 @@ void serve() {
   }
 }
 
-void handle(int signal, void (*handler)(int)) {
+void handle(int signal, void (*handler)(int), int flags = 0) {
   struct sigaction action{};
   action.sa_handler = handler;
-  action.sa_flags = SA_ONSTACK;
+  action.sa_flags = SA_ONSTACK | flags;
   sigaction(signal, &action, nullptr);
 }
 
@@ -157,7 +160,8 @@ void take_up_habits() {
   if (has("reaper")) handle(SIGCHLD, SIG_IGN);
   if (has("locked") && mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) != 0) _exit(3);
   if (has("term")) handle(SIGTERM, [](int) { std::exit(0); });
-  if (settings["fault"] == "recover") handle(SIGSEGV, [](int) { siglongjmp(recovery, 1); });
+  const int flags = settings["fault"] == "nest" ? SA_NODEFER : 0;
+  if (has("fault")) handle(SIGSEGV, [](int) { siglongjmp(recovery, 1); }, flags);
   if (settings["fault"] == "finish") handle(SIGSEGV, [](int) { _exit(room->finish() ? 4 : 5); });
 }
 // NOLINTEND(bugprone-signal-handler,cert-err52-cpp)

@@ -105,7 +105,7 @@ void on_signal(int signal, siginfo_t* info, void* context) {
   const bool is_fatal = signal != shared_memory::kBacktraceSignal;
   shared_memory::Shared* const shared = own_link();
   if (shared != nullptr && is_fatal) {
-    last_fault.note();
+    last_fault.note(next_instruction(context));
     shared->signal = signal;
     note_backtrace(*shared, context);
     if (!has_recovered) await_last_hash(*shared);
@@ -121,6 +121,7 @@ void on_signal(int signal, siginfo_t* info, void* context) {
     raise(signal);
   } else {
     repeat_fault_in_original_code(context);
+    last_fault.note(next_instruction(context));
   }
 }
 
@@ -230,8 +231,11 @@ void CrashReport::forget_what_is_over() const {
 shared_memory::RoomState::Phase CrashReport::ending() const {
   using Phase = shared_memory::RoomState::Phase;
   shared_memory::Shared& shared = *report_to;
-  is_stepping(shared) ? note_exit() : forget_recovered_fault(shared);
-  const bool has_failed = shared.signal != 0 || shared.leaving == shared_memory::Leaving::kExit;
+  if (is_stepping(shared)) note_exit();
+  // Between steps, a server that finishes anywhere but in its handler has outlived the fault.
+  const bool has_crashed =
+      shared.signal != 0 && (is_stepping(shared) || last_fault.is_handled_by_caller());
+  const bool has_failed = has_crashed || shared.leaving == shared_memory::Leaving::kExit;
   return has_failed ? Phase::kCrashed : Phase::kExited;
 }
 

@@ -11,13 +11,16 @@ namespace tickrec::room {
 // reporter, or one that recovers, as a script engine's does. All of this is safe in a handler.
 class LastFault {
  public:
-  // On the thread that has the signal.
-  void note();
+  // On the thread that has the signal, which interrupted `instruction`.
+  void note(uint64_t instruction);
+  // Whether the caller is running in the handler.
+  bool is_handled_by_caller() const;
   // Whether `handler` has returned or jumped out, and left the process alive.
   bool is_over(int signal, const struct sigaction& handler) const;
 
  private:
   std::atomic<pid_t> thread_ = 0;
+  std::atomic<uint64_t> instruction_ = 0;
   std::atomic<capture::Clock::time_point> at_;
 };
 
