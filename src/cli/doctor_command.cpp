@@ -104,6 +104,9 @@ struct Doctor {
       exercise.seed = recording->session().seed();
       exercise.config = recording->session().config();
       exercise.last_step = played.last;
+      if (recording->mark() != nullptr && recording->reaches(recording->steps({})))
+        exercise.rerun_step =
+            Step(recording->plan(recording->steps({})).checkpoint().steps().first());
       exercise.is_recorded_build =
           format::pack_build(library).id == BuildId(recording->session().build());
       exercise.record =

@@ -19,6 +19,8 @@ constexpr Magic kMagic{'T', 'R', 'L', 1};
 // Readings are a last column, which a reader of version 1 passes over. It must refuse the run only
 // if the game needs them: the clock is logged in any case, for a patch that starts to look at it.
 constexpr Magic kMagicWithReadings{'T', 'R', 'L', 2};
+// The same bytes, with readings from which a reader of version 2 would give wrong answers.
+constexpr Magic kMagicWithNewerReadings{'T', 'R', 'L', 3};
 constexpr uint8_t kHasHash = 1;
 constexpr uint8_t kHasMessages = 2;
 
@@ -40,10 +42,14 @@ using Columns = std::array<Bytes, kColumns>;
 // Sequence numbers are stored as the distance from the same client's previous one.
 using LastSequences = std::unordered_map<uint32_t, uint32_t>;
 
-bool is_only_a_clock(BytesView readings) {
-  return std::ranges::all_of(unpack_readings(readings), [](const Reading& reading) {
-    return reading.kind == ReadingKind::kClock;
-  });
+Magic magic_needed_for(BytesView readings) {
+  Magic magic = kMagic;
+  for (const Reading& reading : unpack_readings(readings)) {
+    if (reading.kind == ReadingKind::kNewFeature && reading.number == kFeatureOfVersion3)
+      return kMagicWithNewerReadings;
+    if (reading.kind != ReadingKind::kClock) magic = kMagicWithReadings;
+  }
+  return magic;
 }
 
 void note_obstacle(const StepRecord& record, Piece& piece) {
@@ -65,10 +71,10 @@ class RunEncoder {
     for (const Action& action : actions) add(action);
     to(kReadings).sized(record.readings);
     has_readings_ = has_readings_ || !record.readings.empty();
-    needs_readings_ = needs_readings_ || !is_only_a_clock(record.readings);
+    magic_ = std::max(magic_, magic_needed_for(record.readings));
   }
 
-  bool needs_readings() const { return needs_readings_; }
+  Magic magic() const { return magic_; }
   std::span<const Bytes> columns() const {
     return std::span(columns_).first(has_readings_ ? kColumns : kReadings);
   }
@@ -87,7 +93,7 @@ class RunEncoder {
   Columns columns_;
   LastSequences last_;
   bool has_readings_ = false;
-  bool needs_readings_ = false;
+  Magic magic_ = kMagic;
 };
 
 class RunDecoder {
@@ -135,7 +141,7 @@ Bytes encode_run(std::span<const StepRecord> records) {
 
   Bytes run;
   ByteWriter out(run);
-  out.fixed(encoder.needs_readings() ? kMagicWithReadings : kMagic);
+  out.fixed(encoder.magic());
   out.varint(records.front().step.number());
   out.varint(records.size());
   out.fixed(records.front().chain_before);
@@ -169,9 +175,9 @@ std::vector<StepRecord> decode_run(BytesView run) {
   const auto magic = in.fixed<Magic>();
   if (!std::equal(kMagic.begin(), kMagic.end() - 1, magic.begin()))
     fail(Cause::kDamaged, "the object is not a log run");
-  if (magic != kMagic && magic != kMagicWithReadings) {
+  if (magic < kMagic || magic > kMagicWithNewerReadings) {
     fail(Cause::kDamaged, "this log has format {}, and this tickrec reads {}; upgrade it",
-         int{magic.back()}, int{kMagicWithReadings.back()});
+         int{magic.back()}, int{kMagicWithNewerReadings.back()});
   }
   const Step first(in.varint());
   const uint64_t count = in.varint();
@@ -180,7 +186,7 @@ std::vector<StepRecord> decode_run(BytesView run) {
   auto chain = in.fixed<Chain>();
   const auto last_chain = in.fixed<Chain>();
 
-  RunDecoder decoder(in, magic == kMagicWithReadings);
+  RunDecoder decoder(in, magic != kMagic);
   std::vector<StepRecord> records;
   records.reserve(count);
   for (Step step = first; step < first + count; ++step) {

@@ -57,6 +57,11 @@ TEST(Log, IsOfVersion1UntilTheGameNeedsItsReadings) {
   append_reading(records.back().readings, {.kind = ReadingKind::kNewFeature});
   EXPECT_TRUE(encode_run(records).starts_with("TRL\2"));
   EXPECT_EQ(decode_run(encode_run(records)), records);
+
+  append_reading(records.front().readings,
+                 {.kind = ReadingKind::kNewFeature, .number = kFeatureOfVersion3});
+  EXPECT_TRUE(encode_run(records).starts_with("TRL\3"));
+  EXPECT_EQ(decode_run(encode_run(records)), records);
 }
 
 TEST(Log, KeepsEveryActionInOrder) {

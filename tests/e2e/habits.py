@@ -20,7 +20,7 @@ def expect_exact_rerun(desk, room):
     assert report["full_hash"] == room.hashes[200]
 
 
-def expect_no_difference(desk, room, patch):
-    report = desk.json("rerun", room.file, "--build", patch)
+def expect_no_difference(desk, room, patch, *flags):
+    report = desk.json("rerun", room.file, "--build", patch, *flags)
     assert (report["verdict"], report["first_difference"]) == ("identical", None)
     return report

@@ -14,6 +14,8 @@ namespace scribe {
 struct World {
   World(uint64_t, std::string_view config) {
     std::istringstream(std::string(config)) >> writing_step >> written_path >> read_path;
+    // So that the folder is known to be there for a file which only the patch writes.
+    if (!exists(std::filesystem::path(written_path).parent_path())) tickrec_fail("no folder");
   }
 
   void step(uint64_t number, tickrec::Actions) {

@@ -1,4 +1,4 @@
-// A game that its server looks into. Every other step is too heavy for write marks.
+// A game that its server looks into. Every fourth step is too heavy for write marks.
 #include <sys/stat.h>
 
 #include <atomic>
@@ -7,29 +7,35 @@
 
 #include "expect.hpp"
 
-TICKREC_OUTSIDE std::atomic<uint64_t> steps_played;
+TICKREC_OUTSIDE std::atomic<uint64_t> steps_played, looks[64];
 extern "C" {
 // A step that has an action calls it, once it has logged its line.
 [[gnu::visibility("default")]] TICKREC_OUTSIDE void (*exported_pause)() = nullptr;
 }
 
-// It is in the game's code, and not at the start of a function, until the game has got that far.
+[[gnu::noipa]] void look() {
+  for (std::atomic<uint64_t>& count : looks) count.store(steps_played, std::memory_order_relaxed);
+}
+
+// It stays in the game's code until the game has got that far.
 extern "C" [[gnu::visibility("default")]] void exported_wait_for(uint64_t step) {
-  for (volatile uint64_t looks = 0; steps_played < step;) looks = looks + 1;
+  while (steps_played < step) look();
 }
 
 namespace gauge {
 
 struct World {
-  World(uint64_t, std::string_view) : fog(16 << 20), log(std::fopen("game.log", "w")) {}
+  World(uint64_t, std::string_view) : fog(4 << 20), log(std::fopen("game.log", "w")) {}
 
   void step(uint64_t number, tickrec::Actions actions) {
     std::fprintf(log, "step %lu\n", number);
     if (!actions.empty()) {
       const tickrec::OutsideWorld outside;
       if (exported_pause != nullptr) exported_pause();
-    } else if (number % 2 == 0) {
-      for (volatile uint8_t& cell : fog) cell = static_cast<uint8_t>(number);
+    } else if (number % 4 == 0) {
+      for (int pass = 0; pass < 2; ++pass) {
+        for (volatile uint8_t& cell : fog) cell = static_cast<uint8_t>(number);
+      }
     }
     if (number == 20) {
       std::fflush(nullptr);

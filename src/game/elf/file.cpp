@@ -158,7 +158,8 @@ std::vector<Import> File::imports() const {
       const uint64_t index = ELF64_R_SYM(relocation.r_info);
       if (index == 0 || index >= symbols.size() || symbols[index].st_shndx != SHN_UNDEF) continue;
       imports.push_back({string_in(linked_data(sections_, dynamic->link), symbols[index].st_name),
-                         relocation.r_offset, index});
+                         relocation.r_offset, index,
+                         symbols[index].st_info == ELF64_ST_INFO(STB_WEAK, STT_NOTYPE)});
     }
   }
   return imports;

@@ -45,6 +45,8 @@ struct Import {
   std::string_view name;
   uint64_t slot = 0;
   uint64_t number = 0;  // In the dynamic symbol table, which is that of its gate.
+  // It is weak, and no library had it as the game was linked. So it is null, and never called.
+  bool is_absent = false;
 };
 
 // An x86-64 shared library. Views into it last as long as it does.

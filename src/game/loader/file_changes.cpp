@@ -68,7 +68,12 @@ void FileChanges::note_write(std::string_view path, std::optional<uint64_t> offs
   change.next_offset = offset ? std::optional(*offset + bytes.size()) : std::nullopt;
 }
 
+void FileChanges::add_to_history(std::string_view path) {
+  history_ = XXH64(path.data(), path.size(), history_);
+}
+
 void FileChanges::note_name(std::string_view path) {
+  if (named_paths_.emplace(path).second) add_to_history(path);
   if (!std::exchange(change_of(path).is_named, true)) note_in_folder(path, {});
 }
 
@@ -76,12 +81,18 @@ void FileChanges::note_change(std::string_view path, BytesView what) {
   Change& change = change_of(path);
   add(change.digest, what);
   change.is_named = false;
+  named_paths_.clear();
+  add_to_history(path);
   note_in_folder(path, what);
 }
 
 void FileChanges::note_working_folder(std::string_view path) {
   add(changes_[kWorkingFolder].digest, Bytes(path) + '\0');
+  named_paths_.clear();
+  add_to_history(path);
 }
+
+uint64_t FileChanges::version_of_working_folder() const { return version_by_name(kWorkingFolder); }
 
 void FileChanges::note_in_folder(std::string_view path, BytesView what) {
   const std::vector<std::string_view> parts = parts_of(path);
@@ -168,6 +179,8 @@ FileChanges::Digests FileChanges::take() {
 void FileChanges::forget_step() {
   changes_.clear();
   links_.clear();
+  named_paths_.clear();
+  history_ = 0;
 }
 
 void FileChanges::note_departures(const Digests& ours, const Digests& live) {

@@ -34,6 +34,7 @@ class FileChanges {
   void note_link(std::string_view path);
   bool is_link(std::string_view path) const;
 
+  bool is_empty() const { return changes_.empty(); }
   // Of what this step has done so far to each part of the path. 0 if that is nothing.
   uint64_t version_of(std::string_view path) const;
   // Whether, in an earlier step, it did other things to a part of the path than the live room.
@@ -41,6 +42,10 @@ class FileChanges {
   // The same two, of the names that a folder has.
   uint64_t version_of_listing(std::string_view folder) const;
   bool has_listing_departed(std::string_view folder) const;
+
+  // Of all that this step has made, moved or removed so far, and of its working folders.
+  uint64_t history() const { return history_; }
+  uint64_t version_of_working_folder() const;
 
   // How many steps ago the file, or the folder's names, may first have been changed. 0 if never.
   uint64_t steps_since_first_change(std::string_view path, bool is_listed) const;
@@ -60,6 +65,7 @@ class FileChanges {
   };
 
   Change& change_of(std::string_view path);
+  void add_to_history(std::string_view path);
   void note_in_folder(std::string_view path, BytesView what);
   uint64_t version_by_name(std::string_view name) const;
   uint64_t version_of_links() const;
@@ -67,6 +73,8 @@ class FileChanges {
   std::map<std::string, Change, std::less<>> changes_;
   std::set<std::string, std::less<>> departed_;
   std::set<std::string, std::less<>> links_;
+  std::set<std::string, std::less<>> named_paths_;  // Since the last other change.
+  uint64_t history_ = 0;
   uint64_t step_ = 0;
   std::map<uint16_t, uint64_t> first_changes_;  // By a short hash of the name, to bound its size.
 };

@@ -174,7 +174,7 @@ constexpr std::array kRules = std::to_array<Rule>({
     {" read read_chk pread pread64 strerror_r xpg_strerror_r bcopy ", elements<1, 2>},
     {" wmemcpy wmemmove wmemset wcsncpy wcsxfrm wcsxfrm_l wmemcpy_chk wmemmove_chk wmemset_chk ",
      elements<0, 2, sizeof(wchar_t)>},
-    {" wcsftime wcsftime_l ", elements<0, 1, sizeof(wchar_t)>},
+    {" wcsftime wcsftime_l vswprintf ", elements<0, 1, sizeof(wchar_t)>},
     {" strcpy stpcpy strcpy_chk stpcpy_chk ", copied_text},
     {" strcat strcat_chk ", appended_text<false>},
     {" strncat strncat_chk ", appended_text<true>},

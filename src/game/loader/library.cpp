@@ -152,6 +152,7 @@ Library::Library(const std::filesystem::path& path, const elf::File& file, Marks
                           definition_.initialised_globals_bytes);
   exchange().step = 0;
   the_surroundings = &surroundings_;
+  if (definition_.owns_its_memory) surroundings_.keep_held_files();
   if (definition_.grows) surroundings_.note_new_feature();
   const bool swaps_thread_locals =
       definition_.keeps_thread_locals && may_carry_thread_locals_across_scopes(file);

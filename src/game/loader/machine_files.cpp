@@ -6,6 +6,8 @@
 #include <sys/random.h>
 #include <sys/stat.h>
 
+#include <cstring>
+#include <filesystem>
 #include <map>
 #include <memory>
 
@@ -70,10 +72,15 @@ void MachineFiles::write(const char* path, const Handle& file, uint64_t offset, 
         TEMP_FAILURE_RETRY(pwrite(fd, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
     if (count < 0 && errno == ESPIPE)
       count = TEMP_FAILURE_RETRY(::write(fd, bytes.data(), bytes.size()));
-    if (count <= 0) return;
+    if (count <= 0) {
+      opened_.at(file.slot).write_error = count < 0 ? errno : EIO;
+      return;
+    }
     bytes.remove_prefix(count);
     offset += count;
   }
+  // Nothing else moves the descriptor. See status_after_append().
+  if ((file.flags & (O_APPEND | O_ACCMODE)) == (O_APPEND | O_RDWR)) lseek(fd, 0, SEEK_END);
 }
 
 void MachineFiles::copy(const ingame::CopySource& source, const char* path, const Handle& file,
@@ -87,7 +94,27 @@ void MachineFiles::copy(const ingame::CopySource& source, const char* path, cons
 }
 
 void MachineFiles::resize(const char* path, const Handle& file, uint64_t size) {
-  std::ignore = TEMP_FAILURE_RETRY(ftruncate(descriptor(path, file), static_cast<off_t>(size)));
+  if (TEMP_FAILURE_RETRY(ftruncate(descriptor(path, file), static_cast<off_t>(size))) != 0)
+    opened_.at(file.slot).write_error = errno;
+}
+
+MachineFiles::Result MachineFiles::sync(const char* path, const Handle& file) {
+  const Result synced = outcome(TEMP_FAILURE_RETRY(fsync(descriptor(path, file))));
+  const int write_error = std::exchange(opened_.at(file.slot).write_error, 0);
+  return write_error != 0 ? Result{write_error} : synced;
+}
+
+void MachineFiles::follow(const char* path, const Handle& file) {
+  if (Opened& opened = opened_.at(file.slot); opened.fd) opened.path = path;
+}
+
+std::optional<std::string> MachineFiles::new_path_of(const char* path, const Handle& folder) {
+  const Fd& fd = opened_.at(folder.slot).fd;
+  if (!fd || leads_to(path, fd)) return std::nullopt;
+  std::error_code unknown;
+  const auto found =
+      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd.get()), unknown);
+  return leads_to(found.c_str(), fd) ? std::optional(found.string()) : std::nullopt;
 }
 
 MachineFiles::Result MachineFiles::change_mode(const char* path, const Handle* file,
@@ -156,7 +183,23 @@ MachineFiles::Result MachineFiles::status(const char* path, const Handle* file,
   if (result.error != 0) return result;
   ByteWriter(result.bytes)
       .fixed(ingame::FileStatus{found.st_mode, static_cast<uint64_t>(found.st_size),
-                                found.st_mtim.tv_sec * kSecondNs + found.st_mtim.tv_nsec});
+                                found.st_mtim.tv_sec * kSecondNs + found.st_mtim.tv_nsec,
+                                found.st_dev, found.st_ino, found.st_nlink});
+  return result;
+}
+
+MachineFiles::Result MachineFiles::status_of_open(const Handle& file) {
+  const Opened& opened = opened_.at(file.slot);
+  const Handle as_it_is{file.slot, opened.flags};
+  return status(std::string(opened.path).c_str(), &as_it_is, true);
+}
+
+// Duplicates share one position, which the descriptor that wrote last has left.
+MachineFiles::Result MachineFiles::status_after_append(const char* path, const Handle& file) {
+  Result result = status(path, &file, true);
+  const off_t end = lseek(descriptor(path, file), 0, SEEK_CUR);
+  if (result.error == 0 && end > 0)
+    std::memcpy(&result.bytes[offsetof(ingame::FileStatus, size)], &end, sizeof end);
   return result;
 }
 

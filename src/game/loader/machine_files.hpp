@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 
 #include "base/bytes.hpp"
@@ -25,6 +26,12 @@ class MachineFiles {
   void copy(const ingame::CopySource& source, const char* path, const Handle& file, uint64_t offset,
             uint64_t size);
   void resize(const char* path, const Handle& file, uint64_t size);
+  // Gives the first error of any write since the last time, if there was one.
+  Result sync(const char* path, const Handle& file);
+  // The game has renamed it.
+  void follow(const char* path, const Handle& file);
+  // Where an open folder is, if its path no longer leads to it.
+  std::optional<std::string> new_path_of(const char* path, const Handle& folder);
   Result change_mode(const char* path, const Handle* file, unsigned permissions);
   Result lock(const char* path, const Handle& file, int operation);
   // The bytes are the LockedRange that fcntl() gives back.
@@ -36,6 +43,9 @@ class MachineFiles {
   Result list(const char* path, const Handle& folder);
   // The bytes are a FileStatus.
   Result status(const char* path, const Handle* file, bool follows_links);
+  Result status_of_open(const Handle& file);
+  // The same, but the size is where the last append through this descriptor ended.
+  Result status_after_append(const char* path, const Handle& file);
   // Whether it is a symbolic or a hard link. One to a device or a pipe does not count.
   static bool is_link(const char* path);
   // Of a system call that gives nothing else.
@@ -46,6 +56,7 @@ class MachineFiles {
     std::string path;
     int32_t flags = 0;
     Fd fd;
+    int write_error = 0;
   };
 
   // A room that took a world over has files open that this process has not.

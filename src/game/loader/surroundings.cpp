@@ -7,6 +7,7 @@
 
 #include "base/text.hpp"
 #include "game/loader/cards.hpp"
+#include "game/loader/changed_answers.hpp"
 #include "game/loader/file_changes.hpp"
 #include "game/loader/import_writes.hpp"
 #include "game/loader/machine_facts.hpp"
@@ -42,6 +43,12 @@ BytesView from(BytesView bytes, uint64_t offset) {
   return bytes.substr(std::min<uint64_t>(offset, bytes.size()));
 }
 
+// Of a folder's listing: a type and a name.
+BytesView entry_at(BytesView entries, uint64_t offset) {
+  const BytesView rest = from(entries, offset);
+  return rest.substr(0, rest.find('\0', 1));
+}
+
 // A write that appends has none.
 std::optional<uint64_t> place_in(const FileHandle& file, uint64_t offset) {
   return (file.flags & O_APPEND) != 0 ? std::nullopt : std::optional(offset);
@@ -52,7 +59,16 @@ bool names_a_file(Request request, uint64_t number) {
   return request != Request::kClock && request != Request::kReadDevice &&
          request != Request::kClose && request != Request::kSleep && request != Request::kSetMask &&
          request != Request::kSetVariable && request != Request::kLogState &&
-         request != Request::kRecallState;
+         request != Request::kRecallState && request != Request::kRepeat &&
+         request != Request::kSync && request != Request::kFollow && request != Request::kWhereIs;
+}
+
+// Whether its answer can depend on more of what the step has done than its version has.
+bool may_change(ReadingKind kind, uint64_t number) {
+  using enum ReadingKind;
+  if (kind == kFact) return names_a_file(Request::kFact, number);
+  return kind != kBytes && kind != kDevice && kind != kLock && kind != kSetMask &&
+         kind != kSetVariable;
 }
 
 std::string describe(ReadingKind kind, std::string_view path, bool was_changed) {
@@ -92,10 +108,37 @@ void Surroundings::begin_live(ClockTimes now) {
   clock_ = now;
   packed_.clear();
   append_clock(packed_, now);
-  if (uses_new_feature_) append_reading(packed_, {.kind = ReadingKind::kNewFeature});
+  if (uses_new_feature_) {
+    append_reading(packed_, {.kind = ReadingKind::kNewFeature,
+                             .number = uses_newer_feature_ ? kFeatureOfVersion3 : 0});
+  }
   if (obstacle_ != nullptr)
     append_reading(packed_, {.kind = ReadingKind::kObstacle, .answer = obstacle_});
   if (log_.append) log_.append(packed_);
+  if (held_files_) log_held_files();
+}
+
+void Surroundings::log_held_files() {
+  for (const auto& [slot, file] : held_files_->open_files()) {
+    const FileHandle handle{slot, file.flags};
+    const bool is_read = (file.flags & O_ACCMODE) != O_WRONLY;
+    log({ReadingKind::kHeld, file.path, static_cast<uint64_t>(file.flags),
+         static_cast<uint64_t>(slot), 0,
+         is_read ? machine_->status_of_open(handle).bytes : Bytes()});
+  }
+}
+
+void Surroundings::note_newer_feature() {
+  if (!std::exchange(uses_newer_feature_, true) && is_live_)
+    log({.kind = ReadingKind::kNewFeature, .number = kFeatureOfVersion3});
+}
+
+void Surroundings::keep(const Reading& reading) {
+  log(reading);
+  Answer& answer =
+      answers_[{reading.kind, std::string(reading.path), reading.version, reading.number}] = {
+          -reading.error, {}, Bytes(reading.answer)};
+  answer.bytes = answer.kept;
 }
 
 void Surroundings::note_obstacle(const char* text) {
@@ -113,16 +156,23 @@ void Surroundings::begin_recorded(Bytes readings) {
   recorded_ = std::move(readings);
   const std::vector<Reading> unpacked = unpack_readings(recorded_);
   if (unknown_files_) unknown_files_->note_readings(unpacked);
+  if (held_files_) held_files_->note_readings(unpacked);
   for (const Reading& reading : unpacked) {
     if (reading.kind == ReadingKind::kClock) {
       clock_ = times_of(reading);
     } else if (reading.kind == ReadingKind::kWritten) {
       live_changes_.emplace(reading.path, reading.version);
+    } else if (reading.kind == ReadingKind::kChanged) {
+      const auto [changed, history] = unpack_changed(reading);
+      const Question question{changed.kind, std::string(changed.path), changed.version,
+                              changed.number};
+      changed_answers_[{question, history}] = {-changed.error, changed.answer};
     } else {
       answers_[{reading.kind, std::string(reading.path), reading.version, reading.number}] = {
           -reading.error, reading.answer};
     }
   }
+  for (const auto& [key, answer] : changed_answers_) answers_[key.first].has_changed = true;
 }
 
 void Surroundings::doubt_unknown_files() { unknown_files_ = std::make_unique<UnknownFiles>(); }
@@ -159,18 +209,16 @@ void Surroundings::end_step() {
 }
 
 void Surroundings::forget_step() {
+  if (before_repeat_) repeat(false);
   changes_->forget_step();
-  seen_paths_.clear();
+  progress_ = {};
+  changed_answers_.clear();
   read_back_paths_.clear();
   usual_paths_in_step_.clear();
   clock_.reset();
   answers_.clear();
   unsettled_runs_.clear();
   cursor_ = {};
-  device_reads_.clear();
-  masks_set_ = 0;
-  listed_versions_.clear();
-  opened_versions_.clear();
   live_changes_.clear();
   Bytes().swap(recorded_);
 }
@@ -221,16 +269,23 @@ void Surroundings::settle_runs() {
 }
 
 void Surroundings::look_for_link(const char* path) {
-  if (seen_paths_.contains(path)) return;
-  const std::string& whole = *seen_paths_.emplace(path).first;
+  if (progress_.seen_paths.contains(path)) return;
+  const std::string& whole = *progress_.seen_paths.emplace(path).first;
   if (const size_t slash = whole.rfind('/'); slash != whole.npos && slash > 0)
     look_for_link(whole.substr(0, slash).c_str());
-  if (is_live_ ? !MachineFiles::is_link(path)
-               : !answers_.contains({ReadingKind::kLink, path, 0, 0})) {
-    return;
-  }
+  // It may have been something else in the step's earlier working folders.
+  const uint64_t folder = changes_->version_of_working_folder();
+  const Question here{ReadingKind::kLink, path, folder, 0};
+  // An older log has 0 for every folder.
+  const bool is_link = acts()
+                           ? MachineFiles::is_link(path)
+                           : answers_.contains(here) ||
+                                 (!is_live_ && answers_.contains({ReadingKind::kLink, path, 0, 0}));
+  if (!is_link) return;
   changes_->note_link(path);
-  if (is_live_) log({.kind = ReadingKind::kLink, .path = path});
+  if (!acts()) return;
+  if (folder != 0) note_newer_feature();
+  keep({.kind = ReadingKind::kLink, .path = path, .version = folder});
 }
 
 // A late mark has no log of the step that wrote the file, so the step that reads it must say so.
@@ -258,7 +313,8 @@ const Surroundings::Answer& Surroundings::find(const Question& question, const a
     return unrecorded;
   }
   if (const auto found = answers_.find(question); found != answers_.end() && !has_departed)
-    return found->second;
+    return may_change(kind, number) ? find_again(question, found->second, ask_machine)
+                                    : found->second;
   if (!is_live_ && otherwise == IfUnrecorded::kSucceed) return success;
   if (!is_live_) {
     unrecorded_ = describe(kind, path, has_departed || changes_->version_of(path) != 0);
@@ -268,6 +324,44 @@ const Surroundings::Answer& Surroundings::find(const Question& question, const a
   MachineFiles::Result result = ask_machine();
   log({kind, path, number, version, result.error, result.bytes});
   Answer& answer = answers_[question] = {-result.error, {}, std::move(result.bytes)};
+  answer.bytes = answer.kept;
+  if (may_change(kind, number)) answer.histories = {changes_->history()};
+  return answer;
+}
+
+const Surroundings::Answer& Surroundings::find_again(const Question& question, Answer& first,
+                                                     const auto& ask_machine) {
+  static const Answer unrecorded{ingame::kUnrecorded};
+  const uint64_t history = changes_->history();
+  if (const auto found = changed_answers_.find({question, history});
+      found != changed_answers_.end())
+    return found->second;
+  if (!first.has_changed &&
+      (!acts() || first.histories.empty() || first.histories.back() == history))
+    return first;
+  if (!is_live_) {
+    unrecorded_ = describe(question.kind, question.path, true);
+    return unrecorded;
+  }
+  const MachineFiles::Result result = ask_machine();
+  if (!first.has_changed && -result.error == first.error && result.bytes == first.bytes) {
+    first.histories.push_back(history);
+    return first;
+  }
+  first.has_changed = true;
+  for (const uint64_t earlier : std::exchange(first.histories, {}))
+    keep_changed(question, earlier, static_cast<int>(-first.error), first.bytes);
+  return keep_changed(question, history, result.error, result.bytes);
+}
+
+const Surroundings::Answer& Surroundings::keep_changed(const Question& question, uint64_t history,
+                                                       int error, BytesView bytes) {
+  note_newer_feature();
+  Bytes buffer;
+  log(pack_changed(
+      {{question.kind, question.path, question.number, question.version, error, bytes}, history},
+      buffer));
+  Answer& answer = changed_answers_[{question, history}] = {-error, {}, Bytes(bytes)};
   answer.bytes = answer.kept;
   return answer;
 }
@@ -282,16 +376,26 @@ const Surroundings::Answer& Surroundings::look_up(ReadingKind kind, const char* 
 uint64_t Surroundings::version_of(const char* path, const FileHandle* file) const {
   const uint64_t version = changes_->version_of(path);
   if (file == nullptr) return version;
-  const auto opened = opened_versions_.find(file->slot);
-  if (opened != opened_versions_.end() && opened->second == version) return version;
+  const auto opened = progress_.opened_versions.find(file->slot);
+  if (opened != progress_.opened_versions.end() && opened->second == version) return version;
   constexpr uint64_t kApart = 2;  // A file's making adds 1 to its version.
-  return version + kApart * (file->slot + 1);
+  return version + kApart * ((held_files_ ? held_files_->live_slot_of(*file) : file->slot) + 1);
 }
 
-// A patch may open a log that the live room did not, and that is taken to work.
+bool Surroundings::may_lack_folder(const char* path) {
+  if (!unknown_files_ || usual_ || unknown_files_->has_folder_for(path)) return false;
+  unrecorded_ =
+      fmt::format("makes {} in a folder that the live room may not have had", printable(path));
+  return true;
+}
+
+// A patch may open a log that the live room did not, and that is taken to work if its folder is
+// there.
 int64_t Surroundings::open(const char* path, const FileHandle& file, unsigned permissions) {
-  const int live_error = is_live_ ? machine_->open(path, file, permissions).error : 0;
-  const auto opened = [&] { return MachineFiles::Result{live_error}; };
+  const int live_error = acts() ? machine_->open(path, file, permissions).error : 0;
+  const auto opened = [&] {
+    return acts() ? MachineFiles::Result{live_error} : machine_->open(path, file, permissions);
+  };
   if ((file.flags & O_CREAT) == 0) {
     return look_up(ReadingKind::kOpen, path, file.flags, opened).error;
   }
@@ -300,9 +404,10 @@ int64_t Surroundings::open(const char* path, const FileHandle& file, unsigned pe
   const bool is_exclusive = (file.flags & O_EXCL) != 0;
   const uint64_t version =
       changes_->version_of(is_exclusive ? whole : whole.substr(0, whole.rfind('/') + 1));
-  const int64_t error = find({ReadingKind::kOpen, path, version, static_cast<uint64_t>(file.flags)},
-                             opened, is_exclusive ? IfUnrecorded::kStop : IfUnrecorded::kSucceed)
-                            .error;
+  const Question question{ReadingKind::kOpen, path, version, static_cast<uint64_t>(file.flags)};
+  if (!answers_.contains(question) && may_lack_folder(path)) return ingame::kUnrecorded;
+  const int64_t error =
+      find(question, opened, is_exclusive ? IfUnrecorded::kStop : IfUnrecorded::kSucceed).error;
   if (error == 0) changes_->note_name(path);
   return error;
 }
@@ -385,21 +490,102 @@ int64_t Surroundings::read_device(const char* path, const FileHandle* file, void
                                   uint64_t size) {
   size = std::min(size, kLongestRunBytes);
   const Answer& bytes = find(
-      {ReadingKind::kDevice, path, size, device_reads_[path]++},
+      {ReadingKind::kDevice, path, size, progress_.device_reads[path]++},
       [&] { return machine_->read_device(path, file, size); }, IfUnrecorded::kStop);
   return bytes.error < 0 ? bytes.error : give(bytes.bytes, to, size);
 }
 
+// One pass has one listing in a step, so that a game may remove what it is given.
+const Surroundings::Answer& Surroundings::listing_for(const char* path, const FileHandle& folder,
+                                                      uint64_t offset) {
+  Listing& listing = progress_.listings[folder.slot];
+  if (offset == 0) listing.version = changes_->version_of_listing(path);
+  if (offset == 0 || listing.path != path) {
+    listing.path = path;
+    listing.entries = &find(
+        {ReadingKind::kFolder, path, listing.version, 0},
+        [&] { return machine_->list(path, folder); }, IfUnrecorded::kStop);
+  }
+  return *listing.entries;
+}
+
 int64_t Surroundings::list(const char* path, const FileHandle& folder, uint64_t offset, void* to,
                            uint64_t size) {
-  // One pass has one listing, so that a game may remove what it is given.
-  uint64_t& version = listed_versions_[folder.slot];
-  if (offset == 0) version = changes_->version_of_listing(path);
-  const Answer& entries = find(
-      {ReadingKind::kFolder, path, version, 0}, [&] { return machine_->list(path, folder); },
-      IfUnrecorded::kStop);
-  const BytesView rest = from(entries.bytes, offset);
-  return entries.error < 0 ? entries.error : give(rest.substr(0, rest.find('\0', 1)), to, size);
+  const Answer& entries = listing_for(path, folder, offset);
+  return entries.error < 0 ? entries.error : give(entry_at(entries.bytes, offset), to, size);
+}
+
+// `offset` is where it was in the listing that gave the name.
+int64_t Surroundings::place_after(const char* path, const FileHandle& folder, uint64_t offset,
+                                  std::string_view name) {
+  if (progress_.listings[folder.slot].path == path) return static_cast<int64_t>(offset);
+  const Answer& entries = listing_for(path, folder, offset);
+  if (entries.error < 0) return entries.error;
+  uint64_t place = 0;
+  for (BytesView entry;
+       !(entry = entry_at(entries.bytes, place)).empty() && entry.substr(1) <= name;)
+    place += entry.size() + 1;
+  if (place != offset) note_newer_feature();
+  return static_cast<int64_t>(place);
+}
+
+// The machine is asked once in a step, or a re-run could not tell when the folder moved.
+int64_t Surroundings::where_is(const char* path, const FileHandle& folder, void* to,
+                               uint64_t size) {
+  const Question question{ReadingKind::kMoved, path, 0, static_cast<uint64_t>(folder.slot)};
+  if (!progress_.found_folders.insert(fmt::format("{} {}", folder.slot, path)).second) return 0;
+  if (const auto moved = acts() ? machine_->new_path_of(path, folder) : std::nullopt;
+      moved && moved->size() <= size) {
+    note_newer_feature();
+    keep({question.kind, path, question.number, 0, 0, *moved});
+  }
+  const auto found = answers_.find(question);
+  return found != answers_.end() ? give(found->second.bytes, to, size) : 0;
+}
+
+int64_t Surroundings::status(const char* path, const FileHandle* file, uint64_t number, void* to,
+                             uint64_t size) {
+  Question question{ReadingKind::kStatus, path, version_of(path, file), number};
+  const bool is_of_append = file != nullptr && number >= ingame::kStatusOfAppend;
+  if (!is_live_ && !answers_.contains(question)) {
+    if (is_of_append) question.number = 0;  // As an older build asked.
+    const auto held = held_files_ && file != nullptr ? held_files_->status_of(*file) : std::nullopt;
+    if (held && !answers_.contains(question) && changes_->version_of(path) == 0)
+      return std::min<int64_t>(give(*held, to, size), 0);
+  }
+  const auto ask = [&] {
+    return is_of_append ? machine_->status_after_append(path, *file)
+                        : machine_->status(path, file, number == 0);
+  };
+  const Answer& answer = find(question, ask, IfUnrecorded::kStop);
+  give(answer.bytes, to, size);
+  return answer.error;
+}
+
+// Only a failure is logged, so that a patch may sync where the room did not.
+int64_t Surroundings::sync(const char* path, const FileHandle& file) {
+  const Question question{ReadingKind::kSync, path, 0, progress_.syncs[path]++};
+  if (const int error = acts() ? machine_->sync(path, file).error : 0) {
+    note_newer_feature();
+    keep({question.kind, path, question.number, 0, error});
+  }
+  const auto failure = answers_.find(question);
+  return failure != answers_.end() ? failure->second.error : 0;
+}
+
+// The step seems to start again, so the constructors ask the same questions as the first time.
+void Surroundings::repeat(bool begins) {
+  if (begins == before_repeat_.has_value()) return;
+  settle_runs();
+  if (begins) {
+    if (!changes_->is_empty()) note_newer_feature();
+    auto none = std::make_unique<FileChanges>(*changes_);
+    none->forget_step();
+    before_repeat_.emplace(std::exchange(progress_, {}), std::exchange(changes_, std::move(none)));
+  } else {
+    std::tie(progress_, changes_) = std::move(*before_repeat_);
+    before_repeat_.reset();
+  }
 }
 
 int64_t Surroundings::tell(ingame::Fact fact, const char* subject, void* to, uint64_t size) {
@@ -435,22 +621,29 @@ int64_t Surroundings::lock(Request request, const char* path, const FileHandle& 
 // The game has just asked for the source's status, so a re-run that gets here has the same source.
 void Surroundings::copy(const ingame::CopySource& source, const char* path, const FileHandle& file,
                         uint64_t offset, uint64_t size) {
-  if (is_live_) machine_->copy(source, path, file, offset, size);
+  if (acts()) machine_->copy(source, path, file, offset, size);
   changes_->note_write(path, place_in(file, offset),
                        fmt::format("{} bytes at {} of {} in version {}", size, source.offset,
                                    source.path, changes_->version_of(source.path)));
 }
 
-// A patch may make a folder for its logs, and that is taken to work.
+// A patch may make a folder for its logs, and that is taken to work unless it is known not to.
 int64_t Surroundings::change(ReadingKind kind, const char* path, const std::string& subject,
                              uint64_t number, const auto& act) {
   const uint64_t version = changes_->version_of(subject);
+  if (kind == ReadingKind::kMakeFolder && unknown_files_ && !usual_ &&
+      !answers_.contains({kind, subject, version, number})) {
+    if (may_lack_folder(path)) return ingame::kUnrecorded;
+    if (!unknown_files_->note_folder(path)) return -EEXIST;
+  }
   const auto otherwise =
       kind == ReadingKind::kMakeFolder || usual_ ? IfUnrecorded::kSucceed : IfUnrecorded::kStop;
   const int64_t error = find({kind, subject, version, number}, act, otherwise).error;
-  if (error == 0)
-    changes_->note_change(path, fmt::format("{} {}", static_cast<int>(kind), version));
-  return error;
+  if (error != 0) return error;
+  changes_->note_change(path, fmt::format("{} {}", static_cast<int>(kind), version));
+  if (unknown_files_ && (kind == ReadingKind::kRemove || kind == ReadingKind::kRename))
+    unknown_files_->forget_folder(path);
+  return 0;
 }
 
 int64_t Surroundings::rename(const char* path, const char* new_path) {
@@ -482,14 +675,14 @@ int64_t Surroundings::change_folder(const char* path) {
                         }).error;
   if (error < 0) return error;
   changes_->note_working_folder(path);
-  seen_paths_.clear();
+  progress_.seen_paths.clear();
   return 0;
 }
 
 int64_t Surroundings::set_mask(const char* subject, unsigned mask) {
   if (!clock_) return umask(mask);  // As in tell().
   const Answer& before = find(
-      {ReadingKind::kSetMask, subject, mask, masks_set_++},
+      {ReadingKind::kSetMask, subject, mask, progress_.masks_set++},
       [&] {
         Bytes bytes;
         ByteWriter(bytes).varint(umask(mask));
@@ -523,6 +716,20 @@ int64_t Surroundings::recall_state(const char* subject, void* to, uint64_t size)
   return logged != answers_.end() ? give(logged->second.bytes, to, size) : 0;
 }
 
+// If the room opened the file in this step too, that is the likelier meaning.
+bool Surroundings::is_given_back(const char* path, const FileHandle& file) {
+  if (!held_files_ || is_live_) return false;
+  for (auto opened = answers_.lower_bound({ReadingKind::kOpen, path, 0, 0});
+       opened != answers_.end() && opened->first.kind == ReadingKind::kOpen &&
+       opened->first.path == path;
+       ++opened) {
+    if (opened->first.number == static_cast<uint64_t>(file.flags)) return false;
+  }
+  if (!held_files_->give_back(path, file)) return false;
+  progress_.opened_versions.erase(file.slot);
+  return true;
+}
+
 void Surroundings::note_if_unknown(Request request, const char* path, const FileHandle& file) {
   if (!unknown_files_ || changes_->is_link(path)) return;
   if (request == Request::kOpen && (file.flags & O_CREAT) != 0) unknown_files_->note_creation(path);
@@ -530,9 +737,32 @@ void Surroundings::note_if_unknown(Request request, const char* path, const File
     unknown_files_->note_write(path);
 }
 
+int64_t Surroundings::take_slot(const char* path, const FileHandle& file, unsigned permissions) {
+  progress_.listings[file.slot].path.clear();
+  if (is_given_back(path, file)) return 0;
+  const int64_t error = open(path, file, permissions);
+  if (error == 0 && held_files_) held_files_->note_open(path, file);
+  if (error == 0 && (file.flags & O_TRUNC) != 0) changes_->note_write(path, UINT64_MAX, {});
+  progress_.opened_versions[file.slot] = changes_->version_of(path);
+  return error;
+}
+
+void Surroundings::follow(const char* path, const FileHandle& file) {
+  if (acts()) machine_->follow(path, file);
+  if (held_files_) held_files_->note_rename(path, file);
+  note_newer_feature();
+}
+
+void Surroundings::free_slot(const FileHandle& file, bool may_hold_lock) {
+  settle_runs();  // In case the step crashes.
+  if (!before_repeat_) machine_->close(file);
+  if (held_files_) held_files_->note_close(file);
+  if (may_hold_lock) changes_->note_write(kLocks, std::nullopt, fmt::format("{};", file.slot));
+}
+
 int64_t Surroundings::answer(Request request, const char* path, uint64_t number, void* data,
                              uint64_t size, const FileHandle* file) {
-  note_new_feature();
+  if (request != Request::kRepeat) note_new_feature();
   if (usual_ && path != nullptr) add_usual_answers(path);
   if (request == Request::kRead || request == Request::kReadLine)
     return read(path, *file, number, data, size, request == Request::kReadLine);
@@ -543,24 +773,13 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
     case Request::kClock:
       if (clock_) *static_cast<ingame::ClockReading*>(data) = {clock_->unix_us, clock_->age_us};
       return clock_ ? 0 : -ENODATA;
-    case Request::kOpen: {
-      const int64_t error = open(path, *file, number);
-      if (error == 0 && (file->flags & O_TRUNC) != 0) changes_->note_write(path, UINT64_MAX, {});
-      opened_versions_[file->slot] = changes_->version_of(path);
-      return error;
-    }
+    case Request::kOpen:
+      return take_slot(path, *file, number);
     case Request::kClose:
-      settle_runs();  // In case the step crashes.
-      machine_->close(*file);
-      if (number != 0) changes_->note_write(kLocks, std::nullopt, fmt::format("{};", file->slot));
+      free_slot(*file, number != 0);
       return 0;
-    case Request::kStatus: {
-      const Answer& status = find(
-          {ReadingKind::kStatus, path, version_of(path, file), number},
-          [&] { return machine_->status(path, file, number == 0); }, IfUnrecorded::kStop);
-      give(status.bytes, data, size);
-      return status.error;
-    }
+    case Request::kStatus:
+      return status(path, file, number, data, size);
     case Request::kAccess:
       return look_up(ReadingKind::kAccess, path, number,
                      [&] { return MachineFiles::outcome(access(path, static_cast<int>(number))); })
@@ -571,7 +790,7 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
       return list(path, *file, number, data, size);
     case Request::kWrite: {
       const BytesView bytes(static_cast<const char*>(data), size);
-      if (is_live_) machine_->write(path, *file, number, bytes);
+      if (acts()) machine_->write(path, *file, number, bytes);
       changes_->note_write(path, place_in(*file, number), bytes);
       return 0;
     }
@@ -579,12 +798,12 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
       copy(*static_cast<const ingame::CopySource*>(data), path, *file, number, size);
       return 0;
     case Request::kResize:
-      if (is_live_) machine_->resize(path, *file, number);
+      if (acts()) machine_->resize(path, *file, number);
       changes_->note_write(path, UINT64_MAX, std::to_string(number));
       return 0;
     case Request::kDuplicate:
-      if (is_live_) machine_->duplicate(path, *file, static_cast<int32_t>(number));
-      opened_versions_.erase(file->slot);
+      if (acts()) machine_->duplicate(path, *file, static_cast<int32_t>(number));
+      progress_.opened_versions.erase(file->slot);
       return 0;
     case Request::kLock:
     case Request::kLockRange:
@@ -615,6 +834,18 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
       return log_state(path, BytesView(static_cast<const char*>(data), size));
     case Request::kRecallState:
       return recall_state(path, data, size);
+    case Request::kSync:
+      return sync(path, *file);
+    case Request::kFollow:
+      follow(path, *file);
+      return 0;
+    case Request::kWhereIs:
+      return where_is(path, *file, data, size);
+    case Request::kPlaceAfter:
+      return place_after(path, *file, number, static_cast<const char*>(data));
+    case Request::kRepeat:
+      repeat(number != 0);
+      return 0;
     case Request::kSleep:
       return sleep_through_signals(static_cast<const timespec*>(data));
     default:

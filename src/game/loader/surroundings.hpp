@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "base/readings.hpp"
+#include "game/loader/held_files.hpp"
 #include "game/runtime/exchange.hpp"
 
 namespace tickrec::game {
@@ -26,7 +27,7 @@ class Unrecorded : public Error {
 
 // The clock, files and random bytes, as a game finds them. In a live room they are the machine's,
 // and each answer is logged before the game has it. In a re-run the log is all there is. Within one
-// step, or one set-up, the same question has the same answer.
+// step, or one set-up, the same question has the same answer until the game changes it.
 //
 // Until it is told otherwise, it is the machine's files with no clock and no log.
 class Surroundings {
@@ -61,6 +62,8 @@ class Surroundings {
   void end_step();
   // From here on the log says that a tickrec which knows no readings must not re-run the game.
   void note_new_feature();
+  // For an engine that owns its memory.
+  void keep_held_files() { held_files_.emplace(); }
   // Each step's log has it from now on, so that any mark of that step can say so.
   void note_obstacle(const char* text);
 
@@ -80,6 +83,8 @@ class Surroundings {
     // A long run is not kept beside the log's copy, since new memory costs more than the read.
     uint64_t released_bytes = 0;
     uint64_t end_in_log = 0;
+    std::vector<uint64_t> histories;  // At which the machine gave it: see changed_answers.hpp.
+    bool has_changed = false;
 
     uint64_t size() const { return bytes.size() + released_bytes; }
   };
@@ -100,12 +105,34 @@ class Surroundings {
     UnsettledRun* unsettled = nullptr;
   };
 
+  struct Listing {
+    uint64_t version = 0;
+    std::string path;
+    const Answer* entries = nullptr;
+  };
+  // What the step has done so far, and by which its questions go.
+  struct Progress {
+    std::set<std::string, std::less<>> seen_paths;
+    std::map<std::string, uint64_t> device_reads;
+    std::map<std::string, uint64_t> syncs;
+    uint64_t masks_set = 0;
+    std::map<int, Listing> listings;          // By slot.
+    std::map<int, uint64_t> opened_versions;  // The same, of those that this step opened.
+    std::set<std::string> found_folders;
+  };
+
   // What a re-run does if the log has no answer.
   enum class IfUnrecorded : uint8_t { kStop, kSucceed };
   const Answer& find(const Question& question, const auto& ask_machine, IfUnrecorded otherwise);
+  const Answer& find_again(const Question& question, Answer& first, const auto& ask_machine);
+  const Answer& keep_changed(const Question& question, uint64_t history, int error,
+                             BytesView bytes);
   const Answer& look_up(ReadingKind kind, const char* path, uint64_t number,
                         const auto& ask_machine);
   uint64_t version_of(const char* path, const ingame::FileHandle* file) const;
+  int64_t take_slot(const char* path, const ingame::FileHandle& file, unsigned permissions);
+  void follow(const char* path, const ingame::FileHandle& file);
+  void free_slot(const ingame::FileHandle& file, bool may_hold_lock);
   int64_t open(const char* path, const ingame::FileHandle& file, unsigned permissions);
   int64_t read(const char* path, const ingame::FileHandle& file, uint64_t offset, void* to,
                uint64_t size, bool stops_at_newline);
@@ -118,6 +145,23 @@ class Surroundings {
   int64_t read_device(const char* path, const ingame::FileHandle* file, void* to, uint64_t size);
   int64_t list(const char* path, const ingame::FileHandle& folder, uint64_t offset, void* to,
                uint64_t size);
+  const Answer& listing_for(const char* path, const ingame::FileHandle& folder, uint64_t offset);
+  int64_t place_after(const char* path, const ingame::FileHandle& folder, uint64_t offset,
+                      std::string_view name);
+  int64_t where_is(const char* path, const ingame::FileHandle& folder, void* to, uint64_t size);
+  int64_t status(const char* path, const ingame::FileHandle* file, uint64_t number, void* to,
+                 uint64_t size);
+  int64_t sync(const char* path, const ingame::FileHandle& file);
+  void repeat(bool begins);
+  // Whether what the game asks is to be done to the machine's files.
+  bool acts() const { return is_live_ && !before_repeat_; }
+  // For a patch, which is about to make a file or a folder that the room did not.
+  bool may_lack_folder(const char* path);
+  void log_held_files();
+  bool is_given_back(const char* path, const ingame::FileHandle& file);
+  // From here on the log says that a tickrec which knows only its version 2 must not re-run it.
+  void note_newer_feature();
+  void keep(const Reading& reading);
   int64_t tell(ingame::Fact fact, const char* subject, void* to, uint64_t size);
   int64_t lock(ingame::Request request, const char* path, const ingame::FileHandle& file,
                uint64_t operation, ingame::LockedRange* range);
@@ -142,12 +186,14 @@ class Surroundings {
   void append_to_log(const Reading& reading);
 
   const std::unique_ptr<MachineFiles> machine_;
-  const std::unique_ptr<FileChanges> changes_;
+  std::unique_ptr<FileChanges> changes_;
+  std::optional<HeldFiles> held_files_;
   std::unique_ptr<UnknownFiles> unknown_files_;
   Log log_;
   uint64_t logged_bytes_ = 0;  // Only its differences within a step have a meaning.
   bool is_live_ = true;
   bool uses_new_feature_ = false;
+  bool uses_newer_feature_ = false;
   const char* obstacle_ = nullptr;
   std::optional<ClockTimes> clock_;
   Bytes recorded_;
@@ -156,14 +202,13 @@ class Surroundings {
   std::set<BytesView> usual_paths_in_step_;
   Bytes packed_;  // The reading that is being logged.
   std::map<Question, Answer> answers_;
+  std::map<std::pair<Question, uint64_t>, Answer> changed_answers_;  // With the history.
   std::deque<UnsettledRun> unsettled_runs_;  // They are the log's last readings, in order.
   Cursor cursor_;
-  std::map<std::string, uint64_t> device_reads_;
-  uint64_t masks_set_ = 0;
-  std::map<int, uint64_t> listed_versions_;  // By slot.
-  std::map<int, uint64_t> opened_versions_;  // The same, of those that this step opened.
+  Progress progress_;
+  // While the constructors run a second time, and are given the answers of the first.
+  std::optional<std::pair<Progress, std::unique_ptr<FileChanges>>> before_repeat_;
   std::map<std::string, uint64_t, std::less<>> live_changes_;
-  std::set<std::string, std::less<>> seen_paths_;
   std::set<std::string> read_back_paths_;
   std::optional<std::string> unrecorded_;
 };

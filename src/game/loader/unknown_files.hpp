@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <optional>
 #include <set>
 #include <span>
@@ -10,7 +11,8 @@
 namespace tickrec::game {
 
 // A log says whether a path is a link only where the room used it. So a patch that writes to any
-// other path may, for all that is known, be changing any file.
+// other path may, for all that is known, be changing any file. Nor does it say that a folder is
+// there, unless the room used something in it.
 class UnknownFiles {
  public:
   // Of a step or of set-up, before it is played.
@@ -19,12 +21,21 @@ class UnknownFiles {
   void note_creation(std::string_view path);
   void note_write(std::string_view path);
 
+  // Whether the folder that would have this path in it is known to be there.
+  bool has_folder_for(std::string_view path) const;
+  // False if it was known to be there already.
+  bool note_folder(std::string_view path);
+  void forget_folder(std::string_view path);
+
   // The unknown file that was written first, if such a reading could be of that.
   std::optional<std::string> spoiler_of(ReadingKind kind) const;
 
  private:
   std::set<std::string, std::less<>> opened_paths_;
   std::set<std::string, std::less<>> written_names_;
+  std::set<std::filesystem::path> folders_;
+  std::set<std::filesystem::path>
+      steps_folders_;  // They may not be there until the step makes them.
   std::optional<std::string> first_written_;
 };
 

@@ -30,7 +30,44 @@ struct Arena {
   uint8_t* unmapped() { return reinterpret_cast<uint8_t*>(this + 1); }
 };
 
+// Pages that were copied from a file.
+struct FilePages {
+  FilePages* next;
+  char* begin;
+  char* end;
+};
+
+extern "C" {
+IN_WORLD(file_pages) FilePages* tickrec_file_pages;
+}
+
 namespace {
+
+void note_file_pages(char* begin, char* end) {
+  void* const record = allocate_in_world(sizeof(FilePages), 0);
+  tickrec_file_pages = new (record) FilePages{tickrec_file_pages, begin, end};
+}
+
+void forget_file_pages(char* begin, char* end) {
+  for (FilePages** link = &tickrec_file_pages; FilePages* const pages = *link;) {
+    if (pages->end <= begin || end <= pages->begin) {
+      link = &pages->next;
+      continue;
+    }
+    const FilePages old = *pages;
+    *link = old.next;
+    release_in_world(pages);
+    if (old.begin < begin) note_file_pages(old.begin, begin);
+    if (end < old.end) note_file_pages(end, old.end);
+  }
+}
+
+bool is_files_page(const char* page) {
+  take_turn();
+  const FilePages* pages = tickrec_file_pages;
+  while (pages != nullptr && (page < pages->begin || page >= pages->end)) pages = pages->next;
+  return pages != nullptr;
+}
 
 void* refuse(int reason) {
   errno = reason;
@@ -52,6 +89,7 @@ void* map_arena(uint64_t bytes) {
 // many bytes those were.
 uint64_t reset_pages(char* begin, uint64_t bytes, bool is_mapped) {
   take_turn();
+  forget_file_pages(begin, begin + bytes);
   uint64_t found = 0;
   for (Arena** link = &world_header().arenas; Arena* const arena = *link;) {
     char* const end = std::min(begin + bytes, arena->first_page + arena->bytes);
@@ -97,11 +135,17 @@ void* __wrap_mmap(void* address, size_t size, int access, int flags, int fd, off
   if ((flags & MAP_FIXED_NOREPLACE) != 0) return refuse(EEXIST);
   const bool is_of_file = (flags & MAP_ANONYMOUS) == 0;
   if (is_of_file && file_of(fd) == nullptr) return refuse(EBADF);
-  // A file is copied as it is now, so writes could not reach it.
-  if (is_of_file && (flags & MAP_SHARED) != 0 && (access & PROT_WRITE) != 0) return refuse(ENODEV);
+  // A file is copied as it is now, so writes could neither reach it nor come from it. Whoever may
+  // write a file, or locks it, expects them. A database then reads the file instead.
+  if (is_of_file && (flags & MAP_SHARED) != 0 &&
+      ((access & PROT_WRITE) != 0 || file_of(fd)->can_write() || file_of(fd)->has_locked)) {
+    return refuse(ENODEV);
+  }
   const uint64_t bytes = whole_pages(size);
   void* const pages = (flags & MAP_FIXED) != 0 ? map_again(address, bytes) : map_arena(bytes);
-  if (pages == MAP_FAILED || !is_of_file || pread(fd, pages, bytes, offset) >= 0) return pages;
+  if (pages == MAP_FAILED || !is_of_file) return pages;
+  note_file_pages(static_cast<char*>(pages), static_cast<char*>(pages) + bytes);
+  if (pread(fd, pages, bytes, offset) >= 0) return pages;
   reset_pages(static_cast<char*>(pages), bytes, false);
   return refuse(EACCES);
 }
@@ -132,7 +176,9 @@ void* __wrap_mremap(void* address, size_t size, size_t new_size, int flags, ...)
     reset_pages(old + new_bytes, bytes - new_bytes, false);
     return address;
   }
-  void* const moved = flags == MREMAP_MAYMOVE ? map_arena(new_bytes) : refuse(ENOMEM);
+  // The file may be closed by now, so its next pages cannot be had.
+  const bool may_move = flags == MREMAP_MAYMOVE && !is_files_page(old);
+  void* const moved = may_move ? map_arena(new_bytes) : refuse(ENOMEM);
   if (moved == MAP_FAILED) return moved;
   std::memcpy(moved, old, bytes);
   reset_pages(old, bytes, false);
@@ -148,7 +194,11 @@ int __wrap_mprotect(void* address, size_t size, int access) {
 
 int __wrap_madvise(void* address, size_t size, int advice) {
   if (!is_in_world(address)) return __real_madvise(address, size, advice);
-  if (advice == MADV_DONTNEED) wipe(static_cast<char*>(address), whole_pages(size));
+  if (advice != MADV_DONTNEED) return 0;
+  auto* const begin = static_cast<char*>(address);
+  for (char* page = begin; page < begin + whole_pages(size); page += kPageBytes) {
+    if (!is_files_page(page)) wipe(page, kPageBytes);
+  }
   return 0;
 }
 

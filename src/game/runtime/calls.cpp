@@ -42,6 +42,7 @@ const tickrec_game& game = tickrec_game_definition;
 constexpr uint64_t kReserveEndBytes = 2 << 20;
 
 const char* gate_failure = nullptr;
+bool has_measured = false;  // And has not made its world since.
 
 // As the library is loaded: the loader then takes the globals' first values, and some are imports.
 [[gnu::constructor(101)]] void prepare_process() {
@@ -128,7 +129,12 @@ void start_world() {
   WorldHeader& world = world_header();
   heap().add_region(world.heap_begin, world.heap_end);
   const uint64_t used_before = used_bytes();
+  // They have run on a scratch world, for heap_bytes(), and must not act on the disk again.
+  const bool repeats = std::exchange(has_measured, false) && exchange().call == Call::kCreate;
+  if (repeats) ask_loader(Request::kRepeat, "its constructors", 1);
   run_constructors();
+  if (game.heap_bytes != nullptr) flush_files();  // As part of what is repeated.
+  if (repeats) ask_loader(Request::kRepeat, "its constructors", 0);
   world.constructor_bytes = used_bytes() - used_before;
   keep_reserve();
 }
@@ -192,6 +198,7 @@ void carry_out(Exchange& call) {
       return replace_own_state(nullptr);
     case Call::kHeapBytes:
       start_world();
+      has_measured = true;
       call.result = game.heap_bytes(call.input, call.input_bytes);
       return;
     case Call::kCreate:

@@ -8,6 +8,8 @@ namespace tickrec::ingame {
 
 // Whether it is a stand-in for stdout or stderr.
 bool is_console(const FILE* stream);
+// Whether it is one for any standard stream, or for a file of the game's.
+bool is_stand_in(const FILE* stream);
 
 // Once std::cout and its kin are constructed.
 void remember_first_console_formats();

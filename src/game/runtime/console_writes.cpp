@@ -52,14 +52,6 @@ int as_byte(int character) { return static_cast<unsigned char>(character); }
 
 }  // namespace
 
-// Returns what `call` gives for the variadic function's `arguments`, which follow `format`.
-#define RETURN_WITH_ARGUMENTS(call) \
-  va_list arguments;                \
-  va_start(arguments, format);      \
-  const int length = call;          \
-  va_end(arguments);                \
-  return length
-
 extern "C" {
 
 int __wrap_vprintf(const char* format, va_list arguments) {

@@ -44,7 +44,7 @@ int64_t ask_for_lock(Request request, OpenFile& file, int operation, LockedRange
 }
 
 int64_t lock_range(OpenFile& file, int command, struct flock& given) {
-  const bool is_from_here = given.l_whence == SEEK_CUR;  // The machine's descriptor never moves.
+  const bool is_from_here = given.l_whence == SEEK_CUR;  // The machine's descriptor is not there.
   LockedRange range{.type = given.l_type,
                     .whence = is_from_here ? SEEK_SET : given.l_whence,
                     .start = given.l_start + (is_from_here ? file.offset : 0),

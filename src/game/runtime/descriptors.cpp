@@ -83,10 +83,13 @@ int64_t describe(int64_t result, const char* path, const FileStatus& status, str
   constexpr int64_t kSecondNs = 1'000'000'000;
   constexpr uint64_t kSectorBytes = 512;
   std::memset(out, 0, sizeof *out);
-  // Engines tell files apart by this.
-  for (; *path != '\0'; ++path) out->st_ino = out->st_ino * 131 + static_cast<unsigned char>(*path);
+  out->st_dev = status.device;
+  out->st_ino = status.inode;
+  // An asset has none, and nor has a file in an older log. Engines tell files apart by this.
+  for (; status.inode == 0 && *path != '\0'; ++path)
+    out->st_ino = out->st_ino * 131 + static_cast<unsigned char>(*path);
   out->st_mode = status.mode;
-  out->st_nlink = 1;
+  out->st_nlink = status.inode != 0 ? status.links : 1;
   out->st_size = static_cast<off_t>(status.size);
   out->st_blksize = kPageBytes;
   out->st_blocks = static_cast<blkcnt_t>(round_up(status.size, kSectorBytes) / kSectorBytes);
@@ -199,20 +202,16 @@ int __wrap_vdprintf(int descriptor, const char* format, va_list arguments) {
   return static_cast<int>(written);
 }
 
+int __wrap___vdprintf_chk(int descriptor, int /*checks*/, const char* format, va_list arguments) {
+  return __wrap_vdprintf(descriptor, format, arguments);
+}
+
 int __wrap_dprintf(int descriptor, const char* format, ...) {
-  va_list arguments;
-  va_start(arguments, format);
-  const int length = __wrap_vdprintf(descriptor, format, arguments);
-  va_end(arguments);
-  return length;
+  RETURN_WITH_ARGUMENTS(__wrap_vdprintf(descriptor, format, arguments));
 }
 
 int __wrap___dprintf_chk(int descriptor, int /*checks*/, const char* format, ...) {
-  va_list arguments;
-  va_start(arguments, format);
-  const int length = __wrap_vdprintf(descriptor, format, arguments);
-  va_end(arguments);
-  return length;
+  RETURN_WITH_ARGUMENTS(__wrap_vdprintf(descriptor, format, arguments));
 }
 
 // std::filesystem::copy_file() ends in this.
@@ -237,9 +236,9 @@ off_t __wrap_lseek(int descriptor, off_t offset, int whence) {
   return must_be_reproducible() ? or_errno(-ESPIPE) : __real_lseek(descriptor, offset, whence);
 }
 
-// A step does not wait for the disk to have a log.
 int __wrap_fsync(int descriptor) {
-  return file_of(descriptor) != nullptr || must_be_reproducible() ? 0 : __real_fsync(descriptor);
+  if (const OpenFile* const file = file_of(descriptor)) return to_int(sync_file(*file));
+  return must_be_reproducible() ? 0 : __real_fsync(descriptor);
 }
 
 int __wrap_fstat(int descriptor, struct stat* out) {

@@ -29,13 +29,13 @@ enum class Call : uint32_t {
 // negative errno if it fails. A new one needs a path, which an older loader reads before it answers
 // ENOSYS.
 enum class Request : uint32_t {
-  kGrow,        // Maps zeros from `number`, which is the world's end, for `size` bytes.
-  kClock,       // Fills in a ClockReading.
-  kOpen,        // `number` has the permissions for a new file.
-  kClose,       // `number` is 1 if it may hold a lock.
-  kStatus,      // Fills in a FileStatus. `number` is 1 if a link is not to be followed.
-  kAccess,      // `number` is as for access().
-  kRead,        // From the offset `number`. It gives a count, which may be short before the end.
+  kGrow,    // Maps zeros from `number`, which is the world's end, for `size` bytes.
+  kClock,   // Fills in a ClockReading.
+  kOpen,    // `number` has the permissions for a new file.
+  kClose,   // `number` is 1 if it may hold a lock.
+  kStatus,  // Fills in a FileStatus. `number` is 1 if a link is not to be followed, or as below.
+  kAccess,  // `number` is as for access().
+  kRead,    // From the offset `number`. It gives a count, which may be short before the end.
   kReadDevice,  // The next bytes of what has no offsets, or with no file, random ones.
   kList,        // As kRead, of a folder's entries: each a d_type, a name and a zero.
   kWrite,       // At the offset `number`.
@@ -58,6 +58,11 @@ enum class Request : uint32_t {
                  // if it replaces another.
   kLogState,     // `data` is for a re-run of this step to have. The path says what it is.
   kRecallState,  // Fills in what the live room logged so. If it logged none, it does nothing.
+  kSync,         // As fsync(). It fails too if a write to the file has.
+  kFollow,       // The open file has been renamed to this path.
+  kWhereIs,      // Gives the path of an open folder that another process has moved, or nothing.
+  kPlaceAfter,   // Gives the offset, for kList, of the first name after the one in `data`.
+  kRepeat,       // `number` is 1 as the constructors start a second time, and 0 as they end.
 };
 
 // What else a game can ask about its machine. The values are stored, so they never change.
@@ -84,7 +89,13 @@ struct FileStatus {
   uint64_t mode;
   uint64_t size;
   int64_t modified_unix_ns;
+  // An older loader, or log, leaves these alone.
+  uint64_t device;
+  uint64_t inode;
+  uint64_t links;
 };
+// For kStatus, with a file's slot added. The size is then where its own last append ended.
+constexpr uint64_t kStatusOfAppend = 2;
 
 // Names an open file to the loader, which opens it again if this process has not.
 struct FileHandle {

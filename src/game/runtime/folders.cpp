@@ -19,6 +19,12 @@ REAL(closedir);
 // comparison that it is no state of the game's.
 extern "C" {
 IN_WORLD(folder_entries) dirent tickrec_folder_entries[tickrec::ingame::FileHandle::kCount];
+// The name that each gave last, and the offset after it. The game may write over its entry.
+struct LastEntry {
+  int64_t offset;
+  char name[sizeof dirent::d_name];
+};
+IN_WORLD(last_entries) LastEntry tickrec_last_entries[tickrec::ingame::FileHandle::kCount];
 }
 
 namespace tickrec::ingame {
@@ -61,12 +67,20 @@ dirent* __wrap_readdir(DIR* handle) {
   static_assert(offsetof(dirent, d_name) == offsetof(dirent, d_type) + 1);
   dirent* const entry = &tickrec_folder_entries[folder->handle.slot];
   std::memset(entry, 0, sizeof *entry);
+  // Each step has a listing of its own, in which the names may lie elsewhere.
+  LastEntry& last = tickrec_last_entries[folder->handle.slot];
+  if (folder->offset != 0 && folder->offset == last.offset) {
+    const int64_t place = ask_about(Request::kPlaceAfter, *folder, last.offset, last.name);
+    if (place >= 0) folder->offset = last.offset = place;
+  }
   char* const type_and_name = reinterpret_cast<char*>(entry) + offsetof(dirent, d_type);
   if (or_errno(ask_loader(Request::kList, folder->path, folder->offset, type_and_name,
                           sizeof entry->d_name, &folder->handle)) <= 0) {
     return nullptr;
   }
   folder->offset += static_cast<int64_t>(std::strlen(entry->d_name)) + 2;
+  last.offset = folder->offset;
+  std::memcpy(last.name, entry->d_name, sizeof last.name);
   entry->d_ino = entry->d_off = folder->offset;
   entry->d_reclen = sizeof *entry;
   return entry;

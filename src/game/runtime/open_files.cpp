@@ -20,8 +20,8 @@ using Kind = OpenFile::Kind;
 
 // Above those that a server is likely to have, and within a short.
 constexpr int kFirstDescriptor = 30000;
-constexpr int kFlagsThatMatter =
-    O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_APPEND | O_DIRECTORY | O_NOFOLLOW | O_NONBLOCK;
+constexpr int kFlagsThatMatter = O_ACCMODE | O_CREAT | O_EXCL | O_TRUNC | O_APPEND | O_DIRECTORY |
+                                 O_NOFOLLOW | O_NONBLOCK | O_SYNC;
 
 const char* asset_at(const char* path, size_t& size) {
   while (std::strncmp(path, "./", 2) == 0) path += 2;
@@ -164,7 +164,7 @@ int64_t read_some(OpenFile& file, void* to, uint64_t size, Extent extent) {
   if (!file.can_read() || !process.may_change_world) return -EBADF;
   if (file.kind == Kind::kFolder) return -EISDIR;
   if (size == 0) return 0;
-  if (file.is_at_end) seek_file(file, 0, SEEK_END);
+  if (file.is_at_end) seek_file(file, 0, SEEK_CUR);
   const Request request = file.kind == Kind::kDevice ? Request::kReadDevice
                           : extent == Extent::kLine  ? Request::kReadLine
                                                      : Request::kRead;
@@ -213,6 +213,19 @@ int64_t resize_file(OpenFile& file, int64_t size) {
   return ask_about(Request::kResize, file, size);
 }
 
+int64_t sync_file(const OpenFile& file) {
+  if (file.kind == Kind::kAsset || !process.may_change_world) return 0;
+  const int64_t result = ask_about(Request::kSync, file, 0);
+  return result == -ENOSYS ? 0 : result;  // An older loader's.
+}
+
+void find_folder_again(OpenFile& folder) {
+  if (folder.kind != Kind::kFolder) return;
+  char path[OpenFile::kPathBytes] = {};
+  if (ask_about(Request::kWhereIs, folder, 0, path, sizeof path - 1) > 0)
+    std::memcpy(folder.path, path, sizeof path);
+}
+
 int64_t seek_file(OpenFile& file, int64_t offset, int whence) {
   if (file.kind == Kind::kDevice || !process.may_change_world) return -ESPIPE;
   // Where a log ends is the disk's to say, since others may append to it too.
@@ -221,7 +234,12 @@ int64_t seek_file(OpenFile& file, int64_t offset, int whence) {
   int64_t base = whence == SEEK_CUR ? file.offset : 0;
   if (whence == SEEK_END || (whence == SEEK_CUR && is_at_end)) {
     FileStatus status{};
-    if (const int64_t known = status_of(file, status); known < 0) return known;
+    const int64_t known =
+        whence == SEEK_CUR && file.can_read()
+            ? ask_about(Request::kStatus, file, kStatusOfAppend + file.handle.slot, &status,
+                        sizeof status)
+            : status_of(file, status);
+    if (known < 0) return known;
     base = static_cast<int64_t>(status.size);
   }
   int64_t place = 0;
@@ -239,7 +257,9 @@ int64_t status_of(const OpenFile& file, FileStatus& status) {
 
 int64_t status_of(const char* path, bool follows_links, FileStatus& status) {
   if (size_t size = 0; asset_at(path, size) != nullptr) {
-    status = {.mode = S_IFREG | S_IRUSR | S_IRGRP | S_IROTH, .size = size, .modified_unix_ns = 0};
+    status = {};
+    status.mode = S_IFREG | S_IRUSR | S_IRGRP | S_IROTH;
+    status.size = size;
     return 0;
   }
   if (!process.may_change_world) return -EACCES;

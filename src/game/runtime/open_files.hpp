@@ -26,7 +26,8 @@ struct OpenFile {
 
   // As a stream, between calls.
   bool has_stream : 1;
-  bool is_unbuffered : 1;
+  bool has_line_buffer : 1;
+  bool has_no_buffer : 1;
   int stream_flags;  // End of file and error, as glibc has them.
   int pushed_back;   // One more than the character, or 0.
 
@@ -59,6 +60,9 @@ int64_t write_file(OpenFile& file, const void* from, uint64_t size);
 // From the offset of one to that of the other. The game never has the bytes, so nor has the log.
 int64_t copy_between(OpenFile& from, OpenFile& to, uint64_t size);
 int64_t resize_file(OpenFile& file, int64_t size);
+int64_t sync_file(const OpenFile& file);
+// Another process may have renamed it, and openat() and its kin go by its path.
+void find_folder_again(OpenFile& folder);
 int64_t seek_file(OpenFile& file, int64_t offset, int whence);
 int64_t status_of(const OpenFile& file, FileStatus& status);
 int64_t status_of(const char* path, bool follows_links, FileStatus& status);
@@ -71,8 +75,9 @@ int64_t ask_about(Request request, const OpenFile& file, uint64_t number, void* 
 // Calls `act` with the path that openat() would mean by these two.
 int64_t with_whole_path(int folder, const char* path, auto act) {
   if (folder == AT_FDCWD || *path == '/') return act(path);
-  const OpenFile* const parent = file_of(folder);
+  OpenFile* const parent = file_of(folder);
   if (parent == nullptr) return -EBADF;
+  find_folder_again(*parent);
   char whole[OpenFile::kPathBytes] = {};
   const int length = std::snprintf(whole, sizeof whole, "%s/%s", parent->path, path);
   return static_cast<size_t>(length) < sizeof whole ? act(whole) : -ENAMETOOLONG;

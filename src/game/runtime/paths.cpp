@@ -8,6 +8,7 @@
 #include <bit>
 #include <cstdio>
 #include <cstring>
+#include <string_view>
 
 #include "game/runtime/open_files.hpp"
 
@@ -77,12 +78,41 @@ uint64_t open_folders_within(const char* path, Path& real) {
   return slots;
 }
 
+std::string_view last_part(std::string_view path) { return path.substr(path.rfind('/') + 1); }
+
+// A bit for the slot of each open file that has that path.
+uint64_t open_files_at(const char* path) {
+  uint64_t slots = 0;
+  for (int slot = 0; slot < FileHandle::kCount; ++slot) {
+    const OpenFile& file = file_in(slot);
+    if (file.kind != OpenFile::Kind::kFile || last_part(file.path) != last_part(path)) continue;
+    FileStatus named{}, opened{};
+    if (std::strcmp(file.path, path) == 0 ||
+        (status_of(path, false, named) == 0 && status_of(file, opened) == 0 && named.inode != 0 &&
+         named.inode == opened.inode && named.device == opened.device)) {
+      slots |= uint64_t{1} << slot;
+    }
+  }
+  return slots;
+}
+
+// What is written to them must count as a change to the file of that name.
+void rename_open_files(uint64_t slots, const char* path) {
+  for (; slots != 0 && std::strlen(path) < OpenFile::kPathBytes; slots &= slots - 1) {
+    OpenFile& file = file_in(std::countr_zero(slots));
+    if (ask_loader(Request::kFollow, path, 0, nullptr, 0, &file.handle) == 0)
+      std::strncpy(file.path, path, sizeof file.path - 1);
+  }
+}
+
 // An open folder follows its own renaming, and that of any folder above it.
 int64_t rename_path(const char* from, const char* to) {
   if (!process.may_change_world) return -EACCES;
   Path old_path{}, new_path;
   const uint64_t slots = open_folders_within(from, old_path);
+  const uint64_t files = open_files_at(from);
   const int64_t result = ask_about(Request::kRename, from, 0, to);
+  if (result == 0) rename_open_files(files, to);
   if (result < 0 || slots == 0 || !find_real_path(to, new_path)) return result;
   for (uint64_t rest = slots; rest != 0; rest &= rest - 1) {
     OpenFile& folder = file_in(std::countr_zero(rest));
@@ -191,8 +221,10 @@ int __wrap_chdir(const char* path) {
 
 int __wrap_fchdir(int descriptor) {
   if (!must_be_reproducible()) return __real_fchdir(descriptor);
-  const OpenFile* const folder = file_of(descriptor);
-  return folder != nullptr ? change_folder(folder->path) : to_int(-EBADF);
+  OpenFile* const folder = file_of(descriptor);
+  if (folder == nullptr) return to_int(-EBADF);
+  find_folder_again(*folder);
+  return change_folder(folder->path);
 }
 
 }  // extern "C"

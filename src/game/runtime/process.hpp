@@ -15,6 +15,14 @@
 #define ALIAS(name, target) \
   [[gnu::alias("__wrap_" #target)]] decltype(__wrap_##target) __wrap_##name
 
+// Returns what `call` gives for the variadic function's `arguments`, which follow `format`.
+#define RETURN_WITH_ARGUMENTS(call) \
+  va_list arguments;                \
+  va_start(arguments, format);      \
+  const int length = call;          \
+  va_end(arguments);                \
+  return length
+
 namespace tickrec::ingame {
 
 struct Process {

@@ -10,6 +10,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <string_view>
 #include <utility>
 
 #include "game/runtime/console.hpp"
@@ -41,6 +42,12 @@ struct alignas(1 << STREAM_BITS) {
   FILE file;
 } tickrec_stream_stand_ins[STREAM_COUNT];
 FILE* tickrec_streams[STREAM_COUNT];
+// What follows OpenFile::pushed_back, if anything does.
+struct PushedBack {
+  unsigned char* bytes;
+  size_t count;
+};
+IN_WORLD(pushed_back) PushedBack tickrec_more_pushed_back[tickrec::ingame::FileHandle::kCount];
 FILE* __wrap_stdin = &tickrec_stream_stand_ins[0].file;
 FILE* __wrap_stdout = &tickrec_stream_stand_ins[1].file;
 FILE* __wrap_stderr = &tickrec_stream_stand_ins[2].file;
@@ -132,20 +139,37 @@ void discard(int slot) {
   __real_fclose(stream);
 }
 
+void push_back_again(const OpenFile& file, FILE* stream) {
+  if (file.pushed_back == 0) return;
+  const PushedBack& more = tickrec_more_pushed_back[file.handle.slot];
+  for (size_t left = more.count; left > 0; --left) std::ungetc(more.bytes[left - 1], stream);
+  std::ungetc(file.pushed_back - 1, stream);
+}
+
+void keep_pushed_back(OpenFile& file, std::string_view bytes) {
+  file.pushed_back = bytes.empty() ? 0 : static_cast<unsigned char>(bytes[0]) + 1;
+  PushedBack& more = tickrec_more_pushed_back[file.handle.slot];
+  if (more.count > 0) std::free(std::exchange(more, {}).bytes);
+  if (bytes.size() <= 1) return;
+  more = {static_cast<unsigned char*>(std::malloc(bytes.size() - 1)), bytes.size() - 1};
+  std::memcpy(more.bytes, &bytes[1], more.count);
+}
+
 void attach(int slot) {
   discard(slot);  // A call that failed has left its own.
   OpenFile& file = file_in(slot);
   if (!file.has_stream) return;
   const int games_errno = errno;
-  const char* const mode = !file.can_write() ? "r" : file.can_read() ? "r+" : "w";
+  const char* const both = (file.handle.flags & O_APPEND) != 0 ? "a+" : "r+";
+  const char* const mode = !file.can_write() ? "r" : file.can_read() ? both : "w";
   FILE* const stream = fopencookie(&file, mode, kFileFunctions);
   if (stream == nullptr) fail_call("the machine has no memory for a stream");
   _IO_un_link(stream);  // From the list of all streams, which any thread's fflush(NULL) writes out.
   // What was read ahead from a device could not be given back.
-  const bool is_direct = file.kind == OpenFile::Kind::kDevice;
-  const int buffering = is_direct ? _IONBF : file.is_unbuffered ? _IOLBF : _IOFBF;
+  const bool is_direct = file.kind == OpenFile::Kind::kDevice || file.has_no_buffer;
+  const int buffering = is_direct ? _IONBF : file.has_line_buffer ? _IOLBF : _IOFBF;
   __real_setvbuf(stream, is_direct ? nullptr : buffers[slot], buffering, sizeof buffers[slot]);
-  if (file.pushed_back != 0) std::ungetc(file.pushed_back - 1, stream);
+  push_back_again(file, stream);
   stream->_flags |= stand_in_for(slot)->_flags = file.stream_flags;
   stream_in(slot) = stream;
   errno = games_errno;
@@ -159,8 +183,8 @@ void detach(int slot) {
     OpenFile& file = file_in(slot);
     if (__fpending(stream) > 0) std::fflush(stream);
     const bool has_backup = (stream->_flags & kHasPushedBack) != 0;
-    const bool has_pushed_back = has_backup && stream->_IO_read_ptr < stream->_IO_read_end;
-    file.pushed_back = has_pushed_back ? static_cast<unsigned char>(*stream->_IO_read_ptr) + 1 : 0;
+    keep_pushed_back(
+        file, has_backup ? std::string_view(stream->_IO_read_ptr, stream->_IO_read_end) : "");
     file.offset -= has_backup ? stream->_IO_save_end - stream->_IO_save_base
                               : stream->_IO_read_end - stream->_IO_read_ptr;
     update_duplicates(file);
@@ -235,6 +259,8 @@ bool is_console(const FILE* stream) {
   return slot_of(stream) < 0 && stream != &tickrec_stream_stand_ins[0].file;
 }
 
+bool is_stand_in(const FILE* stream) { return slot_of(stream) < FileHandle::kCount; }
+
 void flush_files() {
   if (!is_playing_here()) return;
   take_turn();
@@ -294,7 +320,8 @@ int __wrap_setvbuf(FILE* stream, char* buffer, int mode, size_t size) {
   if (slot < 0 || !is_playing_here() || !process.may_change_world) return 0;
   take_turn();
   run_aside(detach, slot);
-  file_in(slot).is_unbuffered = mode != _IOFBF;
+  file_in(slot).has_line_buffer = mode == _IOLBF;
+  file_in(slot).has_no_buffer = mode == _IONBF;
   run_aside(attach, slot);
   return 0;
 }

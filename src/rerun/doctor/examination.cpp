@@ -93,7 +93,12 @@ class Examination {
 
   void advance(const StepRecord& record) {
     const uint64_t interval = std::max<uint64_t>(exercise_.last_step.number() / (kRestores + 1), 1);
-    if (step_.number() > 0 && step_.number() % interval == 0) restore();
+    // The restore that a mark's re-run makes is the last, so that it is followed to the end.
+    const bool is_as_rerun = restored_ && restored_step_ == exercise_.rerun_step;
+    if (step_.number() > 0 && !is_as_rerun &&
+        (step_.number() % interval == 0 || step_ == exercise_.rerun_step)) {
+      restore();
+    }
     exercise_.progress(++step_);
     const Bytes& actions = record.actions;
     const bool draws = step_.number() % kStepsBetweenDrawings == 0;

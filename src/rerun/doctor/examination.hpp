@@ -14,6 +14,7 @@ struct Exercise {
   uint64_t seed = 0;
   Bytes config;
   Step last_step;
+  Step rerun_step;  // Where the re-run of its mark restores the world, or 0.
   // Asked once for each step from 0, in order. A made-up step has only actions.
   std::function<StepRecord(Step)> record;
   bool is_recorded_build = false;  // So the game must reach the records' hashes.

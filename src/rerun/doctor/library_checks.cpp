@@ -34,6 +34,7 @@ void check_imports(const elf::File& file, const CallGraph& graph,
                    const std::vector<std::string>& allowed, std::vector<Finding>& findings) {
   std::multimap<const Hazard*, elf::Import> hazardous;
   for (const elf::Import& import : file.imports()) {
+    if (import.is_absent) continue;
     if (const Hazard* hazard = game::hazard_of(import.name, file))
       hazardous.emplace(hazard, import);
   }

@@ -1,0 +1,14 @@
+# A mark never re-ran if the world kept what rdtsc, cpuid or a raw syscall gave
+Kind: re-run. State: fixed.
+
+**Found by** the model that wrote the first watch for them, and shown by a model tester.
+
+**How it showed.** The result came through a return or a float, or the game ran without write marks. F8 said "saved", and the re-run diverged.
+
+**Cause.** A room only followed such a value to a nearby store ([the earlier entry](../unrecorded-instructions.md)), which can never be complete.
+
+**Fix.** They are recorded. As a game is linked, each such instruction and as many neighbours as a jump needs are moved to a stub, which runs it and then passes its result through the log. That needs no signal. To refuse any that runs was the other choice, but it would refuse profilers that re-run today. A raw `syscall` that is not an id, the time, a write or a sleep is named as an obstacle, and so is an instruction with no room for a jump. The search for stores is gone. Not covered: a function that does not decode or has no size, the threads and fibres of an engine that owns its memory, and the step in which a room crashes, as the results are logged when a step ends.
+
+**Cost.** Games must be rebuilt. One that has such an instruction is linked twice. Each reading costs a call and 8 bytes of log before compression, up to 16,384 in a step. A raw `syscall` of another kind now gives `cannot_rerun`, unless `TICKREC_ALLOW_IMPORTS` names `syscall`. A debugger's breakpoint must not be put in the middle of the five bytes of such a jump.
+
+**Test.** `tests/e2e/test_instructions.py::test_a_reading_that_the_world_keeps_is_given_again`, seen to fail without the fix.

@@ -1,0 +1,114 @@
+"""A game's calls on files give what they give any program, and its re-runs give the same."""
+import shutil
+
+import pytest
+
+from habits import desk_in, expect_exact_rerun, expect_no_difference, game
+from harness import BIN, INCONCLUSIVE, run
+
+
+@pytest.fixture
+def desk(tmp_path, monkeypatch):
+    return desk_in(tmp_path, monkeypatch)
+
+
+def play(desk, habit, name="filer"):
+    room = desk.record(habit, game(name))
+    expect_exact_rerun(desk, room)
+    expect_no_difference(desk, room, game("filer_moved"), "--from", 0)
+    return room
+
+
+def test_two_paths_of_one_file_are_one_file(desk):
+    play(desk, "names")
+
+
+def test_fsync_reaches_the_kernel_before_the_rename(desk):
+    if shutil.which("strace") is None or run("strace", "true", env=None, code=None).returncode != 0:
+        pytest.skip("strace cannot run here")
+    run("strace", "-y", "-o", "calls", "-e", "trace=fsync,rename", BIN / "duel-server",
+        game("filer"), "sync", desk.folder / "room", env=desk.env)
+    calls = (desk.folder / "calls").read_text().splitlines()
+    assert [line.partition("(")[0] for line in calls if "save.new" in line] == ["fsync", "rename"]
+
+
+def test_fsync_tells_of_a_write_that_failed(desk):
+    play(desk, "full")
+
+
+@pytest.mark.parametrize("habit", ["stale", "renamed"])
+def test_no_answer_is_from_before_the_games_own_change(desk, habit):
+    play(desk, habit)
+
+
+def test_a_name_may_be_a_link_in_one_working_folder_only(desk):
+    play(desk, "link")
+
+
+def test_a_folder_may_be_listed_over_many_steps(desk):
+    play(desk, "inbox")
+
+
+def test_an_open_folder_may_be_renamed_from_outside(desk):
+    play(desk, "moved")
+    assert (desk.folder / "b.1/a.log").exists()
+
+
+@pytest.mark.parametrize("habit", ["append", "ungetc", "unbuffered"])
+def test_streams_have_their_positions_and_bytes(desk, habit):
+    play(desk, habit)
+
+
+def test_a_fortified_vdprintf_writes(desk):
+    play(desk, "dprintf", "filer_fortified")
+
+
+@pytest.mark.parametrize("name", ["filer", "filer_fortified"])
+def test_wide_characters_are_read_and_written(desk, name):
+    play(desk, "wide", name)
+
+
+def test_a_mapped_file_does_not_turn_to_zeros(desk):
+    play(desk, "advise")
+
+
+def test_a_shared_mapping_is_never_behind_the_games_writes(desk):
+    play(desk, "shared")
+
+
+@pytest.mark.xfail(strict=True, reason="a writable shared mapping of a file is refused")
+def test_a_file_may_be_written_through_a_mapping(desk):
+    desk.env["TICKREC_ALLOW_IMPORTS"] = "msync"
+    play(desk, "write_through")
+
+
+@pytest.mark.parametrize("habit, version", [("sync", 3), ("names", 2), ("stale", 3), ("link", 3)])
+def test_a_log_is_closed_to_older_readers_only_if_they_would_misread_it(desk, habit, version):
+    stored = desk.record(habit, game("filer")).file.read_bytes()
+    assert (b"TRL\3" in stored) == (version == 3)
+
+
+def test_constructors_act_on_the_disk_once(desk):
+    room = desk.record("", game("opener"))
+    assert (desk.folder / "saves/start.log").read_text() == "constructed\ncreated\n"
+    assert (desk.folder / "world.lock").read_text() == "mine"
+    expect_exact_rerun(desk, room)
+    expect_no_difference(desk, room, game("opener"), "--from", 0)
+
+
+@pytest.mark.parametrize("habit", ["", pytest.param("header", marks=pytest.mark.xfail(
+    strict=True, reason="a restored engine reads what the room read in an earlier step"))])
+def test_an_engine_that_owns_its_memory_may_keep_files_open(desk, habit):
+    expect_exact_rerun(desk, desk.record(habit, game("hermit")))
+
+
+@pytest.mark.parametrize("folder", ["logs/", "logs/new/"])
+def test_a_patchs_new_file_is_not_guessed_to_open_in_an_unknown_folder(desk, folder):
+    patch = [desk.record(folder, game("filer")).file, "--build", game("filer_logging")]
+    assert "may not have had" in desk.json("rerun", *patch, code=INCONCLUSIVE)["reason"]
+    assert desk.json("rerun", *patch, "--afresh")["verdict"] == "identical"
+
+
+@pytest.mark.parametrize("folder", ["", "a/", "made/"])
+def test_but_it_opens_in_a_known_one(desk, folder):
+    expect_no_difference(desk, desk.record(folder, game("filer")), game("filer_logging"))
