@@ -214,6 +214,15 @@ def test_nor_is_one_whose_handler_leaves_the_signal_mask_as_it_is(in_cluster, sh
     assert failure_of(shared_cluster, server) is None
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its handler seems to be running")
+def test_nor_is_one_on_another_thread_if_the_server_never_finishes(in_cluster, shared_cluster):
+    server = in_cluster(fault="escape")
+    server.do("play", 10)
+    server.do("fault-elsewhere")
+    server.process.terminate()
+    assert failure_of(shared_cluster, server) is None
+
+
 @pytest.mark.parametrize("order", ["fault", "fault-elsewhere"])
 def test_a_crash_between_steps_is_marked_though_its_reporter_finishes(in_cluster, shared_cluster,
                                                                       order):

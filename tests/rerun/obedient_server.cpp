@@ -24,6 +24,7 @@
 #include <iostream>
 #include <map>
 #include <random>
+#include <semaphore>
 #include <span>
 #include <thread>
 #include <tickrec/room.hpp>
@@ -107,6 +108,20 @@ void fault() {
     *static_cast<volatile char*>(forbidden) = 1;
 }
 
+void fault_on_lasting_thread() {
+  static std::binary_semaphore survived(0);
+  std::thread([] {
+    sigset_t stop;  // It is for the tick thread.
+    sigemptyset(&stop);
+    sigaddset(&stop, SIGTERM);
+    pthread_sigmask(SIG_BLOCK, &stop, nullptr);
+    fault();
+    survived.release();
+    while (true) pause();
+  }).detach();
+  survived.acquire();
+}
+
 std::string obey(const Words& words) {
   const std::string& order = words[0];
   if (order == "play") play(number(words[1]), number(words[2]), number(words[3]), words[4]);
@@ -127,7 +142,7 @@ std::string obey(const Words& words) {
   if (order == "dlopen" && dlopen(settings["game"].c_str(), RTLD_NOW | RTLD_NOLOAD) == nullptr)
     return "error";
   if (order == "fault") fault();
-  if (order == "fault-elsewhere") std::thread(fault).join();
+  if (order == "fault-elsewhere") fault_on_lasting_thread();
   return "ok";
 }
 
