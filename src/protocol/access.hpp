@@ -100,6 +100,7 @@ class Gatekeeper {
   // What most of the cluster's machines say that the time is, or 0 if that is not known. Tokens
   // expire by it, so that one wrong calendar neither keeps a token good nor locks one out.
   void hear_agreed_time(int64_t unix_ms);
+  int64_t now_unix_ms() const;
   const std::set<std::string>& revoked() const { return revoked_; }
   const std::string& authority() const { return authority_; }
   // The unrevoked tokens that were shown lately and end within `time`, or have ended. Soonest
@@ -116,7 +117,6 @@ class Gatekeeper {
     int64_t unix_ms;
     os::Time heard;
   };
-  int64_t now_unix_ms() const;
 
   const os::Loop& clock_;
   std::optional<Reading> agreed_;  // Only while this machine's calendar is wrong.

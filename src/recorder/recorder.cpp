@@ -208,7 +208,7 @@ class Recorder::Service {
     if (!ready()) co_await opened_.wait_for(kOpenPatience);
     if (!ready()) fail(Cause::kUnavailable, "the recorder is checking its disk; try again soon");
     if (protocol::kPeople.has(caller.role)) co_await revocations_->catch_up();
-    gatekeeper_.require_unrevoked(caller.token_id);  // The call may have come before that.
+    gatekeeper_.require_good(caller);  // The call may have come before that.
     Reply reply = co_await answering;
     if constexpr (requires { reply.recorder(); }) *reply.mutable_recorder() = info_;
     if constexpr (requires { reply.boot(); }) reply.set_boot(boot_ + store_->volume.lost_objects());

@@ -1,5 +1,7 @@
 #include "recorder/revocations.hpp"
 
+#include <algorithm>
+
 #include "protocol/cluster_facts.hpp"
 #include "protocol/heartbeat.hpp"
 #include "protocol/rpc.hpp"
@@ -17,6 +19,14 @@ constexpr os::Duration kTimeout = 3s;
 constexpr os::Duration kAskingPeriod = 1s;
 // Others that are frozen or cut off must not keep people from a recorder for longer.
 constexpr os::Duration kLongestCatchUp = 500ms;
+
+// The median, with this machine's own 0. Of two in the middle, the one that is nearer to that.
+int64_t agreed_lead_ms(const std::map<std::string, int64_t>& by_machine) {
+  std::vector<int64_t> leads_ms{0};
+  for (const auto& [machine, lead_ms] : by_machine) leads_ms.push_back(lead_ms);
+  std::ranges::sort(leads_ms);
+  return std::clamp<int64_t>(0, leads_ms[(leads_ms.size() - 1) / 2], leads_ms[leads_ms.size() / 2]);
+}
 
 }  // namespace
 
@@ -54,6 +64,7 @@ os::Task<ListRevocations::Reply> Revocations::answer(ListRevocations request) {
   for (const std::string& token : request.revoked_tokens()) revoke(token);
   if (!request.revoked_tokens().empty()) co_await store_.volume.sync_all();
   ListRevocations::Reply reply;
+  reply.set_unix_ms(gatekeeper_.now_unix_ms());
   for (const std::string& token : store_.ledger.revoked_tokens()) reply.add_revoked_tokens(token);
   co_return reply;
 }
@@ -84,10 +95,14 @@ os::Task<> Revocations::ask_others() {
   os::Group<os::Address, ListRevocations::Reply> calls(host_.loop);
   for (const os::Address& address : addresses)
     calls.add(address, protocol::call(host_, address, question, kTimeout));
+  std::map<std::string, int64_t> leads_ms;  // Of each machine's time over this one's.
   while (auto finished = co_await calls.next()) {
     if (!finished->outcome) continue;
     for (const std::string& token : finished->outcome->revoked_tokens()) revoke(token);
+    if (const int64_t unix_ms = finished->outcome->unix_ms(); unix_ms != 0)
+      leads_ms[finished->outcome->recorder().machine()] = unix_ms - gatekeeper_.now_unix_ms();
   }
+  gatekeeper_.hear_agreed_time(gatekeeper_.now_unix_ms() + agreed_lead_ms(leads_ms));
 }
 
 }  // namespace tickrec::recorder

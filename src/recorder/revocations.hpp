@@ -9,6 +9,7 @@ namespace tickrec::recorder {
 
 // The revoked tokens that a recorder knows of. Gateways name them. A recorder must go on taking
 // data when none answers, so it then asks other recorders, as it does when it starts.
+// The time by which tokens expire comes the same way.
 class Revocations {
  public:
   using Others = std::function<std::vector<os::Address>()>;

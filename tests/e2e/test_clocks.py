@@ -1,10 +1,12 @@
 """One server's wrong calendar neither keeps a token good nor locks one out."""
 import glob
+import tomllib
 
 import pytest
 
 from harness import COULD_NOT_RUN, Cluster, wait_until
 from recordings import Recorded
+from test_access import connect
 
 FAKETIME = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
 
@@ -74,13 +76,23 @@ def test_a_slow_recorder_refuses_an_expired_token(cluster):
     assert "has expired" in answer_of_last_recorder(cluster, mark, expired_token(cluster)).stderr
 
 
-@pytest.mark.xfail(strict=True, reason="a server that has heard no gateway has only its own clock")
-def test_a_slow_recorder_that_restarts_with_no_gateway_refuses_an_expired_token(cluster):
-    set_calendar(cluster.recorders[-1], "-1d")
-    mark = wait_until_it_has_heard(cluster.start())
+def test_a_slow_recorder_that_restarts_with_no_gateway_asks_the_others_for_the_time(cluster):
+    slow = cluster.recorders[-1]
+    set_calendar(slow, "-1d")
+    token = tomllib.loads(expired_token(cluster.start())[1].read_text())["token"]
     cluster.gateways[0].kill()
-    cluster.recorders[-1].kill()
-    cluster.recorders[-1].start()
-    token = expired_token(cluster)
-    cluster.tickrec("rerun", mark, code=None)
-    assert "has expired" in answer_of_last_recorder(cluster, mark, token).stderr
+    slow.kill()
+    slow.start()
+    wait_until(lambda: "has expired" in connect(slow, token).call("Ping")[1], "it has asked", 30)
+
+
+@pytest.mark.xfail(strict=True, reason="a server that has heard no other has only its own clock")
+def test_a_slow_recorder_that_restarts_alone_refuses_an_expired_token(cluster):
+    slow = cluster.recorders[-1]
+    set_calendar(slow, "-1d")
+    token = tomllib.loads(expired_token(cluster.start())[1].read_text())["token"]
+    for server in cluster.servers.values():
+        server.kill()
+    slow.start()
+    wait_until(lambda: "checking" not in connect(slow, token).call("Ping")[1], "it is ready")
+    assert "has expired" in connect(slow, token).call("Ping")[1]
