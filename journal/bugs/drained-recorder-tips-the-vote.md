@@ -11,4 +11,4 @@ Kind: access. State: fixed.
 
 **Cost.** None.
 
-**Test.** `Operations.ADrainedRecorderThatStillRunsDoesNotMakeHalfTheMachinesAMajority`.
+**Test.** `Operations.ADrainedRecorderThatStillRunsDoesNotMakeHalfTheMachinesAMajority`, seen to fail without the fix.

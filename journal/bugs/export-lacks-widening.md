@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** Such a look-up takes up to a second longer.
 
-**Test.** `GatewayTest.ALookUpWaitsForLateHoldersThatMayHaveAWidening`.
+**Test.** `GatewayTest.ALookUpWaitsForLateHoldersThatMayHaveAWidening`, seen to fail without the fix.

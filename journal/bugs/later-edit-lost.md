@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** A round trip for each edit. A mark whose three holders are all silent cannot be edited.
 
-**Test.** `Changes.ALaterEditWins…`, `AnUndoWins…` and `ADrainThatIsRepeatedLate…` in `src/gateway/changes_test.cpp`.
+**Test.** `Changes.ALaterEditWins…`, `AnUndoWins…` and `ADrainThatIsRepeatedLate…` in `src/gateway/changes_test.cpp`, seen to fail without the fix.

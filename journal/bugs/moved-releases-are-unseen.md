@@ -11,4 +11,4 @@ Kind: access. State: fixed.
 
 **Cost.** None.
 
-**Test.** `OldReleasesTest.ThatHaveJustBeenMovedWinOverABackupThatIsStarted`.
+**Test.** `OldReleasesTest.ThatHaveJustBeenMovedWinOverABackupThatIsStarted`, seen to fail without the fix.

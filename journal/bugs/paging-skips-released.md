@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `SearchTest.PagesDoNotSkipAMarkThatIsReleasedMeanwhile`.
+**Test.** `SearchTest.PagesDoNotSkipAMarkThatIsReleasedMeanwhile`, seen to fail without the fix.

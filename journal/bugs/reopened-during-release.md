@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** A round trip for each edit.
 
-**Test.** `Changes.AnEditThatRacesAReleaseByFilterIsRefusedOrSavesItsMark`.
+**Test.** `Changes.AnEditThatRacesAReleaseByFilterIsRefusedOrSavesItsMark`, seen to fail without the fix.

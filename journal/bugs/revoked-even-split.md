@@ -11,4 +11,4 @@ Kind: access. State: fixed.
 
 **Cost.** With exactly half the machines down, nothing is released. Tests that released with three of six down now have a seventh machine.
 
-**Test.** `Operations.HalfTheMachinesNeitherReleaseAMarkNorGiveTheOthersUp`.
+**Test.** `Operations.HalfTheMachinesNeitherReleaseAMarkNorGiveTheOthersUp`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** A machine that the gateway has forgotten can be named only with `--json`.
 
-**Test.** `SearchTest.ShortWithoutTakesAnyNameOfARecorderAndNamesOthers`.
+**Test.** `SearchTest.ShortWithoutTakesAnyNameOfARecorderAndNamesOthers`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** The words of a proof's detail cannot be searched.
 
-**Test.** `SearchTest.WordsAreFoundInEditsButNotInWhatWorkersSay`.
+**Test.** `SearchTest.WordsAreFoundInEditsButNotInWhatWorkersSay`, seen to fail without the fix.

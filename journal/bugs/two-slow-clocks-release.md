@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** For 30 days after a fast clock's reading has come true, `--older-than 30d` passes that mark over.
 
-**Test.** `Changes.SlowCalendarsOnAllItsHoldersDoNotAgeAMark`.
+**Test.** `Changes.SlowCalendarsOnAllItsHoldersDoNotAgeAMark`, seen to fail without the fix.

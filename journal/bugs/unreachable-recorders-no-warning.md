@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** Five calls a second.
 
-**Test.** `Operations.ARecorderThatReportsButCannotBeCalledIsWarnedOf`.
+**Test.** `Operations.ARecorderThatReportsButCannotBeCalledIsWarnedOf`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** One more round trip for an edit. If its gateway dies meanwhile, other edits of that mark wait up to 8 s.
 
-**Test.** `Changes.OfTwoEditsAtOnceThatExpectNoOwnerOneIsRefused`.
+**Test.** `Changes.OfTwoEditsAtOnceThatExpectNoOwnerOneIsRefused`, seen to fail without the fix.
