@@ -37,7 +37,7 @@ struct World {
     if (habit == "global") std::locale::global(with(new Commas));
     for (int player = 0; habit == "kept" && player < 4; ++player)
       logs[player].imbue(with(new Commas));
-    if (habit == "imbue") std::cout.imbue(with(new Commas));
+    if (habit == "imbue" || habit == "scope") std::cout.imbue(with(new Commas));
     if (habit == "iword") std::cout.iword(7) = std::cerr.iword(20) = 2;
     if (habit == "tie") std::cout.tie(&logs[0]);
     if (habit == "sync") EXPECT(std::ios::sync_with_stdio(false));
@@ -84,6 +84,10 @@ struct World {
       EXPECT(text.str() == "1,000");
       std::cout << 1000 << '\n';
       if (number == 170) std::cout.imbue(with(new Commas));
+    }
+    if (habit == "scope") {
+      const tickrec::OutsideWorld outside;
+      std::cout << 1000 << '\n';
     }
     if (habit == "iword") EXPECT(std::cout.iword(7) == 2 && std::cerr.iword(20) == 2);
     if (habit == "tie") EXPECT(std::cout.tie() == &logs[0]);

@@ -16,11 +16,19 @@ void __real__ZNSt6localeC1Ev(std::locale* made);
 void __real__ZNSt6localeC1EPKc(std::locale* made, const char* name);
 void __real__ZNSt6localeC1ERKS_PKci(std::locale* made, const std::locale* base, const char* name,
                                     int categories);
+// ios_base::imbue(), which makes its result in `old`.
+std::locale* __real__ZNSt8ios_base5imbueERKSt6locale(std::locale* old, std::ios_base* stream,
+                                                     const std::locale* chosen);
 // locale::global(), which makes its result in `old`.
 std::locale* __real__ZNSt6locale6globalERKS_(std::locale* old, const std::locale* chosen);
 }
 
 namespace {
+
+bool is_outside_global(const void* object) {
+  const auto address = reinterpret_cast<uint64_t>(object);
+  return address >= kRuntimeAddress && address < kWorldAddress;
+}
 
 // libstdc++ would look the empty name up in the environment. A game has only the C locale.
 const char* name_in_game(const char* name) {
@@ -45,6 +53,18 @@ std::locale* __wrap__ZNSt6locale6globalERKS_(std::locale* old, const std::locale
   __wrap__ZNSt6localeC1Ev(old);
   delete std::exchange(tickrec_global_locale, new std::locale(*chosen));
   return old;
+}
+
+// A scope may be the first to print a number to std::cout, and would give the world's locale a
+// cache that is outside the world.
+std::locale* __wrap__ZNSt8ios_base5imbueERKSt6locale(std::locale* old, std::ios_base* stream,
+                                                     const std::locale* chosen) {
+  if (allocates_in_world() && is_outside_global(stream)) {
+    take_turn();
+    std::__use_cache<std::__numpunct_cache<char>>()(*chosen);
+    std::__use_cache<std::__numpunct_cache<wchar_t>>()(*chosen);
+  }
+  return __real__ZNSt8ios_base5imbueERKSt6locale(old, stream, chosen);
 }
 
 void __wrap__ZNSt6localeC1EPKc(std::locale* made, const char* name) {
