@@ -33,9 +33,9 @@ We first followed registers alone. That missed the usual loop round `_rdrand64_s
 When runs differ, the doctor names every function that has one of these instructions. It cannot tell which of them ran, so it calls them suspects,
 and says nothing of them while runs agree.
 
-## Still open
+## What it missed
 
-These still give a mark that is saved and diverges. The doctor and the automatic proof find them.
+These gave a mark that was saved and diverged, so the instructions are [now recorded](bugs/known-1-unrecorded-instructions.md).
 
 - A raw `syscall`. Many are harmless, as a logger's `write` is, and others answer through memory.
 - A reading that is returned, passed to a function, compared, converted to floating point, sent in a message, or stored in under four bytes.
