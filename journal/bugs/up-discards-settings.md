@@ -8,9 +8,9 @@ server.toml.
 
 **Cause.** It wrote both files from scratch, and read only server.toml.
 
-**Fix.** It keeps the lines that it does not make, takes the budget, share and copies from the file that was changed last, and
-refuses a folder of `init`.
+**Fix.** It keeps the lines that it does not make, takes the budget, share and copies from whichever file differs from the last start,
+and refuses a folder of `init`. A first fix read only the newer file, and a model tester showed that this lost an edit to the other.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_local_cluster.py::test_edits_to_its_settings_are_used_and_kept`, and the test after it.
+**Test.** `tests/e2e/test_local_cluster.py::test_edits_to_its_settings_are_used_and_kept`, and the two tests after it.

@@ -21,6 +21,7 @@ std::string part_of(uint64_t part, uint64_t whole) {
 }
 
 std::string state_of(const RecorderStatus& recorder) {
+  if (recorder.usage().disk_failing()) return "disk failing";
   if (!recorder.up()) {
     return "silent for " + format_duration(std::chrono::seconds(recorder.silent_ms() / 1000));
   }

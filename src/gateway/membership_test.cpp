@@ -149,6 +149,27 @@ TEST_F(TwoZones, OneThatIsSilentStaysUntilItIsGivenUp) {
   expect_zones({"north"});
 }
 
+TEST_F(TwoZones, OneThatIsPutBackIsNeededAgainByARoomThatHadDroppedIt) {
+  for (const char* name : {"e", "f"}) ASSERT_TRUE(drain(name));
+  universe.run_for(10s);
+  const protocol::Place::Reply placed = placed_by("west");
+  ASSERT_THAT(placed.zones(), ElementsAre("north"));
+  for (const char* name : {"e", "f"}) change(name, Drain::STOP);
+  universe.run_for(10s);
+
+  const protocol::Keep keep = keep_of_new_mark();
+  protocol::Gateways gateways(user.host(), {"west:1"});
+  protocol::HoldOrder order{.hold = keep.hold(),
+                            .candidates = {placed.recorders().begin(), placed.recorders().end()},
+                            .more = protocol::placed_by(gateways, keep.hold().session()),
+                            .attached = {keep.objects(0)}};
+  order.zones.learn(placed);
+  protocol::ObjectSender sender(user.host(), nullptr);
+  const protocol::HoldResult result = user.run(protocol::make_hold(sender, order));
+  EXPECT_TRUE(result.held());
+  EXPECT_EQ(std::ranges::count(result.holders, "south", &protocol::RecorderInfo::zone), 1);
+}
+
 TEST_F(TwoZones, ServersWithNewDisksDoNotClaimToKnowThemAll) {
   stop({"a", "b", "c", "d", "e", "f", "east", "west"});
   for (const char* name : {"a", "b"}) universe.storage(name) = {};

@@ -57,9 +57,9 @@ class RecordWriter {
     while (asked_spares_ && co_await calls_.next(spares_end)) continue;
     if (entries_.empty()) co_return;
     fail(Cause::kUnavailable,
-         "fewer than {} machines could store the change, so it may or may not take effect; "
+         "fewer than {} machines could store the change{}, so it may or may not take effect; "
          "see 'tickrec status', then try again",
-         copies_for(entries_.begin()->second));
+         copies_for(entries_.begin()->second), no_room_);
   }
 
  private:
@@ -167,6 +167,8 @@ class RecordWriter {
       if (finished->outcome) {
         confirm(finished->key.marks, finished->outcome->recorder());
       } else {
+        if (finished->outcome.error().cause() == Cause::kDiskFull)
+          no_room_ = fmt::format(" ({})", finished->outcome.error().what());
         failed_.push_back(std::move(finished->key));
       }
     }
@@ -190,6 +192,7 @@ class RecordWriter {
   const os::Time deadline_;
   std::map<MarkId, Entry> entries_;  // Those that are not yet on enough machines.
   std::vector<Batch> failed_;
+  std::string no_room_;  // In words, if a recorder has said so.
   size_t wide_copies_ = 0;
   bool asked_spares_ = false;
   os::Group<Batch, Append::Reply> calls_;

@@ -30,6 +30,7 @@ class Candidates {
 
   // Adds it last, unless its address is known. References to the others stay valid.
   void learn(const RecorderInfo& info);
+  void learn_of_zone(const std::string& zone) { zones_.names.insert(zone); }
   void learn_zones(const Place::Reply& placement) { zones_.learn(placement); }
   const std::deque<Candidate>& all() const { return candidates_; }
 

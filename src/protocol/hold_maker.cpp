@@ -131,6 +131,10 @@ class Attempt {
     all_held_bytes_ += reply.held_bytes();
     all_share_bytes_ += reply.share_bytes();
     settling_ = settling_ || reply.settling();
+    // A zone may have joined since the maker's last placement. A new one tells whether it has.
+    if (order_.more) {
+      for (const std::string& zone : reply.zones()) candidates_.learn_of_zone(zone);
+    }
 
     if (reply.answer() == Keep::Reply::HELD) {
       candidate.state = State::kHeld;

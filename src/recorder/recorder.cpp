@@ -257,6 +257,8 @@ class Recorder::Service {
     if (gives_way) keeping = follow_ups_.pass(std::move(keeping));
     protocol::Keep::Reply reply = co_await keeping;
     require_open();  // A drain that began meanwhile may have been called safe without this copy.
+    if (const std::set<std::string> zones = directory_->zones(); zones.size() > 1)
+      reply.mutable_zones()->Add(zones.begin(), zones.end());
     reply.set_settling(store_->is_settling(reporters_->all_failing()));
     if (is_awaited && !reply.missing().empty()) awaited_.note(reply.missing_size());
     if (borrow) borrower_->borrow(session, to_ids<ObjectId>(reply.missing()));

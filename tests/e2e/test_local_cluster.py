@@ -68,6 +68,16 @@ def test_edits_to_its_settings_are_used_and_kept(desk):
     assert re.search("unsent = .waiting", file.read_text())
 
 
+def test_an_edit_to_each_file_is_used(desk):
+    desk.up("--budget", "100MB")
+    desk.tickrec("down")
+    for name, key, value in ("server", "budget", "300MB"), ("tickrec", "mark_share", "0.25"):
+        file = desk.folder / f"{name}.toml"
+        file.write_text(re.sub(f"{key} = .*", f'{key} = "{value}"', file.read_text()))
+    desk.up()
+    assert {(r["budget_bytes"], r["share_bytes"]) for r in desk.recorders()} == {(3e8, 7.5e7)}
+
+
 def test_it_leaves_a_studios_settings_alone(desk):
     desk.tickrec("init", desk.folder, "--gateways", "gw1:7400")
     before = (desk.folder / "server.toml").read_text()

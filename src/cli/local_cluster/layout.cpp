@@ -62,13 +62,6 @@ unsigned choose_size(const std::filesystem::path& folder, std::optional<uint64_t
   return *asked;
 }
 
-// Empty if neither exists.
-std::filesystem::path edited_last(const std::filesystem::path& one,
-                                  const std::filesystem::path& other) {
-  if (!exists(other)) return exists(one) ? one : "";
-  return exists(one) && last_write_time(one) > last_write_time(other) ? one : other;
-}
-
 // All but those that each start makes anew.
 Flags lines_to_keep(const std::filesystem::path& file) {
   Flags lines;
@@ -113,8 +106,20 @@ void Layout::write_settings(os::Host& host, Flags flags) const {
          "{} has the settings that 'tickrec init' made for another cluster; choose another --dir",
          printable(folder_.native()));
   }
-  flags["config"] = edited_last(server_settings(), user_settings());
-  const protocol::Settings settings = protocol::load_settings(flags);
+  const auto load = [&](const std::filesystem::path& file) {
+    flags["config"] = exists(file) ? file : "";
+    return protocol::load_settings(flags);
+  };
+  protocol::Settings settings = load(server_settings());
+  if (exists(user_settings()) && exists(last_start())) {
+    const protocol::Settings user = load(user_settings());
+    const protocol::Settings last = load(last_start());
+    if (user.budget_bytes != last.budget_bytes) settings.budget_bytes = user.budget_bytes;
+    if (user.mark_share != last.mark_share) settings.mark_share = user.mark_share;
+    if (user.copies != last.copies) settings.copies = user.copies;
+  }
+  const Flags storage{{"budget", std::to_string(settings.budget_bytes)},
+                      {"mark_share", fmt::to_string(settings.mark_share)}};
   if (const size_t size = addresses("recorder").size(); size < settings.copies) {
     fail(Cause::kInvalid, "a mark needs {} recorders; raise --size, or give --copies {}",
          settings.copies, size);
@@ -124,10 +129,9 @@ void Layout::write_settings(os::Host& host, Flags flags) const {
   const Authority authority =
       Authority::exists_in(folder_) ? Authority::open(folder_) : Authority::create(folder_);
   const auto write = [&](const auto& file, const std::string& name, protocol::Role role) {
-    Flags more = lines_to_keep(file);
+    Flags more = storage;
+    more.merge(lines_to_keep(file));
     more.try_emplace("cache", "cache");
-    more["budget"] = std::to_string(settings.budget_bytes);
-    more["mark_share"] = fmt::to_string(settings.mark_share);
     const protocol::Membership member{
         addresses("gateway"), addresses("recorder"),
         authority.issue(host, name, role, protocol::kMachineTokenLife), settings.copies, more};
@@ -136,6 +140,8 @@ void Layout::write_settings(os::Host& host, Flags flags) const {
   const char* const user = std::getenv("USER");
   write(server_settings(), "server", protocol::Role::kServer);
   write(user_settings(), user != nullptr ? user : "operator", protocol::Role::kOperator);
+  write_file(last_start(), protocol::settings_text({.copies = settings.copies, .more = storage}),
+             0600);
 }
 
 }  // namespace tickrec::local_cluster

@@ -40,11 +40,14 @@ class Layout {
   }
 
   // Writes both settings files with fresh tokens, and the cluster's key if there is none. They keep
-  // what was added to them. The budget, share and copies are those of the one that was changed
-  // last, unless `flags` or the environment give others.
+  // what was added to them. The budget, share and copies are taken from whichever was edited,
+  // unless `flags` or the environment give others.
   void write_settings(os::Host& host, Flags flags) const;
 
  private:
+  // What both files were given, by which an edit to one of them is told.
+  std::filesystem::path last_start() const { return folder_ / "last-start"; }
+
   std::filesystem::path folder_;
   std::vector<Member> members_;
 };

@@ -39,6 +39,8 @@ class Directory {
   // The other recorders that they name for it.
   os::Task<std::vector<os::Address>> others_with(protocol::Subject subject);
 
+  std::set<std::string> zones() const { return roster_.zones(); }
+
   // A room has sent this. Call it for each Store.
   void note_stream(const protocol::Store& request);
   bool is_streaming(const SessionId& session) const;
