@@ -7,7 +7,7 @@ Kind: access. State: partly fixed.
 
 **Cause.** Each server judged expiry by its own calendar.
 
-**Fix.** A gateway that hears three machines takes the median of their calendars, and passes it to recorders and workers with each reply. A server that is over two minutes off then counts from that reading, on its steady clock. The highest clock, or a ratchet, would let one fast machine lock everyone out. Treating one holder's denial as its own failure was rejected, since it would let a revoked token shop around. A recorder that hears no gateway takes the median of its own time and a few others'. Still open: a server that has heard no other since it started has only its own clock, and cannot know.
+**Fix.** A gateway that hears three machines takes the median of their calendars, and passes it to recorders and workers with each reply. A server that is over two minutes off then counts from that reading, on its steady clock. The highest clock, or a ratchet, would let one fast machine lock everyone out. Treating one holder's denial as its own failure was rejected, since it would let a revoked token shop around. A recorder that hears no gateway takes the median of its own calendar and a few others'. They give their own calendars, since times that were themselves agreed would keep an error going after its clocks were set. Still open: a server that has heard no other since it started has only its own clock, and cannot know.
 
 **Cost.** None. Gateways must be upgraded before it takes effect.
 

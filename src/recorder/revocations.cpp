@@ -19,6 +19,8 @@ constexpr os::Duration kTimeout = 3s;
 constexpr os::Duration kAskingPeriod = 1s;
 // Others that are frozen or cut off must not keep people from a recorder for longer.
 constexpr os::Duration kLongestCatchUp = 500ms;
+// It takes two to outvote this machine.
+constexpr size_t kFewestOtherCalendars = 2;
 
 // The median, with this machine's own 0. Of two in the middle, the one that is nearer to that.
 int64_t agreed_lead_ms(const std::map<std::string, int64_t>& by_machine) {
@@ -64,7 +66,7 @@ os::Task<ListRevocations::Reply> Revocations::answer(ListRevocations request) {
   for (const std::string& token : request.revoked_tokens()) revoke(token);
   if (!request.revoked_tokens().empty()) co_await store_.volume.sync_all();
   ListRevocations::Reply reply;
-  reply.set_unix_ms(gatekeeper_.now_unix_ms());
+  reply.set_unix_ms(host_.loop.unix_ms());
   for (const std::string& token : store_.ledger.revoked_tokens()) reply.add_revoked_tokens(token);
   co_return reply;
 }
@@ -100,9 +102,10 @@ os::Task<> Revocations::ask_others() {
     if (!finished->outcome) continue;
     for (const std::string& token : finished->outcome->revoked_tokens()) revoke(token);
     if (const int64_t unix_ms = finished->outcome->unix_ms(); unix_ms != 0)
-      leads_ms[finished->outcome->recorder().machine()] = unix_ms - gatekeeper_.now_unix_ms();
+      leads_ms[finished->outcome->recorder().machine()] = unix_ms - host_.loop.unix_ms();
   }
-  gatekeeper_.hear_agreed_time(gatekeeper_.now_unix_ms() + agreed_lead_ms(leads_ms));
+  if (leads_ms.size() >= kFewestOtherCalendars)
+    gatekeeper_.hear_agreed_time(host_.loop.unix_ms() + agreed_lead_ms(leads_ms));
 }
 
 }  // namespace tickrec::recorder
