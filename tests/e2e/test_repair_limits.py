@@ -1,4 +1,4 @@
-"""What repair does not do yet."""
+"""What repair and balancing do not do yet."""
 import shutil
 
 import pytest
@@ -23,3 +23,25 @@ def test_a_wiped_disk_gets_its_marks_back_with_no_gateway(make_cluster):
         wait_until(has_the_mark, "it is copied", patience_s=15)  # A gateway takes about 5 s.
     except AssertionError as error:
         raise TimeoutError from error
+
+
+def press_in_a_large_world(cluster, seed):
+    room = cluster.room("--mark", 10, "--world-mb", 16,
+                        "--seed", seed, "--unique-percent", 100)
+    answer = room.wait_for("answer")[0]
+    room.stop()
+    return answer
+
+
+@pytest.mark.xfail(strict=True, raises=PermissionError,
+                   reason="marks move only from shares over 90% full")
+def test_a_large_mark_is_saved_while_most_of_the_shares_are_empty(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1, budget="100MB", mark_share=0.2)
+    assert any("mark" not in press_in_a_large_world(cluster, seed) for seed in range(1, 9))
+    cluster.recorders += [cluster.add("recorder").start() for _ in range(2)]
+    cluster.wait_ready()
+    recorders = cluster.json("status")["recorders"]
+    assert sum(r["held_bytes"] for r in recorders) < 0.6 * sum(r["share_bytes"] for r in recorders)
+    answer = press_in_a_large_world(cluster, 9)
+    if answer.get("refused") == "share_full":
+        raise PermissionError(answer["text"])

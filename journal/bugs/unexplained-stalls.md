@@ -1,0 +1,16 @@
+# Some stalls in fleet runs were never explained
+Kind: hang. State: open.
+
+**Found by** a model, in fleet runs.
+
+**How it showed.** Two of 1,000 machines' load drivers stopped answering, one heavy re-run took 17 s, and two of seven backlogs of
+presses passed 5 s.
+
+**Cause.** Not known. The runs left no trace of it.
+
+**Fix.** Not reproduced: that needs the fleet. Two ways to stall without a word have been closed since, [a refused
+thread](task-limit-deadlock.md) and [stalled disks](slow-holders-stall-f8.md), but nothing shows that either was the cause.
+
+**Cost.** None.
+
+**Test.** None, since no trigger is known.
