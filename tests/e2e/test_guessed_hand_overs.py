@@ -62,6 +62,8 @@ RESHAPED = {
           if (n == kStart) items[i].speed = 2;
           total += items[i].x += items[i].speed;
         }"""),
+    "shared": (MOVER, "std::shared_ptr<Mover[]> movers;",
+               "if (n == kStart) movers = std::make_shared<Mover[]>(20);"),
     "tagged": ("struct Entity { int kind, id; }; struct Mover { int kind, id, x, speed; };",
                "Entity* entity = nullptr;", """
         if (n == kStart) entity = (Entity*)new Mover{}, ((Mover*)entity)->speed = 4;
@@ -75,7 +77,7 @@ RESHAPED = {
 def reshaped(way, start):
     before, members, step = RESHAPED[way]
     return world(members + "long total = 0;", step,
-                 f"constexpr uint64_t kStart = {start};" + before, ["cstdlib", "vector"])
+                 f"constexpr uint64_t kStart = {start};" + before, ["memory", "vector"])
 
 
 @pytest.mark.parametrize("way", RESHAPED)

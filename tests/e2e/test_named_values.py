@@ -56,3 +56,48 @@ def test_an_array_has_no_elements_that_only_its_block_has(shop, file):
                           for _, hp in each(w.health) do expect(hp > 0) end""")
     refused = shop.tickrec("find", file, *check, code=2)
     assert "10 to 12 elements" in refused.stdout + refused.stderr
+
+
+@pytest.fixture(scope="module")
+def wrapped(shop):
+    return shop.play(shop.build(world("""
+        std::atomic<bool> alive = true;
+        std::atomic<int> left = 3;
+        std::chrono::milliseconds cooldown{500}, none{0};
+        Item held = kRifle;
+        lua_State* lua = luaL_newstate();
+        Boss boss;
+        Part* parts = new Part[20];
+        std::shared_ptr<int[]> shared{new int[20]()};
+        int* few = new int[3]();""", """
+        if (n == 1) {
+          luaL_requiref(lua, "_G", luaopen_base, 1);
+          for (const char* name : {"ana", "bo"}) lua_newuserdata(lua, 8), lua_setglobal(lua, name);
+          luaL_dostring(lua, "owner = ana enemy = {}");
+        }
+        if (n != 70) return;
+        alive = false, left = 0, cooldown = {}, held = kPistol;
+        boss.hp = parts[3].wear = shared[3] = few[2] = 1;
+        luaL_dostring(lua, "owner = bo setmetatable(enemy, {__index = {immune = true}})");""", """
+        enum Item { kNone, kFirstWeapon, kPistol = kFirstWeapon, kRifle };
+        struct Unit { int hp = 0; };
+        struct Boss : virtual Unit {};
+        struct Part { int wear = 0; ~Part() { wear = 0; } };""",
+                                      ["atomic", "chrono", "memory", "lua5.4/lua.hpp"]),
+                                script=""), 100)
+
+
+@pytest.mark.parametrize("condition", [
+    "w.alive", "w.left ~= 0", "w.cooldown ~= 0", "w.cooldown ~= w.none", "w.cooldown > 0",
+    "w.cooldown.__r ~= 0", 'w.held ~= "kPistol"', 'w.held ~= "kFirstWeapon"',
+    "w.lua.owner == w.lua.ana", "not w.lua.enemy.immune"])
+def test_a_check_reads_a_value_as_the_game_does(shop, wrapped, condition):
+    check = shop.check(f"if step.number > 0 then expect({condition}) end")
+    assert shop.json("find", wrapped, *check, code=CHECK_FAILED)["step"] == 70
+
+
+@pytest.mark.xfail(strict=True, reason="virtual bases and some heap arrays are not shown whole")
+@pytest.mark.parametrize("path", ["boss", "parts", "shared", "few"])
+def test_inspect_shows_all_of_a_value(shop, wrapped, path):
+    before, after = (shop.json("inspect", wrapped, path, "--step", step) for step in (69, 70))
+    assert before["value"] != after["value"]

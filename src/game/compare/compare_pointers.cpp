@@ -14,6 +14,8 @@ using Stage = Walk::Stage;
 
 // No address is this close to zero, or to -1, so such a pointer is a number.
 constexpr uint64_t kLargestSentinel = 1 << 16;
+// Those of a shared array, with what its block is rounded up by.
+constexpr uint64_t kMostCountsBytes = 64 + Block::kMostSpareBytes;
 // A larger block of characters is more likely an arena.
 constexpr uint64_t kLargestTextBuffer = ingame::kPageBytes + Block::kMostSpareBytes;
 
@@ -410,6 +412,18 @@ class TargetComparer {
     }
   }
 
+  // make_shared puts its counts after the elements of an array.
+  bool ends_in_counts(const Block& block) const {
+    const TypedWorld& world = walk_.worlds[kOriginal];
+    const uint64_t size = std::min(block.size, kMostCountsBytes + match_->size(kOriginal));
+    bool found = false;
+    for_each_word(world, block.end() - size, size, [&](uint64_t /*at*/, uint64_t word) {
+      const elf::Symbol* vtable = world.program().file().symbol_at(word);
+      found = found || (vtable != nullptr && vtable->name.starts_with("_ZTVSt17_Sp_counted_array"));
+    });
+    return found;
+  }
+
   // If the pointer's type accounts for both blocks in one way.
   bool compare_contents(Both<Block> blocks) {
     const auto runs = for_both([&](Side side) {
@@ -428,8 +442,9 @@ class TargetComparer {
         });
     // What lies before the pointer may be a header, whose fields have not moved as an element's
     // have.
-    const bool may_be_mistyped = (indexes[kOriginal] > 0 && !element.same_bytes) ||
-                                 walk_.builds.may_be_taken_for(element, blocks[kOriginal].size);
+    const bool may_be_mistyped =
+        (!element.same_bytes && (indexes[kOriginal] > 0 || ends_in_counts(blocks[kOriginal]))) ||
+        walk_.builds.may_be_taken_for(element, blocks[kOriginal].size);
     const Walk::Within guessed(walk_, is_array && may_be_mistyped
                                           ? std::max(walk_.standing(), Standing::kDoubtful)
                                           : walk_.standing());

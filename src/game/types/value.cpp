@@ -28,6 +28,15 @@ bool is_list(const Type& type) {
 // The compiler's pointer to a vtable is no field of the game's.
 bool is_shown(const Field& field) { return !field.name.starts_with("_vptr"); }
 
+std::optional<lua::Value> entry_named(const lua::Reader& reader, lua::Value table,
+                                      std::string_view name) {
+  if (table.sort != lua::Sort::kTable) return std::nullopt;
+  for (const auto& [key, value] : reader.entries(table)) {
+    if (key.sort == lua::Sort::kString && reader.text(key) == name) return value;
+  }
+  return std::nullopt;
+}
+
 template <typename Character>
 std::string as_utf8(BytesView bytes) {
   std::basic_string<Character> text(bytes.size() / sizeof(Character), 0);
@@ -211,8 +220,13 @@ std::optional<Value> Value::field(std::string_view name) const {
   }
   if (form() == Form::kTable) {
     const lua::Reader reader(shared_->world);
-    for (const auto& [key, value] : reader.entries(*lua_)) {
-      if (key.sort == lua::Sort::kString && reader.text(key) == name) return part(value);
+    // As the script reads it: an object inherits from its metatable's __index.
+    std::optional<lua::Value> table = lua_;
+    for (int i = 0; i < kDeepestHolders && table; ++i) {
+      if (const std::optional<lua::Value> own = entry_named(reader, *table, name))
+        return part(*own);
+      if (table->sort != lua::Sort::kTable) break;
+      table = entry_named(reader, reader.metatable(*table), "__index");
     }
     return std::nullopt;
   }

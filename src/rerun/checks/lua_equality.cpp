@@ -33,7 +33,10 @@ int compare_with_left(lua_State* lua) {
     return luaL_error(lua, "attempt to compare a boolean by its size");
   lua_rawgeti(lua, kNoted, top);
   bool is_equal = lua_compare(lua, 2, 3, LUA_OPEQ) != 0;
-  if ((lua_type(lua, 2) == LUA_TUSERDATA) != (lua_type(lua, 3) == LUA_TUSERDATA)) {
+  const bool are_other_texts =
+      !is_equal && lua_type(lua, 2) == LUA_TSTRING && lua_type(lua, 3) == LUA_TSTRING;
+  if (are_other_texts ||
+      (lua_type(lua, 2) == LUA_TUSERDATA) != (lua_type(lua, 3) == LUA_TUSERDATA)) {
     lua_pushvalue(lua, lua_upvalueindex(2));
     lua_insert(lua, 2);
     lua_call(lua, 2, 1);

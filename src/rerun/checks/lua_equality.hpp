@@ -11,7 +11,8 @@ namespace tickrec::rerun {
 constexpr const char* kEqualsOperator = ">tickrec_equals<";
 constexpr const char* kDiffersOperator = ">tickrec_differs<";
 
-// `are_equal` is given the two operands, if one of them is an object and the other is not.
+// `are_equal` is given the two operands, if one of them is an object and the other is not, or if
+// they are different texts.
 void open_equality(lua_State* lua, lua_CFunction are_equal);
 
 }  // namespace tickrec::rerun

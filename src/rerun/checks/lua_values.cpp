@@ -16,7 +16,9 @@ using types::Value;
 constexpr const char* kPartType = "tickrec.part";
 constexpr const char* kCurrentStep = "tickrec.step";
 constexpr const char* kPartsOfThisStep = "tickrec.parts";
+constexpr const char* kOtherNames = "tickrec.names";
 constexpr int kMostPointersToAScalar = 4;  // They may form a ring.
+constexpr std::string_view kUserdata = "userdata";
 
 // A struct, a list or a table in the world, as Lua holds it. Lua keys a table by an object's
 // identity, so within a step there is one for each, whichever pointers have led to it.
@@ -72,7 +74,53 @@ void push_part(lua_State* lua, const Value& value, lua_Integer step) {
   part.shown_as = is_pointer ? std::optional(value) : std::nullopt;
 }
 
+// The one member of a std::atomic, a duration or a time_point, however deep.
+Value unwrapped(Value value) {
+  while (value.form() == Value::Form::kStruct && value.type().fields.size() == 1) {
+    const std::string& name = value.type().name;
+    if (!name.starts_with("atomic<") && !name.starts_with("__atomic_base<") &&
+        !name.starts_with("duration<") && !name.starts_with("time_point<"))
+      break;
+    value = value.field(value.type().fields.front().name).value();
+  }
+  return value;
+}
+
+// Notes that `==` is to take the text `other` for `name`.
+void add_other_name(lua_State* lua, const std::string& name, const std::string& other) {
+  luaL_getsubtable(lua, LUA_REGISTRYINDEX, kOtherNames);
+  luaL_getsubtable(lua, -1, other.c_str());
+  lua_pushboolean(lua, 1);
+  lua_setfield(lua, -2, name.c_str());
+  lua_pop(lua, 2);
+}
+
+bool is_other_name(lua_State* lua, int name, int other) {
+  if (lua_type(lua, name) != LUA_TSTRING || lua_type(lua, other) != LUA_TSTRING) return false;
+  const std::string_view text = lua_tostring(lua, name);
+  if (text.starts_with(kUserdata) && text.substr(kUserdata.size()).starts_with(": 0x"))
+    return lua_tostring(lua, other) == kUserdata;
+  const int top = lua_gettop(lua);
+  luaL_getsubtable(lua, LUA_REGISTRYINDEX, kOtherNames);
+  const bool found = lua_getfield(lua, -1, lua_tostring(lua, other)) == LUA_TTABLE &&
+                     lua_getfield(lua, -1, lua_tostring(lua, name)) != LUA_TNIL;
+  lua_settop(lua, top);
+  return found;
+}
+
+// An enum's value has all its names, and each userdata has one of its own.
+void complete_name(lua_State* lua, const Value& value, std::string& name) {
+  if (value.type().kind == types::Kind::kLuaState && !value.is_text() && name == kUserdata)
+    name += fmt::format(": {:#x}", value.address());
+  const int64_t* const number = value.type().enumerator_value(name);
+  for (const auto& [other, its_number] : value.type().enumerators) {
+    if (number != nullptr && its_number == *number && other != name)
+      add_other_name(lua, name, other);
+  }
+}
+
 std::optional<Value> scalar_behind(Value value) {
+  value = unwrapped(value);
   for (int links = 0; links < kMostPointersToAScalar && value.form() == Value::Form::kPointer;
        ++links) {
     const types::Type* const element = value.type().element;
@@ -84,8 +132,14 @@ std::optional<Value> scalar_behind(Value value) {
 
 void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer step) {
   if (!value) return lua_pushnil(lua);
+  // Lua takes any object for true, so a flag cannot stay one.
+  if (value->type().name.starts_with("atomic<")) {
+    if (const Value inner = unwrapped(*value); &inner.type() != &value->type())
+      return push_value(lua, inner, step);
+  }
   if (value->form() != Value::Form::kScalar) return push_part(lua, *value, step);
   types::Scalar scalar = value->scalar();
+  if (auto* const name = std::get_if<std::string>(&scalar)) complete_name(lua, *value, *name);
   if (value->type().kind == types::Kind::kText) {
     std::string& text = std::get<std::string>(scalar);
     text.resize(std::min(text.find('\0'), text.size()));
@@ -146,20 +200,11 @@ int part_as_text(lua_State* lua) {
   return 1;
 }
 
-int are_same_part(lua_State* lua) {
-  const auto* const one = static_cast<Part*>(luaL_testudata(lua, 1, kPartType));
-  const auto* const other = static_cast<Part*>(luaL_testudata(lua, 2, kPartType));
-  lua_pushboolean(
-      lua, static_cast<int>(one != nullptr && other != nullptr &&
-                            are_one_object(object_of(one->object), object_of(other->object))));
-  return 1;
-}
-
-// For an operator: in place of each pointer to a number or a text, that itself.
+// For an operator: in place of each duration, or pointer to a number or a text, that itself.
 void follow_pointers(lua_State* lua) {
   for (int operand = 1; operand <= lua_gettop(lua); ++operand) {
     const auto* const part = static_cast<Part*>(luaL_testudata(lua, operand, kPartType));
-    if (part == nullptr || part->object.form() != Value::Form::kPointer) continue;
+    if (part == nullptr) continue;
     if (const std::optional<Value> scalar = scalar_behind(current_part(lua, operand).object)) {
       push_value(lua, scalar, part->step);
       lua_replace(lua, operand);
@@ -171,7 +216,19 @@ int equals_plain_value(lua_State* lua) {
   if (!lua_isnil(lua, 1) && !lua_isnil(lua, 2)) follow_pointers(lua);
   lua_pushboolean(
       lua, static_cast<int>(lua_rawequal(lua, 1, 2) != 0 || equals_large_unsigned(lua, 1, 2) ||
-                            equals_large_unsigned(lua, 2, 1)));
+                            equals_large_unsigned(lua, 2, 1) || is_other_name(lua, 1, 2) ||
+                            is_other_name(lua, 2, 1)));
+  return 1;
+}
+
+int are_same_part(lua_State* lua) {
+  const auto* const one = static_cast<Part*>(luaL_testudata(lua, 1, kPartType));
+  const auto* const other = static_cast<Part*>(luaL_testudata(lua, 2, kPartType));
+  if (one != nullptr && one->object.form() == Value::Form::kStruct && scalar_behind(one->object))
+    return equals_plain_value(lua);
+  lua_pushboolean(
+      lua, static_cast<int>(one != nullptr && other != nullptr &&
+                            are_one_object(object_of(one->object), object_of(other->object))));
   return 1;
 }
 
