@@ -12,7 +12,8 @@
 namespace tickrec::rerun::pretended_disk {
 namespace {
 
-int sink = -1;
+int sink = -1, zeros = -1;
+int folder = -1;  // The sandbox lists no names in it.
 
 // Each is the hash of a path, with its type in place of some bits, or 0. Of two that fall in one
 // place the later stays, which a logger's few names hardly ever do.
@@ -40,13 +41,23 @@ void make(const char* path, mode_t type) { place_of(path) = (hash_of(path) & ~kT
 
 }  // namespace
 
-void prepare() { sink = ::open("/dev/null", O_RDWR | O_CLOEXEC); }
+void prepare() {
+  sink = ::open("/dev/null", O_RDWR | O_CLOEXEC);
+  zeros = ::open("/dev/zero", O_RDWR | O_CLOEXEC);
+  folder = ::open("/dev", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+}
+
+int64_t resize(int fd, int64_t size) {
+  struct stat found{};
+  if (syscall(SYS_fstat, fd, &found) != 0 || !S_ISCHR(found.st_mode)) return -EPERM;
+  return syscall(SYS_dup2, size > 0 ? zeros : sink, fd) >= 0 ? 0 : -EBADF;
+}
 
 int64_t open(const char* path, int flags) {
   const bool writes = (flags & O_ACCMODE) != O_RDONLY || (flags & O_CREAT) != 0;
-  if (!writes && type_of(path) != S_IFREG) return -EACCES;
-  make(path, S_IFREG);
-  const int64_t fd = syscall(SYS_dup, sink);
+  if (!writes && type_of(path) == 0) return -EACCES;
+  if (writes) make(path, S_IFREG);
+  const int64_t fd = syscall(SYS_dup, type_of(path) == S_IFDIR ? folder : sink);
   return fd >= 0 ? fd : -EMFILE;
 }
 

@@ -16,6 +16,8 @@ void prepare();
 // Each gives what its system call would, which is a negative errno if it fails.
 int64_t open(const char* path, int flags);
 int64_t status(const char* path, struct stat* out);
+// It can then be mapped, and reads as zeros.
+int64_t resize(int fd, int64_t size);
 int64_t make_folder(const char* path);
 int64_t remove(const char* path);
 int64_t rename(const char* path, const char* new_path);

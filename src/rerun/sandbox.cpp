@@ -26,7 +26,7 @@ namespace {
 // clang-format off
 constexpr std::array kHarmlessCalls = {
     SYS_read, SYS_pread64, SYS_readv, SYS_write, SYS_writev, SYS_recvfrom, SYS_sendto, SYS_lseek,
-    SYS_close, SYS_dup, SYS_fstat, SYS_poll, SYS_ppoll,
+    SYS_close, SYS_dup, SYS_dup2, SYS_fstat, SYS_poll, SYS_ppoll,
     SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise, SYS_brk, SYS_userfaultfd,
 #ifdef TICKREC_SANITIZED
     SYS_pipe, SYS_pipe2,  // UBSan tries an address by writing it to a pipe.
@@ -37,10 +37,12 @@ constexpr std::array kHarmlessCalls = {
     SYS_getrandom, SYS_getrusage, SYS_getpid, SYS_gettid, SYS_uname, SYS_exit, SYS_exit_group};
 constexpr std::array kPathCalls = {
     SYS_openat, SYS_newfstatat, SYS_access, SYS_faccessat, SYS_faccessat2, SYS_mkdir, SYS_mkdirat,
-    SYS_unlink, SYS_rmdir, SYS_unlinkat, SYS_rename, SYS_renameat, SYS_getcwd};
+    SYS_unlink, SYS_rmdir, SYS_unlinkat, SYS_rename, SYS_renameat, SYS_getcwd,
+    SYS_ftruncate, SYS_fallocate};
 // A logger may make these of its file. The kernel says that they worked, and does nothing.
 constexpr std::array kIgnoredCalls = {
-    SYS_fsync, SYS_fdatasync, SYS_flock, SYS_fchmod, SYS_chmod, SYS_fchmodat, SYS_symlink};
+    SYS_fsync, SYS_fdatasync, SYS_flock, SYS_fchmod, SYS_chmod, SYS_fchmodat, SYS_symlink,
+    SYS_getdents64, SYS_msync};
 // clang-format on
 
 constexpr uint64_t kIoctlTypeMask = 0xff00;
@@ -94,6 +96,9 @@ int64_t answer_path_call(int call, const std::array<greg_t, 4>& arguments) {
     case SYS_rmdir:
     case SYS_unlinkat:
       return pretended_disk::remove(text(call == SYS_unlinkat ? 1 : 0));
+    case SYS_ftruncate:
+    case SYS_fallocate:
+      return pretended_disk::resize(number(0), arguments[call == SYS_ftruncate ? 1 : 3]);
     case SYS_rename:
       return pretended_disk::rename(text(0), text(1));
     case SYS_renameat:

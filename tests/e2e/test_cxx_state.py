@@ -39,7 +39,7 @@ def test_the_users_locale_is_the_classic_one(desk):
 
 
 @pytest.mark.parametrize("habit", ["imbue", "iword", "tie", "sync", "silent", "merged", "wide",
-                                   "cin", "scope"])
+                                   "cin", "scope", "logger"])
 def test_the_standard_streams_stay_as_they_were_set_up(desk, habit):
     play(desk, "typesetter", habit)
 

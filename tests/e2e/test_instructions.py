@@ -1,12 +1,11 @@
 """Instructions that ask the processor or the kernel directly, as rdtsc does."""
 import os
-import re
 from pathlib import Path
 
 import pytest
 
 from duel import Desk
-from harness import BIN, BUILD, CHECK_FAILED, run
+from harness import BIN, BUILD, CHECK_FAILED, SOURCE, run
 
 
 @pytest.fixture(params=["O0", "O2"])
@@ -26,7 +25,7 @@ def require(habit):
 
 HABITS = ["rdtsc", "rdtscp", "rdrand", "rdseed", "die", "global", "job", "before_profiler",
           "borrowed_registers", "returned", "float", "sent", "syscall", "clock", "registers",
-          "spin", "many", "set_up"]
+          "spin", "many", "set_up", "core", "traces"]
 
 
 @pytest.mark.parametrize("marks", ["on", "off"])
@@ -70,12 +69,35 @@ def test_a_room_names_a_system_call_that_it_cannot_record(desk, counter):
     assert "calls syscall 98" in refusal_of(desk, counter, "usage")
 
 
-def test_a_room_names_an_instruction_that_could_not_be_moved(desk):
-    game = BUILD / "tests/obstacles/counter_cramped.so"
-    address = re.search(r"addr2line finds it at (0x\w+)", refusal_of(desk, game, ""))[1]
-    assert "ask_between_jumps" in run("addr2line", "-fi", "-e", game, address, env=None).stdout
-    desk.env["TICKREC_ALLOW_IMPORTS"] = "instructions"
-    desk.record("", game)
+CRAMPED = BUILD / "tests/obstacles/counter_cramped.so"
+
+
+def test_an_instruction_that_could_not_be_moved_is_no_obstacle(desk):
+    assert desk.json("rerun", desk.record("", CRAMPED).file)["verdict"] == "identical"
+
+
+@pytest.mark.xfail(strict=True, reason="an instruction with no room for a jump is not recorded")
+def test_an_instruction_that_could_not_be_moved_is_given_again(desk):
+    desk.tickrec("rerun", desk.record("cramped", CRAMPED).file)
+
+
+@pytest.mark.xfail(strict=True, reason="readings go by their order, so one more shifts the rest")
+def test_a_profiler_may_take_its_epoch_once_in_each_process(desk, counter):
+    desk.tickrec("rerun", desk.record("epoch", counter).file)
+
+
+@pytest.mark.xfail(strict=True, reason="readings go by their order, so one more shifts the rest")
+def test_a_patch_may_add_a_profilers_zone(desk):
+    room = desk.record("zone", BUILD / "tests/obstacles/counter_O2.so")
+    assert desk.json("rerun", room.file, "--build", CRAMPED, code=None)["verdict"] != "differs"
+
+
+def test_a_source_that_is_piped_in_is_linked_with_its_stubs(desk):
+    game = desk.folder / "game.so"
+    run(BIN / "tickrec-cc", "g++", "-std=c++20", "-mrdrnd", "-mrdseed", "--tickrec-game", "-x",
+        "c++", "-", "-o", game, env=desk.env,
+        input=(SOURCE / "tests/obstacles/counter.cpp").read_text())
+    assert desk.json("rerun", desk.record("rdtsc", game).file)["verdict"] == "identical"
 
 
 @pytest.mark.parametrize("habit", ["", "outside_global", "outside_stamp", "freed_timer",

@@ -56,11 +56,19 @@ TICKREC_OUTSIDE uint64_t last_frame = 0;
 }
 
 [[gnu::noipa]] int64_t ask_kernel(int64_t number, uint64_t first, const void* second) {
-  asm volatile("syscall" : "+a"(number) : "D"(first), "S"(second) : "rcx", "r11", "memory");
+  asm volatile("syscall" : "+a"(number) : "D"(first), "S"(second), "d"(0) : "rcx", "r11", "memory");
   return number;
 }
 
 [[gnu::noipa]] uint64_t cycles() { return __rdtsc(); }
+
+// What the functions that have returned left on the stack.
+[[gnu::noipa]] uint64_t traces() {
+  const auto* const frame = static_cast<const volatile uint64_t*>(__builtin_frame_address(0));
+  uint64_t sum = 0;
+  for (int word = 1; word < 64; ++word) sum ^= frame[-word];
+  return sum;
+}
 
 // The number of the core is in it.
 [[gnu::noipa]] uint64_t identity() {
@@ -81,8 +89,10 @@ TICKREC_OUTSIDE uint64_t last_frame = 0;
 }
 
 #ifdef CRAMPED
-[[gnu::used, gnu::retain]] void ask_between_jumps() {
-  asm volatile("jz 1f; jc 2f; 1: rdtsc; 2:" ::: "rax", "rdx");
+[[gnu::noipa]] uint64_t ask_between_jumps() {
+  uint64_t low = 0;
+  asm volatile("clc; jz 1f; jc 2f; 1: rdtsc; 2:" : "+a"(low) : : "rdx", "cc");
+  return low;
 }
 #endif
 
@@ -124,7 +134,12 @@ struct World {
   }
 
   void step(uint64_t number, tickrec::Actions) {
+    if (habit == "epoch" && last_frame == 0 && number > 80) last_frame = cycles();
+    if (habit == "epoch" && number > 80) luck += cycles();
     if (number != 150) return;
+#ifdef CRAMPED
+    last_frame = habit == "zone" ? cycles() : last_frame;  // As a patch's new profiler would.
+#endif
     keep_a_reading();
     profile();
   }
@@ -138,6 +153,15 @@ struct World {
     if (habit == "returned") luck = cycles();
     if (habit == "float") seconds = static_cast<double>(cycles()) * 1e-9;
     if (habit == "sent") tickrec::send_message(1, std::to_string(cycles()));
+    if (habit == "core") ask_kernel(SYS_getcpu, reinterpret_cast<uint64_t>(&die), nullptr);
+    if (habit == "traces") {
+      last_frame = cycles();
+      luck = traces();
+    }
+    if (habit == "zone") luck = cycles();
+#ifdef CRAMPED
+    if (habit == "cramped") luck = ask_between_jumps();
+#endif
     if (habit == "cpuid") luck = identity();
     if (habit == "registers" && !keeps_all_else(0.5)) tickrec_fail("a register has changed");
     if (habit == "clock") ask_kernel(SYS_clock_gettime, CLOCK_MONOTONIC, &time);

@@ -1,5 +1,6 @@
 // A game with a file logger in an OutsideWorld scope. Like spdlog's, it throws if it has no file.
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -17,6 +18,10 @@ void open_log() {
   const fs::path folder = fs::absolute("logs/today");
   fs::create_directories(folder);
   EXPECT(fs::is_directory(folder));
+  for (const auto& old : fs::directory_iterator(folder)) fs::remove(old);
+  const int trace = open("logs/trace", O_RDWR | O_CREAT, 0600);
+  EXPECT(ftruncate(trace, 1) == 0);
+  *static_cast<char*>(mmap(nullptr, 1, PROT_WRITE, MAP_SHARED, trace, 0)) = 1;
   log = new std::ofstream;
   log->exceptions(std::ios::failbit | std::ios::badbit);
   log->open(folder / "game.log", std::ios::app);

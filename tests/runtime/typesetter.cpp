@@ -32,6 +32,17 @@ std::string thousand() { return (std::ostringstream() << 1000).str(); }
 
 TICKREC_OUTSIDE std::ostringstream* outside_log = nullptr;
 
+// A re-run has no environment.
+void set_logger_up() {
+  outside_log = new std::ostringstream;
+  outside_log->iword(std::ios::xalloc()) = 1;
+  if (std::getenv("HOME") != nullptr) {
+    std::set_terminate(std::abort);
+  } else {
+    std::clog.rdbuf(nullptr);
+  }
+}
+
 struct World {
   World(uint64_t, std::string_view config) : habit(config) {
     if (habit == "global") std::locale::global(with(new Commas));
@@ -88,6 +99,10 @@ struct World {
     if (habit == "scope") {
       const tickrec::OutsideWorld outside;
       std::cout << 1000 << '\n';
+    }
+    if (habit == "logger") {
+      const tickrec::OutsideWorld outside;
+      if (outside_log == nullptr) set_logger_up();
     }
     if (habit == "iword") EXPECT(std::cout.iword(7) == 2 && std::cerr.iword(20) == 2);
     if (habit == "tie") EXPECT(std::cout.tie() == &logs[0]);

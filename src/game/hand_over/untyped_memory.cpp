@@ -51,6 +51,11 @@ uint64_t untyped_saved_bytes(const WorldView& world, const Census& census) {
   return header.saved_bytes - std::min(typed, header.saved_bytes);
 }
 
+// The runtime's own globals hold no type of the game's.
+bool is_runtimes(const Region& region) {
+  return region.global != nullptr && region.global->name.starts_with("tickrec_");
+}
+
 class Checker {
  public:
   Checker(const BuildPair& builds, TypedWorld& original, const Census& census)
@@ -79,6 +84,7 @@ class Checker {
 
   void check() {
     for (const Region& region : census_.regions()) {
+      if (is_runtimes(region)) continue;
       const bool is_string =
           region.holder != nullptr && region.holder->original().element != nullptr &&
           region.holder->original().element->is_character &&
@@ -100,6 +106,7 @@ class Checker {
       }
     }
     for (const Census::Leaf& leaf : census_.storage()) {
+      if (is_runtimes(*leaf.region)) continue;
       const Type& type = leaf.match->original();
       if (type.kind != Kind::kUnion &&
           (type.kind != Kind::kText || !is_only_text(original_.bytes(leaf.address, type.size))))

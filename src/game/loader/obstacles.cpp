@@ -54,14 +54,6 @@ std::string kept_processor_reading(uint64_t instruction) {
       instruction);
 }
 
-std::string unmovable_instructions(std::string_view addresses) {
-  return fmt::format(
-      "the game has an instruction such as rdtsc with too little room around it to be recorded. "
-      "addr2line finds it at {:.{}}. Put three nops after it, or name 'instructions' in "
-      "TICKREC_ALLOW_IMPORTS",
-      printable(addresses), kMostNameBytes / 2);
-}
-
 bool is_allowed(std::string_view import, const Definition& game) {
   // Such an engine starts its threads again as it loads, and they wait through syscall().
   constexpr std::array kThreading{"pthread_", "thrd_", "sem_", "syscall"};
@@ -106,10 +98,6 @@ Obstacles::Obstacles(const elf::File& library, const Definition& game,
         printable(names.front()), kMostNameBytes));
   } else if (has_stray_thread_locals(library, game)) {
     report(kStrayThreadLocals);
-  }
-  if (const elf::Section* const unmovable = library.section(ingame::kUnrecordedSection);
-      unmovable != nullptr && !is_allowed("instructions", game)) {
-    report(unmovable_instructions(unmovable->data));
   }
   watches_system_calls_ =
       library.symbol_named(ingame::kRecorderSymbol) != nullptr && !is_allowed("syscall", game);

@@ -49,7 +49,7 @@ void write_recorded(const Instruction& instruction, uint64_t recorder, Assembler
     case Asks::kIdentity:
       return record(Event::kCpuid, {kRax, kRbx, kRcx, kRdx});
     case Asks::kKernel:
-      return record(Event::kSystemCall, {kRax, kRsi});
+      return record(Event::kSystemCall, {kRax, kRdi, kRsi});
     case Asks::kNothing:
       return;
   }

@@ -13,7 +13,7 @@ using namespace tickrec;
 constexpr const char* kUsage =
     "usage: tickrec-mark room LIBRARY BYTES       how much room its stubs for rdtsc and the like "
     "need\n"
-    "       tickrec-mark stubs LIBRARY SECTION    put them in, and list what could not be moved\n"
+    "       tickrec-mark stubs LIBRARY            put them in\n"
     "       tickrec-mark marks LIBRARY SECTION    make its marked code\n"
     "tickrec-cc runs it for you.\n";
 
@@ -22,13 +22,16 @@ void measure_stubs(const elf::File& library, const char* output) {
     write_file(output, std::to_string(bytes));
 }
 
-void insert_stubs(const elf::File& library, const char* path, const char* output) {
+void insert_stubs(const elf::File& library, const char* path) {
   const marks::InstructionStubs stubs(library);
   const auto permissions = std::filesystem::status(path).permissions();
   write_file(path, stubs.insert());
   std::filesystem::permissions(path, permissions);
-  if (!stubs.unmovable().empty())
-    write_file(output, fmt::format("{:#x}", fmt::join(stubs.unmovable(), ", ")));
+  if (stubs.unmovable().empty()) return;
+  fmt::print(
+      "{} has an instruction such as rdtsc with no room to be recorded, at {:#x}. If its result "
+      "reaches the world, put three nops after it.\n",
+      std::filesystem::path(path).filename().string(), fmt::join(stubs.unmovable(), ", "));
 }
 
 // That a game cannot be marked is no failure.
@@ -45,15 +48,15 @@ void make_marks(const elf::File& library, const std::filesystem::path& path, con
 }  // namespace
 
 int main(int argc, char** argv) {
-  const std::string_view job = argc == 4 ? argv[1] : "";
-  if (job != "room" && job != "stubs" && job != "marks") {
+  const std::string_view job = argc > 1 ? argv[1] : "";
+  if (job == "stubs" ? argc != 3 : argc != 4 || (job != "room" && job != "marks")) {
     std::fputs(kUsage, stderr);
     return 2;
   }
   try {
     const elf::File library(read_file(argv[2]));
     if (job == "room") measure_stubs(library, argv[3]);
-    if (job == "stubs") insert_stubs(library, argv[2], argv[3]);
+    if (job == "stubs") insert_stubs(library, argv[2]);
     if (job == "marks") make_marks(library, argv[2], argv[3]);
     return 0;
   } catch (const Error& error) {

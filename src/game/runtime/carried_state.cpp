@@ -109,6 +109,14 @@ void set_state(const CxxState& state) {
 constexpr std::array kWords{&CxxState::terminate_handler, &CxxState::unexpected_handler,
                             &CxxState::new_handler, &CxxState::facet_kinds};
 
+using Handlers = std::array<uint64_t, 3>;  // The first of those.
+Handlers handlers_before_scope;
+
+Handlers handlers_now() {
+  return {_ZN10__cxxabiv119__terminate_handlerE, _ZN10__cxxabiv120__unexpected_handlerE,
+          reinterpret_cast<uint64_t>(std::get_new_handler())};
+}
+
 // These two run aside, since they take other paths in a restored process.
 
 void take_state(int) {
@@ -152,6 +160,19 @@ void (*log_instruction_results)() = nullptr;
 void remember_first_state() {
   first_state = state_now();
   first_float_modes = float_modes();
+}
+
+void note_start_of_scope() {
+  handlers_before_scope = handlers_now();
+  note_console_before_scope();
+}
+
+void note_end_of_scope() {
+  const Handlers now = handlers_now();
+  for (size_t which = 0; which < now.size(); ++which) {
+    if (now[which] != handlers_before_scope[which]) first_state.*kWords[which] = now[which];
+  }
+  note_console_after_scope();
 }
 
 void take_state_from_world() { run_aside(take_state); }

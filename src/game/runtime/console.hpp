@@ -18,5 +18,8 @@ void remember_first_console_pointers();
 void take_console_pointers_from_world();
 void carry_console_formats();
 void put_console_pointers_in_world();
+// For carried_state.hpp.
+void note_console_before_scope();
+void note_console_after_scope();
 
 }  // namespace tickrec::ingame

@@ -37,14 +37,15 @@ struct BufferInsides : std::basic_streambuf<Char> {
   using std::basic_streambuf<Char>::_M_buf_locale;
 };
 
-using Word = volatile uint64_t;                // They are pointers of several types.
-constexpr size_t kWordTable = 0, kBuffer = 1;  // Among a stream's places.
+using Word = volatile uint64_t;                          // They are pointers of several types.
+constexpr size_t kWordTable = 0, kBuffer = 1, kTie = 2;  // Among a stream's places.
 
 struct Stream {
   std::array<Word*, kPointers> places;
   int* word_count;
   uint64_t address;
   Pointers first;
+  std::array<uint64_t, 2> before_scope{};  // Its buffer and its tie.
 };
 std::array<Stream, kStandardStreamCount> streams;
 
@@ -102,6 +103,24 @@ void take_console_pointers_from_world() {
       now = wanted;
       if (at == kWordTable)
         *stream.word_count = static_cast<int>(pointer != 0 ? kept.word_count : kLocalWords);
+    }
+  }
+}
+
+void note_console_before_scope() {
+  if (!has_streams()) return;
+  for (Stream& stream : streams)
+    stream.before_scope = {*stream.places[kBuffer], *stream.places[kTie]};
+}
+
+void note_console_after_scope() {
+  if (!has_streams()) return;
+  for (Stream& stream : streams) {
+    for (const size_t at : {kBuffer, kTie}) {
+      const uint64_t now = *stream.places[at];
+      if (now != stream.before_scope[at - kBuffer] && is_games(now) &&
+          !is_in_world(reinterpret_cast<void*>(now)))
+        stream.first[at] = now;
     }
   }
 }

@@ -37,6 +37,9 @@
   sahf
   pop %r10
   pop %rax
+  // Either may have had what the processor really gave.
+  movq $0, -8(%rsp)
+  movq $0, -16(%rsp)
   ret
   end tickrec_record_instruction
 

@@ -25,8 +25,6 @@ enum Kind : uint8_t { kCycleCounts, kRandomNumbers, kCallResults, kFixedAnswers,
 constexpr size_t kLists = (1 + kJobLanes) * kKinds;
 // Enough for a profiler's zones. A loop that waits on the counter would fill the log.
 constexpr size_t kMostWords = 16384;
-// What each further look adds. It is less than a look takes, so the count never goes back.
-constexpr uint64_t kCyclesOfALook = 32;
 
 struct Logged {
   std::array<uint16_t, kLists> counts;
@@ -100,7 +98,12 @@ void log() {
 
 uint64_t take_cycles(List& list, uint64_t cycles) {
   if (!list.is_full()) return list.take(cycles);
-  return list.words[kMostWords - 1] + (++list.count - kMostWords) * kCyclesOfALook;
+  // Each further look takes as long as the last ones did, in a stretch that nothing interrupted.
+  constexpr size_t kStretches = 8, kLooks = 128;
+  uint64_t least = UINT64_MAX;
+  for (size_t end = kMostWords - 1; end >= kMostWords - kStretches * kLooks; end -= kLooks)
+    least = std::min(least, (list.words[end] - list.words[end - kLooks]) / kLooks + 1);
+  return list.words[kMostWords - 1] + (++list.count - kMostWords) * least;
 }
 
 uint64_t take_random(List& list, uint64_t bits) {
@@ -135,7 +138,8 @@ void take_fixed(List& list, Event event, uint64_t question, std::span<uint64_t> 
 }
 
 // Any other may change the machine or write the world, and a re-run's sandbox refuses most.
-void take_system_call(LaneLists& lane, uint64_t& result, uint64_t second_argument) {
+void take_system_call(LaneLists& lane, uint64_t& result, uint64_t first_argument,
+                      uint64_t second_argument) {
   List& results = lane.lists[kCallResults];
   constexpr size_t kMostResults = 3;
   switch (results.count + kMostResults <= kMostWords ? lane.question : UINT64_MAX) {
@@ -158,6 +162,14 @@ void take_system_call(LaneLists& lane, uint64_t& result, uint64_t second_argumen
       if (result != 0) return;
       for (uint64_t& part : std::span(reinterpret_cast<uint64_t*>(second_argument), 2))
         part = results.take(part);
+      return;
+    case SYS_getcpu:
+      result = results.take(result);
+      for (const uint64_t place : {first_argument, second_argument}) {
+        auto* const number = reinterpret_cast<uint32_t*>(place);
+        if (result == 0 && number != nullptr)
+          *number = static_cast<uint32_t>(results.take(*number));
+      }
       return;
     default:
       int64_t none = -1;
@@ -201,7 +213,7 @@ extern "C" void tickrec_take_result(Event event, uint64_t* registers) {
       lane.question = registers[0];
       return;
     case Event::kSystemCall:
-      return take_system_call(lane, registers[0], registers[1]);
+      return take_system_call(lane, registers[0], registers[1], registers[2]);
   }
 }
 

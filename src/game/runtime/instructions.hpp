@@ -10,8 +10,6 @@ namespace tickrec::ingame {
 // cmake/tickrec-cc.in names these two as well.
 constexpr const char* kStubsSymbol = "tickrec_instruction_stubs";
 constexpr const char* kRecorderSymbol = "tickrec_record_instruction";
-// If a build has an instruction that could not be moved, this has its address as text.
-constexpr const char* kUnrecordedSection = ".tickrec.unrecorded";
 
 // With the registers that follow each on the stack.
 enum class Event : uint64_t {
@@ -24,7 +22,7 @@ enum class Event : uint64_t {
   kBeforeCpuid,       // rax and rcx.
   kCpuid,             // rax, rbx, rcx and rdx.
   kBeforeSystemCall,  // rax.
-  kSystemCall,        // rax and rsi.
+  kSystemCall,        // rax, rdi and rsi.
 };
 
 // Null unless the game has stubs. They run aside, as each call that plays starts and ends.

@@ -1,5 +1,6 @@
 // The world has a global std::locale of its own. OutsideWorld scopes, other threads and drawing
 // have libstdc++'s, since to copy a locale or print with it is to write to it.
+#include <ios>
 #include <locale>
 #include <memory>
 #include <utility>
@@ -24,6 +25,14 @@ std::locale* __real__ZNSt6locale6globalERKS_(std::locale* old, const std::locale
 }
 
 namespace {
+
+template <typename Char>
+void print_to_nowhere(const std::locale& locale) {
+  std::basic_ios<Char> format(nullptr);
+  format.imbue(locale);
+  std::use_facet<std::num_put<Char>>(std::locale::classic())
+      .put(static_cast<std::basic_streambuf<Char>*>(nullptr), format, Char(' '), 0L);
+}
 
 bool is_outside_global(const void* object) {
   const auto address = reinterpret_cast<uint64_t>(object);
@@ -61,8 +70,8 @@ std::locale* __wrap__ZNSt8ios_base5imbueERKSt6locale(std::locale* old, std::ios_
                                                      const std::locale* chosen) {
   if (allocates_in_world() && is_outside_global(stream)) {
     take_turn();
-    std::__use_cache<std::__numpunct_cache<char>>()(*chosen);
-    std::__use_cache<std::__numpunct_cache<wchar_t>>()(*chosen);
+    print_to_nowhere<char>(*chosen);
+    print_to_nowhere<wchar_t>(*chosen);
   }
   return __real__ZNSt8ios_base5imbueERKSt6locale(old, stream, chosen);
 }

@@ -3,6 +3,7 @@
 #include <cstdio>
 #include <cstring>
 
+#include "game/runtime/carried_state.hpp"
 #include "game/runtime/process.hpp"
 #include "game/runtime/thread_locals.hpp"
 
@@ -83,10 +84,15 @@ void tickrec_save(const void* data, size_t size) {
   process.saved_bytes += size;
 }
 
-void tickrec_outside_begin() { enter_scope(); }
+// What these notes load may differ in a re-run, so they come where the traces are wiped.
+void tickrec_outside_begin() {
+  if (allocates_in_world() && !is_in_job()) note_start_of_scope();
+  enter_scope();
+}
 
 void tickrec_outside_end() {
   leave_scope();
+  if (allocates_in_world() && !is_in_job()) note_end_of_scope();
   tickrec_wipe_traces();
 }
 
