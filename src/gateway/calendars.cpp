@@ -24,7 +24,8 @@ std::optional<int64_t> calendar_of(const Recorder& recorder, os::Time now) {
   return recorder.usage.unix_ms() + (now - recorder.last_up) / std::chrono::milliseconds(1);
 }
 
-AgreedTime agreed_now(const Fleet& fleet, const os::Loop& clock) {
+std::map<std::string_view, int64_t> calendars_by_machine(const Fleet& fleet,
+                                                         const os::Loop& clock) {
   const int64_t own_unix_ms = clock.unix_ms();
   const os::Time now = clock.now();
   ByMachine readings;
@@ -35,7 +36,11 @@ AgreedTime agreed_now(const Fleet& fleet, const os::Loop& clock) {
     const bool agrees = std::abs(*unix_ms - own_unix_ms) <= protocol::kCalendarToleranceMs;
     readings[recorder.info.machine()] = agrees ? own_unix_ms : *unix_ms;
   }
-  return median_of(own_unix_ms, readings);
+  return readings;
+}
+
+AgreedTime agreed_now(const Fleet& fleet, const os::Loop& clock) {
+  return median_of(clock.unix_ms(), calendars_by_machine(fleet, clock));
 }
 
 AgreedTime agreed_making(const Mark& mark, AgreedTime now) {

@@ -14,6 +14,8 @@ struct AgreedTime {
 
 // What its calendar says by now. Nothing if it is silent, or too old to say.
 std::optional<int64_t> calendar_of(const Recorder& recorder, os::Time now);
+// One that agrees with this gateway's reads exactly as that does.
+std::map<std::string_view, int64_t> calendars_by_machine(const Fleet& fleet, const os::Loop& clock);
 // By this gateway, and each machine that it hears.
 AgreedTime agreed_now(const Fleet& fleet, const os::Loop& clock);
 // By the mark's maker, and each recorder that disagreed with it. The latest is the latest that can

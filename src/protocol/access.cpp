@@ -158,7 +158,10 @@ Caller Gatekeeper::identify(const std::string& token) {
 
 void Gatekeeper::require_good(const Caller& caller) const {
   const bool revoked = revoked_.contains(caller.token_id);
-  if (revoked || now_unix_ms() >= caller.expires_unix_ms) {
+  // The agreed time comes from servers' calls, so it alone must never shut those out.
+  const int64_t unix_ms =
+      caller.role == Role::kServer ? std::min(now_unix_ms(), clock_.unix_ms()) : now_unix_ms();
+  if (revoked || unix_ms >= caller.expires_unix_ms) {
     fail(Cause::kDenied, "the token of '{}' {}; ask an operator for a new one from 'tickrec token'",
          printable(caller.name), revoked ? "was revoked" : "has expired");
   }

@@ -40,12 +40,33 @@ def expired_token(cluster):
     return token
 
 
-def test_an_expired_token_releases_nothing_through_a_slow_gateway(cluster):
-    set_calendar(cluster.gateways[0], "-1d")
+@pytest.mark.parametrize("slow_recorders", [0, 1])
+def test_an_expired_token_releases_nothing_through_a_slow_gateway(cluster, slow_recorders):
+    for server in [cluster.gateways[0], *cluster.recorders[:slow_recorders]]:
+        set_calendar(server, "-1d")
     [mark] = Recorded(cluster.start(), 100, steps=200).marks
     refusal = cluster.tickrec("release", mark, *expired_token(cluster), code=COULD_NOT_RUN)
     assert "has expired" in refusal.stderr
     cluster.tickrec("rerun", mark)
+
+
+def test_calendars_that_were_past_the_servers_token_lock_nobody_out_afterwards(cluster, tmp_path):
+    def set_offset(offset):
+        (tmp_path / "draft").write_text(offset)
+        (tmp_path / "draft").replace(tmp_path / "offset")
+
+    def status():
+        return cluster.tickrec("status", code=None).stderr
+    set_offset("+0")
+    for recorder in cluster.recorders:
+        set_calendar(recorder, "")
+        del recorder.env["FAKETIME"]
+        recorder.env.update(FAKETIME_TIMESTAMP_FILE=str(tmp_path / "offset"), FAKETIME_NO_CACHE="1")
+    cluster.start()
+    set_offset("+10000d")
+    wait_until(lambda: "has expired" in status(), "the gateway has taken their time")
+    set_offset("+0")
+    wait_until(lambda: "has expired" not in status(), "it has taken their time again", 60)
 
 
 def answer_of_last_recorder(cluster, mark, token):

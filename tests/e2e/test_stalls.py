@@ -66,14 +66,14 @@ def test_the_hangs_mark_opens_before_the_step_and_reruns_when_widened(shared_clu
 
 
 @pytest.mark.parametrize("size", [5, 3000, 200_000])
-def test_a_step_may_crash_after_it_has_hung(shared_cluster, tmp_path, size):
+def test_a_step_may_crash_after_it_has_hung(make_cluster, tmp_path, size):
+    cluster = make_cluster(recorders=3, gateways=1)  # A machine marks only a few such hangs.
     (tmp_path / "level").write_bytes(b"fatal".ljust(size))
     (tmp_path / "gate").touch()
-    hangs, crashes = marks_of(shared_cluster, "hang"), marks_of(shared_cluster, "crash")
-    shared_cluster.spawn("duel-server", build("stalling"), tmp_path, "", 300)
-    wait_until(lambda: marks_of(shared_cluster, "hang") - hangs, "the hang is marked")
+    cluster.spawn("duel-server", build("stalling"), tmp_path, "", 300)
+    wait_until(lambda: marks_of(cluster, "hang"), "the hang is marked")
     (tmp_path / "gate").unlink()
-    crash, = wait_until(lambda: marks_of(shared_cluster, "crash") - crashes, "the crash is marked")
-    shared_cluster.tickrec("mark", crash, "--before", "1min")
-    assert shared_cluster.json("inspect", crash)["step"] == STALLED - 1
-    assert f"crashed in step {STALLED}" in shared_cluster.tickrec("rerun", crash).stdout
+    crash, = wait_until(lambda: marks_of(cluster, "crash"), "the crash is marked")
+    cluster.tickrec("mark", crash, "--before", "1min")
+    assert cluster.json("inspect", crash)["step"] == STALLED - 1
+    assert f"crashed in step {STALLED}" in cluster.tickrec("rerun", crash).stdout

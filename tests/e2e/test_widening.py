@@ -29,7 +29,7 @@ def test_widenings_that_know_nothing_of_each_other_both_count(make_cluster):
 
 def test_a_widening_stops_before_a_step_that_cannot_be_rerun(shared_cluster):
     counter = BUILD / "tests/obstacles/counter_O2.so"
-    shared_cluster.spawn("duel-server", counter, "rdtsc", "").wait()
+    shared_cluster.spawn("duel-server", counter, "usage", "").wait()
     session, = wait_until(lambda: shared_cluster.json("sessions")["sessions"], "it is listed")
     wait_until_kept(shared_cluster, session["id"], 200)
     mark = shared_cluster.json("mark", session["id"], "--step", 60)["id"]
