@@ -11,7 +11,8 @@ Kind: verdict. State: partly fixed.
 as far away in their list as the numbers are apart. The patch then starts from step 0, and a difference of just those
 numbers is unsettled. A duration of another unit is another type. The rest has no fix: `RUN 2` made `RUN 20` is the same
 edit as `HEAL 2` made `HEAL 20`, and only its author knows which it is. Nor are macros seen in a build by Clang or by an
-older SDK, or an offset that only the patch's code hides.
+older SDK, or an offset that only the patch's code hides. At first the command line's macros counted as a list, so
+`-DSAVED=2` beside CMake's own `-Dscribe_2_EXPORTS` looked renumbered. `test_files.py` showed that.
 
 **Cost.** A test game's library grew from 3.82 MB to 3.99 MB. A tuned number that happens to have that sign is
 inconclusive.

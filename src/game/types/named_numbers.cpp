@@ -65,6 +65,8 @@ class MacroReader {
     if ((opcode != DW_MACRO_define && opcode != DW_MACRO_define_strp) ||
         dwarf_macro_param2(macro, nullptr, &text) != 0 || text == nullptr || *text == '_')
       return;
+    // Those of the compiler's command line have no line, and their order makes no list.
+    if (Dwarf_Word line = 0; dwarf_macro_param1(macro, &line) != 0 || line == 0) return;
     const std::string_view name =
         std::string_view(text).substr(0, std::string_view(text).find(' '));
     if (const std::optional<int64_t> value = integer_in_macro(text + name.size()))
