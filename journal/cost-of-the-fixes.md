@@ -19,4 +19,6 @@ e554561 and 035c426 took turns, three runs each, and each used its own driver. E
 
 No difference is larger than that between the runs of one commit. Both miss the target of 900 ms in these short runs.
 
-One cost lies outside this workload. "No difference" now replays the session from step 0: one run on a two-minute Ashfall mark took 4.7 s, where it took 1.1 s.
+Two costs lie outside this workload. Built games are larger, with their macros and more of the runtime: the export of a young synthetic room grew
+from 872 to 986 kB. An import test's share of 1 MB no longer held it, and is now 2 MB, which still does not hold its wider window.
+And "No difference" now replays the session from step 0: one run on a two-minute Ashfall mark took 4.7 s, where it took 1.1 s.
