@@ -43,6 +43,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Marks that do not re-run
 
+- [An uplink's crash can lose the checkpoint that follows a gap, which lengthens the gap](crash-loses-base-after-gap.md): **open**
 - [A room that records to a folder can start no uplink again once its server is a user who may not write the file](folder-after-setuid.md): **open**
 - [A game that breaks the rules on outside state is told "saved", and its mark never re-runs](known-2-state-outside.md): **open**
 - [A write that capture misses gives a wrong live hash, and goes unnoticed if it is soon overwritten](missed-write-goes-unnoticed.md): **open**
@@ -147,6 +148,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Equal texts differed by their capacity, or by what follows their end](wide-string-capacity.md)
 - [Memory was handed over in its old shape](widened-byte-array.md)
 - [A widened mark stayed "verified" over steps that nobody had checked](widened-stays-verified.md)
+- [On a perfect network, a slow client's messages were called late](late-message-in-order.md)
 
 ## Access
 

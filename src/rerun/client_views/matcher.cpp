@@ -148,10 +148,16 @@ void match_screen(const Frames& frames, Step step, ClientView& view) {
 
 void match_messages(const Frames& frames, Step step, std::span<const SentMessage> messages,
                     ClientView& view) {
-  std::multimap<format::Digest, Step> received;
+  struct Arrival {
+    Step on_screen;  // From the frame before.
+    Step shown;      // By the frame in which it came.
+  };
+  std::multimap<format::Digest, Arrival> received;
+  Step on_screen;
   for (const auto& [number, frame] : frames) {
     for (const format::ReceivedMessage& message : frame.received)
-      if (message.step == step) received.emplace(message.digest, frame.shown);
+      if (message.step == step) received.emplace(message.digest, Arrival{on_screen, frame.shown});
+    on_screen = frame.shown;
   }
   const bool would_know = recorded_through(frames, step, step + kLostAfterSteps);
   std::set<format::Digest> genuine;
@@ -164,8 +170,8 @@ void match_messages(const Frames& frames, Step step, std::span<const SentMessage
       message.fate = would_know ? Fate::kLost : Fate::kUnknown;
       continue;
     }
-    message.received_seeing = arrival->second;
-    message.fate = arrival->second > step ? Fate::kLate : Fate::kArrived;
+    message.received_seeing = arrival->second.shown;
+    message.fate = arrival->second.on_screen > step ? Fate::kLate : Fate::kArrived;
     received.erase(arrival);
   }
   view.foreign_messages = std::ranges::count_if(

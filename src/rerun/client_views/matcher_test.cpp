@@ -121,6 +121,13 @@ TEST(Matcher, AMessageThatWasPassedIsLateAndItsStepWasNeverShown) {
   EXPECT_THAT(view.messages, ElementsAre(Message{8, Step(103), Fate::kLate}));
 }
 
+TEST(Matcher, AMessageIsNotLateForComingInAFrameThatTakesInTwoSteps) {
+  Play play = Play().run();
+  play.frames[100].shown = Step(99);
+  play.frames[101].received.push_back(std::exchange(play.frames[100].received, {}).at(0));
+  EXPECT_THAT(play.view(100).messages, ElementsAre(Message{8, Step(101), Fate::kArrived}));
+}
+
 TEST(Matcher, MissingFramesAreNotTakenForALostMessageOrAJump) {
   EXPECT_EQ(Play{.down = usually(0, 100, std::nullopt)}.run().view(100).messages.at(0).fate,
             Fate::kLost);
