@@ -169,6 +169,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Hangs and crashes
 
+- [A drain never ends beside a full zone](drain-waits-for-full-zone.md): **partly fixed**
 - [Some stalls in fleet runs were never explained](unexplained-stalls.md): **open**
 - [A debugger that attaches during a parallel loop can send a job thread astray](debugger-misleads-job-thread.md): **partly fixed**
 - [A press waits for slow recorders while others are idle](slow-holders-stall-f8.md): **partly fixed**
@@ -182,7 +183,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A tiny room's core dump took 5.7 GB](core-dump-holds-five-gigabytes.md)
 - [A dead name server stops F8 unless DNS is the last source of names](dead-name-server-forgets.md)
 - [A debugger test failed now and then, and a debugger that attached in the timer's handler was noticed late](debugger-names-the-timers-signal.md)
-- [A drain never ends beside a full zone](drain-waits-for-full-zone.md)
 - [Releases fail once edits have filled the reserve](edits-fill-the-reserve.md)
 - [One empty screenshot stopped all of a room's client uploads](empty-screenshot.md)
 - [A server whose signal handler called `exit` died of SIGSEGV](exit-in-signal-handler-crashes.md)

@@ -1,5 +1,5 @@
 # A drain never ends beside a full zone
-Kind: hang. State: fixed.
+Kind: hang. State: partly fixed.
 
 **Found by** a model tester.
 
@@ -9,6 +9,8 @@ Kind: hang. State: fixed.
 the full zone, ahead of the mark's other holds, which had only two copies left.
 
 **Fix.** A drain waits for a third zone only if that has room. Repair makes the copies that add a machine or a second zone first.
+In a later run of the tester's script, the drain still waited over 80 s for one mark, and in the next it ended. The cause is not known.
+A guess: the small zone counts as having room, and that mark does not fit. No test forces this yet.
 
 **Cost.** None.
 
