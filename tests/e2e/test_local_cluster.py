@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from harness import BIN, OK, REFUSED, clean_environment, run
+from harness import BIN, OK, REFUSED, clean_environment, run, wait_until
 
 PORTS = 2 * (3 + 4 + 1)
 
@@ -55,7 +55,9 @@ def test_it_starts_with_a_drained_recorder(desk):
     desk.tickrec("down")
     desk.up()
     desk.tickrec("drain", "recorder-4", "--undo")
-    assert [(r["up"], r["draining"]) for r in desk.recorders()] == [(True, False)] * 4
+    # Another gateway may answer, and hears of the undo with the recorders' next reports.
+    wait_until(lambda: [(r["up"], r["draining"]) for r in desk.recorders()] == [(True, False)] * 4,
+               "all four are in use")
 
 
 def test_edits_to_its_settings_are_used_and_kept(desk):
