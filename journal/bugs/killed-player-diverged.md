@@ -15,8 +15,7 @@ sender is found out instead (`src/rerun/interruption.hpp`). The player turns its
 with the sandbox trapping SIGKILL, and a fault signal from another process into SIGTERM. A step's time counts only while the
 process runs or sleeps. A failed system call of the player's own is no crash either. The re-run starts again, and the third time
 it is an error that is never stored. A worker counts at most 30 s between two steps. Gateways take the words that earlier workers
-stored for these cases as no proof, and offer those marks again. Not told apart: a player that is frozen by its cgroup while its
-parent runs on, which looks asleep.
+stored for these cases as no proof, and offer those marks again. [What this missed](player-disturbed-at-its-start.md) was fixed later.
 
 **Cost.** An endless loop on a busy machine is reported after 10 s of processor time, which may be much longer. A game that kills
 itself is said to exit with code 137.

@@ -17,23 +17,27 @@ struct History {
   Exit run(Context& context) const {
     const auto recording = target.open(context);
     const StepRange steps = recording->finished_steps(target.choice);
-    rerun::Replay replay(*recording, steps,
-                         {.player = target.player(), .watch = true, .uses_spare_cores = true});
     Json changes = Json::array();
     rerun::Follower follower(path);
     const rerun::Progress progress = progress_line();
-    for (catch_up(replay);; replay.advance()) {
-      const bool has_changed = follower.has_changed(replay.world(), replay.record());
-      if (has_changed && context.json()) {
-        changes.push_back(follower.json(replay.record()));
-      } else if (has_changed) {
-        Context::progress("");
-        fmt::print("step {}{}: {}\n", replay.step(), replay.record().hash ? "" : " (unverified)",
-                   follower.value() ? follower.value()->text() : "(absent)");
+    Step next = steps.first;  // A new try goes on from here, so that no change is listed twice.
+    rerun::despite_interruptions([&] {
+      rerun::Replay replay(*recording, {next, steps.last},
+                           {.player = target.player(), .watch = true, .uses_spare_cores = true});
+      for (catch_up(replay);; replay.advance()) {
+        const bool has_changed = follower.has_changed(replay.world(), replay.record());
+        if (has_changed && context.json()) {
+          changes.push_back(follower.json(replay.record()));
+        } else if (has_changed) {
+          Context::progress("");
+          fmt::print("step {}{}: {}\n", replay.step(), replay.record().hash ? "" : " (unverified)",
+                     follower.value() ? follower.value()->text() : "(absent)");
+        }
+        progress(replay.step(), steps);
+        if (replay.at_end()) return;
+        next = replay.step() + 1;
       }
-      progress(replay.step(), steps);
-      if (replay.at_end()) break;
-    }
+    });
     Context::progress("");
     if (context.json()) {
       Context::print({{"path", path},

@@ -57,10 +57,13 @@ struct Inspect {
     const auto recording = target.open(context);
     const Step step =
         recording->one_step_of(recording->finished_steps(target.choice), target.choice);
-    rerun::Replay replay(*recording, {step, step},
-                         {.player = target.player(), .watch = true, .play_first_step = true});
-    catch_up(replay);
-    rerun::Sight sight = replay.sight();
+    std::optional<rerun::Replay> replay;
+    rerun::despite_interruptions([&] {
+      catch_up(replay.emplace(
+          *recording, StepRange{step, step},
+          rerun::ReplayOptions{.player = target.player(), .watch = true, .play_first_step = true}));
+    });
+    rerun::Sight sight = replay->sight();
     sight.unfinished = recording->unfinished_step_after(step);
     if (context.json()) {
       Context::print(sight.json(path, limit.value_or(10'000)));

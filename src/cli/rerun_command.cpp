@@ -125,8 +125,9 @@ struct Rerun {
     fmt::print(stderr, "{}", start.notes);
     const auto serving = take_over ? rerun::Serving::kTakeOver : rerun::Serving::kWatch;
     const Step from = trial.patched && start.step == Step(0) ? start.step : trial.steps.first;
-    setenv(room::kResumeVariable, rerun::prepare_resume(recording, trial, from, serving).c_str(),
-           1);
+    const std::string resume_point = rerun::despite_interruptions(
+        [&] { return rerun::prepare_resume(recording, trial, from, serving); });
+    setenv(room::kResumeVariable, resume_point.c_str(), 1);
     if (context.flags().contains("config"))
       setenv("TICKREC_CONFIG", context.settings().file.c_str(), 1);
     fmt::print(stderr, "{} {} in {}, outside the sandbox\n",

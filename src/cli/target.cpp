@@ -75,7 +75,7 @@ rerun::Trial Target::trial(rerun::Recording& recording, const std::string& build
                            const std::string& check_path) const {
   rerun::Trial trial{.steps = recording.steps(choice),
                      .ignored_paths = ignored_paths,
-                     .first_step_is_chosen = choice.from || choice.step,
+                     .first_step_is_chosen = choice.from.has_value(),
                      .jobs = job_count({}),
                      .player = player(),
                      .progress = progress_line()};

@@ -54,6 +54,8 @@ class Child {
   explicit Child(game::Marks marks) : marks_(marks) {}
 
   void serve() {
+    answer_.set_is_ready(true);
+    send_answer();
     for (Order order;;) {
       Channel::Patience for_ever;
       if (!channel_.has_unread()) end_parents_nap();

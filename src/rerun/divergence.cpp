@@ -47,8 +47,10 @@ void compare_with_live(Recording& recording, const PlayerOptions& player, Report
 
 void explain_divergence(Recording& recording, const PlayerOptions& player, Report& report) {
   try {
-    find_exact_step(recording, player, report);
-    compare_with_live(recording, player, report);
+    despite_interruptions([&] {
+      find_exact_step(recording, player, report);
+      compare_with_live(recording, player, report);
+    });
   } catch (const Error& error) {
     log::debug("divergence not explained", "error", error.what());
   }

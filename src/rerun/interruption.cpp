@@ -45,6 +45,24 @@ bool is_asleep(pid_t pid) {
   return true;
 }
 
+// By cgroup v2, which makes it look asleep. One that v1 freezes seems to wait for a disk.
+bool is_frozen(pid_t pid) {
+  constexpr std::string_view kV2 = "0::";
+  std::string group;
+  std::ifstream groups(fmt::format("/proc/{}/cgroup", pid));
+  while (std::getline(groups, group) && !group.starts_with(kV2)) {
+  }
+  if (!groups) return false;
+  // Where it is mounted alone, and where beside v1.
+  for (const char* const mount : {"/sys/fs/cgroup", "/sys/fs/cgroup/unified"}) {
+    std::ifstream events(mount + group.substr(kV2.size()) + "/cgroup.events");
+    for (std::string line; std::getline(events, line);) {
+      if (line == "frozen 1") return true;
+    }
+  }
+  return false;
+}
+
 }  // namespace
 
 void sort_signals_by_sender() {
@@ -74,7 +92,7 @@ os::Duration OwnTime::of(os::Duration waited) {
   const os::Duration used = processor_time_of(pid_);
   const std::optional<os::Duration> before = std::exchange(used_, used);
   if (!before) return {};
-  const bool sleeps = is_asleep(pid_);
+  const bool sleeps = is_asleep(pid_) && !is_frozen(pid_);
   if (pollfd room{output_, POLLOUT}; sleeps && output_ >= 0 && poll(&room, 1, 0) == 0) return {};
   const os::Duration own = sleeps ? waited : std::clamp(used - *before, {}, waited);
   held_ = own > os::Duration() ? os::Duration() : held_ + waited;

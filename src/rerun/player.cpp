@@ -95,6 +95,7 @@ void Player::start(int world_fd, const Player* original) {
   }
   std::signal(SIGCHLD, SIG_DFL);  // If that were ignored, nothing would say how the child ended.
   process_.emplace(child);
+  is_ready_ = false;
   if (options_.sandboxed) thread_limit_.emplace(std::move(own_threads), pid());
   if (options_.in_background) setpriority(PRIO_PROCESS, pid(), kBackgroundNiceness);
 }
@@ -140,7 +141,11 @@ Answer Player::receive_within(os::Duration timeout) {
     patience.peer.emplace(pid(), kLongestHold, options_.show_output ? STDERR_FILENO : -1);
   }
   Answer answer;
-  while (channel_->receive(answer, patience), answer.has_wanted_chunk()) {
+  while (channel_->receive(answer, patience), answer.has_wanted_chunk() || answer.is_ready()) {
+    if (answer.is_ready()) {
+      is_ready_ = true;
+      continue;
+    }
     if (!supply_) throw Channel::Closed();
     const bool has_all = supply_(answer.wanted_chunk());
     if (::send(signals_.get(), &has_all, 1, MSG_DONTWAIT | MSG_NOSIGNAL) != 1)
@@ -166,6 +171,7 @@ std::string Player::how_it_ended() {
   }
   const ProcessEnd end = process_->wait();
   if (is_from_outside(end)) throw Interrupted(end.describe() + " from outside");
+  if (!is_ready_) throw Interrupted(end.describe() + " before it had loaded the game");
   return end.describe();
 }
 

@@ -89,6 +89,7 @@ class Player {
   Fd signals_;
   std::optional<ThreadLimit> thread_limit_;
   std::optional<Process> process_;
+  bool is_ready_ = false;  // Until then the process runs no game.
 };
 
 }  // namespace tickrec::rerun

@@ -32,6 +32,14 @@ def test_a_late_mark_is_inconclusive_unless_its_steps_were_chosen(shop):
     shop.tickrec("batch", shop.folder / "late.tickrec", "--build", patch)
 
 
+def test_one_step_does_not_say_where_the_patch_takes_over(shop):
+    original, patch = shop.build_all(BOSS, edited(BOSS, "500", "900"))
+    rerun = ["rerun", shop.play(original, 37000), "--build", patch]
+    assert shop.json(*rerun, "--step", 900, code=DIFFERS)["first_difference"]["step"] == 200
+    assert "--from 36899" in shop.json(*rerun, "--step", 36900, code=INCONCLUSIVE)["advice"]
+    shop.tickrec(*rerun, "--step", 36900, "--from", 36899)
+
+
 @pytest.mark.parametrize("seconds", [2, 4])
 def test_a_slow_step_before_the_window_hides_no_hang(shop, seconds):
     game = world("volatile int loads = 1;", f"if (n == 100) {{ sleep({seconds}); /* more */ }}",

@@ -1,13 +1,16 @@
 """A kill or a pause from outside is never a verdict on the game."""
+import contextlib
 import os
+import shutil
 import signal
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
 import pytest
 
-from harness import BIN, COULD_NOT_RUN, DIFFERS, PATIENCE_S, Program, wait_until
+from harness import BIN, COULD_NOT_RUN, DIFFERS, PATIENCE_S, Program, run, wait_until
 from test_api import Client
 from workshop import Workshop, edited, mark_in, world
 
@@ -40,9 +43,9 @@ def writing_players(parent):
     return [int(pid) for path in lists for pid in path.read_text().split() if is_writing(pid)]
 
 
-def rerun_and_disturb(shop, numbers, *arguments):
+def rerun_and_disturb(shop, numbers, *arguments, command="rerun"):
     """Sends each signal to a new player that is in step 50. Returns the code and the output."""
-    words = [BIN / "tickrec", "rerun", *arguments, "--game-output", "--step-timeout", "1min"]
+    words = [BIN / "tickrec", command, *arguments, "--game-output", "--step-timeout", "1min"]
     with subprocess.Popen(words, env=shop.env, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
                           text=True) as rerun:
         try:
@@ -68,6 +71,56 @@ def test_a_rerun_whose_player_is_disturbed_starts_again(shop, talker, number):
 def test_a_player_that_is_killed_every_time_is_an_error(shop, talker):
     code, output = rerun_and_disturb(shop, 3 * [signal.SIGKILL], talker[1])
     assert code == COULD_NOT_RUN and "from outside" in output
+
+
+@pytest.mark.parametrize("command, flags", [
+    ("history", ["steps"]), ("inspect", ["steps", "--step", "60"])])
+def test_a_view_of_the_world_outlasts_a_kill(shop, talker, command, flags):
+    undisturbed = shop.tickrec(command, talker[1], *flags).stdout
+    assert rerun_and_disturb(shop, [signal.SIGKILL], talker[1], *flags,
+                             command=command) == (0, undisturbed)
+
+
+def test_a_signal_before_the_game_is_loaded_is_not_its_crash(shop, talker):
+    strace = ["strace", "-f", "-o", shop.new_folder() / "calls", "-e", "trace=prctl"]
+    if shutil.which("strace") is None or run(*strace, "true", env=None, code=None).returncode != 0:
+        pytest.skip("strace cannot run here")
+    # A player names itself before it has a handler for any signal.
+    done = run(*strace, "-e", "inject=prctl:signal=SIGABRT:when=1", BIN / "tickrec", "rerun",
+               talker[1], env=shop.env, code=COULD_NOT_RUN)
+    assert "before it had loaded the game. That says nothing of the game" in done.stderr
+
+
+@pytest.fixture
+def cgroup():
+    """A new one, of version 2."""
+    try:
+        mount = next(path for path in (Path("/sys/fs/cgroup"), Path("/sys/fs/cgroup/unified"))
+                     if (path / "cgroup.controllers").exists())
+        own = Path("/proc/self/cgroup").read_text().partition("0::/")[2].strip()
+        folder = Path(tempfile.mkdtemp(prefix="tickrec-test-", dir=mount / own))
+    except (StopIteration, OSError):
+        pytest.skip("no cgroup can be made here")
+    yield folder
+    wait_until(lambda: "populated 0" in (folder / "cgroup.events").read_text(), "it is empty")
+    folder.rmdir()
+
+
+def test_a_player_that_its_cgroup_freezes_has_not_hung(shop, talker, cgroup):
+    with subprocess.Popen([BIN / "tickrec", "rerun", talker[1], "--game-output", "--step-timeout",
+                           "2s"], env=shop.env, stdout=subprocess.PIPE,
+                          stderr=subprocess.PIPE) as rerun:
+        try:
+            player, = wait_until(lambda: writing_players(rerun), "a player waits")
+            (cgroup / "cgroup.procs").write_text(str(player))
+            (cgroup / "cgroup.freeze").write_text("1")
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                rerun.communicate(timeout=4)
+            (cgroup / "cgroup.freeze").write_text("0")
+            rerun.communicate(timeout=PATIENCE_S)
+        finally:
+            rerun.kill()
+    assert rerun.returncode == 0
 
 
 def test_a_game_that_waits_for_its_output_to_be_read_has_not_hung(shop, talker):

@@ -1,4 +1,6 @@
 """A proof's other plays pass, fail or say nothing, and each is one that a room could have had."""
+import re
+
 import pytest
 
 from workshop import BACKEND, CUSTOM, INPUT, JOIN, LEAVE, Workshop, edited, world
@@ -241,6 +243,14 @@ def test_a_patch_that_cures_the_bug_only_for_so_many_hits_is_not_proved(shop):
     proof = proof_of(shop, SHIELD, ("? -5 :", "? (hits < 1000 ? 0 : -5) :"), 900, SHIELD_BUG,
                      *shop.check(NO_HEALING))
     assert proof["verdict"] != "proved"
+
+
+def test_a_proof_says_how_rare_a_failure_it_could_miss(shop):
+    def steps_tested(condition):
+        proof = proof_of(shop, SHIELD, ("? -5 :", "? 0 :"), 900, SHIELD_BUG,
+                         *shop.check(f"if {condition} then {NO_HEALING} end"))
+        return int(re.search(r"rarer than once in (\d+) tested steps", proof["explanation"])[1])
+    assert steps_tested("true") > steps_tested("step.number < 1000") > 48
 
 
 @pytest.mark.xfail(strict=True, reason="a patch that makes the bug far rarer is proved")

@@ -96,7 +96,8 @@ Moment moment_at(rerun::Recording& recording, Step step, const rerun::PlayerOpti
   if (recording.mark() != nullptr && recording.mark()->client() != 0)
     matcher.include(recording.mark()->client());
   try {
-    const Bytes packed = messages_of(recording, step, player);
+    const Bytes packed =
+        rerun::despite_interruptions([&] { return messages_of(recording, step, player); });
     std::vector<SentMessage> messages;
     for (const game::Message& message : game::unpack_messages(packed))
       messages.push_back({message.client, message.data});

@@ -333,6 +333,7 @@ OtherPlays play_rounds(Plays& plays, Step first, Search search) {
         found.failure = {patched, std::move(result.play), first};
         return found;
       }
+      found.steps += patched.steps_passed;
       if (patched.kind == kCutShort) ++found.cut_short;
       if (patched.kind != kFinished) continue;
       ++found.finished;
@@ -351,6 +352,7 @@ void play_last_round(Plays& plays, Step first, OtherPlays& found) {
   std::vector<Result> results = plays.last_round();
   if (const Ending& recorded = results.front().patched; recorded.kind == kCutShort)
     found.cut_short_too_soon = fmt::format("{}, in step {}", recorded.how, recorded.step);
+  for (const Result& result : results) found.steps += result.patched.steps_passed;
   const auto long_plays = std::span(results).subspan(1, kLongPlays);
   if (std::ranges::all_of(long_plays,
                           [](const Result& one) { return one.patched.kind == kCutShort; })) {

@@ -18,6 +18,7 @@ struct OtherPlays {
   size_t begun = 0;
   size_t finished = 0;  // By the patch.
   size_t count = 0;     // Those of them in which it was put to the test, and passed.
+  uint64_t steps = 0;   // That the patch has passed, in these plays and in those that follow.
   // These show nothing, since they wanted what the live room did not read. In any others, both
   // builds stopped.
   size_t cut_short = 0;

@@ -67,10 +67,13 @@ Ending play_steps(Replay& replay, const Contender& build, const Play& play, Chec
         if (auto failure = test(*check, sight, play.where)) return *std::move(failure);
         if (check->result().exercised > 0) ending.last_tested = check->result().last_exercised;
       }
+      if (ending.last_tested == ending.step && ending.step != play.records.front().step)
+        ++ending.steps_passed;
       if (replay.at_end()) return ending;
     }
   } catch (const Unrecorded& unrecorded) {
-    return {kCutShort, ending.step + 1, unrecorded.what_it_does(), ending.last_tested};
+    return {kCutShort, ending.step + 1, unrecorded.what_it_does(), ending.last_tested,
+            ending.steps_passed};
   } catch (const Stopped& stopped) {
     return {kStopped, stopped.stop().step, fmt::format("{} {}", stopped.stop().how, play.where)};
   }

@@ -37,6 +37,7 @@ struct Ending {
   Step step;                        // In which it ended.
   std::string how;                  // For the last four. Completes "the patch ...".
   std::optional<Step> last_tested;  // The last step that it passed. Nothing if no check applied.
+  uint64_t steps_passed = 0;  // After its first. If it has a check, those in which that applied.
 
   bool is_failure() const { return kind >= Kind::kStopped; }
 };

@@ -148,6 +148,8 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
   const std::string escapes =
       fmt::format("{} other plays, of which the original fails {}, at {} different steps",
                   plays.count, plays.escapes, plays.escaped_steps);
+  const std::string limit = fmt::format(
+      "A failure that is rarer than once in {} tested steps is not ruled out.", plays.steps);
   if (!is_exercised && !plays.exclude_luck()) {
     report.proof = {kNeverExercised,
                     "the check is never exercised on the patch, which is not a pass."};
@@ -167,8 +169,8 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
     report.proof = {
         kProved,
         fmt::format("in these steps the patch changes nothing before step {}, in which the "
-                    "original fails. It passes there, and in {} other plays.",
-                    failure, plays.count)};
+                    "original fails. It passes there, and in {} other plays. {}",
+                    failure, plays.count, limit)};
   } else if (!plays.exclude_luck()) {
     report.proof = may_have_steered(
         report, fmt::format("It passes {}, which is too few to exclude luck.", escapes));
@@ -178,8 +180,8 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
                                     "takes over just before the failure, so it "
                                     "may only make the bug rarer.");
   } else {
-    report.proof = {kProved,
-                    fmt::format("the patch passes where the original fails, and in {}.", escapes)};
+    report.proof = {kProved, fmt::format("the patch passes where the original fails, and in {}. {}",
+                                         escapes, limit)};
   }
   return {std::move(report), plays.failure.has_value(), plays.passes_from_step_0 == false,
           plays.failure};
