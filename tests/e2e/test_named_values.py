@@ -96,7 +96,6 @@ def test_a_check_reads_a_value_as_the_game_does(shop, wrapped, condition):
     assert shop.json("find", wrapped, *check, code=CHECK_FAILED)["step"] == 70
 
 
-@pytest.mark.xfail(strict=True, reason="virtual bases and some heap arrays are not shown whole")
 @pytest.mark.parametrize("path", ["boss", "parts", "shared", "few"])
 def test_inspect_shows_all_of_a_value(shop, wrapped, path):
     before, after = (shop.json("inspect", wrapped, path, "--step", step) for step in (69, 70))

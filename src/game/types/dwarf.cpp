@@ -7,10 +7,10 @@ namespace {
 
 // A variable's, if it is one expression.
 struct Location {
-  explicit Location(Dwarf_Die variable) {
+  explicit Location(Dwarf_Die entry, unsigned which = DW_AT_location) {
     Dwarf_Op* first = nullptr;
     size_t count = 0;
-    if (dwarf_attr(&variable, DW_AT_location, &attribute) != nullptr &&
+    if (dwarf_attr(&entry, which, &attribute) != nullptr &&
         dwarf_whatform(&attribute) == DW_FORM_exprloc &&
         dwarf_getlocation(&attribute, &first, &count) == 0)
       operations = {first, count};
@@ -30,6 +30,13 @@ struct Location {
   Dwarf_Attribute attribute{};
   std::span<Dwarf_Op> operations;
 };
+
+std::optional<uint64_t> constant_of(const Dwarf_Op& operation) {
+  if (operation.atom >= DW_OP_lit0 && operation.atom <= DW_OP_lit31)
+    return operation.atom - DW_OP_lit0;
+  if (operation.atom >= DW_OP_const1u && operation.atom <= DW_OP_consts) return operation.number;
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -96,6 +103,16 @@ Dwarf_Addr address_of(Dwarf_Die die) {
 }
 
 // Its location is: address, deref_size 1, difference, mul, first value, plus, stack_value.
+std::optional<uint64_t> vtable_slot_of(Dwarf_Die virtual_base) {
+  // The object's address, plus the word that lies so far below where its vtable pointer points.
+  constexpr size_t kOperations = 6, kDistance = 2;
+  const Location location(virtual_base, DW_AT_data_member_location);
+  if (location.operations.size() != kOperations ||
+      location.operations[kDistance + 1].atom != DW_OP_minus)
+    return std::nullopt;
+  return constant_of(location.operations[kDistance]);
+}
+
 std::optional<Flag> flag_of(Dwarf_Die variable) {
   const Location location(variable);
   if (location.operations.size() < 2 || location.operations[1].atom != DW_OP_deref_size ||
@@ -105,10 +122,8 @@ std::optional<Flag> flag_of(Dwarf_Die variable) {
   for (const uint64_t is_set : {0, 1}) {
     std::vector<uint64_t> stack{is_set};
     for (const Dwarf_Op& next : location.operations.subspan(2, location.operations.size() - 3)) {
-      if (next.atom >= DW_OP_lit0 && next.atom <= DW_OP_lit31) {
-        stack.push_back(next.atom - DW_OP_lit0);
-      } else if (next.atom >= DW_OP_const1u && next.atom <= DW_OP_consts) {
-        stack.push_back(next.number);
+      if (const std::optional<uint64_t> constant = constant_of(next)) {
+        stack.push_back(*constant);
       } else if (next.atom == DW_OP_not) {
         stack.back() = ~stack.back();
       } else if ((next.atom == DW_OP_mul || next.atom == DW_OP_plus) && stack.size() > 1) {

@@ -31,6 +31,8 @@ bool has_const_type(Dwarf_Die die);
 bool is_record(int tag);
 // Of a variable or a function. Zero if it has no fixed address.
 Dwarf_Addr address_of(Dwarf_Die die);
+// How far below a vtable's functions it keeps the way to that base.
+std::optional<uint64_t> vtable_slot_of(Dwarf_Die virtual_base);
 // Clang keeps an integer that only ever has two values as a flag.
 struct Flag {
   Dwarf_Addr address;

@@ -27,6 +27,7 @@ class Possible {
     for (const Field& field : type->fields) {
       if (field.name.empty() || type->kind == Kind::kVariant) add(field.type);
     }
+    for (const VirtualBase& base : type->virtual_bases) add(base.type);
     if (type->is_pointer() && type->element != nullptr) add_extensions(type->element);
   }
 
@@ -34,6 +35,7 @@ class Possible {
   void add_extensions(const Type* base) {
     for (const auto& [name, other] : types_.records()) {
       if (std::ranges::count(other->bases, base, &Field::type) > 0 ||
+          std::ranges::count(other->virtual_bases, base, &VirtualBase::type) > 0 ||
           (other->kind == Kind::kStruct && !other->fields.empty() &&
            other->fields.front().type == base)) {
         add(other);
@@ -50,6 +52,12 @@ class Possible {
 
 bool is_list(const Type* type) {
   return type->is_container() || type->kind == Kind::kArray || type->kind == Kind::kBits;
+}
+
+bool is_virtual_base(const Type* base, const std::vector<const Type*>& of_any) {
+  return std::ranges::any_of(of_any, [&](const Type* type) {
+    return std::ranges::count(type->virtual_bases, base, &VirtualBase::type) > 0;
+  });
 }
 
 }  // namespace
@@ -76,10 +84,15 @@ void check_fields(const Program& program, const Type& start, bool is_root,
         names.push_back(printable(name));
     };
     for (const Type* type : types) {
-      if (part.is_index() && (is_list(type) || type->kind == Kind::kPointer))
+      if (part.is_index() &&
+          (is_list(type) || type->kind == Kind::kPointer || type->points_to_array))
         possible->add(type->kind == Kind::kBits ? &kBit : type->element);
       if (part.is_index() || type->kind == Kind::kVariant) continue;
-      for (const Field& field : type->fields) offer(field.name, field.type);
+      for (const Field& field : type->fields) {
+        offer(field.name, field.type);
+        if (part.name == field.declarer + "::" + field.name && is_virtual_base(type, types))
+          possible->add(field.type);
+      }
     }
     if (is_root && &part == parts.data() && !part.is_index()) {
       for (const auto& [name, symbol] : program.named_globals()) {

@@ -104,6 +104,7 @@ bool TypeReader::fill_standard(Type& type, Dwarf_Die entry) {
   type.kind = kind;
   if (type.is_pointer()) {
     if (is_of_arrays && kind == Kind::kOwner) type.kind = Kind::kPointer;
+    type.points_to_array = is_of_arrays;
     point_to(type, is_of_arrays ? *first : parameters.front());
     return true;
   }

@@ -65,6 +65,13 @@ struct Field {
   }
 };
 
+// Where it lies depends on the class of the whole object, so a vtable says that.
+struct VirtualBase {
+  const Type* type = nullptr;
+  uint64_t from = 0;  // The offset of the pointer to that vtable, from which the way is counted.
+  uint64_t slot = 0;  // See dwarf::vtable_slot_of().
+};
+
 // A type of a game's, from its debug information or its schema.
 struct Type {
   Kind kind = Kind::kOpaque;
@@ -74,6 +81,7 @@ struct Type {
   const Type* element = nullptr;
   std::vector<Field> fields;                                 // Those of its base classes too.
   std::vector<Field> bases;                                  // Direct or not.
+  std::vector<VirtualBase> virtual_bases;                    // Its own, and those of its `bases`.
   std::vector<std::pair<std::string, int64_t>> enumerators;  // As they are declared.
 
   uint8_t bit_count = 0;  // Of a bit-field, whose `size` is the bytes that it touches.
@@ -86,11 +94,12 @@ struct Type {
   bool is_partial = false;      // Its padding may be members that its description leaves out.
   bool has_destructor = false;  // Or a copy constructor, of the game's own.
   bool points_to_const = false;
-  bool is_pool = false;        // An array that the game declares as raw memory: see Matches.
-  std::string ordering;        // The comparator of a map or a set, or a hash table's hasher.
-  uint64_t own_ordering = 0;   // Its entry of debug information, if it runs the game's code.
-  uint64_t place_in_node = 0;  // Of a container's element. Zero if it follows from its alignment.
-  uint64_t construct = 0;      // The address of tickrec_type::construct.
+  bool points_to_array = false;  // A smart pointer that is declared so.
+  bool is_pool = false;          // An array that the game declares as raw memory: see Matches.
+  std::string ordering;          // The comparator of a map or a set, or a hash table's hasher.
+  uint64_t own_ordering = 0;     // Its entry of debug information, if it runs the game's code.
+  uint64_t place_in_node = 0;    // Of a container's element. Zero if it follows from its alignment.
+  uint64_t construct = 0;        // The address of tickrec_type::construct.
 
   const Field* field(std::string_view field_name) const;
   const std::string* enumerator_name(int64_t value) const;

@@ -192,10 +192,14 @@ void TypeReader::fill_record(Type& type, Dwarf_Die entry) {
   while (type.size % type.alignment != 0) type.alignment /= 2;
 }
 
-// False if its place or its type is unknown, as a virtual base's place is.
+// False if its type is unknown or it has no fixed place, as a virtual base has not.
 bool TypeReader::add_member(Type& record, Dwarf_Die member) {
   const Type* type = read_type_of(member);
-  if (type == nullptr || type->kind >= Kind::kCode || has(member, DW_AT_virtuality)) return false;
+  if (type == nullptr || type->kind >= Kind::kCode) return false;
+  if (has(member, DW_AT_virtuality)) {
+    if (const auto slot = vtable_slot_of(member)) record.virtual_bases.push_back({type, 0, *slot});
+    return false;
+  }
   uint64_t offset = number_of(member, DW_AT_data_member_location);
   record.alignment = std::max(
       {record.alignment, type->alignment, std::bit_floor(number_of(member, DW_AT_alignment))});
@@ -227,6 +231,8 @@ bool TypeReader::add_member(Type& record, Dwarf_Die member) {
   if (is_base) record.bases.push_back({"", offset, type});
   for (const Field& base : type->bases)
     record.bases.push_back({"", offset + base.offset, base.type});
+  for (const VirtualBase& base : type->virtual_bases)
+    record.virtual_bases.push_back({base.type, offset + base.from, base.slot});
   for (const Field& field : type->fields)
     add_field(record, {field.name, offset + field.offset, field.type, field.declarer});
   record.is_polymorphic = record.is_polymorphic || type->is_polymorphic;

@@ -13,6 +13,8 @@ constexpr uint64_t kOffsetToTopBytes = 16;
 constexpr uint64_t kFarthestLinkOffset = 4096;
 
 constexpr uint64_t kElementsTried = 16;
+// After a pointer to a vtable and the two counts of a shared array's owners.
+constexpr uint64_t kLengthAmongCounts = 16;
 
 bool embeds(const Type& holder, const Type& member, uint64_t offset) {
   const auto is_there = [&](const Field& part) {
@@ -109,6 +111,50 @@ const std::vector<const Type*>& TypedWorld::holders_of(const Type& member, uint6
     }
   }
   return known->second;
+}
+
+std::optional<Run> TypedWorld::counted_array(const Type& pointer, uint64_t address) {
+  constexpr uint64_t kWord = sizeof(uint64_t);
+  const Type& element = *pointer.element;
+  const uint64_t first = pointer_at(*this, pointer, address);
+  if (const uint64_t counts = pointer.kind == Kind::kShared ? read(address + kWord) : 0;
+      counts > first && has(counts, kLengthAmongCounts + kWord) && blocks_.at(first)) {
+    const elf::Symbol* vtable = program().file().symbol_at(read(counts));
+    const uint64_t count = read(counts + kLengthAmongCounts);
+    if (vtable != nullptr && vtable->name.starts_with("_ZTVSt17_Sp_counted_array") &&
+        count <= (counts - first) / element.size && counts < blocks_.at(first)->end())
+      return Run{&element, first, count};
+  }
+  if (is_trivial(element)) return std::nullopt;
+  const uint64_t header = std::max(kWord, element.alignment);
+  const std::optional<Block> block = blocks_.at(first - header);
+  const uint64_t count = block ? read(first - kWord) : 0;
+  if (count == 0 || count > block->size || !block->is_for(header + count * element.size))
+    return std::nullopt;
+  const Run run{&element, first, count};
+  return is_zeroes(bytes(run.end(), block->end() - run.end())) ? std::optional(run) : std::nullopt;
+}
+
+bool TypedWorld::may_be_a_member(const Type& type, uint64_t address) {
+  const std::optional<Block> block = blocks_.target_of(address);
+  return block &&
+         std::ranges::any_of(holders_of(type, address - block->payload),
+                             [&](const Type* holder) { return block->is_for(holder->size); });
+}
+
+std::vector<Run> TypedWorld::virtual_bases_of(const Type& type, uint64_t address) const {
+  std::vector<Run> found;
+  const auto add_those_of = [&](Run derived) {
+    for (const VirtualBase& base : derived.type->virtual_bases) {
+      const uint64_t slot = read(derived.address + base.from) - base.slot;
+      if (!program().holds(slot)) continue;
+      const Run run{base.type, derived.address + base.from + read(slot)};
+      if (std::ranges::count(found, run.type, &Run::type) == 0) found.push_back(run);
+    }
+  };
+  add_those_of({&type, address});
+  for (size_t done = 0; done < found.size();) add_those_of(found[done++]);
+  return found;
 }
 
 bool TypedWorld::holds_several(const Block& block, const Type& type) const {

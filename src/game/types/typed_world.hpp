@@ -36,6 +36,13 @@ class TypedWorld : public WorldView {
   // of them, or the one struct that has such a member there and fills the block. Nothing if none of
   // those would account for the block, or several would.
   std::optional<Run> contents_of(const Block& block, const Type& type, uint64_t address);
+  // The array that a pointer starts, if its length is kept: before it by `new T[n]` of a type that
+  // has a destructor, or after it by make_shared.
+  std::optional<Run> counted_array(const Type& pointer, uint64_t address);
+  // Whether a struct that has such a member there would fill its block.
+  bool may_be_a_member(const Type& type, uint64_t address);
+  // Those of a value, however deep, each once. None if it has not been constructed.
+  std::vector<Run> virtual_bases_of(const Type& type, uint64_t address) const;
   // Whether a block of such values has more than one, as far as its size or its bytes show.
   bool holds_several(const Block& block, const Type& type) const;
 

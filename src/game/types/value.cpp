@@ -88,7 +88,7 @@ bool Value::look_inside() {
     if (type.element->kind == Kind::kLuaState && lua::Reader(world).is_state(target)) {
       type_ = &kLuaValue;
       lua_ = lua::Reader(world).globals(target);
-    } else if (form() == Form::kPointer &&
+    } else if (form() == Form::kPointer && !type.points_to_array &&
                (type.kind == Kind::kOwner || type.kind == Kind::kShared)) {
       held = type.element->is_polymorphic ? world.object_at(target) : std::nullopt;
       if (!held) held = {type.element, target};
@@ -134,7 +134,7 @@ Value::Form Value::form() const {
              : Form::kScalar;
 }
 
-Value Value::target() const {
+Value Value::first_target() const {
   TypedWorld& world = shared_->world;
   const uint64_t target = pointer_at(world, *type_, address_);
   const Type* element = type_->element;
@@ -143,16 +143,51 @@ Value Value::target() const {
     return part(*object->type, object->address);
   const std::optional<Block> block = world.blocks().at(target);
   const std::optional<Run> run = block ? world.contents_of(*block, *element, target) : std::nullopt;
-  if (!run || block->is_for(run->type->size)) return part(run ? *run->type : *element, target);
-  Value list = part(shared_->arrays.emplace_back(Type{
-                        .kind = Kind::kArray, .size = run->end() - target, .element = element}),
-                    target);
-  const auto could_end_at = [&](uint64_t count) {
-    const uint64_t bytes = count * element->size;
-    return block->is_for(bytes) && is_zeroes(world.bytes(target + bytes, element->size));
+  return part(run && !type_->points_to_array ? *run->type : *element, target);
+}
+
+std::optional<Value> Value::array_started() const {
+  TypedWorld& world = shared_->world;
+  const uint64_t target = pointer_at(world, *type_, address_);
+  const Type* element = type_->element;
+  if (element == nullptr) return std::nullopt;
+  if (const auto object = element->is_polymorphic ? world.object_at(target) : std::nullopt;
+      object && !is_same_type(*object->type, *element))
+    return std::nullopt;
+  const auto list_of = [&](uint64_t count) {
+    return part(shared_->arrays.emplace_back(
+                    Type{.kind = Kind::kArray, .size = count * element->size, .element = element}),
+                target);
   };
-  while (could_end_at(run->count - list.spare_elements_ - 1)) ++list.spare_elements_;
+  // A struct may start with a small number too.
+  if (const std::optional<Run> run = world.counted_array(*type_, address_);
+      run && (type_->points_to_array || !world.may_be_a_member(*element, target) || leads_first()))
+    return list_of(run->count);
+  const std::optional<Block> block = world.blocks().at(target);
+  if (!block) return std::nullopt;
+  const uint64_t count = block->size / element->size;
+  if (!type_->points_to_array) {
+    const std::optional<Run> run = world.contents_of(*block, *element, target);
+    if (!run || run->type != element || count < 2 || !world.holds_several(*block, *element))
+      return std::nullopt;
+    // It may be a small struct's first member, or one object of a pool. That has another name.
+    if ((block->is_for(element->size) || element->is_polymorphic) && !leads_first())
+      return std::nullopt;
+  }
+  if (count == 0) return std::nullopt;
+  Value list = list_of(count);
+  const auto could_end_at = [&](uint64_t length) {
+    const uint64_t bytes = length * element->size;
+    return length > 0 && block->is_for(bytes) &&
+           is_zeroes(world.bytes(target + bytes, element->size));
+  };
+  while (could_end_at(count - list.spare_elements_ - 1)) ++list.spare_elements_;
   return list;
+}
+
+Value Value::target() const {
+  std::optional<Value> array = array_started();
+  return array ? *std::move(array) : first_target();
 }
 
 uint64_t Value::spare_elements() const {
@@ -212,12 +247,26 @@ std::vector<Value::Named> Value::globals(std::optional<std::string_view> wanted)
   return found;
 }
 
-std::optional<Value> Value::field(std::string_view name) const {
-  if (form() == Form::kPointer) {
-    const Value whole = target();
-    return (whole.form() == Form::kList && !is_list(*type_->element) ? *whole.element(0) : whole)
-        .field(name);
+// One whose name is taken is like "Unit::hp".
+std::vector<Value::Named> Value::fields_of_virtual_bases() const {
+  std::vector<Named> named;
+  for (const Run& base : shared_->world.virtual_bases_of(*type_, address_)) {
+    for (const Field& field : base.type->fields) {
+      if (!is_shown(field)) continue;
+      const Value member = part(*field.type, base.address + field.offset);
+      for (auto& [name, value] :
+           field.name.empty() ? member.fields() : std::vector<Named>{{field.name, member}}) {
+        const bool is_taken =
+            type_->field(name) != nullptr || std::ranges::count(named, name, &Named::first) > 0;
+        named.emplace_back(is_taken ? field.declarer + "::" + name : name, std::move(value));
+      }
+    }
   }
+  return named;
+}
+
+std::optional<Value> Value::field(std::string_view name) const {
+  if (form() == Form::kPointer) return first_target().field(name);
   if (form() == Form::kTable) {
     const lua::Reader reader(shared_->world);
     // As the script reads it: an object inherits from its metatable's __index.
@@ -234,6 +283,9 @@ std::optional<Value> Value::field(std::string_view name) const {
     if (field.name == name) return part(*field.type, address_ + field.offset);
     if (!field.name.empty()) continue;
     if (auto member = part(*field.type, address_ + field.offset).field(name)) return member;
+  }
+  for (const auto& [its_name, value] : fields_of_virtual_bases()) {
+    if (its_name == name) return value;
   }
   const std::vector<Named> global = is_root_ ? globals(name) : std::vector<Named>();
   return global.empty() ? std::nullopt : std::optional(global.front().second);
@@ -272,6 +324,7 @@ std::vector<Value::Named> Value::fields() const {
       named.emplace_back(field.name, member);
     }
   }
+  std::ranges::move(fields_of_virtual_bases(), std::back_inserter(named));
   if (is_root_) std::ranges::move(globals(std::nullopt), std::back_inserter(named));
   return named;
 }

@@ -40,6 +40,8 @@ class Value {
   Scalar scalar() const;
   // For kPointer. If it starts an array, that is a list of as many as its block has room for.
   Value target() const;
+  // For kPointer: the one value that is there, which may be the first of an array.
+  Value first_target() const;
   // For kPointer: whether its target has no path but by way of this pointer, or none so short.
   bool leads_first() const;
 
@@ -83,6 +85,8 @@ class Value {
   Value part(const Type& type, uint64_t address) const { return {shared_, type, address}; }
   Value part(lua::Value value) const;
   bool look_inside();
+  std::optional<Value> array_started() const;
+  std::vector<Named> fields_of_virtual_bases() const;
   TypedWorld& world() const;
   const Elements& elements() const;
   std::vector<Named> globals(std::optional<std::string_view> wanted) const;

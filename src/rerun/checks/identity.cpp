@@ -19,12 +19,8 @@ bool has_base(const Value& derived, const Value& base) {
 
 Value object_of(const Value& value) {
   if (value.form() != Value::Form::kPointer) return value;
-  const types::Type* const element = value.type().element;
-  Value target = value.target();
-  const bool starts_an_array = target.form() == Value::Form::kList &&
-                               target.type().element == element &&
-                               element->kind == types::Kind::kStruct;
-  return starts_an_array ? target.element(0).value_or(target) : target;
+  const Value first = value.first_target();
+  return first.form() == Value::Form::kList ? value.target() : first;
 }
 
 uint64_t identity_of(const Value& object) {

@@ -52,7 +52,7 @@ struct PushScalar {
 
 void push_part(lua_State* lua, const Value& value, lua_Integer step) {
   const bool is_pointer = value.form() == Value::Form::kPointer;
-  // A pointer to a number stays one, since it may start a short array.
+  // A pointer to a number stays one, since it may start an array.
   const Value target = object_of(value);
   const Value& object =
       target.form() == Value::Form::kScalar || target.form() == Value::Form::kPointer ? value
@@ -125,7 +125,7 @@ std::optional<Value> scalar_behind(Value value) {
        ++links) {
     const types::Type* const element = value.type().element;
     if (element == nullptr || element->kind == types::Kind::kStruct) break;
-    value = value.target();
+    value = value.first_target();
   }
   return value.form() == Value::Form::kScalar ? std::optional(value) : std::nullopt;
 }
