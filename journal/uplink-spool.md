@@ -62,4 +62,4 @@ through a crash, and the audit because it kills uplinks after a press has been m
 | A shared area of its own for the first world | A new layout for the link, for the same memory as the tray |
 | **Leave the tray full until the base is spooled** | No later checkpoint until then. But one thread does both, so none was made while a base was packed anyway |
 
-Afterwards none of 24 failed. A base that follows a gap can still be lost in the same way, which lengthens that gap by the time that the uplink is down.
+Afterwards none of 24 failed. A base that follows a gap [is kept in the same way](bugs/crash-loses-base-after-gap.md).

@@ -34,7 +34,8 @@ Checkpointer::Checkpointer(LiveSession& session, History& history)
 
 void Checkpointer::poll() {
   if (packing_base_) return;
-  if (history_.latest(format::Piece::BASE) != nullptr) session_.room.confirm_base();
+  if (const Entry* base = history_.latest(format::Piece::BASE))
+    session_.room.confirm_base(base->steps().first);
   const std::optional<Step> step = base_due();
   if (!step) return;
   packing_base_ = true;

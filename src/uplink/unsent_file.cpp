@@ -84,7 +84,7 @@ class EndedRoom final : public shared_memory::RoomFeed {
   void answer(const MarkId& /*mark*/, const shared_memory::Answer& /*answer*/) override {}
   bool hears_answers() const override { return false; }
   std::vector<Step> checkpoints() const override { return {}; }
-  void confirm_base() override {}
+  void confirm_base(Step /*step*/) override {}
   void want_checkpoint() override {}
   os::Task<format::Packed> pack(format::Piece::Kind /*kind*/, Step /*step*/,
                                 std::optional<format::Piece> /*earlier*/,

@@ -71,7 +71,7 @@ class FakeRoom::Feed : public shared_memory::RoomFeed {
     }
     return steps;
   }
-  void confirm_base() override { room_.base_confirmed = true; }
+  void confirm_base(Step /*step*/) override { room_.base_confirmed = true; }
   void want_checkpoint() override { room_.extra_checkpoints_.insert(room_.step() + 1); }
 
   os::Task<format::Packed> pack(format::Piece::Kind kind, Step step,

@@ -70,6 +70,7 @@ void StepRecording::before_step(Step step, BytesView actions) {
   game_began_ = capture::thread_cpu_time();
   added_ = std::exchange(caught_up_in_, {}) + (game_began_ - began);
   capture_.begin_step(added_);
+  link_.on_begun(step);
   if (!mark_allowance_) return;
   if (!capture_.needs_marks()) return mark_allowance_->skip_step();
   mark_allowance_->begin_step(added_);

@@ -57,8 +57,8 @@ std::vector<Step> Checkpointer::steps() const {
   return steps;
 }
 
-void Checkpointer::confirm_base() {
-  if (!base_confirmed_.exchange(true)) shared_.checkpoint_wanted.ring();
+void Checkpointer::confirm_base(Step step) {
+  if (after_base_.exchange(step + 1) != step + 1) shared_.checkpoint_wanted.ring();
 }
 
 void Checkpointer::want_checkpoint() {
@@ -138,15 +138,21 @@ void Checkpointer::run_jobs(Jobs& jobs) {
   }
 }
 
-// The second checkpoint overwrites the first in the transfer, where an uplink's crash cannot lose
-// it.
+// No crash of an uplink loses what is in the transfer. So the world from which the log starts, or
+// starts again after a gap, stays there until it is spooled.
+bool Checkpointer::keeps_transfer() const {
+  const Step after_base = after_base_;
+  const Step after_gap = shared_.steps.after_dropped;
+  return after_base == Step() || (after_base <= after_gap && whole_in_transfer_ >= after_gap);
+}
+
 bool Checkpointer::is_due() const {
-  return wanted_ || (base_confirmed_ && shared_.capture_feed.begun() >= due_);
+  return wanted_ || (!keeps_transfer() && shared_.capture_feed.begun() >= due_);
 }
 
 capture::Duration Checkpointer::time_until_due() const {
   // The bell rings when the room has filled the transfer, and when a base is confirmed.
-  if (is_due() || !base_confirmed_) return 1s;
+  if (is_due() || keeps_transfer()) return 1s;
   return capture::Duration(1s) * (due_ - shared_.capture_feed.begun()) / start_.steps_per_second;
 }
 
@@ -158,6 +164,7 @@ void Checkpointer::copy() {
   if (lacks_pages_.exchange(false)) mirror_.want_every_page();
   const std::optional<Step> step = mirror_.catch_up();
   changing.unlock();
+  whole_in_transfer_ = step && shared_.transfer.has_every_page ? step : std::nullopt;
   spent_copying_ += capture::thread_cpu_time() - before;
   shared_.counters.dropped_shortcuts += mirror_.dropped() - dropped_before;
   {
@@ -188,7 +195,7 @@ void Checkpointer::copy() {
 // The first base is in the spool only once that is confirmed.
 std::vector<Step> Checkpointer::take_packed_bases() {
   const std::lock_guard lock(mutex_);
-  return base_confirmed_ ? std::exchange(packed_bases_, {}) : std::vector<Step>();
+  return after_base_.load() != Step() ? std::exchange(packed_bases_, {}) : std::vector<Step>();
 }
 
 // `bytes` is room for the chunk.

@@ -24,7 +24,7 @@ class Checkpointer {
 
   std::vector<Step> steps() const;
   uint64_t world_bytes() const { return world_bytes_; }
-  void confirm_base();
+  void confirm_base(Step step);
   void want_checkpoint();
   void hurry_base() { base_hurried_ = true; }
   void pause_base(capture::Duration time) { base_paused_until_ = capture::Clock::now() + time; }
@@ -64,6 +64,7 @@ class Checkpointer {
   void run(const std::stop_token& stop);
   void run_urgent(const std::stop_token& stop);
   void run_jobs(Jobs& jobs);
+  bool keeps_transfer() const;
   bool is_due() const;
   capture::Duration time_until_due() const;
   void copy();
@@ -83,7 +84,8 @@ class Checkpointer {
   capture::Duration spent_copying_{};
   std::atomic<uint64_t> world_bytes_ = start_.world_bytes;
   std::atomic<bool> wanted_ = true;
-  std::atomic<bool> base_confirmed_ = false;
+  std::optional<Step> whole_in_transfer_;  // Its checkpoint, if it has every page.
+  std::atomic<Step> after_base_;           // The step after the newest spooled base, or zero.
   std::atomic<bool> lacks_pages_ = false;  // A job needed some that the mirror had let go.
   std::atomic<bool> base_hurried_ = false;
   std::atomic<capture::Clock::time_point> base_paused_until_;

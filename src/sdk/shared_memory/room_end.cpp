@@ -67,6 +67,10 @@ std::optional<std::pair<Press, Answer>> RoomEnd::take_answer() {
   return shared().presses.take_answer();
 }
 
+void RoomEnd::on_begun(Step step) const {
+  if (shared().steps.after_dropped.load() == step) shared().transfer.wants_every_page = true;
+}
+
 void RoomEnd::on_settled(Step step) const {
   if (step <= newest_pressed_.load()) wake_uplink();
 }

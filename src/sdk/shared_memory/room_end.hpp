@@ -34,6 +34,9 @@ class RoomEnd {
 
   // ---- The tick thread ----
 
+  // Once the capture has begun the step. After a gap, the next checkpoint has every page, so that
+  // any uplink can make a base of it.
+  void on_begun(Step step) const;
   // Nothing if the uplink takes no uploads.
   std::optional<Ticket> ticket(uint32_t client) const;
 

@@ -57,11 +57,12 @@ class RoomFeed {
   // ---- Checkpoints ----
 
   // The steps of the checkpoints in memory, oldest first: one every 0.5 to 2 s of the last 40.
-  // Each shows exactly that step, whose hash was logged. The session's first step is among them
-  // whenever an uplink starts, until one calls confirm_base() or want_checkpoint().
+  // Each shows exactly that step, whose hash was logged. The session's first, and the first after
+  // its newest gap, are offered to each uplink until one calls confirm_base() or want_checkpoint().
   virtual std::vector<Step> checkpoints() const = 0;
-  // A base is safe in the spool. Until then, checkpoints are made only on request.
-  virtual void confirm_base() = 0;
+  // The base of `step` is safe in the spool. While the log waits for one, later checkpoints are
+  // made only on request.
+  virtual void confirm_base(Step step) = 0;
   // Asks for a checkpoint as soon as the room has idle time, such as after a gap.
   virtual void want_checkpoint() = 0;
 

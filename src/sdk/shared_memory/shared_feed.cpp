@@ -144,8 +144,8 @@ class Feed final : public SharedFeed {
   bool hears_answers() const override { return !has_hung_up(doorbell_.get()); }
 
   std::vector<Step> checkpoints() const override { return checkpointer_.steps(); }
-  void confirm_base() override {
-    checkpointer_.confirm_base();
+  void confirm_base(Step step) override {
+    checkpointer_.confirm_base(step);
     // The session is in the spool by now, with these.
     madvise(shared_.set_up_space().data(), shared_.set_up_bytes, MADV_REMOVE);
   }

@@ -64,6 +64,7 @@ class SharedFeedTest : public testing::Test {
     ++step_;
     begin_record();
     capture_->begin_step();
+    room_->on_begun(step_);
     writer_.step();
   }
   void settle() {
@@ -167,7 +168,26 @@ TEST_F(SharedFeedTest, EveryUplinkGetsTheFirstWorldUntilABaseIsConfirmed) {
     start_uplink();
     ASSERT_THAT(feed_->checkpoints(), ElementsAre(Step(0)));
   }
-  feed_->confirm_base();
+  feed_->confirm_base(Step(0));
+  while (feed_->checkpoints().back() != step_) std::this_thread::sleep_for(200us);
+}
+
+TEST_F(SharedFeedTest, EveryUplinkGetsTheWorldAfterAGapUntilItsBaseIsConfirmed) {
+  feed_->confirm_base(Step(0));
+  step();
+  log_.drop(step_);
+  for (int count = 0; count < 60; ++count) step();
+  while (feed_->checkpoints().back() == Step(0)) std::this_thread::sleep_for(200us);
+  const Step after_gap = feed_->checkpoints().back();
+  for (int crashes = 0; crashes < 3; ++crashes) {
+    for (int count = 0; count < 40; ++count) step();
+    EXPECT_EQ(hash_restored(pack(format::Piece::BASE, after_gap, std::nullopt)),
+              hashes_.at(after_gap));
+    start_uplink();
+    feed_->confirm_base(Step(0));
+    ASSERT_THAT(feed_->checkpoints(), ElementsAre(after_gap));
+  }
+  feed_->confirm_base(after_gap);
   while (feed_->checkpoints().back() != step_) std::this_thread::sleep_for(200us);
 }
 

@@ -37,7 +37,7 @@ struct FakeRoom : shared_memory::RoomFeed {
   MOCK_METHOD(std::vector<shared_memory::Press>, read_presses, (), (override));
   MOCK_METHOD(void, answer, (const MarkId&, const shared_memory::Answer&), (override));
   MOCK_METHOD(std::vector<Step>, checkpoints, (), (const, override));
-  MOCK_METHOD(void, confirm_base, (), (override));
+  MOCK_METHOD(void, confirm_base, (Step), (override));
   MOCK_METHOD(void, want_checkpoint, (), (override));
   MOCK_METHOD(void, hurry_base, (), (override));
   MOCK_METHOD(os::Task<format::Packed>, pack,
