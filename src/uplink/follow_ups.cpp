@@ -91,11 +91,11 @@ Hold draft(Hold::Purpose purpose, const LiveSession& session, const SpooledMark&
   if (purpose == Hold::SHORTCUT)
     return addition(mark, pieces,
                     [](const Piece& piece) { return piece.kind() == Piece::SHORTCUT; });
-  if (is_at_late_screenshots(mark))
-    return addition(mark, pieces, [&](const Piece& piece) { return was_late(piece, mark); });
   const StepRange steps = with_aftermath(session, mark);
   return addition(mark, pieces, [&](const Piece& piece) {
     const Piece::Kind kind = piece.kind();
+    // A later report may say what became of a late screenshot.
+    if (is_at_late_screenshots(mark) && kind != Piece::REPORT) return was_late(piece, mark);
     return (kind == Piece::FRAMES || kind == Piece::SCREENSHOT || kind == Piece::REPORT) &&
            format::to_range(piece.steps()).overlaps(steps);
   });

@@ -108,6 +108,11 @@ void History::note_stored(Entry& entry) {
   save(entry, true);
 }
 
+void History::note_lost(Entry& entry) {
+  entry.stored = false;
+  save(entry, false);
+}
+
 void History::only_remember(Entry& entry) {
   TICKREC_ASSERT(entry.pins == 0);
   save(entry, false);

@@ -64,6 +64,8 @@ class History {
   void unstage(const ObjectId& id);
   void note_sent(Entry& entry);
   void note_stored(Entry& entry);
+  // Of a remembered entry. It may still be named, in case its recorder comes back.
+  void note_lost(Entry& entry);
   // Frees a resident entry's objects.
   void only_remember(Entry& entry);
   void forget(Entry& entry);

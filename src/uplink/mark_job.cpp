@@ -282,6 +282,7 @@ os::Task<> MarkJob::hold_clients() {
 
 os::Task<> MarkJob::settle_follow_up(Hold::Purpose purpose) {
   const Attempts::Draft draft = [this, purpose] {
+    if (purpose == Hold::CLIENTS) report_what_is_out_of_reach();
     return draft_follow_up(purpose, session_, record_, surviving_pieces());
   };
   const std::optional<Result> result =
@@ -313,14 +314,27 @@ void MarkJob::note_late_screenshots() {
 // A screenshot that has left the spool is on one recorder, which may be restarting.
 void MarkJob::note_screenshots_out_of_reach() {
   if (!attempts_.anything_gone()) return;
-  size_t count = 0;
   for (const Piece& piece : context_.history.pieces({Piece::SCREENSHOT})) {
-    if (!attempts_.is_gone(piece)) continue;
-    note_late(piece.client(), Step(piece.steps().first()));
+    if (attempts_.is_gone(piece)) note_late(piece.client(), Step(piece.steps().first()));
+  }
+}
+
+// At its last try, and before the hold is drafted again, so that the hold has the report.
+void MarkJob::report_what_is_out_of_reach() {
+  if (!attempts_.anything_gone()) return;
+  const Kind kind = is_at_late_screenshots(record_) ? Piece::SCREENSHOT : Piece::FRAMES;
+  size_t count = 0;
+  for (auto& [number, entry] : context_.history.remembered()) {
+    if (entry.kind() != kind || !entry.stored || !attempts_.is_gone(entry.piece)) continue;
+    session_.spool.atomically([&] {
+      context_.reporter.count_out_of_reach(entry.piece);
+      context_.history.note_lost(entry);
+    });
     ++count;
   }
-  if (count > 0 && is_at_late_screenshots(record_))
-    log::warning("mark lacks screenshots that are out of reach", "mark", id(), "count", count);
+  if (count == 0) return;
+  log::warning("mark lacks clients' uploads that are out of reach", "mark", id(), "count", count);
+  context_.reporter.flush();
 }
 
 os::Task<> MarkJob::wait_for_late_screenshots() {

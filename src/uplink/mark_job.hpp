@@ -16,7 +16,7 @@ namespace tickrec::uplink {
 struct MarkContext {
   LiveSession& session;
   History& history;
-  const Reporter& reporter;
+  Reporter& reporter;
   LogWriter& log;
   Checkpointer& checkpointer;
   RecorderPool& pool;
@@ -67,6 +67,7 @@ class MarkJob {
   void note_late(uint32_t client, Step shown);
   void note_late_screenshots();
   void note_screenshots_out_of_reach();
+  void report_what_is_out_of_reach();
   os::Task<> wait_for_late_screenshots();
 
   std::vector<format::Piece> surviving_pieces() const;

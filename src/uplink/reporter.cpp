@@ -104,6 +104,12 @@ void Reporter::count_stored_screenshot() {
   save();
 }
 
+void Reporter::count_out_of_reach(const format::Piece& piece) {
+  if (piece.kind() == format::Piece::SCREENSHOT)
+    report_.set_screenshots_stored(report_.screenshots_stored() - 1);
+  count_drop(piece.kind(), piece.client(), format::to_range(piece.steps()), 1, "out_of_reach");
+}
+
 void Reporter::save() {
   has_news_ = true;
   session_.spool.put(kKey, report_.SerializeAsString());

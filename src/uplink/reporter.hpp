@@ -17,6 +17,8 @@ class Reporter {
   void count_drop(Kind kind, uint32_t client, StepRange steps, uint64_t count,
                   std::string_view cause);
   void count_stored_screenshot();
+  // A client's piece that was counted as stored.
+  void count_out_of_reach(const format::Piece& piece);
   format::LogAccount log_account() const;
 
   void poll();

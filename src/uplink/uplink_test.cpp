@@ -446,12 +446,15 @@ TEST_F(Streaming, AMarkGetsItsOwnScreenshotAtOnceAndTheRestWhenTheirRecorderIsBa
   EXPECT_EQ(sizes_of_held_screenshots().size(), 21);
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
-TEST_F(Streaming, DISABLED_ScreenshotsThatGoWithTheirRecorderAreHeldOrCounted) {
+TEST_F(Streaming, ScreenshotsThatGoWithTheirRecorderAreHeldOrCountedOnce) {
   press_among_screenshots_whose_recorder_dies();
+  press();
   play(3min);
-  EXPECT_EQ(sizes_of_held_screenshots().size() + reports().rbegin()->second.screenshots_dropped(),
-            21);
+  const size_t held = sizes_of_held_screenshots().size() / 2;
+  const format::Report last = reports().rbegin()->second;
+  EXPECT_EQ(last.screenshots_stored(), held);
+  EXPECT_EQ(last.screenshots_dropped(), 21 - held);
+  EXPECT_EQ(last.earlier().latest(0).cause(), "out_of_reach");
 }
 
 TEST_F(Streaming, AnEmptyScreenshotIsDroppedAndHoldsUpNoOther) {

@@ -6,7 +6,6 @@ from harness import BIN, run
 
 @pytest.mark.xfail(strict=True, reason="the README's known issues describe it")
 @pytest.mark.parametrize("program, test", [
-    ("uplink_test", "Streaming.DISABLED_ScreenshotsThatGoWithTheirRecorderAreHeldOrCounted"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
 ])
 def test_in_cpp(program, test):
