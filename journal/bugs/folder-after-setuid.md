@@ -1,5 +1,5 @@
-# A room that records to a folder can start no uplink again once its server is a user who may not write the file
-Kind: re-run. State: open.
+# A room that records to a folder could start no uplink again once its server was a user who may not write the file
+Kind: re-run. State: fixed.
 
 **Found by** reading, while fixing the same for the settings file.
 
@@ -7,8 +7,8 @@ Kind: re-run. State: open.
 
 **Cause.** Each uplink opens the recording by its name, and the first made it as the earlier user.
 
-**Fix.** Not tried yet. The room would have to hold the file open, and `os::Disk` take a descriptor. Until then, give the file to the new user before the change.
+**Fix.** The room opens the file once its first uplink has made it, and passes that descriptor to each later one. The file's name is synced as it is made, since a later uplink may not enter the folder.
 
-**Cost.** None.
+**Cost.** One more descriptor in the server, and a sync of the folder as the room opens in place of one at each press.
 
-**Test.** `tests/e2e/test_server_habits.py::test_the_next_uplink_goes_on_with_a_folder_that_the_new_user_may_not_write`, expected to fail.
+**Test.** `tests/e2e/test_server_habits.py::test_the_next_uplink_goes_on_with_a_folder_that_the_new_user_may_not_write`, seen to fail without the fix.

@@ -24,8 +24,8 @@ struct Export {
                    "Leave out the lead-up, aftermath and screenshots");
   }
 
-  // Whether all that the archive at `path` has is still where this command reads from: in the
-  // cluster, in its file, or in the recording beside that.
+  // Whether all that the archive at `path` has can still be read where this command reads from:
+  // in the cluster, in its file, or in the recording beside that.
   bool has_other_copy(Context& context, const std::filesystem::path& path) const try {
     const rerun::FileRecording earlier(path);
     if (earlier.archive().kind() != format::ArchiveKind::kExport || earlier.mark() == nullptr)
@@ -35,14 +35,19 @@ struct Export {
     if (names_a_file(target.name)) {
       std::filesystem::path file = target.name;
       if (rerun::FileRecording(file).session().id() != earlier.session().id())
-        file.replace_filename(to_hex(earlier.session().id()).append(format::kArchiveExtension));
+        file = format::recording_in(file.parent_path(), SessionId(earlier.session().id()));
       if (equivalent(file, path)) return false;
       source = {.name = absolute(file), .mark_in_file = mark};
     }
     const auto other = source.open(context);
-    return std::ranges::all_of(earlier.holds(), [&](const format::Hold& hold) {
-      return std::ranges::count(other->holds(), hold.id(), &format::Hold::id) > 0;
-    });
+    std::vector<protocol::Wanted> wanted;
+    for (const format::Hold& hold : earlier.holds()) {
+      if (std::ranges::count(other->holds(), hold.id(), &format::Hold::id) == 0) return false;
+      if (hold.purpose() == format::Hold::SHORTCUT) continue;  // It only saves time.
+      for (const format::Piece& piece : hold.pieces()) protocol::want(wanted, piece);
+    }
+    other->fetch_all(std::move(wanted), [](const format::Object&) {}, "the other copy");
+    return true;
   } catch (const std::runtime_error&) {
     return false;
   }

@@ -10,6 +10,7 @@
 #include "base/process.hpp"
 #include "base/text.hpp"
 #include "cli/command.hpp"
+#include "os/real_disk.hpp"
 #include "os/scope.hpp"
 #include "sdk/capture/mapping.hpp"
 #include "sdk/shared_memory/shared.hpp"
@@ -65,6 +66,13 @@ void keep_to_the_first_settings(Context& context) {
     out.sized(text);
   }
   write_all(shared_memory::kSettingsFd, encoded);
+}
+
+// Null for a room's first uplink.
+std::shared_ptr<os::File> inherited_recording(os::Loop& loop, const os::Path& path) {
+  if (!is_regular_file(inherited_path(shared_memory::kRecordingFd))) return nullptr;
+  Fd copy(fcntl(shared_memory::kRecordingFd, F_DUPFD_CLOEXEC, 0), "take the room's recording");
+  return os::adopt_file(loop, path, std::move(copy));
 }
 
 format::PackedBuild load_build(const shared_memory::SessionStart& start) {
@@ -300,7 +308,10 @@ struct Uplink {
       room.name_session(protocol::new_session_id(protocol::read_token(token).name, host.random));
     const shared_memory::SessionStart& start = room.start();
     std::optional<uplink::Folder> local;
-    if (!folder.empty()) local.emplace(host, std::filesystem::absolute(folder), start.session);
+    if (!folder.empty()) {
+      const os::Path path = format::recording_in(std::filesystem::absolute(folder), start.session);
+      local.emplace(host, path, inherited_recording(host.loop, path));
+    }
     uplink::UplinkOptions options = local ? local->options() : cluster_options(context.settings());
     options.machine = context.settings().machine;
 

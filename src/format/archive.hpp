@@ -15,6 +15,12 @@ namespace tickrec::format {
 
 constexpr std::string_view kArchiveExtension = ".tickrec";
 
+// Where a room records to, if it is given a folder.
+inline std::filesystem::path recording_in(const std::filesystem::path& folder,
+                                          const SessionId& session) {
+  return folder / session.hex().append(kArchiveExtension);
+}
+
 enum class ArchiveKind : uint32_t {
   kExport = 1,     // Whole or refused: it must end as its writer ended it.
   kRecording = 2,  // Grows while a room runs, so it may be cut short or have holes.

@@ -39,6 +39,8 @@ class File {
   virtual Task<> sync() = 0;
   // False if another process has the lock. It ends when the file is closed.
   virtual bool try_lock() = 0;
+  // Whether it is known to have no name any more.
+  virtual bool is_removed() { return false; }
 };
 
 class Disk {

@@ -47,12 +47,11 @@ class RealFile : public File, public std::enable_shared_from_this<RealFile> {
       : loop_(loop),
         path_(std::move(path)),
         fd_(checked_reading(::open(path_.c_str(), flags | O_CLOEXEC, 0600), "open", path_)) {}
+  RealFile(Loop& loop, Path path, Fd fd)
+      : loop_(loop), path_(std::move(path)), fd_(std::move(fd)) {}
 
-  uint64_t size() override {
-    struct stat status{};
-    checked(::fstat(fd(), &status), "measure", path_);
-    return status.st_size;
-  }
+  uint64_t size() override { return status().st_size; }
+  bool is_removed() override { return status().st_nlink == 0; }
 
   Bytes read(uint64_t offset, size_t size) override {
     Bytes bytes(size, '\0');
@@ -109,6 +108,12 @@ class RealFile : public File, public std::enable_shared_from_this<RealFile> {
 
  private:
   int fd() const { return fd_.get(); }
+
+  struct stat status() const {
+    struct stat status{};
+    checked(::fstat(fd(), &status), "measure", path_);
+    return status;
+  }
 
   Loop& loop_;
   const Path path_;
@@ -172,5 +177,9 @@ class RealDisk : public Disk {
 }  // namespace
 
 std::unique_ptr<Disk> make_real_disk(Loop& loop) { return std::make_unique<RealDisk>(loop); }
+
+std::shared_ptr<File> adopt_file(Loop& loop, Path path, Fd fd) {
+  return std::make_shared<RealFile>(loop, std::move(path), std::move(fd));
+}
 
 }  // namespace tickrec::os

@@ -1,5 +1,6 @@
 #include "uplink/folder.hpp"
 
+#include "base/files.hpp"
 #include "base/text.hpp"
 #include "os/signal.hpp"
 
@@ -25,14 +26,13 @@ Caller the_uplink(const std::string& /*token*/) {
 
 }  // namespace
 
-Folder::Folder(os::Host& machine, const os::Path& folder, const SessionId& session)
+Folder::Folder(os::Host& machine, os::Path path, std::shared_ptr<os::File> file)
     : host_{machine.loop, machine.random, *this, machine.disk},
-      path_(folder / fmt::format("{}{}", session, format::kArchiveExtension)),
+      path_(std::move(path)),
+      file_(std::move(file)),
       gatekeeper_(machine.loop, the_uplink),
       server_(host_, gatekeeper_, path_) {
-  host_.disk.make_folder(folder);
-  file_ = host_.disk.open(path_, os::Disk::IfMissing::kCreate);
-  if (file_->size() > 0) resume();
+  if (!file_) open_by_name();
 
   using protocol::kAnyone;
   server_.on<Store>(kAnyone,
@@ -69,17 +69,27 @@ std::unique_ptr<os::Listener> Folder::listen(const os::Address& address, os::Ser
   return std::make_unique<Here>(address);
 }
 
+void Folder::open_by_name() {
+  host_.disk.make_folder(path_.parent_path());
+  std::shared_ptr<os::File> file = host_.disk.open(path_, os::Disk::IfMissing::kCreate);
+  sync_name(path_);
+  file_ = std::move(file);
+  archive_.reset();
+  holds_.clear();
+}
+
 format::Archive Folder::read() const {
   return {std::bind_front(&os::File::read, file_), file_->size()};
 }
 
-void Folder::resume() try {
+// Every uplink writes the same start. So one that was cut or damaged is mended, and no file is
+// begun again because it could not be read.
+void Folder::resume(const format::SessionInfo& session) {
+  const auto write = std::bind_front(&os::File::write, file_);
+  const format::ArchiveWriter start(write, format::ArchiveKind::kRecording, session);
   const format::Archive recording = read();
-  archive_.emplace(std::bind_front(&os::File::write, file_), recording);
+  archive_.emplace(write, recording);
   for (const format::Hold& hold : recording.holds()) holds_.emplace(hold.id());
-} catch (const Error& error) {
-  // The last uplink never got the first entry written, so there is nothing to go on from.
-  if (error.cause() != Cause::kDamaged) throw;
 }
 
 template <typename Request>
@@ -87,13 +97,11 @@ typename Request::Reply Folder::take_objects(
     const Request& request, const format::SessionInfo& session,
     const google::protobuf::RepeatedPtrField<format::Piece>& pieces) {
   require_sound_disk();
+  if (file_->is_removed()) open_by_name();
+  if (!archive_) resume(session);
   // A write that failed may have left part of an entry behind. Cutting a file that needs none
   // would have ext4 record its size ahead of its data.
-  const uint64_t whole_bytes = archive_ ? archive_->size() : 0;
-  if (file_->size() > whole_bytes) file_->truncate(whole_bytes);
-  if (!archive_)
-    archive_.emplace(std::bind_front(&os::File::write, file_), format::ArchiveKind::kRecording,
-                     session);
+  if (file_->size() > archive_->size()) file_->truncate(archive_->size());
 
   for (const Bytes& content : request.objects()) archive_->add(format::Object(content));
   typename Request::Reply reply;
@@ -128,7 +136,6 @@ os::Task<Keep::Reply> Folder::keep(Keep request) {
   auto synced = co_await os::attempt(file_->sync());
   sync_failed_ = sync_failed_ || !synced;
   require_sound_disk();
-  co_await host_.disk.sync_folder(path_.parent_path());
   reply.set_answer(Keep::Reply::HELD);
   co_return reply;
 }

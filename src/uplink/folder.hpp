@@ -14,8 +14,9 @@ namespace tickrec::uplink {
 // all that it is sent to FOLDER/SESSION.tickrec. So an uplink has no second way of working.
 class Folder : os::Network {
  public:
-  // Creates the folder if need be. Throws if it cannot be written.
-  Folder(os::Host& machine, const os::Path& folder, const SessionId& session);
+  // `file` is the one at `path`, if that is open already. Otherwise this makes it and its folder,
+  // and throws if it cannot.
+  Folder(os::Host& machine, os::Path path, std::shared_ptr<os::File> file);
 
   // What to give the uplink.
   os::Host& host() { return host_; }
@@ -25,8 +26,9 @@ class Folder : os::Network {
   os::Task<Bytes> call(os::Address to, Bytes request, os::Duration timeout, os::Lane lane) override;
   std::unique_ptr<os::Listener> listen(const os::Address& address, os::Service& service) override;
 
+  void open_by_name();
   format::Archive read() const;
-  void resume();
+  void resume(const format::SessionInfo& session);
   template <typename Request>
   typename Request::Reply take_objects(
       const Request& request, const format::SessionInfo& session,

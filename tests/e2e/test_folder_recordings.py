@@ -38,17 +38,50 @@ def test_a_folder_whose_name_is_not_utf8_outlives_its_uplink(tmp_path):
         room.kill()
 
 
+def stop_uplink(room):
+    uplink, = room.children()
+    os.kill(uplink, signal.SIGSTOP)
+    wait_until(lambda: ") T " in Path(f"/proc/{uplink}/stat").read_text(), "it has stopped")
+    return uplink
+
+
 def test_an_uplink_goes_on_from_a_file_whose_first_entry_was_cut(tmp_path):
     room = start_room(tmp_path, tmp_path / "folder")
     try:
         file, = wait_until(lambda: [path for path in Path(tmp_path, "folder").glob("*.tickrec")
                                     if path.stat().st_size > 1000], "the file has begun")
-        uplink, = room.children()
-        os.kill(uplink, signal.SIGSTOP)
-        wait_until(lambda: ") T " in Path(f"/proc/{uplink}/stat").read_text(), "it has stopped")
+        uplink = stop_uplink(room)
         os.truncate(file, 100)
         os.kill(uplink, signal.SIGKILL)
         mark = room.wait_for("answer", 2)[1]["mark"]
         assert Desk(tmp_path).json("rerun", file, "--mark", mark)["verdict"] == "identical"
     finally:
         room.kill()
+
+
+@pytest.mark.parametrize("offset", [3, 90])
+def test_an_uplink_keeps_the_marks_of_a_file_whose_start_is_damaged(serve, offset):
+    server = serve()
+    server.do("play", 10)
+    server.save()
+    saved = server.json("rerun", server.file)["mark"]
+    server.signal_uplink(signal.SIGSTOP)
+    with open(server.file, "r+b") as file:
+        file.seek(offset)
+        file.write(b"rot!")
+    server.signal_uplink(signal.SIGKILL)
+    server.do("play", 10)
+    server.save()
+    server.finish()
+    assert server.json("rerun", server.file, "--mark", saved)["verdict"] == "identical"
+
+
+def test_a_press_is_not_saved_to_a_file_that_was_removed(serve):
+    server = serve()
+    server.do("play", 10)
+    server.save()
+    server.file.unlink()
+    server.do("play", 10)
+    server.save()
+    server.finish()
+    server.expect_identical()

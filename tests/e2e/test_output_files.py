@@ -50,6 +50,17 @@ def test_an_export_is_replaced_only_if_its_recording_is_at_hand(desk, room, tmp_
     assert desk.json("rerun", file)["mark"] == room.mark
 
 
+def test_an_export_is_not_replaced_if_its_recording_has_rotted(desk, room, tmp_path):
+    file, rotten = tmp_path / "bug.tickrec", tmp_path / room.file.name
+    desk.tickrec("export", room.file, "-o", file)
+    recording = bytearray(room.file.read_bytes())
+    recording[5000] ^= 1  # In the build, which comes first.
+    rotten.write_bytes(recording)
+    other = shutil.copy(desk.record().file, tmp_path)
+    assert "only copy" in desk.tickrec("export", other, "-o", file, code=REFUSED).stderr
+    assert desk.json("rerun", file)["mark"] == room.mark
+
+
 def test_a_link_is_followed(desk, command, tmp_path):
     (tmp_path / "link").symlink_to("target")
     for _ in range(2):

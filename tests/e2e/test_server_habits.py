@@ -138,7 +138,6 @@ def test_the_next_uplink_starts_as_a_user_who_can_reach_neither_settings_nor_pro
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can change its user")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each uplink opens the file by name")
 def test_the_next_uplink_goes_on_with_a_folder_that_the_new_user_may_not_write(serve):
     server = serve()
     server.do("setuid", NOBODY)

@@ -117,7 +117,8 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
   StepRecording::Options recording{.start = describe_session(options, game_file_, game_),
                                    .game_fd = game_file_.fd(),
                                    .unpaced = options.unpaced,
-                                   .uplink_command = uplink_command(options)};
+                                   .uplink_command = uplink_command(options),
+                                   .folder = text_of(options.folder)};
   if (!game_.why_unmarked()) recording.tracking = capture::Tracking::kMarks;
   game::MarkedCode::suspend();  // Only steps need marks, and only they watch for a debugger.
   shared_memory::SessionStart& start = recording.start;

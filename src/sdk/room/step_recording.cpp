@@ -44,7 +44,7 @@ StepRecording::StepRecording(Options options, const capture::Memory& memory, Mes
   crash_report_.emplace(shared_, link_.answer_fd());
   std::map<int, int> descriptors = link_.descriptors();
   descriptors[shared_memory::kGameFd] = options_.game_fd;
-  keeper_.emplace(options_.uplink_command, std::move(descriptors), shared_);
+  keeper_.emplace(options_.uplink_command, std::move(descriptors), shared_, options_.folder);
 }
 
 void StepRecording::catch_up() {

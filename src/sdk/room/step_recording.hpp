@@ -20,6 +20,7 @@ class StepRecording {
     bool unpaced = false;
     capture::Tracking tracking = capture::Tracking::kAutomatic;
     std::vector<std::string> uplink_command;  // If empty, steps are hashed but nothing is kept.
+    std::filesystem::path folder;             // That the command records to, if any.
     std::function<void(Step, std::optional<StateHash>)> on_hash;
   };
 

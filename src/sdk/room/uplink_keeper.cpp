@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "base/log.hpp"
+#include "format/archive.hpp"
 
 namespace tickrec::room {
 namespace {
@@ -42,16 +43,22 @@ std::optional<std::pair<dev_t, ino_t>> file_behind(const std::string& program) {
 }  // namespace
 
 UplinkKeeper::UplinkKeeper(std::vector<std::string> command, std::map<int, int> fds,
-                           shared_memory::Shared& shared)
+                           shared_memory::Shared& shared, const std::filesystem::path& folder)
     : nothing_(open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null"),
       options_{.arguments = std::move(command), .fds = std::move(fds)},
       shared_(shared),
       stop_(eventfd(0, EFD_CLOEXEC), "make an eventfd") {
   options_.fds[STDIN_FILENO] = options_.fds[STDOUT_FILENO] = nothing_.get();
+  options_.fds[shared_memory::kRecordingFd] = nothing_.get();
   first_file_ = file_behind(options_.arguments[0]);
   spawn();
   wait_for_hello();
   first_program_ = Fd(open(fmt::format("/proc/{}/exe", pid()).c_str(), O_PATH | O_CLOEXEC));
+  if (!folder.empty()) {
+    recording_ =
+        Fd(open(format::recording_in(folder, shared_.session).c_str(), O_RDWR | O_CLOEXEC));
+    if (recording_) options_.fds[shared_memory::kRecordingFd] = recording_.get();
+  }
   // An ordinary thread, since each new uplink inherits its scheduling.
   thread_ = capture::start_thread("tickrec-keeper", [this](const std::stop_token&) { keep(); });
 }

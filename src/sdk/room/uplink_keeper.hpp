@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -13,7 +14,7 @@ class UplinkKeeper {
  public:
   // Returns once the uplink has said hello. Throws if it cannot be started, or exits before that.
   UplinkKeeper(std::vector<std::string> command, std::map<int, int> fds,
-               shared_memory::Shared& shared);
+               shared_memory::Shared& shared, const std::filesystem::path& folder);
   // Leaves the uplink running: it outlives its room for as long as it has something to save.
   ~UplinkKeeper();
 
@@ -35,6 +36,7 @@ class UplinkKeeper {
   // That the command named. It may be a script.
   std::optional<std::pair<dev_t, ino_t>> first_file_;
   Fd first_program_;
+  Fd recording_;  // The server may become a user who cannot open it.
   std::optional<Process> uplink_;
   std::atomic<pid_t> pid_ = 0;
   Fd stop_;

@@ -15,10 +15,11 @@ namespace tickrec::shared_memory {
 enum Inherited : int {
   kSharedFd = 3,  // A memory file that holds a Shared.
   kSpoolFd,
-  kDoorbellFd,  // A socket. A byte either way means "look", and its end means the room is gone.
-  kGameFd,      // The library that the room loaded. Its path may lead to another by now.
-  kSettingsFd,  // A memory file, in which the first uplink leaves its settings for later ones.
-  kProgramFd,   // The first uplink's program, if it has to be started in place of a newer one.
+  kDoorbellFd,   // A socket. A byte either way means "look", and its end means the room is gone.
+  kGameFd,       // The library that the room loaded. Its path may lead to another by now.
+  kSettingsFd,   // A memory file, in which the first uplink leaves its settings for later ones.
+  kRecordingFd,  // The file that the first uplink made in the room's folder. /dev/null until then.
+  kProgramFd,    // The first uplink's program, if it has to be started in place of a newer one.
 };
 
 // What a room's process said before it ended without closing the room.
@@ -32,8 +33,8 @@ enum class Leaving : uint8_t {
 // All that a room and its uplink share. It starts as a file of zeroes and is never constructed.
 // Whatever either side needs after a crash of the other is here.
 struct Shared {
-  // Change it with any change to this layout, or to messages.hpp.
-  static constexpr uint64_t kVersion = 0x3430'6b6e'696c'7274;  // "trlink04"
+  // Change it with any change to this layout, to those descriptors or to messages.hpp.
+  static constexpr uint64_t kVersion = 0x3530'6b6e'696c'7274;  // "trlink05"
 
   uint64_t version;
 
