@@ -1,9 +1,9 @@
 # A restarted uplink emptied a folder recording that it could not read, saved marks and all
 Kind: loss. State: fixed.
 
-**Found by** a model reader of the code.
+**Found by** a model reader of the code. A model tester showed it with one read error.
 
-**How it showed.** Four bytes of the file's header were changed and the uplink was killed. The next one cut the file to nothing, and its saved mark was gone. A read error in any entry's head would have done the same.
+**How it showed.** Four bytes of the file's header were changed and the uplink was killed. The next one cut the file to nothing, and its saved mark was gone. A read error in any entry's head did the same.
 
 **Cause.** Any damage was taken for a first entry that the last uplink had not finished.
 

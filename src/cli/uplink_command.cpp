@@ -75,9 +75,10 @@ std::shared_ptr<os::File> inherited_recording(os::Loop& loop, const os::Path& pa
   return os::adopt_file(loop, path, std::move(copy));
 }
 
-format::PackedBuild load_build(const shared_memory::SessionStart& start) {
+format::PackedBuild load_build(const shared_memory::SharedFeed& room) {
+  const shared_memory::SessionStart& start = room.start();
   Bytes library = read_file(inherited_path(shared_memory::kGameFd));
-  if (XXH3_64bits(library.data(), library.size()) != start.game_digest) {
+  if (XXH3_64bits(library.data(), library.size()) != room.game_digest()) {
     fail(Cause::kUnavailable, "{} was overwritten while its room opened; open the room again",
          printable(start.game_path));
   }
@@ -96,7 +97,8 @@ uplink::UplinkOptions cluster_options(const protocol::Settings& settings) {
                                 .recorders = settings.recorders,
                                 .copies = settings.copies,
                                 .machine = settings.machine,
-                                .writer = short_digest(settings.credentials.authority + name)};
+                                .writer = short_digest(settings.credentials.authority + name),
+                                .cluster = short_digest(settings.credentials.authority)};
   uplink::choose_folders(settings, options);
   return options;
 }
@@ -104,7 +106,13 @@ uplink::UplinkOptions cluster_options(const protocol::Settings& settings) {
 // Names the sessions that this command's user and settings cannot send. Returns how many there are.
 size_t report_others_sessions(os::Disk& disk, const uplink::UplinkOptions& options) {
   size_t count = 0;
-  for (const os::Path& path : uplink::UnsentFolder(disk, options).other_writers_sessions()) {
+  const uplink::UnsentFolder folder(disk, options);
+  for (const os::Path& path : folder.damaged_sessions()) {
+    fmt::print(stderr, "{} is damaged, and cannot be sent. Remove it to give it up.\n",
+               printable(path.native()));
+    ++count;
+  }
+  for (const os::Path& path : folder.other_writers_sessions()) {
     fmt::print(stderr,
                "{} is of another cluster or token name. Send it with those settings. If only the "
                "cluster's certificate has changed, end its name in -{}{}.\n",
@@ -112,8 +120,15 @@ size_t report_others_sessions(os::Disk& disk, const uplink::UplinkOptions& optio
     ++count;
   }
   for (const os::Path& index : uplink::other_users_indexes()) {
-    const uplink::UnsentFolder theirs(disk, {.unsent_index = index, .writer = options.writer});
-    for (const os::Path& path : theirs.sessions()) {
+    const uplink::UnsentFolder theirs(disk, {.unsent_index = index, .cluster = options.cluster});
+    if (!uplink::may_enter(index)) {
+      if (!exists(theirs.sign())) continue;
+      fmt::print(stderr, "The owner of {} has unsent sessions. Run this command as that user.\n",
+                 printable(index.native()));
+      ++count;
+      continue;
+    }
+    for (const os::Path& path : theirs.all_sessions()) {
       fmt::print(stderr, "{} is another user's. Run this command as its owner.\n",
                  printable(path.native()));
       ++count;
@@ -197,13 +212,14 @@ os::Task<> adjust_priority(uplink::SessionPriority& priority, uplink::Uplink& up
   for (;;) priority.set(co_await uplink.is_awaited_at_next_poll());
 }
 
-enum class Ending : uint8_t { kSaved, kOutOfTime, kStopped };
+enum class Ending : uint8_t { kSaved, kRefused, kOutOfTime, kStopped };
 
 os::Task<Ending> record(uplink::Uplink& uplink, client_uploads::Listener& listener) {
   co_await uplink.room_ended();
   co_await listener.drain(kLastUploadsWait);
   const bool saved = co_await uplink.finished();
-  co_return saved ? Ending::kSaved : Ending::kOutOfTime;
+  if (saved) co_return Ending::kSaved;
+  co_return uplink.refusal().empty() ? Ending::kOutOfTime : Ending::kRefused;
 }
 
 // A signal for the uplink is usually meant for its room too, whose last steps are worth a moment.
@@ -258,7 +274,8 @@ struct Uplink {
     const auto new_spool = [&] {
       return open_memory_file(host, capture::MemoryFile("tickrec-spool", 0).fd());
     };
-    const uplink::UplinkOptions options = cluster_options(context.settings());
+    uplink::UplinkOptions options = cluster_options(context.settings());
+    if (!keep_trying) options.others_presence = uplink::other_users_presence();
     const auto on_refusal =
         keep_trying ? uplink::OnRefusal::kKeepTrying : uplink::OnRefusal::kGiveUp;
     const std::vector<Error> errors =
@@ -292,10 +309,11 @@ struct Uplink {
       uplink::restart_if_room_is_gone();
       throw;
     }
-    if (ending == Ending::kOutOfTime && unsent) unsent->check();
+    if ((ending == Ending::kOutOfTime || ending == Ending::kRefused) && unsent) unsent->check();
     const bool saved = ending == Ending::kSaved;
     const SessionId& session = room->start().session;
-    if (saved) room->say_all_is_saved();
+    if (saved) room->say_result(shared_memory::Result::kAllSaved);
+    if (ending == Ending::kRefused) room->say_result(shared_memory::Result::kRefused);
     if (!saved) log::error("stopped before everything was saved", "session", session);
     if (context.json()) Context::print({{"session", session.hex()}, {"saved", saved}});
     return saved;
@@ -317,7 +335,7 @@ struct Uplink {
 
     uplink::Uplink uplink(local ? local->host() : host, std::move(options), room,
                           open_memory_file(host, room.spool_fd()),
-                          [&] { return load_build(start); });
+                          [&] { return load_build(room); });
     client_uploads::Listener listener(context.real(), room, uplink.clients(), context.settings());
     return context.run(serve(context.real(), room, uplink, listener));
   }

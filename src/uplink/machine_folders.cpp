@@ -13,14 +13,30 @@ constexpr std::string_view kOnDisk = "/var/tmp";  // It outlasts a reboot.
 constexpr std::string_view kInMemory = "/dev/shm";
 constexpr std::string_view kPrefix = "tickrec-";
 
+os::Path folder_of(uid_t user, const os::Path& shared) {
+  return shared / fmt::format("{}{}", kPrefix, user);
+}
+
 // Empty if it cannot be made, or if someone else has made it.
 os::Path private_folder_in(const os::Path& shared) {
-  os::Path folder = shared / fmt::format("{}{}", kPrefix, geteuid());
+  os::Path folder = folder_of(geteuid(), shared);
   mkdir(folder.c_str(), 0700);
   struct stat status{};
   const bool is_private = lstat(folder.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
                           status.st_uid == geteuid() && (status.st_mode & 077) == 0;
   return is_private ? folder : os::Path();
+}
+
+std::vector<os::Path> other_users_folders_in(const os::Path& shared) {
+  std::vector<os::Path> folders;
+  std::error_code ignored;
+  for (const auto& entry : std::filesystem::directory_iterator(shared, ignored)) {
+    struct stat status{};
+    if (lstat(entry.path().c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
+        status.st_uid != geteuid() && entry.path() == folder_of(status.st_uid, shared))
+      folders.push_back(entry.path());
+  }
+  return folders;
 }
 
 os::Path name_of_spare(const os::Path& folder) {
@@ -62,16 +78,14 @@ void choose_folders(const protocol::Settings& settings, UplinkOptions& options) 
   options.presence = in_memory;
 }
 
-std::vector<os::Path> other_users_indexes() {
-  std::vector<os::Path> indexes;
-  std::error_code ignored;
-  for (const auto& entry : std::filesystem::directory_iterator(kOnDisk, ignored)) {
-    const os::Path& path = entry.path();
-    if (path.filename().native().starts_with(kPrefix) && entry.is_directory(ignored) &&
-        path != private_folder_in(kOnDisk) && access(path.c_str(), R_OK | X_OK) == 0)
-      indexes.push_back(path);
-  }
-  return indexes;
+std::vector<os::Path> other_users_indexes() { return other_users_folders_in(kOnDisk); }
+
+std::vector<os::Path> other_users_presence() {
+  std::vector<os::Path> folders = other_users_folders_in(kInMemory);
+  std::erase_if(folders, std::not_fn(may_enter));
+  return folders;
 }
+
+bool may_enter(const os::Path& folder) { return access(folder.c_str(), R_OK | X_OK) == 0; }
 
 }  // namespace tickrec::uplink

@@ -10,7 +10,10 @@ namespace tickrec::uplink {
 // Sets the cache, the unsent folder with its spares and index, and the folder for Presence.
 void choose_folders(const protocol::Settings& settings, UplinkOptions& options);
 
-// The indexes of unsent folders that other users have, as far as this one may read them.
+// The indexes of unsent folders that other users have.
 std::vector<os::Path> other_users_indexes();
+// Their folders for Presence, as far as this user may enter them.
+std::vector<os::Path> other_users_presence();
+bool may_enter(const os::Path& folder);
 
 }  // namespace tickrec::uplink

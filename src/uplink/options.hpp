@@ -24,9 +24,11 @@ struct UplinkOptions {
   os::Path unsent_index;
   // In memory: where uplinks show that their rooms are alive (Presence). May be empty.
   os::Path presence;
-  bool is_from_unsent_file = false;  // The session is on the disk already.
+  std::vector<os::Path> others_presence;  // The same of other users, for a sender to look at.
+  bool is_from_unsent_file = false;       // The session is on the disk already.
   // Stands for the cluster and the token's name. An uplink sends only sessions of its own writer.
   std::string writer;
+  std::string cluster;                          // Stands for the cluster alone.
   uint64_t unsent_bytes = 4096 * limits::kMiB;  // All of one folder. About 100 usual sessions.
 
   uint32_t base_interval_s = 120;

@@ -40,7 +40,7 @@ Presence::Presence(const LiveSession& session) : disk_(session.host.disk) {
   const UplinkOptions& options = session.options;
   if (options.presence.empty() || options.is_from_unsent_file) return;
   path_ = options.presence /
-          fmt::format("{:016x}-{}{}", session.host.random(), options.writer, kExtension);
+          fmt::format("{:016x}-{}{}", session.host.random(), options.cluster, kExtension);
   try {
     running_in(disk_, options.presence);
     // It is locked before it has its name, or a sender would take it for one that was left behind.
@@ -71,10 +71,13 @@ void Presence::note_room_alive() try {
 }
 
 RunningUplinks::RunningUplinks(os::Disk& disk, const UplinkOptions& options) {
-  if (options.presence.empty()) return;
-  for (const auto& [name, file] : running_in(disk, options.presence)) {
-    if (os::Path(name).stem().native().ends_with(options.writer))
-      in_doubt_.push_back({file, count_in(*file)});
+  std::vector<os::Path> folders = options.others_presence;
+  if (!options.presence.empty()) folders.push_back(options.presence);
+  for (const os::Path& folder : folders) {
+    for (const auto& [name, file] : running_in(disk, folder)) {
+      if (os::Path(name).stem().native().ends_with(options.cluster))
+        in_doubt_.push_back({file, count_in(*file)});
+    }
   }
 }
 

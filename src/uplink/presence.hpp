@@ -24,7 +24,7 @@ class Presence {
   uint64_t count_ = 0;
 };
 
-// The uplinks of one writer that were running when this was made.
+// The uplinks of one cluster that were running when this was made.
 class RunningUplinks {
  public:
   RunningUplinks(os::Disk& disk, const UplinkOptions& options);

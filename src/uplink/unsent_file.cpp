@@ -2,6 +2,8 @@
 
 #include <xxhash.h>
 
+#include <boost/pfr/tuple_size.hpp>
+
 #include "uplink/attempts.hpp"
 
 namespace tickrec::uplink {
@@ -12,7 +14,12 @@ using shared_memory::SessionStart;
 
 // Change the version with any change to SessionStart, RoomStats or Answer, or to a spool's values.
 constexpr std::string_view kMagic = "tickrec unsent ";
-constexpr char kVersion = '1';
+// Version 1 has the same content. Its readers delete a mark that is refused, so they get no new
+// file.
+constexpr char kVersion = '2';
+constexpr char kOldestVersion = '1';
+static_assert(boost::pfr::tuple_size_v<SessionStart> == 12 &&
+              boost::pfr::tuple_size_v<shared_memory::Answer> == 5);
 static_assert(sizeof(RoomStats) == 64, "it is stored as it lies in memory");
 
 struct RecordHeader {
@@ -45,7 +52,8 @@ class RecordReader {
  public:
   explicit RecordReader(os::File& file) : file_(file), size_(file.size()) {
     if (take(kMagic.size()) != kMagic) fail(Cause::kDamaged, "it is not an unsent session");
-    if (take(1)[0] != kVersion) fail(Cause::kInvalid, "only the tickrec that wrote it can send it");
+    if (const char version = take(1)[0]; version < kOldestVersion || version > kVersion)
+      fail(Cause::kInvalid, "only the tickrec that wrote it can send it");
   }
 
   std::pair<Bytes, Bytes> next() {
@@ -59,7 +67,11 @@ class RecordReader {
  private:
   Bytes take(uint64_t bytes) {
     if (bytes > size_ - at_) fail(Cause::kDamaged, "it ends too soon");
-    return file_.read(std::exchange(at_, at_ + bytes), bytes);
+    try {
+      return file_.read(std::exchange(at_, at_ + bytes), bytes);
+    } catch (const Error& error) {
+      throw Error(Cause::kSystem, error.what());  // The next read may succeed.
+    }
   }
 
   os::File& file_;

@@ -31,6 +31,7 @@ UnsentFolder::UnsentFolder(os::Disk& disk, const UplinkOptions& options)
       folders_(options.spare_unsent),
       index_(options.unsent_index),
       writer_(options.writer),
+      cluster_(options.cluster),
       limit_bytes_(options.unsent_bytes) {
   if (!options.unsent.empty()) folders_.insert(folders_.begin(), options.unsent);
 }
@@ -102,14 +103,28 @@ void UnsentFolder::make_room(const os::Path& folder, uint64_t bytes) {
 void UnsentFolder::note_in_index(const os::Path& folder) try {
   if (index_.empty()) return;
   const std::string digest = format::object_id(folder.native()).hex().substr(0, 16);
-  const os::Path note = index_ / fmt::format("{}-{}{}", digest, writer_, kIndexed);
+  const os::Path note = index_ / fmt::format("{}-{}-{}{}", digest, cluster_, writer_, kIndexed);
   disk_.open(note, os::Disk::IfMissing::kCreate)->write(0, folder.native());
+  disk_.open(sign(), os::Disk::IfMissing::kCreate);
 } catch (const Error& error) {
   log::debug("unsent folder not noted", "error", error.what());
 }
 
 void UnsentFolder::remove(const LiveSession& session) {
-  for (const os::Path& path : copies_of(session)) disk_.remove(path);
+  const std::vector<os::Path> copies = copies_of(session);
+  for (const os::Path& path : copies) disk_.remove(path);
+  if (!copies.empty()) remove_sign_if_empty();
+}
+
+os::Path UnsentFolder::sign() const { return fmt::format("{}.{}", index_.native(), cluster_); }
+
+// It looks again afterwards, since another uplink may have kept a session in between.
+void UnsentFolder::remove_sign_if_empty() try {
+  if (index_.empty() || !all_sessions().empty()) return;
+  disk_.remove(sign());
+  if (!all_sessions().empty()) disk_.open(sign(), os::Disk::IfMissing::kCreate);
+} catch (const Error& error) {
+  log::debug("sign of unsent sessions not removed", "error", error.what());
 }
 
 std::vector<os::Path> UnsentFolder::sessions() const {
@@ -121,6 +136,13 @@ std::vector<os::Path> UnsentFolder::sessions() const {
 std::vector<os::Path> UnsentFolder::other_writers_sessions() const {
   std::vector<os::Path> paths = all_sessions();
   std::erase_if(paths, [&](const os::Path& path) { return is_ours(path); });
+  return paths;
+}
+
+std::vector<os::Path> UnsentFolder::damaged_sessions() const {
+  std::vector<os::Path> paths;
+  for (const os::Path& folder : all_folders())
+    std::ranges::move(files(folder, {kDamaged}), std::back_inserter(paths));
   return paths;
 }
 
@@ -138,7 +160,8 @@ std::vector<os::Path> UnsentFolder::all_folders() const {
   std::vector<os::Path> folders = folders_;
   if (index_.empty()) return folders;
   for (const os::Path& note : files(index_, {kIndexed})) {
-    const std::shared_ptr<os::File> file = is_ours(note) ? open_if_there(disk_, note) : nullptr;
+    if (note.filename().native().find(fmt::format("-{}-", cluster_)) == std::string::npos) continue;
+    const std::shared_ptr<os::File> file = open_if_there(disk_, note);
     const os::Path folder = file ? file->read(0, PATH_MAX) : "";
     if (!folder.empty() && std::ranges::count(folders, folder) == 0) folders.push_back(folder);
   }

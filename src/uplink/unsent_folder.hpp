@@ -8,7 +8,7 @@ namespace tickrec::uplink {
 
 // The sessions that a machine's uplinks could not send, a file each. Whoever is sending one has its
 // file locked. They are in the folder that the settings name, in its spares, or in any that an
-// uplink of the same writer has noted in the index.
+// uplink of the same cluster has noted in the index.
 class UnsentFolder {
  public:
   enum class Content : uint8_t {
@@ -32,17 +32,22 @@ class UnsentFolder {
   // This writer's: those with marks first, and then the oldest.
   std::vector<os::Path> sessions() const;
   std::vector<os::Path> other_writers_sessions() const;
+  std::vector<os::Path> all_sessions() const;
+  std::vector<os::Path> damaged_sessions() const;
   // Null if the file is locked or gone.
   std::shared_ptr<os::File> claim(const os::Path& path) const;
   // It is no longer among sessions(), and is the first to go for want of room.
   void set_aside(os::Path path);
+
+  // An empty file that other users can see, which is there while this one may have sessions.
+  os::Path sign() const;
+  void remove_sign_if_empty();
 
  private:
   os::Task<Copy> keep_in(os::Path folder, const LiveSession& session, Content content);
   void make_room(const os::Path& folder, uint64_t bytes);
   void note_in_index(const os::Path& folder);
   std::vector<os::Path> all_folders() const;
-  std::vector<os::Path> all_sessions() const;
   std::vector<os::Path> copies_of(const LiveSession& session) const;
   std::vector<os::Path> files(const os::Path& folder,
                               std::initializer_list<std::string_view> extensions) const;
@@ -52,6 +57,7 @@ class UnsentFolder {
   std::vector<os::Path> folders_;  // To write to, best first.
   os::Path index_;
   std::string writer_;
+  std::string cluster_;
   uint64_t limit_bytes_;
 };
 

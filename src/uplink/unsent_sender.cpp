@@ -82,6 +82,7 @@ os::Task<std::vector<Error>> send_unsent(os::Host& host, UplinkOptions options,
     }
     co_await os::sleep(host.loop, kRoundPause);
   }
+  folder.remove_sign_if_empty();
   std::vector<Error> errors;
   for (const Error& error : given_up | std::views::values) errors.push_back(error);
   co_return errors;

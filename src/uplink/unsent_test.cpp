@@ -217,6 +217,18 @@ TEST_F(Unsent, AMarkThatDoesNotFitStaysInMemory) {
   expect_the_crash_saved();
 }
 
+TEST_F(Unsent, AFileThatCouldNotBeReadIsTriedAgain) {
+  end_in_an_outage(Phase::kCrashed);
+  kill_uplink();
+  universe.wires.heal();
+  auto& bad_sector = universe.storage("room").names.at("unsent/" + files().at(0))->bad_sector;
+  bad_sector = 100;
+  EXPECT_FALSE(send_all());
+  bad_sector.reset();
+  EXPECT_TRUE(send_all());
+  expect_the_crash_saved();
+}
+
 TEST_F(Unsent, ADamagedFileIsSetAsideAndAnotherWritersIsLeft) {
   options.writer = "ours";
   end_in_an_outage(Phase::kCrashed);

@@ -178,6 +178,17 @@ def test_a_step_that_fails_is_marked(in_cluster, shared_cluster, habit, order, n
     assert "exit" not in order or server.wait() == 3
 
 
+@pytest.mark.parametrize("address", [0, 4096])
+def test_a_call_through_a_bad_pointer_is_marked_and_reaches_the_servers_handler(
+        in_cluster, shared_cluster, address):
+    server = in_cluster(fault="finish")
+    server.do("play", 10)
+    server.begin_step(f"call {address}")
+    mark = failure_of(shared_cluster, server)
+    assert mark and "crashed at step 11" in mark["note"] and "errand" in mark["backtrace"]
+    assert server.wait() == 4
+
+
 @pytest.mark.parametrize("habit", [{}, {"global": 1}], ids=str)
 def test_a_handler_may_call_exit(in_cluster, shared_cluster, habit):
     server = in_cluster(term=1, **habit)

@@ -1,13 +1,16 @@
 """`uplink --send-unsent` exits 0 only when no ended room has anything left on the machine."""
 import os
+import re
 import signal
+import tempfile
 from pathlib import Path
 
 import pytest
 
-from harness import BIN, OK, REFUSED, Program, run, wait_until
+from harness import BIN, COULD_NOT_RUN, OK, REFUSED, SOURCE, Program, run, wait_until
+from obedient import PATIENCE_MS, room_environment
 from test_endings import (Server, crash_in_an_outage, end_the_outage, expect_the_crash_saved,
-                          marks_of, unsent)
+                          mark_of, marks_of, unsent)
 
 
 def send_unsent(server, code=OK, **environment):
@@ -25,14 +28,62 @@ def give_rooms_a_token(cluster, name, *flags):
     (cluster.folder / "room.toml").write_text(token.stdout)
 
 
-def test_it_names_a_session_of_another_token_name_and_fails(make_cluster):
+@pytest.mark.parametrize("has_other_home", [False, True])
+def test_it_names_a_session_of_another_token_name_and_fails(make_cluster, tmp_path, has_other_home):
     cluster = make_cluster(recorders=3)
     server = crash_in_an_outage(cluster)
     kill_uplink(server)
     end_the_outage(cluster)
     give_rooms_a_token(cluster, "renamed")
     file, = unsent(cluster)
-    assert str(file) in send_unsent(server, REFUSED).stderr
+    home = {"HOME": str(tmp_path)} if has_other_home else {}
+    assert str(file) in send_unsent(server, REFUSED, **home).stderr
+
+
+def send_as_nobody(server, code):
+    """With the program and the settings as descriptors, since that user can reach neither."""
+    script = ('exec 3<"$0"; setpriv --reuid 65534 --regid 65534 '
+              '--clear-groups /proc/self/fd/3 uplink --send-unsent --config "$1"')
+    with tempfile.NamedTemporaryFile(suffix=".toml") as settings:
+        settings.write(Path(server.program.env["TICKREC_CONFIG"]).read_bytes())
+        settings.flush()
+        os.chown(settings.name, 65534, 65534)
+        return run("bash", "-c", script, BIN / "tickrec", settings.name, code=code,
+                   env={"PATH": os.environ["PATH"], "HOME": "/nonexistent"})
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change its user")
+def test_it_fails_while_a_user_whose_folders_it_cannot_read_has_a_session(make_cluster):
+    cluster = make_cluster(recorders=3)
+    server = crash_in_an_outage(cluster)
+    kill_uplink(server)
+    end_the_outage(cluster)
+    assert "as that user" in send_as_nobody(server, REFUSED).stderr
+    send_unsent(server)
+    send_as_nobody(server, OK)
+
+
+def test_a_session_that_e554561_left_is_sent(make_cluster):
+    cluster = make_cluster(recorders=3)
+    give_rooms_a_token(cluster, "room")
+    file = cluster.unsent / "old.marks"
+    cluster.unsent.mkdir(parents=True)
+    file.write_bytes((SOURCE / "tests/fixtures/unsent-v1.marks").read_bytes())
+    command, env = [BIN / "tickrec", "uplink", "--send-unsent"], room_environment(cluster)
+    ending, = re.findall(r"name in (-\w+\.marks)", run(*command, env=env, code=REFUSED).stderr)
+    file.rename(file.with_name("old" + ending))
+    run(*command, env=env)
+    wait_until(lambda: len(cluster.json("marks")["marks"]) == 2, "both are listed")
+    marks = cluster.json("marks")["marks"]
+    assert {mark["origin"] for mark in marks} == {"press", "crash"}
+    for mark in marks:
+        assert cluster.json("rerun", mark["id"])["verdict"] == "identical"
+
+
+def test_a_new_session_has_a_version_that_e554561_leaves_alone(make_cluster):
+    cluster = make_cluster(recorders=3)
+    kill_uplink(crash_in_an_outage(cluster))
+    assert [file.read_bytes()[:16] for file in unsent(cluster)] == [b"tickrec unsent 2"]
 
 
 def test_it_finds_a_session_that_was_kept_under_another_home(make_cluster, tmp_path):
@@ -45,7 +96,8 @@ def test_it_finds_a_session_that_was_kept_under_another_home(make_cluster, tmp_p
     expect_the_crash_saved(cluster, server)
 
 
-def test_it_waits_for_an_uplink_that_has_yet_to_see_its_room_end(make_cluster):
+@pytest.mark.parametrize("has_other_name", [False, True])
+def test_it_waits_for_an_uplink_that_has_yet_to_see_its_room_end(make_cluster, has_other_name):
     cluster = make_cluster(recorders=3)
     server = Server(cluster, "crashing", "play", 100, "wait", "play", 150, "wait")
     server.program.wait_for("waiting")
@@ -53,6 +105,8 @@ def test_it_waits_for_an_uplink_that_has_yet_to_see_its_room_end(make_cluster):
     wait_until(lambda: ") T " in Path(f"/proc/{server.uplink}/stat").read_text(), "it has stopped")
     try:
         server.program.signal(signal.SIGKILL)
+        if has_other_name:
+            give_rooms_a_token(cluster, "renamed")
         sender = Program(cluster.folder, "sender", [BIN / "tickrec", "uplink", "--send-unsent"],
                          server.program.env).start()
         cluster.programs.append(sender)
@@ -104,6 +158,29 @@ def test_a_crash_of_a_room_whose_token_is_refused_is_saved_with_the_next(revoked
     send_unsent(server)
     assert marks_of(cluster, server)
     expect_the_crash_saved(cluster, server)
+
+
+def test_so_is_a_game_that_fails_in_a_server_that_lives_on(revoked, serve):
+    cluster = revoked
+    server = serve(env=room_environment(cluster))
+    server.do("play", 10)
+    server.do("act", "fail")
+    assert "as ordered" in server.ask("play", 1)
+    assert server.ask("finish", 10 * PATIENCE_MS) == "false"
+    give_rooms_a_token(cluster, "room")
+    run(BIN / "tickrec", "uplink", "--send-unsent", env=server.env)
+    assert "failed in step 11" in mark_of(cluster, server)["note"]
+
+
+def test_it_fails_while_a_damaged_session_is_left(make_cluster):
+    cluster = make_cluster(recorders=3)
+    server = crash_in_an_outage(cluster)
+    kill_uplink(server)
+    file, = unsent(cluster)
+    os.truncate(file, 1000)
+    send_unsent(server, COULD_NOT_RUN)
+    damaged, = unsent(cluster, "*.damaged")
+    assert str(damaged) in send_unsent(server, REFUSED).stderr
 
 
 @pytest.fixture

@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <bit>
 #include <cstdio>
 #include <cstdlib>
 #include <string>
@@ -60,6 +61,8 @@ struct Errand {
   void obey(const std::string& order) {
     const std::string rest = order.substr(order.find(' ') + 1);
     if (order == "crash") *static_cast<volatile int*>(nowhere) = 1;
+    if (order.starts_with("call ")) std::bit_cast<void (*)()>(std::stoul(rest))();
+    if (order == "fail") tickrec_fail("as ordered");
     if (order == "overflow") sum += overflow(0);
     if (order == "exit") std::exit(3);
     if (order == "exit-in-job") exit_in_job();

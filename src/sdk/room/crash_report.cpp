@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <pthread.h>
 
+#include <bit>
 #include <cstdlib>
 #include <mutex>
 
@@ -62,16 +63,25 @@ greg_t in_original_code(greg_t address) {
   return static_cast<greg_t>(game::MarkedCode::original_address(address));
 }
 
-// `context` is the signal's, if there is one. Only a game's original code can be unwound.
+// `context` is the signal's, if there is one. Only a game's original code can be unwound. After a
+// call to where no code is, the unwinder would fault there too, so it starts from the caller.
 [[gnu::always_inline]] inline void note_backtrace(shared_memory::Shared& shared,
-                                                  void* context = nullptr) {
+                                                  void* context = nullptr,
+                                                  bool is_at_no_code = false) {
   std::array<void*, 64> frames{};
-  greg_t none = 0;
-  volatile greg_t& next = context != nullptr ? next_instruction(context) : none;
-  const greg_t interrupted = next;
-  next = in_original_code(interrupted);
+  gregset_t none{};
+  volatile greg_t* const registers =
+      context != nullptr ? static_cast<ucontext_t*>(context)->uc_mcontext.gregs : none;
+  const greg_t interrupted = registers[REG_RIP], stack = registers[REG_RSP];
+  if (is_at_no_code) {
+    registers[REG_RIP] = in_original_code(*std::bit_cast<const greg_t*>(stack)) - 1;
+    registers[REG_RSP] = stack + greg_t{sizeof(greg_t)};
+  } else {
+    registers[REG_RIP] = in_original_code(interrupted);
+  }
   const int count = backtrace(frames.data(), frames.size());
-  next = interrupted;
+  registers[REG_RIP] = interrupted;
+  registers[REG_RSP] = stack;
   write_backtrace(shared, std::span(frames).first(count).subspan(std::min(count, kOwnFrames)));
 }
 
@@ -105,9 +115,11 @@ void on_signal(int signal, siginfo_t* info, void* context) {
   const bool is_fatal = signal != shared_memory::kBacktraceSignal;
   shared_memory::Shared* const shared = own_link();
   if (shared != nullptr && is_fatal) {
-    last_fault.note(next_instruction(context));
+    last_fault.note(next_instruction(context), __builtin_return_address(0));
     shared->signal = signal;
-    note_backtrace(*shared, context);
+    const bool is_at_no_code = signal == SIGSEGV && info->si_code > 0 &&
+                               reinterpret_cast<greg_t>(info->si_addr) == next_instruction(context);
+    note_backtrace(*shared, context, is_at_no_code);
     if (!has_recovered) await_last_hash(*shared);
   } else if (shared != nullptr && shared->signal == 0 && is_stepping(*shared)) {
     note_backtrace(*shared, context);
@@ -121,7 +133,7 @@ void on_signal(int signal, siginfo_t* info, void* context) {
     raise(signal);
   } else {
     repeat_fault_in_original_code(context);
-    last_fault.note(next_instruction(context));
+    last_fault.note(next_instruction(context), __builtin_return_address(0));
   }
 }
 

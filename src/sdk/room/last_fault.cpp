@@ -1,13 +1,14 @@
 #include "sdk/room/last_fault.hpp"
 
-#include <execinfo.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <ucontext.h>
+#include <unwind.h>
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <charconv>
-#include <span>
 
 #include "base/fd.hpp"
 
@@ -35,19 +36,31 @@ bool is_blocked(int signal, pid_t thread) {
 
 }  // namespace
 
-void LastFault::note(uint64_t instruction) {
+void LastFault::note(uint64_t instruction, const void* restorer) {
+  restorer_ = reinterpret_cast<uint64_t>(restorer);
   instruction_ = instruction;
   thread_ = gettid();
   at_ = capture::Clock::now();
 }
 
+// It stops at the signal's own frame. The one that was interrupted may be at no code at all, as
+// after a call through a bad pointer.
 bool LastFault::is_handled_by_caller() const {
   if (gettid() != thread_) return false;
-  std::array<void*, 256> frames{};
-  const int count = backtrace(frames.data(), frames.size());
-  return std::ranges::any_of(std::span(frames).first(count), [&](void* frame) {
-    return reinterpret_cast<uint64_t>(frame) == instruction_;
-  });
+  struct Search {
+    uint64_t instruction, restorer;
+    bool found = false;
+  } search{instruction_, restorer_};
+  const auto look = [](_Unwind_Context* frame, void* data) {
+    auto& [instruction, restorer, found] = *static_cast<Search*>(data);
+    uint64_t at = _Unwind_GetIP(frame);
+    if (at == restorer)
+      at = std::bit_cast<ucontext_t*>(_Unwind_GetCFA(frame))->uc_mcontext.gregs[REG_RIP];
+    found = at == instruction;
+    return found ? _URC_END_OF_STACK : _URC_NO_REASON;
+  };
+  _Unwind_Backtrace(look, &search);
+  return search.found;
 }
 
 bool LastFault::is_over(int signal, const struct sigaction& handler) const {

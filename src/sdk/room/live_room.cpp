@@ -41,7 +41,6 @@ shared_memory::SessionStart describe_session(const tickrec_room_options& options
   shared_memory::SessionStart start{
       .session = SessionId(shared_memory::random_bytes(SessionId::kSize)),
       .game_path = file.path(),
-      .game_digest = file.digest(),
       .seed = options.seed,
       .config = Bytes(BytesView(static_cast<const char*>(options.config), options.config_size)),
       .room_name = limited("the room's name", options.room_name),
@@ -116,6 +115,7 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
   game_.use_job_threads();
   StepRecording::Options recording{.start = describe_session(options, game_file_, game_),
                                    .game_fd = game_file_.fd(),
+                                   .game_digest = game_file_.digest(),
                                    .unpaced = options.unpaced,
                                    .uplink_command = uplink_command(options),
                                    .folder = text_of(options.folder)};

@@ -39,6 +39,7 @@ StepRecording::StepRecording(Options options, const capture::Memory& memory, Mes
   settle(capture_.settle());
   pass_on_hash_error();
   if (options_.uplink_command.empty()) return;
+  shared_.game_digest = options_.game_digest;
   link_.leave_set_up_readings(std::exchange(options_.set_up_readings, {}));
   link_.offer_first_checkpoint();
   crash_report_.emplace(shared_, link_.answer_fd());

@@ -16,6 +16,7 @@ class StepRecording {
   struct Options {
     shared_memory::SessionStart start;
     int game_fd = -1;
+    uint64_t game_digest = 0;
     Bytes set_up_readings;
     bool unpaced = false;
     capture::Tracking tracking = capture::Tracking::kAutomatic;

@@ -70,7 +70,8 @@ UplinkKeeper::~UplinkKeeper() {
 }
 
 bool UplinkKeeper::wait_until_done(capture::Duration patience) {
-  return done_.wait_until([&] { return done_.count() != 0; }, patience);
+  return done_.wait_until([&] { return done_.count() != 0; }, patience) &&
+         shared_.result == shared_memory::Result::kAllSaved;
 }
 
 void UplinkKeeper::spawn() {
@@ -106,7 +107,7 @@ void UplinkKeeper::keep() {
       pid_ = 0;
       const ProcessEnd end = uplink_->wait();
       uplink_.reset();
-      if (shared_.all_saved) return done_.ring();
+      if (shared_.result != shared_memory::Result::kNotYet) return done_.ring();
       log::warning("starting the room's uplink again", "why", "it " + end.describe());
     }
 

@@ -11,10 +11,10 @@
 // What a room and its uplink tell each other.
 namespace tickrec::shared_memory {
 
+// Unsent sessions store it, and RoomStats and Answer, field by field.
 struct SessionStart {
   SessionId session;
   std::string game_path;
-  uint64_t game_digest = 0;  // XXH3 of the library, as the room was about to load it.
   uint64_t seed = 0;
   Bytes config;
   std::string room_name;

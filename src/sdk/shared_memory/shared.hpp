@@ -30,6 +30,9 @@ enum class Leaving : uint8_t {
   kGameError,
 };
 
+// What came of the uplink's work, once no other uplink could do better.
+enum class Result : uint8_t { kNotYet, kAllSaved, kRefused };
+
 // All that a room and its uplink share. It starts as a file of zeroes and is never constructed.
 // Whatever either side needs after a crash of the other is here.
 struct Shared {
@@ -40,6 +43,7 @@ struct Shared {
 
   // ---- Written by the room ----
   Blob<96 * 1024> start;
+  uint64_t game_digest;  // XXH3 of the library, as the room was about to load it.
   uint64_t set_up_bytes;
   pid_t room_pid;
   std::atomic<pid_t> tick_thread;
@@ -53,7 +57,7 @@ struct Shared {
   // ---- Written by the uplink ----
   SessionId session;  // The room draws one, which its first uplink may replace before its hello.
   std::atomic<bool> hello;
-  std::atomic<bool> all_saved;  // Its exit code cannot say so to a server that reaps its children.
+  std::atomic<Result> result;  // Its exit code cannot tell a server that reaps its children.
   std::atomic<Step> newest_checkpoint;
   capture::Bell checkpoint_made;
   Blob<200> intake_address;

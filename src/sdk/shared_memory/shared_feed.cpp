@@ -57,7 +57,8 @@ class Feed final : public SharedFeed {
   }
 
   void hello() override { shared_.hello = true; }
-  void say_all_is_saved() override { shared_.all_saved = true; }
+  void say_result(Result result) override { shared_.result = result; }
+  uint64_t game_digest() const override { return shared_.game_digest; }
   int spool_fd() const override { return spool_.get(); }
   int doorbell_fd() const override { return doorbell_.get(); }
   void clear_doorbell() override { shared_memory::clear_doorbell(doorbell_.get()); }

@@ -5,6 +5,7 @@
 #include "base/fd.hpp"
 #include "os/loop.hpp"
 #include "sdk/shared_memory/room_feed.hpp"
+#include "sdk/shared_memory/shared.hpp"
 
 namespace tickrec::shared_memory {
 
@@ -31,7 +32,10 @@ class SharedFeed : public RoomFeed {
   // waiting for the network. If the uplink exits before this, opening the room fails.
   virtual void hello() = 0;
   // Before exiting. Until an uplink has said this, the room starts another whenever one ends.
-  virtual void say_all_is_saved() = 0;
+  virtual void say_result(Result result) = 0;
+
+  // XXH3 of the game's library, as the room was about to load it.
+  virtual uint64_t game_digest() const = 0;
 
   // An empty memory file that the room keeps open and passes to each of its uplinks.
   virtual int spool_fd() const = 0;
