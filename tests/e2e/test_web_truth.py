@@ -11,6 +11,8 @@ from harness import BUILD, DIFFERS, wait_until
 from recordings import Recorded
 from test_endings import Server
 from test_web import compare, drive_and_press_f8, mark_in, shows_step, step_on_screen
+from workshop import LUA_HOST, Workshop, edited, world
+from workshop import mark_in as workshop_mark
 
 browser, cluster, demo, game = test_web.browser, test_web.cluster, test_web.demo, test_web.game
 
@@ -43,6 +45,39 @@ def test_a_comparison_leaves_out_the_aftermath_as_the_command_does(cluster, brow
     browser.find("input[type=file]").send_keys(str(build("fixed")))
     browser.expect(".difference .badge", pressed["verdict"])
     assert "from=" not in browser.driver.current_url
+
+
+def test_lists_tables_messages_and_untried_steps_are_shown_as_they_are(cluster, browser, tmp_path):
+    source = edited(LUA_HOST, "  lua_State* lua", "int* cells = new int[5000](); lua_State* lua",
+                    "    lua_getglobal(", '    tickrec::send_message(TICKREC_EVERY_CLIENT, "hi");\n'
+                    "    if (n == 90) cells[0] = 1;\n    lua_getglobal(")
+    script = "legend = {['#'] = 'stone', water = 'deep'} function on_step() end"
+    workshop = Workshop(tmp_path)
+    game, patch = workshop.build_all(source, edited(source, "= 1;", "= 2;"), script=script)
+    mark = workshop_mark(cluster, game, 100, lead=50)
+    open_mark(cluster, browser, mark, "?path=lua.legend")
+    browser.expect(".values", "deep")
+    open_mark(cluster, browser, mark)
+    browser.expect(".values tr[data-path='cells']", "5000]")
+    browser.click(".actions .tab + .tab")
+    browser.expect(".actions td", "everyone")
+    browser.find("input[type=file]").send_keys(str(patch))
+    browser.expect(".difference h2", "step 90")
+    assert not [text for text in browser.texts(".difference") if "undefined" in text]
+
+
+def test_links_lead_to_the_earlier_and_later_steps_of_a_long_mark(cluster, browser, tmp_path):
+    game = Workshop(tmp_path).build(world("int sum = 0;", "sum += 1;"))
+    mark = workshop_mark(cluster, game, 9000, lead=9000)
+    open_mark(cluster, browser, mark, "?step=4500")
+    shows_step(browser, 4500)
+    for link, edge, beyond in [("first", "min", -1), ("last", "max", 1)]:
+        wait_until(lambda: browser.texts(".stretches a") == ["← Earlier", "Later →"], "both links")
+        step = int(browser.attributes(".track", f"aria-value{edge}")[0]) + beyond
+        browser.click(f".stretches a:{link}-child")
+        shows_step(browser, step)
+        open_mark(cluster, browser, mark, "?step=4500")
+        shows_step(browser, 4500)
 
 
 def test_a_patch_that_crashed_shows_no_values_for_later_steps(cluster, browser, tmp_path):

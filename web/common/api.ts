@@ -86,13 +86,17 @@ export async function send<T>(
 /** As `get`, but long integers arrive as BigInteger. */
 export async function getExact<T>(path: string, params: Params, signal: AbortSignal): Promise<T> {
   const text = await (await request(path, params, { signal })).text();
-  // No field of a C++ struct can have this key. Strings are matched only to be skipped.
+  // A Lua table can have any key, so this is one that the text lacks.
+  let key = "#";
+  while (text.includes(`"${key}"`)) key += "#";
+  // Strings are matched only to be skipped.
   const boxed = text.replace(/"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g, (token) =>
-    /^-?\d{16,}$/.test(token) ? `{"#":"${token}"}` : token,
+    /^-?\d{16,}$/.test(token) ? `{"${key}":"${token}"}` : token,
   );
-  return JSON.parse(boxed, (_key, value: { "#"?: string } | null) =>
-    value?.["#"] ? new BigInteger(value["#"]) : value,
-  ) as T;
+  return JSON.parse(boxed, (_key, value: Partial<Record<string, string>> | null) => {
+    const digits = value?.[key];
+    return digits ? new BigInteger(digits) : value;
+  }) as T;
 }
 
 /** The address of an image, for as long as `signal` lasts. An <img> cannot send the token. */

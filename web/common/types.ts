@@ -110,7 +110,7 @@ export interface Report {
   proof: { verdict: string; explanation: string; advice: string | null } | null;
   first_step: number;
   last_step: number;
-  untried_steps: Steps[];
+  untried_steps: [first: number, last: number][];
   text: string;
   build: string;
   first_difference: {

@@ -7,7 +7,7 @@ import type { Scene } from "./scene";
 
 const SHOWN_BYTES = 16;
 const MOST_ROWS = 300;
-const EVERY_CLIENT = 0xffffffff;
+const EVERY_CLIENT = 0;
 
 function bytesOf({ hex }: Traffic): string {
   const shown = hex.slice(0, 2 * SHOWN_BYTES).replace(/..(?!$)/g, "$& ");

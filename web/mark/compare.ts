@@ -126,7 +126,7 @@ export function differencePanel(scene: Scene, report: Report): HTMLElement {
     ...(report.from_step_0
       ? [`The patch was played from step 0. ${messageOf(report.from_step_0)}`]
       : []),
-    ...report.untried_steps.map((steps) => `Not tried: ${stepsText(steps)}.`),
+    ...report.untried_steps.map(([first, last]) => `Not tried: ${stepsText({ first, last })}.`),
     ...report.started_afresh.map((name) => `Started afresh: ${name}`),
     ...report.carried_over.map((note) => `Carried over: ${note}`),
     ...(report.not_compared ?? []).map((part) => `Not compared: ${part}`),

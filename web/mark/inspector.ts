@@ -3,20 +3,10 @@ import { ApiError } from "../common/api";
 import { oneAtATime, Watched } from "../common/async";
 import { badge } from "../common/badges";
 import { button, cells, fill, h, messageOf, panel, problem, table } from "../common/dom";
-import { count } from "../common/format";
 import type { Inspection, Value } from "../common/types";
 import { historyOf } from "./history";
 import type { Scene } from "./scene";
-import {
-  differ,
-  elementsLeftOut,
-  isScalar,
-  isWithin,
-  join,
-  partsOf,
-  preview,
-  stepsOf,
-} from "./values";
+import { differ, isScalar, isWithin, join, partsOf, preview, stepsOf, withLeftOut } from "./values";
 
 const MOST_ROWS = 200;
 const RETRY_MS = 2000;
@@ -175,13 +165,13 @@ export class Inspector {
       if (name) row.dataset["path"] = join(path, name);
       return row;
     });
-    const hidden = names.length - rows.length + elementsLeftOut(value);
+    const hidden = withLeftOut(value, names.length - rows.length);
     fill(
       this.values,
       table(patched ? ["", ...SIDES] : [], rows),
       stopped >= 0 && h("p", "hint", `${SIDES[stopped]}: it stopped after step ${steps[stopped]}.`),
       rows.length === 0 && h("p", "hint", "It is empty at this step."),
-      hidden > 0 && h("p", "hint", `${count(hidden)} more. Type an index into the path above.`),
+      hidden !== "0" && h("p", "hint", `${hidden} more. Type an index into the path above.`),
     );
   }
 

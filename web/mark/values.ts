@@ -11,10 +11,21 @@ export function isScalar(value: Value): value is null | boolean | number | strin
   return value === null || typeof value !== "object" || value instanceof BigInteger;
 }
 
-/** A worker cuts a long list short, and ends it with "... 12 more". */
-export function elementsLeftOut(value: Value): number {
+/**
+ * A worker cuts a long list short, and ends it with "... 12 more". If the list's end is in doubt,
+ * that is "... 12 to 15 more", or "... up to 3 more, all zeros".
+ */
+export function elementsLeftOut(value: Value): { least: number; most: number } {
   const last = Array.isArray(value) ? value.at(-1) : undefined;
-  return typeof last === "string" ? Number(/^\.\.\. (\d+) more$/.exec(last)?.[1] ?? 0) : 0;
+  const rest = typeof last === "string" ? /^\.\.\. (?:(\d+|up) to )?(\d+) more\b/.exec(last) : null;
+  const [, least, most = 0] = rest ?? [];
+  return { least: least === "up" ? 0 : Number(least ?? most), most: Number(most) };
+}
+
+/** Such as "12", or "12 to 15": `more` and the elements that were left out. */
+export function withLeftOut(value: Value, more: number): string {
+  const { least, most } = elementsLeftOut(value);
+  return least === most ? `${more + most}` : `${more + least} to ${more + most}`;
 }
 
 export function partsOf(value: Value): Part[] {
@@ -26,7 +37,7 @@ export function partsOf(value: Value): Part[] {
       part,
     ]);
   }
-  const elements = elementsLeftOut(value) > 0 ? value.slice(0, -1) : value;
+  const elements = elementsLeftOut(value).most > 0 ? value.slice(0, -1) : value;
   return elements.map((element, index) => [`[${index}]`, element]);
 }
 
@@ -46,7 +57,7 @@ export function isWithin(path: string, outer: string): boolean {
 export function preview(value: Value): string {
   if (value instanceof BigInteger) return value.digits;
   if (isScalar(value)) return String(value);
-  if (Array.isArray(value)) return `[${partsOf(value).length + elementsLeftOut(value)}]`;
+  if (Array.isArray(value)) return `[${withLeftOut(value, partsOf(value).length)}]`;
   const fields = Object.entries(value).map(([name, part]) => `${name}: ${preview(part)}`);
   const text = fields.join(", ");
   return `{${text.length > PREVIEW_LETTERS ? `${text.slice(0, PREVIEW_LETTERS)}…` : text}}`;
