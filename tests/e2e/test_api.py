@@ -154,7 +154,8 @@ def test_a_slip_in_a_request_is_refused_and_never_ignored(cluster):
     for path in ["marks?older-than=30d", "marks?tag=a&tag=b", "marks?proof=verfied",
                  "marks?older_than=3m",
                  "marks?usage=yes", "marks?text=caf%E9", "sessions?live=1", "sessions?room=a",
-                 f"marks/{mark}/rerun/report?chek=x", f"marks/{mark}/rerun/report?check="]:
+                 f"marks/{mark}/rerun/report?chek=x", f"marks/{mark}/rerun/report?check=",
+                 f"marks/{mark}/rerun/report?step=50", f"marks/{mark}/rerun/inspect?check=x"]:
         api.json("GET", path, status=400)
     api.json("POST", f"marks/{mark}/rerun/report", "", status=400)
     api.json("PATCH", f"marks/{mark}", {"onwer": "ana"}, status=400)

@@ -150,14 +150,21 @@ os::Task<Query::Reply> while_wanted(os::Loop& loop, const Request& request,
   fail(Cause::kUnavailable, "the caller has closed its connection");
 }
 
-Answer ask_worker(Backend backend, std::shared_ptr<Builds> builds, Request request) {
+Answer refuse_view(Request request) {
+  fail(Cause::kInvalid, "there is no view '{}'; there are report, inspect, history and frames",
+       printable(request.wildcards[1]));
+  co_return {};
+}
+
+Answer ask_worker(Backend backend, std::shared_ptr<Builds> builds, std::string view,
+                  Request request) {
   require_nothing_empty(request);
   DescribeMark describe;
   describe.set_mark(request.wildcards[0]);
   const Bytes mark = (co_await backend.gateway.ask(request.caller, describe)).summary().mark().id();
   Query query;
   query.set_mark(to_hex(mark));
-  query.set_view(request.wildcards[1]);
+  query.set_view(view);
   query.mutable_params()->insert(request.query.begin(), request.query.end());
   query.set_body(std::move(request.body));
 
@@ -190,17 +197,27 @@ void add_recording_routes(http::Site& site, const Backend& backend) {
                        const std::vector<std::string>& parameters = {}) {
     site.add({"GET", "/api/v1/" + path, kReaders, std::bind_front(answer, backend), parameters});
   };
-  const std::vector<std::string> of_views{"from",  "to",    "build", "check",  "step",  "path",
-                                          "limit", "count", "every", "ignore", "afresh"};
   add("marks/*/timeline", get_timeline<locate_mark>);
   add("marks/*/thumbnail", get_thumbnail);
-  const auto rerun = std::bind_front(ask_worker, backend, std::make_shared<Builds>(kMostBuilds));
-  site.add({"GET", "/api/v1/marks/*/rerun/*", kReaders, rerun, of_views});
   add("sessions/*/timeline", get_timeline<locate_steps>, {"first", "last"});
   add("sessions/*/images/*", get_image);
-  // The body is a patched build, which must fit in one message to the worker.
-  site.add({"POST", "/api/v1/marks/*/rerun/*", protocol::kPeople, rerun, of_views,
-            limits::kMessageBytes - limits::kMiB});
+
+  const auto builds = std::make_shared<Builds>(kMostBuilds);
+  const auto add_view = [&](const std::string& view, std::vector<std::string> parameters) {
+    parameters.insert(parameters.end(), {"from", "to", "build", "ignore", "afresh"});
+    const std::string path = "/api/v1/marks/*/rerun/" + view;
+    const auto rerun = std::bind_front(ask_worker, backend, builds, view);
+    site.add({"GET", path, kReaders, rerun, parameters});
+    // The body is a patched build, which must fit in one message to the worker.
+    site.add(
+        {"POST", path, protocol::kPeople, rerun, parameters, limits::kMessageBytes - limits::kMiB});
+  };
+  add_view("report", {"check"});
+  add_view("inspect", {"step", "path", "limit"});
+  add_view("history", {"path"});
+  add_view("frames", {"step", "count", "every"});
+  for (const char* method : {"GET", "POST"})
+    site.add({method, "/api/v1/marks/*/rerun/*", kReaders, refuse_view});
 }
 
 }  // namespace tickrec::api
