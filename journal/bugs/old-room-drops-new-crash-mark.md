@@ -3,7 +3,7 @@ Kind: loss. State: fixed.
 
 **Found by** a model tester of the operator's tools.
 
-**How it showed.** A new room crashed on a full share, and its sender was stopped. A room of e554561 on the same machine started its own, which was refused and removed the file.
+**How it showed.** A new room crashed on a full share, and its sender was stopped. A room of e554561 on the same machine started its own, which was refused and removed the file. Once a field had been [added to those files](old-unsent-files-called-damaged.md), it called any of them damaged.
 
 **Cause.** New files had the version that e554561 reads, and its senders take a refusal for the end.
 

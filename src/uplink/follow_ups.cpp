@@ -78,7 +78,7 @@ Hold addition(const SpooledMark& mark, const std::vector<Piece>& pieces, Predica
 }
 
 bool was_late(const Piece& piece, const SpooledMark& mark) {
-  return piece.kind() == Piece::SCREENSHOT &&
+  return (piece.kind() == Piece::SCREENSHOT || piece.kind() == Piece::FRAMES) &&
          std::ranges::any_of(mark.late_screenshots(), [&](const auto& late) {
            return late.client() == piece.client() && late.step() == piece.steps().first();
          });

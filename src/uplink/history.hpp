@@ -73,6 +73,7 @@ class History {
   // By number. A reference to an entry is good until it is forgotten.
   Entries& resident() { return resident_; }
   Entries& remembered() { return remembered_; }
+  uint64_t next_number() const { return next_number_; }
   // Resident or not.
   std::vector<format::Piece> pieces(std::initializer_list<Kind> kinds) const;
   Entry* find(const format::Piece& piece);

@@ -257,8 +257,10 @@ os::Task<> MarkJob::follow_up(Hold::Purpose purpose) {
   if (purpose == Hold::SHORTCUT) {
     co_await find_shortcut(kLateShortcutWait);
   } else if (is_at_late_screenshots(record_)) {
-    if (record_.late_screenshots().empty()) co_return;
+    if (record_.late_screenshots().empty() && record_.tester_late_from() == 0) co_return;
     co_await wait_for_late_screenshots();
+    note_testers_late_uploads();
+    if (record_.late_screenshots().empty()) co_return;
   } else {
     co_await wait_for_aftermath();
   }
@@ -311,6 +313,31 @@ void MarkJob::note_late(uint32_t client, Step shown) {
 void MarkJob::note_late_screenshots() {
   for (const auto& [upload, shown] : context_.clients.expected_screenshots())
     note_late(upload.client, shown);
+  if (is_tester_behind()) record_.set_tester_late_from(context_.history.next_number());
+}
+
+// Over a link that has stalled, not even the announcement of the F8's own screenshot has come.
+bool MarkJob::is_tester_behind() const {
+  const uint32_t tester = record_.mark().client();
+  if (tester == 0 || !session_.room.client_key(tester)) return false;
+  const Step surely_after = step() + session_.steps_in(session_.options.aftermath_s) / 2;
+  return std::ranges::none_of(context_.history.resident(), [&](const auto& numbered) {
+    const Entry& entry = numbered.second;
+    return entry.from_client() && entry.piece.client() == tester &&
+           entry.steps().last >= surely_after;
+  });
+}
+
+void MarkJob::note_testers_late_uploads() {
+  if (record_.tester_late_from() == 0) return;
+  for (const History::Entries* entries :
+       {&context_.history.remembered(), &context_.history.resident()}) {
+    for (auto at = entries->lower_bound(record_.tester_late_from()); at != entries->end(); ++at) {
+      const Entry& entry = at->second;
+      if (entry.from_client() && entry.piece.client() == record_.mark().client())
+        note_late(entry.piece.client(), entry.steps().first);
+    }
+  }
 }
 
 // A screenshot that has left the spool is on one recorder, which may be restarting.
@@ -347,6 +374,7 @@ os::Task<> MarkJob::wait_for_late_screenshots() {
   const auto is_in_mark = [&](const auto& expected) { return steps.contains(expected.second); };
   while (!session_.closing && session_.now() < give_up &&
          (session_.now() < recorder_is_back ||
+          (record_.tester_late_from() != 0 && is_tester_behind()) ||
           std::ranges::any_of(context_.clients.expected_screenshots(), is_in_mark)))
     co_await context_.history.grew().wait_for(1s);
   attempts_.forget_what_was_gone();

@@ -66,6 +66,8 @@ class MarkJob {
   os::Task<> wait_for_aftermath();
   void note_late(uint32_t client, Step shown);
   void note_late_screenshots();
+  bool is_tester_behind() const;
+  void note_testers_late_uploads();
   void note_screenshots_out_of_reach();
   void report_what_is_out_of_reach();
   os::Task<> wait_for_late_screenshots();

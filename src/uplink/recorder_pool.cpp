@@ -113,11 +113,12 @@ os::Task<Placement> RecorderPool::ask(std::vector<RecorderInfo> known, os::Durat
     protocol::Gateways any(session_.host, seeds);
     placed = co_await os::attempt(any.call(request, kSeedsTime, kSeedPatience));
   }
-  if (!placed)
-    placed = co_await os::attempt(
-        gateways_.value().call(request, kPatiencesForGateways * patience, patience));
+  if (!placed && gateways_)
+    placed =
+        co_await os::attempt(gateways_->call(request, kPatiencesForGateways * patience, patience));
   denial_.reset();
   if (placed) {
+    if (!gateways_) placed->clear_recorders();  // It keeps to those that its settings name.
     learn(*placed);
     co_return *placed;
   }
@@ -198,7 +199,9 @@ os::Task<Placement> RecorderPool::more(std::vector<RecorderInfo> known) {
   for (const RecorderInfo& recorder : all()) {
     if (!lists(known, recorder.address())) *others.add_recorders() = recorder;
   }
-  if (!others.recorders().empty() || !gateways_) co_return others;
+  // With no gateway it asks only to learn how many zones a mark needs.
+  const bool has_question = gateways_ || (session_.options.copies > 1 && !zones_.whole);
+  if (!others.recorders().empty() || !has_question) co_return others;
   co_return co_await ask(std::move(known), protocol::Gateways::kPatience);
 }
 

@@ -437,6 +437,19 @@ TEST_F(Streaming, AMarkKeepsItsOwnScreenshotThoughThatComesAfterItsAftermath) {
   EXPECT_EQ(std::ranges::count_if(holds(format::Hold::CLIENTS), has_it), 1);
 }
 
+TEST_F(Streaming, AMarkKeepsItsOwnScreenshotThoughNotEvenItsAnnouncementCameInTime) {
+  room.clients_with_tickets = {7};
+  start_all();
+  play(5s);
+  const Step pressed = room.step();
+  room.press(pressed, 0, "", 7);
+  play(40s);
+  offer_screenshot(12'345, ClientSink::Importance::kWithPress, pressed);
+  offer_screenshot(100);
+  play(5s);
+  EXPECT_EQ(sizes_of_held_screenshots(), std::multiset<uint64_t>{12'345});
+}
+
 TEST_F(Streaming, AMarkGetsItsOwnScreenshotAtOnceAndTheRestWhenTheirRecorderIsBack) {
   const os::Address recorder = press_among_screenshots_whose_recorder_dies();
   play(30s);

@@ -7,6 +7,7 @@ import subprocess
 import pytest
 
 from harness import BIN, clean_environment, run, wait_until, Program
+from obedient import room_environment
 from recordings import (expect_exact, holders_of, newest_step, session_of, wait_for_step,
                         wait_until_kept)
 
@@ -224,3 +225,14 @@ def test_a_room_records_to_a_folder_through_crashes_of_its_uplink(tmp_path):
 def test_a_room_with_nowhere_to_record_says_what_to_do(tmp_path):
     done = run(BIN / "synthetic-room", "--steps", 1, env=clean_environment(tmp_path), code=2)
     assert "tickrec up" in done.stderr
+
+
+def test_a_room_that_names_only_recorders_of_one_zone_saves_a_press(make_cluster, serve):
+    cluster = make_cluster(recorders=3, zone="eu")
+    settings = cluster.folder / "room.toml"
+    lines = [line for line in settings.read_text().splitlines() if not line.startswith("gateways")]
+    named = ",".join(recorder.listen for recorder in cluster.recorders)
+    settings.write_text("\n".join(lines))
+    server = serve(env=room_environment(cluster, TICKREC_RECORDERS=named))
+    server.do("play", 10)
+    server.save()

@@ -92,8 +92,9 @@ class FakeRoom::Feed : public shared_memory::RoomFeed {
 
   std::string intake_address() const override { return ""; }
   void set_intake_address(std::string_view /*address*/) override {}
-  std::optional<shared_memory::ClientKey> client_key(uint32_t /*client*/) const override {
-    return {};
+  std::optional<shared_memory::ClientKey> client_key(uint32_t client) const override {
+    if (!room_.clients_with_tickets.contains(client)) return {};
+    return shared_memory::ClientKey{};
   }
 
  private:

@@ -62,8 +62,9 @@ class FakeRoom {
   size_t checkpoints_packed = 0;  // Or being packed.
   size_t bases_hurried = 0;
   uint32_t step_cpu_us = 0;
-  bool keeps_unread_steps = false;           // And gives them a second at a time.
-  uint64_t grown_bytes = 0;                  // That its world has gained since its start.
+  bool keeps_unread_steps = false;  // And gives them a second at a time.
+  uint64_t grown_bytes = 0;         // That its world has gained since its start.
+  std::set<uint32_t> clients_with_tickets;
   bool base_confirmed = false;               // By the newest uplink.
   std::optional<os::Duration> packing_time;  // Of a checkpoint. Random and short if not set.
   std::function<void(const shared_memory::Press&, const shared_memory::Answer&)> on_answer;
