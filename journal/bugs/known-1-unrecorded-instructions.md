@@ -7,8 +7,8 @@ Kind: re-run. State: partly fixed.
 
 **Cause.** A room only followed such a value to a nearby store ([the earlier entry](../unrecorded-instructions.md)), which can never be complete.
 
-**Fix.** They are recorded. As a game is linked, each such instruction and as many neighbours as a jump needs are moved to a stub, which runs it and then passes its result through the log. That needs no signal. To refuse any that runs was the other choice, but it would refuse profilers that re-run today. A raw `syscall` that is not an id, the time, a write or a sleep is named as an obstacle. The search for stores is gone. A model tester then found that the stub left the real reading on the stack, that a wait ran long past the limit, that a piped source was linked empty, and that a raw `getcpu` and an instruction with no room for a jump (`zone(__rdtsc())` between two calls) made harmless profilers `cannot_rerun`. Those are mended. The last is now only named by the link, and is not recorded. Still open, with tests that are expected to fail: that, and [shifted readings](rdtsc-saved-but-diverges.md). Not covered either: a function that does not decode or has no size, the threads and fibres of an engine that owns its memory, and the step in which a room crashes, as the results are logged when a step ends.
+**Fix.** They are recorded. As a game is linked, each such instruction and as many neighbours as a jump needs are moved to a stub, which runs it and then passes its result through the log. That needs no signal. To refuse any that runs was the other choice, but it would refuse profilers that re-run today. A raw `syscall` that is not an id, the time, a write or a sleep is named as an obstacle. The search for stores is gone. A model tester then found that the stub left the real reading on the stack, that a wait ran long past the limit, that a piped source was linked empty, and that a raw `getcpu` and an instruction with no room for a jump (`zone(__rdtsc())` between two calls) made harmless profilers `cannot_rerun`. Those are mended. Such an instruction now gets a short jump, to a long one for which other instructions nearby make way. If nothing within 128 bytes can, it is an obstacle. [Shifted readings](rdtsc-saved-but-diverges.md) have an entry of their own. Not covered: a function that does not decode or has no size, the threads and fibres of an engine that owns its memory, and the step in which a room crashes, as the results are logged when a step ends.
 
-**Cost.** Games must be rebuilt. One that has such an instruction is linked twice. Each reading costs a call and 8 bytes of log before compression, up to 16,384 in a step. A raw `syscall` of another kind now gives `cannot_rerun`, unless `TICKREC_ALLOW_IMPORTS` names `syscall`. A debugger's breakpoint must not be put in the middle of the five bytes of such a jump.
+**Cost.** Games must be rebuilt. One that has such an instruction is linked twice. Each reading costs a call and a few bytes of log. A raw `syscall` of another kind now gives `cannot_rerun`, unless `TICKREC_ALLOW_IMPORTS` names `syscall`. A debugger's breakpoint must not be put in the middle of the five bytes of such a jump.
 
-**Test.** `tests/e2e/test_instructions.py::test_a_reading_that_the_world_keeps_is_given_again`, seen to fail without the fix.
+**Test.** `tests/e2e/test_instructions.py::test_a_reading_that_the_world_keeps_is_given_again`, seen to fail without the fix, and `test_an_instruction_with_no_room_for_a_jump_is_given_again`. `tests/e2e/test_older_builds.py` has what e554561's builds still get.

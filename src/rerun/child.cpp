@@ -90,6 +90,8 @@ class Child {
         game_.emplace(library_path(), marks_);
         if (order.doubts_unknown_files()) game_->surroundings().doubt_unknown_files();
         if (order.has_usual_readings()) game_->surroundings().assume(order.usual_readings());
+        if (order.invents_other_results()) game_->surroundings().invent_other_results();
+        if (order.has_still_step()) game_->surroundings().stand_still_in(order.still_step());
         game_->surroundings().begin_recorded({});
         game_->surroundings().log_to(readings_);
         return false;

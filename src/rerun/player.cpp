@@ -113,6 +113,8 @@ void Player::order_load() {
   Order order;
   order.set_kind(Order::LOAD);
   if (options_.usual_readings) order.set_usual_readings(*options_.usual_readings);
+  order.set_invents_other_results(options_.invents_other_results);
+  if (options_.still_step) order.set_still_step(options_.still_step->number());
   order.set_doubts_unknown_files(is_patched_ && !options_.afresh);
   send(order);
 }

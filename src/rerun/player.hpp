@@ -20,6 +20,9 @@ struct PlayerOptions {
   bool sandboxed = true;
   std::map<std::string, std::string> environment;  // All that a sandboxed child has.
   std::shared_ptr<const Bytes> usual_readings;     // See game::Surroundings::assume().
+  // These vary what rdtsc and its kin give: see ingame::ResultsStart.
+  bool invents_other_results = false;
+  std::optional<Step> still_step;
 
   // For a run of which the user sees only the outcome.
   PlayerOptions silent() const {

@@ -5,6 +5,8 @@
 #include "base/readings.hpp"
 #include "base/text.hpp"
 #include "rerun/patch/control.hpp"
+#include "rerun/patch/instruction_doubts.hpp"
+#include "rerun/patch/older_sdk.hpp"
 #include "rerun/patch/set_up.hpp"
 #include "rerun/patch/side_by_side.hpp"
 
@@ -94,6 +96,9 @@ class TrialRun {
     report_.original = original_.side();
     if (trial_.patched) report_.patched = patched_.side();
     if (const std::optional<Step> last = last_step_relied_on()) run_control(*last);
+    if (!report_.doubt && older_sdk_)
+      report_.doubt = older_sdk_->doubt(recording_, trial_, report_);
+    if (!report_.doubt) instruction_doubts_.vouch_for(recording_, trial_, report_);
     if (set_up_) {
       set_up_->vouch_for(report_, guesses_, reloaded_);
       if (!report_.doubt && !report_.first_departure()) report_.doubt = doubt_about_files_;
@@ -150,6 +155,7 @@ class TrialRun {
   }
 
   void hand_over() {
+    older_sdk_.emplace(original_.replay->world(), patched_.replay->program().file());
     types::HandOver::Outcome outcome;
     try {
       outcome = patched_.replay->take_over(*original_.replay);
@@ -255,6 +261,7 @@ class TrialRun {
     const bool handed_over = step == trial_.steps.first && is_handed_over();
     if (patched_.check && handed_over) patched_.check->forget_passes();
     if (report_.first_difference || report_.doubt) return;
+    instruction_doubts_.note(*patched_.replay);
     if (comparison_) {
       compare(step);
     } else {
@@ -363,6 +370,8 @@ class TrialRun {
   Runner patched_;
   std::optional<SideBySide> comparison_;
   std::optional<SetUpTest> set_up_;
+  InstructionDoubts instruction_doubts_;
+  std::optional<OlderSdk> older_sdk_;
   std::optional<Doubt> doubt_about_files_;
   types::Redefinitions reloaded_;
   bool needs_control_ = false;

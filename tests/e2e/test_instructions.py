@@ -6,6 +6,7 @@ import pytest
 
 from duel import Desk
 from harness import BIN, BUILD, CHECK_FAILED, SOURCE, run
+from workshop import Workshop, world
 
 
 @pytest.fixture(params=["O0", "O2"])
@@ -72,24 +73,25 @@ def test_a_room_names_a_system_call_that_it_cannot_record(desk, counter):
 CRAMPED = BUILD / "tests/obstacles/counter_cramped.so"
 
 
-def test_an_instruction_that_could_not_be_moved_is_no_obstacle(desk):
-    assert desk.json("rerun", desk.record("", CRAMPED).file)["verdict"] == "identical"
+@pytest.mark.parametrize("marks", ["on", "off"])
+@pytest.mark.parametrize("habit", ["", "cramped"])
+def test_an_instruction_with_no_room_for_a_jump_is_given_again(desk, habit, marks):
+    desk.env["TICKREC_WRITE_MARKS"] = marks
+    assert desk.json("rerun", desk.record(habit, CRAMPED).file)["verdict"] == "identical"
 
 
-@pytest.mark.xfail(strict=True, reason="an instruction with no room for a jump is not recorded")
-def test_an_instruction_that_could_not_be_moved_is_given_again(desk):
-    desk.tickrec("rerun", desk.record("cramped", CRAMPED).file)
+def test_an_instruction_with_no_room_anywhere_near_is_an_obstacle(tmp_path):
+    shop = Workshop(tmp_path)
+    calls = ".rept 100; call *%%rcx; .endr;"
+    game = shop.build(world("", f'''if (n == 0) asm volatile("{calls} rdtsc; {calls}"
+                                                           ::: "rax", "rdx");'''))
+    assert "no room to be recorded" in refusal_of(shop, game, "")
+    shop.env["TICKREC_ALLOW_IMPORTS"] = "rdtsc"
+    assert shop.json("rerun", shop.record("", game).file)["verdict"] == "identical"
 
 
-@pytest.mark.xfail(strict=True, reason="readings go by their order, so one more shifts the rest")
 def test_a_profiler_may_take_its_epoch_once_in_each_process(desk, counter):
     desk.tickrec("rerun", desk.record("epoch", counter).file)
-
-
-@pytest.mark.xfail(strict=True, reason="readings go by their order, so one more shifts the rest")
-def test_a_patch_may_add_a_profilers_zone(desk):
-    room = desk.record("zone", BUILD / "tests/obstacles/counter_O2.so")
-    assert desk.json("rerun", room.file, "--build", CRAMPED, code=None)["verdict"] != "differs"
 
 
 def test_a_source_that_is_piped_in_is_linked_with_its_stubs(desk):

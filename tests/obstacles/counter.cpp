@@ -137,9 +137,6 @@ struct World {
     if (habit == "epoch" && last_frame == 0 && number > 80) last_frame = cycles();
     if (habit == "epoch" && number > 80) luck += cycles();
     if (number != 150) return;
-#ifdef CRAMPED
-    last_frame = habit == "zone" ? cycles() : last_frame;  // As a patch's new profiler would.
-#endif
     keep_a_reading();
     profile();
   }
@@ -158,7 +155,6 @@ struct World {
       last_frame = cycles();
       luck = traces();
     }
-    if (habit == "zone") luck = cycles();
 #ifdef CRAMPED
     if (habit == "cramped") luck = ask_between_jumps();
 #endif

@@ -54,6 +54,14 @@ std::string kept_processor_reading(uint64_t instruction) {
       instruction);
 }
 
+std::string unrecorded_instruction(uint64_t address) {
+  return fmt::format(
+      "the game has an instruction such as rdtsc with no room to be recorded. addr2line finds it "
+      "at {:#x}. Put three nops after it. If nothing of it reaches the world, name rdtsc in "
+      "TICKREC_ALLOW_IMPORTS",
+      address);
+}
+
 bool is_allowed(std::string_view import, const Definition& game) {
   // Such an engine starts its threads again as it loads, and they wait through syscall().
   constexpr std::array kThreading{"pthread_", "thrd_", "sem_", "syscall"};
@@ -98,6 +106,10 @@ Obstacles::Obstacles(const elf::File& library, const Definition& game,
         printable(names.front()), kMostNameBytes));
   } else if (has_stray_thread_locals(library, game)) {
     report(kStrayThreadLocals);
+  }
+  if (const elf::Section* const places = library.section(ingame::kPlacesSection)) {
+    const uint64_t address = ByteReader(places->data).fixed<ingame::PlacesHeader>().unrecorded;
+    if (address != 0 && !is_allowed("rdtsc", game)) report(unrecorded_instruction(address));
   }
   watches_system_calls_ =
       library.symbol_named(ingame::kRecorderSymbol) != nullptr && !is_allowed("syscall", game);

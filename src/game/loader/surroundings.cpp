@@ -60,6 +60,7 @@ bool names_a_file(Request request, uint64_t number) {
          request != Request::kClose && request != Request::kSleep && request != Request::kSetMask &&
          request != Request::kSetVariable && request != Request::kLogState &&
          request != Request::kRecallState && request != Request::kRepeat &&
+         request != Request::kBeginResults && request != Request::kReportResults &&
          request != Request::kSync && request != Request::kFollow && request != Request::kWhereIs;
 }
 
@@ -716,6 +717,17 @@ int64_t Surroundings::recall_state(const char* subject, void* to, uint64_t size)
   return logged != answers_.end() ? give(logged->second.bytes, to, size) : 0;
 }
 
+void Surroundings::begin_results(ingame::ResultsStart& start) const {
+  using enum ingame::ResultsStart::Source;
+  if (is_live_) {
+    start = {kProcessor, __builtin_ia32_rdtsc()};
+  } else if (still_step_ == ingame::exchange().step) {
+    start.source = kLogButStandStill;
+  } else {
+    start.source = invents_other_results_ ? kLogButInventOthers : kLog;
+  }
+}
+
 // If the room opened the file in this step too, that is the likelier meaning.
 bool Surroundings::is_given_back(const char* path, const FileHandle& file) {
   if (!held_files_ || is_live_) return false;
@@ -770,9 +782,6 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
   if (names_a_file(request, number)) look_for_link(path);
   if (file != nullptr && names_a_file(request, number)) note_if_unknown(request, path, *file);
   switch (request) {
-    case Request::kClock:
-      if (clock_) *static_cast<ingame::ClockReading*>(data) = {clock_->unix_us, clock_->age_us};
-      return clock_ ? 0 : -ENODATA;
     case Request::kOpen:
       return take_slot(path, *file, number);
     case Request::kClose:
@@ -822,18 +831,8 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
       return rename(path, static_cast<const char*>(data));
     case Request::kMakeLink:
       return make_link(path, static_cast<const char*>(data), number != 0);
-    case Request::kSetMask:
-      return set_mask(path, number);
     case Request::kChangeFolder:
       return change_folder(path);
-    case Request::kSetVariable:
-      return set(path, static_cast<const char*>(data), number != 0);
-    case Request::kFact:
-      return tell(static_cast<ingame::Fact>(number), path, data, size);
-    case Request::kLogState:
-      return log_state(path, BytesView(static_cast<const char*>(data), size));
-    case Request::kRecallState:
-      return recall_state(path, data, size);
     case Request::kSync:
       return sync(path, *file);
     case Request::kFollow:
@@ -843,6 +842,33 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
       return where_is(path, *file, data, size);
     case Request::kPlaceAfter:
       return place_after(path, *file, number, static_cast<const char*>(data));
+    default:
+      return answer_about_process(request, path, number, data, size);
+  }
+}
+
+int64_t Surroundings::answer_about_process(Request request, const char* path, uint64_t number,
+                                           void* data, uint64_t size) {
+  switch (request) {
+    case Request::kClock:
+      if (clock_) *static_cast<ingame::ClockReading*>(data) = {clock_->unix_us, clock_->age_us};
+      return clock_ ? 0 : -ENODATA;
+    case Request::kSetMask:
+      return set_mask(path, number);
+    case Request::kSetVariable:
+      return set(path, static_cast<const char*>(data), number != 0);
+    case Request::kFact:
+      return tell(static_cast<ingame::Fact>(number), path, data, size);
+    case Request::kLogState:
+      return log_state(path, BytesView(static_cast<const char*>(data), size));
+    case Request::kRecallState:
+      return recall_state(path, data, size);
+    case Request::kBeginResults:
+      begin_results(*static_cast<ingame::ResultsStart*>(data));
+      return 0;
+    case Request::kReportResults:
+      log({ReadingKind::kFact, path, number});
+      return 0;
     case Request::kRepeat:
       repeat(number != 0);
       return 0;

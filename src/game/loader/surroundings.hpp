@@ -11,6 +11,7 @@
 #include "base/readings.hpp"
 #include "game/loader/held_files.hpp"
 #include "game/runtime/exchange.hpp"
+#include "game/runtime/instructions.hpp"
 
 namespace tickrec::game {
 
@@ -53,6 +54,9 @@ class Surroundings {
   // For steps that no room has played. What a step's own readings lack is taken from these, and any
   // change to a file is taken to work.
   void assume(Bytes usual_readings);
+  // These vary what rdtsc and its kin give a re-run: see ingame::ResultsStart.
+  void invent_other_results() { invents_other_results_ = true; }
+  void stand_still_in(uint64_t step) { still_step_ = step; }
 
   // ---- For the Game ----
   int64_t answer(ingame::Request request, const char* path, uint64_t number, void* data,
@@ -177,6 +181,9 @@ class Surroundings {
   int64_t set(const char* variable, const char* value, bool replaces);
   int64_t log_state(const char* subject, BytesView state);
   int64_t recall_state(const char* subject, void* to, uint64_t size) const;
+  int64_t answer_about_process(ingame::Request request, const char* path, uint64_t number,
+                               void* data, uint64_t size);
+  void begin_results(ingame::ResultsStart& start) const;
   void note_if_unknown(ingame::Request request, const char* path, const ingame::FileHandle& file);
   void look_for_link(const char* path);
   void add_usual_answers(const char* path);
@@ -194,6 +201,8 @@ class Surroundings {
   bool is_live_ = true;
   bool uses_new_feature_ = false;
   bool uses_newer_feature_ = false;
+  bool invents_other_results_ = false;
+  std::optional<uint64_t> still_step_;
   const char* obstacle_ = nullptr;
   std::optional<ClockTimes> clock_;
   Bytes recorded_;

@@ -77,8 +77,8 @@ void Assembler::copy(const Instruction& instruction) {
   std::memcpy(&bytes_[start + instruction.operand_at], &offset, sizeof offset);
 }
 
-void Assembler::call_with(uint64_t function, uint8_t number,
-                          const std::vector<Register>& registers) {
+Assembler::Call Assembler::call_with(uint64_t function, uint8_t number,
+                                     const std::vector<Register>& registers) {
   constexpr int64_t kRedZoneBytes = 128;  // A function may keep anything there.
   constexpr unsigned kPush = 0x50, kPop = 0x58, kPushByte = 0x6a, kCall = 0xe8;
   const auto move_stack = [&](int64_t bytes) {
@@ -92,9 +92,11 @@ void Assembler::call_with(uint64_t function, uint8_t number,
   for (const Register which : std::views::reverse(registers)) put_with_register(kPush, which);
   put({kPushByte, number, kCall});
   aim(put_distance(), function);
+  const Call call{here(), static_cast<int32_t>(kRedZoneBytes + 8 * (registers.size() + 1))};
   move_stack(sizeof(uint64_t));
   for (const Register which : registers) put_with_register(kPop, which);
   move_stack(kRedZoneBytes);
+  return call;
 }
 
 size_t Assembler::branch_unless_carry() {

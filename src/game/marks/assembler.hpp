@@ -29,7 +29,11 @@ class Assembler {
   // An instruction that does not lead to a fixed address.
   void copy(const Instruction& instruction);
   // Calls it with `number` and then those registers on the stack, from where it takes them back.
-  void call_with(uint64_t function, uint8_t number, const std::vector<Register>& registers);
+  struct Call {
+    uint64_t return_address;
+    int32_t pushed_bytes;  // By how much the stack pointer is lower there.
+  };
+  Call call_with(uint64_t function, uint8_t number, const std::vector<Register>& registers);
   // These three return a place to give to aim().
   size_t jump();
   size_t branch_unless_carry();

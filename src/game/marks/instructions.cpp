@@ -86,8 +86,9 @@ class Decoder {
   Asks asks() const {
     switch (raw_.mnemonic) {
       case ZYDIS_MNEMONIC_RDTSC:
-      case ZYDIS_MNEMONIC_RDPMC:
         return Asks::kCycles;
+      case ZYDIS_MNEMONIC_RDPMC:
+        return Asks::kEventCount;
       case ZYDIS_MNEMONIC_RDTSCP:
         return Asks::kCyclesAndCore;
       case ZYDIS_MNEMONIC_RDPID:

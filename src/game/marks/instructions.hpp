@@ -53,6 +53,7 @@ enum class Asks : uint8_t {
   kCycles,
   kCyclesAndCore,
   kCore,
+  kEventCount,
   kEnabledFeatures,
   kRandom,
   kIdentity,

@@ -18,8 +18,8 @@ constexpr const char* kUsage =
     "tickrec-cc runs it for you.\n";
 
 void measure_stubs(const elf::File& library, const char* output) {
-  if (const uint64_t bytes = marks::InstructionStubs(library).room_needed())
-    write_file(output, std::to_string(bytes));
+  const auto [stub_bytes, place_bytes] = marks::InstructionStubs(library).room_needed();
+  if (stub_bytes > 0) write_file(output, fmt::format("{} {}\n", stub_bytes, place_bytes));
 }
 
 void insert_stubs(const elf::File& library, const char* path) {
@@ -29,8 +29,8 @@ void insert_stubs(const elf::File& library, const char* path) {
   std::filesystem::permissions(path, permissions);
   if (stubs.unmovable().empty()) return;
   fmt::print(
-      "{} has an instruction such as rdtsc with no room to be recorded, at {:#x}. If its result "
-      "reaches the world, put three nops after it.\n",
+      "{} has an instruction such as rdtsc with no room to be recorded, at {:#x}, so its marks "
+      "will be answered cannot_rerun. Put three nops after it.\n",
       std::filesystem::path(path).filename().string(), fmt::join(stubs.unmovable(), ", "));
 }
 

@@ -43,8 +43,10 @@ list(FILTER sources EXCLUDE REGEX "_test.cpp$")
 add_library(tickrec-ingame STATIC ${sources} ${maths})
 # A comparison names the parts of its global.
 set_source_files_properties(rand.cpp PROPERTIES COMPILE_OPTIONS -g2)
-# It runs in the middle of the game's functions, and only the narrow vector registers are saved.
-set_source_files_properties(instruction_results.cpp PROPERTIES COMPILE_OPTIONS -mno-avx)
+# They run in the middle of the game's functions, and only the narrow vector registers are saved. So
+# no loop may become a call of libc.
+set_source_files_properties(call_paths.cpp instruction_results.cpp result_series.cpp
+  PROPERTIES COMPILE_OPTIONS "-mno-avx;-fno-builtin")
 add_library(tickrec::ingame ALIAS tickrec-ingame)
 set_target_properties(tickrec-ingame PROPERTIES OUTPUT_NAME tickrec_ingame EXPORT_NAME ingame
   CXX_VISIBILITY_PRESET hidden)

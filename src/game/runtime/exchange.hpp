@@ -53,16 +53,18 @@ enum class Request : uint32_t {
   kChangeMode,  // `number` has the permissions.
   kMakeLink,    // To the path in `data`. `number` is 1 for a hard one.
   kChangeFolder,
-  kSetMask,      // As umask(), whose result it gives.
-  kSetVariable,  // The path is as for Fact::kVariable, and `data` the value or null. `number` is 1
-                 // if it replaces another.
-  kLogState,     // `data` is for a re-run of this step to have. The path says what it is.
-  kRecallState,  // Fills in what the live room logged so. If it logged none, it does nothing.
-  kSync,         // As fsync(). It fails too if a write to the file has.
-  kFollow,       // The open file has been renamed to this path.
-  kWhereIs,      // Gives the path of an open folder that another process has moved, or nothing.
-  kPlaceAfter,   // Gives the offset, for kList, of the first name after the one in `data`.
-  kRepeat,       // `number` is 1 as the constructors start a second time, and 0 as they end.
+  kSetMask,       // As umask(), whose result it gives.
+  kSetVariable,   // The path is as for Fact::kVariable, and `data` the value or null. `number` is 1
+                  // if it replaces another.
+  kLogState,      // `data` is for a re-run of this step to have. The path says what it is.
+  kRecallState,   // Fills in what the live room logged so. If it logged none, it does nothing.
+  kSync,          // As fsync(). It fails too if a write to the file has.
+  kFollow,        // The open file has been renamed to this path.
+  kWhereIs,       // Gives the path of an open folder that another process has moved, or nothing.
+  kPlaceAfter,    // Gives the offset, for kList, of the first name after the one in `data`.
+  kRepeat,        // `number` is 1 as the constructors start a second time, and 0 as they end.
+  kBeginResults,  // These two are in instructions.hpp.
+  kReportResults,
 };
 
 // What else a game can ask about its machine. The values are stored, so they never change.

@@ -24,6 +24,7 @@
   .endr
   mov 24(%r10), %rdi
   lea 32(%r10), %rsi
+  mov %rbp, %rdx
   call tickrec_take_result
   .irp number, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15
   movaps 16 * \number(%rsp), %xmm\number

@@ -1,148 +1,255 @@
 // What rdtsc and its kin give a game (instructions.hpp). A room logs them as each call ends, and a
-// re-run gives them again. Any beyond those, as in a patch, are the processor's own.
+// re-run gives them again. Any beyond those, as in a patch, are made up from the room's clock.
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
 #include <cstdlib>
-#include <numeric>
 #include <span>
 #include <utility>
 
 #include "game/runtime/instructions.hpp"
 #include "game/runtime/leftovers.hpp"
 #include "game/runtime/process.hpp"
+#include "game/runtime/result_series.hpp"
 
 extern "C" tickrec::ingame::Leftovers exported_tickrec_leftovers;
 
 namespace tickrec::ingame {
 namespace {
 
-// All of these are stored (docs/formats/readings.md).
-constexpr const char* kSubject = "its processor";
-// Each lane has a list of each kind, so that a patch's profiler does not shift its random numbers.
-enum Kind : uint8_t { kCycleCounts, kRandomNumbers, kCallResults, kFixedAnswers, kKinds };
-constexpr size_t kLists = (1 + kJobLanes) * kKinds;
-// Enough for a profiler's zones. A loop that waits on the counter would fill the log.
-constexpr size_t kMostWords = 16384;
+using Source = ResultsStart::Source;
 
-struct Logged {
-  std::array<uint16_t, kLists> counts;
-  std::array<uint64_t, kLists * kMostWords> words;  // Each as its distance from the one before.
+// A profiler's readings would fill the log. So after this many runs the counter follows the real
+// one in strides: the time since the step's first reading, times the runs so far, over
+// kStrideParts.
+constexpr size_t kExactRuns = 256;
+constexpr uint64_t kStrideParts = 1 << 15;
+// Between strides it still counts one for each reading, which is logged too, up to this many runs.
+constexpr size_t kCountingRuns = 4096;
+// Of a counter that is made up.
+constexpr uint64_t kCyclesInMicrosecond = 3000;
+constexpr uint64_t kCyclesInLook = 33;
+// A place that looks this often at time that stands still is waiting, so each further look lets
+// some pass.
+constexpr uint64_t kMostStillLooks = 1000;
+
+// Within a call each question has one answer, so that a patch may ask in any order.
+struct FixedAnswers {
+  static constexpr size_t kMost = 2048;
+  struct Entry {
+    uint64_t event, question;
+    std::array<uint64_t, 4> registers;
+  };
+  size_t count;
+  std::array<Entry, kMost> entries;
 };
 
-struct List {
-  std::span<const uint64_t> recalled;
-  uint64_t* words;
-  size_t count;  // It goes on past kMostWords.
+// Each kind is apart, so that a patch's profiler does not shift its random numbers.
+struct LaneResults {
+  ResultSeries cycles, random_numbers, call_results;
+  FixedAnswers fixed;
+  uint64_t question;  // Of the instruction that is about to run.
+  uint64_t first_cycles, last_cycles;
+  uint64_t invented_cycles, invented_numbers;
 
-  bool is_full() const { return count >= kMostWords; }
-  uint64_t take(uint64_t result) {
-    if (count < recalled.size()) result = recalled[count];
-    return words[count++] = result;
+  std::array<ResultSeries*, 3> series() { return {&cycles, &random_numbers, &call_results}; }
+  bool is_used() const {
+    return cycles.runs() + random_numbers.runs() + call_results.runs() + fixed.count > 0;
   }
 };
-
-struct alignas(64) LaneLists {  // No two share a cache line.
-  std::array<List, kKinds> lists;
-  uint64_t question;  // Of the instruction that is about to run.
-};
-std::array<LaneLists, 1 + kJobLanes> lanes;
+constexpr size_t kLanes = 1 + kJobLanes;
+constexpr size_t kMostLoggedBytes =
+    kLanes * (3 * ResultSeries::kMostBytes + 2 * sizeof(FixedAnswers));
 
 // Only what is used of these takes memory.
-Logged* logged = nullptr;
-uint64_t* taken_words = nullptr;
+LaneResults* lanes = nullptr;
+uint8_t* logged = nullptr;
 
-List& list_at(size_t index) { return lanes[index / kKinds].lists[index % kKinds]; }
+ResultsStart start;
+uint64_t age_us = 0;
+uint64_t later_cycles = 0;  // In a step that no room has played, and that has the last one's log.
+bool is_rooms_build = false;
+bool has_read_counter = false;  // In this process.
+
+std::span<LaneResults> all_lanes() { return {lanes, kLanes}; }
+bool is_live() { return start.source == Source::kProcessor; }
+
+void read_log(NumberReader in) {
+  is_rooms_build = in.next() == build_digest();
+  later_cycles = (age_us - in.next()) * kCyclesInMicrosecond;
+  start.cycles = in.next() + later_cycles;
+  while (!in.done()) {
+    LaneResults& lane = lanes[in.next() % kLanes];
+    for (ResultSeries* const series : lane.series()) series->read(in);
+    if (later_cycles != 0) lane.random_numbers.clear();
+    lane.fixed.count = std::min(in.next(), FixedAnswers::kMost);
+    for (FixedAnswers::Entry& entry : std::span(lane.fixed.entries).first(lane.fixed.count))
+      entry = {in.next(), in.next(), {in.next(), in.next(), in.next(), in.next()}};
+  }
+}
 
 void recall() {
-  logged->counts = {};
-  if (exchange().call != Call::kResume && process.may_change_world)
-    ask_loader(Request::kRecallState, kSubject, 0, logged, sizeof *logged);
-  uint64_t* next = logged->words.data();
-  for (size_t index = 0; index < kLists; ++index) {
-    const size_t count = std::min<size_t>(logged->counts[index], kMostWords);
-    std::partial_sum(next, next + count, next);
-    list_at(index) = {{next, count}, taken_words + index * kMostWords, 0};
-    next += count;
+  for (LaneResults& lane : all_lanes()) {
+    for (ResultSeries* const series : lane.series()) series->clear();
+    lane.fixed.count = lane.first_cycles = lane.invented_cycles = lane.invented_numbers = 0;
   }
+  ClockReading clock{};
+  ask_loader(Request::kClock, nullptr, 0, &clock, sizeof clock);
+  age_us = clock.age_us;
+  later_cycles = 0;
+  start = {Source::kProcessor, (clock.age_us + 1'000'000'000) * kCyclesInMicrosecond};
+  const int64_t bytes =
+      exchange().call == Call::kResume || !process.may_change_world
+          ? 0
+          : ask_loader(Request::kRecallState, kResultsSubject, 0, logged, kMostLoggedBytes);
+  if (bytes > 0) {
+    start.source = Source::kLog;  // An older loader does not say.
+    read_log(NumberReader({logged, static_cast<size_t>(bytes)}));
+  }
+  ask_loader(Request::kBeginResults, kResultsSubject, 0, &start, sizeof start);
+  for (LaneResults& lane : all_lanes()) lane.last_cycles = is_live() ? 0 : start.cycles;
 }
 
+void report() {
+  uint64_t found = 0;
+  for (LaneResults& lane : all_lanes()) {
+    if (lane.invented_cycles + lane.invented_numbers > 0) found |= kInvented | kStrayed;
+    if (lane.cycles.has_strayed() || lane.call_results.has_strayed()) found |= kStrayed;
+  }
+  if (found != 0) ask_loader(Request::kReportResults, kReportSubject, found);
+}
+
+// Once the game has read the counter each step logs it, so that a patch's readings fit the room's.
 void log() {
   if (exchange().call != Call::kCreate && exchange().call != Call::kStep) return;
-  uint64_t* next = logged->words.data();
-  for (size_t index = 0; index < kLists; ++index) {
-    const List& list = list_at(index);
-    logged->counts[index] = static_cast<uint16_t>(std::min(list.count, kMostWords));
-    next = std::adjacent_difference(list.words, list.words + logged->counts[index], next);
+  if (!is_live()) return report();
+  NumberWriter out(logged);
+  for (const uint64_t number : {build_digest(), age_us, start.cycles}) out.put(number);
+  const size_t header_bytes = out.size();
+  for (LaneResults& lane : all_lanes()) {
+    if (!lane.is_used()) continue;
+    has_read_counter |= lane.cycles.runs() > 0;
+    out.put(&lane - lanes);
+    for (const ResultSeries* const series : lane.series()) series->write(out);
+    out.put(lane.fixed.count);
+    for (const auto& [event, question, words] :
+         std::span(lane.fixed.entries).first(lane.fixed.count)) {
+      for (const uint64_t number : {event, question, words[0], words[1], words[2], words[3]})
+        out.put(number);
+    }
   }
-  const auto bytes = reinterpret_cast<char*>(next) - reinterpret_cast<char*>(logged);
-  if (next != logged->words.data()) ask_loader(Request::kLogState, kSubject, 0, logged, bytes);
+  if (has_read_counter || out.size() > header_bytes)
+    ask_loader(Request::kLogState, kResultsSubject, 0, logged, out.size());
 }
 
-[[gnu::constructor(101)]] void make_lists() {
-  logged = static_cast<Logged*>(std::calloc(1, sizeof(Logged)));
-  taken_words = static_cast<uint64_t*>(std::malloc(sizeof logged->words));
-  if (logged == nullptr || taken_words == nullptr) std::abort();
+[[gnu::constructor(101)]] void make_lanes() {
+  lanes = static_cast<LaneResults*>(std::calloc(kLanes, sizeof(LaneResults)));
+  logged = static_cast<uint8_t*>(std::malloc(kMostLoggedBytes));
+  if (lanes == nullptr || logged == nullptr) std::abort();
   recall_instruction_results = recall;
   log_instruction_results = log;
 }
 
-[[gnu::destructor(101)]] void free_lists() {
+[[gnu::destructor(101)]] void free_lanes() {
   if (is_in_call()) return;
+  std::free(lanes);
   std::free(logged);
-  std::free(taken_words);
 }
 
 // From here on nothing may call an import, which could change the game's wide registers.
 
-uint64_t take_cycles(List& list, uint64_t cycles) {
-  if (!list.is_full()) return list.take(cycles);
-  // Each further look takes as long as the last ones did, in a stretch that nothing interrupted.
-  constexpr size_t kStretches = 8, kLooks = 128;
-  uint64_t least = UINT64_MAX;
-  for (size_t end = kMostWords - 1; end >= kMostWords - kStretches * kLooks; end -= kLooks)
-    least = std::min(least, (list.words[end] - list.words[end - kLooks]) / kLooks + 1);
-  return list.words[kMostWords - 1] + (++list.count - kMostWords) * least;
+// A profiler has state outside the world, so it may ask more or less often than in the room. A
+// patch's places are not the room's, so it has only the order to go by.
+std::optional<uint64_t> recalled(ResultSeries& series, const CallPath& path) {
+  return is_rooms_build ? series.next_for(path) : series.next_in_order(path);
 }
 
-uint64_t take_random(List& list, uint64_t bits) {
-  if (!list.is_full()) return list.take(bits);
+uint64_t still_cycles(ResultSeries& series, const CallPath& path) {
+  const uint64_t waits = std::max(series.count_look(path), kMostStillLooks) - kMostStillLooks;
+  return start.cycles + waits * waits;
+}
+
+// It gathers pace, so that a long wait ends. The second way differs in its size and its last bit.
+uint64_t invent_cycles(LaneResults& lane) {
+  const uint64_t look = ++lane.invented_cycles;
+  lane.last_cycles += kCyclesInLook + look / kCyclesInLook;
+  if (start.source != Source::kLogButInventOthers) return lane.last_cycles;
+  return lane.last_cycles + look * 10'000 * kCyclesInMicrosecond + 1;
+}
+
+uint64_t note_cycles(LaneResults& lane, const CallPath& path, uint64_t real) {
+  const size_t runs = lane.cycles.runs();
+  if (runs == 0) lane.first_cycles = real;
+  const uint64_t passed = std::max(real, lane.first_cycles) - lane.first_cycles;
+  const uint64_t stride = runs < kExactRuns ? 0 : passed * runs / kStrideParts;
+  if (real > lane.last_cycles + stride) {
+    lane.last_cycles = real;
+  } else if (runs < kCountingRuns) {
+    ++lane.last_cycles;
+  }
+  lane.cycles.add_rising(path, lane.last_cycles);
+  return lane.last_cycles;
+}
+
+uint64_t take_cycles(LaneResults& lane, const CallPath& path, uint64_t real) {
+  if (start.source == Source::kLogButStandStill) return still_cycles(lane.cycles, path);
+  if (is_live()) return lane.cycles.is_full() ? invent_cycles(lane) : note_cycles(lane, path, real);
+  const std::optional<uint64_t> cycles = recalled(lane.cycles, path);
+  return cycles ? lane.last_cycles = *cycles + later_cycles : invent_cycles(lane);
+}
+
+uint64_t take_random(LaneResults& lane, const CallPath& path, uint64_t bits) {
+  ResultSeries& series = lane.random_numbers;
+  if (is_live() && !series.is_full()) return series.add(path, bits);
+  if (const auto number = is_live() ? std::nullopt : recalled(series, path)) return *number;
   // SplitMix64, with the logged numbers for its seeds.
-  bits = list.words[list.count % kMostWords] + list.count * 0x9e3779b97f4a7c15;
-  ++list.count;
+  const uint64_t count = ++lane.invented_numbers;
+  const uint64_t seed = series.runs() > 0 ? series.first_of(count % series.runs()) : start.cycles;
+  bits = seed + (count * kLanes + (&lane - lanes)) * 0x9e3779b97f4a7c15;
   bits = (bits ^ bits >> 30) * 0xbf58476d1ce4e5b9;
   bits = (bits ^ bits >> 27) * 0x94d049bb133111eb;
-  return bits ^ bits >> 31;
+  bits ^= bits >> 31;
+  return start.source == Source::kLogButInventOthers ? ~bits : bits;
 }
 
-// Within a call it has one answer, so that a patch may ask in any order.
-void take_fixed(List& list, Event event, uint64_t question, std::span<uint64_t> answer) {
-  constexpr size_t kEntryWords = 6;  // The event, the question, and four registers.
-  const auto give_from = [&](std::span<const uint64_t> entries) {
-    for (size_t at = 0; at + kEntryWords <= entries.size(); at += kEntryWords) {
-      if (entries[at] != static_cast<uint64_t>(event) || entries[at + 1] != question) continue;
-      for (size_t word = 0; word < answer.size(); ++word)
-        static_cast<volatile uint64_t&>(answer[word]) = entries[at + 2 + word];  // Not memcpy().
-      return true;
-    }
-    return false;
+// Beyond the log it is the machine's own.
+uint64_t take_result(LaneResults& lane, const CallPath& path, uint64_t real) {
+  if (is_live()) return lane.call_results.is_full() ? real : lane.call_results.add(path, real);
+  if (start.source == Source::kLogButStandStill) return real;
+  return recalled(lane.call_results, path).value_or(real);
+}
+
+void take_time(LaneResults& lane, const CallPath& path, std::span<uint64_t, 2> time) {
+  constexpr uint64_t kSecondNs = 1'000'000'000;
+  for (uint64_t& part : time) part = take_result(lane, path, part);
+  if (start.source != Source::kLogButStandStill) return;
+  const uint64_t ns = still_cycles(lane.call_results, path);
+  time[0] = ns / kSecondNs;
+  time[1] = ns % kSecondNs;
+}
+
+void take_fixed(FixedAnswers& fixed, Event event, uint64_t question, std::span<uint64_t> answer) {
+  const auto copy = [&](const uint64_t* from, volatile uint64_t* to) {  // Not memcpy().
+    for (size_t word = 0; word < answer.size(); ++word) to[word] = from[word];
   };
-  if (give_from(list.recalled) || give_from({list.words, list.count})) return;
-  if (list.count + kEntryWords > kMostWords) return;
-  volatile uint64_t* const entry = list.words + std::exchange(list.count, list.count + kEntryWords);
-  entry[0] = static_cast<uint64_t>(event);
-  entry[1] = question;
-  for (size_t word = 0; word + 2 < kEntryWords; ++word)
-    entry[2 + word] = word < answer.size() ? answer[word] : 0;
+  for (const FixedAnswers::Entry& entry : std::span(fixed.entries).first(fixed.count)) {
+    if (entry.event == static_cast<uint64_t>(event) && entry.question == question)
+      return copy(entry.registers.data(), answer.data());
+  }
+  if (fixed.count == FixedAnswers::kMost) return;
+  FixedAnswers::Entry& entry = fixed.entries[fixed.count++];
+  entry = {static_cast<uint64_t>(event), question, {}};
+  copy(answer.data(), entry.registers.data());
 }
 
 // Any other may change the machine or write the world, and a re-run's sandbox refuses most.
-void take_system_call(LaneLists& lane, uint64_t& result, uint64_t first_argument,
-                      uint64_t second_argument) {
-  List& results = lane.lists[kCallResults];
+void take_system_call(LaneResults& lane, const CallPath& path, uint64_t& result,
+                      uint64_t first_argument, uint64_t second_argument) {
   constexpr size_t kMostResults = 3;
-  switch (results.count + kMostResults <= kMostWords ? lane.question : UINT64_MAX) {
+  const bool has_room =
+      !is_live() || lane.call_results.runs() + kMostResults <= ResultSeries::kMostRuns;
+  switch (has_room ? lane.question : UINT64_MAX) {
     case SYS_getpid:
     case SYS_gettid:
     case SYS_getppid:
@@ -150,25 +257,25 @@ void take_system_call(LaneLists& lane, uint64_t& result, uint64_t first_argument
     case SYS_geteuid:
     case SYS_getgid:
     case SYS_getegid:
-      return take_fixed(lane.lists[kFixedAnswers], Event::kSystemCall, lane.question, {&result, 1});
+      return take_fixed(lane.fixed, Event::kSystemCall, lane.question, {&result, 1});
     case SYS_write:
     case SYS_writev:
     case SYS_sched_yield:
     case SYS_nanosleep:
-      result = results.take(result);
+      result = take_result(lane, path, result);
       return;
     case SYS_clock_gettime:
-      result = results.take(result);
-      if (result != 0) return;
-      for (uint64_t& part : std::span(reinterpret_cast<uint64_t*>(second_argument), 2))
-        part = results.take(part);
+      result = take_result(lane, path, result);
+      if (result == 0)
+        take_time(lane, path, *reinterpret_cast<std::array<uint64_t, 2>*>(second_argument));
       return;
     case SYS_getcpu:
-      result = results.take(result);
+      result = take_result(lane, path, result);
       for (const uint64_t place : {first_argument, second_argument}) {
         auto* const number = reinterpret_cast<uint32_t*>(place);
-        if (result == 0 && number != nullptr)
-          *number = static_cast<uint32_t>(results.take(*number));
+        if (result != 0 || number == nullptr) continue;
+        if (start.source == Source::kLogButStandStill) *number = 0;
+        *number = static_cast<uint32_t>(take_result(lane, path, *number));
       }
       return;
     default:
@@ -180,40 +287,44 @@ void take_system_call(LaneLists& lane, uint64_t& result, uint64_t first_argument
 
 }  // namespace
 
-extern "C" void tickrec_take_result(Event event, uint64_t* registers) {
+// The event is below the registers, and below that is the address in the stub to return to.
+extern "C" void tickrec_take_result(Event event, uint64_t* registers, uint64_t frame_pointer) {
   if (!must_be_reproducible() || !is_in_call() || !process.may_change_world) return;
-  LaneLists& lane = lanes[lane_number()];
+  LaneResults& lane = lanes[lane_number()];
+  const auto path = [&] { return call_path(registers - 1, frame_pointer); };
   switch (event) {
     case Event::kCycles: {
-      const uint64_t cycles =
-          take_cycles(lane.lists[kCycleCounts], registers[1] << 32 | registers[0]);
+      const uint64_t cycles = take_cycles(lane, path(), registers[1] << 32 | registers[0]);
       registers[0] = static_cast<uint32_t>(cycles);
       registers[1] = cycles >> 32;
       return;
     }
+    case Event::kEventCount:
+      for (uint64_t& half : std::span(registers, 2)) half = take_result(lane, path(), half);
+      return;
     case Event::kRandom16:
     case Event::kRandom32:
     case Event::kRandom64: {
       const uint64_t mask = event == Event::kRandom16   ? UINT16_MAX
                             : event == Event::kRandom32 ? UINT32_MAX
                                                         : UINT64_MAX;
-      const uint64_t bits = take_random(lane.lists[kRandomNumbers], registers[0] & mask);
+      const uint64_t bits = take_random(lane, path(), registers[0] & mask);
       registers[0] = (registers[0] & ~mask) | (bits & mask);
       return;
     }
     case Event::kCore:
     case Event::kEnabledFeatures:
-      return take_fixed(lane.lists[kFixedAnswers], event, 0, {registers, 1});
+      return take_fixed(lane.fixed, event, 0, {registers, 1});
     case Event::kBeforeCpuid:
       lane.question = registers[1] << 32 | static_cast<uint32_t>(registers[0]);
       return;
     case Event::kCpuid:
-      return take_fixed(lane.lists[kFixedAnswers], event, lane.question, {registers, 4});
+      return take_fixed(lane.fixed, event, lane.question, {registers, 4});
     case Event::kBeforeSystemCall:
       lane.question = registers[0];
       return;
     case Event::kSystemCall:
-      return take_system_call(lane, registers[0], registers[1], registers[2]);
+      return take_system_call(lane, path(), registers[0], registers[1], registers[2]);
   }
 }
 
