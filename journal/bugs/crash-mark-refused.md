@@ -7,7 +7,7 @@ Kind: loss. State: fixed.
 
 **Cause.** A refusal was final, though no tester was there to hear it and press again.
 
-**Fix.** A refusal that may pass is no answer once the room's process has gone. The mark stays in the unsent folder, and a sender tries it every two minutes. The sender writes the file again when some of its marks get through, or each try would add a spare hold for those. A flooder's press stays refused. So does the mark of a hang in a room that lives on, since waiting for it would keep `finish` from ever being true.
+**Fix.** A refusal that may pass is no answer once the room's process has gone. The mark stays in the unsent folder, and a sender tries it every two minutes. The sender writes the file again when some of its marks get through, or each try would add a spare hold for those. The mark of a hang in a room that lives on stays refused, since waiting for it would keep `finish` from ever being true.
 
 **Cost.** Refused crashes take space in the unsent folder, up to its limit, until marks are released.
 

@@ -61,7 +61,7 @@ Presence::~Presence() {
   }
 }
 
-void Presence::note_room_alive() try {
+void Presence::note_nothing_is_hidden() try {
   if (!file_) return;
   Bytes count;
   ByteWriter(count).fixed(++count_);

@@ -8,14 +8,15 @@
 // two let a sender tell such an uplink from one whose room is alive.
 namespace tickrec::uplink {
 
-// A locked file, with a count of the times that the uplink has found its room alive.
+// A locked file, with a count of the times that the uplink has found its room alive, or all that
+// is unsent on the disk.
 class Presence {
  public:
   explicit Presence(const LiveSession& session);
   Presence(const Presence&) = delete;
   ~Presence();
 
-  void note_room_alive();
+  void note_nothing_is_hidden();
 
  private:
   os::Disk& disk_;
@@ -29,7 +30,7 @@ class RunningUplinks {
  public:
   RunningUplinks(os::Disk& disk, const UplinkOptions& options);
 
-  // Whether each has since ended, or found its room alive.
+  // Whether each has since ended, or added to its count.
   bool are_accounted_for();
 
  private:

@@ -18,6 +18,7 @@ class UnsentKeeper {
   void remove();
   // Whether an unanswered mark of an ended room is in memory alone.
   bool has_only_copy() const;
+  bool has_copy_of_end() const { return has_copy_of_end_; }
 
  private:
   os::Task<> run();

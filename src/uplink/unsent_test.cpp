@@ -182,6 +182,24 @@ TEST_F(Unsent, ACrashThatFindsTheSharesFullIsSavedOnceThereIsRoom) {
   expect_the_crash_saved();
 }
 
+TEST_F(Unsent, NoPressOfATesterWhoWentOnPressingIsLostToAFullShare) {
+  recorder_options.mark_share = 1e-5;
+  start_all(3);
+  universe.wires.isolate("room");
+  play(2s);
+  for (int presses = 0; presses < 14; ++presses) press();
+  room.end(Phase::kExited, 0);
+  universe.run_for(3s);
+  kill_uplink();
+  universe.wires.heal();
+  EXPECT_FALSE(send_all());
+
+  recorder_options.mark_share = 0.5;
+  for (const os::Address& address : options.recorders) start_recorder(address);
+  EXPECT_TRUE(send_all());
+  EXPECT_EQ(holds(Hold::WINDOW).size(), 14);
+}
+
 TEST_F(Unsent, AMarkThatDoesNotFitGoesToASpareFolder) {
   options.unsent_bytes = 1'000'000;
   options.spare_unsent = {"spare"};

@@ -106,7 +106,7 @@ class Uplink::Parts {
       pool_.hurry();
       history_.grew().notify();
     }
-    if (is_alive) presence_.note_room_alive();
+    if (is_alive || unsent_.has_copy_of_end()) presence_.note_nothing_is_hidden();
     marks_.polled.notify();
   }
 

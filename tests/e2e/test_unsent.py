@@ -40,6 +40,14 @@ def test_it_names_a_session_of_another_token_name_and_fails(make_cluster, tmp_pa
     assert str(file) in send_unsent(server, REFUSED, **home).stderr
 
 
+def test_it_does_not_wait_for_another_names_uplink_that_has_its_session_on_the_disk(make_cluster):
+    cluster = make_cluster(recorders=3)
+    server = crash_in_an_outage(cluster)
+    give_rooms_a_token(cluster, "renamed")
+    send_unsent(server, REFUSED)
+    kill_uplink(server)
+
+
 def send_as_nobody(server, code):
     """With the program and the settings as descriptors, since that user can reach neither."""
     script = ('exec 3<"$0"; setpriv --reuid 65534 --regid 65534 '

@@ -58,9 +58,6 @@ class FakeRoom::Feed : public shared_memory::RoomFeed {
   }
 
   uint64_t world_bytes() const override { return room_.start_.world_bytes + room_.grown_bytes; }
-  bool hears_answers() const override {
-    return room_.phase_ != shared_memory::RoomState::Phase::kCrashed;
-  }
   std::vector<Step> checkpoints() const override {
     std::vector<Step> steps;
     for (Step step = room_.step() - room_.remembered_steps(); step <= room_.step(); ++step) {
