@@ -74,3 +74,26 @@ def test_a_pointer_still_reads_as_the_value_that_it_points_to(shop, file):
     shop.tickrec("find", file, *shop.check("""
         expect(w.few == 7 and w.few + 1 == 8 and w.made == 0 and w.shared.wear == 0)
         expect(w.first == 1 and #w.first == 1 and #w.member == 1)"""))
+
+
+def test_history_follows_each_pointer_that_may_own_an_array(shop):
+    file = shop.play(shop.build(world("""
+        Unit *player, *units = player = new Unit[64];
+        uint8_t* tiles = new uint8_t[4096]();
+        std::unique_ptr<uint8_t[]> fog = std::make_unique<uint8_t[]>(4096);""", """
+        if (n == 30) units[1].target = player;
+        if (n == 70) units[5].hp = tiles[9] = fog[9] = 1;""",
+                                      "struct Unit { int hp = 100; Unit* target = nullptr; };",
+                                      ["memory"])), 100)
+    for path, steps in {"units": [0, 30, 70], "tiles": [0, 70], "fog": [0, 70],
+                        "units[1].target": [0, 30]}.items():
+        assert [change["step"] for change in shop.json("history", file, path)["changes"]] == steps
+
+
+def test_json_has_every_entry_of_a_table_that_is_keyed_by_objects(shop):
+    game, = shop.build_scripts("""
+        wakes = {[print] = 1, [type] = 2}
+        for i = 3, 5 do wakes[function() return i end] = i end
+        function on_step() end""")
+    value = shop.json("inspect", shop.play(game, 20), "lua.wakes")["value"]
+    assert sorted(value.values()) == [1, 2, 3, 4, 5]

@@ -114,6 +114,47 @@ def test_a_player_who_joined_earlier_and_leaves_is_in_every_lap(shop):
     assert proof["verdict"] == "inconclusive" and "for longer" in proof["reason"]
 
 
+def test_the_action_that_crashes_is_not_taken_for_a_leave(shop):
+    game = world("int slots = 0;", f"""
+        for (const auto& action : actions) if (action.kind == {CUSTOM} && ++slots > 3) abort();""",
+                 headers=["cstdlib"])
+    actions = sorted([(1, JOIN, 1, "-"), *[(step, INPUT, 1, "move") for step in range(5, 1990, 7)],
+                      *[(step, CUSTOM, 1, "trade") for step in (100, 300, 500, 2000)]])
+    proof = proof_of(shop, game, ("> 3", "> 7"), 2100, actions, crashes=True)
+    assert proof["verdict"] == "inconclusive" and "for longer" in proof["reason"]
+
+
+def test_a_crash_in_a_games_own_way_to_leave_can_be_proved_fixed(shop):
+    game = world("std::map<uint32_t, int> shots; volatile int* guild = nullptr;", f"""
+        for (const auto& action : actions) {{
+          if (action.kind == {CUSTOM}) shots[action.client] = 0;
+          if (action.kind == {INPUT}) ++shots.at(action.client);
+          if (action.kind == {CUSTOM + 1}) *guild = 1, shots.erase(shots.find(action.client));
+        }}""", headers=["map"])
+    actions = [(1, CUSTOM, 1, "-"), *[(step, INPUT, 1, "fire") for step in range(5, 1990, 7)],
+               (2000, CUSTOM + 1, 1, "-")]
+    proof = proof_of(shop, game, ("*guild = 1, ", ""), 2100, actions, crashes=True)
+    assert proof["verdict"] == "proved", proof
+
+
+@pytest.mark.parametrize("fix, verdict", [("key == 'b' || ", "inconclusive"), ("", "proved")])
+def test_a_player_may_act_and_leave_in_one_step(shop, fix, verdict):
+    game = world("std::map<uint32_t, int> ammo;", """
+        for (const auto& action : actions) {
+          if (action.kind == 1) ammo[action.client] = 9;
+          if (action.kind == 2) ammo.erase(action.client);
+        }
+        for (const auto& action : actions) {
+          const char key = *(const char*)action.data;
+          if (action.kind == 0 && (true)) ammo.at(action.client) += key;
+        }""", headers=["map"])
+    actions = [(1, JOIN, 1, "-"), *[(step, INPUT, 1, "ab"[step % 2]) for step in range(1, 501)],
+               (500, LEAVE, 1, "-")]
+    proof = proof_of(shop, game, ("(true)", f"({fix}ammo.count(action.client))"), 600, actions,
+                     crashes=True)
+    assert proof["verdict"] == verdict, proof
+
+
 def test_inputs_keep_their_order_of_arrival(shop):
     game = world("bool is_ghost = false;",
                  "is_ghost = actions.size() == 2 && actions[0].client == 2;")

@@ -11,6 +11,12 @@ using ingame::kWorldAddress;
 
 std::string plus(uint64_t offset) { return offset == 0 ? "" : fmt::format("+{}", offset); }
 
+// Whether the pointer that first led there is declared to point to bytes.
+bool leads_to_bytes(const Region& region) {
+  const Type* element = region.holder != nullptr ? region.holder->original().element : nullptr;
+  return element != nullptr && element->is_byte();
+}
+
 }  // namespace
 
 class Locator::Index {
@@ -96,8 +102,18 @@ std::string Locator::name_of_target(uint64_t address, const Type* target) const 
 }
 
 bool Locator::is_first_route(uint64_t pointer_address) const {
-  const Region* region = index_->census.leaf_at(index_->world.read(pointer_address)).region;
-  return region != nullptr && region->match != nullptr && region->holder_address == pointer_address;
+  const uint64_t target = index_->world.read(pointer_address);
+  const Region* region = index_->census.leaf_at(target).region;
+  if (region == nullptr) return false;
+  // Nothing says which of several plain pointers owns an array, so all the nearest do.
+  const bool is_array =
+      region->address == target &&
+      (region->is_inferred || (region->match == nullptr && leads_to_bytes(*region)));
+  if (region->holder_address == pointer_address) return region->match != nullptr || is_array;
+  const Region* own = is_array ? index_->census.leaf_at(pointer_address).region : nullptr;
+  const Region* first = region->from;
+  for (; own != nullptr && first != nullptr && own != first; first = first->from) own = own->from;
+  return is_array && own == first;
 }
 
 }  // namespace tickrec::types

@@ -12,13 +12,6 @@ namespace {
 
 bool is_sequence(const Type& type) { return type.is_container() && !type.is_table(); }
 
-// Such as "std::ratio<1, 1000>", of a std::chrono::duration. Empty for any other type.
-std::string_view unit_of(const Type& type) {
-  const std::string_view name = type.name;
-  const size_t begin = name.starts_with("duration<") ? name.find("std::ratio<") : name.npos;
-  return begin != name.npos ? name.substr(begin, name.find('>', begin) - begin) : "";
-}
-
 bool are_compatible(const Type& original, const Type& patched) {
   if (original.character_bytes != patched.character_bytes || unit_of(original) != unit_of(patched))
     return false;

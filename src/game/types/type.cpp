@@ -35,6 +35,12 @@ bool is_trivial(const Type& type) {
          std::ranges::all_of(type.fields, [](const Field& part) { return is_trivial(*part.type); });
 }
 
+std::string_view unit_of(const Type& type) {
+  const std::string_view name = type.name;
+  const size_t begin = name.starts_with("duration<") ? name.find("std::ratio<") : name.npos;
+  return begin != name.npos ? name.substr(begin, name.find('>', begin) - begin) : "";
+}
+
 std::string describe(const Type& type) {
   constexpr std::array kKinds{"unknown type",
                               "bool",

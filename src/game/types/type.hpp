@@ -93,6 +93,7 @@ struct Type {
   bool is_polymorphic = false;  // It starts with a pointer to a vtable.
   bool is_partial = false;      // Its padding may be members that its description leaves out.
   bool has_destructor = false;  // Or a copy constructor, of the game's own.
+  bool is_reference = false;
   bool points_to_const = false;
   bool points_to_array = false;  // A smart pointer that is declared so.
   bool is_pool = false;          // An array that the game declares as raw memory: see Matches.
@@ -145,6 +146,8 @@ struct Type {
 
 // Whether a copy of a value's bytes is a copy of the value.
 bool is_trivial(const Type& type);
+// Such as "std::ratio<1, 1000", of a std::chrono::duration. Empty for any other type.
+std::string_view unit_of(const Type& type);
 // Such as "integer of 4 bytes".
 std::string describe(const Type& type);
 

@@ -114,6 +114,7 @@ void TypeReader::fill(Type& type, Dwarf_Die entry) {
     return;
   }
   type.kind = Kind::kPointer;
+  type.is_reference = tag != DW_TAG_pointer_type;
   point_to(type, entry);
 }
 

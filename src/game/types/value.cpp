@@ -57,7 +57,7 @@ struct Value::Shared {
 
   TypedWorld world;
   std::optional<Locator> locator;
-  std::deque<Type> arrays;  // That pointers start.
+  std::map<std::pair<const Type*, uint64_t>, Type> arrays;  // That pointers start, by their length.
   // Of containers that take a walk, and a word for each element. Many values may be of one.
   std::map<std::pair<uint64_t, const Type*>, Elements> scattered;
 };
@@ -155,9 +155,8 @@ std::optional<Value> Value::array_started() const {
       object && !is_same_type(*object->type, *element))
     return std::nullopt;
   const auto list_of = [&](uint64_t count) {
-    return part(shared_->arrays.emplace_back(
-                    Type{.kind = Kind::kArray, .size = count * element->size, .element = element}),
-                target);
+    const Type array{.kind = Kind::kArray, .size = count * element->size, .element = element};
+    return part(shared_->arrays.try_emplace({element, count}, array).first->second, target);
   };
   // A struct may start with a small number too.
   if (const std::optional<Run> run = world.counted_array(*type_, address_);
@@ -310,7 +309,10 @@ std::vector<Value::Named> Value::fields() const {
   if (form() == Form::kTable) {
     for (const auto& [key, value] : entries()) {
       const std::string shown =
-          key.form() == Form::kTable ? fmt::format("table {}", named.size() + 1) : key.text();
+          key.lua_->sort > lua::Sort::kString
+              ? fmt::format("{} {}", key.form() == Form::kTable ? "table" : key.text(),
+                            named.size() + 1)
+              : key.text();
       named.emplace_back(key.is_text() ? std::get<std::string>(key.scalar()) : '[' + shown + ']',
                          value);
     }

@@ -42,7 +42,7 @@ class Value {
   Value target() const;
   // For kPointer: the one value that is there, which may be the first of an array.
   Value first_target() const;
-  // For kPointer: whether its target has no path but by way of this pointer, or none so short.
+  // For kPointer: whether its target has no path but by way of this pointer, or none shorter.
   bool leads_first() const;
 
   std::optional<Value> field(std::string_view name) const;

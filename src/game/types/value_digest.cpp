@@ -50,7 +50,7 @@ class Value::Digester {
     if (form == Form::kScalar || form == Form::kPointer) return add_scalar(value);
     add_bytes(value.type().name);
     if (value.type().is_polymorphic) add_number(value.world().read(value.address()));
-    if (!value.is_root_ && is_flat(value.type()))
+    if (!value.is_root_ && form != Form::kList && is_flat(value.type()))
       return add_bytes(value.world().bytes(value.address(), value.type().size));
     // By their turn, so that it matters which one is met again, and not where that lies.
     const auto [met, is_new] = met_.try_emplace({value.address(), &value.type()}, met_.size());

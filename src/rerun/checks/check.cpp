@@ -135,7 +135,7 @@ int Check::expect(lua_State* lua) {
   Check& check = of(lua);
   ++check.result_.exercised;
   check.result_.last_exercised = check.step_;
-  if (lua_toboolean(lua, 1) != 0 || ++check.result_.failures > 1) return 0;
+  if (is_true(lua, 1) || ++check.result_.failures > 1) return 0;
   luaL_where(lua, 1);
   const std::string line = printable(lua_tostring(lua, -1));
   lua_pop(lua, 1);

@@ -3,8 +3,10 @@
 #include "base/error.hpp"
 #include "game/loader/game.hpp"
 #include "rerun/checks/identity.hpp"
+#include "rerun/checks/lua_durations.hpp"
 #include "rerun/checks/lua_equality.hpp"
 #include "rerun/checks/lua_kept_keys.hpp"
+#include "rerun/checks/lua_names.hpp"
 #include "rerun/checks/lua_plumbing.hpp"
 #include "rerun/checks/lua_unsigned.hpp"
 
@@ -16,9 +18,7 @@ using types::Value;
 constexpr const char* kPartType = "tickrec.part";
 constexpr const char* kCurrentStep = "tickrec.step";
 constexpr const char* kPartsOfThisStep = "tickrec.parts";
-constexpr const char* kOtherNames = "tickrec.names";
 constexpr int kMostPointersToAScalar = 4;  // They may form a ring.
-constexpr std::string_view kUserdata = "userdata";
 
 // A struct, a list or a table in the world, as Lua holds it. Lua keys a table by an object's
 // identity, so within a step there is one for each, whichever pointers have led to it.
@@ -75,59 +75,31 @@ void push_part(lua_State* lua, const Value& value, lua_Integer step) {
 }
 
 // The one member of a std::atomic, a duration or a time_point, however deep.
-Value unwrapped(Value value) {
+Value unwrapped(Value value, std::string_view* unit = nullptr) {
   while (value.form() == Value::Form::kStruct && value.type().fields.size() == 1) {
     const std::string& name = value.type().name;
     if (!name.starts_with("atomic<") && !name.starts_with("__atomic_base<") &&
         !name.starts_with("duration<") && !name.starts_with("time_point<"))
       break;
+    if (unit != nullptr && unit->empty()) *unit = types::unit_of(value.type());
     value = value.field(value.type().fields.front().name).value();
   }
   return value;
 }
 
-// Notes that `==` is to take the text `other` for `name`.
-void add_other_name(lua_State* lua, const std::string& name, const std::string& other) {
-  luaL_getsubtable(lua, LUA_REGISTRYINDEX, kOtherNames);
-  luaL_getsubtable(lua, -1, other.c_str());
-  lua_pushboolean(lua, 1);
-  lua_setfield(lua, -2, name.c_str());
-  lua_pop(lua, 2);
-}
-
-bool is_other_name(lua_State* lua, int name, int other) {
-  if (lua_type(lua, name) != LUA_TSTRING || lua_type(lua, other) != LUA_TSTRING) return false;
-  const std::string_view text = lua_tostring(lua, name);
-  if (text.starts_with(kUserdata) && text.substr(kUserdata.size()).starts_with(": 0x"))
-    return lua_tostring(lua, other) == kUserdata;
-  const int top = lua_gettop(lua);
-  luaL_getsubtable(lua, LUA_REGISTRYINDEX, kOtherNames);
-  const bool found = lua_getfield(lua, -1, lua_tostring(lua, other)) == LUA_TTABLE &&
-                     lua_getfield(lua, -1, lua_tostring(lua, name)) != LUA_TNIL;
-  lua_settop(lua, top);
-  return found;
-}
-
-// An enum's value has all its names, and each userdata has one of its own.
-void complete_name(lua_State* lua, const Value& value, std::string& name) {
-  if (value.type().kind == types::Kind::kLuaState && !value.is_text() && name == kUserdata)
-    name += fmt::format(": {:#x}", value.address());
-  const int64_t* const number = value.type().enumerator_value(name);
-  for (const auto& [other, its_number] : value.type().enumerators) {
-    if (number != nullptr && its_number == *number && other != name)
-      add_other_name(lua, name, other);
-  }
-}
-
-std::optional<Value> scalar_behind(Value value) {
-  value = unwrapped(value);
+// Sets `unit` if that is a duration's count.
+std::optional<Value> scalar_behind(Value value, std::string_view* unit = nullptr) {
   for (int links = 0; links < kMostPointersToAScalar && value.form() == Value::Form::kPointer;
-       ++links) {
-    const types::Type* const element = value.type().element;
-    if (element == nullptr || element->kind == types::Kind::kStruct) break;
+       ++links)
     value = value.first_target();
-  }
+  value = unwrapped(value, unit);
   return value.form() == Value::Form::kScalar ? std::optional(value) : std::nullopt;
+}
+
+std::optional<bool> flag_behind(const Value& value) {
+  const std::optional<Value> scalar = scalar_behind(value);
+  if (!scalar || scalar->type().kind != types::Kind::kBool) return std::nullopt;
+  return scalar->scalar() != types::Scalar(false);
 }
 
 void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer step) {
@@ -137,13 +109,17 @@ void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer s
     if (const Value inner = unwrapped(*value); &inner.type() != &value->type())
       return push_value(lua, inner, step);
   }
+  if (value->type().is_reference && value->form() == Value::Form::kPointer &&
+      value->type().element != nullptr && !value->type().element->is_pointer()) {
+    if (const std::optional<bool> flag = flag_behind(*value)) return PushScalar{lua}(*flag);
+  }
   if (value->form() != Value::Form::kScalar) return push_part(lua, *value, step);
   types::Scalar scalar = value->scalar();
-  if (auto* const name = std::get_if<std::string>(&scalar)) complete_name(lua, *value, *name);
   if (value->type().kind == types::Kind::kText) {
     std::string& text = std::get<std::string>(scalar);
     text.resize(std::min(text.find('\0'), text.size()));
   }
+  if (auto* const name = std::get_if<std::string>(&scalar)) complete_name(lua, *value, *name);
   std::visit(PushScalar{lua}, scalar);
 }
 
@@ -174,7 +150,39 @@ uint64_t length_of(const Value& list) {
   return list.size();
 }
 
+// Whether a script's table can have it as a key, though no path could name that.
+bool is_unnamed_key(lua_State* lua, int key) {
+  int is_whole = 0;
+  lua_tointegerx(lua, key, &is_whole);
+  return lua_isboolean(lua, key) || luaL_testudata(lua, key, kPartType) != nullptr ||
+         (lua_type(lua, key) == LUA_TNUMBER && is_whole == 0) ||
+         (lua_type(lua, key) == LUA_TSTRING && type_of_handle(lua_tostring(lua, key)) != nullptr);
+}
+
+int look_up_unnamed_key(lua_State* lua) {
+  const Part& table = first_argument(lua);
+  for (const auto& [key, value] : table.object.entries()) {
+    push_value(lua, key, table.step);
+    if (lua_rawequal(lua, 2, -1) != 0) return push_value(lua, value, table.step), 1;
+    lua_pop(lua, 1);
+  }
+  return 0;
+}
+
+// `type`, which gives for a script's value what it gives the script.
+int type_of(lua_State* lua) {
+  const auto* const part = static_cast<Part*>(luaL_testudata(lua, 1, kPartType));
+  const char* type =
+      lua_type(lua, 1) == LUA_TSTRING ? type_of_handle(lua_tostring(lua, 1)) : nullptr;
+  if (part != nullptr && part->object.type().kind == types::Kind::kLuaState) type = "table";
+  if (type == nullptr) return call_original(lua);
+  lua_pushstring(lua, type);
+  return 1;
+}
+
 int index_part(lua_State* lua) {
+  if (first_argument(lua).object.form() == Value::Form::kTable && is_unnamed_key(lua, 2))
+    return look_up_unnamed_key(lua);
   if (const auto large = large_unsigned(lua, 2); large || lua_type(lua, 2) == LUA_TNUMBER) {
     const Part& list = list_argument(lua);
     push_value(lua, list.as_list().element(large ? *large : luaL_checkinteger(lua, 2)), list.step);
@@ -201,23 +209,25 @@ int part_as_text(lua_State* lua) {
 }
 
 // For an operator: in place of each duration, or pointer to a number or a text, that itself.
-void follow_pointers(lua_State* lua) {
-  for (int operand = 1; operand <= lua_gettop(lua); ++operand) {
+void follow_pointers(lua_State* lua, Operation operation) {
+  std::array<std::string_view, 2> units;
+  for (int operand = 1; operand <= std::ssize(units); ++operand) {
     const auto* const part = static_cast<Part*>(luaL_testudata(lua, operand, kPartType));
     if (part == nullptr) continue;
-    if (const std::optional<Value> scalar = scalar_behind(current_part(lua, operand).object)) {
+    const Value& object = current_part(lua, operand).object;
+    if (const std::optional<Value> scalar = scalar_behind(object, &units.at(operand - 1))) {
       push_value(lua, scalar, part->step);
       lua_replace(lua, operand);
     }
   }
+  reconcile_units(lua, units, operation);
 }
 
 int equals_plain_value(lua_State* lua) {
-  if (!lua_isnil(lua, 1) && !lua_isnil(lua, 2)) follow_pointers(lua);
+  if (!lua_isnil(lua, 1) && !lua_isnil(lua, 2)) follow_pointers(lua, Operation::kComparison);
   lua_pushboolean(
       lua, static_cast<int>(lua_rawequal(lua, 1, 2) != 0 || equals_large_unsigned(lua, 1, 2) ||
-                            equals_large_unsigned(lua, 2, 1) || is_other_name(lua, 1, 2) ||
-                            is_other_name(lua, 2, 1)));
+                            equals_large_unsigned(lua, 2, 1) || are_names_of_one_value(lua, 1, 2)));
   return 1;
 }
 
@@ -232,22 +242,22 @@ int are_same_part(lua_State* lua) {
   return 1;
 }
 
-void require_numbers_or_texts(lua_State* lua) {
-  follow_pointers(lua);
+void require_numbers_or_texts(lua_State* lua, Operation operation) {
+  follow_pointers(lua, operation);
   if (luaL_testudata(lua, 1, kPartType) != nullptr || luaL_testudata(lua, 2, kPartType) != nullptr)
     fail(Cause::kInvalid, "a struct or a list is no number or text");
 }
 
 template <int Operator>
 int order_targets(lua_State* lua) {
-  require_numbers_or_texts(lua);
+  require_numbers_or_texts(lua, Operation::kComparison);
   lua_pushboolean(lua, lua_compare(lua, 1, 2, Operator));
   return 1;
 }
 
 template <int Operator>
 int calculate_with_targets(lua_State* lua) {
-  require_numbers_or_texts(lua);
+  require_numbers_or_texts(lua, Operation::kCalculation);
   lua_arith(lua, Operator);
   return 1;
 }
@@ -321,6 +331,14 @@ int pairs_of_part(lua_State* lua) {
   return 1;
 }
 
+// For what the string library lacks. Lua would give nil for `text[3]`, which equals no character.
+int index_text(lua_State* lua) {
+  if (lua_type(lua, 2) != LUA_TNUMBER) return 0;
+  fail(Cause::kInvalid,
+       "a text, as a char array is, has no indexes; write text:byte(index + 1). It ends at its "
+       "first zero");
+}
+
 void set_field(lua_State* lua, const char* name, uint64_t value) {
   PushScalar{lua}(value);
   lua_setfield(lua, -2, name);
@@ -365,12 +383,29 @@ void open_world_library(lua_State* lua) {
   luaL_setfuncs(lua, kMethods, 0);
   set_field(lua, "__metatable", 0);  // Keeps __gc out of a check's reach.
   lua_pop(lua, 1);
+  lua_getglobal(lua, LUA_STRLIBNAME);
+  lua_newtable(lua);
+  lua_pushcfunction(lua, guarded<index_text>);
+  lua_setfield(lua, -2, "__index");
+  lua_setmetatable(lua, -2);
+  lua_pop(lua, 1);
   open_unsigned_library(lua);
   open_equality(lua, guarded<equals_plain_value>);
   lua_register(lua, "each", guarded<each>);
   // Lua's own would skip element 0 without a word.
   lua_register(lua, "ipairs", guarded<each>);
+  replace_function(lua, LUA_GNAME, "type", guarded<type_of>);
   replace_function(lua, LUA_TABLIBNAME, "unpack", guarded<unpack>);
+}
+
+bool is_true(lua_State* lua, int condition) {
+  if (luaL_testudata(lua, condition, kPartType) != nullptr &&
+      flag_behind(current_part(lua, condition).object) == false) {
+    fail(Cause::kInvalid,
+         "this points to a bool that is false; write `== true` for that, or `~= nil` for the "
+         "pointer");
+  }
+  return lua_toboolean(lua, condition) != 0;
 }
 
 size_t refuse_old_keys(lua_State* lua) {

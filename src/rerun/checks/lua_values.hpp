@@ -35,5 +35,7 @@ int guarded(lua_State* lua) {
     return luaL_error(lua, "%s", error.what());
   }
 }
+// As `if` takes it. Throws kInvalid for a pointer to a bool that is false, which may mean either.
+bool is_true(lua_State* lua, int condition);
 
 }  // namespace tickrec::rerun

@@ -121,7 +121,7 @@ class Plays {
   // The recorded inputs with steps after them, the same a little and much later, and the long
   // plays.
   std::vector<Result> last_round() {
-    return in_lanes(1 + kLongPlays + kDelays.size() + 1, [&](Contenders& lane, size_t index) {
+    return in_lanes(1 + kLongPlays + kDelays.size() + 2, [&](Contenders& lane, size_t index) {
       const auto try_window = [&](std::deque<StepRecord> records, std::string where) {
         return try_patch(lane, {std::move(records), std::move(where)}, Excuse::kStopInThatStep);
       };
@@ -132,6 +132,7 @@ class Plays {
       }
       index -= kLongPlays;
       if (index == kDelays.size()) return try_far_ahead(lane);
+      if (index > kDelays.size()) return try_repeating_the_trigger(lane);
       return try_window(delay(window_.records, window_.steps, kDelays[index]),
                         "when they all come a moment later");
     });
@@ -219,8 +220,9 @@ class Plays {
     run(patched, play);
   }
 
-  Play long_play(size_t number) const {
-    return {nudge_in_laps(window_.records, earlier_joins_, kLaps * window_.steps, number),
+  Play long_play(size_t number, const std::set<uint16_t>& repeated_kinds = {}) const {
+    return {nudge_in_laps(window_.records, earlier_joins_, kLaps * window_.steps, number,
+                          repeated_kinds),
             "when play goes on for longer"};
   }
 
@@ -247,6 +249,22 @@ class Plays {
         return {};
     }
     return {ending.is_failure() ? play : Play(), ending};
+  }
+
+  // The other long plays leave out what may be a player's own way to leave, and the action that
+  // sets the bug off may look like that. If it is one, no room could have this play. So only a
+  // failure in a step with such an action counts.
+  Result try_repeating_the_trigger(Contenders& lane) const {
+    const Step first = window_.records.front().step;
+    if (failure_ - first >= window_.records.size()) return {};
+    const std::set<uint16_t> kinds = own_kinds_in(window_.records[failure_ - first]);
+    if (kinds.empty()) return {};
+    Result result = try_patch(lane, long_play(kLongPlays, kinds), Excuse::kStopInThatStep);
+    if (!shows_the_bug(result.patched)) return {};
+    const bool has_trigger =
+        std::ranges::any_of(own_kinds_in(result.play.records.at(result.patched.step - first)),
+                            [&](uint16_t kind) { return kinds.contains(kind); });
+    return has_trigger ? result : Result();
   }
 
   // No room could leap so, and the world's timers all run out. So it counts only if both builds

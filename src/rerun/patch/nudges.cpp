@@ -28,7 +28,8 @@ constexpr uint32_t kMostLostInputs = 64;
 struct Move {
   Action action;
   uint32_t lost_before = 0;
-  size_t place = 0;  // Among the actions of its recorded step.
+  size_t place = 0;                // Among the actions of its recorded step.
+  bool follows_own_input = false;  // In that step.
 };
 
 bool is_input(const Action& action) { return action.kind == TICKREC_ACTION_INPUT; }
@@ -132,8 +133,14 @@ class Nudger {
     for (size_t index = 1; index < recorded.size(); ++index) {
       if (index % kEventStretchSteps == 1) event_shift_ = draw_event_shift();
       size_t place = 0;
-      for (const Action& action : unpack_actions(recorded[index].actions))
-        add({.action = action, .place = place++}, index);
+      std::set<uint32_t> have_acted;
+      for (const Action& action : unpack_actions(recorded[index].actions)) {
+        add({.action = action,
+             .place = place++,
+             .follows_own_input = have_acted.contains(action.client)},
+            index);
+        if (is_input(action)) have_acted.insert(action.client);
+      }
     }
     for (auto& [id, client] : clients_) {
       if (!client.inputs.empty() && !client.has_left)
@@ -143,18 +150,24 @@ class Nudger {
 
   // Call it for each step in turn.
   std::vector<Move> moves_at(size_t index) {
-    std::vector<Move> moves = events_[index];
-    for (const Move& event : moves) {
+    std::vector<Move> moves;
+    std::set<uint32_t> have_acted;
+    const auto add_inputs = [&] {
+      const auto earlier = std::ssize(moves);
+      for (const auto& [id, client] : clients_) {
+        if (client.is_present && !client.inputs.empty() && have_acted.insert(id).second)
+          std::ranges::copy(client.inputs_at(index), std::back_inserter(moves));
+      }
+      if (!habits_.sorts_inputs_by_client())
+        std::ranges::stable_sort(moves.begin() + earlier, moves.end(), {}, &Move::place);
+    };
+    for (const Move& event : events_[index]) {
+      if (event.follows_own_input) add_inputs();
+      moves.push_back(event);
       if (habits_.joins(event.action) || habits_.leaves(event.action))
         clients_[event.action.client].is_present = habits_.joins(event.action);
     }
-    const auto events = std::ssize(moves);
-    for (const auto& [id, client] : clients_) {
-      if (client.is_present && !client.inputs.empty())
-        std::ranges::copy(client.inputs_at(index), std::back_inserter(moves));
-    }
-    if (!habits_.sorts_inputs_by_client())
-      std::ranges::stable_sort(moves.begin() + events, moves.end(), {}, &Move::place);
+    add_inputs();
     return moves;
   }
 
@@ -343,8 +356,17 @@ void note_joins(const StepRecord& record, Joins& joins) {
   }
 }
 
+std::set<uint16_t> own_kinds_in(const StepRecord& record) {
+  std::set<uint16_t> kinds;
+  for (const Action& action : unpack_actions(record.actions)) {
+    if (is_of_own_kind(action)) kinds.insert(action.kind);
+  }
+  return kinds;
+}
+
 std::deque<StepRecord> nudge_in_laps(const std::deque<StepRecord>& recorded, const Joins& earlier,
-                                     uint64_t steps, uint64_t number) {
+                                     uint64_t steps, uint64_t number,
+                                     const std::set<uint16_t>& repeated_kinds) {
   Joins joins = earlier;
   for (const StepRecord& record : recorded) note_joins(record, joins);
   const Habits habits(recorded);
@@ -361,7 +383,8 @@ std::deque<StepRecord> nudge_in_laps(const std::deque<StepRecord>& recorded, con
       moves = roster.begin_lap(index + lap_steps > steps);
     }
     for (const Move& move : lap->moves_at(index_in_lap)) {
-      if (roster.admit(move.action)) moves.push_back(move);
+      if (repeated_kinds.contains(move.action.kind) || roster.admit(move.action))
+        moves.push_back(move);
     }
     return sequences.pack(moves);
   });

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/step_record.hpp"
 
@@ -14,7 +15,8 @@ namespace tickrec::rerun {
 // Every client's inputs are its own, taken from a little or a lot earlier or later. All other
 // actions move by a few seconds, and keep their order; but a client's actions of the game's own
 // kinds may pass another's. So no client gives an input before it joins or after it leaves, and
-// each one's sequence numbers count up.
+// each one's sequence numbers count up. An action that came after its client's input in one step
+// comes after the inputs of its new step, and any other before them.
 std::deque<StepRecord> nudge(const std::deque<StepRecord>& recorded, uint64_t steps,
                              uint64_t number);
 
@@ -33,8 +35,13 @@ void note_joins(const StepRecord& record, Joins& joins);
 
 // A long play of `steps` steps, in which all of `recorded` comes round again and again, nudged anew
 // in each lap. A client that has left comes back for the next lap, if its join is in `recorded` or
-// among the `earlier` ones. If not, it leaves only in the last lap.
+// among the `earlier` ones. If not, it leaves only in the last lap. The game's own way to leave is
+// only a guess, which is not made of the `repeated_kinds`.
 std::deque<StepRecord> nudge_in_laps(const std::deque<StepRecord>& recorded, const Joins& earlier,
-                                     uint64_t steps, uint64_t number);
+                                     uint64_t steps, uint64_t number,
+                                     const std::set<uint16_t>& repeated_kinds = {});
+
+// The kinds of the game's own that clients have in that step.
+std::set<uint16_t> own_kinds_in(const StepRecord& record);
 
 }  // namespace tickrec::rerun

@@ -1,0 +1,104 @@
+#include "rerun/checks/lua_names.hpp"
+
+#include <array>
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+// Tables of the registry. The first has the enums that have been read.
+constexpr const char* kEnums = "tickrec.enums";
+// Their names that share a value with another, and for each whether a text has been that too.
+constexpr const char* kSharedNames = "tickrec.names";
+constexpr std::string_view kBeforeAddress = ": 0x";
+// How the texts of a script's handles start, and their types.
+constexpr auto kHandles =
+    std::to_array<std::pair<std::string_view, const char*>>({{"userdata", "userdata"},
+                                                             {"light userdata", "userdata"},
+                                                             {"coroutine", "thread"},
+                                                             {"function ", "function"}});
+
+// Nothing if it shares no value.
+std::optional<bool> has_been_a_text(lua_State* lua, const char* name) {
+  luaL_getsubtable(lua, LUA_REGISTRYINDEX, kSharedNames);
+  const bool is_shared = lua_getfield(lua, -1, name) != LUA_TNIL;
+  const bool was_a_text = lua_toboolean(lua, -1) != 0;
+  lua_pop(lua, 2);
+  return is_shared ? std::optional(was_a_text) : std::nullopt;
+}
+
+void note_shared_name(lua_State* lua, const std::string& name, bool is_a_text) {
+  const bool was_a_text = has_been_a_text(lua, name.c_str()).value_or(false);
+  luaL_getsubtable(lua, LUA_REGISTRYINDEX, kSharedNames);
+  lua_pushboolean(lua, static_cast<int>(is_a_text || was_a_text));
+  lua_setfield(lua, -2, name.c_str());
+  lua_pop(lua, 1);
+}
+
+void note_enum(lua_State* lua, const types::Type& type) {
+  luaL_getsubtable(lua, LUA_REGISTRYINDEX, kEnums);
+  const bool is_new = lua_rawgetp(lua, -1, &type) == LUA_TNIL;
+  lua_pushboolean(lua, 1);
+  lua_rawsetp(lua, -3, &type);
+  lua_pop(lua, 2);
+  if (!is_new) return;
+  for (const auto& [name, number] : type.enumerators) {
+    const std::string& first = *type.enumerator_name(number);
+    if (first == name) continue;
+    note_shared_name(lua, first, false);
+    note_shared_name(lua, name, false);
+  }
+}
+
+bool is_handle_with_address(std::string_view handle, std::string_view without) {
+  return type_of_handle(handle) != nullptr &&
+         handle.substr(0, handle.rfind(kBeforeAddress)) == without;
+}
+
+}  // namespace
+
+const char* type_of_handle(std::string_view text) {
+  for (const auto& [start, type] : kHandles) {
+    if (text.starts_with(start) && text.find(kBeforeAddress) != text.npos) return type;
+  }
+  return nullptr;
+}
+
+void complete_name(lua_State* lua, const types::Value& value, std::string& name) {
+  if (value.type().kind == types::Kind::kEnum) return note_enum(lua, value.type());
+  if (value.type().kind == types::Kind::kLuaState && !value.is_text())
+    name += fmt::format("{}{:x}", kBeforeAddress, value.address());
+  if (has_been_a_text(lua, name.c_str()) == false) note_shared_name(lua, name, true);
+}
+
+bool are_names_of_one_value(lua_State* lua, int one, int other) {
+  if (lua_type(lua, one) != LUA_TSTRING || lua_type(lua, other) != LUA_TSTRING) return false;
+  const char* const first = lua_tostring(lua, one);
+  const char* const second = lua_tostring(lua, other);
+  if (is_handle_with_address(first, second) || is_handle_with_address(second, first)) return true;
+  if (!has_been_a_text(lua, first).has_value() || !has_been_a_text(lua, second).has_value())
+    return false;
+  bool may_differ = has_been_a_text(lua, first) == true || has_been_a_text(lua, second) == true;
+  const types::Type* sharing = nullptr;
+  luaL_getsubtable(lua, LUA_REGISTRYINDEX, kEnums);
+  for (lua_pushnil(lua); lua_next(lua, -2) != 0; lua_pop(lua, 1)) {
+    const auto* const type = static_cast<const types::Type*>(lua_touserdata(lua, -2));
+    const int64_t* const ours = type->enumerator_value(first);
+    const int64_t* const theirs = type->enumerator_value(second);
+    if (ours == nullptr || theirs == nullptr) continue;
+    if (*ours == *theirs) sharing = type;
+    may_differ = may_differ || *ours != *theirs;
+  }
+  lua_pop(lua, 1);
+  if (sharing != nullptr && may_differ) {
+    fail(Cause::kInvalid,
+         "'{}' and '{}' are one value of {}, but not of all that the check reads; compare with "
+         "rawequal, and an enum with its first name",
+         printable(first), printable(second), printable(sharing->name));
+  }
+  return sharing != nullptr;
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <lua.hpp>
+#include <string>
+
+#include "game/types/value.hpp"
+
+// Values that a check reads as texts, and that more than one text may mean: an enum's value has all
+// its names, and a script's handle is "userdata", say, with its address or without.
+namespace tickrec::rerun {
+
+// What Lua's `type` says of the userdata, coroutine or function with that text. Null for another.
+const char* type_of_handle(std::string_view text);
+// To be called for each text that is read from the world, before the check gets it.
+void complete_name(lua_State* lua, const types::Value& value, std::string& name);
+// For two different values on the stack. A text does not say where it was read, so this throws
+// kInvalid if the answer depends on that.
+bool are_names_of_one_value(lua_State* lua, int one, int other);
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,77 @@
+"""A check's condition means what it would in the game, or is an error that says why not."""
+import pytest
+
+from harness import CHECK_FAILED, COULD_NOT_RUN
+from workshop import LUA_HOST, Workshop, edited, world
+
+GAME = world("""
+    Goal goal = Goal::None;
+    Anim anim = Anim::Idle;
+    Tool tool = Tool::None;
+    std::string label = "Idle";
+    bool is_on = true, &power = is_on, *lamp = &is_on;
+    std::atomic<bool> is_ready = true, &ready = is_ready;
+    char map[2][4] = {"#.#", "#.#"};
+    std::chrono::seconds stunned{0};
+    std::chrono::milliseconds longest{500}, fuse{2000}, &timer = fuse;""", """
+    if (n != 70) return;
+    anim = Anim::None, goal = Goal::Chase, label = "None", map[1][1] = '#';
+    is_ready = is_on = false;
+    stunned = std::chrono::seconds(2);""", """
+    enum class Goal { None, Idle = None, Chase };
+    enum class Anim { None, Idle };
+    enum class Tool { None, Axe };""", ["atomic", "chrono", "string"])
+
+
+@pytest.fixture(scope="module")
+def find(tmp_path_factory):
+    shop = Workshop(tmp_path_factory.mktemp("shop"))
+    file = shop.play(shop.build(GAME), 100)
+    return lambda condition, code: shop.json("find", file, *shop.check(f"expect({condition})"),
+                                             code=code)
+
+
+@pytest.mark.parametrize("condition", [
+    "w.power", "w.ready", "w.lamp == true", 'w.tool == "None" and w.goal == "Idle"',
+    'w.anim == "Idle"', 'w.goal and rawequal(w.anim, "Idle")', 'w.map[1]:byte(2) ~= 35',
+    "w.stunned <= w.longest", "w.stunned ~= w.fuse", "w.timer > w.stunned", "w.stunned + 1 < 2"])
+def test_it_fails_when_the_game_would_find_it_false(find, condition):
+    assert find(condition, CHECK_FAILED)["step"] == 70
+
+
+@pytest.mark.parametrize("condition, words", [
+    ("w.lamp", "points to a bool"), ('w.goal and w.anim == "Idle"', "one value of Goal"),
+    ('w.goal and w.label == "Idle"', "one value of Goal"), ("w.map[1][1] ~= 35", "text:byte"),
+    ("w.stunned * 2 <= w.longest", "more than one unit")])
+def test_it_does_not_pass_for_being_unclear(find, condition, words):
+    assert words in find(condition, COULD_NOT_RUN)["error"]
+
+
+@pytest.fixture(scope="module")
+def find_in_script(tmp_path_factory):
+    shop = Workshop(tmp_path_factory.mktemp("shop"))
+    host = edited(LUA_HOST, "lua_settop(lua, 0);", """
+        for (const char* name : {"boss", "hero"})
+          lua_pushlightuserdata(lua, new int), lua_setglobal(lua, name);
+        lua_newuserdata(lua, 8), lua_setglobal(lua, "orc");
+        for (const char* name : {"patrol", "chase"}) lua_newthread(lua), lua_setglobal(lua, name);
+        lua_settop(lua, 0);""")
+    file = shop.play(shop.build(host, """
+        local function aim(at) return function() return at end end
+        target, task, dead, squad, plan = boss, patrol, {}, {}, aim(1)
+        first_plan = plan
+        function on_step(n)
+          if n ~= 70 then return end
+          target, task, plan, loot = hero, chase, aim(2), {}
+          dead[orc], dead[squad], dead[true], dead[0.5] = 1, 1, 1, 1
+        end"""), 100)
+    return lambda condition: shop.json(
+        "find", file, *shop.check(f"local s = w.lua expect({condition})"), code=CHECK_FAILED)
+
+
+@pytest.mark.parametrize("condition", [
+    "s.target == s.boss", "s.task == s.patrol", "s.plan == s.first_plan", "not s.dead[s.orc]",
+    "not s.dead[s.squad]", "not s.dead[true]", "not s.dead[0.5]", 'type(s.loot) ~= "table"',
+    'type(s.plan) == "function" and s.task == "coroutine" and not s.loot'])
+def test_a_scripts_objects_are_told_apart(find_in_script, condition):
+    assert find_in_script(condition)["step"] == 70
