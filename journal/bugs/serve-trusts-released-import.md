@@ -1,5 +1,5 @@
 # `--serve` ran a stranger's build outside the sandbox without asking
-Kind: access. State: fixed.
+Kind: access. State: partly fixed.
 
 **Found by** a model tester, who imported a file, marked another moment of it, and released the import.
 
@@ -8,8 +8,9 @@ Kind: access. State: fixed.
 **Cause.** Only the imported mark said where the session came from.
 
 **Fix.** An import sets `imported` in the session's description, which every later hold copies. A session that an earlier release
-imported has no such field, and is still known only by its imported mark.
+imported has no such field, and is still known only by its imported mark. Once that is released, what is stored is the same as for
+an evicted session of the studio's own, so to ask about it would stop every script that serves those. The changelog says to release such marks together.
 
 **Cost.** A new field, which old programs pass on unread.
 
-**Test.** `tests/e2e/test_serving_imports.py`, seen to fail without the fix.
+**Test.** `tests/e2e/test_serving_imports.py`, seen to fail without the fix. Its last test, on a folder of e554561, is expected to fail.

@@ -6,6 +6,7 @@
 #include "base/text.hpp"
 #include "cli/mark_choice.hpp"
 #include "cli/target.hpp"
+#include "format/imported_build.hpp"
 #include "rerun/serving.hpp"
 #include "sdk/room/resume.hpp"
 
@@ -64,14 +65,19 @@ struct Rerun {
     arguments.optional("SERVER", server, "After --, the game's server and its arguments");
   }
 
+  static bool is_import(const format::MarkInfo& mark) {
+    return mark.origin() == format::MarkInfo::IMPORT;
+  }
+
   // A file can claim to be anything. So can the session that an import brought in.
+  bool came_from_a_file(const rerun::Recording& recording) const {
+    return names_a_file(target.name) || recording.session().imported() ||
+           recording.session().imported_build() ||
+           (recording.mark() != nullptr && is_import(*recording.mark()));
+  }
+
   bool may_be_a_strangers(Context& context, const rerun::Recording& recording) const {
-    const auto is_import = [](const format::MarkInfo& mark) {
-      return mark.origin() == format::MarkInfo::IMPORT;
-    };
-    if (names_a_file(target.name) || recording.session().imported() ||
-        (recording.mark() != nullptr && is_import(*recording.mark())))
-      return true;
+    if (came_from_a_file(recording)) return true;
     // Only the session's own room makes these.
     if (recording.mark() != nullptr && !recording.mark()->salt().empty()) return false;
     // An earlier release's import says so only in its mark.
@@ -128,6 +134,7 @@ struct Rerun {
     const std::string resume_point = rerun::despite_interruptions(
         [&] { return rerun::prepare_resume(recording, trial, from, serving); });
     setenv(room::kResumeVariable, resume_point.c_str(), 1);
+    if (came_from_a_file(recording)) setenv(format::kImportedBuildVariable, "1", 1);
     if (context.flags().contains("config"))
       setenv("TICKREC_CONFIG", context.settings().file.c_str(), 1);
     fmt::print(stderr, "{} {} in {}, outside the sandbox\n",

@@ -10,6 +10,8 @@ namespace {
 
 using ByMachine = std::map<std::string_view, int64_t>;
 
+bool is_note(const KnownFact& fact) { return fact.record.key() == protocol::kCalendarNoteKey; }
+
 AgreedTime median_of(int64_t first_unix_ms, const ByMachine& others) {
   boost::container::small_vector<int64_t, 4> readings{first_unix_ms};
   for (const auto& [machine, unix_ms] : others) readings.push_back(unix_ms);
@@ -46,7 +48,7 @@ AgreedTime agreed_now(const Fleet& fleet, const os::Loop& clock) {
 AgreedTime agreed_making(const Mark& mark, AgreedTime now) {
   ByMachine readings;
   for (const KnownFact& fact : mark.facts) {
-    if (fact.record.key() == protocol::kCalendarNoteKey)
+    if (is_note(fact) && fact.record.counter() != protocol::kDatedAgain)
       readings[fact.record.by()] = fact.record.unix_ms();
   }
   AgreedTime made = median_of(mark.info.made_unix_ms(), readings);
@@ -57,7 +59,9 @@ AgreedTime agreed_making(const Mark& mark, AgreedTime now) {
       made.latest_unix_ms = std::max(made.latest_unix_ms, unix_ms);
   };
   allow_for(mark.info.made_unix_ms());
-  for (const auto& [machine, unix_ms] : readings) allow_for(unix_ms);
+  for (const KnownFact& fact : mark.facts) {
+    if (is_note(fact)) allow_for(fact.record.unix_ms());
+  }
   return made;
 }
 

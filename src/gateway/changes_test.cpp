@@ -225,5 +225,35 @@ TEST_F(Changes, AGatewayThatWasPausedListsWhatWasSavedMeanwhile) {
   EXPECT_EQ(listed.silent_recorders(), 0);
 }
 
+TEST_F(Changes, AMarkIsNotOldOnceTheCalendarsThatDatedItArePutRight) {
+  for (auto& [name, process] : running) process.calendar_error = -kError;
+  user.calendar_error = -kError;
+  const std::string mark = settled_mark();
+  for (auto& [name, process] : running) process.calendar_error = {};
+  MarkFilter filter;
+  filter.set_older_than_ms(std::chrono::milliseconds(kMonth).count());
+  universe.run_for(2 * kHeartbeat);
+  EXPECT_EQ(release_if(mark, filter).changed_size(), 1);
+
+  for (const char* name : {"a", "b", "c"}) start_recorder(name);
+  for (const char* name : {"east", "west"}) start_gateway(name);
+  universe.run_for(kGrace);
+  EXPECT_EQ(release_if(mark, filter).changed_size(), 1);
+}
+
+TEST_F(Changes, CalendarsThatWereFastForAWhileNeitherKeepAMarkYoungNorMakeItNew) {
+  const std::string mark = settled_mark();
+  for (const auto error : {kError, 0 * kError}) {
+    for (const char* name : {"a", "b", "c"}) running.at(name).calendar_error = error;
+    universe.run_for(1min);
+  }
+  MarkFilter filter;
+  filter.set_newer_than_ms(60'000);
+  EXPECT_EQ(release_if(mark, filter).changed_size(), 1);
+  filter.Clear();
+  filter.set_older_than_ms(60'000);
+  EXPECT_EQ(release_if(mark, filter).released_size(), 1);
+}
+
 }  // namespace
 }  // namespace tickrec::gateway

@@ -79,7 +79,8 @@ struct Recorder {
   bool usable() const { return up() && !draining && usage.trouble().empty(); }
   // From 0, and past 1 if repair has exceeded the share.
   double share_used() const;
-  bool crowded() const { return 100 * share_used() > kCrowdedPercent; }
+  // It is, or would be with the mark that it has just refused.
+  bool crowded() const { return 100 * share_used() > kCrowdedPercent || usage.wanted_bytes() > 0; }
   bool roomy() const { return 100 * share_used() < kRoomyPercent; }
 };
 

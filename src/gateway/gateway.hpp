@@ -9,6 +9,7 @@
 #include "gateway/editor.hpp"
 #include "gateway/index.hpp"
 #include "gateway/locator.hpp"
+#include "gateway/loss_notes.hpp"
 #include "gateway/old_releases.hpp"
 #include "gateway/peers.hpp"
 #include "gateway/placement.hpp"
@@ -103,6 +104,7 @@ class Gateway {
   Releaser releaser_{host_, index_, locator_, locks_};
   Editor editor_;
   DrainFinisher drain_finisher_{host_, index_, readiness_, editor_};
+  LossNotes loss_notes_{host_, index_, readiness_};
   Workers workers_;
   SearchTurns search_turns_{host_.loop};
   protocol::RateLimit rate_limit_;

@@ -25,7 +25,10 @@ void check_ids(const protocol::Inventory& inventory) {
   for (const auto& entry : inventory.sessions()) std::ignore = SessionId(entry.id());
   for (const Bytes& id : inventory.dropped_sessions()) std::ignore = SessionId(id);
   for (const auto& tombstone : inventory.tombstones()) std::ignore = MarkId(tombstone.mark());
-  for (const format::Fact& fact : inventory.facts()) std::ignore = MarkId(fact.mark());
+  for (const format::Fact& fact : inventory.facts()) {
+    std::ignore = MarkId(fact.mark());
+    if (fact.has_lost()) std::ignore = HoldId(fact.lost().id());
+  }
 }
 
 }  // namespace
@@ -330,7 +333,10 @@ void Index::forget_departed() {
 bool Index::is_last_hope(const Recorder& recorder) const {
   if (marks_.count(protocol::MarkSummary::UNREACHABLE) == 0) return false;
   return std::ranges::any_of(recorder.marks, [&](const MarkId& id) {
-    return marks_.find(id)->state == protocol::MarkSummary::UNREACHABLE;
+    const Mark& mark = *marks_.find(id);
+    const auto is_here = [&](const KnownHold& hold) { return hold.copy_on(recorder) != nullptr; };
+    return mark.state == protocol::MarkSummary::UNREACHABLE &&
+           std::ranges::any_of(mark.holds, is_here);
   });
 }
 

@@ -193,8 +193,9 @@ os::Task<LocateMark::Reply> Locator::locate(LocateMark request) {
     auto located = co_await os::attempt(protocol::look_up_mark(seeds, std::move(found), caller));
     if (const Mark* mark = index_.marks().find(id)) {
       require_unreleased(*mark);
-      for (size_t i = 0; located && i < mark->facts.size(); ++i)
-        *located->add_facts() = mark->facts[i].record;
+      for (const KnownFact& fact : mark->facts) {
+        if (located && !fact.record.has_lost()) *located->add_facts() = fact.record;
+      }
     }
     if (located || located.error().cause() != Cause::kUnavailable || host_.loop.now() >= deadline)
       co_return std::move(*located);

@@ -115,15 +115,29 @@ Mark& Marks::change(const MarkId& id, Recorder* recorder) {
   return *mark;
 }
 
+void Marks::describe(Mark& mark, const format::Hold& hold) {
+  if (!mark.info.id().empty()) return;
+  mark.info = hold.mark();
+  mark.session = hold.session();
+  by_session_[session_of(mark)].insert(&mark);
+  mark.words = words_of(mark);
+}
+
+void Marks::put_lost(Mark& mark, const format::Hold& window) {
+  if (!mark_of_hold_.try_emplace(HoldId(window.id()), mark.id).second) return;
+  describe(mark, window);
+  protocol::HoldEntry entry;
+  *entry.mutable_hold() = window;
+  mark.holds.push_back(known_hold(entry, clock_.now()));
+  mark.holds.back().lost_a_copy = true;
+  mark.suspect = true;
+  end_holds(mark);
+}
+
 void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
   const HoldId id(entry.hold().id());
   Mark& mark = change(MarkId(entry.hold().mark().id()), &recorder);
-  if (mark.info.id().empty()) {
-    mark.info = entry.hold().mark();
-    mark.session = entry.hold().session();
-    by_session_[session_of(mark)].insert(&mark);
-    mark.words = words_of(mark);
-  }
+  describe(mark, entry.hold());
   auto hold = std::ranges::find(mark.holds, id, &KnownHold::id);
   if (hold == mark.holds.end()) {
     hold = mark.holds.insert(hold, known_hold(entry, clock_.now()));
@@ -140,6 +154,7 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
   }
   if (entry.has_age_ms())
     hold->made = std::max(hold->made, std::optional(time_before(clock_.now(), entry.age_ms())));
+  hold->bytes = std::max(hold->bytes, entry.bytes());  // A note of its loss does not say.
   hold->put(recorder, clock_.now(), condition_of(entry));
   end_holds(mark);
 }
@@ -196,6 +211,7 @@ void Marks::put(Recorder* recorder, const format::Fact& fact) {
   if (known == mark.facts.end() || rank(known->record) != rank(fact)) {
     known = mark.facts.insert(known, {{.first_seen = clock_.now()}, fact});
     mark.words = words_of(mark);
+    if (fact.has_lost()) put_lost(mark, fact.lost());
   }
   if (recorder != nullptr) known->put(*recorder, clock_.now());
   if (recorder != nullptr && mark.release() != nullptr) recorder->unaware.insert(mark.id);

@@ -80,6 +80,8 @@ class Marks {
 
  private:
   Mark& change(const MarkId& id, Recorder* recorder);
+  void describe(Mark& mark, const format::Hold& hold);
+  void put_lost(Mark& mark, const format::Hold& window);
   KnownTombstone& find_or_add(Mark& mark, const format::Tombstone& tombstone);
   void end_holds(Mark& mark);
   void doubt_unless_witnessed(Mark& mark);

@@ -126,6 +126,33 @@ TEST_F(Membership, ADrainDoesNotWaitForAThirdZoneThatHasNoRoom) {
   EXPECT_TRUE(drain("a"));
 }
 
+TEST_F(Membership, AHoldThatAFullZoneRefusesDoesNotKeepTheMarksOtherHoldsWaiting) {
+  put_in_zone("north", {"a", "b", "c"});
+  put_in_zone("south", {"d", "e"});
+  start_recorder("f", "attic", 1'000'000);
+  universe.run_for(10s);
+  save_mark({"b", "d", "f"}, 420'000);
+  protocol::Keep window = keep_of_new_mark(500'000);
+  for (const char* holder : {"b", "c", "d"}) ASSERT_TRUE(ask(window, holder));
+  protocol::Keep lead_up = keep_of_new_mark();
+  lead_up.mutable_hold()->set_purpose(format::Hold::LEAD_UP);
+  *lead_up.mutable_hold()->mutable_mark() = window.hold().mark();
+  *lead_up.mutable_hold()->mutable_session() = window.hold().session();
+  for (const char* holder : {"a", "b", "c", "f"}) ASSERT_TRUE(ask(lead_up, holder));
+  universe.run_for(1min);
+  EXPECT_TRUE(drain("a"));
+}
+
+TEST_F(Membership, ADrainDoesNotWaitForAnEmptyThirdZoneThatIsSmallerThanAMark) {
+  put_in_zone("north", {"a", "b", "c"});
+  put_in_zone("south", {"d", "e"});
+  start_recorder("f", "attic", 1'000'000);
+  universe.run_for(10s);
+  save_mark({"a", "b", "d"}, 900'000);
+  universe.run_for(1min);
+  EXPECT_TRUE(drain("a"));
+}
+
 struct TwoZones : Membership {
   TwoZones() {
     put_in_zone("north", {"a", "b", "c", "d"});

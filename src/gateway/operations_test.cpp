@@ -55,7 +55,10 @@ struct Operations : testing::SmallCluster {
     return ask(search)->total();
   }
   void move_every_calendar(std::chrono::milliseconds time) {
-    for (auto& [name, process] : running) process.calendar_error += time;
+    for (auto& [name, process] : running) {
+      process.calendar_error += time;
+      process.slept += time;
+    }
     universe.run_for(kSettle);
   }
 };

@@ -43,20 +43,40 @@ void add_record(protocol::Append& records, const KnownFact& fact) {
   *records.add_facts() = fact.record;
 }
 
+// A third zone is waited for only if it has room, since it may be full for good.
+bool is_spread_enough(const Index& index, const Replicated& stored, uint64_t bytes) {
+  const Goal goal = index.goal();
+  const Spread spread = stored.standing();
+  if (goal.met_by(spread)) return true;
+  return goal.in_two_zones().met_by(spread) &&
+         std::ranges::none_of(index.fleet().ring(), [&](const Recorder* recorder) {
+           return recorder->roomy() && goal.helped_by(recorder->info, spread) &&
+                  recorder->usage.held_bytes() + bytes <= recorder->usage.share_bytes();
+         });
+}
+
 class Planner {
  public:
   Planner(const Index& index, const Mark& mark, os::Time now, unsigned attempt)
       : index_(index), goal_(index.goal()), mark_(mark), now_(now), attempt_(attempt) {}
 
   RepairPlan plan() {
-    std::optional<RepairOrder> order = copy_records();
-    if (!order) order = copy_holds();
+    // A mark gets one order at a time. One that keeps failing must not keep the others waiting.
+    const bool holds_first = attempt_ / kTargetsTried % 2 == 1;
+    std::optional<RepairOrder> order;
+    for (const Need need : {Need::kPressing, Need::kAny}) {
+      if (!order && !holds_first) order = copy_records(need);
+      if (!order) order = copy_holds(need);
+      if (!order && holds_first) order = copy_records(need);
+    }
     if (!order) order = drop_spares();
     return {std::move(order), look_again_};
   }
 
  private:
   using Kind = RepairOrder::Kind;
+  // Pressing is whatever a drain would wait for.
+  enum class Need : uint8_t { kPressing, kAny };
 
   RepairOrder new_order(Kind kind, const Recorder* actor, const Recorder* target,
                         size_t copies_left) const {
@@ -69,12 +89,15 @@ class Planner {
     return time <= now_;
   }
 
-  bool needs_copy(const Replicated& stored) {
+  bool needs_copy(const Replicated& stored, uint64_t bytes, Need need) {
     if (goal_.met_by(stored.standing())) return false;
+    if (need == Need::kPressing && is_spread_enough(index_, stored, bytes)) return false;
     const Spread present = stored.spread();
     if (goal_.met_by(present))
       return true;  // Only a drain is in the way, so nothing is to wait for.
     if (present.machines() > 1 && goal_.met_by(hoped_for(stored))) return false;
+    // Its maker has finished, so there is nobody to wait for.
+    if (present.machines() == 1 && stored.copies.size() >= goal_.machines) return true;
     if (stored.lost_a_copy || has_come(stored.first_seen + kGrace)) return true;
     // What a new gateway finds short may have been so for long, unless a holder has yet to report.
     if (!stored.from_listing) return false;
@@ -103,18 +126,24 @@ class Planner {
   }
 
   const Recorder* target_for(const Replicated& stored) {
-    const Recorder* target =
-        choose_target(index_, stored.standing(), wish_for(index_, mark_, attempt_));
-    if (target == nullptr) has_come(now_ + kNoTargetPause);
-    return target != nullptr && has_come(target->up_since + kSettle) ? target : nullptr;
+    // A last copy does not wait for one that has just started, if another will do.
+    const size_t tries = stored.spread().machines() == 1 ? kTargetsTried : 1;
+    for (unsigned attempt = attempt_; attempt < attempt_ + tries; ++attempt) {
+      const Recorder* target =
+          choose_target(index_, stored.standing(), wish_for(index_, mark_, attempt));
+      if (target == nullptr) break;
+      if (has_come(target->up_since + kSettle)) return target;
+    }
+    has_come(now_ + kNoTargetPause);
+    return nullptr;
   }
 
-  std::optional<RepairOrder> copy_holds() {
+  std::optional<RepairOrder> copy_holds(Need need) {
     std::vector<const KnownHold*> wanting;
     for (const KnownHold& hold : mark_.holds) {
-      if (!hold.ended && needs_copy(hold)) wanting.push_back(&hold);
+      if (!hold.ended && needs_copy(hold, hold.bytes, need)) wanting.push_back(&hold);
     }
-    // A copy that would only add a third zone comes last, since that zone may be full for good.
+    // A copy that would only add a third zone comes last.
     const Goal least = goal_.in_two_zones();
     std::ranges::sort(wanting, {}, [&](const KnownHold* hold) {
       return std::tuple(least.met_by(hold->standing()), !hold->is_window(),
@@ -140,10 +169,10 @@ class Planner {
   }
 
   // The gateway has the records themselves, so they need no source.
-  std::optional<RepairOrder> copy_records() {
+  std::optional<RepairOrder> copy_records(Need need) {
     std::optional<RepairOrder> order;
     for_each_needed_record(mark_, [&](const auto& known) {
-      if (!needs_copy(known)) return;
+      if (!needs_copy(known, 0, need)) return;
       if (const Recorder* target = order ? nullptr : target_for(known)) {
         order = new_order(Kind::kCopyRecords, target, target, known.spread().machines());
       }
@@ -159,7 +188,10 @@ class Planner {
       if (copy.stands()) candidates.push_back(copy.recorder);
     }
     std::ranges::sort(candidates, {}, [&](const Recorder* recorder) {
-      return std::tuple(recorder->crowded(), !recorder->roomy(),
+      // Room for a refused mark is made on one recorder at a time, in the balancer's order.
+      const size_t urgency =
+          recorder->usage.wanted_bytes() > 0 ? SIZE_MAX - index_.fleet().position(recorder->id) : 0;
+      return std::tuple(recorder->crowded(), urgency, !recorder->roomy(),
                         std::hash<RecorderId>()(recorder->id) ^ mark_.batch());
     });
     std::vector<const Recorder*> keepers;
@@ -209,16 +241,6 @@ class Planner {
   os::Time look_again_ = os::kNever;
 };
 
-// A third zone is waited for only if it has room.
-bool is_spread_enough(const Index& index, const Spread& spread) {
-  const Goal goal = index.goal();
-  if (goal.met_by(spread)) return true;
-  return goal.in_two_zones().met_by(spread) &&
-         std::ranges::none_of(index.fleet().ring(), [&](const Recorder* recorder) {
-           return recorder->roomy() && goal.helped_by(recorder->info, spread);
-         });
-}
-
 }  // namespace
 
 RepairPlan plan_repair(const Index& index, const Mark& mark, os::Time now, unsigned attempt) {
@@ -227,12 +249,12 @@ RepairPlan plan_repair(const Index& index, const Mark& mark, os::Time now, unsig
 
 bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& draining) {
   bool safe = true;
-  const auto check = [&](const Replicated& stored) {
+  const auto check = [&](const Replicated& stored, uint64_t bytes = 0) {
     const bool needed_here = stored.copy_on(draining) != nullptr;
-    safe = safe && (!needed_here || is_spread_enough(index, stored.standing()));
+    safe = safe && (!needed_here || is_spread_enough(index, stored, bytes));
   };
   for (const KnownHold& hold : mark.holds) {
-    if (!hold.ended) check(hold);
+    if (!hold.ended) check(hold, hold.bytes);
   }
   for_each_needed_record(mark, check);
   return safe;

@@ -79,6 +79,37 @@ TEST_F(RepairerTest, AnOldDiskIsMadeGoodSoonThoughTheGatewaysRestartWithIt) {
   EXPECT_EQ(holders_of(mark).size(), 3);
 }
 
+TEST_F(RepairerTest, ALastCopyWaitsNeitherForNewGatewaysNorForRecordersThatHaveJustStarted) {
+  std::vector<std::string> marks;
+  for (int i = 0; i < 20; ++i) marks.push_back(save_mark({"a", "b", "c"}));
+  universe.run_for(2 * kGrace);
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  universe.run_for(kGrace / 2);
+  for (const char* destroyed : {"b", "c"}) {
+    running.erase(destroyed);
+    universe.storage(destroyed) = {};
+  }
+  universe.run_for(kSilence);
+  start_recorder("b");
+  universe.run_for(2s);
+  running.erase("a");
+  universe.run_for(2 * kGrace);
+  for (const std::string& mark : marks) EXPECT_EQ(holders_of(mark).size(), 3);
+}
+
+TEST_F(RepairerTest, EditsThatNobodyHasRoomForDoNotKeepTheirMarkShort) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  auto edit = about<protocol::EditMark>(mark);
+  (*edit.mutable_facts())["ticket"] = std::string(4000, 'x');
+  int edits = 0;
+  while (ask(edit)) ++edits;
+  ASSERT_GT(edits, 100);
+  universe.run_for(2 * kGrace);
+  running.erase("a");
+  universe.run_for(1min);
+  EXPECT_EQ(holders_of(mark).size(), 3);
+}
+
 TEST_F(RepairerTest, NewGatewaysLeaveAHoldThatIsStillBeingMadeToItsMaker) {
   const Keep keep = keep_of_new_mark();
   for (const char* holder : {"a", "b"}) ASSERT_TRUE(ask(keep, holder));

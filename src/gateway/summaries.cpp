@@ -14,7 +14,9 @@ namespace {
 using protocol::GetStatus;
 using protocol::MarkSummary;
 
-bool is_edit(const KnownFact& fact) { return fact.record.key() != protocol::kCalendarNoteKey; }
+bool is_edit(const KnownFact& fact) {
+  return fact.record.key() != protocol::kCalendarNoteKey && !fact.record.has_lost();
+}
 
 template <typename Message>
 void add_holders(Message& message, const KnownHold& hold) {

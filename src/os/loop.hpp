@@ -41,6 +41,8 @@ class Loop {
   virtual Time now() const = 0;
   // For labels and expiry dates alone: machines' calendars need not agree.
   virtual int64_t unix_ms() const = 0;
+  // How long the machine has slept since it booted. The calendar counts that, and now() does not.
+  virtual Duration time_asleep() const { return {}; }
   // Runs `work` on another thread, then `done` on this one. Use os::offload.
   virtual void run_elsewhere(std::function<void()> work, std::function<void()> done) = 0;
 

@@ -32,6 +32,12 @@ class RealLoop : public Loop {
   int64_t unix_ms() const override {
     return std::chrono::system_clock::now().time_since_epoch() / std::chrono::milliseconds(1);
   }
+  Duration time_asleep() const override {
+    timespec up{};
+    clock_gettime(CLOCK_BOOTTIME, &up);
+    return std::chrono::seconds(up.tv_sec) + std::chrono::nanoseconds(up.tv_nsec) -
+           std::chrono::steady_clock::now().time_since_epoch();
+  }
 
   void run_elsewhere(std::function<void()> work, std::function<void()> done) override {
     if (!threads_) threads_.emplace(kOtherThreads);

@@ -8,6 +8,9 @@
 namespace tickrec::protocol {
 
 inline const std::string kCalendarNoteKey = "received_at";
+// The counter of a note that was worked out later, when the recorder's calendar was put forward.
+// That may have mended the calendar or spoilt it, so such a note can only make a mark younger.
+constexpr uint64_t kDatedAgain = 1;
 
 // Calendars that are closer than this agree. It is more than a press takes, or than clocks drift.
 constexpr int64_t kCalendarToleranceMs = std::chrono::milliseconds(std::chrono::minutes(2)).count();

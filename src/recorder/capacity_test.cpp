@@ -1,4 +1,5 @@
 // A recorder whose disk has less to give than its budget, or whose budget is lowered.
+#include "recorder/scrubber.hpp"
 #include "recorder/testing.hpp"
 
 namespace tickrec::recorder::testing {
@@ -113,6 +114,30 @@ TEST_F(Edits, StopShortOfTheRoomForReleasesAndMarks) {
     releases.add_tombstones()->set_mark(client.host().random.id<MarkId>().bytes());
   EXPECT_EQ(refusal(machine, releases), std::nullopt);
   held_on(machine, 4 * kMB);
+}
+
+TEST_F(Edits, AFewForEachOfVeryManyMarksAreTakenBeyondThat) {
+  protocol::Append edits;
+  while (edits.ByteSizeLong() < machine.options.budget_bytes / 20) {
+    format::Fact& fact = *edits.add_facts();
+    fact.set_id(client.host().random.bytes(8));
+    fact.set_mark(client.host().random.id<MarkId>().bytes());
+    fact.set_value(std::string(500, 'x'));
+  }
+  EXPECT_EQ(refusal(machine, edits), std::nullopt);
+  held_on(machine, 4 * kMB);
+}
+
+TEST(Scrub, ReadsALargeDiskWithinSixHours) {
+  constexpr int64_t kLiveBytes = 500'000 * kMB;
+  EXPECT_LE(calm_scrub_time_per_byte(kLiveBytes) * kLiveBytes, 6h);
+  EXPECT_EQ(calm_scrub_time_per_byte(0), calm_scrub_time_per_byte(1000 * kMB));
+}
+
+// Copies are promised back within a minute, and rot is found only by reading.
+TEST(Scrub, DISABLED_ReadsALargeDiskWithinAMinute) {
+  constexpr int64_t kLiveBytes = 500'000 * kMB;
+  EXPECT_LE(calm_scrub_time_per_byte(kLiveBytes) * kLiveBytes, 1min);
 }
 
 }  // namespace

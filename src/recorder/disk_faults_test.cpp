@@ -209,8 +209,8 @@ TEST_F(DiskFaults, SpaceThatFailedSyncsHoldUpIsNotCalledAFullBudget) {
 }
 
 TEST_F(DiskFaults, ReleasingWorksOnADiskThatSomethingElseHasFilled) {
-  const Keep kept = held_on(machine, 1 * kMB);
-  const Keep released = held_on(machine, 3 * kMB);
+  const Keep kept = held_on(machine, 2 * kMB);
+  const Keep released = held_on(machine, 2 * kMB);
   machine.storage.capacity_bytes = machine.storage.used_bytes();
   machine.restart();
   const Keep refused = new_keep(kMB / 2);

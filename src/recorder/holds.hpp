@@ -39,6 +39,8 @@ struct Copy {
   Copy(const format::Hold& hold, ObjectTable& objects);
   format::Hold hold() const { return record.hold(); }
   bool reserved() const { return state == State::kReserved; }
+  // As far as is known, without a look at the disk.
+  bool counts() const { return state == State::kComplete && !leaving_nonce; }
   bool follows_up() const { return purpose >= format::Hold::SHORTCUT; }  // An acknowledgement.
   // Whether it may be counted at this instant (rule 10). `state` follows a little later.
   bool sound() const { return record.synced() && pins.sound(); }

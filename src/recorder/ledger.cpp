@@ -148,14 +148,21 @@ void Ledger::adopt(EntryKind kind, const Place& place, BytesView payload) {
   }
 }
 
-format::Fact Ledger::winning_fact(const MarkId& mark, std::string_view key) const {
-  format::Fact winner;
+std::vector<format::Fact> Ledger::facts_of(const MarkId& mark) const {
+  std::vector<format::Fact> facts;
   const Key prefix = fact_key(mark.view(), {});
   for (auto entry = records_.lower_bound(prefix);
        entry != records_.end() && entry->first.starts_with(prefix); ++entry) {
-    auto fact = format::parse<format::Fact>(entry->second.payload, "a fact");
-    if (entry->second.synced() && fact.key() == key && protocol::wins_over(fact, winner))
-      winner = std::move(fact);
+    if (entry->second.synced())
+      facts.push_back(format::parse<format::Fact>(entry->second.payload, "a fact"));
+  }
+  return facts;
+}
+
+format::Fact Ledger::winning_fact(const MarkId& mark, std::string_view key) const {
+  format::Fact winner;
+  for (format::Fact& fact : facts_of(mark)) {
+    if (fact.key() == key && protocol::wins_over(fact, winner)) winner = std::move(fact);
   }
   return winner;
 }

@@ -41,7 +41,9 @@ class Ledger {
   std::vector<MarkId> marks_with_facts() const;
   void forget_facts(const MarkId& released);
 
-  // Of the synced ones. Empty if there is none.
+  // The synced ones.
+  std::vector<format::Fact> facts_of(const MarkId& mark) const;
+  // Of those. Empty if there is none.
   format::Fact winning_fact(const MarkId& mark, std::string_view key) const;
   bool has(const format::Fact& fact) const;
   uint64_t fact_bytes() const { return fact_bytes_; }

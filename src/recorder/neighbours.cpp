@@ -50,12 +50,17 @@ void Neighbours::take_over(const RecorderInfo& self, const std::vector<os::Addre
   if (known_.sequence() > 0) write();
 }
 
+bool Neighbours::has_member_at(const os::Address& address) const {
+  return std::ranges::any_of(members(), [&](const protocol::Member& member) {
+    return member.recorder().address() == address;
+  });
+}
+
 // With other gateways it may be in another cluster, whose settings still name the first one's.
 void Neighbours::disown_seeds(const std::vector<os::Address>& seeds) {
   known_.clear_disowned_seeds();
   for (const os::Address& seed : seeds) {
-    const auto is_there = [&](const auto& member) { return member.recorder().address() == seed; };
-    if (std::ranges::count(known_.seeds(), seed) > 0 || std::ranges::any_of(members(), is_there))
+    if (std::ranges::count(known_.seeds(), seed) > 0 || has_member_at(seed))
       known_.add_disowned_seeds(seed);
   }
 }
@@ -88,6 +93,10 @@ void Neighbours::offer(const List& neighbours) {
 
 void Neighbours::save(Members members) {
   *known_.mutable_members() = std::move(members);
+  // One that has been met since is of this cluster after all.
+  auto& disowned = *known_.mutable_disowned_seeds();
+  const auto is_met = std::bind_front(&Neighbours::has_member_at, this);
+  disowned.erase(std::remove_if(disowned.begin(), disowned.end(), is_met), disowned.end());
   write();
 }
 

@@ -39,6 +39,7 @@ class Neighbours {
   void adopt(const Place& place, BytesView payload);
 
  private:
+  bool has_member_at(const os::Address& address) const;
   void disown_seeds(const std::vector<os::Address>& seeds);
   void disown_addresses();
   void write();

@@ -5,13 +5,14 @@
 #include "base/log.hpp"
 #include "base/text.hpp"
 #include "os/turnstile.hpp"
-#include "protocol/calendar_note.hpp"
 #include "protocol/rpc.hpp"
 #include "recorder/awaited_transfers.hpp"
 #include "recorder/borrower.hpp"
 #include "recorder/bulk_senders.hpp"
+#include "recorder/calendar_notes.hpp"
 #include "recorder/directory/directory.hpp"
 #include "recorder/duplicate_id_check.hpp"
+#include "recorder/gatewayless_repair.hpp"
 #include "recorder/listing.hpp"
 #include "recorder/mark_claims.hpp"
 #include "recorder/own_drain.hpp"
@@ -20,6 +21,7 @@
 #include "recorder/requests.hpp"
 #include "recorder/revocations.hpp"
 #include "recorder/scrubber.hpp"
+#include "recorder/shortage.hpp"
 
 namespace tickrec::recorder {
 namespace {
@@ -90,6 +92,7 @@ class Recorder::Service {
     if (!ready()) return {};
     protocol::Usage usage = describe_usage(*store_);
     usage.set_unix_ms(host_.loop.unix_ms());
+    usage.set_wanted_bytes(shortage_->wanted_bytes());
     auto& counters = *usage.mutable_counters();
     counters["received_bytes"] = received_bytes_;
     counters["served_bytes"] = served_bytes_;
@@ -131,11 +134,15 @@ class Recorder::Service {
     store_->neighbours.take_over(info_, options_.gateways, options_.seeds);
     revocations_.emplace(host_, *store_, gatekeeper_, [this] { return directory_->others(); });
     drain_.emplace(store_->ledger, info_);
+    calendar_notes_.emplace(host_.loop, *store_, info_);
+    shortage_.emplace(host_.loop, store_->changes);
     reporters_.emplace(
         host_, *store_, [this] { return blank_inventory(); },
         [this](const protocol::Inventory::Reply& reply) {
           if (reply.has_drain()) drain_->review();
           revocations_->hear_from_gateway(reply);
+          shortage_->hear_from_gateway(reply);
+          gatewayless_repair_->hear_from_gateway(reply);
           duplicate_id_check_.start(reply.namesake());
         });
     scrubber_.emplace(host_.loop, *store_, identity_);
@@ -143,6 +150,7 @@ class Recorder::Service {
                        Directory::Owner{reporters_->gateways(), [this] { return draining(); }});
     borrower_.emplace(host_, *store_, *directory_);
     repairer_.emplace(host_, *store_, info_, reporters_->gateways(), *directory_, options_.copies);
+    gatewayless_repair_.emplace(host_, *store_, info_, *directory_, *repairer_, options_.copies);
     opened_.notify();
     log::info("recorder ready", "id", identity_.id(), "address", info_.address(), "holds",
               store_->holds.size(), "used", format_size(store_->volume.used_bytes()));
@@ -173,6 +181,7 @@ class Recorder::Service {
     route(kReaders, &Service::tombstones);
     route(kServers, &Service::revocations);
     route(kServers, &Service::confirm);
+    route(kServers, &Service::which_holds);
     route(kServers, &Service::copy_holds);
     route(kServers, &Service::copy_session);
     route(kServers, &Service::drop_spares);
@@ -248,7 +257,10 @@ class Recorder::Service {
   Answer<protocol::Keep> keep(Caller caller, protocol::Keep request) {
     check(caller, request);
     receive(request);
-    if (!request.repair()) co_await check_calendar(request.hold());
+    if (!request.repair()) co_await calendar_notes_->check(request.hold());
+    const HoldId id(request.hold().id());
+    const bool deserves_room = format::is_window(request.hold().purpose()) && !request.repair() &&
+                               request.up_to_percent() == 0;
     const SessionId session(request.hold().session().id());
     const bool borrow = request.borrow();
     const bool gives_way = request.hold().purpose() >= format::Hold::SHORTCUT && is_bulky(request);
@@ -259,27 +271,18 @@ class Recorder::Service {
     require_open();  // A drain that began meanwhile may have been called safe without this copy.
     if (const std::set<std::string> zones = directory_->zones(); zones.size() > 1)
       reply.mutable_zones()->Add(zones.begin(), zones.end());
-    reply.set_settling(store_->is_settling(reporters_->all_failing()));
+    co_await say_if_settling(id, deserves_room, reply);
     if (is_awaited && !reply.missing().empty()) awaited_.note(reply.missing_size());
     if (borrow) borrower_->borrow(session, to_ids<ObjectId>(reply.missing()));
     co_return reply;
   }
 
-  // The note is synced before the hold, so no gateway hears of the mark without it.
-  os::Task<> check_calendar(const format::Hold& hold) {
-    const int64_t made_unix_ms = hold.mark().made_unix_ms();
-    const int64_t now_unix_ms = host_.loop.unix_ms();
-    const bool agrees = made_unix_ms >= now_unix_ms - protocol::kCalendarToleranceMs &&
-                        made_unix_ms <= now_unix_ms + protocol::kCalendarToleranceMs;
-    if (agrees || made_unix_ms == 0 || hold.purpose() != format::Hold::WINDOW) co_return;
-    protocol::Append records;
-    format::Fact& note = *records.add_facts();
-    note.set_id(info_.id());
-    note.set_mark(hold.mark().id());
-    note.set_key(protocol::kCalendarNoteKey);
-    note.set_by(info_.machine());
-    note.set_unix_ms(now_unix_ms);
-    co_await store_->append(std::move(records));
+  os::Task<> say_if_settling(HoldId hold, bool deserves_room, protocol::Keep::Reply& reply) {
+    reply.set_settling(store_->is_settling(reporters_->all_failing()));
+    if (reply.answer() == protocol::Keep::Reply::HELD) shortage_->note_held(hold);
+    if (!deserves_room || reply.needed_bytes() == 0 || reporters_->all_failing()) co_return;
+    const bool room_is_coming = co_await shortage_->note_refusal(hold, reply.needed_bytes());
+    if (room_is_coming) reply.set_settling(true);
   }
 
   // What is already in memory would otherwise be confirmed without a look at the disk.
@@ -384,6 +387,16 @@ class Recorder::Service {
     co_return reply;
   }
 
+  Answer<protocol::WhichHolds> which_holds(Caller, protocol::WhichHolds request) {
+    require_working_disk();
+    protocol::WhichHolds::Reply reply;
+    for (const HoldId& id : to_ids<HoldId>(request.holds())) {
+      const Copy* copy = store_->holds.find(id);
+      if (copy != nullptr && copy->counts()) reply.add_holds(id.bytes());
+    }
+    co_return reply;
+  }
+
   Answer<protocol::CopyHolds> copy_holds(Caller, protocol::CopyHolds order) {
     co_return co_await repairer_->copy_holds(std::move(order));
   }
@@ -395,6 +408,7 @@ class Recorder::Service {
   }
 
   Answer<protocol::ReportNow> report_now(Caller, protocol::ReportNow) {
+    co_await calendar_notes_->review();  // A release by age may follow.
     store_->changes.hurry();
     protocol::ReportNow::Reply reply;
     reply.set_ticket(boot_ + ++times_hurried_);
@@ -446,10 +460,13 @@ class Recorder::Service {
   std::optional<Scrubber> scrubber_;
   std::optional<Revocations> revocations_;
   std::optional<OwnDrain> drain_;
+  std::optional<CalendarNotes> calendar_notes_;
+  std::optional<Shortage> shortage_;
   std::optional<Reporters> reporters_;
   std::optional<Directory> directory_;
   std::optional<Borrower> borrower_;
   std::optional<Repairer> repairer_;
+  std::optional<GatewaylessRepair> gatewayless_repair_;
   os::Scope tasks_;
   protocol::Server server_;
 };

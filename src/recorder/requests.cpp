@@ -90,6 +90,7 @@ void check(const Caller& caller, const protocol::Append& request) {
   for (const format::Fact& fact : request.facts()) {
     caller.require(protocol::kServers, "store a fact");
     check_id<MarkId>(fact.mark());
+    if (fact.has_lost()) check_id<HoldId>(fact.lost().id());
     if (fact.id().empty()) fail(Cause::kInvalid, "a fact must have an id");
     limits::check_bytes("a fact's id", fact.id().size(), kFactIdBytes);
     limits::check_bytes("a fact", fact.ByteSizeLong(), kLedgerRecordBytes);

@@ -9,9 +9,17 @@ using namespace std::chrono_literals;
 
 constexpr os::Duration kCalmTimePerByte = 250ns;   // 4 MB/s.
 constexpr os::Duration kHurriedTimePerByte = 5ns;  // 200 MB/s.
+// A large disk is read faster, so that rot lasts no longer there. On 500 GB that is 23 MB/s, which
+// leaves most of a hard disk's time to marks.
+constexpr os::Duration kLongestPass = 6h;
 constexpr int kSecondsBetweenPasses = 20;
 
 }  // namespace
+
+os::Duration calm_scrub_time_per_byte(uint64_t live_bytes) {
+  const auto bytes = static_cast<int64_t>(std::max<uint64_t>(live_bytes, 1));
+  return std::clamp(kLongestPass / bytes, kHurriedTimePerByte, kCalmTimePerByte);
+}
 
 Scrubber::Scrubber(os::Loop& loop, Store& store, Identity& identity)
     : loop_(loop), store_(store), identity_(identity), checked_(loop), tasks_(loop) {
@@ -81,7 +89,8 @@ os::Task<> Scrubber::rest_after(uint64_t bytes) {
   scrubbed_bytes_ += bytes;
   hurry_bytes_ -= std::min(hurry_bytes_, bytes);
   hurry_if_damaged();
-  const os::Duration pace = hurry_bytes_ > 0 ? kHurriedTimePerByte : kCalmTimePerByte;
+  const os::Duration pace =
+      hurry_bytes_ > 0 ? kHurriedTimePerByte : calm_scrub_time_per_byte(store_.volume.live_bytes());
   co_await os::sleep(loop_, pace * static_cast<int64_t>(bytes));
 }
 

@@ -6,6 +6,8 @@
 
 namespace tickrec::recorder {
 
+os::Duration calm_scrub_time_per_byte(uint64_t live_bytes);
+
 // Reads everything back from the device, round and round, so that rot is found while other copies
 // are still good. It hurries after a restart, and after any damage, which seldom comes alone.
 class Scrubber {

@@ -27,6 +27,9 @@ constexpr uint64_t kBulkBytes = 64 * limits::kKiB;
 constexpr uint64_t kMostUnsyncedBytes = 4 * limits::kMiB;
 // A repair brings old tombstones by the million. Past this many, they do not wait in memory.
 constexpr uint64_t kMostOldTombstones = 10'000;
+// A proof, an owner, a status and a ticket. Very many small marks need more for these than edits
+// are given, and may take it from history.
+constexpr uint64_t kUsualEditBytes = limits::kKiB;
 // Between turns, calls are served.
 constexpr size_t kReviewsPerTurn = 1000;
 
@@ -54,6 +57,7 @@ struct Store::Attempt {
   bool repair;
   uint64_t most_held_bytes;
   bool disk_is_full = false;
+  uint64_t needed_bytes = 0;        // As in Keep.Reply.
   uint64_t archive_generation = 0;  // The one that was consulted.
 };
 
@@ -76,6 +80,7 @@ os::Task<> Store::open() {
   co_await recover(*this);
   history.expire();
   holds.expire();
+  most_admitted_bytes_ = holds.held_bytes();
   reclaimer.start();
   settled_at_ = loop_.now() + kSettlingTime;
   if (holds.size() == 0) new_until_ = loop_.now() + kSettlingTimeIfEmpty;
@@ -148,10 +153,19 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
     }
     reply.set_held_bytes(holds.held_bytes());
     reply.set_share_bytes(share_bytes());
+    reply.set_needed_bytes(attempt.needed_bytes);
     if (attempt.disk_is_full) reply.set_why_full(volume.why_full());
     co_return reply;
   }
   fail(Cause::kUnavailable, "the recorder's disk is not keeping what it is given; try another");
+}
+
+// A disk that shrinks leaves marks the room that they had, or a release would free none of it.
+uint64_t Store::share_bytes() const {
+  const Budget& capacity = volume.capacity();
+  const uint64_t kept_bytes = std::min({most_admitted_bytes_, capacity.repair_share(),
+                                        Budget(volume.budget_bytes()).share(mark_share_)});
+  return std::max(capacity.share(mark_share_), kept_bytes);
 }
 
 bool Store::is_settling(bool gateways_are_down) const {
@@ -195,6 +209,8 @@ Store::Progress Store::advance(Attempt& attempt) {
   if (attempt.repair && copy.reserved())
     settled_at_ = std::max(settled_at_, loop_.now() + kSettlingTime);
   if (!attempt.repair) copy.made = loop_.now();
+  if (!attempt.repair && !copy.within_share)
+    most_admitted_bytes_ = std::max(most_admitted_bytes_, holds.held_bytes());
   copy.within_share = copy.within_share || !attempt.repair;
   holds.set_state(copy, Copy::State::kComplete);
   return Keep::Reply::HELD;
@@ -227,10 +243,13 @@ uint64_t Store::most_held_bytes(const Keep& request) const {
 }
 
 // Rule 13. Copies on their way count, as reservations. One that does not fit is dropped at once.
-bool Store::admit(Copy& copy, const Attempt& attempt) {
+bool Store::admit(Copy& copy, Attempt& attempt) {
   if (copy.within_share || (attempt.repair && !copy.reserved())) return true;
-  if (holds.held_bytes() <= attempt.most_held_bytes) return true;
+  const uint64_t with_it_bytes = holds.held_bytes();
+  if (with_it_bytes <= attempt.most_held_bytes) return true;
   if (copy.reserved()) holds.drop(copy);
+  const uint64_t needed_bytes = with_it_bytes - holds.held_bytes();
+  if (needed_bytes <= attempt.most_held_bytes) attempt.needed_bytes = needed_bytes;
   return false;
 }
 
@@ -253,7 +272,15 @@ void Store::require_room_for(const format::Fact& fact) {
   const bool is_edit =
       fact.mark() != protocol::kCluster.view() && fact.key() != protocol::kCalendarNoteKey;
   if (!is_edit || ledger.has(fact)) return;
-  if (ledger.fact_bytes() + fact.ByteSizeLong() > volume.capacity().for_edits()) {
+  uint64_t of_mark_bytes = fact.ByteSizeLong();
+  const uint64_t all_bytes = ledger.fact_bytes() + of_mark_bytes;
+  const auto is_one_of_few = [&] {
+    for (const format::Fact& other : ledger.facts_of(MarkId(fact.mark())))
+      of_mark_bytes += other.ByteSizeLong();
+    return of_mark_bytes <= kUsualEditBytes &&
+           all_bytes + share_bytes() <= volume.capacity().repair_share();
+  };
+  if (all_bytes > volume.capacity().for_edits() && !is_one_of_few()) {
     fail(Cause::kDiskFull,
          "edits fill the {} that a recorder keeps for them; a released mark's edits go after ten "
          "minutes",

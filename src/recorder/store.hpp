@@ -36,7 +36,7 @@ class Store {
   // second.
   os::Task<> review();
 
-  uint64_t share_bytes() const { return volume.capacity().share(mark_share_); }
+  uint64_t share_bytes() const;
 
   Changes changes;
   Volume volume;
@@ -58,7 +58,7 @@ class Store {
   os::Task<> seek_room(Attempt& attempt, uint64_t bytes);
   os::Task<> consult_archive(Attempt& attempt);
   uint64_t most_held_bytes(const protocol::Keep& request) const;
-  bool admit(Copy& copy, const Attempt& attempt);
+  bool admit(Copy& copy, Attempt& attempt);
   void require_room_for(const format::Fact& fact);
   void publish_ledger();
   os::Task<> look_after();
@@ -67,6 +67,7 @@ class Store {
   os::Loop& loop_;
   os::Duration tombstone_recency_;
   double mark_share_;
+  uint64_t most_admitted_bytes_ = 0;  // The most that has been held, at boot or within the share.
   os::Time settled_at_;
   os::Time new_until_ = os::Time::min();  // If it started empty.
   uint64_t streamed_bytes_ = 0;

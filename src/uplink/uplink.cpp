@@ -1,6 +1,9 @@
 #include "uplink/uplink.hpp"
 
+#include <cstdlib>
+
 #include "base/log.hpp"
+#include "format/imported_build.hpp"
 #include "format/stored_readings.hpp"
 #include "protocol/fetcher.hpp"
 #include "uplink/client_pieces.hpp"
@@ -48,6 +51,7 @@ format::SessionInfo describe(const shared_memory::SessionStart& start,
   info.set_started_unix_ms(start.started_unix_ms);
   info.set_first_step(start.first_step.number());
   if (start.parent) info.set_parent_session(start.parent->bytes());
+  info.set_imported_build(start.parent && std::getenv(format::kImportedBuildVariable) != nullptr);
   return info;
 }
 

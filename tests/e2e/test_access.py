@@ -25,7 +25,7 @@ ALLOWED = {
         "Place": ROLES, "Find": READERS, "Survey": READERS, "Gossip": {"server"},
         "Announce": {"server"}, "AskRegistrar": {"server"}, "SurveyArc": {"server"},
         "PlaceNear": {"server"}, "GetLoad": {"server"}, "ReportNow": {"server"},
-        "ListRevocations": {"server"}, "ClaimMarks": {"server"}},
+        "ListRevocations": {"server"}, "ClaimMarks": {"server"}, "WhichHolds": {"server"}},
     "gateway": {
         "Place": ROLES, "LocateMark": READERS, "LocateSteps": READERS, "SearchMarks": READERS,
         "DescribeMark": READERS, "SearchSessions": READERS, "DescribeSession": READERS,

@@ -38,3 +38,22 @@ def test_a_mark_that_lost_every_disk_is_listed_as_lost_by_a_new_gateway(make_clu
     Recorded(cluster, 100, steps=200)
     restart_all(cluster, lambda server: shutil.rmtree(server.data, ignore_errors=True))
     assert cluster.json("marks", "--state", "lost")["total"] == 1
+
+
+def test_a_mark_that_a_gateway_saw_lose_every_disk_is_listed_by_the_next(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    [mark] = Recorded(cluster, 100, steps=200, note="worth remembering").marks
+    for recorder in cluster.recorders:
+        recorder.kill()
+        shutil.rmtree(recorder.data)
+    for recorder in cluster.recorders:
+        recorder.start()
+
+    def is_noted(recorder):
+        return any(b"worth remembering" in f.read_bytes() for f in recorder.data.glob("*.ledger"))
+    wait_until(lambda: all(map(is_noted, cluster.recorders)), "the loss is stored")
+    restart_all(cluster, lambda server: None)
+    lost = wait_until(lambda: cluster.json("marks", "--state", "lost")["marks"], "it is listed")
+    assert [(m["id"], m["note"]) for m in lost] == [(mark, "worth remembering")]
+    cluster.tickrec("release", mark)
+    assert cluster.json("marks")["total"] == 0

@@ -6,6 +6,7 @@ from harness import BIN, run
 
 @pytest.mark.xfail(strict=True, reason="the README's known issues describe it")
 @pytest.mark.parametrize("program, test", [
+    ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
 ])
 def test_in_cpp(program, test):

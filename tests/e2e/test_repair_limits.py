@@ -1,13 +1,10 @@
-"""What repair and balancing do not do yet."""
+"""Repair with no gateway, and balancing for a mark that does not fit."""
 import shutil
-
-import pytest
 
 from harness import wait_until
 from recordings import Recorded
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only a gateway orders a new copy")
 def test_a_wiped_disk_gets_its_marks_back_with_no_gateway(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
     Recorded(cluster, 100, steps=200, note="worth a third copy")
@@ -19,10 +16,7 @@ def test_a_wiped_disk_gets_its_marks_back_with_no_gateway(make_cluster):
 
     def has_the_mark():
         return any(b"worth a third copy" in f.read_bytes() for f in wiped.data.glob("*.holds"))
-    try:
-        wait_until(has_the_mark, "it is copied", patience_s=15)  # A gateway takes about 5 s.
-    except AssertionError as error:
-        raise TimeoutError from error
+    wait_until(has_the_mark, "it is copied")
 
 
 def press_in_a_large_world(cluster, seed):
@@ -33,8 +27,6 @@ def press_in_a_large_world(cluster, seed):
     return answer
 
 
-@pytest.mark.xfail(strict=True, raises=PermissionError,
-                   reason="marks move only from shares over 90% full")
 def test_a_large_mark_is_saved_while_most_of_the_shares_are_empty(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1, budget="100MB", mark_share=0.2)
     assert any("mark" not in press_in_a_large_world(cluster, seed) for seed in range(1, 9))
@@ -43,5 +35,4 @@ def test_a_large_mark_is_saved_while_most_of_the_shares_are_empty(make_cluster):
     recorders = cluster.json("status")["recorders"]
     assert sum(r["held_bytes"] for r in recorders) < 0.6 * sum(r["share_bytes"] for r in recorders)
     answer = press_in_a_large_world(cluster, 9)
-    if answer.get("refused") == "share_full":
-        raise PermissionError(answer["text"])
+    assert "mark" in answer, answer

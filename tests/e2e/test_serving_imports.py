@@ -1,8 +1,11 @@
 """A stranger's build is not run outside the sandbox unasked."""
 import subprocess
+import tarfile
 
-from duel import Desk
-from harness import REFUSED, wait_until
+import pytest
+
+from duel import Desk, read_output
+from harness import BIN, REFUSED, SOURCE, Cluster, wait_until
 
 
 def test_an_imported_session_is_not_trusted_once_the_import_is_gone(make_cluster, tmp_path):
@@ -17,3 +20,31 @@ def test_an_imported_session_is_not_trusted_once_the_import_is_gone(make_cluster
     for target in ([mark], [room.session, "--step", 150]):
         assert "--trust" in cluster.tickrec("rerun", *target, "--serve", "--", "true", code=REFUSED,
                                             stdin=subprocess.DEVNULL).stderr
+
+
+def serve(cluster, mark, **options):
+    return cluster.tickrec("rerun", mark, "--serve", "--", "true", stdin=subprocess.DEVNULL,
+                           **options)
+
+
+def test_a_session_that_took_an_import_over_is_not_trusted_either(make_cluster, tmp_path):
+    cluster, room = make_cluster(recorders=3, gateways=1), Desk(tmp_path).record()
+    imported = cluster.json("import", room.file)["mark"]
+    done = cluster.tickrec("rerun", imported, "--take-over", "--trust", "--step", 100, "--",
+                           BIN / "duel-server", "", "", "")
+    assert "--trust" in serve(cluster, read_output(done.stdout).mark, code=REFUSED).stderr
+
+
+@pytest.mark.xfail(strict=True, raises=PermissionError,
+                   reason="e554561 left no trace of an import but its mark")
+def test_a_session_that_e554561_imported_is_not_trusted_once_the_import_is_gone(tmp_path, request):
+    cluster = Cluster(tmp_path / "cluster", recorders=1, gateways=1, copies=1)
+    request.addfinalizer(cluster.close)
+    with tarfile.open(SOURCE / "tests/fixtures/imported-e554561/data-folder.tar.xz") as folder:
+        folder.extractall(cluster.recorders[0].data)
+    cluster.start().env["TICKREC_COPIES"] = "1"
+    [mark] = wait_until(lambda: cluster.json("marks")["marks"], "it is listed")
+    done = serve(cluster, mark["id"], code=None)
+    if done.returncode == 0:
+        raise PermissionError("it was served")
+    assert "--trust" in done.stderr

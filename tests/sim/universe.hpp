@@ -71,12 +71,14 @@ class Process : os::Loop {
   const std::optional<Error>& failure() const { return failure_; }
 
   std::chrono::milliseconds calendar_error{0};
+  os::Duration slept{0};  // The part of that which is time that really passed.
 
  private:
   os::Time now() const override { return universe_.now() + clock_offset_; }
   int64_t unix_ms() const override {
     return universe_.scheduler.unix_ms() + calendar_error.count();
   }
+  os::Duration time_asleep() const override { return slept; }
   void run_elsewhere(std::function<void()> work, std::function<void()> done) override;
   void on_earliest(os::Time time) override;
   void take_turn();

@@ -165,6 +165,19 @@ class InAnyFleet : public WithoutGateways, public testing::WithParamInterface<un
 };
 INSTANTIATE_TEST_SUITE_P(Of, InAnyFleet, testing::Values(10, 100));
 
+TEST_P(InAnyFleet, RecordersReplaceLostCopiesWithinAMinuteByThemselves) {
+  const Saved mark = save(0);
+  gateway().process.reset();
+  for (const os::Address& holder : mark.holders) {
+    studio->node_at(holder).process.reset();
+    universe.run_for(1min);
+  }
+  protocol::Survey survey;
+  *survey.mutable_subject() = protocol::subject_of(mark.id.hex(), protocol::Subject::MARK);
+  survey.set_time_ms(2000);
+  EXPECT_EQ(ask(addresses.back(), survey).findings().matches(0).holders_size(), 3);
+}
+
 TEST_P(InAnyFleet, AMarkIsFoundAfterRepairHasMovedEveryCopy) {
   const Saved mark = save(0);
   for (const os::Address& holder : mark.holders) {

@@ -19,6 +19,8 @@ using protocol::Subject;
 constexpr std::chrono::milliseconds kFindTime = 500ms;
 // A small fleet has no registrars, and is asked whole.
 constexpr std::chrono::milliseconds kSmallFindTime = 150ms;
+// Enough for a survey to find its way round several silent recorders.
+constexpr std::chrono::milliseconds kAlarmTime = 3s;
 // A room sends its log every second.
 constexpr os::Duration kStreamIdle = 5s;
 // A room that is restarted should find its map where it left it. This many fill half of a small
@@ -152,6 +154,7 @@ os::Task<AskRegistrar::Reply> Directory::read_registry(AskRegistrar request) {
 }
 
 os::Task<Findings> Directory::find_here(Subject subject) {
+  if (subject.copies_lost()) last_alarm_ = host_.loop.now();
   Findings found = co_await find_in(store_, IdRange(subject), roster_.self().recorder().address());
   if (found.matches_size() == 1 && has(store_, found.matches(0).id()))
     announcer_.repeat(found.matches(0).id());
@@ -174,6 +177,27 @@ std::vector<os::Address> Directory::others() const {
        roster_.ring() | std::views::drop(1) | std::views::take(2 * copies_ - 1))
     others.push_back(member.recorder().address());
   return others;
+}
+
+std::set<os::Address> Directory::linked() {
+  std::set<os::Address> addresses;
+  for (const auto& [distance, link] : overlay_.links()) {
+    if (!link.silent || !roster_.ring().at(distance).draining()) addresses.insert(link.address);
+  }
+  return addresses;
+}
+
+std::optional<os::Address> Directory::follower() {
+  const std::set<os::Address> addresses = linked();
+  const auto distance = std::bind_front(&Roster::distance_to, &roster_);
+  if (addresses.empty()) return std::nullopt;
+  return *std::ranges::min_element(addresses, {}, distance);
+}
+
+os::Task<> Directory::raise_alarm() {
+  Subject subject = protocol::subject_of(MarkId().hex(), Subject::MARK);
+  subject.set_copies_lost(true);
+  co_await surveyor_.survey(std::move(subject), kAlarmTime);
 }
 
 void Directory::note_stream(const protocol::Store& request) {

@@ -34,6 +34,15 @@ class Directory {
   // A few that it has met, and those of its settings until it has met any.
   std::vector<os::Address> others() const;
 
+  // Those that it keeps connections to, but for silent ones that were drained.
+  std::set<os::Address> linked();
+  bool links_all() const { return overlay_.is_small(); }
+  // The next of those on the ring.
+  std::optional<os::Address> follower();
+  // Tells every recorder that copies may have been lost.
+  os::Task<> raise_alarm();
+  os::Time last_alarm() const { return last_alarm_; }
+
   // What the registrars know.
   os::Task<protocol::Findings> find(protocol::Subject subject);
   // The other recorders that they name for it.
@@ -68,6 +77,7 @@ class Directory {
   Owner owner_;
   std::map<SessionId, Stream> streams_;
   std::vector<uint64_t> recent_maps_;  // The latest to begin a stream is last.
+  os::Time last_alarm_ = os::Time::min();
   Roster roster_;
   Registry registry_;
   Overlay overlay_;

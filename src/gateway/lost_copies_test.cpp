@@ -1,0 +1,129 @@
+// Copies that are lost while no gateway runs, and marks that lose them all.
+#include <gmock/gmock.h>
+
+#include "gateway/small_cluster.hpp"
+
+namespace tickrec::gateway::testing {
+namespace {
+
+using protocol::MarkSummary;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+using ::testing::SizeIs;
+
+struct LostCopies : SmallCluster {
+  void stop(std::initializer_list<const char*> names) {
+    for (const char* name : names) running.erase(name);
+  }
+  void wipe(std::initializer_list<const char*> names) {
+    stop(names);
+    for (const char* name : names) {
+      universe.storage(name) = {};
+      start_recorder(name);
+    }
+  }
+  void start_gateways() {
+    for (const char* name : {"east", "west"}) start_gateway(name);
+    universe.run_for(kGrace);
+  }
+  // By their own word.
+  std::vector<std::string> recorders_with(const std::string& mark) {
+    auto question = about<protocol::ListHolds>(from_hex(mark));
+    question.set_even_if_unsure(true);
+    std::vector<std::string> names;
+    for (const char* name : {"a", "b", "c", "d", "e", "f"}) {
+      auto listed = ask(question, name);
+      if (listed && !listed->holds().empty()) names.push_back(name);
+    }
+    return names;
+  }
+};
+
+TEST_F(LostCopies, AreReplacedWithinAMinuteWithNoGatewayAndKeepTheirEdits) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  auto edit = about<protocol::EditMark>(mark);
+  (*edit.mutable_facts())["owner"] = "ana";
+  ASSERT_TRUE(ask(edit));
+  stop({"east", "west"});
+  for (const char* name : {"a", "b", "c"}) {
+    stop({name});
+    universe.run_for(1min);
+    EXPECT_THAT(recorders_with(mark), SizeIs(3)) << name;
+  }
+  wipe({"a", "b", "c"});
+  start_gateways();
+  EXPECT_EQ(ask(about<protocol::DescribeMark>(mark))->summary().facts().at("owner"), "ana");
+}
+
+TEST_F(LostCopies, AreReplacedWhileTheGatewaysAreFrozenThoughTwoGoAtOnce) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  for (const char* name : {"east", "west"}) running.at(name).pause();
+  wipe({"a"});
+  running.at("b").pause();
+  universe.run_for(1min);
+  EXPECT_THAT(recorders_with(mark), SizeIs(3));
+}
+
+TEST_F(LostCopies, AreReplacedInAnotherZoneIfTheRestAreInOne) {
+  for (const std::string name : {"a", "b", "c", "d", "e", "f"})
+    start_recorder(name, name < "e" ? "north" : "south");
+  universe.run_for(10s);
+  const std::string mark = save_mark({"a", "b", "e"});
+  stop({"east", "west", "e"});
+  universe.run_for(1min);
+  EXPECT_THAT(recorders_with(mark), ElementsAre("a", "b", "f"));
+}
+
+TEST_F(LostCopies, AreNotReplacedAfterARebootOrByAFewThatAreCutOff) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  stop({"east", "west"});
+  universe.run_for(1min);
+  stop({"a"});
+  universe.run_for(15s);
+  start_recorder("a");
+  universe.run_for(1min);
+  EXPECT_THAT(recorders_with(mark), ElementsAre("a", "b", "c"));
+  stop({"b", "c", "e", "f"});
+  universe.run_for(2min);
+  EXPECT_THAT(recorders_with(mark), ElementsAre("a"));
+}
+
+TEST_F(LostCopies, OfAReleasedMarkAreNotReplacedByAHolderThatMissedIt) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(1s);
+  stop({"a"});
+  ASSERT_TRUE(release(mark));
+  stop({"east", "west"});
+  start_recorder("a");
+  universe.run_for(1min);
+  EXPECT_THAT(recorders_with(mark), IsEmpty());
+}
+
+TEST_F(LostCopies, LeaveAMarkThatLaterGatewaysListAsLostUntilItIsReleased) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(1s);
+  wipe({"a", "b", "c"});
+  universe.run_for(kGrace);
+  start_gateways();
+  protocol::SearchMarks search;
+  search.set_limit(10);
+  const protocol::SearchMarks::Reply listed = *ask(search);
+  ASSERT_EQ(listed.marks_size(), 1);
+  EXPECT_EQ(to_hex(listed.marks(0).mark().id()), mark);
+  EXPECT_EQ(listed.marks(0).state(), MarkSummary::LOST);
+  EXPECT_THAT(listed.marks(0).facts(), IsEmpty());
+  EXPECT_THAT(ask(about<protocol::LocateMark>(mark)).error().what(), ::testing::HasSubstr("lost"));
+
+  wipe({"d", "e"});  // Whoever had the note, it is repaired, and they are not waited for.
+  universe.run_for(1min);
+  EXPECT_EQ(ask(protocol::SearchMarks())->silent_recorders(), 0U);
+  stop({"f"});
+  ASSERT_TRUE(release(mark));
+  universe.run_for(2 * protocol::kTombstoneRecency);
+  start_recorder("f");
+  start_gateways();
+  EXPECT_EQ(ask(protocol::SearchMarks())->total(), 0U);
+}
+
+}  // namespace
+}  // namespace tickrec::gateway::testing
