@@ -215,7 +215,12 @@ os::Task<typename Request::Reply> ObjectSender::converse(os::Address to, Request
     const int missing_before = reply.missing_size();
     asked_at = traffic->landings;
     reply = co_await send(to, request);
-    if (brings_objects && reply.missing_size() >= missing_before) ++setbacks;
+    if (!brings_objects) continue;
+    if (reply.missing_size() >= missing_before) {
+      ++setbacks;
+    } else if (urgency == Urgency::kAwaited || urgency == Urgency::kHistory) {
+      ++progress_;
+    }
   }
   fail(Cause::kUnavailable, "the recorder at {} does not keep the objects that it is sent", to);
 }

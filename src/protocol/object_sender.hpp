@@ -33,6 +33,8 @@ class ObjectSender {
 
   os::Host& host() const { return host_; }
   Pacer& pacer() { return pacer_; }
+  // How many messages have brought a recorder objects of a stream or of a press that it lacked.
+  uint64_t progress() const { return progress_; }
 
  private:
   struct Traffic;
@@ -48,6 +50,7 @@ class ObjectSender {
   os::Host& host_;
   ObjectSource source_;
   Pacer pacer_;
+  uint64_t progress_ = 0;
   std::map<os::Address, std::weak_ptr<Traffic>> traffic_;
 };
 

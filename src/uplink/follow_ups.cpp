@@ -108,6 +108,10 @@ StepRange with_aftermath(const LiveSession& session, const SpooledMark& mark) {
   return {window.first, window.last + session.steps_in(session.options.aftermath_s)};
 }
 
+Hold draft_for_screenshot(const SpooledMark& mark, const Piece& screenshot) {
+  return addition(mark, {screenshot}, [](const Piece&) { return true; });
+}
+
 std::optional<Hold> draft_follow_up(Hold::Purpose purpose, const LiveSession& session,
                                     const SpooledMark& mark, const std::vector<Piece>& pieces) {
   Hold hold = draft(purpose, session, mark, pieces);

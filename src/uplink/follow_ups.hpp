@@ -23,6 +23,9 @@ inline bool is_at_late_screenshots(const SpooledMark& mark) {
 // The steps from the window's first to the end of the aftermath.
 StepRange with_aftermath(const LiveSession& session, const SpooledMark& mark);
 
+// Of one screenshot that cannot wait for the others.
+format::Hold draft_for_screenshot(const SpooledMark& mark, const format::Piece& screenshot);
+
 // The hold's steps and pieces, or nothing if it would add none. `pieces` are all that are known.
 std::optional<format::Hold> draft_follow_up(format::Hold::Purpose purpose,
                                             const LiveSession& session, const SpooledMark& mark,

@@ -27,11 +27,6 @@ constexpr os::Duration kLongestAwaited = 10s;
 constexpr os::Duration kRunInterval = 1s;
 // Clients upload their frames every two seconds.
 constexpr os::Duration kClientDelay = 4s;
-// A client's 16 MiB of screenshots take this long at 140 kB/s. The uplink remembers those that came
-// meanwhile for longer.
-constexpr os::Duration kLateScreenshotWait = 2min;
-// As long as repair takes to replace a recorder that does not come back.
-constexpr os::Duration kRecorderRestartWait = 60s;
 // As many as a room can have presses pending.
 constexpr size_t kMaxQueuedClientHolds = 1024;
 
@@ -257,10 +252,10 @@ os::Task<> MarkJob::follow_up(Hold::Purpose purpose) {
     co_await find_shortcut(kLateShortcutWait);
   } else if (is_at_late_screenshots(record_)) {
     if (record_.late_screenshots().empty() && record_.tester_late_from() == 0) co_return;
-    co_await wait_for_late_screenshots();
-    note_testers_late_uploads();
+    co_await uploads_.wait_for_late_ones();
     if (record_.late_screenshots().empty()) co_return;
   } else {
+    if (purpose == Hold::AFTERMATH) co_await hold_own_screenshot();
     co_await wait_for_aftermath();
   }
   os::Task<> holding = purpose == Hold::CLIENTS ? hold_clients() : settle_follow_up(purpose);
@@ -276,16 +271,16 @@ os::Task<> MarkJob::hold_clients() {
   }
   queue.push_back(id());
   while (queue.front() != id()) co_await context_.clients_queue_moved.wait();
-  if (!is_at_late_screenshots(record_)) note_late_screenshots();
+  if (!is_at_late_screenshots(record_)) uploads_.note_those_to_come();
   co_await settle_follow_up(Hold::CLIENTS);
-  note_screenshots_out_of_reach();
+  uploads_.note_those_out_of_reach();
   queue.pop_front();
   context_.clients_queue_moved.notify();
 }
 
 os::Task<> MarkJob::settle_follow_up(Hold::Purpose purpose) {
   const Attempts::Draft draft = [this, purpose] {
-    if (purpose == Hold::CLIENTS) report_what_is_out_of_reach();
+    if (purpose == Hold::CLIENTS) uploads_.report_what_is_out_of_reach();
     return draft_follow_up(purpose, session_, record_, surviving_pieces());
   };
   const std::optional<Result> result =
@@ -293,90 +288,32 @@ os::Task<> MarkJob::settle_follow_up(Hold::Purpose purpose) {
   if (result && result->answer == Result::Answer::kEnded) record_.clear_holders();
 }
 
-os::Task<> MarkJob::wait_for_aftermath() {
+bool MarkJob::has_aftermath() const {
   const Step last = step() + session_.steps_in(session_.options.aftermath_s);
   // A room that hangs or pauses may never get there.
   const os::Time give_up = started_ + 2 * std::chrono::seconds(session_.options.aftermath_s);
-  while (!session_.closing && session_.now() < give_up &&
-         (!context_.history.has_logged(last) || session_.now() < started_ + kClientDelay))
+  return session_.closing || session_.now() >= give_up ||
+         (context_.history.has_logged(last) && session_.now() >= started_ + kClientDelay);
+}
+
+os::Task<> MarkJob::wait_for_aftermath() {
+  while (!has_aftermath()) co_await context_.history.grew().wait_for(1s);
+}
+
+// Only this uplink can hold it, and its machine may not outlast the aftermath.
+os::Task<> MarkJob::hold_own_screenshot() {
+  while (!record_.has_attempt() && !has_aftermath() && !uploads_.own_screenshot())
     co_await context_.history.grew().wait_for(1s);
-}
-
-void MarkJob::note_late(uint32_t client, Step shown) {
-  if (!with_aftermath(session_, record_).contains(shown)) return;
-  SpooledMark::LateScreenshot& late = *record_.add_late_screenshots();
-  late.set_client(client);
-  late.set_step(shown.number());
-}
-
-void MarkJob::note_late_screenshots() {
-  for (const auto& [upload, shown] : context_.clients.expected_screenshots())
-    note_late(upload.client, shown);
-  if (is_tester_behind()) record_.set_tester_late_from(context_.history.next_number());
-}
-
-// Over a link that has stalled, not even the announcement of the F8's own screenshot has come.
-bool MarkJob::is_tester_behind() const {
-  const uint32_t tester = record_.mark().client();
-  if (tester == 0 || !session_.room.client_key(tester)) return false;
-  const Step surely_after = step() + session_.steps_in(session_.options.aftermath_s) / 2;
-  return std::ranges::none_of(context_.history.resident(), [&](const auto& numbered) {
-    const Entry& entry = numbered.second;
-    return entry.from_client() && entry.piece.client() == tester &&
-           entry.steps().last >= surely_after;
-  });
-}
-
-void MarkJob::note_testers_late_uploads() {
-  if (record_.tester_late_from() == 0) return;
-  for (const History::Entries* entries :
-       {&context_.history.remembered(), &context_.history.resident()}) {
-    for (auto at = entries->lower_bound(record_.tester_late_from()); at != entries->end(); ++at) {
-      const Entry& entry = at->second;
-      if (entry.from_client() && entry.piece.client() == record_.mark().client())
-        note_late(entry.piece.client(), entry.steps().first);
-    }
-  }
-}
-
-// A screenshot that has left the spool is on one recorder, which may be restarting.
-void MarkJob::note_screenshots_out_of_reach() {
-  if (!attempts_.anything_gone()) return;
-  for (const Piece& piece : context_.history.pieces({Piece::SCREENSHOT})) {
-    if (attempts_.is_gone(piece)) note_late(piece.client(), Step(piece.steps().first()));
-  }
-}
-
-// At its last try, and before the hold is drafted again, so that the hold has the report.
-void MarkJob::report_what_is_out_of_reach() {
-  if (!attempts_.anything_gone()) return;
-  const Kind kind = is_at_late_screenshots(record_) ? Piece::SCREENSHOT : Piece::FRAMES;
-  size_t count = 0;
-  for (auto& [number, entry] : context_.history.remembered()) {
-    if (entry.kind() != kind || !entry.stored || !attempts_.is_gone(entry.piece)) continue;
-    session_.spool.atomically([&] {
-      context_.reporter.count_out_of_reach(entry.piece);
-      context_.history.note_lost(entry);
-    });
-    ++count;
-  }
-  if (count == 0) return;
-  log::warning("mark lacks clients' uploads that are out of reach", "mark", id(), "count", count);
-  context_.reporter.flush();
-}
-
-os::Task<> MarkJob::wait_for_late_screenshots() {
-  const os::Time give_up = session_.now() + kLateScreenshotWait;
-  const os::Time recorder_is_back =
-      session_.now() + (attempts_.anything_gone() ? kRecorderRestartWait : 0s);
-  const StepRange steps = with_aftermath(session_, record_);
-  const auto is_in_mark = [&](const auto& expected) { return steps.contains(expected.second); };
-  while (!session_.closing && session_.now() < give_up &&
-         (session_.now() < recorder_is_back ||
-          (record_.tester_late_from() != 0 && is_tester_behind()) ||
-          std::ranges::any_of(context_.clients.expected_screenshots(), is_in_mark)))
-    co_await context_.history.grew().wait_for(1s);
-  attempts_.forget_what_was_gone();
+  if (record_.has_attempt() ? record_.attempt().purpose() != Hold::CLIENTS : has_aftermath())
+    co_return;
+  const Attempts::Draft draft = [this]() -> std::optional<Hold> {
+    const std::optional<Piece> screenshot = uploads_.own_screenshot();
+    if (!screenshot) return std::nullopt;
+    return draft_for_screenshot(record_, *screenshot);
+  };
+  co_await context_.holds.pass(Hold::CLIENTS, attempts_.settle(Hold::CLIENTS, draft));
+  record_.clear_attempt();
+  attempts_.save();
 }
 
 // ---- What the holds are made from ----

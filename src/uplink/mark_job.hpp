@@ -1,34 +1,9 @@
 #pragma once
 
-#include <deque>
-#include <optional>
-
-#include "format/window.hpp"
-#include "uplink/attempts.hpp"
-#include "uplink/checkpointer.hpp"
-#include "uplink/hold_queue.hpp"
-#include "uplink/log_writer.hpp"
+#include "uplink/mark_uploads.hpp"
 #include "uplink/retention.hpp"
 
 namespace tickrec::uplink {
-
-// What all of a session's marks use.
-struct MarkContext {
-  LiveSession& session;
-  History& history;
-  Reporter& reporter;
-  LogWriter& log;
-  Checkpointer& checkpointer;
-  RecorderPool& pool;
-  Streams& streams;
-  protocol::ObjectSender& object_sender;
-  const ClientSink& clients;
-  os::Signal polled{session.loop()};  // The room was looked at.
-  HoldQueue holds{session.loop()};
-  // Holds of clients' pieces go one at a time. They are large, and each has most of the next one's.
-  std::deque<MarkId> clients_queue;
-  os::Signal clients_queue_moved{session.loop()};
-};
 
 // One mark, from its press to its last follow-up hold. Its progress is in the spool, so the next
 // uplink can pick it up anywhere.
@@ -63,14 +38,9 @@ class MarkJob {
   os::Task<> follow_up(format::Hold::Purpose purpose);
   os::Task<> hold_clients();
   os::Task<> settle_follow_up(format::Hold::Purpose purpose);
+  bool has_aftermath() const;
   os::Task<> wait_for_aftermath();
-  void note_late(uint32_t client, Step shown);
-  void note_late_screenshots();
-  bool is_tester_behind() const;
-  void note_testers_late_uploads();
-  void note_screenshots_out_of_reach();
-  void report_what_is_out_of_reach();
-  os::Task<> wait_for_late_screenshots();
+  os::Task<> hold_own_screenshot();
 
   std::vector<format::Piece> surviving_pieces() const;
   format::WindowPlan plan() const;
@@ -81,6 +51,7 @@ class MarkJob {
   LiveSession& session_;
   SpooledMark record_;
   Attempts attempts_;
+  MarkUploads uploads_{context_, record_, attempts_};
   std::optional<shared_memory::Answer> put_off_by_;
   os::Time started_;
   os::Time packed_ = started_;             // When the log and the base were there.

@@ -45,7 +45,7 @@ bool Marker::is_awaited() const {
 }
 
 Wants Marker::wants() const {
-  Wants wants;
+  Wants wants = wanted_by_put_off_;
   for (const auto& [id, job] : jobs_) job.add_wants(wants);
   return wants;
 }
@@ -116,6 +116,7 @@ os::Task<> Marker::run(MarkId id) {
   co_await jobs_.at(id).run();
   if (const auto& refusal = jobs_.at(id).put_off_by()) {
     put_off_.push_back(*refusal);
+    jobs_.at(id).add_wants(wanted_by_put_off_);
   } else {
     ++completed_;
   }

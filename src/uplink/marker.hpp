@@ -38,6 +38,7 @@ class Marker {
   LiveSession& session_;
   std::map<MarkId, MarkJob> jobs_;
   std::vector<shared_memory::Answer> put_off_;
+  Wants wanted_by_put_off_;  // The copy on the disk is made again from the spool.
   uint64_t completed_ = 0;
   PressRates press_rates_;
   os::Scope tasks_;

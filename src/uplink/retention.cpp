@@ -16,7 +16,7 @@ constexpr os::Duration kShortcutKeptFor = 5s;
 // named in a hold, for a recorder that has it.
 constexpr os::Duration kClientPiecesResidentFor = 60s;
 constexpr os::Duration kClientPiecesRememberedFor = 180s;
-// Recorders that take no run for this long are out of reach, and the newest log matters most.
+// Recorders that take nothing for this long are out of reach, and the newest log matters most.
 constexpr os::Duration kStalledAfter = 10s;
 
 }  // namespace
@@ -39,6 +39,9 @@ bool Retention::needs_time_for_log() {
     last_progress_ = session_.now();
     return false;
   }
+  // Over a narrow link, one run can take longer than that.
+  if (std::exchange(progress_, streams_.progress()) != streams_.progress())
+    last_progress_ = session_.now();
   uint64_t unsent_bytes = 0;
   for (const auto& [number, entry] : history_.resident()) {
     if (entry.kind() != Piece::LOG) continue;

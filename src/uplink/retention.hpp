@@ -52,7 +52,8 @@ class Retention {
   const Streams& streams_;
   ClientPieces& clients_;
   uint64_t newest_safe_run_ = 0;
-  os::Time last_progress_;
+  uint64_t progress_ = 0;
+  os::Time last_progress_ = session_.now();
 };
 
 }  // namespace tickrec::uplink

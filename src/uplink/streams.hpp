@@ -18,6 +18,7 @@ class Streams {
   bool is_safe(const Entry& entry) const;
   // Whether `copies` machines are keeping up, or have everything.
   bool flowing() const;
+  uint64_t progress() const { return object_sender_.progress(); }
   bool drained() const;
   // Whether `copies` machines have had a base, so that a hold will normally have little to send.
   bool established() const { return established_; }

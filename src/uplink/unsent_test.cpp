@@ -182,6 +182,31 @@ TEST_F(Unsent, ACrashThatFindsTheSharesFullIsSavedOnceThereIsRoom) {
   expect_the_crash_saved();
 }
 
+TEST_F(Unsent, ARefusedPressKeepsItsStepsWhileTheRestIsSent) {
+  recorder_options.mark_share = 1e-5;
+  options.unsent_bytes = 10'000'000;
+  leave_file("1-theirs.marks", options.unsent_bytes);  // So the copy comes after the refusal.
+  start_all(3);
+  universe.wires.isolate("room");
+  play(5s);
+  const MarkId early = press();
+  play(400s);
+  room.end(Phase::kExited, 0);
+  room.is_gone = true;
+  universe.wires.heal();
+  universe.run_for(60s);
+  disk().remove("unsent/1-theirs.marks");
+  EXPECT_FALSE(end());
+  universe.run_for(15s);
+  kill_uplink();
+
+  recorder_options.mark_share = 0.5;
+  for (const os::Address& address : options.recorders) wipe_recorder(address);
+  EXPECT_TRUE(send_all());
+  ASSERT_EQ(holds(Hold::WINDOW).size(), 1);
+  EXPECT_EQ(holds(Hold::WINDOW)[0].hold.mark().id(), early.view());
+}
+
 TEST_F(Unsent, NoPressOfATesterWhoWentOnPressingIsLostToAFullShare) {
   recorder_options.mark_share = 1e-5;
   start_all(3);

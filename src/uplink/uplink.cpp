@@ -155,7 +155,7 @@ class Uplink::Parts {
   }
   std::string refusal() const {
     if (!marker_.put_off().empty()) return "a mark was refused: " + marker_.put_off().front().text;
-    const bool is_denied = session_.options.is_from_unsent_file && pool_.denial();
+    const bool is_denied = unsent_.has_copy_of_end() && pool_.denial();
     return is_denied ? pool_.denial()->what() : "";
   }
   ClientSink& clients() { return clients_; }
@@ -171,8 +171,10 @@ class Uplink::Parts {
   bool read_log() {
     has_backlog_ = false;
     if (session_.room.can_steps_wait() && !is_stopping_ && retention_.needs_time_for_log() &&
-        session_.room.has_more_steps())
+        session_.room.has_more_steps()) {
+      session_.room.keep_steps_waiting();
       return false;
+    }
     log_.poll();
     has_backlog_ = session_.room.has_more_steps();
     if (has_backlog_) backlog_found_.notify();

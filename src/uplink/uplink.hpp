@@ -35,8 +35,8 @@ class Uplink {
   os::Task<bool> finished();
   // Before stopping: copies the session to the unsent folder, unless it is saved or there.
   os::Task<> keep_unsent();
-  // Why a mark was refused after its room had gone, or an unsent session's token was. Empty if
-  // neither was.
+  // Why a mark was refused after its room had gone, or the token of a session that is on the disk.
+  // Empty if neither was.
   std::string refusal() const;
 
   ClientSink& clients();

@@ -269,6 +269,38 @@ TEST_F(Streaming, ABurstPastTheBufferIsLeftInARoomThatCanKeepIt) {
   expect_whole_session();
 }
 
+TEST_F(Streaming, ANewUplinkLeavesThatBurstThereToo) {
+  options.log_buffer_bytes = 500'000;
+  room.keeps_unread_steps = true;
+  start_all();
+  play(20s);
+  universe.wires.isolate("room");
+  for (int count = 0; count < 3000; ++count) room.advance();
+  universe.run_for(3s);
+  kill_uplink();
+  start_uplink();
+  universe.run_for(3s);
+  universe.wires.heal();
+  EXPECT_TRUE(end());
+  expect_whole_session();
+}
+
+TEST_F(Streaming, SoDoesOneWhoseLinkTakesLongOverEachRun) {
+  options.log_buffer_bytes = 32'000'000;
+  recorder_options.budget_bytes = 1'000'000'000;
+  room.keeps_unread_steps = true;
+  start_all();
+  play(5s);
+  for (const os::Address& address : options.recorders)
+    universe.wires.costs[machine_of(address)].byte = 2us;
+  for (int files = 0; files < 6; ++files) {
+    room.read_file(8'000'000);
+    for (int count = 0; count < 10; ++count) room.advance();
+  }
+  EXPECT_TRUE(end());
+  EXPECT_EQ(reports().rbegin()->second.log().gaps_size(), 0);
+}
+
 TEST_F(Streaming, InAnOutageSuchARoomIsStillRead) {
   options.log_buffer_bytes = 500'000;
   room.keeps_unread_steps = true;
@@ -448,6 +480,28 @@ TEST_F(Streaming, AMarkKeepsItsOwnScreenshotThoughNotEvenItsAnnouncementCameInTi
   offer_screenshot(100);
   play(5s);
   EXPECT_EQ(sizes_of_held_screenshots(), std::multiset<uint64_t>{12'345});
+}
+
+TEST_F(Streaming, AMarkKeepsItsOwnScreenshotThoughItsMachineIsLostBeforeTheAftermath) {
+  start_all();
+  play(5s);
+  room.press(room.step(), 0, "", 7);
+  offer_screenshot(12'345, ClientSink::Importance::kWithPress);
+  play(1s);
+  kill_uplink();
+  EXPECT_EQ(sizes_of_held_screenshots(), std::multiset<uint64_t>{12'345});
+}
+
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(Streaming, DISABLED_AMarkKeepsRoutineScreenshotsThoughItsMachineIsLostBeforeTheAftermath) {
+  start_all();
+  play(5s);
+  offer_screenshot(100);
+  press();
+  play(5s);
+  kill_uplink();
+  universe.run_for(3min);
+  EXPECT_EQ(sizes_of_held_screenshots(), std::multiset<uint64_t>{100});
 }
 
 TEST_F(Streaming, AMarkGetsItsOwnScreenshotAtOnceAndTheRestWhenTheirRecorderIsBack) {

@@ -6,6 +6,8 @@ from harness import BIN, run
 
 @pytest.mark.xfail(strict=True, reason="the README's known issues describe it")
 @pytest.mark.parametrize("program, test", [
+    ("uplink_test",
+     "Streaming.DISABLED_AMarkKeepsRoutineScreenshotsThoughItsMachineIsLostBeforeTheAftermath"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
 ])

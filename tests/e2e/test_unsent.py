@@ -148,12 +148,12 @@ def test_it_fails_at_once_for_plain_history_whose_token_is_refused(revoked):
     server = Server(revoked, "original", "play", 100, "wait")
     server.program.wait_for("waiting")
     server.program.signal(signal.SIGTERM)
-    server.program.wait()
-    os.kill(server.uplink, signal.SIGTERM)
     server.await_uplinks_end()
-    file, = unsent(revoked, "*.history")
+    assert unsent(revoked, "*.history")
     assert "revoked" in send_unsent(server, REFUSED).stderr
-    assert file.exists()
+    give_rooms_a_token(revoked, "room")
+    send_unsent(server)
+    assert not unsent(revoked, "*.history")
 
 
 def test_a_crash_of_a_room_whose_token_is_refused_is_saved_with_the_next(revoked):

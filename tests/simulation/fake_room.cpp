@@ -58,6 +58,7 @@ class FakeRoom::Feed : public shared_memory::RoomFeed {
   }
 
   uint64_t world_bytes() const override { return room_.start_.world_bytes + room_.grown_bytes; }
+  bool hears_answers() const override { return !room_.is_gone; }
   std::vector<Step> checkpoints() const override {
     std::vector<Step> steps;
     for (Step step = room_.step() - room_.remembered_steps(); step <= room_.step(); ++step) {
@@ -161,6 +162,12 @@ MarkId FakeRoom::press(Step step, uint32_t lead_steps, const std::string& note, 
 void FakeRoom::meet_obstacle(const std::string& why) {
   advance();
   append_reading(log_.back().readings, {.kind = ReadingKind::kObstacle, .answer = why});
+}
+
+void FakeRoom::read_file(size_t bytes) {
+  advance();
+  const Bytes content = scheduler_.random.bytes(bytes);
+  append_reading(log_.back().readings, {.kind = ReadingKind::kBytes, .answer = content});
 }
 
 void FakeRoom::get_stuck() {

@@ -41,6 +41,7 @@ class FakeRoom {
   void leave_next_step_unhashed() { unhashed_.insert(step() + 1); }
   // A step that does what cannot be re-run.
   void meet_obstacle(const std::string& why);
+  void read_file(size_t bytes);  // In a step of its own.
   // Begins a step that never finishes, for a crash or a hang.
   void get_stuck();
   void end(shared_memory::RoomState::Phase phase, int signal = 0);
@@ -62,6 +63,7 @@ class FakeRoom {
   size_t checkpoints_packed = 0;  // Or being packed.
   size_t bases_hurried = 0;
   uint32_t step_cpu_us = 0;
+  bool is_gone = false;             // Its process, which then hears no answer.
   bool keeps_unread_steps = false;  // And gives them a second at a time.
   uint64_t grown_bytes = 0;         // That its world has gained since its start.
   std::set<uint32_t> clients_with_tickets;

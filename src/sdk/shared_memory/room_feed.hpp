@@ -37,6 +37,8 @@ class RoomFeed {
   virtual bool has_more_steps() const { return false; }
   // Whether the room will lose nothing if those are left unread for now.
   virtual bool can_steps_wait() const { return false; }
+  // Says that they are left on purpose, so that a room which waits does not give this uplink up.
+  virtual void keep_steps_waiting() {}
   // The newest step whose record the room dropped, once all that came before has been read.
   virtual std::optional<Step> last_dropped_step() const { return std::nullopt; }
   // The step that is running now, for the mark of a hang. It will be read again if it ends.

@@ -115,6 +115,7 @@ class Feed final : public SharedFeed {
     return shared_.unpaced || (shared_.steps.waiting_reading_bytes() > waiting / 2 &&
                                waiting < StepRing::kBytes - kSpareRingBytes);
   }
+  void keep_steps_waiting() override { steps_.note_pause(); }
   std::optional<Step> last_dropped_step() const override { return steps_.passed_drop(); }
 
   std::optional<StepRecord> unfinished_step() override {

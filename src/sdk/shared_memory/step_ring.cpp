@@ -168,11 +168,12 @@ bool StepWriter::take_news() {
 }
 
 void StepWriter::wait_for_reader(capture::Duration patience) {
+  const auto signs_of_life = [&] { return ring_.confirmed + ring_.pauses; };
   for (;;) {
-    const uint64_t confirmed = ring_.confirmed;
-    if (ring_.written - confirmed < kFarBehindBytes || reader_stuck_at_ == confirmed) return;
-    if (!ring_.confirming.wait_until([&] { return ring_.confirmed != confirmed; }, patience))
-      reader_stuck_at_ = confirmed;
+    const uint64_t signs = signs_of_life();
+    if (ring_.waiting_bytes() < kFarBehindBytes || reader_stuck_at_ == signs) return;
+    if (!ring_.confirming.wait_until([&] { return signs_of_life() != signs; }, patience))
+      reader_stuck_at_ = signs;
   }
 }
 
@@ -215,6 +216,11 @@ std::optional<Step> StepReader::passed_drop() const {
   if (after == Step() || (has_next() && entry_at(ring_, next_at_).step < after))
     return std::nullopt;
   return after - 1;
+}
+
+void StepReader::note_pause() {
+  ++ring_.pauses;
+  ring_.confirming.ring();
 }
 
 void StepReader::confirm(Step step) {

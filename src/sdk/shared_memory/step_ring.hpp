@@ -26,6 +26,7 @@ struct StepRing {
   alignas(64) std::atomic<uint64_t> confirmed;
   std::atomic<uint64_t> confirmed_readings;
   std::atomic<uint64_t> freed;
+  std::atomic<uint64_t> pauses;  // Times that the reader has chosen to read nothing yet.
   capture::Bell confirming;
   alignas(4096) std::array<char, kBytes> bytes;
 
@@ -60,8 +61,8 @@ class StepWriter {
 
   // Whether so much has been written, since this last said so, that the reader should be woken.
   bool take_news();
-  // Between steps: waits while the reader is far behind, and keeps confirming records. One that
-  // confirms none for `patience` is not waited for until it does again.
+  // Between steps: waits while the reader is far behind, and confirms records or pauses on purpose.
+  // One that does neither for `patience` is not waited for until it does again.
   void wait_for_reader(capture::Duration patience);
 
  private:
@@ -95,6 +96,7 @@ class StepReader {
 
   // Frees the records up to `step`, of those that were advanced over.
   void confirm(Step step);
+  void note_pause();
 
  private:
   StepRing& ring_;

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "format/window.hpp"
+#include "uplink/checkpointer.hpp"
+#include "uplink/hold_queue.hpp"
+#include "uplink/log_writer.hpp"
+
+namespace tickrec::uplink {
+
+// What all of a session's marks use.
+struct MarkContext {
+  LiveSession& session;
+  History& history;
+  Reporter& reporter;
+  LogWriter& log;
+  Checkpointer& checkpointer;
+  RecorderPool& pool;
+  Streams& streams;
+  protocol::ObjectSender& object_sender;
+  const ClientSink& clients;
+  os::Signal polled{session.loop()};  // The room was looked at.
+  HoldQueue holds{session.loop()};
+  // Holds of clients' pieces go one at a time. They are large, and each has most of the next one's.
+  std::deque<MarkId> clients_queue;
+  os::Signal clients_queue_moved{session.loop()};
+};
+
+}  // namespace tickrec::uplink
