@@ -8,8 +8,6 @@ namespace {
 
 // As often as a recorder reports.
 constexpr os::Duration kInterval = std::chrono::seconds(1);
-// So that two outvote any one.
-constexpr size_t kLeastMachines = 3;
 
 }  // namespace
 
@@ -20,7 +18,7 @@ int64_t AgreedClock::unix_ms() {
     std::vector<int64_t> readings;
     for (const auto& [machine, unix_ms] : calendars_by_machine(fleet_, clock_))
       readings.push_back(unix_ms);
-    if (readings.size() < kLeastMachines) return 0;
+    if (readings.size() < kLeastCalendars) return 0;
     // The gateway may share a recorder's machine, so its own calendar only breaks a tie.
     if (readings.size() % 2 == 0) readings.push_back(clock_.unix_ms());
     std::ranges::sort(readings);

@@ -42,7 +42,18 @@ std::map<std::string_view, int64_t> calendars_by_machine(const Fleet& fleet,
 }
 
 AgreedTime agreed_now(const Fleet& fleet, const os::Loop& clock) {
-  return median_of(clock.unix_ms(), calendars_by_machine(fleet, clock));
+  std::set<std::string_view> machines;
+  for (const auto& [id, recorder] : fleet.all()) {
+    if (!recorder.is_given_up()) machines.insert(recorder.info.machine());
+  }
+  const ByMachine by_machine = calendars_by_machine(fleet, clock);
+  // The gateway may share a recorder's machine, so it has a say only if those are too few.
+  if (by_machine.size() < kLeastCalendars) return median_of(clock.unix_ms(), by_machine);
+  std::vector<int64_t> readings;
+  for (const auto& [machine, unix_ms] : by_machine) readings.push_back(unix_ms);
+  std::ranges::sort(readings);
+  const size_t most = std::min(machines.size() / 2 + 1, readings.size());
+  return {readings[readings.size() - most], readings[most - 1]};
 }
 
 AgreedTime agreed_making(const Mark& mark, AgreedTime now) {

@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "gateway/mark_maker.hpp"
 #include "gateway/small_cluster.hpp"
 
 // Edits, drains and releases through a gateway whose index is behind.
@@ -26,6 +27,11 @@ struct Changes : testing::SmallCluster {
       universe.wires.cut(name, gateway);
       universe.wires.cut(gateway, name);
     }
+  }
+  // Seven machines: east with a holder and two others, and west with the rest.
+  void split() {
+    for (const char* name : {"east", "a", "d", "e"}) cut_from(name, {"west", "b", "c", "f", "g"});
+    universe.run_for(2 * kGrace);
   }
   static EditMark setting(const std::string& mark, const char* key, const char* value) {
     auto edit = about<EditMark>(mark);
@@ -253,6 +259,100 @@ TEST_F(Changes, CalendarsThatWereFastForAWhileNeitherKeepAMarkYoungNorMakeItNew)
   filter.Clear();
   filter.set_older_than_ms(60'000);
   EXPECT_EQ(release_if(mark, filter).released_size(), 1);
+}
+
+TEST_F(Changes, AnEditThatAPausedGatewayStoresLateDoesNotOverruleALaterOne) {
+  running.at("west").calendar_error = 1min;
+  for (os::Duration lead{}; lead < 20ms; lead += 500us) {
+    const std::string mark = settled_mark();
+    EditMark edit = setting(mark, "status", "fixed");
+    edit.set_nonce(user.host().random());
+    os::Group<bool, EditMark::Reply> first(user.host().loop);
+    first.add(true, call(user.host(), "west:1", edit, 10s));
+    universe.run_for(lead);
+    running.at("west").pause();
+    insist(edit, "east");
+    insist(setting(mark, "status", "open"), "east");
+    running.at("west").resume();
+    EXPECT_EQ(status_of(mark), "open") << lead.count();
+  }
+}
+
+TEST_F(Changes, InASplitOnlyTheLargerSideEditsAMarkThatBothHave) {
+  start_seventh_recorder();
+  const std::string mark = settled_mark();
+  split();
+  EditMark edit = setting(mark, "owner", "ana");
+  (*edit.mutable_was())["owner"] = "";
+  EXPECT_THAT(ask(edit, "east").error().what(), HasSubstr("4 of 7 machines cannot be heard"));
+  EXPECT_TRUE(ask(edit, "west"));
+}
+
+TEST_F(Changes, AReleaseByEditsKeepsAMarkThatWasReopenedOnMachinesThatAreNowAway) {
+  start_seventh_recorder();
+  const std::string mark = settled_mark();
+  ASSERT_TRUE(ask(setting(mark, "status", "fixed")));
+  cut_from("west", {"a", "d", "e"});
+  cut_from("east", {"b", "c", "f", "g"});
+  protocol::Append reopening;
+  format::Fact& fact = *reopening.add_facts() = ask(about<DescribeMark>(mark))->edits(0);
+  fact.set_id("reopened");
+  fact.set_counter(fact.counter() + 1);
+  fact.set_value("open");
+  sim::Process server(universe, "east");
+  for (const char* name : {"a:1", "d:1", "e:1"})
+    server.run(call(server.host(), name, reopening, 1s));
+  split();
+  ASSERT_EQ(holders_of(mark).size(), 3U);
+  EXPECT_EQ(release_if(mark, fixed()).unconfirmed_size(), 1);
+}
+
+TEST_F(Changes, InASplitAGatewaySaysThatAMarkMayHaveBeenWidened) {
+  start_seventh_recorder();
+  const std::string mark = settled_mark();
+  split();
+  EXPECT_EQ(ask(about<LocateMark>(mark))->unheard(), 3U);
+}
+
+TEST_F(Changes, AGatewayOnAFastMachineDoesNotOutvoteAsManyThatAreRight) {
+  for (const char* name : {"west", "a", "b", "c"}) running.at(name).calendar_error = kError;
+  MarkFilter filter;
+  filter.set_older_than_ms(std::chrono::milliseconds(kMonth).count());
+  const std::string mark = save_mark({"d", "e", "f"});
+  universe.run_for(kGrace);
+  EXPECT_EQ(release_if(mark, filter).changed_size(), 1);
+  running.erase("d");
+  universe.run_for(2 * kSilence);
+  EXPECT_EQ(release_if(mark, filter).changed_size(), 1);
+}
+
+TEST_F(Changes, ADrainedRecorderIsNotTheThirdCopyOfAnEdit) {
+  const std::string mark = settled_mark();
+  drain("west", Drain::START);
+  universe.run_for(kGrace);
+  for (const char* name : {"d", "e", "f"}) running.erase(name);
+  EXPECT_FALSE(ask(setting(mark, "status", "open")));
+  start_recorder("d");
+  universe.run_for(kSettle);
+  EXPECT_TRUE(ask(setting(mark, "status", "open")));
+}
+
+TEST_F(Changes, AWideningIsAnsweredOnlyOnceAGatewayWhoseNewsIsLateHasIt) {
+  const std::string session = to_hex(store_history({"a", "b", "c"}).session().id());
+  universe.run_for(kSettle);
+  protocol::Gateways gateways(user.host(), {"east:1", "west:1"});
+  MarkMaker maker(user.host(), gateways, 3);
+  const std::string mark = to_hex(user.run(maker.mark(session, {}, {}, {})).hold.mark().id());
+  universe.run_for(kSettle);
+  running.at("west").pause();
+  bool is_back = false;
+  const os::Timer wake = user.host().loop.after(900ms, [&] {
+    running.at("west").resume();
+    is_back = true;
+  });
+  user.run(maker.widen(mark, {}));
+  ASSERT_TRUE(is_back);
+  EXPECT_EQ(ask(about<DescribeMark>(mark))->holds_size(), 2);
 }
 
 }  // namespace

@@ -65,6 +65,20 @@ void require_enough_without(const Index& index, const RecorderId& id) {
        index.copies(), others.size());
 }
 
+// In a split, each side may have a holder and enough machines to store an edit that the other
+// cannot see. So the smaller side makes none, and only a larger one can tell that a value is
+// unchanged.
+void require_one_side(const FreshReports& reports, const Mark& mark, const EditMark& edit) {
+  if (reports.is_complete() || !reports.has_unheard_holder(mark)) return;
+  const FreshReports::Sides sides = reports.sides();
+  if (sides.here > sides.away || (sides.here == sides.away && edit.was().empty())) return;
+  fail(Cause::kUnavailable,
+       "nothing was changed: {} of {} machines cannot be heard, and mark {} may be being edited "
+       "there; "
+       "see 'tickrec status'",
+       sides.away, sides.here + sides.away, mark.id);
+}
+
 // Refuses an edit that would replace a value which its maker has not seen.
 void require_unchanged(const Mark& mark, const EditMark& edit) {
   for (const auto& [key, was] : in_order(edit.was())) {
@@ -120,6 +134,7 @@ os::Task<EditMark::Reply> Editor::edit(std::string by, EditMark request) {
 os::Task<> Editor::store_edit(std::string by, MarkRef mark, const EditMark& request) {
   FreshReports reports(host_, index_);
   co_await reports.ask_about(mark);
+  reports.require_recent();
   if (const format::Tombstone* release = mark->release()) protocol::fail_released(*release);
   if (reports.holders_heard(*mark) == 0 && !reports.is_complete()) {
     fail(Cause::kUnavailable,
@@ -127,6 +142,7 @@ os::Task<> Editor::store_edit(std::string by, MarkRef mark, const EditMark& requ
          "'tickrec status'",
          mark->id);
   }
+  require_one_side(reports, *mark, request);
   if (mark->facts.size() + request.facts().size() > kFactsOnMark) {
     fail(Cause::kInvalid, "a mark takes up to {} edits", kFactsOnMark);
   }

@@ -80,6 +80,23 @@ bool FreshReports::has_most_that_are_up() const {
   return 2 * heard_.size() > index_.fleet().all().size() - index_.fleet().silent();
 }
 
+void FreshReports::require_recent() const {
+  if (host_.loop.now() - started_ > kRequestTime / 2)
+    fail(Cause::kUnavailable, "nothing was changed: this gateway was held up; try again");
+}
+
+FreshReports::Sides FreshReports::sides() const {
+  std::set<std::string_view> all;
+  std::set<std::string_view> here;
+  for (const auto& [id, recorder] : index_.fleet().all()) {
+    if (recorder.retired) continue;
+    all.insert(recorder.info.machine());
+    if (asked_.contains(id) ? heard_.contains(id) : recorder.up())
+      here.insert(recorder.info.machine());
+  }
+  return {here.size(), all.size() - here.size()};
+}
+
 size_t FreshReports::holders_heard(const Mark& mark) const {
   Spread heard;
   for (const Recorder* holder : mark.holders()) {

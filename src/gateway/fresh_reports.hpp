@@ -17,7 +17,7 @@ os::Task<RecorderId> hear_from(os::Host& host, const Index& index, os::Address r
 class FreshReports {
  public:
   FreshReports(os::Host& host, const Index& index)
-      : host_(host), index_(index), reports_(host.loop) {}
+      : host_(host), index_(index), started_(host.loop.now()), reports_(host.loop) {}
 
   // Asks its holders. If one is missing, others may have stood in for it, so all are asked.
   os::Task<> ask_about(MarkRef mark);
@@ -25,9 +25,20 @@ class FreshReports {
   // Gives those that have been asked a little longer.
   os::Task<> wait_for_stragglers();
 
+  // Throws kUnavailable if this gateway has been held up since, so that its claims on marks may end
+  // before a change is stored.
+  void require_recent() const;
+
   // Whatever was acknowledged is on `copies` machines, and fewer than that are unheard.
   bool is_complete() const;
   bool has_most_that_are_up() const;
+  // How many machines are within reach, and how many are missed. Those not asked count as they
+  // seem.
+  struct Sides {
+    size_t here;
+    size_t away;
+  };
+  Sides sides() const;
   // How many machines that have the mark were heard.
   size_t holders_heard(const Mark& mark) const;
   // Whether a recorder that has it is unheard, and has not been given up.
@@ -41,6 +52,7 @@ class FreshReports {
 
   os::Host& host_;
   const Index& index_;
+  const os::Time started_;
   std::set<RecorderId> asked_;
   std::set<RecorderId> expected_;  // Those of them that seemed to be up, and have yet to answer.
   std::set<RecorderId> heard_;

@@ -187,7 +187,7 @@ std::string_view Index::drain_state(const RecorderId& id) const {
 bool Index::is_lasting(const RecorderId& id, const format::Fact& stored_drain) const {
   const std::string key = kDrainingKey + id.hex();
   const auto undoes = [&](const KnownFact& known) {
-    return known.record.key() == key && known.record.value().empty() &&
+    return !known.is_repeat && known.record.key() == key && known.record.value().empty() &&
            protocol::wins_over(known.record, stored_drain);
   };
   return !stored_drain.value().empty() &&

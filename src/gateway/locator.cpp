@@ -193,8 +193,12 @@ os::Task<LocateMark::Reply> Locator::locate(LocateMark request) {
     auto located = co_await os::attempt(protocol::look_up_mark(seeds, std::move(found), caller));
     if (const Mark* mark = index_.marks().find(id)) {
       require_unreleased(*mark);
+      // Those that are cut off with a holder may have widened it.
+      if (located && silent_holders_of(*mark) > 0)
+        located->set_unheard(std::max(located->unheard(), readiness_.could_hide_steps()));
       for (const KnownFact& fact : mark->facts) {
-        if (located && !fact.record.has_lost()) *located->add_facts() = fact.record;
+        if (located && !fact.record.has_lost() && !fact.is_repeat)
+          *located->add_facts() = fact.record;
       }
     }
     if (located || located.error().cause() != Cause::kUnavailable || host_.loop.now() >= deadline)

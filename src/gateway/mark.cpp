@@ -79,8 +79,9 @@ const KnownHold* Mark::window() const {
 }
 
 const format::Fact* Mark::winning_fact(std::string_view key) const {
-  const auto at = std::find_if(facts.rbegin(), facts.rend(),
-                               [&](const KnownFact& fact) { return fact.record.key() == key; });
+  const auto at = std::find_if(facts.rbegin(), facts.rend(), [&](const KnownFact& fact) {
+    return !fact.is_repeat && fact.record.key() == key;
+  });
   return at == facts.rend() ? nullptr : &at->record;
 }
 

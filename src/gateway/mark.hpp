@@ -72,6 +72,7 @@ struct KnownTombstone : Replicated {
 
 struct KnownFact : Replicated {
   format::Fact record;
+  bool is_repeat = false;  // Of another: see protocol::repeats().
 };
 
 // All that has been heard about one mark id.

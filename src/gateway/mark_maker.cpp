@@ -6,6 +6,7 @@
 #include "base/step_set.hpp"
 #include "base/text.hpp"
 #include "format/window.hpp"
+#include "os/scope.hpp"
 #include "protocol/fetcher.hpp"
 #include "protocol/hold_maker.hpp"
 
@@ -19,6 +20,8 @@ using protocol::LocateSteps;
 
 // Each try leaves out what was evicted during the last, which takes only the oldest pieces.
 constexpr int kTriesAgainstEviction = 5;
+// Holders report a widening at once, so a gateway that takes longer is frozen or cut off.
+constexpr os::Duration kListingTime = std::chrono::seconds(1);
 
 void check_limits(const format::MarkInfo& mark) {
   check_text("the note", mark.note(), limits::kNoteBytes);
@@ -118,6 +121,17 @@ void drop_gone(std::vector<Piece>& pieces, const std::set<ObjectId>& gone) {
   });
 }
 
+os::Task<> wait_until_listed(os::Host& host, os::Address gateway, const Hold& hold) {
+  protocol::DescribeMark question;
+  question.set_mark(to_hex(hold.mark().id()));
+  for (protocol::Backoff backoff(kListingTime / 200, kListingTime / 20);;) {
+    const auto described = co_await protocol::call(host, gateway, question, kListingTime);
+    if (std::ranges::count(described.holds(), hold.id(), &protocol::DescribeMark::Hold::id) > 0)
+      break;
+    co_await backoff.wait(host);
+  }
+}
+
 // What the clients saw during the window, and the reports that say what was dropped of that. It is
 // kept if it can be, and promised to nobody.
 Hold clients_hold(const Hold& window, const std::vector<Piece>& pieces) {
@@ -170,7 +184,13 @@ os::Task<Marked> MarkMaker::widen(std::string mark, Window window) {
     asked = asked.spanning(kept->steps);
     last = std::max(last, kept->steps.last);
   }
-  co_return co_await hold(Hold::WIDENED, info, asked, last);
+  Marked widened = co_await hold(Hold::WIDENED, info, asked, last);
+  os::Group<os::Address> listing(host_.loop);
+  for (const os::Address& gateway : gateways_.addresses())
+    listing.add(gateway, wait_until_listed(host_, gateway, widened.hold));
+  const os::Time deadline = host_.loop.now() + kListingTime;
+  while (co_await listing.next(deadline)) continue;
+  co_return widened;
 }
 
 os::Task<Marked> MarkMaker::hold(Hold::Purpose purpose, format::MarkInfo mark, StepRange asked,

@@ -6,6 +6,7 @@
 
 #include "format/window.hpp"
 #include "gateway/timing.hpp"
+#include "protocol/cluster_facts.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -40,7 +41,8 @@ std::string words_of(const Mark& mark) {
   for (auto fact = mark.facts.rbegin(); fact != mark.facts.rend(); ++fact) {
     // What workers say has a filter of its own.
     const std::string& key = fact->record.key();
-    if (!key.starts_with("proof") && keys.insert(key).second) add(fact->record.value());
+    if (!fact->is_repeat && !key.starts_with("proof") && keys.insert(key).second)
+      add(fact->record.value());
   }
   return fold_case(std::move(words));
 }
@@ -210,6 +212,10 @@ void Marks::put(Recorder* recorder, const format::Fact& fact) {
                                         [&](const KnownFact& other) { return rank(other.record); });
   if (known == mark.facts.end() || rank(known->record) != rank(fact)) {
     known = mark.facts.insert(known, {{.first_seen = clock_.now()}, fact});
+    for (KnownFact& other : mark.facts) {
+      known->is_repeat = known->is_repeat || protocol::repeats(fact, other.record);
+      other.is_repeat = other.is_repeat || protocol::repeats(other.record, fact);
+    }
     mark.words = words_of(mark);
     if (fact.has_lost()) put_lost(mark, fact.lost());
   }

@@ -33,11 +33,18 @@ bool asks_for_missing_copies(const MarkFilter& filter) {
           std::ranges::count(filter.states(), protocol::MarkSummary::HELD) == 0);
 }
 
+bool asks_about_edits(const MarkFilter& filter) {
+  return !filter.facts().empty() || !filter.text().empty();
+}
+
 // Whether it would still match if the unheard recorders spoke.
 bool is_sure_match(const Mark& mark, const MarkFilter& filter, const FreshReports& reports,
                    unsigned copies) {
   const size_t heard = reports.holders_heard(mark);
-  if (heard < copies && !reports.is_complete()) return false;
+  // An edit may be on a silent holder and two stand-ins, however many holders repair has added.
+  const bool may_miss_an_edit =
+      heard < copies || (reports.has_unheard_holder(mark) && asks_about_edits(filter));
+  if (may_miss_an_edit && !reports.is_complete()) return false;
   return !reports.has_unheard_holder(mark) || (heard > 0 && !asks_for_missing_copies(filter));
 }
 
@@ -78,13 +85,10 @@ os::Task<ReleaseMatching::Reply> Releaser::release(std::string by, ReleaseMatchi
 
 os::Task<> Releaser::release_if_matching(std::string by, std::vector<MarkRef> marks,
                                          const MarkFilter& filter, ReleaseMatching::Reply& reply) {
-  const os::Time start = host_.loop.now();
   FreshReports reports(host_, index_);
   co_await reports.ask_all();
   co_await reports.wait_for_stragglers();
-  // Only a pause takes so long, and its claims may then end before the tombstones are stored.
-  if (host_.loop.now() - start > kRequestTime / 2)
-    fail(Cause::kUnavailable, "nothing was released: this gateway was held up; try again");
+  reports.require_recent();
   const auto matches = matcher_for(index_, filter, agreed_now(index_.fleet(), host_.loop));
   std::vector<MarkRef> chosen;
   for (const MarkRef& mark : marks) {

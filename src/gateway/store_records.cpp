@@ -67,6 +67,7 @@ class RecordWriter {
     Append records;
     std::vector<RecorderInfo> asked;
     std::vector<RecorderInfo> synced;
+    std::vector<RecorderInfo> lasting;  // Those of them that count as its copies.
     // These two are of a release.
     std::set<Bytes> unaware_holders;
     bool has_unheard_holders = false;
@@ -96,6 +97,9 @@ class RecordWriter {
     return all_know ? index_.copies() : wide_copies_;
   }
 
+  // A drain can be undone, and a token revoked, however many recorders are being drained.
+  static bool is_lasting(const MarkId& id, bool draining) { return !draining || id == kCluster; }
+
   static bool needs_spares(const Entry& entry, bool first) {
     return !entry.records.tombstones().empty() && (!first || entry.has_unheard_holders);
   }
@@ -115,10 +119,10 @@ class RecordWriter {
     }
     Spread expected;
     Spread taken;
-    for (const RecorderInfo& recorder : entry.synced) expected.add(recorder);
+    for (const RecorderInfo& recorder : entry.lasting) expected.add(recorder);
     for (const RecorderInfo& recorder : entry.asked) taken.add(recorder);
     for (const Recorder* holder : chosen) {
-      expected.add(holder->info);
+      if (is_lasting(id, holder->draining)) expected.add(holder->info);
       taken.add(holder->info);
     }
     while (expected.machines() < (with_spares ? 2 : 1) * index_.copies()) {
@@ -126,7 +130,7 @@ class RecordWriter {
       if (target == nullptr) target = any_other(taken);
       if (target == nullptr) break;
       chosen.push_back(target);
-      expected.add(target->info);
+      if (is_lasting(id, target->draining)) expected.add(target->info);
       taken.add(target->info);
     }
     return chosen;
@@ -165,7 +169,7 @@ class RecordWriter {
       auto finished = co_await calls_.next(until);
       if (!finished) break;
       if (finished->outcome) {
-        confirm(finished->key.marks, finished->outcome->recorder());
+        confirm(finished->key.marks, *finished->outcome);
       } else {
         if (finished->outcome.error().cause() == Cause::kDiskFull)
           no_room_ = fmt::format(" ({})", finished->outcome.error().what());
@@ -174,16 +178,20 @@ class RecordWriter {
     }
   }
 
-  // `recorder` is who answered, which may not be who was thought to be at that address.
-  void confirm(const std::vector<MarkId>& marks, const RecorderInfo& recorder) {
+  // Who answered may not be who was thought to be at that address.
+  void confirm(const std::vector<MarkId>& marks, const Append::Reply& reply) {
+    const RecorderInfo& recorder = reply.recorder();
+    const bool draining =
+        reply.draining() || !index_.drain_state(RecorderId(recorder.id())).empty();
     for (const MarkId& id : marks) {
       const auto entry = entries_.find(id);
       if (entry == entries_.end()) continue;
       entry->second.synced.push_back(recorder);
-      Spread spread;
-      for (const RecorderInfo& synced : entry->second.synced) spread.add(synced);
+      if (is_lasting(id, draining)) entry->second.lasting.push_back(recorder);
       entry->second.unaware_holders.erase(recorder.id());
-      if (spread.machines() >= copies_for(entry->second)) entries_.erase(entry);
+      if (Spread(entry->second.synced).machines() >= copies_for(entry->second) &&
+          Spread(entry->second.lasting).machines() >= index_.copies())
+        entries_.erase(entry);
     }
   }
 

@@ -15,7 +15,8 @@ using protocol::GetStatus;
 using protocol::MarkSummary;
 
 bool is_edit(const KnownFact& fact) {
-  return fact.record.key() != protocol::kCalendarNoteKey && !fact.record.has_lost();
+  return fact.record.key() != protocol::kCalendarNoteKey && !fact.record.has_lost() &&
+         !fact.is_repeat;
 }
 
 template <typename Message>

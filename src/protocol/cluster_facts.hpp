@@ -22,6 +22,15 @@ inline bool wins_over(const format::Fact& fact, const format::Fact& other) {
          std::pair(other.counter(), BytesView(other.id()));
 }
 
+// A request may reach two gateways, and each makes a fact of it whose id starts with its nonce.
+// Only the first counts, since the other may have been numbered after later edits.
+inline bool repeats(const format::Fact& fact, const format::Fact& first) {
+  constexpr size_t kNonceBytes = sizeof(uint64_t);
+  return fact.id().size() >= 2 * kNonceBytes && fact.counter() > first.counter() &&
+         first.id().starts_with(BytesView(fact.id()).substr(0, kNonceBytes)) &&
+         fact.key() == first.key() && fact.value() == first.value();
+}
+
 inline std::optional<std::string> token_revoked_by(const format::Fact& fact) {
   if (fact.mark() != kCluster.view() || !fact.key().starts_with(kRevokedKey)) return std::nullopt;
   return fact.key().substr(kRevokedKey.size());

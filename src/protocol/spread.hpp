@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <boost/container/small_vector.hpp>
 #include <string_view>
+#include <vector>
 
 #include "protocol/recorder.pb.h"
 
@@ -11,6 +12,11 @@ namespace tickrec::protocol {
 // The machines and zones that some copies cover (rule 8). It borrows the names that it is given.
 class Spread {
  public:
+  Spread() = default;
+  explicit Spread(const std::vector<RecorderInfo>& recorders) {
+    for (const RecorderInfo& recorder : recorders) add(recorder);
+  }
+
   void add(std::string_view machine, std::string_view zone) {
     if (has_machine(machine)) return;
     machines_.push_back(machine);

@@ -32,12 +32,6 @@ constexpr size_t kSessionsAtOnce = 16;      // Half of what the repairer takes a
 // copy outranks those.
 constexpr uint32_t kMostSharePercent = 90;
 
-Spread spread_of(const std::vector<RecorderInfo>& recorders) {
-  Spread spread;
-  for (const RecorderInfo& recorder : recorders) spread.add(recorder);
-  return spread;
-}
-
 }  // namespace
 
 GatewaylessRepair::GatewaylessRepair(os::Host& host, Store& store, const RecorderInfo& self,
@@ -140,7 +134,7 @@ os::Task<> GatewaylessRepair::count_batch(std::vector<HoldId> ids, Lacks& lacks)
     const Copy* copy = store_.holds.find(id);
     if (copy == nullptr || !copy->counts()) continue;
     if (store_.volume.health().failure().empty()) holders[id].push_back(self_);
-    if (spread_of(holders[id]).machines() < copies_)
+    if (Spread(holders[id]).machines() < copies_)
       lacks[copy->session][copy->mark].emplace_back(id, std::move(holders[id]), host_.loop.now());
   }
 }
@@ -204,7 +198,7 @@ os::Task<bool> GatewaylessRepair::is_worth_copying(MarkId mark) {
 
 os::Task<> GatewaylessRepair::add_copy(MarkId mark, const Lack& lack,
                                        std::vector<RecorderInfo> targets) {
-  const Spread spread = spread_of(lack.holders);
+  const Spread spread(lack.holders);
   std::erase_if(targets, [&](const RecorderInfo& target) { return spread.has_machine(target); });
   std::ranges::stable_partition(
       targets, [&](const RecorderInfo& target) { return !spread.has_zone(target); });

@@ -161,8 +161,12 @@ std::vector<format::Fact> Ledger::facts_of(const MarkId& mark) const {
 
 format::Fact Ledger::winning_fact(const MarkId& mark, std::string_view key) const {
   format::Fact winner;
-  for (format::Fact& fact : facts_of(mark)) {
-    if (fact.key() == key && protocol::wins_over(fact, winner)) winner = std::move(fact);
+  std::vector<format::Fact> facts = facts_of(mark);
+  std::erase_if(facts, [&](const format::Fact& fact) { return fact.key() != key; });
+  for (const format::Fact& fact : facts) {
+    const auto is_its_first = std::bind_front(protocol::repeats, std::cref(fact));
+    if (protocol::wins_over(fact, winner) && std::ranges::none_of(facts, is_its_first))
+      winner = fact;
   }
   return winner;
 }

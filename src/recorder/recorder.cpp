@@ -310,7 +310,9 @@ class Recorder::Service {
     directory_->note_releases(request);
     require_working_disk();
     co_await store_->append(std::move(request));
-    co_return protocol::Append::Reply();
+    protocol::Append::Reply reply;
+    reply.set_draining(draining());
+    co_return reply;
   }
 
   // Rooms may fetch too: an id cannot be guessed, and they can list only their own.

@@ -213,6 +213,8 @@ Store::Progress Store::advance(Attempt& attempt) {
     most_admitted_bytes_ = std::max(most_admitted_bytes_, holds.held_bytes());
   copy.within_share = copy.within_share || !attempt.repair;
   holds.set_state(copy, Copy::State::kComplete);
+  // A gateway that knows the mark does not look for more of it.
+  if (!attempt.repair && copy.purpose == format::Hold::WIDENED) changes.hurry();
   return Keep::Reply::HELD;
 }
 
