@@ -145,22 +145,21 @@ void Gatekeeper::require_unrevoked(const std::string& token_id) const {
     fail(Cause::kDenied, "this token has been revoked; ask an operator for another");
 }
 
-Caller Gatekeeper::identify(const std::string& token) {
+Caller Gatekeeper::identify(const std::string& token, Call call) {
   auto known = verified_.find(token);
   if (known == verified_.end()) {
     if (verified_.size() >= kVerifiedTokens) verified_.clear();
     known = verified_.emplace(token, Verified{verify_(token)}).first;
   }
   known->second.last_shown = clock_.now();
-  require_good(known->second.caller);
+  require_good(known->second.caller, call);
   return known->second.caller;
 }
 
-void Gatekeeper::require_good(const Caller& caller) const {
+void Gatekeeper::require_good(const Caller& caller, Call call) const {
   const bool revoked = revoked_.contains(caller.token_id);
-  // The agreed time comes from servers' calls, so it alone must never shut those out.
-  const int64_t unix_ms =
-      caller.role == Role::kServer ? std::min(now_unix_ms(), clock_.unix_ms()) : now_unix_ms();
+  const bool brings_time = call == Call::kMayBringTheTime && caller.role == Role::kServer;
+  const int64_t unix_ms = brings_time ? std::min(now_unix_ms(), clock_.unix_ms()) : now_unix_ms();
   if (revoked || unix_ms >= caller.expires_unix_ms) {
     fail(Cause::kDenied, "the token of '{}' {}; ask an operator for a new one from 'tickrec token'",
          printable(caller.name), revoked ? "was revoked" : "has expired");

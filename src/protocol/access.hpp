@@ -90,13 +90,16 @@ class Gatekeeper {
   // Trusts tokens that were signed by the key of the cluster's certificate (PEM).
   Gatekeeper(const os::Loop& clock, const std::string& authority);
 
+  // The agreed time comes with some calls of servers, so it alone must never shut those out.
+  enum class Call : uint8_t { kOrdinary, kMayBringTheTime };
+
   // Throws kDenied for a token that is forged, expired or revoked.
-  Caller identify(const std::string& token);
+  Caller identify(const std::string& token, Call call = Call::kOrdinary);
   void revoke(const std::string& token_id) { revoked_.insert(token_id); }
   // For a caller who was identified some time ago. Throws kDenied.
   void require_unrevoked(const std::string& token_id) const;
   // The same, and it must not have expired.
-  void require_good(const Caller& caller) const;
+  void require_good(const Caller& caller, Call call = Call::kOrdinary) const;
   // What most of the cluster's machines say that the time is, or 0 if that is not known. Tokens
   // expire by it, so that one wrong calendar neither keeps a token good nor locks one out.
   void hear_agreed_time(int64_t unix_ms);

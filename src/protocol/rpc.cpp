@@ -1,5 +1,8 @@
 #include "protocol/rpc.hpp"
 
+#include "protocol/inventory.pb.h"
+#include "protocol/recorder.pb.h"
+
 #include "base/limits.hpp"
 #include "base/text.hpp"
 #include "os/scope.hpp"
@@ -94,6 +97,17 @@ Server::Server(os::Host& host, Gatekeeper& gatekeeper, const os::Address& addres
       upkeep_line_(host.loop, kBehindWithUpkeep, 1, kMostUpkeepWaiting),
       listener_(host.network.listen(address, *this)) {}
 
+namespace {
+
+Gatekeeper::Call kind_of_call(std::string_view name) {
+  static const std::string kReport = Inventory().GetTypeName();
+  static const std::string kQuestion = ListRevocations().GetTypeName();
+  return name == kReport || name == kQuestion ? Gatekeeper::Call::kMayBringTheTime
+                                              : Gatekeeper::Call::kOrdinary;
+}
+
+}  // namespace
+
 void Server::add_upkeep(const std::string& name, Roles roles, Upkeep handle) {
   auto queue = [this, handle = std::move(handle)](const Caller& caller, BytesView body) mutable {
     return queue_upkeep(handle, Bytes(body), caller.gives_up);
@@ -122,7 +136,7 @@ void Server::note_wait(os::Duration waited) {
 }
 
 void Server::admit(const std::string& token, os::Duration waited) {
-  gatekeeper_.identify(token);
+  gatekeeper_.identify(token, Gatekeeper::Call::kMayBringTheTime);
   note_wait(waited);
 }
 
@@ -133,7 +147,7 @@ os::Task<Bytes> Server::answer(std::string token, Bytes request, os::Duration wa
     // Only a server that is behind checks, since the kernel tells the wait to a few milliseconds.
     if (timeout && waited > std::max(*timeout, kLongWait))
       co_return encode_error(Cause::kUnavailable, "the server came to this request too late");
-    Caller caller = gatekeeper_.identify(token);
+    Caller caller = gatekeeper_.identify(token, kind_of_call(name));
     if (timeout) caller.gives_up = loop_.now() + *timeout - waited;
     if (!rate_limit_.admit(caller.token_id, kPeople.has(caller.role) ? kCostForPeople : 1)) {
       fail(Cause::kUnavailable, "the token of '{}' has made too many calls; slow down",

@@ -132,7 +132,8 @@ class Recorder::Service {
       co_await os::sleep(host_.loop, kOpenRetryDelay);
     }
     store_->neighbours.take_over(info_, options_.gateways, options_.seeds);
-    revocations_.emplace(host_, *store_, gatekeeper_, [this] { return directory_->others(); });
+    revocations_.emplace(host_, *store_, gatekeeper_, info_.machine(),
+                         [this] { return directory_->others(); });
     drain_.emplace(store_->ledger, info_);
     calendar_notes_.emplace(host_.loop, *store_, info_);
     shortage_.emplace(host_.loop, store_->changes);
@@ -217,7 +218,8 @@ class Recorder::Service {
     if (!ready()) co_await opened_.wait_for(kOpenPatience);
     if (!ready()) fail(Cause::kUnavailable, "the recorder is checking its disk; try again soon");
     if (protocol::kPeople.has(caller.role)) co_await revocations_->catch_up();
-    gatekeeper_.require_good(caller);  // The call may have come before that.
+    // The call may have come before that.
+    gatekeeper_.require_good(caller, protocol::Gatekeeper::Call::kMayBringTheTime);
     Reply reply = co_await answering;
     if constexpr (requires { reply.recorder(); }) *reply.mutable_recorder() = info_;
     if constexpr (requires { reply.boot(); }) reply.set_boot(boot_ + store_->volume.lost_objects());

@@ -33,10 +33,11 @@ int64_t agreed_lead_ms(const std::map<std::string, int64_t>& by_machine) {
 }  // namespace
 
 Revocations::Revocations(os::Host& host, Store& store, protocol::Gatekeeper& gatekeeper,
-                         Others others)
+                         std::string machine, Others others)
     : host_(host),
       store_(store),
       gatekeeper_(gatekeeper),
+      machine_(std::move(machine)),
       others_(std::move(others)),
       gateway_due_(os::Time::min()),
       catching_up_until_(host.loop.now() + kLongestCatchUp),
@@ -104,6 +105,7 @@ os::Task<> Revocations::ask_others() {
     if (const int64_t unix_ms = finished->outcome->unix_ms(); unix_ms != 0)
       leads_ms[finished->outcome->recorder().machine()] = unix_ms - host_.loop.unix_ms();
   }
+  leads_ms.erase(machine_);  // It may have other recorders, and has one vote.
   if (leads_ms.size() >= kFewestOtherCalendars)
     gatekeeper_.hear_agreed_time(host_.loop.unix_ms() + agreed_lead_ms(leads_ms));
 }

@@ -15,7 +15,8 @@ class Revocations {
   using Others = std::function<std::vector<os::Address>()>;
 
   // `others` gives a few recorders, and must not need a gateway to have named them.
-  Revocations(os::Host& host, Store& store, protocol::Gatekeeper& gatekeeper, Others others);
+  Revocations(os::Host& host, Store& store, protocol::Gatekeeper& gatekeeper, std::string machine,
+              Others others);
 
   // After a start, waits a little for what the others know, since the disk may be new or old.
   os::Task<> catch_up();
@@ -33,6 +34,7 @@ class Revocations {
   os::Host& host_;
   Store& store_;
   protocol::Gatekeeper& gatekeeper_;
+  std::string machine_;
   Others others_;
   os::Time gateway_due_;
   os::Time catching_up_until_;

@@ -24,18 +24,18 @@ def set_calendar(server, offset):
                   "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
 
 
-def new_token(cluster, life):
+def new_token(cluster, life, *flags):
     settings = cluster.folder / "guest.toml"
-    issued = cluster.tickrec("token", "guest", "--dir", cluster.folder, "--expires", life)
+    issued = cluster.tickrec("token", "guest", "--dir", cluster.folder, "--expires", life, *flags)
     settings.write_text(issued.stdout)
     return ["--config", settings]
 
 
-def expired_token(cluster):
+def expired_token(cluster, *flags):
     """Its maker's calendar was an hour behind."""
     right = cluster.env
     set_calendar(cluster, "-1h")
-    token = new_token(cluster, "10min")
+    token = new_token(cluster, "10min", *flags)
     cluster.env = right
     return token
 
@@ -48,6 +48,13 @@ def test_an_expired_token_releases_nothing_through_a_slow_gateway(cluster, slow_
     refusal = cluster.tickrec("release", mark, *expired_token(cluster), code=COULD_NOT_RUN)
     assert "has expired" in refusal.stderr
     cluster.tickrec("rerun", mark)
+
+
+def test_nor_does_a_servers_expired_token_read_through_one(cluster):
+    set_calendar(cluster.gateways[0], "-1d")
+    wait_until_it_has_heard(cluster.start())
+    token = expired_token(cluster, "--role", "server")
+    assert "has expired" in cluster.tickrec("marks", *token, code=COULD_NOT_RUN).stderr
 
 
 def test_calendars_that_were_past_the_servers_token_lock_nobody_out_afterwards(cluster, tmp_path):
@@ -100,6 +107,18 @@ def test_a_slow_recorder_refuses_an_expired_token(cluster):
 def test_a_slow_recorder_that_restarts_with_no_gateway_asks_the_others_for_the_time(cluster):
     slow = cluster.recorders[-1]
     set_calendar(slow, "-1d")
+    token = tomllib.loads(expired_token(cluster.start())[1].read_text())["token"]
+    cluster.gateways[0].kill()
+    slow.kill()
+    slow.start()
+    wait_until(lambda: "has expired" in connect(slow, token).call("Ping")[1], "it has asked", 30)
+
+
+def test_a_slow_machine_has_one_vote_though_it_has_two_recorders(cluster):
+    slow, sibling = cluster.recorders[-1], cluster.add("recorder", machine="recorder-3")
+    cluster.recorders.append(sibling)
+    for recorder in (slow, sibling):
+        set_calendar(recorder, "-1d")
     token = tomllib.loads(expired_token(cluster.start())[1].read_text())["token"]
     cluster.gateways[0].kill()
     slow.kill()
