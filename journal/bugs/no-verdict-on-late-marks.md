@@ -9,8 +9,11 @@ Kind: promise. State: open.
 **Cause.** Only a replay from step 0 gives new state its past, and that is not started unasked for a long session. It
 cannot be had at all once the session's start is evicted.
 
-**Fix.** None. Playing every session unasked would turn a refusal that takes a second into a wait of any length.
-Guessing the past gives wrong answers, as `--afresh` shows. The fixes of wrong verdicts have added to these refusals:
+**Fix.** None. Falling back on step 0 for any session that is kept was built and run. It gave the test below its verdict, and was taken
+out again. All that it gains is the `--from 0` which the refusal already names. It turns a refusal that takes a second into a wait of any
+length, for a batch and a worker too, and ends the exit code 5 that the manual promises scripts: twelve existing tests rest on that. And it
+does nothing once the start is evicted. Then there is no fix: two pasts can lead to one recorded world, and give the new state different
+values. Guessing gives wrong answers, as `--afresh` shows. The fixes of wrong verdicts have added to these refusals:
 see `widened-byte-array` and `new-field-takes-removed-ones-value`.
 
 **Cost.** None.

@@ -78,7 +78,11 @@ rerun::Trial Target::trial(rerun::Recording& recording, const std::string& build
                      .first_step_is_chosen = choice.from.has_value(),
                      .jobs = job_count({}),
                      .player = player(),
-                     .progress = progress_line()};
+                     .progress = progress_line(),
+                     .announce = [](const std::string& sentences) {
+                       Context::progress("");
+                       fmt::print(stderr, "{}\n", sentences);
+                     }};
   if (!build_path.empty()) trial.patched = read_build(build_path);
   if (!check_path.empty()) trial.check = rerun::CheckSource::read(check_path);
   return trial;

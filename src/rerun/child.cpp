@@ -163,6 +163,7 @@ class Child {
       const auto& pages = order.control().pointing_pages();
       hand_over_.emplace(*original_, *patched_, types::TypeNames(moved.begin(), moved.end()),
                          types::HandOver::Pages(pages.begin(), pages.end()));
+      hand_over_->grow_by(order.control().growth());
     } else {
       hand_over_.emplace(*original_, *patched_);
       // Step 0 is handed over only to be compared with the patch's own.

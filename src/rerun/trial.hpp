@@ -27,6 +27,7 @@ struct Trial {
   bool hash_from_scratch = false;
   PlayerOptions player;
   Progress progress;
+  std::function<void(const std::string&)> announce;  // Told why a long wait begins, in sentences.
   std::optional<StageTimes> stage_times;  // If the report is to count time from before the trial.
 };
 

@@ -128,7 +128,11 @@ class TrialRun {
   // The live room's hash of a step that it came out of would hide that the original hangs in it.
   bool ends_in_a_stall() const {
     return recording_.mark() != nullptr && recording_.mark()->origin() != format::MarkInfo::CRASH &&
-           recording_.unfinished_step_after(trial_.steps.last - 1) != nullptr;
+           ends_unfinished();
+  }
+
+  bool ends_unfinished() const {
+    return recording_.unfinished_step_after(trial_.steps.last - 1) != nullptr;
   }
 
   void start() {
@@ -181,6 +185,8 @@ class TrialRun {
     if (report_.doubt) return;
     report_.hand_over_notes = std::move(outcome.notes);
     needs_control_ = outcome.needs_control;
+    if (is_handed_over())
+      growth_ = patched_.replay->world().world().size() - original_.replay->world().world().size();
     guesses_ = std::move(outcome.guesses);
     const auto& pages = patched_.replay->answer().pointing_pages();
     pointing_pages_.assign(pages.begin(), pages.end());
@@ -198,6 +204,15 @@ class TrialRun {
         fmt::format("{} is new, and nothing says what it would hold by step {}.",
                     std::exchange(report_.started_afresh, {}).front(), trial_.steps.first),
         "With --afresh the patch takes over there, and its new state starts as in a new room."};
+  }
+
+  // If the patch cannot play the earlier steps, the key is a difference like any other.
+  void note_gained_key(std::string_view key) {
+    if (report_.doubt || trial_.player.afresh || trial_.first_step_is_chosen ||
+        !can_replay_from_step_0(recording_, trial_.steps.last))
+      return;
+    report_.doubt = {fmt::format("{} may be new to its table, and have been set before step {}.",
+                                 key, trial_.steps.first)};
   }
 
   void end_comparison() {
@@ -293,6 +308,7 @@ class TrialRun {
     types::Differences found = comparison_->compare();
     if (!found.are_alike || !found.values.empty()) note_parting(step);
     note_new_state(found.new_variables);
+    if (found.gained_key) note_gained_key(*found.gained_key);
     if (report_.doubt && step != trial_.steps.first) return;
     if (found.values.empty() && !found.unsettled) return;
     if (found.since_first_step) step = trial_.steps.first;
@@ -324,10 +340,10 @@ class TrialRun {
 
   // The builds are no longer alike in every way, as of `step`.
   void note_parting(Step step) {
-    if (control_ || !comparison_ || !needs_control_) return;
+    if (control_ || !comparison_ || !(needs_control_ || (growth_ > 0 && ends_unfinished()))) return;
     original_.replay->stop_lagging();
     control_.emplace(*original_.replay, std::max(trial_.steps.first, step - 1),
-                     patched_.replay->program(), pointing_pages_, trial_);
+                     patched_.replay->program(), pointing_pages_, growth_, trial_);
   }
 
   // One build has stopped in `step`, and the other may not.
@@ -375,6 +391,7 @@ class TrialRun {
   std::optional<Doubt> doubt_about_files_;
   types::Redefinitions reloaded_;
   bool needs_control_ = false;
+  uint64_t growth_ = 0;  // Of the world, by the hand-over.
   std::set<std::string> guesses_;
   std::vector<uint32_t> pointing_pages_;
   std::optional<ControlFromStep0> control_from_0_;

@@ -137,7 +137,32 @@ def test_a_longer_saved_state_is_noticed_though_a_type_changes(shop):
     assert report["verdict"] == "inconclusive" and "step 80" in report["reason"], report
 
 
-@pytest.mark.xfail(strict=True, reason="blocks behind offsets that swap contents pass for leaks")
+@pytest.mark.parametrize("first, unit, verdict", [
+    (1, "char", "identical"), (2, "char", "inconclusive"),
+    pytest.param(2, "int", "inconclusive", marks=pytest.mark.xfail(
+        strict=True, reason="blocks behind scaled offsets that swap contents pass for leaks"))],
+    ids=["same", "swapped", "scaled"])
+def test_equal_offsets_from_other_places_lead_to_the_same_contents(shop, first, unit, verdict):
+    game = world("Owner* owners[2] = {}; std::vector<char> scratch;", """
+        if (n == 60) scratch.reserve(kGap);
+        if (n != 80) return;
+        owners[0] = make(kFirst);
+        char* volatile gap = new char[kGap];
+        owners[1] = make(3 - kFirst);
+        delete[] gap;""", """
+        constexpr int kFirst = 1, kGap = 1000;
+        struct Owner { int offset, room[39]; };
+        [[gnu::noinline]] Owner* make(int loot) {
+          Owner* owner = new Owner{};
+          int* hidden = new int[40]{loot};
+          asm volatile("" : : "r"(hidden) : "memory");
+          owner->offset = (UNIT*)hidden - (UNIT*)owner;
+          return owner;
+        }""".replace("UNIT", unit), ["vector"])
+    report = shop.try_patch(game, "kFirst = 1, kGap = 1000", f"kFirst = {first}, kGap = 3000")
+    assert report["verdict"] == verdict, report
+
+
 def test_blocks_behind_offsets_that_swap_contents_are_noticed(shop):
     game = world("int unused = 0;", """
         handles[0] = kGap;

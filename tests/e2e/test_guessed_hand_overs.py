@@ -152,18 +152,14 @@ COUNTS = """state = state or {hp = 100, counts = {}, more = {}}
     function on_step(n) if n % 40 == 35 then count(state.counts, "hits") end end"""
 
 
-@pytest.mark.parametrize("call", [
-    'count(state.counts, "streak")',
-    pytest.param('count(state.more, "hits")', marks=pytest.mark.xfail(
-        strict=True, reason="an old key that a helper sets in another table is not seen as new"))])
+@pytest.mark.parametrize("call", ['count(state.counts, "streak")', 'count(state.more, "hits")'])
 def test_a_lua_key_that_a_helper_sets_has_its_past(shop, call):
     game, patch = shop.build_scripts(COUNTS, edited(COUNTS, '"hits")', f'"hits"); {call}'))
     report = shop.json("rerun", shop.play(game, 100, lead=50), "--build", patch, code=None)
     assert report["first_difference"]["step"] == 35
 
 
-@pytest.mark.parametrize("steps", [3000, pytest.param(LATE, marks=pytest.mark.xfail(
-    strict=True, reason="on a late mark, --afresh gives a new field the first minute's value"))])
+@pytest.mark.parametrize("steps", [3000, LATE])
 def test_afresh_does_not_blame_a_patch_for_a_guessed_first_value(shop, steps):
     game = world("std::vector<Enemy> enemies;", """
         if (n == 50) enemies.emplace_back(100);
@@ -173,6 +169,16 @@ def test_afresh_does_not_blame_a_patch_for_a_guessed_first_value(shop, steps):
                             "/* clamp */", "for (Enemy& e : enemies) e.hp = e.most;",
                             flags=["--afresh"], steps=steps)
     assert report["verdict"] in ("identical", "inconclusive"), report
+
+
+def test_afresh_does_not_blame_a_patch_for_a_flag_that_was_false_at_first(shop):
+    game = world("std::vector<Enemy> enemies; int bosses = 0;", """
+        if (n == 50 || n == 2500) enemies.emplace_back(n);
+        if (n == 36090) for (Enemy& e : enemies) bosses += e.hp > 400;""",
+                 "struct Enemy { int hp; Enemy(int full) : hp(full) {} };", ["vector"])
+    report = shop.try_patch(game, "int hp;", "int hp; bool is_boss = hp > 400;", "e.hp > 400",
+                            "e.is_boss", flags=["--afresh"], steps=LATE)
+    assert report["verdict"] == "inconclusive" and "world of its own" in report["reason"], report
 
 
 @pytest.mark.xfail(strict=True, reason="a patch with new state gets no verdict on a late mark")

@@ -41,7 +41,7 @@ class WorldComparer {
         word_comparison_(builds_, worlds),
         walk_(builds_, worlds, ignored_, is_strict),
         lua_(walk_),
-        unreached_(walk_),
+        unreached_(walk_, !ignored_paths.empty()),
         compares_unreached_(!is_strict && std::ranges::count(ignored_paths, kUnreachedPath) == 0) {}
 
   // Without `changes`, every byte counts as changed.
@@ -58,7 +58,10 @@ class WorldComparer {
       if (is_late) unreached_.start_afresh();
       found = judge(is_late ? std::move(written) : find(changes));
       found.since_first_step = is_late;
-      if (was_handed_over_) found.new_variables = lua_.new_keys();
+      if (was_handed_over_) {
+        found.gained_key = lua_.set_key_of_script();
+        found.new_variables = lua_.new_keys();
+      }
       if (compares_unreached_ && found.values.empty() && !found.unsettled) {
         found.unsettled = unreached_.compare(changes);
         if (found.unsettled) found.remedy = Differences::Remedy::kIgnoreUnreached;

@@ -46,6 +46,9 @@ struct Differences {
   // The variables that only a reloaded script has. After compare_copies(), only keys as they are
   // set.
   std::set<std::string> new_variables;
+  // A key that only the patched world's table has, and that a changed function names. It may be new
+  // to that table, or only have come sooner. Only after compare_copies().
+  std::optional<std::string> gained_key;
   // Word for word, with pointers into the libraries read as symbols, now and at every call so far.
   bool are_alike = false;
 };

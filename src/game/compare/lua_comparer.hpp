@@ -26,6 +26,7 @@ class LuaComparer {
   const Redefinitions& redefinitions() const { return redefinitions_; }
   std::set<std::string> new_variables() { return new_.find(); }
   // After a later walk of such a world.
+  std::optional<std::string> set_key_of_script() const { return new_.set_key_of_script(); }
   std::set<std::string> new_keys() { return new_.take_set_keys(); }
   // Just after the first walk: those that none of the original's functions assigns to by name.
   Redefinitions redefined_constants() const;

@@ -9,6 +9,13 @@
 
 namespace tickrec::types {
 
+std::optional<std::string> NewVariables::set_key_of_script() const {
+  for (const std::string& key : set_keys_) {
+    if (possible_keys_[kPatched].contains(key)) return "the Lua key " + printable(key);
+  }
+  return std::nullopt;
+}
+
 std::set<std::string> NewVariables::take_set_keys() {
   std::set<std::string> names;
   for (const std::string& key : std::exchange(set_keys_, {})) {

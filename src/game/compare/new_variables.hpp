@@ -32,6 +32,8 @@ class NewVariables {
   // Code that the patch leaves alone may set a key that the patch only names. That shows once a
   // table has it: the caller notes a key that only the patched world's table has.
   void note_set_key(std::string_view name) { set_keys_.emplace(name); }
+  // After find(): one of them that a function which the patch changes spells out.
+  std::optional<std::string> set_key_of_script() const;
   // After find(): those of them that only the patch spells out, in its script or its own code.
   std::set<std::string> take_set_keys();
 

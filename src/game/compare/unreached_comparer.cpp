@@ -18,6 +18,34 @@ bool are_spaced_alike(const Both<std::vector<Block>>& blocks) {
   });
 }
 
+// Its bits, and which base it is counted from.
+using Offset = std::pair<uint32_t, size_t>;
+
+// The changed numbers of the state that lead to one of `blocks`, which are in order: from where
+// they lie themselves, or from the start of the world, the heap or the root.
+std::multimap<Offset, Block> offsets_to(const std::vector<Block>& blocks, const Walk& walk,
+                                        Side side, const Changes& changes) {
+  std::multimap<Offset, Block> found;
+  const WorldView& world = walk.worlds[side];
+  const ingame::WorldHeader header = world.header();
+  for (const auto& [begin, end] : changes) {
+    const uint64_t last = kWorldAddress + std::min<uint64_t>(end, world.world().size());
+    for (uint64_t at = kWorldAddress + begin - begin % sizeof(int32_t); at < last;
+         at += sizeof(int32_t)) {
+      const auto number = world.read<int32_t>(at);
+      const std::array<uint64_t, 4> bases{at, kWorldAddress, header.heap_begin, header.root};
+      for (size_t base = 0; number != 0 && base < bases.size(); ++base) {
+        const uint64_t target = bases.at(base) + number;
+        const auto block = std::ranges::lower_bound(blocks, target, {}, &Block::payload);
+        if (block != blocks.end() && block->payload == target &&
+            walk.graph.covers(side, at, sizeof number))
+          found.emplace(Offset(number, base), *block);
+      }
+    }
+  }
+  return found;
+}
+
 // Nothing if several values have the byte, as in a pool, or if its type was only inferred.
 std::optional<Run> declared_value_at(const Walk& walk, Side side, uint64_t address) {
   std::optional<Run> found;
@@ -42,8 +70,8 @@ std::string doubt_about(const Block& block, std::string_view what) {
 
 }  // namespace
 
-UnreachedComparer::UnreachedComparer(Walk& walk)
-    : walk_(walk), reachability_(for_both([&](Side side) {
+UnreachedComparer::UnreachedComparer(Walk& walk, bool may_ignore_offsets)
+    : walk_(walk), may_ignore_offsets_(may_ignore_offsets), reachability_(for_both([&](Side side) {
         return Reachability(
             walk.worlds[side],
             [&walk, side](uint64_t address, uint64_t size) {
@@ -73,7 +101,9 @@ std::optional<std::string> UnreachedComparer::compare(const std::optional<Change
   });
   const bool are_of_this_step = std::exchange(has_looked_, true);
   std::optional<std::string> doubt = meet(blocks);
-  if (doubt && !walk_.is_first && excuse_as_leaks(blocks, are_of_this_step)) return std::nullopt;
+  if (doubt && !walk_.is_first &&
+      excuse_as_leaks(blocks, are_of_this_step, is_whole ? everything : *changes))
+    return std::nullopt;
   return doubt;
 }
 
@@ -213,8 +243,11 @@ std::optional<std::string> UnreachedComparer::meet(Blocks blocks) {
 }
 
 // Heaps that have parted put the same leaks in other places, and in another order. An offset to one
-// would differ, so they become lone blocks. Older blocks at one address in both must be alike.
-bool UnreachedComparer::excuse_as_leaks(const Blocks& blocks, bool are_of_this_step) {
+// would differ, unless the user ignores it, so they become lone blocks. Older blocks at one address
+// in both must be alike.
+bool UnreachedComparer::excuse_as_leaks(const Blocks& blocks, bool are_of_this_step,
+                                        const Changes& changes) {
+  if (may_ignore_offsets_) return false;
   Blocks leaks;
   for (const Side side : kSides) {
     for (const Block& block : blocks[side]) {
@@ -226,7 +259,9 @@ bool UnreachedComparer::excuse_as_leaks(const Blocks& blocks, bool are_of_this_s
       }
     }
   }
-  if (leaks[kOriginal].size() != leaks[kPatched].size() || are_spaced_alike(leaks)) return false;
+  if (leaks[kOriginal].size() != leaks[kPatched].size() || are_spaced_alike(leaks) ||
+      has_offset_to_unlike(leaks, changes))
+    return false;
   for (const Side side : kSides) {
     for (const Block& leak : leaks[side]) note_lone(side, leak);
   }
@@ -237,6 +272,17 @@ bool UnreachedComparer::excuse_as_leaks(const Blocks& blocks, bool are_of_this_s
     if (match == unmatched.end()) return false;
     unmatched.erase(match);
     return true;
+  });
+}
+
+// Whether one number that has just been written leads, in the two worlds, to blocks that differ.
+bool UnreachedComparer::has_offset_to_unlike(const Blocks& blocks, const Changes& changes) {
+  const auto offsets =
+      for_both([&](Side side) { return offsets_to(blocks[side], walk_, side, changes); });
+  return std::ranges::any_of(offsets[kOriginal], [&](const auto& ours) {
+    const auto [first, end] = offsets[kPatched].equal_range(ours.first);
+    return std::any_of(
+        first, end, [&](const auto& theirs) { return !are_alike({ours.second, theirs.second}); });
   });
 }
 

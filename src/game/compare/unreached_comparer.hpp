@@ -14,7 +14,8 @@ namespace tickrec::types {
 // written: an offset to it would be a difference in what the walk compares.
 class UnreachedComparer {
  public:
-  explicit UnreachedComparer(Walk& walk);
+  // `may_ignore_offsets` if the walk leaves any value out.
+  UnreachedComparer(Walk& walk, bool may_ignore_offsets);
 
   // After a walk that found the worlds equal. Says why they may differ all the same, as a clause.
   // Without `changes`, every byte counts as changed. They are in order.
@@ -36,7 +37,8 @@ class UnreachedComparer {
   std::optional<std::string> look_again(Side side, const Changes& changes);
   std::optional<std::string> look_again(Side side, const Unreached& known);
   std::optional<std::string> meet(Blocks blocks);
-  bool excuse_as_leaks(const Blocks& blocks, bool are_of_this_step);
+  bool excuse_as_leaks(const Blocks& blocks, bool are_of_this_step, const Changes& changes);
+  bool has_offset_to_unlike(const Blocks& blocks, const Changes& changes);
   void note_lone(Side side, const Block& block);
   bool are_alike(Both<Block> blocks);
   bool lead_to_one_place(Both<uint64_t> pointers);
@@ -44,6 +46,7 @@ class UnreachedComparer {
   BytesView bytes_of(Side side, const Block& block) const;
 
   Walk& walk_;
+  const bool may_ignore_offsets_;
   Both<Reachability> reachability_;
   Both<std::map<uint64_t, Unreached>> known_;  // By their ends.
   bool is_up_to_date_ = false;

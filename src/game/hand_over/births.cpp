@@ -37,6 +37,8 @@ struct Evidence {
   bool has_changed = false;
   // With the first change to its slot. That may be the real birth, unless spare slots are blank.
   bool has_changed_with_slot = false;
+  bool has_ever_changed = false;
+  bool is_declared = false;  // Of the root, or of a described struct.
 };
 
 bool has_own_fields(const Match& match) {
@@ -93,6 +95,8 @@ class Births::Watcher {
     for (const auto& [key, evidence] : evidence_) {
       if (evidence.steps_with_births == 0) continue;
       FirstValue& value = values[key] = evidence.value;
+      value.may_vary =
+          !evidence.is_declared && !(is_zeroes(value.bytes) && evidence.has_ever_changed);
       if (value.unknown.empty() && evidence.has_changed && !evidence.has_stayed)
         value.unknown = "the patch changes it from a value's very first step";
       if (value.unknown.empty() && evidence.has_changed_with_slot && !value.has_unused_zeros)
@@ -173,6 +177,7 @@ class Births::Watcher {
       const std::optional<Bytes> copy = portable_copy(*world_, type, at);
       if (is_born) return note_birth(evidence, copy);
       const bool is_same = copy == evidence.value.bytes;
+      if (!is_same) evidence.has_ever_changed = true;
       if (step_ == life.born + 1) (is_same ? evidence.has_stayed : evidence.has_changed) = true;
       if (is_slot && life.is_young && !is_same) evidence.has_changed_with_slot = true;
     });
@@ -213,6 +218,7 @@ class Births::Watcher {
     for (const Field& field : is_new ? match.original().fields : kNoFields) {
       if (!match.is_new(field, kOurs)) continue;
       Evidence& evidence = evidence_[key_of_field(match.original(), field)];
+      evidence.is_declared = &match.original() == root_ || match.original().construct != 0;
       known->second.emplace_back(&field, &evidence);
     }
     return known->second;

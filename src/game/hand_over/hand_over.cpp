@@ -179,11 +179,17 @@ class HandOver::Plan {
   std::optional<Pages> pages_to_search;
   Pages pointing_pages;
   bool trusts_untyped = false;
+  uint64_t least_growth = 0;
   std::set<std::string> wanted_first_values;
 
  private:
-  // Constants are left out, since the patch's constructors make those of a changed type anew.
   uint64_t spare_bytes(BytesView bytes) {
+    const uint64_t granted = constructor_bytes({builds_.program(kOriginal), bytes});
+    return std::max(bytes_to_migrate(bytes), least_growth - std::min(least_growth, granted));
+  }
+
+  // Constants are left out, since the patch's constructors make those of a changed type anew.
+  uint64_t bytes_to_migrate(BytesView bytes) {
     if (builds_.changes().empty()) return 0;
     if (measured_.data() == bytes.data() && measured_.size() == bytes.size()) return spare_bytes_;
     std::set<const elf::Symbol*> constants;
@@ -247,6 +253,8 @@ HandOver::HandOver(const Program& original, const Program& displaced, TypeNames 
 HandOver::~HandOver() = default;
 
 void HandOver::trust_untyped_memory() { plan_->trusts_untyped = true; }
+
+void HandOver::grow_by(uint64_t bytes) { plan_->least_growth = bytes; }
 
 const HandOver::Pages& HandOver::pointing_pages() const { return plan_->pointing_pages; }
 

@@ -44,6 +44,10 @@ class HandOver {
   // no known type is then no reason to refuse.
   void trust_untyped_memory();
 
+  // For a control: its world is to grow by at least so much, as the patch's did. More room can hide
+  // a leak, or a read past the world's end.
+  void grow_by(uint64_t bytes);
+
   // The size of the patched world, which is larger than the original. Throws kRefused.
   uint64_t world_bytes(BytesView original_world) const;
   // Afterwards, the keys of that world's new fields that no description gives a default.

@@ -215,6 +215,7 @@ void Migration::rebuild(const Move& move, const Destination& destination) const 
   const Region& region = *move.region;
   const Match& match = *region.match;
   const Bytes values(at(region.address), region.count * region.stride());
+  if (holder_kind(region) == Kind::kVector) rebuild_spare_elements(move, destination);
   if (move.has_new_block) {
     std::copy_n(at(move.from), region.address - move.from, at(move.to));
     std::copy_n(at(round_up(region.end(), 8)), trailer_bytes(region),
@@ -229,6 +230,25 @@ void Migration::rebuild(const Move& move, const Destination& destination) const 
   // The end of a block that a plain pointer leads to was never used, if it is zeros.
   const uint64_t used = (values.find_last_not_of('\0') + region.stride()) / region.stride();
   convert_slots(match, values.data(), move.to_first, used, destination);
+}
+
+// They are no state, but a stale index reads them, and that bug must outlive the hand-over.
+void Migration::rebuild_spare_elements(const Move& move, const Destination& destination) {
+  const Region& region = *move.region;
+  const Match& match = *region.match;
+  if (match.has_new_fields && !is_trivial(match.patched())) return;  // Those would allocate.
+  for (uint64_t index = region.count; index < region.capacity; ++index) {
+    const BytesView old(at(region.address + index * region.stride()), region.stride());
+    if (is_zeroes(old)) continue;
+    const Bytes value(old);
+    const uint64_t to = move.to_first + index * match.size(kPatched);
+    std::fill_n(at(to), match.size(kPatched), '\0');
+    try {
+      convert_values(match, value.data(), to, 1, Defaults::kZeros, destination);
+    } catch (const Error& error) {
+      if (error.cause() != Cause::kRefused) throw;  // What has been destroyed need make no sense.
+    }
+  }
 }
 
 void Migration::rebuild_saved_state(const Region& region, const Destination& destination) const {

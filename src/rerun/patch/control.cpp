@@ -30,7 +30,8 @@ std::optional<Doubt> doubt_of(const std::optional<Departure>& departure) {
 }  // namespace
 
 ControlRun::ControlRun(const Replay& original, Step start, const types::Program& patched,
-                       std::span<const uint32_t> pointing_pages, const Trial& trial)
+                       std::span<const uint32_t> pointing_pages, uint64_t growth,
+                       const Trial& trial)
     : session_(original.session()),
       trial_(trial),
       start_(original.snapshot(start)),
@@ -43,6 +44,7 @@ ControlRun::ControlRun(const Replay& original, Step start, const types::Program&
   for (const std::string& name : types::moved_structs(original.program(), patched)) {
     options_.control->add_moved_types(name);
   }
+  options_.control->set_growth(growth);
   for (const uint32_t page : pointing_pages) options_.control->add_pointing_pages(page);
   const std::vector<bool>& written = original.player().world().written_pages();
   for (uint32_t page = 0; page < written.size(); ++page) {
@@ -59,6 +61,12 @@ std::optional<Doubt> ControlRun::doubt_about(const Report& report, Step last) {
   parted_.reset();
   std::optional<Departure> departure = try_with(elf::displace(elf::File(start_.library)), last);
   if (!departure && parted && is_like_the_patch(parted->fields, report)) departure = parted;
+  if (departure && departure->only_the_original_stops) {
+    return Doubt{fmt::format(
+        "the failure depends on how the world's memory lies, which a hand-over changes. With no "
+        "patch, but handed over in the same way, the original {}.",
+        departure->what)};
+  }
   return doubt_of(departure);
 }
 

@@ -17,9 +17,10 @@ namespace tickrec::rerun {
 class ControlRun {
  public:
   // `start` is the last step at which the two builds had equal worlds, word for word.
-  // `pointing_pages` are those in which the patch's hand-over found the library's addresses.
+  // `pointing_pages` are those in which the patch's hand-over found the library's addresses, and
+  // `growth` the bytes that it added to the world.
   ControlRun(const Replay& original, Step start, const types::Program& patched,
-             std::span<const uint32_t> pointing_pages, const Trial& trial);
+             std::span<const uint32_t> pointing_pages, uint64_t growth, const Trial& trial);
 
   // Plays as far as `last`, unless it has already.
   std::optional<Doubt> doubt_about(const Report& report, Step last);

@@ -61,7 +61,9 @@ std::optional<Departure> next_departure(Replay& original, Replay& other, SideByS
     if (!original.advance_like(theirs ? nullptr : &other)) {
       const std::optional<Stop> ours = advance(original);
       if (ours && theirs) break;
-      if (ours) return Departure{fmt::format("finishes step {}", ours->step)};
+      if (ours)
+        return Departure{.what = fmt::format("finishes step {}", ours->step),
+                         .only_the_original_stops = true};
       if (theirs)
         return Departure{.what = theirs->how, .may_be_timing = is_as_slow(original, *theirs)};
     }

@@ -11,6 +11,7 @@ struct Departure {
   std::vector<types::Difference> fields;
   bool is_unsettled = false;
   bool may_be_timing = false;  // It hung in a step that took the original nearly as long.
+  bool only_the_original_stops = false;
 };
 
 // Asked before each step. If it says no, the builds count as having agreed to the end.

@@ -29,6 +29,24 @@ Bytes joins_of_those_present(const std::deque<StepRecord>& steps) {
   return joins;
 }
 
+// From step 0, if that is kept. A long one is fetched as it is played.
+std::optional<LogCursor> whole_log(Recording& recording, const Trial& trial, Step last,
+                                   bool may_be_long) {
+  if (can_replay_from_step_0(recording, last)) {
+    auto steps = read_first_steps(recording, last);
+    return steps ? std::optional(LogCursor(*std::move(steps))) : std::nullopt;
+  }
+  if (!may_be_long || !recording.reaches({Step(0), last})) return std::nullopt;
+  if (trial.announce) {
+    trial.announce(
+        fmt::format("Playing the session from step 0, to test the values that new fields were "
+                    "given. With --from {} "
+                    "they are tested in a room's first minute instead.",
+                    trial.steps.first));
+  }
+  return LogCursor(recording, recording.plan({Step(0), last}));
+}
+
 // A new room has not saved all that an old one does.
 std::optional<Doubt> doubt_about_untested(const std::set<std::string>& guesses,
                                           const std::set<std::string>& tested) {
@@ -91,18 +109,24 @@ std::optional<Doubt> rehearse_hand_over(Recording& recording, const Snapshot& ha
                                         const Trial& trial, const std::set<std::string>& guesses,
                                         std::optional<Step> departs) {
   const format::SessionInfo session = recording.session();
-  std::optional<std::deque<StepRecord>> all_steps;
-  if (departs && !trial.first_step_is_chosen && can_replay_from_step_0(recording, *departs))
-    all_steps = read_first_steps(recording, *departs);
-  const bool plays_all = all_steps.has_value();
-  const std::deque<StepRecord> steps =
-      plays_all ? *std::move(all_steps) : steps_to_rehearse(recording, trial.steps.last);
+  const bool has_guessed_values = std::ranges::any_of(
+      handed_over.first_values, [](const auto& first) { return first.second.may_vary; });
+  std::optional<LogCursor> log;
+  if (departs && !trial.first_step_is_chosen)
+    log = whole_log(recording, trial, *departs, has_guessed_values);
+  const bool plays_all = log.has_value();
+  Step end = departs.value_or(Step(0));
+  if (!plays_all) {
+    std::deque<StepRecord> steps = steps_to_rehearse(recording, trial.steps.last);
+    end = steps.back().step;
+    log.emplace(std::move(steps));
+  }
   const ReplayOptions options = options_for(trial);
   const auto open_room = [&](Step last) {
-    NewRoom room{session.seed(), handed_over.library, LogCursor(steps), handed_over.program};
+    NewRoom room{session.seed(), handed_over.library, *log, handed_over.program};
     return std::make_unique<Replay>(session, std::move(room), last, options, &*trial.patched);
   };
-  const std::unique_ptr<Replay> whole = open_room(steps.back().step);
+  const std::unique_ptr<Replay> whole = open_room(end);
   Step reached(0);
   const std::optional<Departure> own =
       first_departure(*whole, *trial.patched, trial.ignored_paths, [&](Step step) {
