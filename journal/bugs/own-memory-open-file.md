@@ -7,8 +7,8 @@ Kind: re-run. State: partly fixed.
 
 **Cause.** Such an engine's open files are not in its world.
 
-**Fix.** The room logs which files it holds as each step starts. A re-run gives one back when the engine opens it, and counts that as no change. An engine that then reads a header again, which the room read long before, still diverges: those bytes are in no step of the mark. To keep them would mean logging every header in every step, and was not tried.
+**Fix.** The room logs which files it holds as each step starts. A re-run gives one back when the engine opens it, and counts that as no change. An engine that then read a header again still diverged, as those bytes were in no step of the mark. So each step now also logs, as the file has them by then, the runs that the engine read in the step that opened it, up to 32 KiB a file. Beyond that it still diverges. A restore may be of any step, so all of them would have to be read and logged in every step, and megabytes take over 2 ms. Nor can a room refuse: it cannot know whether a restored engine would read them again, and one that does not re-runs today.
 
-**Cost.** A reading in each step for each open file of such an engine. Marks that were saved before are not cured.
+**Cost.** In each step, for each open file of such an engine, a reading and up to 32 KiB that are read and logged again. Marks that were saved before are not cured.
 
-**Test.** `tests/e2e/test_file_calls.py::test_an_engine_that_owns_its_memory_may_keep_files_open`, seen to fail without the fix. Its `header` case is expected to fail.
+**Test.** `tests/e2e/test_file_calls.py::test_an_engine_that_owns_its_memory_may_keep_files_open`, seen to fail without the fix. Its `header` case was expected to fail before, and its `whole` case is now.

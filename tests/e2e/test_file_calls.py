@@ -76,9 +76,7 @@ def test_a_shared_mapping_is_never_behind_the_games_writes(desk):
     play(desk, "shared")
 
 
-@pytest.mark.xfail(strict=True, reason="a writable shared mapping of a file is refused")
-def test_a_file_may_be_written_through_a_mapping(desk):
-    desk.env["TICKREC_ALLOW_IMPORTS"] = "msync"
+def test_a_locked_file_may_be_written_through_a_mapping(desk):
     play(desk, "write_through")
 
 
@@ -96,8 +94,8 @@ def test_constructors_act_on_the_disk_once(desk):
     expect_no_difference(desk, room, game("opener"), "--from", 0)
 
 
-@pytest.mark.parametrize("habit", ["", pytest.param("header", marks=pytest.mark.xfail(
-    strict=True, reason="a restored engine reads what the room read in an earlier step"))])
+@pytest.mark.parametrize("habit", ["", "header", pytest.param("whole", marks=pytest.mark.xfail(
+    strict=True, reason="a restored engine reads over 30 kB that the room read long before"))])
 def test_an_engine_that_owns_its_memory_may_keep_files_open(desk, habit):
     expect_exact_rerun(desk, desk.record(habit, game("hermit")))
 

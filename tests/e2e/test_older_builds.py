@@ -65,3 +65,8 @@ def test_an_older_patch_is_blamed_for_what_it_changes(shop, older):
     game = build(shop, edited(DIARIST, "(cycles_spent);", "(cycles_spent), ++sum;"))
     report = shop.json("rerun", shop.record("profiler", game).file, "--build", older, code=None)
     assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 150)
+
+
+def test_a_newer_patch_takes_an_older_builds_world_over(shop, older, newer):
+    report = shop.json("rerun", shop.record("profiler", older).file, "--build", newer)
+    assert (report["verdict"], report["from_step_0"]) == ("identical", None)

@@ -129,12 +129,21 @@ void share_a_mapping() {
   EXPECT(map(kPage, MAP_SHARED, open("a/save", O_RDONLY))[0] == 'a');
 }
 
-// As SQLite's write-ahead log does.
+// Without a lock, nothing would say when another process may look.
 void write_through_a_mapping() {
-  void* const pages = mmap(nullptr, kPage, PROT_WRITE, MAP_SHARED, open("pack", O_RDWR), 0);
-  EXPECT(pages != MAP_FAILED);
-  *static_cast<char*>(pages) = 'n';
-  EXPECT(msync(pages, kPage, MS_SYNC) == 0 && content_of("pack")[0] == 'n');
+  const int file = open("pack", O_RDWR);
+  const auto share = [&] { return mmap(nullptr, 3 * kPage, PROT_WRITE, MAP_SHARED, file, 0); };
+  EXPECT(share() == MAP_FAILED && errno == ENODEV && lockf(file, F_LOCK, 0) == 0);
+  auto* const pages = static_cast<char*>(share());
+  EXPECT(pages != MAP_FAILED && share() == MAP_FAILED);
+  pages[0] = pages[2] = pages[2 * kPage] = 'n';  // The last is past the file's end.
+  EXPECT(msync(pages, kPage, MS_SYNC) == 0 && content_of("pack").starts_with("nTnT"));
+  EXPECT(pwrite(file, "w", 1, 1) == 1 && pages[1] == 'w' && close(file) == 0);
+  pages[3] = 'c';
+  EXPECT(content_of("pack").starts_with("nwncT"));
+  pages[kPage] = 'u';
+  EXPECT(munmap(pages, 3 * kPage) == 0 && fs::file_size("pack") == 2 * kPage);
+  EXPECT(content_of("pack")[kPage] == 'u');
 }
 
 const std::set<std::string> kLetters{"alpha.json", "bo.json", "charlie-long.json", "d", "echo"};

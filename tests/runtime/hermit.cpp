@@ -8,8 +8,8 @@ namespace hermit {
 
 struct Engine {
   Engine() = default;
-  Engine(uint64_t, std::string_view config) : state{0, config == "header"} {
-    std::ofstream("level.pak") << std::string(1000, 'L');
+  Engine(uint64_t, std::string_view config) : state{0, config == "header", config == "whole"} {
+    std::ofstream("level.pak") << std::string(100'000, 'L');
     other = std::fopen("level.pak", "r+");  // So that a restored one has other slots.
   }
 
@@ -17,12 +17,20 @@ struct Engine {
     if (log == nullptr) log = std::fopen("game.log", "a");
     if (level == nullptr) {
       level = std::fopen("level.pak", "r");
-      if (state.checks_header) EXPECT(std::getc(level) == 'L');
+      if (state.checks_header) check_ends();
+      while (state.reads_all && std::getc(level) != EOF) continue;
     }
     std::fprintf(log, "step %lu\n", number);
     state.sum += std::ftell(log);
     if (number % 7 == 0 && std::fseek(level, static_cast<int64_t>(number), SEEK_SET) == 0)
       state.sum += std::getc(level);
+  }
+
+  void check_ends() const {
+    char header[5000] = {};
+    EXPECT(std::getc(level) == 'L' && std::fread(header, sizeof header, 1, level) == 1);
+    EXPECT(header[sizeof header - 1] == 'L' && std::fseek(level, -1, SEEK_END) == 0);
+    EXPECT(std::getc(level) == 'L' && std::getc(level) == EOF);
   }
 
   void save() const { tickrec::save(state); }
@@ -33,7 +41,7 @@ struct Engine {
   }
 
   struct Saved {
-    uint64_t sum, checks_header;
+    uint64_t sum, checks_header, reads_all;
   } state{};
   FILE *level = nullptr, *log = nullptr, *other = nullptr;
 };

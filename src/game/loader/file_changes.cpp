@@ -132,6 +132,11 @@ bool FileChanges::has_listing_departed(std::string_view folder) const {
 }
 
 uint64_t FileChanges::version_of(std::string_view path) const {
+  constexpr uint64_t kApart = 1 << 16;  // A file's making and its slot add less.
+  return own_version_of(path) + kApart * others_turns_;
+}
+
+uint64_t FileChanges::own_version_of(std::string_view path) const {
   if (changes_.empty()) return 0;
   uint64_t version = version_of_links();
   if (is_relative(path)) version += version_by_name(kWorkingFolder);
@@ -180,7 +185,7 @@ void FileChanges::forget_step() {
   changes_.clear();
   links_.clear();
   named_paths_.clear();
-  history_ = 0;
+  history_ = others_turns_ = 0;
 }
 
 void FileChanges::note_departures(const Digests& ours, const Digests& live) {

@@ -30,12 +30,17 @@ class FileChanges {
   // Every relative path may then lead to another file.
   void note_working_folder(std::string_view path);
 
+  // Another process may have changed any file, so each has a new version for the rest of the step.
+  void note_others_turn() { ++others_turns_; }
+
   // For this step. It comes before anything else that names the path.
   void note_link(std::string_view path);
   bool is_link(std::string_view path) const;
 
   bool is_empty() const { return changes_.empty(); }
   // Of what this step has done so far to each part of the path. 0 if that is nothing.
+  uint64_t own_version_of(std::string_view path) const;
+  // The same, and of others' turns.
   uint64_t version_of(std::string_view path) const;
   // Whether, in an earlier step, it did other things to a part of the path than the live room.
   bool has_departed(std::string_view path) const;
@@ -75,6 +80,7 @@ class FileChanges {
   std::set<std::string, std::less<>> links_;
   std::set<std::string, std::less<>> named_paths_;  // Since the last other change.
   uint64_t history_ = 0;
+  uint64_t others_turns_ = 0;
   uint64_t step_ = 0;
   std::map<uint16_t, uint64_t> first_changes_;  // By a short hash of the name, to bound its size.
 };

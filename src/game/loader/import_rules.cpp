@@ -69,6 +69,7 @@ struct WrappedLately {
 };
 constexpr std::array kWrappedLately{
     WrappedLately{"tickrec_prepare_streams", "uselocale fma?(f) @(str|wcs)ftime f?(re)open?(64)"},
+    WrappedLately{"tickrec_shared_pages", "msync"},
     WrappedLately{"tickrec_ask_loader", "m@(map?(64)|unmap|remap|protect|advise)"},
     WrappedLately{
         "tickrec_open_files",

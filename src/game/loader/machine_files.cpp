@@ -83,6 +83,13 @@ void MachineFiles::write(const char* path, const Handle& file, uint64_t offset, 
   if ((file.flags & (O_APPEND | O_ACCMODE)) == (O_APPEND | O_RDWR)) lseek(fd, 0, SEEK_END);
 }
 
+void MachineFiles::overwrite(const char* path, const Handle& file, uint64_t offset,
+                             BytesView bytes) {
+  struct stat found{};
+  if (fstat(descriptor(path, file), &found) == 0 && offset < static_cast<uint64_t>(found.st_size))
+    write(path, file, offset, bytes.substr(0, found.st_size - offset));
+}
+
 void MachineFiles::copy(const ingame::CopySource& source, const char* path, const Handle& file,
                         uint64_t offset, uint64_t size) {
   constexpr uint64_t kPartBytes = 64 << 10;  // It stays in the processor's cache.
@@ -151,6 +158,11 @@ MachineFiles::Result MachineFiles::read(const char* path, const Handle& file, ui
     }
     return static_cast<ssize_t>(done);
   });
+}
+
+MachineFiles::Result MachineFiles::read_open(const Handle& file, uint64_t offset, uint64_t size) {
+  const Opened& opened = opened_.at(file.slot);
+  return read(std::string(opened.path).c_str(), {file.slot, opened.flags}, offset, size);
 }
 
 MachineFiles::Result MachineFiles::read_device(const char* path, const Handle* file,

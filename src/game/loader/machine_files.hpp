@@ -23,6 +23,8 @@ class MachineFiles {
   void duplicate(const char* path, const Handle& file, int32_t original_slot);
   void close(const Handle& file) { opened_.at(file.slot) = {}; }
   void write(const char* path, const Handle& file, uint64_t offset, BytesView bytes);
+  // Leaves out what lies past the file's end.
+  void overwrite(const char* path, const Handle& file, uint64_t offset, BytesView bytes);
   void copy(const ingame::CopySource& source, const char* path, const Handle& file, uint64_t offset,
             uint64_t size);
   void resize(const char* path, const Handle& file, uint64_t size);
@@ -37,6 +39,7 @@ class MachineFiles {
   // The bytes are the LockedRange that fcntl() gives back.
   Result lock_range(const char* path, const Handle& file, int command, ingame::LockedRange range);
   Result read(const char* path, const Handle& file, uint64_t offset, uint64_t size);
+  Result read_open(const Handle& file, uint64_t offset, uint64_t size);
   // With no file, it gives random bytes.
   Result read_device(const char* path, const Handle* file, uint64_t size);
   // As Request::kList has it, in the order of the names.

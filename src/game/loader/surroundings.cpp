@@ -69,7 +69,7 @@ bool may_change(ReadingKind kind, uint64_t number) {
   using enum ReadingKind;
   if (kind == kFact) return names_a_file(Request::kFact, number);
   return kind != kBytes && kind != kDevice && kind != kLock && kind != kSetMask &&
-         kind != kSetVariable;
+         kind != kSetVariable && kind != kShared;
 }
 
 std::string describe(ReadingKind kind, std::string_view path, bool was_changed) {
@@ -126,6 +126,14 @@ void Surroundings::log_held_files() {
     log({ReadingKind::kHeld, file.path, static_cast<uint64_t>(file.flags),
          static_cast<uint64_t>(slot), 0,
          is_read ? machine_->status_of_open(handle).bytes : Bytes()});
+    for (const auto& [offset, size] : file.first_reads) {
+      log({ReadingKind::kHeldBytes,
+           {},
+           offset,
+           static_cast<uint64_t>(slot),
+           0,
+           machine_->read_open(handle, offset, size).bytes});
+    }
   }
 }
 
@@ -199,6 +207,7 @@ void Surroundings::add_usual_answers(const char* path) {
 
 void Surroundings::end_step() {
   settle_runs();
+  if (held_files_) held_files_->end_step();
   const FileChanges::Digests changes = changes_->take();
   if (is_live_) {
     for (const auto& [name, digest] : changes)
@@ -318,7 +327,7 @@ const Surroundings::Answer& Surroundings::find(const Question& question, const a
                                     : found->second;
   if (!is_live_ && otherwise == IfUnrecorded::kSucceed) return success;
   if (!is_live_) {
-    unrecorded_ = describe(kind, path, has_departed || changes_->version_of(path) != 0);
+    unrecorded_ = describe(kind, path, has_departed || changes_->own_version_of(path) != 0);
     return unrecorded;
   }
   if (otherwise == IfUnrecorded::kStop) log_if_read_back(question);
@@ -463,17 +472,31 @@ int64_t Surroundings::move_cursor(const char* path, const FileHandle& file, uint
   return run.error;
 }
 
+// A restored engine has opened the file again, and reads what it read when it first did.
+bool Surroundings::move_to_held_bytes(const char* path, const FileHandle& file, uint64_t offset) {
+  const auto bytes = held_files_ ? held_files_->bytes_from(file, offset) : std::nullopt;
+  if (!bytes || changes_->own_version_of(path) != 0 || changes_->has_departed(path) ||
+      (unknown_files_ && unknown_files_->spoiler_of(ReadingKind::kBytes)))
+    return false;
+  unrecorded_.reset();
+  cursor_ = {file.slot, offset, offset, *bytes};
+  return true;
+}
+
 int64_t Surroundings::read(const char* path, const FileHandle& file, uint64_t offset, void* to,
                            uint64_t size, bool stops_at_newline) {
   if (cursor_.slot != file.slot || cursor_.next_offset != offset ||
       offset >= cursor_.run_offset + cursor_.run.size()) {
-    if (const int64_t error = move_cursor(path, file, offset, size); error < 0) return error;
+    const int64_t error = move_cursor(path, file, offset, size);
+    if (error < 0 && !(error == ingame::kUnrecorded && move_to_held_bytes(path, file, offset)))
+      return error;
   }
   BytesView rest = from(cursor_.run, offset - cursor_.run_offset).substr(0, size);
   if (const size_t newline = stops_at_newline ? rest.find('\n') : rest.npos; newline != rest.npos)
     rest = rest.substr(0, newline + 1);
   const int64_t count = give(rest, to, size);
   cursor_.next_offset += count;
+  if (held_files_ && is_live_) held_files_->note_read(file, offset, count);
 
   UnsettledRun* const run = cursor_.unsettled;
   if (run == nullptr) return count;
@@ -484,6 +507,23 @@ int64_t Surroundings::read(const char* path, const FileHandle& file, uint64_t of
     find(end, [] { return MachineFiles::Result(); }, IfUnrecorded::kStop);
   }
   return count;
+}
+
+// What other processes do goes by the order of the looks, and is logged only if they have done
+// anything. What the game does itself goes by its version, as any read does.
+int64_t Surroundings::read_shared(const char* path, const FileHandle& file, uint64_t number,
+                                  void* page, uint64_t size) {
+  note_newer_feature();
+  const bool follows_own_change = number % 2 != 0;
+  const uint64_t looks = progress_.shared_looks[{path, number}]++;
+  const Question question{ReadingKind::kShared, path,
+                          looks + (follows_own_change ? version_of(path, &file) : 0), number};
+  Bytes now = acts() ? machine_->read(path, file, number - number % 2, size).bytes : Bytes();
+  if (BytesView(static_cast<char*>(page), size).starts_with(now)) now.clear();
+  if (now.empty() && !follows_own_change && !answers_.contains(question)) return 0;
+  const Answer& answer =
+      find(question, [&] { return MachineFiles::Result{0, now}; }, IfUnrecorded::kStop);
+  return answer.error < 0 ? answer.error : give(answer.bytes, page, size);
 }
 
 // They go by their order in the step, and by their size.
@@ -551,7 +591,7 @@ int64_t Surroundings::status(const char* path, const FileHandle* file, uint64_t 
   if (!is_live_ && !answers_.contains(question)) {
     if (is_of_append) question.number = 0;  // As an older build asked.
     const auto held = held_files_ && file != nullptr ? held_files_->status_of(*file) : std::nullopt;
-    if (held && !answers_.contains(question) && changes_->version_of(path) == 0)
+    if (held && !answers_.contains(question) && changes_->own_version_of(path) == 0)
       return std::min<int64_t>(give(*held, to, size), 0);
   }
   const auto ask = [&] {
@@ -616,6 +656,13 @@ int64_t Surroundings::lock(Request request, const char* path, const FileHandle& 
   changes_->note_write(kLocks, std::nullopt, fmt::format("{} {} {};", details, file.slot, path));
   const Answer& answer = look_up(ReadingKind::kLock, kLocks, 0, act);
   if (range != nullptr) give(answer.bytes, range, sizeof *range);
+  // What the step read before may be stale now. An older room went on giving that.
+  const Question asks_again{ReadingKind::kLock, kLocks, 0, 1};
+  if (acts() && !answers_.contains(asks_again)) {
+    note_newer_feature();
+    keep({asks_again.kind, asks_again.path, asks_again.number});
+  }
+  if (answers_.contains(asks_again)) changes_->note_others_turn();
   return answer.error;
 }
 
@@ -797,9 +844,13 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
       return read_device(path, file, data, size);
     case Request::kList:
       return list(path, *file, number, data, size);
-    case Request::kWrite: {
+    case Request::kReadShared:
+      return read_shared(path, *file, number, data, size);
+    case Request::kWrite:
+    case Request::kWriteShared: {
       const BytesView bytes(static_cast<const char*>(data), size);
-      if (acts()) machine_->write(path, *file, number, bytes);
+      if (acts() && request == Request::kWrite) machine_->write(path, *file, number, bytes);
+      if (acts() && request != Request::kWrite) machine_->overwrite(path, *file, number, bytes);
       changes_->note_write(path, place_in(*file, number), bytes);
       return 0;
     }

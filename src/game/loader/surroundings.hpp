@@ -28,7 +28,8 @@ class Unrecorded : public Error {
 
 // The clock, files and random bytes, as a game finds them. In a live room they are the machine's,
 // and each answer is logged before the game has it. In a re-run the log is all there is. Within one
-// step, or one set-up, the same question has the same answer until the game changes it.
+// step, or one set-up, the same question has the same answer until the game changes it or
+// uses a lock.
 //
 // Until it is told otherwise, it is the machine's files with no clock and no log.
 class Surroundings {
@@ -119,6 +120,7 @@ class Surroundings {
     std::set<std::string, std::less<>> seen_paths;
     std::map<std::string, uint64_t> device_reads;
     std::map<std::string, uint64_t> syncs;
+    std::map<std::pair<std::string, uint64_t>, uint64_t> shared_looks;
     uint64_t masks_set = 0;
     std::map<int, Listing> listings;          // By slot.
     std::map<int, uint64_t> opened_versions;  // The same, of those that this step opened.
@@ -142,6 +144,9 @@ class Surroundings {
                uint64_t size, bool stops_at_newline);
   // Gives a negative errno if it fails.
   int64_t move_cursor(const char* path, const ingame::FileHandle& file, uint64_t offset,
+                      uint64_t size);
+  bool move_to_held_bytes(const char* path, const ingame::FileHandle& file, uint64_t offset);
+  int64_t read_shared(const char* path, const ingame::FileHandle& file, uint64_t number, void* page,
                       uint64_t size);
   UnsettledRun* unsettled_run(const Question& question);
   void settle_runs();

@@ -9,13 +9,14 @@
 #include <cstring>
 #include <new>
 
-#include "game/runtime/open_files.hpp"
+#include "game/runtime/shared_pages.hpp"
 
 REAL(mmap);
 REAL(munmap);
 REAL(mprotect);
 REAL(madvise);
 REAL(mremap);
+REAL(msync);
 
 namespace tickrec::ingame {
 
@@ -89,6 +90,7 @@ void* map_arena(uint64_t bytes) {
 // many bytes those were.
 uint64_t reset_pages(char* begin, uint64_t bytes, bool is_mapped) {
   take_turn();
+  unshare_pages(begin, begin + bytes);
   forget_file_pages(begin, begin + bytes);
   uint64_t found = 0;
   for (Arena** link = &world_header().arenas; Arena* const arena = *link;) {
@@ -135,19 +137,24 @@ void* __wrap_mmap(void* address, size_t size, int access, int flags, int fd, off
   if ((flags & MAP_FIXED_NOREPLACE) != 0) return refuse(EEXIST);
   const bool is_of_file = (flags & MAP_ANONYMOUS) == 0;
   if (is_of_file && file_of(fd) == nullptr) return refuse(EBADF);
-  // A file is copied as it is now, so writes could neither reach it nor come from it. Whoever may
-  // write a file, or locks it, expects them. A database then reads the file instead.
-  if (is_of_file && (flags & MAP_SHARED) != 0 &&
-      ((access & PROT_WRITE) != 0 || file_of(fd)->can_write() || file_of(fd)->has_locked)) {
-    return refuse(ENODEV);
-  }
   const uint64_t bytes = whole_pages(size);
+  const OpenFile* const shared = is_of_file && (flags & MAP_SHARED) != 0 ? file_of(fd) : nullptr;
+  const bool writes_file = shared != nullptr && (access & PROT_WRITE) != 0;
+  if (writes_file && or_errno(check_sharing(*shared, offset, bytes)) < 0) return MAP_FAILED;
+  // Any other is copied as it is now, so writes could not come from the file. Whoever may write a
+  // file, or locks it, expects them. A database then reads the file instead.
+  if (shared != nullptr && !writes_file && (shared->can_write() || shared->has_locked))
+    return refuse(ENODEV);
   void* const pages = (flags & MAP_FIXED) != 0 ? map_again(address, bytes) : map_arena(bytes);
   if (pages == MAP_FAILED || !is_of_file) return pages;
-  note_file_pages(static_cast<char*>(pages), static_cast<char*>(pages) + bytes);
-  if (pread(fd, pages, bytes, offset) >= 0) return pages;
-  reset_pages(static_cast<char*>(pages), bytes, false);
-  return refuse(EACCES);
+  auto* const begin = static_cast<char*>(pages);
+  note_file_pages(begin, begin + bytes);
+  const int64_t result = pread(fd, pages, bytes, offset) < 0 ? -EACCES
+                         : writes_file ? share_pages(*shared, offset, begin, bytes)
+                                       : 0;
+  if (result == 0) return pages;
+  reset_pages(begin, bytes, false);
+  return refuse(static_cast<int>(-result));
 }
 ALIAS(mmap64, mmap);
 
@@ -183,6 +190,14 @@ void* __wrap_mremap(void* address, size_t size, size_t new_size, int flags, ...)
   std::memcpy(moved, old, bytes);
   reset_pages(old, bytes, false);
   return moved;
+}
+
+int __wrap_msync(void* address, size_t size, int flags) {
+  if (!is_in_world(address)) return __real_msync(address, size, flags);
+  if (!is_page(address)) return to_int(-EINVAL);
+  if (!process.may_change_world) return 0;
+  const auto* const begin = static_cast<const char*>(address);
+  return to_int(sync_shared_pages(begin, begin + size, (flags & MS_SYNC) != 0));
 }
 
 int __wrap_mprotect(void* address, size_t size, int access) {

@@ -10,6 +10,7 @@
 #include "game/runtime/console.hpp"
 #include "game/runtime/open_files.hpp"
 #include "game/runtime/process.hpp"
+#include "game/runtime/shared_pages.hpp"
 #include "game/runtime/thread_locals.hpp"
 
 extern "C" {
@@ -206,6 +207,7 @@ void carry_out(Exchange& call) {
     case Call::kResume:
       return resume();
     case Call::kStep:
+      read_shared_pages();
       game.step(state(), call.step, call.actions, call.action_count);
       return save();
     case Call::kDraw:
@@ -270,6 +272,7 @@ extern "C" void tickrec_carry_out_call() {
   }
   leave_open_scopes();
   if (process.is_playing) {
+    if (process.may_change_world) write_shared_pages();
     detach_streams();
     put_state_in_world();
   }

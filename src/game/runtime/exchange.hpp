@@ -65,6 +65,10 @@ enum class Request : uint32_t {
   kRepeat,        // `number` is 1 as the constructors start a second time, and 0 as they end.
   kBeginResults,  // These two are in instructions.hpp.
   kReportResults,
+  // Replaces the page in `data` if the file has other bytes at the offset `number`, and gives their
+  // count. 1 is added to `number` if the game itself may have changed them.
+  kReadShared,
+  kWriteShared,  // As kWrite, but it never makes the file longer.
 };
 
 // What else a game can ask about its machine. The values are stored, so they never change.

@@ -8,6 +8,8 @@
 #include <bit>
 #include <cstring>
 
+#include "game/runtime/shared_pages.hpp"
+
 // Its name tells a comparison that it is no state of the game's: a longer log is no difference.
 extern "C" {
 IN_WORLD(files) tickrec::ingame::OpenFile tickrec_open_files[tickrec::ingame::FileHandle::kCount];
@@ -155,6 +157,7 @@ void update_duplicates(const OpenFile& file) {
 
 void close_file(OpenFile& file) {
   if (!process.may_change_world) return;
+  keep_shared_pages_of(file);
   for_each_duplicate(file, [&](OpenFile& other) { other.duplicates &= ~bit_of(file); });
   ask_about(Request::kClose, file, file.has_locked ? 1 : 0);
   std::memset(&file, 0, sizeof file);
@@ -280,7 +283,15 @@ int64_t ask_about(Request request, const char* path, uint64_t number, const char
 int64_t ask_about(Request request, const OpenFile& file, uint64_t number, void* data,
                   uint64_t size) {
   if (!process.may_change_world) return -EACCES;
-  return ask_loader(request, file.path, number, data, size, &file.handle);
+  // To close a file may drop its locks.
+  const bool locks = request == Request::kLock || request == Request::kLockRange ||
+                     (request == Request::kClose && file.has_locked);
+  write_shared_pages(locks || request == Request::kCopy ? nullptr : file.path);
+  const int64_t answer = ask_loader(request, file.path, number, data, size, &file.handle);
+  if (locks) read_shared_pages();
+  if (request == Request::kWrite || request == Request::kCopy || request == Request::kResize)
+    read_shared_pages(file.path);
+  return answer;
 }
 
 }  // namespace tickrec::ingame
