@@ -355,5 +355,36 @@ TEST_F(Changes, AWideningIsAnsweredOnlyOnceAGatewayWhoseNewsIsLateHasIt) {
   EXPECT_EQ(ask(about<DescribeMark>(mark))->holds_size(), 2);
 }
 
+TEST_F(Changes, OfTwoEditsThatWaitForStalledHoldersAtMostOneWins) {
+  for (os::Duration stall = 1500ms; stall < 4s; stall += 100ms) {
+    const std::string mark = settled_mark();
+    for (const char* name : {"a", "b", "c"}) running.at(name).pause();
+    const os::Timer wake = user.host().loop.after(stall, [this] {
+      for (const char* name : {"a", "b", "c"}) running.at(name).resume();
+    });
+    os::Group<std::string, EditMark::Reply> calls(user.host().loop);
+    for (const auto& [gateway, owner] : {std::pair("east:1", "ana"), {"west:1", "bo"}}) {
+      EditMark edit = setting(mark, "owner", owner);
+      (*edit.mutable_was())["owner"] = "";
+      calls.add(owner, call(user.host(), gateway, edit, 10s));
+    }
+    int winners = 0;
+    while (auto finished = user.run(calls.next())) winners += finished->outcome ? 1 : 0;
+    EXPECT_LE(winners, 1) << stall / 1ms;
+    universe.run_for(kGrace);
+  }
+}
+
+TEST_F(Changes, AFreshDescriptionHasAnEditThatAnotherGatewayHasJustMade) {
+  for (int i = 0; i < 60; ++i) start_recorder(fmt::format("more-{}", i));
+  universe.run_for(kGrace);
+  auto question = about<DescribeMark>(settled_mark());
+  question.set_fresh(true);
+  for (int edits = 1; edits <= 10; ++edits) {
+    ASSERT_TRUE(ask(setting(question.mark(), "ticket", "LF-1"), "east"));
+    EXPECT_EQ(ask(question)->edits_size(), edits);
+  }
+}
+
 }  // namespace
 }  // namespace tickrec::gateway

@@ -142,6 +142,9 @@ os::Task<> Editor::store_edit(std::string by, MarkRef mark, const EditMark& requ
          "'tickrec status'",
          mark->id);
   }
+  if (reports.holders_heard(*mark) > 0 && !locks_.is_claimed(mark->id))
+    fail(Cause::kUnavailable, "nothing was changed: the holders of mark {} were slow; try again",
+         mark->id);
   require_one_side(reports, *mark, request);
   if (mark->facts.size() + request.facts().size() > kFactsOnMark) {
     fail(Cause::kInvalid, "a mark takes up to {} edits", kFactsOnMark);

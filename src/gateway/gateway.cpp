@@ -1,5 +1,6 @@
 #include "gateway/gateway.hpp"
 
+#include "gateway/fresh_reports.hpp"
 #include "gateway/revocation_quorum.hpp"
 #include "gateway/search.hpp"
 #include "gateway/summaries.hpp"
@@ -171,6 +172,8 @@ os::Task<Bytes> Gateway::ask_serialised(Caller caller, SearchMarks request) {
 os::Task<DescribeMark::Reply> Gateway::ask(Caller caller, DescribeMark request) {
   co_await admit(caller, kReaders, "read marks");
   const MarkRef mark = co_await locator_.find_mark(request.mark());
+  FreshReports reports(host_, index_);
+  if (request.fresh()) co_await reports.ask_about(mark);
   co_return describe(*mark);
 }
 

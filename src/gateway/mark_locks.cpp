@@ -23,7 +23,7 @@ os::Task<> end_claim(os::Host& host, os::Address holder, ClaimMarks claim) {
 class MarkLocks::Lock {
  public:
   Lock(MarkLocks& locks, const std::vector<MarkRef>& marks) : locks_(locks), marks_(marks) {
-    for (const MarkRef& mark : marks_) locks_.locked_.insert(mark->id);
+    for (const MarkRef& mark : marks_) locks_.locked_.emplace(mark->id, false);
   }
   Lock(const Lock&) = delete;
   ~Lock() {
@@ -57,7 +57,7 @@ class MarkLocks::Claims {
       locks_.endings_.spawn(end_claim(locks_.host_, holder, std::move(claim)));
   }
 
-  // A holder that does not answer, or is too old to know the call, is passed over.
+  // A holder that does not answer is passed over. One that is too old to know the call grants it.
   os::Task<bool> take() {
     os::Host& host = locks_.host_;
     os::Group<os::Address, ClaimMarks::Reply> calls(host.loop);
@@ -65,9 +65,11 @@ class MarkLocks::Claims {
       calls.add(holder, protocol::call(host, holder, claim, kFreshReportTime));
     os::Time deadline = os::kNever;
     while (auto finished = co_await calls.next(deadline)) {
-      if (!finished->outcome) continue;
-      if (!finished->outcome->granted()) co_return false;
-      deadline = std::min(deadline, host.loop.now() + kPatience);
+      if (!finished->outcome && finished->outcome.error().cause() != Cause::kInvalid) continue;
+      if (finished->outcome && !finished->outcome->granted()) co_return false;
+      for (const Bytes& mark : by_holder_.at(finished->key).marks())
+        locks_.locked_.at(MarkId(mark)) = true;
+      if (finished->outcome) deadline = std::min(deadline, host.loop.now() + kPatience);
     }
     co_return true;
   }

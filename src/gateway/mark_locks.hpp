@@ -1,6 +1,6 @@
 #pragma once
 
-#include <set>
+#include <map>
 #include <vector>
 
 #include "gateway/mark.hpp"
@@ -18,13 +18,16 @@ class MarkLocks {
   // Runs `change` once no other change of these marks is running. `request` is the same wherever
   // one request is repeated. Throws kUnavailable if the wait is long.
   os::Task<> run_alone(std::vector<MarkRef> marks, uint64_t request, os::Task<> change);
+  // For that change: whether a holder has granted its claim. If not, and a holder answers now,
+  // another gateway may be changing the mark too.
+  bool is_claimed(const MarkId& mark) const { return locked_.at(mark); }
 
  private:
   class Lock;
   class Claims;
 
   os::Host& host_;
-  std::set<MarkId> locked_;
+  std::map<MarkId, bool> locked_;  // And whether it is claimed.
   os::Signal unlocked_;
   os::Scope endings_;
 };

@@ -93,9 +93,11 @@ os::Task<> Releaser::release_if_matching(std::string by, std::vector<MarkRef> ma
   std::vector<MarkRef> chosen;
   for (const MarkRef& mark : marks) {
     const bool is_repeat = mark->release() != nullptr;
+    const bool may_be_changing = reports.holders_heard(*mark) > 0 && !locks_.is_claimed(mark->id);
     if (!is_repeat && !matches(*mark)) {
       reply.add_changed(mark->id.bytes());
-    } else if (!is_repeat && !is_sure_match(*mark, filter, reports, index_.copies())) {
+    } else if (!is_repeat &&
+               (may_be_changing || !is_sure_match(*mark, filter, reports, index_.copies()))) {
       reply.add_unconfirmed(mark->id.bytes());
     } else {
       reply.add_released(mark->id.bytes());

@@ -78,6 +78,11 @@ class Planner {
   // Pressing is whatever a drain would wait for.
   enum class Need : uint8_t { kPressing, kAny };
 
+  static Kind kind_of(const KnownHold& hold) {
+    if (hold.purpose == format::Hold::WINDOW) return Kind::kCopyWindows;
+    return hold.is_window() ? Kind::kCopyWidenings : Kind::kCopyFollowUps;
+  }
+
   RepairOrder new_order(Kind kind, const Recorder* actor, const Recorder* target,
                         size_t copies_left) const {
     return {{actor, target, mark_.batch()}, kind, static_cast<unsigned>(copies_left)};
@@ -146,18 +151,18 @@ class Planner {
     // A copy that would only add a third zone comes last.
     const Goal least = goal_.in_two_zones();
     std::ranges::sort(wanting, {}, [&](const KnownHold* hold) {
-      return std::tuple(least.met_by(hold->standing()), !hold->is_window(),
-                        hold->spread().machines(), hold->id);
+      return std::tuple(least.met_by(hold->standing()), kind_of(*hold), hold->spread().machines(),
+                        hold->id);
     });
     for (const KnownHold* first : wanting) {
       const Recorder* source = source_for(*first);
       const Recorder* target = source != nullptr ? target_for(*first) : nullptr;
       if (target == nullptr) continue;
-      const Kind kind = first->is_window() ? Kind::kCopyWindows : Kind::kCopyFollowUps;
+      const Kind kind = kind_of(*first);
       RepairOrder order = new_order(kind, source, target, first->spread().machines());
       for (const KnownHold* hold : wanting) {
         const Copy* copy = hold->copy_on(*source);
-        if (hold->is_window() != first->is_window()) continue;
+        if (kind_of(*hold) != kind) continue;
         const bool helps = hold == first || goal_.helped_by(target->info, hold->standing());
         if (copy == nullptr || !copy->readable() || !helps) continue;
         order.holds.push_back(hold->id);

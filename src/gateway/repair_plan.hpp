@@ -13,7 +13,14 @@ namespace tickrec::gateway {
 // Its pointers are valid until the next wait.
 struct RepairOrder : Burden {
   // The most urgent first. What was acknowledged is small beside the holds that followed it.
-  enum class Kind : uint8_t { kCopyRecords, kCopyWindows, kCopyFollowUps, kDropSpares, kMoveHolds };
+  enum class Kind : uint8_t {
+    kCopyRecords,
+    kCopyWindows,
+    kCopyWidenings,
+    kCopyFollowUps,
+    kDropSpares,
+    kMoveHolds
+  };
 
   Kind kind;
   unsigned copies_left = 0;  // Within a kind, fewest first.

@@ -110,6 +110,31 @@ TEST_F(RepairerTest, EditsThatNobodyHasRoomForDoNotKeepTheirMarkShort) {
   EXPECT_EQ(holders_of(mark).size(), 3);
 }
 
+TEST_F(RepairerTest, AWideningThatFitsNowhereKeepsNoOtherHoldShort) {
+  for (const char* name : {"d", "e", "f"}) start_recorder(name, "", 1'000'000);
+  universe.run_for(kSettle);
+  std::vector<std::string> marks;
+  for (int i = 0; i < 8; ++i) {
+    const Keep window = keep_of_new_mark();
+    marks.push_back(to_hex(window.hold().mark().id()));
+    for (const char* holder : {"a", "b", "c"}) ASSERT_TRUE(ask(window, holder));
+    for (const size_t bytes : {1000, 900'000}) {
+      Keep widening = keep_of_new_mark(bytes);
+      widening.mutable_hold()->set_purpose(format::Hold::WIDENED);
+      *widening.mutable_hold()->mutable_mark() = window.hold().mark();
+      *widening.mutable_hold()->mutable_session() = window.hold().session();
+      for (const char* holder : {"a", "b", "c"}) ASSERT_TRUE(ask(widening, holder));
+    }
+  }
+  running.erase("a");
+  universe.run_for(1min);
+  for (const std::string& mark : marks) {
+    const auto described = *ask(about<protocol::DescribeMark>(mark));
+    for (const auto& hold : described.holds())
+      EXPECT_EQ(hold.holders_size(), hold.bytes() < 900'000 ? 3 : 2);
+  }
+}
+
 TEST_F(RepairerTest, NewGatewaysLeaveAHoldThatIsStillBeingMadeToItsMaker) {
   const Keep keep = keep_of_new_mark();
   for (const char* holder : {"a", "b"}) ASSERT_TRUE(ask(keep, holder));

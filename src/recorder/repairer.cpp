@@ -110,9 +110,15 @@ Repairer::Repairer(os::Host& host, Store& store, const protocol::RecorderInfo& s
 }
 
 os::Task<protocol::CopyHolds::Reply> Repairer::copy_holds(protocol::CopyHolds order) {
+  std::optional<Error> no_room;  // For one hold. The next may be smaller.
   for (const HoldId& id : to_ids<HoldId>(order.holds())) {
-    co_await holds_turnstile_.pass(copy_hold(id, order.to().address(), order.up_to_percent()));
+    os::Task<> copying = copy_hold(id, order.to().address(), order.up_to_percent());
+    const os::Outcome<> copied = co_await os::attempt(holds_turnstile_.pass(std::move(copying)));
+    if (copied) continue;
+    if (copied.error().cause() != Cause::kDiskFull) throw Error(copied.error());
+    no_room = copied.error();
   }
+  if (no_room) throw Error(*no_room);
   co_return protocol::CopyHolds::Reply();
 }
 

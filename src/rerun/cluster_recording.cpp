@@ -60,6 +60,7 @@ void ClusterRecording::locate_mark(const std::string& mark) {
 std::vector<format::Fact> ClusterRecording::facts() const {
   protocol::DescribeMark request;
   request.set_mark(to_hex(mark()->id()));
+  request.set_fresh(true);
   const auto reply = cluster_.real.run(cluster_.gateways.call(request));
   return {reply.edits().begin(), reply.edits().end()};
 }
