@@ -1,5 +1,5 @@
-# A press was refused as "share full" while the shares were under 80% full in all
-Kind: promise. State: fixed.
+# A press is refused as "share full" while the shares are under 80% full in all
+Kind: promise. State: partly fixed.
 
 **Found by** a model, in an audit.
 
@@ -7,8 +7,10 @@ Kind: promise. State: fixed.
 
 **Cause.** A mark needs room on three machines. Balancing made that only from shares over 90% full, so a mark that was larger than what the others had left was refused for good.
 
-**Fix.** A recorder reports the size that it has refused, and counts as crowded. The gateway answers whether it can move enough away. If so the press waits, as it does for repair, and if not it is refused at once. A fixed wait was rejected, since it would delay every true refusal and make `mark` say "try again". Where no moves can make room, as with three machines, a full zone or no gateway, the press is still refused, and `status` warns of such shares.
+**Fix.** A recorder reports the largest window that it was asked for in the last hour, and is relieved as soon as another would not fit. A press that is larger than any before is still refused once.
 
-**Cost.** Such a press takes seconds, and at most about 20. A recorder's first refusal in 10 s waits for one report, at most 0.2 s.
+A first version saved that press too: the gateway said whether it could make room, and the press waited. But marks share bytes, so the gateway can only estimate what a move frees. In one simulated studio of 120, a press with no fault waited 14 s and was then refused, where the rule is a second. That version was taken out.
 
-**Test.** `src/gateway/making_room_test.cpp`, and `tests/e2e/test_repair_limits.py::test_a_large_mark_is_saved_while_most_of_the_shares_are_empty`, which failed before.
+**Cost.** Marks move sooner where one is over a twentieth of a share.
+
+**Test.** `src/gateway/making_room_test.cpp`, and `tests/e2e/test_repair_limits.py::test_a_large_mark_is_saved_while_most_of_the_shares_are_empty`, which failed before. Expected to fail: `MakingRoom.DISABLED_SavesTheFirstPressThatIsLargerThanAnyBefore`.

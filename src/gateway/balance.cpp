@@ -10,7 +10,6 @@ namespace {
 
 constexpr size_t kRecordersInRound = 10;
 constexpr size_t kRecordersForEachWithRoom = 5;
-constexpr unsigned kWindowsPercent = 95;  // Recorders keep up to the rest for shortcuts.
 
 double percent_of_share(const Recorder& recorder, unsigned percent) {
   return static_cast<double>(recorder.usage.share_bytes()) * percent / 100;
@@ -55,15 +54,16 @@ class Balancer {
   Moves moves;
 
   // Marks share bytes, so what one frees is taken to be its part of all that the recorder holds.
-  // Returns whether the mark that it has refused would then fit.
+  // Returns whether its largest window would then fit again.
   bool relieve(const Recorder& crowded) {
     std::vector<const Mark*> marks = marks_on(crowded);
     double unshared_bytes = 0;
     for (const Mark* mark : marks) unshared_bytes += bytes_of(*mark);
     const double weight = crowded.usage.held_bytes() / std::max(unshared_bytes, 1.0);
-    const double wanted_bytes = crowded.usage.wanted_bytes();
-    const double goal_bytes = std::min(percent_of_share(crowded, kRoomyPercent),
-                                       percent_of_share(crowded, kCrowdedPercent) - wanted_bytes);
+    const double wanted_bytes = crowded.usage.largest_window_bytes();
+    const double goal_bytes = crowded.nearly_full()
+                                  ? percent_of_share(crowded, kRoomyPercent)
+                                  : percent_of_share(crowded, kCrowdedPercent) - wanted_bytes;
     double excess_bytes = crowded.usage.held_bytes() - goal_bytes;
 
     std::erase_if(marks, [&](const Mark* mark) {
@@ -115,9 +115,12 @@ class Balancer {
       candidates.push_back(roomy_[(mark.batch() + i) % roomy_.size()]);
     const auto found = std::ranges::find_if(candidates, [&](const Recorder* to) {
       // A copy that crowded its new recorder would only be moved on again, or back.
-      const double after_bytes =
-          to->usage.held_bytes() + to->usage.wanted_bytes() + arriving_bytes_[to] + bytes_of(mark);
+      const double after_bytes = to->usage.held_bytes() + arriving_bytes_[to] + bytes_of(mark);
+      const uint64_t wanted_bytes = from.nearly_full() ? 0
+                                                       : std::max(from.usage.largest_window_bytes(),
+                                                                  to->usage.largest_window_bytes());
       return after_bytes <= percent_of_share(*to, kCrowdedPercent) &&
+             after_bytes + wanted_bytes <= percent_of_share(*to, kWindowsPercent) &&
              order_for(index_, mark, {from.id, to->id});
     });
     return found == candidates.end() ? nullptr : *found;
@@ -145,16 +148,10 @@ Moves plan_moves(const Index& index, os::Time now, size_t round) {
   Balancer balancer(index, now);
   for (size_t i = 0; i < std::min(crowded.size(), kRecordersInRound); ++i) {
     const Recorder& recorder = *crowded[(first + i) % crowded.size()];
-    const bool is_nearly_full = 100 * recorder.share_used() > kCrowdedPercent;
-    if (is_nearly_full || can_make_room(index, recorder, now)) balancer.relieve(recorder);
+    // Marks are moved for one large window only if that makes it fit.
+    if (recorder.nearly_full() || Balancer(balancer).relieve(recorder)) balancer.relieve(recorder);
   }
   return std::move(balancer.moves);
-}
-
-// Marks that were just copied are taken as they will be by the next round.
-bool can_make_room(const Index& index, const Recorder& recorder, os::Time now) {
-  return needs_balancing(index) && std::ranges::any_of(index.fleet().ring(), &Recorder::roomy) &&
-         Balancer(index, now + kSettle).relieve(recorder);
 }
 
 std::optional<RepairOrder> order_for(const Index& index, const Mark& mark, const Move& move) {

@@ -19,9 +19,6 @@ using Moves = std::map<MarkId, Move>;
 // moves that are under way. Each `round` turns to other recorders.
 Moves plan_moves(const Index& index, os::Time now, size_t round);
 
-// Whether such moves would let the recorder take the mark that it has refused.
-bool can_make_room(const Index& index, const Recorder& recorder, os::Time now);
-
 // Nothing, if the move is no longer of use.
 std::optional<RepairOrder> order_for(const Index& index, const Mark& mark, const Move& move);
 

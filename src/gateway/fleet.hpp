@@ -22,6 +22,7 @@ enum class Presence : uint8_t {
 // Marks may be moved from shares that are fuller than the first to those emptier than the second.
 constexpr unsigned kCrowdedPercent = 90;
 constexpr unsigned kRoomyPercent = 80;
+constexpr unsigned kWindowsPercent = 95;  // Recorders keep up to the rest for shortcuts.
 
 // A session whose log is growing on a recorder.
 struct Stream {
@@ -79,8 +80,12 @@ struct Recorder {
   bool usable() const { return up() && !draining && usage.trouble().empty(); }
   // From 0, and past 1 if repair has exceeded the share.
   double share_used() const;
-  // It is, or would be with the mark that it has just refused.
-  bool crowded() const { return 100 * share_used() > kCrowdedPercent || usage.wanted_bytes() > 0; }
+  bool nearly_full() const { return 100 * share_used() > kCrowdedPercent; }
+  // Or it has no room for another mark like the largest that it has lately been asked for.
+  bool crowded() const {
+    return nearly_full() || 100 * (usage.held_bytes() + usage.largest_window_bytes()) >
+                                kWindowsPercent * usage.share_bytes();
+  }
   bool roomy() const { return 100 * share_used() < kRoomyPercent; }
 };
 

@@ -85,8 +85,6 @@ Inventory::Reply Gateway::hear(const Inventory& inventory) {
   gatekeeper_.hear_agreed_time(reply.agreed_unix_ms());
   reply.set_gateway_boot(peers_.boot());
   if (server_.is_behind()) reply.set_news_gap_ms(kGapWhenBehind * reply.news_gap_ms());
-  reply.set_wanted_bytes(inventory.usage().wanted_bytes());
-  reply.set_making_room(repairer_.is_making_room_on(RecorderId(inventory.recorder().id())));
   old_releases_.qualify(reply);
   peers_.name_gateways(reply);
   return reply;

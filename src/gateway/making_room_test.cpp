@@ -15,6 +15,12 @@ struct MakingRoom : SmallCluster {
     for (int i = 0; i < 2 * megabytes; ++i) saved.push_back(save_mark(holders, 500'000));
     universe.run_for(kGrace);
   }
+  void fill_four_machines_to(int megabytes) {
+    const std::array names{"a", "b", "c", "d"};
+    for (int i = 0; 3 * i < 8 * megabytes; ++i)
+      saved.push_back(save_mark({names[i % 4], names[(i + 1) % 4], names[(i + 2) % 4]}, 500'000));
+    universe.run_for(kGrace);
+  }
   // As an uplink does, it tries until there is an answer.
   Answer press(int megabytes) {
     protocol::Keep keep = keep_of_new_mark();
@@ -26,13 +32,17 @@ struct MakingRoom : SmallCluster {
     }
     protocol::ObjectSender sender(user.host(), std::bind_front(read, std::cref(contents)));
     protocol::Gateways gateways(user.host(), {"west:1"});
-    const protocol::HoldOrder order{.hold = keep.hold(),
-                                    .more = protocol::placed_by(gateways, keep.hold().session())};
+    protocol::HoldOrder order{.hold = keep.hold(),
+                              .more = protocol::placed_by(gateways, keep.hold().session())};
+    const Bytes secret = protocol::give_fresh_id(order.hold, user.host().random);
     const os::Time start = user.host().loop.now();
     Answer answer = Answer::kUnreachable;
     while (answer == Answer::kUnreachable && user.host().loop.now() < start + 1min)
       answer = user.run(protocol::make_hold(sender, order)).answer;
     took = user.host().loop.now() - start;
+    std::vector<os::Address> all{"a:1", "b:1", "c:1", "d:1", "e:1", "f:1"};
+    if (answer != Answer::kHeld)
+      user.run(protocol::withdraw_hold(user.host(), order.hold, secret, all));
     return answer;
   }
   static os::Task<std::vector<Bytes>> read(const std::map<ObjectId, Bytes>& contents,
@@ -46,15 +56,31 @@ struct MakingRoom : SmallCluster {
   os::Duration took{};
 };
 
-TEST_F(MakingRoom, MovesMarksForAPressThatFitsOnOnlyTwoMachines) {
-  fill({"a", "b", "c"}, 2);
-  fill({"a", "b", "d"}, 2);
-  fill({"a", "c", "d"}, 3);
-  fill({"b", "c", "d"}, 3);
+TEST_F(MakingRoom, KeepsRoomOnThreeMachinesForMarksOfTheSizeThatComes) {
+  fill_four_machines_to(4);
+  saved.push_back(save_mark({"a", "b", "c"}, 3'000'000));
+  saved.push_back(save_mark({"d", "e", "f"}, 3'000'000));
+  universe.run_for(kGrace);
   EXPECT_EQ(press(3), Answer::kHeld);
-  EXPECT_LT(took, 15s);
+  EXPECT_LT(took, 1s);
   universe.run_for(1min);
   for (const std::string& mark : saved) EXPECT_EQ(holders_of(mark).size(), 3U);
+  const uint64_t orders = ask(protocol::GetStatus())->repair().done();
+  universe.run_for(5min);
+  EXPECT_EQ(ask(protocol::GetStatus())->repair().done(), orders);
+}
+
+TEST_F(MakingRoom, LetsAPressThatWasLargerThanAnyBeforeSucceedWhenItIsRepeated) {
+  fill_four_machines_to(7);
+  press(3);
+  EXPECT_LT(took, 1s);
+  universe.run_for(kGrace);
+  EXPECT_EQ(press(3), Answer::kHeld);
+}
+
+TEST_F(MakingRoom, DISABLED_SavesTheFirstPressThatIsLargerThanAnyBefore) {
+  fill_four_machines_to(7);
+  EXPECT_EQ(press(3), Answer::kHeld);
 }
 
 TEST_F(MakingRoom, RefusesAtOnceIfNothingCanMove) {

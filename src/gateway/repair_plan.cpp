@@ -193,10 +193,11 @@ class Planner {
       if (copy.stands()) candidates.push_back(copy.recorder);
     }
     std::ranges::sort(candidates, {}, [&](const Recorder* recorder) {
-      // Room for a refused mark is made on one recorder at a time, in the balancer's order.
-      const size_t urgency =
-          recorder->usage.wanted_bytes() > 0 ? SIZE_MAX - index_.fleet().position(recorder->id) : 0;
-      return std::tuple(recorder->crowded(), urgency, !recorder->roomy(),
+      // Room for a large window is made on one recorder at a time, in the balancer's order.
+      const size_t urgency = recorder->crowded() && !recorder->nearly_full()
+                                 ? SIZE_MAX - index_.fleet().position(recorder->id)
+                                 : 0;
+      return std::tuple(recorder->nearly_full(), urgency, !recorder->roomy(),
                         std::hash<RecorderId>()(recorder->id) ^ mark_.batch());
     });
     std::vector<const Recorder*> keepers;
@@ -225,7 +226,8 @@ class Planner {
         if (kept.zones() < goal_.machines && !kept.has_zone(spare->info)) continue;  // Rule 14.
         // Without the pause, a gateway that cannot hear a holder would replace it for ever.
         const bool is_relief =
-            spare->crowded() && !std::ranges::all_of(keepers, &Recorder::crowded);
+            (spare->crowded() && !std::ranges::all_of(keepers, &Recorder::crowded)) ||
+            (spare->nearly_full() && !std::ranges::all_of(keepers, &Recorder::nearly_full));
         const os::Duration pause = is_relief ? kReliefPause : kGrace;
         if (!spare->draining && !has_come(hold.last_copied + pause)) continue;
         if (!order) {

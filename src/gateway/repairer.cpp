@@ -43,18 +43,8 @@ os::Task<> Repairer::run() {
 
 void Repairer::balance() {
   next_balancing_ = host_.loop.now() + kSettle;
-  can_make_room_.clear();
   moves_ = plan_moves(index_, host_.loop.now(), balancings_++);
   for (const auto& [mark, move] : moves_) review(mark);
-}
-
-bool Repairer::is_making_room_on(const RecorderId& id) {
-  const Recorder& recorder = *index_.fleet().find(id);
-  const uint64_t wanted_bytes = recorder.usage.wanted_bytes();
-  if (wanted_bytes == 0 || !readiness_.trusts_view()) return false;
-  const auto [answer, is_new] = can_make_room_.try_emplace({id, wanted_bytes});
-  if (is_new) answer->second = can_make_room(index_, recorder, host_.loop.now());
-  return answer->second;
 }
 
 void Repairer::review_at(const MarkId& mark, os::Time time) {

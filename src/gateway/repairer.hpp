@@ -17,8 +17,6 @@ class Repairer {
   Repairer(os::Host& host, const Index& index, const Readiness& readiness);
 
   void review(const MarkId& mark) { review_at(mark, host_.loop.now()); }
-  // For the mark that the recorder has refused, if any.
-  bool is_making_room_on(const RecorderId& id);
   HistoryRepairer& history() { return history_; }
   protocol::GetStatus::Repair progress() const;
 
@@ -61,8 +59,6 @@ class Repairer {
   std::set<MarkId> running_;
   std::unordered_map<MarkId, Retry> retries_;
   Moves moves_;  // Each is tried once.
-  // Since the last balancing, by recorder and the bytes that it wanted.
-  std::map<std::pair<RecorderId, uint64_t>, bool> can_make_room_;
 
   uint64_t lot_factor_;  // Random and odd.
   size_t zones_ = 0;

@@ -21,7 +21,6 @@
 #include "recorder/requests.hpp"
 #include "recorder/revocations.hpp"
 #include "recorder/scrubber.hpp"
-#include "recorder/shortage.hpp"
 
 namespace tickrec::recorder {
 namespace {
@@ -92,7 +91,6 @@ class Recorder::Service {
     if (!ready()) return {};
     protocol::Usage usage = describe_usage(*store_);
     usage.set_unix_ms(host_.loop.unix_ms());
-    usage.set_wanted_bytes(shortage_->wanted_bytes());
     auto& counters = *usage.mutable_counters();
     counters["received_bytes"] = received_bytes_;
     counters["served_bytes"] = served_bytes_;
@@ -136,13 +134,11 @@ class Recorder::Service {
                          [this] { return directory_->others(); });
     drain_.emplace(store_->ledger, info_);
     calendar_notes_.emplace(host_.loop, *store_, info_);
-    shortage_.emplace(host_.loop, store_->changes);
     reporters_.emplace(
         host_, *store_, [this] { return blank_inventory(); },
         [this](const protocol::Inventory::Reply& reply) {
           if (reply.has_drain()) drain_->review();
           revocations_->hear_from_gateway(reply);
-          shortage_->hear_from_gateway(reply);
           gatewayless_repair_->hear_from_gateway(reply);
           duplicate_id_check_.start(reply.namesake());
         });
@@ -260,9 +256,6 @@ class Recorder::Service {
     check(caller, request);
     receive(request);
     if (!request.repair()) co_await calendar_notes_->check(request.hold());
-    const HoldId id(request.hold().id());
-    const bool deserves_room = format::is_window(request.hold().purpose()) && !request.repair() &&
-                               request.up_to_percent() == 0;
     const SessionId session(request.hold().session().id());
     const bool borrow = request.borrow();
     const bool gives_way = request.hold().purpose() >= format::Hold::SHORTCUT && is_bulky(request);
@@ -273,18 +266,10 @@ class Recorder::Service {
     require_open();  // A drain that began meanwhile may have been called safe without this copy.
     if (const std::set<std::string> zones = directory_->zones(); zones.size() > 1)
       reply.mutable_zones()->Add(zones.begin(), zones.end());
-    co_await say_if_settling(id, deserves_room, reply);
+    reply.set_settling(store_->is_settling(reporters_->all_failing()));
     if (is_awaited && !reply.missing().empty()) awaited_.note(reply.missing_size());
     if (borrow) borrower_->borrow(session, to_ids<ObjectId>(reply.missing()));
     co_return reply;
-  }
-
-  os::Task<> say_if_settling(HoldId hold, bool deserves_room, protocol::Keep::Reply& reply) {
-    reply.set_settling(store_->is_settling(reporters_->all_failing()));
-    if (reply.answer() == protocol::Keep::Reply::HELD) shortage_->note_held(hold);
-    if (!deserves_room || reply.needed_bytes() == 0 || reporters_->all_failing()) co_return;
-    const bool room_is_coming = co_await shortage_->note_refusal(hold, reply.needed_bytes());
-    if (room_is_coming) reply.set_settling(true);
   }
 
   // What is already in memory would otherwise be confirmed without a look at the disk.
@@ -465,7 +450,6 @@ class Recorder::Service {
   std::optional<Revocations> revocations_;
   std::optional<OwnDrain> drain_;
   std::optional<CalendarNotes> calendar_notes_;
-  std::optional<Shortage> shortage_;
   std::optional<Reporters> reporters_;
   std::optional<Directory> directory_;
   std::optional<Borrower> borrower_;

@@ -30,6 +30,8 @@ constexpr uint64_t kMostOldTombstones = 10'000;
 // A proof, an owner, a status and a ticket. Very many small marks need more for these than edits
 // are given, and may take it from history.
 constexpr uint64_t kUsualEditBytes = limits::kKiB;
+// A playtest's marks are alike in size, and one import should not keep room free for good.
+constexpr os::Duration kWindowSizeMemory = 1h;
 // Between turns, calls are served.
 constexpr size_t kReviewsPerTurn = 1000;
 
@@ -57,7 +59,6 @@ struct Store::Attempt {
   bool repair;
   uint64_t most_held_bytes;
   bool disk_is_full = false;
-  uint64_t needed_bytes = 0;        // As in Keep.Reply.
   uint64_t archive_generation = 0;  // The one that was consulted.
 };
 
@@ -73,6 +74,7 @@ Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, doub
       loop_(host.loop),
       tombstone_recency_(tombstone_recency),
       mark_share_(mark_share),
+      largest_window_(host.loop, kWindowSizeMemory),
       archive_due_(host.loop),
       tasks_(host.loop) {}
 
@@ -153,7 +155,6 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
     }
     reply.set_held_bytes(holds.held_bytes());
     reply.set_share_bytes(share_bytes());
-    reply.set_needed_bytes(attempt.needed_bytes);
     if (attempt.disk_is_full) reply.set_why_full(volume.why_full());
     co_return reply;
   }
@@ -245,13 +246,12 @@ uint64_t Store::most_held_bytes(const Keep& request) const {
 }
 
 // Rule 13. Copies on their way count, as reservations. One that does not fit is dropped at once.
-bool Store::admit(Copy& copy, Attempt& attempt) {
+bool Store::admit(Copy& copy, const Attempt& attempt) {
   if (copy.within_share || (attempt.repair && !copy.reserved())) return true;
-  const uint64_t with_it_bytes = holds.held_bytes();
-  if (with_it_bytes <= attempt.most_held_bytes) return true;
+  if (!attempt.repair && !copy.follows_up() && copy.bytes <= attempt.most_held_bytes)
+    largest_window_.note(copy.bytes);
+  if (holds.held_bytes() <= attempt.most_held_bytes) return true;
   if (copy.reserved()) holds.drop(copy);
-  const uint64_t needed_bytes = with_it_bytes - holds.held_bytes();
-  if (needed_bytes <= attempt.most_held_bytes) attempt.needed_bytes = needed_bytes;
   return false;
 }
 

@@ -9,6 +9,7 @@
 #include "recorder/holds.hpp"
 #include "recorder/ledger.hpp"
 #include "recorder/neighbours.hpp"
+#include "recorder/recent_peak.hpp"
 #include "recorder/reclaimer.hpp"
 
 namespace tickrec::recorder {
@@ -37,6 +38,8 @@ class Store {
   os::Task<> review();
 
   uint64_t share_bytes() const;
+  // As in Usage.
+  uint64_t largest_window_bytes() const { return largest_window_.get(); }
 
   Changes changes;
   Volume volume;
@@ -58,7 +61,7 @@ class Store {
   os::Task<> seek_room(Attempt& attempt, uint64_t bytes);
   os::Task<> consult_archive(Attempt& attempt);
   uint64_t most_held_bytes(const protocol::Keep& request) const;
-  bool admit(Copy& copy, Attempt& attempt);
+  bool admit(Copy& copy, const Attempt& attempt);
   void require_room_for(const format::Fact& fact);
   void publish_ledger();
   os::Task<> look_after();
@@ -67,6 +70,7 @@ class Store {
   os::Loop& loop_;
   os::Duration tombstone_recency_;
   double mark_share_;
+  RecentPeak largest_window_;
   uint64_t most_admitted_bytes_ = 0;  // The most that has been held, at boot or within the share.
   os::Time settled_at_;
   os::Time new_until_ = os::Time::min();  // If it started empty.

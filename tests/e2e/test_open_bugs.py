@@ -8,6 +8,7 @@ from harness import BIN, run
 @pytest.mark.parametrize("program, test", [
     ("uplink_test",
      "Streaming.DISABLED_AMarkKeepsRoutineScreenshotsThoughItsMachineIsLostBeforeTheAftermath"),
+    ("gateway_test", "MakingRoom.DISABLED_SavesTheFirstPressThatIsLargerThanAnyBefore"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
 ])

@@ -34,5 +34,11 @@ def test_a_large_mark_is_saved_while_most_of_the_shares_are_empty(make_cluster):
     cluster.wait_ready()
     recorders = cluster.json("status")["recorders"]
     assert sum(r["held_bytes"] for r in recorders) < 0.6 * sum(r["share_bytes"] for r in recorders)
+    size = max(mark["bytes"] for mark in cluster.json("marks")["marks"])
+
+    def with_room():
+        recorders = cluster.json("status")["recorders"]
+        return sum(r["held_bytes"] + size < 0.95 * r["share_bytes"] for r in recorders)
+    wait_until(lambda: with_room() >= 3, "marks have moved")
     answer = press_in_a_large_world(cluster, 9)
     assert "mark" in answer, answer
