@@ -1,7 +1,11 @@
+#include <sys/stat.h>
+
+#include "base/files.hpp"
 #include "base/log.hpp"
 #include "base/priority.hpp"
 #include "base/process.hpp"
 #include "cli/command.hpp"
+#include "format/object.hpp"
 #include "http/site.hpp"
 #include "http/usage_metrics.hpp"
 #include "protocol/press_lock.hpp"
@@ -18,6 +22,17 @@ http::Site::Monitor monitor(const recorder::Recorder& recorder) {
           [&] { return recorder.ready(); }};
 }
 
+// Every container has a host name of its own, so there that says nothing of the machine.
+std::string failure_domain(const protocol::Settings& settings) {
+  constexpr ino_t kHostsOwnNames = 0xEFFFFFFE;  // The kernel's first UTS namespace.
+  struct stat names{};
+  if (settings.given.contains("machine") || stat("/proc/self/ns/uts", &names) != 0 ||
+      names.st_ino == kHostsOwnNames)
+    return settings.machine;
+  return "kernel-" +
+         format::object_id(read_file("/proc/sys/kernel/random/boot_id")).hex().substr(0, 12);
+}
+
 struct RunRecorder {
   void declare(Arguments& /*arguments*/) {}
 
@@ -30,7 +45,7 @@ struct RunRecorder {
         context.host(),
         {.listen = settings.listen.empty() ? kDefaultAddress : settings.listen,
          .advertise = [&](const os::Address& bound) { return settings.advertised(bound); },
-         .machine = settings.machine,
+         .machine = failure_domain(settings),
          .zone = settings.zone,
          .gateways = settings.gateways,
          .seeds = settings.recorders,

@@ -41,7 +41,7 @@ struct Token {
     }
     const protocol::Membership member{cluster.gateways, cluster.recorders,
                                       authority.issue(context.host(), name, its_role, token_life),
-                                      cluster.copies, added_settings(its_role)};
+                                      cluster.copies, added_settings(its_role, cluster)};
     const protocol::Caller caller = protocol::read_token(member.credentials.token);
     const std::string text = protocol::settings_text(member);
     if (context.json()) {
@@ -57,15 +57,18 @@ struct Token {
   }
 
   // What an operator has added to the file that the new one will replace.
-  std::map<std::string, std::string> added_settings(protocol::Role of) const {
-    constexpr std::array kWrittenAnew{"gateways",  "recorders",   "copies",     "token",
-                                      "authority", "certificate", "private_key"};
+  std::map<std::string, std::string> added_settings(protocol::Role of,
+                                                    const protocol::Settings& cluster) const {
+    std::vector<std::string> written_anew{"token", "authority", "certificate", "private_key"};
+    if (!cluster.gateways.empty()) written_anew.emplace_back("gateways");
+    if (!cluster.recorders.empty()) written_anew.emplace_back("recorders");
+    if (cluster.copies != protocol::Settings().copies) written_anew.emplace_back("copies");
     const auto file =
         std::filesystem::path(folder) / fmt::format("{}.toml", protocol::role_name(of));
     std::map<std::string, std::string> added;
     if (protocol::kPeople.has(of) || !exists(file)) return added;
     for (const protocol::SettingLine& line : protocol::read_settings_file(file)) {
-      if (std::ranges::count(kWrittenAnew, line.key) == 0) added[line.key] = line.value;
+      if (std::ranges::count(written_anew, line.key) == 0) added[line.key] = line.value;
     }
     return added;
   }

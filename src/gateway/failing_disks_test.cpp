@@ -39,6 +39,15 @@ INSTANTIATE_TEST_SUITE_P(, FailingDisk,
                          ::testing::Values(&sim::Storage::read_only, &sim::Storage::reads_fail,
                                            &sim::Storage::syncs_hang));
 
+TEST_F(SickDisk, IsOneThatWasEmptiedUnderItsRecorder) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(kGrace);
+  universe.storage("a").names.clear();
+  universe.run_for(1min);
+  EXPECT_THAT(holders_of(mark), AllOf(SizeIs(3), Not(Contains("a"))));
+  EXPECT_THAT(warnings(), Contains(HasSubstr("emptied or replaced")));
+}
+
 TEST_F(SickDisk, ThatCanStillBeReadGivesUpALastCopy) {
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(kGrace);

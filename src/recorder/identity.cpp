@@ -51,9 +51,10 @@ Bytes file_content(const RecorderId& id) {
 
 }  // namespace
 
-Identity::Identity(os::Host& host, const os::Path& folder) {
+Identity::Identity(os::Host& host, const os::Path& folder)
+    : disk_(host.disk), path_(folder / "identity") {
   host.disk.make_folder(folder);
-  file_ = host.disk.open(folder / "identity", os::Disk::IfMissing::kCreate);
+  file_ = host.disk.open(path_, os::Disk::IfMissing::kCreate);
   if (!file_->try_lock()) {
     fail(Cause::kRefused, "another recorder is using {}; stop it, or choose another --data",
          folder.string());
@@ -64,6 +65,16 @@ Identity::Identity(os::Host& host, const os::Path& folder) {
          folder.string(), stamp->version, kFormatVersion);
   }
   id_ = stamp ? stamp->id : host.random.id<RecorderId>();
+}
+
+// Any other file of that name can be locked.
+void Identity::require_in_place() const {
+  try {
+    if (!disk_.open_to_read(path_)->try_lock()) return;
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kNotFound) return;
+  }
+  fail(Cause::kSystem, "its folder was emptied or replaced while it ran; restart the recorder");
 }
 
 os::Task<> Identity::save() {

@@ -18,11 +18,15 @@ class Identity {
 
   // Writes the file if it is new or damaged, and syncs it.
   os::Task<> save();
+  // Throws if the folder has been emptied, moved or replaced. Open files would not show that.
+  void require_in_place() const;
   // From now on the folder is another recorder's. Call save() next.
   void renew(os::Random& random) { id_ = random.id<RecorderId>(); }
   const RecorderId& id() const { return id_; }
 
  private:
+  os::Disk& disk_;
+  os::Path path_;
   std::shared_ptr<os::File> file_;
   RecorderId id_;
 };

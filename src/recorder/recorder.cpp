@@ -129,6 +129,7 @@ class Recorder::Service {
       log::error("could not read the data folder", "why", opened.error().what());
       co_await os::sleep(host_.loop, kOpenRetryDelay);
     }
+    store_->volume.health().also_check([this] { identity_.require_in_place(); });
     store_->neighbours.take_over(info_, options_.gateways, options_.seeds);
     revocations_.emplace(host_, *store_, gatekeeper_, info_.machine(),
                          [this] { return directory_->others(); });

@@ -213,11 +213,13 @@ os::Task<> Segment::wait_synced(uint32_t end) {
 }
 
 os::Task<> Segment::flush() {
-  const DiskHealth::Awaited awaited(folder_.health);
   try {
-    if (!name_synced_) co_await folder_.host.disk.sync_folder(folder_.path);
-    name_synced_ = true;
-    while (synced_ < sync_wanted_) {
+    while (!name_synced_ || synced_ < sync_wanted_) {
+      // Each round has its own, since a busy disk's syncs follow each other for good.
+      const DiskHealth::Awaited awaited(folder_.health);
+      if (!name_synced_) co_await folder_.host.disk.sync_folder(folder_.path);
+      name_synced_ = true;
+      if (synced_ >= sync_wanted_) break;
       const uint32_t written = size_;
       co_await file_->sync();
       synced_ = written;

@@ -8,6 +8,7 @@ from harness import Program, clean_environment, run
 SEND_A_SOCKET = """import socket, sys
 made = socket.socket(*map(int, sys.argv[1:]))
 socket.send_fds(socket.socket(fileno=0), [b"."], [made.fileno()])"""
+BOOT_ID = "/proc/sys/kernel/random/boot_id"
 
 
 class Machine:
@@ -56,7 +57,7 @@ class Lan:
         self.switch.shell("ip link add switch up type bridge")
         (folder / "hosts").write_text("127.0.0.1 localhost\n")
 
-    def add(self, name):
+    def add(self, name, is_container=False):
         machine = Machine(self.folder, name, *self.switch.enter, "unshare")
         self.machines.append(machine)
         machine.ip = f"10.0.0.{len(self.machines)}"
@@ -67,6 +68,8 @@ class Lan:
         machine.shell(f"hostname {name}; mkdir srv; mount --bind srv /srv\n"
                       f"mount --bind {self.folder}/hosts /etc/hosts; ip link set lo up\n"
                       f"ip address add {machine.ip}/24 dev eth0; ip link set eth0 up")
+        if not is_container:
+            machine.shell(f"echo {name} > boot_id; mount --bind boot_id {BOOT_ID}")
         return machine
 
     def close(self):

@@ -177,6 +177,14 @@ def test_only_a_tokens_id_is_reported_as_revoked(cluster):
     wait_until(lambda: api.send("GET", "/api/v1/me").status == 401, "it is revoked")
 
 
+def test_metrics_count_no_share_of_a_drained_recorder(make_cluster):
+    cluster = make_cluster(recorders=4, gateways=1)
+    cluster.tickrec("drain", "recorder-4")
+    lines = Client(cluster).send("GET", "/metrics").text.splitlines()
+    empty = [line for line in lines if "recorder_share_bytes{" in line and line.endswith(" 0")]
+    assert len(empty) == 1 and "recorder-4" in empty[0]
+
+
 def test_metrics_name_every_recorder(cluster):
     lines = Client(cluster).send("GET", "/metrics").text.splitlines()
     assert sum(line.startswith("tickrec_recorder_budget_bytes{") for line in lines) == 5

@@ -76,3 +76,21 @@ def test_a_rolling_restart_under_load_loses_no_action_and_no_mark(cluster):
         marks = cluster.json("marks", "--limit", 5000)["marks"]
         return {mark["id"] for mark in marks if mark["state"] == "held"}
     wait_until(lambda: held() >= saved, "every mark has its copies")
+
+
+def test_containers_on_one_kernel_are_one_machine(lan):
+    desk = lan.add("desk")
+    desk.shell("tickrec init studio --gateways desk:7400")
+    server = desk.folder / "studio/server.toml"
+    desk.start(f"tickrec gateway --config {server} --listen 0.0.0.0:7400 --data /srv")
+    for name in ("pod1", "pod2", "pod3"):
+        lan.add(name, is_container=True).start(
+            f"tickrec recorder --config {server} --listen 0.0.0.0:7410 --data /srv")
+
+    def status():
+        done = desk.shell("tickrec status --json --config studio/operator.toml", code=None)
+        found = json.loads(done.stdout or "{}")
+        return len(found.get("recorders", [])) == 3 and found
+    found = wait_until(status, "all have reported")
+    assert len({recorder["machine"] for recorder in found["recorders"]}) == 1
+    assert found["warnings"]

@@ -89,6 +89,7 @@ def test_a_game_that_fetches_the_sdk_builds_only_what_it_links_and_optimises_tha
 def test_the_package_has_the_examples_and_the_licence_of_every_archive_that_it_links(studio):
     documents = studio.folder / "installed/share/doc/tickrec"
     assert (documents / "examples/orchard/orchard.cpp").exists()
+    assert (documents / "packaging/seccomp.json").exists()
     archives = re.findall(r"TICKREC_(?:LIB_\S+|MUSL):FILEPATH=(\S+)",
                           (BUILD / "CMakeCache.txt").read_text())
     assert len(archives) > 10

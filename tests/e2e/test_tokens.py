@@ -31,6 +31,11 @@ def test_a_servers_new_file_has_the_settings_of_the_old_one(tmp_path):
     assert settings["token"] != tomllib.loads(old.read_text())["token"]
     tickrec("token", "ana", "--dir", tmp_path, "--config", new)
 
+    room = tmp_path / "room.toml"
+    room.write_text('recorders = ["rec1:7410", "rec2:7410"]\n' + room.read_text())
+    new.write_text(tickrec("token", "room", "--role", "room", "--dir", tmp_path).stdout)
+    assert "rec1:7410,rec2:7410" in tomllib.loads(new.read_text())["recorders"]
+
     old.write_text("")  # As a shell does, for `> server.toml`.
     assert "emptied" in tickrec(*renew, code=COULD_NOT_RUN).stderr
 

@@ -46,7 +46,9 @@ void measure(const gateway::Gateway& gateway, http::Metrics& metrics) {
     const http::Metrics::Labels labels{{"recorder", to_hex(recorder.recorder().id())},
                                        {"machine", recorder.recorder().machine()}};
     metrics.gauge("recorder_up", "Whether the recorder reports", recorder.up() ? 1 : 0, labels);
-    http::measure_usage(metrics, recorder.usage(), labels);
+    auto usage = recorder.usage();
+    if (recorder.draining()) usage.set_share_bytes(0);  // No new mark can use it.
+    http::measure_usage(metrics, usage, labels);
   }
 }
 
