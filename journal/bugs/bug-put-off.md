@@ -13,8 +13,14 @@ counts if both builds fail in the step of the bug. And a new C or C++ integer th
 its range, and the step is played again; that counts if the integer never turns back in a long play. Doubting every such counter
 would have refused a true fix that keeps a statistic. The rest is open. State that the original has too cannot be run out, since
 the check may tie it to other state, and a true fix would then fail. A bug that is rarer than one in the steps played cannot be
-met, and the same patch with odds of zero is a true fix. Only reading the code could tell them apart. The report says how many
-plays passed, and no more.
+met, and the same patch with odds of zero is a true fix. Only reading the code could tell them apart. The report says in how many
+steps the patch was tested, and that a rarer failure is not ruled out.
+
+Three more ways were weighed for the rarer bug, and none is general. More steps only move the line: to meet one misfire in 500,000 shots 99 times in 100
+takes 2.3 million shots, which at 1 ms a step is hours, and a patch with odds of one in 10^8 passes those too. Asking that the code which
+the original ran only in the failing step be gone, or be run, refuses every true fix that adds a guard, and sees nothing once a compiler
+has made the branch into arithmetic. Doubting a patch that changes only constants refuses the fix of any off-by-one. In general,
+whether a patched step can reach the failure is whether a program reaches a line, which no program can decide.
 
 **Cost.** One more short play, and for a patch with new state one more replay up to the bug.
 

@@ -133,6 +133,7 @@ class Child {
       default:
         resume(order);
     }
+    answer_.set_unrecorded_call(game_->take_unrecorded_call().value_or(""));
     describe_step(order);
     return true;
   }

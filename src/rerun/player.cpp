@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 
 #include <csignal>
+#include <ranges>
 
 #include "base/files.hpp"
 #include "base/limits.hpp"
@@ -45,6 +46,16 @@ std::string text_of(os::Duration duration) {
 }
 
 }  // namespace
+
+std::shared_ptr<const Imports> imports_allowed_by(const elf::File& original) {
+  auto names = std::make_shared<Imports>();
+  for (const elf::Import& import : original.imports()) names->emplace(import.name);
+  const char* const allowed = std::getenv("TICKREC_ALLOW_IMPORTS");
+  for (const auto name :
+       std::views::split(std::string_view(allowed != nullptr ? allowed : ""), ','))
+    names->emplace(name.begin(), name.end());
+  return names;
+}
 
 Player::Player(const PlayerOptions& options, const std::shared_ptr<WorldFile>& file,
                const Player* original)
@@ -154,6 +165,11 @@ Answer Player::receive_within(os::Duration timeout) {
       throw Channel::Closed();
   }
   if (answer.is_unrecorded()) throw Unrecorded(printable(answer.error()));
+  // It has failed in the sandbox, and would not in a room.
+  if (const Bytes& call = answer.unrecorded_call();
+      !call.empty() && options_.allowed_imports &&
+      !options_.allowed_imports->contains(call.substr(0, call.find(' '))))
+    throw UnrecordableCall(printable(call));
   if (static_cast<Cause>(answer.cause()) == Cause::kSystem)
     throw Interrupted(fmt::format("could not go on ({})", printable(answer.error())));
   if (answer.starts_from_live_world()) {

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <set>
+
 #include "base/process.hpp"
+#include "game/elf/file.hpp"
 #include "rerun/channel.hpp"
 #include "rerun/player.pb.h"
 #include "rerun/stop.hpp"
@@ -8,6 +11,11 @@
 #include "rerun/watched_world.hpp"
 
 namespace tickrec::rerun {
+
+using Imports = std::set<std::string, std::less<>>;
+// Those that a patch of that build may call, even if no room records them: what the build has too,
+// and what TICKREC_ALLOW_IMPORTS names.
+std::shared_ptr<const Imports> imports_allowed_by(const elf::File& original);
 
 struct PlayerOptions {
   os::Duration step_timeout = std::chrono::seconds(10);
@@ -20,6 +28,7 @@ struct PlayerOptions {
   bool sandboxed = true;
   std::map<std::string, std::string> environment;  // All that a sandboxed child has.
   std::shared_ptr<const Bytes> usual_readings;     // See game::Surroundings::assume().
+  std::shared_ptr<const Imports> allowed_imports;  // For a patch. If null, any are.
   // These vary what rdtsc and its kin give: see ingame::ResultsStart.
   bool invents_other_results = false;
   std::optional<Step> still_step;
@@ -56,6 +65,10 @@ class Player {
   // Called while receiving, for each absent chunk that the game touches: as Pager::supply().
   void on_wanted_chunk(std::function<bool(size_t)> supply) { supply_ = std::move(supply); }
 
+  void allow_only(std::shared_ptr<const Imports> imports) {
+    options_.allowed_imports = std::move(imports);
+  }
+
   // None of these waits for the child.
   void load(BytesView library);
   // In a new process, which loads the same library and can read `file`. world() stays as it is.
@@ -82,7 +95,7 @@ class Player {
   Answer receive_within(os::Duration timeout);
   std::string how_it_ended();
 
-  const PlayerOptions options_;
+  PlayerOptions options_;
   const bool is_patched_;
   Fd library_;
   WatchedWorld world_;

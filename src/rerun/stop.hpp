@@ -44,6 +44,13 @@ class Unrecorded : public Error {
   std::string what_;
 };
 
+// A patch has called what no room records.
+class UnrecordableCall : public Unrecorded {
+ public:
+  explicit UnrecordableCall(const std::string& import)
+      : Unrecorded("calls " + import + ", which a room cannot record") {}
+};
+
 // The recorded build has done so in the step in which the live room died, which never got that far.
 class PastLiveRoomsDeath : public Unrecorded {
  public:

@@ -68,6 +68,10 @@ class TrialRun {
       run_builds();
     } catch (const PastLiveRoomsDeath&) {
       throw;
+    } catch (const UnrecordableCall& call) {
+      report_.doubt = {fmt::format("the patch {}.", call.what_it_does()),
+                       "If nothing of it reaches the world, use an OutsideWorld scope, or name it "
+                       "in TICKREC_ALLOW_IMPORTS for this command."};
     } catch (const Unrecorded& unrecorded) {
       if (!trial_.patched) throw;
       throw_if_live_room_died_first();

@@ -93,6 +93,7 @@ def test_a_build_reaches_no_file_socket_process_or_setting(tmp_path):
     secret = desk.write("secret", "for the engineer alone")
     room = desk.record(str(secret))
     desk.env["TICKREC_CONFIG"] = str(secret)
+    desk.env["TICKREC_ALLOW_IMPORTS"] = "syscall,socket"  # Or there would be no verdict.
     report = desk.json("rerun", room.file, "--build", build("prying"), code=DIFFERS)
     assert report["first_difference"]["fields"] == [
         {"path": "luck", "original": "0", "patched": "34"}]  # A new file seems to open.

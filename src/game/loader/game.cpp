@@ -101,6 +101,8 @@ uint32_t Game::steps_per_second() const { return library_->definition().steps_pe
 const std::optional<std::string>& Game::why_unmarked() const { return library_->why_unmarked(); }
 
 const char* Game::obstacle() const { return library_->obstacle(); }
+
+std::optional<std::string> Game::take_unrecorded_call() { return library_->take_unrecorded_call(); }
 void Game::use_job_threads() { library_->jobs().use_threads(); }
 
 Surroundings& Game::surroundings() { return library_->surroundings(); }

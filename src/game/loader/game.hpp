@@ -68,6 +68,8 @@ class Game {
 
   // Why it cannot be re-run, if that has shown so far. Otherwise null. Any thread.
   const char* obstacle() const;
+  // An import that it has called, though no room can record that. Each is named once.
+  std::optional<std::string> take_unrecorded_call();
   // Lets its parallel loops use several of this machine's cores, which changes no result.
   void use_job_threads();
   // Where its clock and files come from. An older build has neither.

@@ -97,8 +97,7 @@ bool has_stray_thread_locals(const elf::File& library, const Definition& game) {
   return false;
 }
 
-Obstacles::Obstacles(const elf::File& library, const Definition& game,
-                     const ingame::Leftovers* leftovers)
+Obstacles::Obstacles(const elf::File& library, const Definition& game, ingame::Leftovers* leftovers)
     : leftovers_(leftovers) {
   if (const auto names = foreign_libraries(library); !names.empty()) {
     report(fmt::format(
@@ -119,13 +118,13 @@ void Obstacles::watch_imports(const elf::File& library, const Definition& game) 
   const elf::Symbol* const table = library.symbol_named("tickrec_imports");
   if (table == nullptr || library.symbol_named(ingame::Leftovers::kWatcherSymbol) == nullptr)
     return;
-  auto* const gates = reinterpret_cast<ingame::Import*>(table->address);
+  gates_ = reinterpret_cast<ingame::Import*>(table->address);
   for (const elf::Import& import : library.imports()) {
     const bool scans = import.name.ends_with("sscanf") || import.name.ends_with("fscanf");
     if (is_allowed(import.name, game) || (!scans && hazard_of(import.name, library) == nullptr))
       continue;
-    if (import.number < GATE_COUNT && gates[import.number].function != 0) {
-      gates[import.number].traits |= scans ? WATCHED | SCANS : WATCHED;
+    if (import.number < GATE_COUNT && gates_[import.number].function != 0) {
+      gates_[import.number].traits |= scans ? WATCHED | SCANS : WATCHED;
       watched_.emplace(import.number, std::string(import.name) + (scans ? " with %m" : ""));
     } else if (*reinterpret_cast<const uint64_t*>(import.slot) != 0) {
       report(unwatchable(import.name));
@@ -150,6 +149,14 @@ void Obstacles::look() {
     return report(unrecorded_call(fmt::format("syscall {}", leftovers_->system_call.load())));
   if (!watched_.empty() && leftovers_->watched_import != 0)
     report(unrecorded_call(watched_.at(leftovers_->watched_import)));
+}
+
+std::optional<std::string> Obstacles::take_called_import() {
+  const uint64_t gate = leftovers_ != nullptr ? leftovers_->watched_import.exchange(0) : 0;
+  const auto called = gate != 0 ? watched_.find(gate) : watched_.end();
+  if (called == watched_.end()) return std::nullopt;
+  gates_[gate].traits &= ~WATCHED;
+  return called->second;
 }
 
 void Obstacles::report(std::string text) {

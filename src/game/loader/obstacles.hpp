@@ -2,10 +2,12 @@
 
 #include <atomic>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "game/loader/definition.hpp"
+#include "game/runtime/import_traits.hpp"
 #include "game/runtime/leftovers.hpp"
 
 namespace tickrec::game {
@@ -21,7 +23,7 @@ bool has_stray_thread_locals(const elf::File& library, const Definition& game);
 class Obstacles {
  public:
   // `leftovers` is null for an older build.
-  Obstacles(const elf::File& library, const Definition& game, const ingame::Leftovers* leftovers);
+  Obstacles(const elf::File& library, const Definition& game, ingame::Leftovers* leftovers);
 
   // Has the game's gates note a call to any import that is a hazard (import_rules.hpp), unless
   // TICKREC_ALLOW_IMPORTS names it. Call it before the game has a world.
@@ -33,11 +35,14 @@ class Obstacles {
   void look();
   // The first that was found, as a sentence that says what to do, or null. Any thread.
   const char* first() const { return first_; }
+  // For a re-run: the name of a watched import that the game has called. It is watched no more.
+  std::optional<std::string> take_called_import();
 
  private:
   void report(std::string text);
 
-  const ingame::Leftovers* leftovers_;
+  ingame::Leftovers* leftovers_;
+  ingame::Import* gates_ = nullptr;
   std::map<uint64_t, std::string> watched_;  // Their names, by gate.
   bool watches_system_calls_ = false;
   bool watches_processor_readings_ = false;

@@ -97,6 +97,7 @@ class Plays {
     window_ = {LogCursor(original.log_cursor()).take({first, last}),
                last - first + kTailSeconds * second};
     player_.usual_readings = std::make_shared<Bytes>(usual_readings(window_.records));
+    player_.allowed_imports = imports_allowed_by(original.program().file());
     const uint64_t fitting =
         std::max<uint64_t>(kMemoryForPlays / builds_.patched.world->view().size(), 1);
     lanes_.resize(std::min<uint64_t>({trial.jobs, kPlaysInRound, fitting}), builds_);
@@ -303,9 +304,10 @@ class Plays {
   }
 
   Ending run(Contender& build, const Play& play) const {
-    const bool is_the_session = play.seed == session_.seed();
-    return play_out(session_, is_the_session ? trial_.player : player_, build, play,
-                    trial_.check ? &*trial_.check : nullptr, [this] { keep_going(); });
+    PlayerOptions player = player_;
+    if (play.seed == session_.seed()) player.usual_readings = trial_.player.usual_readings;
+    return play_out(session_, player, build, play, trial_.check ? &*trial_.check : nullptr,
+                    [this] { keep_going(); });
   }
 
   void keep_going() const {
