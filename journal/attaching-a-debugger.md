@@ -26,11 +26,10 @@ and the debugger puts its own books right. The room then goes on with page fault
 
 Reading `TracerPid` takes 28 µs with cold caches, nearly half of what recording adds to a light step. But a debugger stops the process for a while. So the room
 reads it when 36 ms have passed since it last thought of it, and once a second anyway. Within a step, the timer that bounds marks runs out during the stop,
-so its handler runs before the game does. Marks are off while the world is created, when there is no timer.
+so its handler runs before the game does. [Each job thread has one too](bugs/debugger-misleads-job-thread.md). Marks are off while the world is created, when there is no timer.
 
 ## Still open
 
 - A debugger that attaches within a step first shows an address without symbols. It is right from the first breakpoint on.
-- A job thread that was stopped in the game runs for an instant before the swap, and could meet a breakpoint inside a jump, or be between two jumps of a detour.
 - In unoptimised code, gdb may not find the end of a function's prologue for breakpoints that are set before the first `continue`.
 - Only gdb 13 was tried. Profilers do not attach in this way, and still see a copy without symbols.

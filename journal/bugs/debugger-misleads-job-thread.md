@@ -1,14 +1,16 @@
-# A debugger that attaches during a parallel loop can send a job thread astray
-Kind: hang. State: partly fixed.
+# A debugger that attaches during a parallel loop could send a job thread astray
+Kind: hang. State: fixed.
 
 **Found by** reasoning. No crash has been seen.
 
-**How it showed.** Under gdb, a job thread goes on while the detours are still in place. A breakpoint inside one of their jumps would crash the room.
+**How it showed.** Under gdb, a job thread went on while the detours were still in place. A breakpoint inside one of their jumps would crash the room.
 
-**Cause.** Only the tick thread has a timer, whose handler swaps the code before its part of the game goes on.
+**Cause.** Only the tick thread had a timer, whose handler swaps the code before its part of the game goes on.
 
-**Fix.** A loop now escapes from its marks, so only its first few milliseconds are exposed. A timer for each job thread would close the rest. That was designed and not built: its signal would merge with the one that moves a thread in an escape, and the kernel may drop both when the timer is stopped. Until then, set `TICKREC_WRITE_MARKS=off` to debug a game that has loops.
+**Fix.** While there are detours, each job thread has a timer of 25 ms, which runs out in any debugger's stop. Whichever thread's handler comes first sets the detours aside, with the breakpoints lifted, and signals the others. Each then moves itself as it does in an escape.
 
-**Cost.** None.
+The timer's signal can merge with an escape's, and the kernel may drop both if the timer is set again. So its handler also does an escape's work, and an armed timer is left alone. It is stopped only before a call that a signal would cut short, where the thread is outside the game. The rest of that one job is then unguarded, once in a room's life, since such a call also ends the marks.
 
-**Test.** `tests/e2e/test_debugger.py::test_a_job_thread_goes_on_only_once_the_original_code_is_back`, expected to fail.
+**Cost.** A signal for each job thread, at most every 25 ms.
+
+**Test.** `tests/e2e/test_debugger.py::test_a_job_thread_goes_on_only_once_the_original_code_is_back`, which never gets to its breakpoint without the fix. It used `stepi`, which never returns once a handler has moved the thread, and now stops as the handler returns. `test_a_room_that_is_stopped_in_a_loop_of_short_calls_goes_on` uses breakpoints.

@@ -115,8 +115,6 @@ def is_outside_calls(thread):
         pytest.skip("this machine lets no debugger attach")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError,
-                   reason="only the tick thread notices a debugger")
 def test_a_job_thread_goes_on_only_once_the_original_code_is_back(serve, tmp_path, stopper):
     def stop_with_a_job_running():
         server = serve(game=BUILD / "tests/marks/gang.so",
@@ -132,5 +130,21 @@ def test_a_job_thread_goes_on_only_once_the_original_code_is_back(serve, tmp_pat
     server, number = wait_until(stop_with_a_job_running, "a job thread is stopped in its job")
     printed = debug(server, tmp_path, "handle SIGCONT SIGSTOP nostop noprint nopass",
                     f"shell kill -CONT {server.process.pid}", f"thread {number}",
-                    "set scheduler-locking on", "stepi 20", "x/i &'gang::sow'", "detach")
+                    "set scheduler-locking on", "break __restore_rt", "break tickrec_fail",
+                    "continue", "x/i &'gang::sow'", "detach")
+    assert "hit Breakpoint 1" in printed  # As its handler returns.
     assert re.search(r"3sow\w*>:\s+(\w+)", printed)[1] != "jmp"
+
+
+def test_a_room_that_is_stopped_in_a_loop_of_short_calls_goes_on(serve, tmp_path, stopper):
+    server = serve(game=BUILD / "tests/marks/gang.so",
+                   before=f"export LD_PRELOAD={stopper} TICKREC_JOB_THREADS=4")
+    server.begin_step("calls")
+    server.tell("act", "calls")  # In case little of that step is left.
+    server.tell("play", 1)
+    wait_until_stopped(server)
+    printed = debug(server, tmp_path, "handle SIGCONT SIGSTOP nostop noprint nopass",
+                    f"shell kill -CONT {server.process.pid}", "break gang::stir", "break gang::sow",
+                    *["continue"] * 20, "delete", "detach")
+    assert printed.count("hit Breakpoint") == 20 and "received signal" not in printed
+    assert [server.process.stdout.readline() for _ in range(3)] == [b"ok\n"] * 3

@@ -31,7 +31,8 @@ bool job_threads_are_busy();
 bool is_job_thread();
 // Whether the caller has nothing to do until another thread's job is done.
 bool is_waiting_for_jobs();
-// These two are for the thread that runs the loop, and do nothing unless they are busy.
+// These two are for a thread that is in the loop, and do nothing unless they are busy. A job thread
+// interrupts the one that runs the loop too.
 std::chrono::nanoseconds job_threads_cpu_time();
 void interrupt_job_threads();
 // Which that sends them. They take no other, but for their own faults.

@@ -6,6 +6,7 @@
 #include <thread>
 #include <vector>
 
+#include "game/loader/job_alarm.hpp"
 #include "game/loader/job_scheduler.hpp"
 
 namespace tickrec::game {
@@ -15,6 +16,7 @@ namespace {
 constexpr size_t kSignalStackBytes = 256 << 10;
 
 std::atomic<std::vector<std::jthread>*> busy_helpers = nullptr;
+pthread_t loops_thread;  // While they are busy.
 thread_local std::atomic<bool> is_waiting = false;
 thread_local bool is_helper = false;
 
@@ -48,6 +50,7 @@ class JobThreads final : public JobScheduler {
   void run(uint32_t lanes, Enter enter) override {
     start_helpers();
     is_waiting = false;  // Its first use may allocate, which no handler may.
+    loops_thread = pthread_self();
     busy_helpers = helpers_.empty() ? nullptr : &helpers_;
     enter_ = enter;
     done_ = 0;
@@ -98,7 +101,9 @@ class JobThreads final : public JobScheduler {
     for (Lanes left = unclaimed_; left != 0; left = unclaimed_) {
       const Lanes first = left & -left;
       if (!unclaimed_.compare_exchange_weak(left, left - first)) continue;
+      if (is_helper) begin_job();
       enter_(std::countr_zero(first) + 1);
+      if (is_helper) end_job();
       done_ |= first;
       done_.notify_all();
     }
@@ -144,6 +149,7 @@ std::chrono::nanoseconds job_threads_cpu_time() {
 void interrupt_job_threads() {
   if (!job_threads_are_busy()) return;
   for (std::jthread& helper : *busy_helpers) pthread_kill(helper.native_handle(), kJobSignal);
+  if (is_helper) pthread_kill(loops_thread, kJobSignal);
 }
 
 }  // namespace tickrec::game

@@ -14,6 +14,7 @@
 #include "game/loader/code_map.hpp"
 #include "game/loader/debugger.hpp"
 #include "game/loader/import_marks.hpp"
+#include "game/loader/job_alarm.hpp"
 #include "game/loader/job_scheduler.hpp"
 #include "game/loader/library.hpp"
 #include "game/loader/marks_header.hpp"
@@ -31,6 +32,7 @@ std::atomic<void (*)()> removal_callback;
 // Of suspensions with job threads in the code.
 std::atomic<uint64_t> swaps_begun = 0;
 std::atomic<uint64_t> swaps_done = 0;
+thread_local std::atomic<uint64_t> swaps_followed = 0;
 
 char* at(uint64_t address) { return reinterpret_cast<char*>(address); }
 
@@ -120,14 +122,39 @@ bool is_in_another_handler(const ucontext_t& interrupted) {
   return interrupted.uc_mcontext.gregs[REG_RSP] - handlers_stack < interrupted.uc_stack.ss_size;
 }
 
-// It waits for no thread. Moving the pages interrupts any that is running, and one with a signal
-// pending then runs its handler before any more of the game.
-bool suspend_under_job_threads() {
-  ++swaps_begun;
-  interrupt_job_threads();
-  const bool is_suspended = MarkedCode::suspend();
+// It waits only for another thread's swap. Moving the pages interrupts any that is running, and one
+// with a signal pending then runs its handler before any more of the game. Returns whether this
+// thread found the detours in place.
+bool swap_under_job_threads(void (*swap)()) {
+  for (uint64_t done = swaps_done; !swaps_begun.compare_exchange_strong(done, done + 1);
+       done = swaps_done)
+    sched_yield();
+  const bool had_detours = state == State::kMarking;
+  if (had_detours) {
+    interrupt_job_threads();
+    swap();
+  }
   ++swaps_done;
-  return is_suspended;
+  return had_detours;
+}
+
+// Whether there has been a swap that this thread had not heard of.
+bool await_swap() {
+  const uint64_t swap = swaps_begun;
+  while (swaps_done < swap) sched_yield();
+  return swaps_followed.exchange(swap) != swap;
+}
+
+// The detours are only set aside, since the other threads may be in them.
+void suspend_for_debugger(ucontext_t* interrupted) {
+  sigset_t signal, before;
+  sigemptyset(&signal);
+  sigaddset(&signal, kJobSignal);
+  pthread_sigmask(SIG_BLOCK, &signal, &before);  // Its handler would wait for this swap.
+  swap_under_job_threads(
+      [] { with_breakpoints_lifted([](void*) { MarkedCode::suspend(); }, nullptr); });
+  if (interrupted != nullptr) MarkedCode::follow_suspension(*interrupted);
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
 // It moves pages and copies none. With MREMAP_DONTUNMAP (Linux 5.13), the library's file shows
@@ -197,17 +224,19 @@ bool MarkedCode::suspend(ucontext_t& interrupted) {
   greg_t& next = interrupted.uc_mcontext.gregs[REG_RIP];
   const std::optional<greg_t> original = place_in_original(next);
   if (!original) return false;
+  if (has_jobs) {
+    // If a job thread has made the swap, for a debugger, its signal moves this one.
+    if (!swap_under_job_threads([] { suspend(); })) return true;
+    await_swap();
+  }
   // If neither works it goes on in the copy, and trying again would not help.
-  if ((has_jobs ? suspend_under_job_threads() : suspend()) || remove()) next = *original;
+  if ((has_jobs ? state == State::kSuspended : suspend()) || remove()) next = *original;
   return true;
 }
 
 bool MarkedCode::follow_suspension(ucontext_t& interrupted) {
-  thread_local uint64_t swaps_followed = 0;
-  const uint64_t swap = swaps_begun;
-  while (swaps_done < swap) sched_yield();
   // Then it was stopped with the detours still in place, and may be in one.
-  const bool is_from_before = std::exchange(swaps_followed, swap) != swap;
+  const bool is_from_before = await_swap();
   if (state != State::kSuspended) return true;
   greg_t& next = interrupted.uc_mcontext.gregs[REG_RIP];
   if (!is_from_before && next - installed.copy_address >= installed.copy_bytes) return true;
@@ -216,6 +245,10 @@ bool MarkedCode::follow_suspension(ucontext_t& interrupted) {
   if (original) next = *original;
   return original.has_value();
 }
+
+void MarkedCode::follow_suspension() { await_swap(); }
+
+bool MarkedCode::has_detours() { return state == State::kMarking; }
 
 bool MarkedCode::suspend() {
   if (state != State::kMarking) return true;
@@ -237,15 +270,18 @@ bool MarkedCode::resume() {
 }
 
 bool MarkedCode::remove() {
+  silence_job_alarm();
   if (state == State::kAbsent || !job_threads_are_busy()) return drop_detours();
   cards::mark_unseen_for_good();
   is_removal_due = true;
   return false;
 }
 
-// It does not wait for job threads. One is far less likely to be between the two jumps of a detour
-// now, than to run into a breakpoint inside a jump before the step ends.
 void MarkedCode::give_way_to_debugger(ucontext_t* interrupted) {
+  if (job_threads_are_busy()) {
+    if (state == State::kMarking) suspend_for_debugger(interrupted);
+    if (state == State::kSuspended) return static_cast<void>(remove());  // Once the step has ended.
+  }
   const auto leave = [](void* context) {
     greg_t none = 0;
     greg_t& next =

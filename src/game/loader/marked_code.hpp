@@ -23,13 +23,17 @@ class MarkedCode {
   // What share of the instructions around `address` are there only for the sake of marks.
   static unsigned added_percent(uint64_t address);
 
+  static bool has_detours();
+
   // Moves an interrupted game to its original code, where its writes are unseen until resume().
   // False, with nothing changed, if it is in the middle of a mark. Busy job threads are sent
   // kJobSignal, whose handler must call follow_suspension().
   static bool suspend(ucontext_t& interrupted);
   // False if this thread is in the middle of a mark, and so stays in the copy for now.
   static bool follow_suspension(ucontext_t& interrupted);
-  // The same between calls into the game. False, with nothing changed, before Linux 5.13.
+  // For a thread that is outside the game's code, and so has nowhere to move.
+  static void follow_suspension();
+  // As suspend(), between calls into the game. False, with nothing changed, before Linux 5.13.
   static bool suspend();
   // Call it between calls into the game. Returns whether the game now marks its writes.
   static bool resume();
@@ -37,8 +41,9 @@ class MarkedCode {
   // Brings the original code back for good, and returns whether it could. The game must not be in a
   // detour. If it is in the copy, it leaves at its next call or return.
   static bool remove();
-  // As remove(), and any breakpoints move to the original code. `interrupted` is null between calls
-  // into the game.
+  // As remove(), and any breakpoints move to the original code. `interrupted` is null outside
+  // the game's code. In a parallel loop any of its threads may call it, and the others are
+  // signalled.
   static void give_way_to_debugger(ucontext_t* interrupted);
   // `callback` may be null. It is called by remove().
   static void on_removal(void (*callback)());

@@ -13,13 +13,14 @@ namespace {
 using Ring = std::function<void(ucontext_t&)>;
 
 std::atomic<const Ring*>& ring_for(AlarmSource source) {
-  static constinit std::array<std::atomic<const Ring*>, 3> rings{};
+  static constinit std::array<std::atomic<const Ring*>, 4> rings{};
   return rings[static_cast<size_t>(source)];
 }
 
 void on_signal(int /*signal*/, siginfo_t* info, void* context) {
   const int saved = errno;
-  const auto source = info->si_code == SI_TIMER   ? AlarmSource::kTimer
+  const auto timer = info->si_value.sival_int == 0 ? AlarmSource::kTimer : AlarmSource::kJobTimer;
+  const auto source = info->si_code == SI_TIMER   ? timer
                       : info->si_code == SI_TKILL ? AlarmSource::kEscape
                                                   : AlarmSource::kPageFaults;
   if (const Ring* ring = ring_for(source)) (*ring)(*static_cast<ucontext_t*>(context));

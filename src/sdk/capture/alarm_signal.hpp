@@ -13,7 +13,8 @@ constexpr int kAlarmSignal = SIGVTALRM;  // Debuggers pass it on silently, unlik
 enum class AlarmSource {
   kPageFaults,
   kTimer,
-  kEscape,  // The tick thread sends it to job threads.
+  kEscape,    // The tick thread sends it to job threads.
+  kJobTimer,  // A job thread's own, whose value is not 0.
 };
 
 // While it lives, the signals from one source call `ring`, in a handler. One to each source.

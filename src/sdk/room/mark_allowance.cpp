@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "base/limits.hpp"
+#include "game/loader/job_alarm.hpp"
 #include "game/loader/job_scheduler.hpp"
 #include "game/loader/marked_code.hpp"
 #include "sdk/capture/fault_alarm.hpp"
@@ -74,6 +75,17 @@ void follow_escape(ucontext_t& interrupted) {
   if (!MarkedCode::follow_suspension(interrupted)) set_timer(kRetry);
 }
 
+// A job thread's timer may outlast the room, and so must this. Its signal may stand for an escape's
+// too, if both were pending.
+void listen_to_job_alarms() {
+  [[maybe_unused]] static const auto* const listener =
+      new capture::AlarmListener(capture::AlarmSource::kJobTimer, [](ucontext_t& interrupted) {
+        follow_escape(interrupted);
+        game::on_job_alarm(interrupted);
+      });
+  game::enable_job_alarms();
+}
+
 // A signal that falls due in a page fault comes at the instruction that faulted. The processor sets
 // the resume flag at every fault, and not when it interrupts an ordinary instruction.
 bool was_in_page_fault(const ucontext_t& interrupted) {
@@ -90,6 +102,7 @@ MarkAllowance::MarkAllowance()
   event._sigev_un._tid = gettid();
   // A clock of processor time would be looked at only with each tick of the kernel's.
   if (timer_create(CLOCK_MONOTONIC, &event, &timer) != 0) fail_errno("make a timer");
+  listen_to_job_alarms();
   // That comes before any call that might sleep, which the signal would cut short.
   MarkedCode::on_removal(stop_timer);
   MarkedCode::resume();
@@ -104,6 +117,7 @@ void MarkAllowance::begin_step(Duration spent) {
   share_in_jobs_ = kUnseenShare;
   dense_allowance_ = kMost - spent;
   share_.begin_step();
+  MarkedCode::follow_suspension();
   added_ = step_time_ = Duration();
   looked_at_ = capture::thread_cpu_time();
   faults_before_ = faults_ = capture::FaultAlarm::faults();
@@ -140,6 +154,7 @@ void MarkAllowance::look_in(Duration time) { set_timer(next_look_ = time); }
 
 // The timer runs out while a debugger has a step stopped, so this comes before the game goes on.
 void MarkAllowance::on_timer(ucontext_t& interrupted) {
+  MarkedCode::follow_suspension(interrupted);  // A job thread's signal may have merged with this.
   if (has_escaped_) game::interrupt_job_threads();
   if (!stepping_ || give_way_to_any_debugger(&interrupted)) return;
   look(interrupted);
