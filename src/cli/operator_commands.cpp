@@ -42,7 +42,8 @@ struct Drain {
     if (context.json()) {
       Context::print(api::to_json(reply));
     } else if (!reply.draining()) {
-      fmt::print("Recorder {} takes new data again.\n", name);
+      fmt::print("Recorder {} takes new data again{}.\n", name,
+                 undo ? "" : ": someone has undone its drain, so do not stop it");
     } else if (reply.safe_to_stop()) {
       fmt::print("Recorder {} is safe to stop: all its marks have their copies elsewhere.\n", name);
     } else if (reply.lost()) {
@@ -55,6 +56,7 @@ struct Drain {
     } else {
       fmt::print("Recorder {} is not yet safe to stop. {}.\n", name, left(reply));
     }
+    if (!undo && !reply.draining()) return Exit::kRefused;
     return is_under_way(reply) && !no_wait ? Exit::kRefused : Exit::kOk;
   }
 

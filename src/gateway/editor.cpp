@@ -11,7 +11,9 @@
 #include "gateway/search.hpp"
 #include "gateway/store_records.hpp"
 #include "gateway/summaries.hpp"
+#include "gateway/timing.hpp"
 #include "protocol/mark_lookup.hpp"
+#include "protocol/rpc.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -55,14 +57,19 @@ RecorderId find_recorder(const Index& index, const std::string& name) {
        printable(name), found.size());
 }
 
-void require_enough_without(const Index& index, const RecorderId& id) {
+size_t machines_without(const Index& index, const RecorderId& id) {
   std::set<std::string_view> others;
   for (const Recorder* other : index.fleet().ring()) {
     if (other->id != id) others.insert(other->info.machine());
   }
-  if (others.size() >= index.copies()) return;
+  return others.size();
+}
+
+void require_enough_without(const Index& index, const RecorderId& id) {
+  const size_t others = machines_without(index, id);
+  if (others >= index.copies()) return;
   fail(Cause::kRefused, "marks need {} machines, and only {} would be left; add a recorder first",
-       index.copies(), others.size());
+       index.copies(), others);
 }
 
 // In a split, each side may have a holder and enough machines to store an edit that the other
@@ -173,20 +180,66 @@ os::Task<protocol::RevokeToken::Reply> Editor::revoke(std::string by, std::strin
 os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {
   const RecorderId id = find_recorder(index_, request.recorder());
   const std::string key = kDrainingKey + id.hex();
-  const auto is_newly_done = [&] {
-    return drain_progress(id).safe_to_stop() && index_.drain_state(id) != protocol::kDrained;
-  };
-  if (request.change() == Drain::NONE && !is_newly_done()) co_return drain_progress(id);
+  // Only "not yet" may come from the cache.
+  if (const Drain::Reply cached = drain_progress(id);
+      request.change() == Drain::NONE && cached.draining() && !cached.safe_to_stop())
+    co_return cached;
   FreshReports reports(host_, index_);
   co_await reports.ask_all();
   if (!reports.is_complete() && !reports.has_most_that_are_up())
     fail(Cause::kUnavailable, "nothing was changed: this gateway's news is late; try again");
-  if (const std::optional<std::string> state = drain_state_after(id, request.change()))
-    co_await set_cluster_fact(key, *state, by, request.nonce());
-  const Drain::Reply progress = drain_progress(id);
+  if (!reports.has_heard(id)) co_await reports.wait_for_stragglers();
+  const bool was_at_work = index_.drain_state(id).empty();
+  if (const std::optional<std::string> state = drain_state_after(id, request.change())) {
+    co_await set_drain(id, *state, by, request.nonce());
+    if (was_at_work && *state == protocol::kDraining) co_await undo_unless_enough_are_left(id, by);
+  }
+  Drain::Reply progress = drain_progress(id);
+  // The other side of a split may have begun this drain, or undone it.
+  const FreshReports::Sides sides = reports.sides();
+  if (!reports.has_heard(id) && sides.here <= sides.away) {
+    if (!progress.draining() && request.change() == Drain::NONE)
+      fail(Cause::kUnavailable,
+           "this gateway hears neither that recorder nor most others; see 'tickrec status'");
+    progress.set_unheard(progress.unheard() || progress.safe_to_stop());
+    progress.set_safe_to_stop(false);
+  }
   // Gateways that never hear the recorder will need this one's word for it.
-  if (is_newly_done()) co_await set_cluster_fact(key, protocol::kDrained, by);
+  if (progress.safe_to_stop() && index_.drain_state(id) != protocol::kDrained)
+    co_await set_cluster_fact(key, protocol::kDrained, by);
   co_return progress;
+}
+
+// A recorder that is off may come back while no gateway answers, and will then ask the others.
+os::Task<> Editor::set_drain(RecorderId id, std::string state, std::string by, uint64_t nonce) {
+  const std::string key = kDrainingKey + id.hex();
+  co_await set_cluster_fact(key, std::move(state), std::move(by), nonce);
+  const Recorder* recorder = index_.fleet().find(id);
+  const Mark* cluster = index_.marks().find(kCluster);
+  const format::Fact* fact = cluster != nullptr ? cluster->winning_fact(key) : nullptr;
+  if (fact == nullptr || (recorder != nullptr && recorder->up())) co_return;
+  protocol::Append records;
+  *records.add_facts() = *fact;
+  os::Group<os::Address, protocol::Append::Reply> calls(host_.loop);
+  for (const auto& [other_id, other] : index_.fleet().all()) {
+    if (other.up())
+      calls.add(other.info.address(),
+                protocol::call(host_, other.info.address(), records, kFreshReportTime));
+  }
+  while (co_await calls.next()) continue;
+}
+
+// Two drains may each have found enough machines without the other. Both are stored by now, so at
+// least one sees that.
+os::Task<> Editor::undo_unless_enough_are_left(RecorderId id, std::string by) {
+  FreshReports reports(host_, index_);
+  co_await reports.ask_all();
+  if (machines_without(index_, id) >= index_.copies()) co_return;
+  co_await set_drain(id, "", std::move(by), 0);
+  fail(Cause::kRefused,
+       "marks need {} machines, and with another drain that began just now too few would be left; "
+       "try one at a time",
+       index_.copies());
 }
 
 std::optional<std::string> Editor::drain_state_after(const RecorderId& id,

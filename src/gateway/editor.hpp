@@ -33,6 +33,8 @@ class Editor {
   format::Fact new_fact(const MarkId& mark, const std::string& key, const std::string& value,
                         const std::string& by, uint64_t nonce) const;
   // Nothing, if it stays as it is. Throws kRefused.
+  os::Task<> set_drain(RecorderId id, std::string state, std::string by, uint64_t nonce);
+  os::Task<> undo_unless_enough_are_left(RecorderId id, std::string by);
   std::optional<std::string> drain_state_after(const RecorderId& id,
                                                protocol::Drain::Change change) const;
   os::Task<> set_cluster_fact(std::string key, std::string value, std::string by,

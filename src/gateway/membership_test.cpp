@@ -57,6 +57,52 @@ struct Membership : SmallCluster {
   }
 };
 
+TEST_F(Membership, TwoDrainsAtOnceLeaveEnoughMachines) {
+  for (const char* name : {"e", "f"}) ASSERT_TRUE(drain(name));
+  const auto start = [&](std::string recorder, os::Address gateway) -> os::Task<> {
+    Drain request;
+    request.set_recorder(recorder);
+    request.set_change(Drain::START);
+    co_await os::attempt(protocol::call(user.host(), gateway, request, 10s));
+  };
+  os::Scope drains(user.host().loop);
+  drains.spawn(start("c:1", "east:1"));
+  drains.spawn(start("d:1", "west:1"));
+  universe.run_for(20s);
+  EXPECT_TRUE(takes_marks("c") || takes_marks("d"));
+}
+
+TEST_F(Membership, AGatewayThatIsCutOffCallsNoSilentRecorderSafeToStop) {
+  ASSERT_TRUE(drain("a"));
+  universe.run_for(5s);
+  for (const char* server : {"a", "b", "c", "d", "e", "east"}) {
+    for (const char* lone : {"west", "f"}) {
+      universe.wires.cut(server, lone);
+      universe.wires.cut(lone, server);
+    }
+  }
+  universe.run_for(10s);
+  Drain request;
+  request.set_recorder("a:1");
+  request.set_change(Drain::STOP);
+  request.set_recorder(to_hex(ask(request, "east")->recorder().id()));
+  for (const Drain::Change change : {Drain::START, Drain::NONE}) {
+    request.set_change(change);
+    auto reply = ask(request);
+    EXPECT_FALSE(reply && reply->safe_to_stop());
+  }
+}
+
+TEST_F(Membership, ARecorderThatWasDrainedWhileOffHearsOfItWithNoGateway) {
+  stop({"a"});
+  universe.run_for(10s);
+  ASSERT_TRUE(drain("a"));
+  stop({"east", "west"});
+  start_recorder("a");
+  universe.run_for(2s);
+  EXPECT_FALSE(takes_marks("a"));
+}
+
 TEST_F(Membership, ADrainOutlastsTheGatewaysAndARestartUntilItIsUndone) {
   save_mark({"a", "b", "c"});
   ASSERT_TRUE(drain("a"));
@@ -259,6 +305,23 @@ struct Drill : Membership, ::testing::WithParamInterface<const char*> {
     process.start<recorder::Recorder>(process.host(), options, process.gatekeeper());
   }
 };
+
+TEST_P(Drill, StopsIfAnEmptyRecorderJoinsItToTheLiveCluster) {
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
+  universe.run_for(10s);
+  sim::Process& gateway = restart("drill");
+  gateway.start<Gateway>(gateway.host(), GatewayOptions{.listen = "drill:1"}, gateway.gatekeeper());
+  for (const std::string name : {"a", "b", "c"}) {
+    universe.storage("drill-" + name) = universe.storage(name).copy();
+    start_with("drill-" + name, "drill", GetParam());
+  }
+  start_with("drill-spare", "drill", "a");
+  universe.run_for(30s);
+  for (const std::string name : {"a", "b", "c"}) {
+    EXPECT_FALSE(takes_marks("drill-" + name));
+    EXPECT_TRUE(takes_marks(name));
+  }
+}
 
 TEST_P(Drill, OpensItsMarksAndNeverCallsTheLiveCluster) {
   for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");

@@ -13,15 +13,21 @@ constexpr os::Duration kTimeout = 1s;
 
 }  // namespace
 
-void DuplicateIdCheck::start(const os::Address& address) {
-  if (!address.empty() && tasks_.size() == 0) tasks_.spawn(check(address));
+void DuplicateIdCheck::start(const os::Address& address, const os::Address& was_at) {
+  if (!address.empty() && tasks_.size() == 0) tasks_.spawn(check(address, was_at));
 }
 
-os::Task<> DuplicateIdCheck::check(os::Address address) {
+os::Task<> DuplicateIdCheck::check(os::Address address, os::Address was_at) {
   auto other = co_await os::attempt(protocol::call(host_, address, protocol::Ping(), kTimeout));
   if (!other || other->recorder().id() != self_.id()) co_return;
   // An address that this recorder once had may still lead to it.
   if (other->recorder().address() == self_.address()) co_return;
+  if (other->recorder().address() == was_at) {
+    fail(Cause::kRefused,
+         "this folder is a backup of the live recorder at {}, and has met that one's cluster, "
+         "whose marks it would take. Try it with credentials of its own, from 'tickrec init'",
+         was_at);
+  }
   // Uptimes are measured apart by up to the timeout, so the addresses settle a close call.
   const os::Duration older_by = std::chrono::milliseconds(other->uptime_ms()) - uptime();
   const bool is_close = std::chrono::abs(older_by) < 2 * kTimeout;

@@ -19,12 +19,14 @@ class DuplicateIdCheck {
         tasks_(host.loop) {}
 
   // Takes a new id if a recorder at `address`, which may be empty, has had this one for longer.
-  void start(const os::Address& address);
+  // But if that one is at `was_at`, this is a backup that has met its cluster, and the process
+  // ends.
+  void start(const os::Address& address, const os::Address& was_at);
   // Never 0, which is what an older recorder gives.
   os::Duration uptime() const { return host_.loop.now() - started_ + std::chrono::milliseconds(1); }
 
  private:
-  os::Task<> check(os::Address address);
+  os::Task<> check(os::Address address, os::Address was_at);
 
   os::Host& host_;
   Identity& identity_;

@@ -43,6 +43,7 @@ void Neighbours::take_over(const RecorderInfo& self, const std::vector<os::Addre
         !gateways.empty())
       disown_seeds(seeds);
     disown_addresses();
+    known_.set_was_at(before);
   }
   known_.set_address(self.address());
   known_.mutable_gateways()->Assign(gateways.begin(), gateways.end());

@@ -24,6 +24,8 @@ class Neighbours {
   // until they are met through the settings.
   void take_over(const protocol::RecorderInfo& self, const std::vector<os::Address>& gateways,
                  const std::vector<os::Address>& seeds);
+  // Where the folder was before that, if it ever did.
+  const os::Address& was_at() const { return known_.was_at(); }
   // Those of the settings that may be called.
   std::vector<os::Address> seeds() const;
 

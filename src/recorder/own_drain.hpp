@@ -19,7 +19,10 @@ class OwnDrain {
   // Call it when a fact about the drain has been stored.
   void review() {
     id_ = self_.id();
-    fact_ = ledger_.winning_fact(protocol::kCluster, protocol::kDrainingKey + to_hex(id_));
+    fact_ = fact_about(id_, ledger_);
+  }
+  static format::Fact fact_about(const Bytes& recorder_id, const Ledger& ledger) {
+    return ledger.winning_fact(protocol::kCluster, protocol::kDrainingKey + to_hex(recorder_id));
   }
   const format::Fact& fact() const {
     return id_ == self_.id() ? fact_ : format::Fact::default_instance();

@@ -131,9 +131,9 @@ class Recorder::Service {
     }
     store_->volume.health().also_check([this] { identity_.require_in_place(); });
     store_->neighbours.take_over(info_, options_.gateways, options_.seeds);
-    revocations_.emplace(host_, *store_, gatekeeper_, info_.machine(),
-                         [this] { return directory_->others(); });
     drain_.emplace(store_->ledger, info_);
+    revocations_.emplace(host_, *store_, gatekeeper_, info_, *drain_,
+                         [this] { return directory_->others(); });
     calendar_notes_.emplace(host_.loop, *store_, info_);
     reporters_.emplace(
         host_, *store_, [this] { return blank_inventory(); },
@@ -141,11 +141,12 @@ class Recorder::Service {
           if (reply.has_drain()) drain_->review();
           revocations_->hear_from_gateway(reply);
           gatewayless_repair_->hear_from_gateway(reply);
-          duplicate_id_check_.start(reply.namesake());
+          check_namesake(reply.namesake());
         });
     scrubber_.emplace(host_.loop, *store_, identity_);
     directory_.emplace(host_, *store_, info_, options_,
-                       Directory::Owner{reporters_->gateways(), [this] { return draining(); }});
+                       Directory::Owner{reporters_->gateways(), [this] { return draining(); },
+                                        std::bind_front(&Service::check_former_address, this)});
     borrower_.emplace(host_, *store_, *directory_);
     repairer_.emplace(host_, *store_, info_, reporters_->gateways(), *directory_, options_.copies);
     gatewayless_repair_.emplace(host_, *store_, info_, *directory_, *repairer_, options_.copies);
@@ -155,6 +156,13 @@ class Recorder::Service {
 
     co_await scrubber_->first_check(host_.loop.now() + kFirstCheckTime);
     for (const os::Address& gateway : options_.gateways) reporters_->add(gateway);
+  }
+
+  void check_namesake(const os::Address& address) {
+    duplicate_id_check_.start(address, store_->neighbours.was_at());
+  }
+  void check_former_address(const os::Address& address) {
+    if (address == store_->neighbours.was_at()) check_namesake(address);
   }
 
   os::Task<> open() {
@@ -448,8 +456,8 @@ class Recorder::Service {
 
   std::optional<Store> store_;
   std::optional<Scrubber> scrubber_;
-  std::optional<Revocations> revocations_;
   std::optional<OwnDrain> drain_;
+  std::optional<Revocations> revocations_;
   std::optional<CalendarNotes> calendar_notes_;
   std::optional<Reporters> reporters_;
   std::optional<Directory> directory_;

@@ -33,11 +33,12 @@ int64_t agreed_lead_ms(const std::map<std::string, int64_t>& by_machine) {
 }  // namespace
 
 Revocations::Revocations(os::Host& host, Store& store, protocol::Gatekeeper& gatekeeper,
-                         std::string machine, Others others)
+                         const protocol::RecorderInfo& self, OwnDrain& drain, Others others)
     : host_(host),
       store_(store),
       gatekeeper_(gatekeeper),
-      machine_(std::move(machine)),
+      self_(self),
+      drain_(drain),
       others_(std::move(others)),
       gateway_due_(os::Time::min()),
       catching_up_until_(host.loop.now() + kLongestCatchUp),
@@ -67,6 +68,9 @@ os::Task<ListRevocations::Reply> Revocations::answer(ListRevocations request) {
   for (const std::string& token : request.revoked_tokens()) revoke(token);
   if (!request.revoked_tokens().empty()) co_await store_.volume.sync_all();
   ListRevocations::Reply reply;
+  if (const format::Fact drain = OwnDrain::fact_about(request.asker(), store_.ledger);
+      !drain.id().empty())
+    *reply.mutable_drain() = drain;
   reply.set_unix_ms(host_.loop.unix_ms());
   for (const std::string& token : store_.ledger.revoked_tokens()) reply.add_revoked_tokens(token);
   co_return reply;
@@ -87,6 +91,14 @@ os::Task<> Revocations::keep_asking() {
   }
 }
 
+os::Task<> Revocations::take_drain(format::Fact fact) {
+  if (fact.counter() <= drain_.fact().counter()) co_return;
+  protocol::Append records;
+  *records.add_facts() = std::move(fact);
+  co_await os::attempt(store_.append(std::move(records)));  // If that fails, it asks again.
+  drain_.review();
+}
+
 // Neighbours form a ring, so what one recorder knows goes all the way round. A new disk names
 // none, and an old one may name only those that are gone.
 os::Task<> Revocations::ask_others() {
@@ -94,7 +106,8 @@ os::Task<> Revocations::ask_others() {
   for (const protocol::RecorderInfo& other : store_.neighbours.list())
     addresses.insert(other.address());
   for (const os::Address& other : others_()) addresses.insert(other);
-  const ListRevocations question;
+  ListRevocations question;
+  question.set_asker(self_.id());
   os::Group<os::Address, ListRevocations::Reply> calls(host_.loop);
   for (const os::Address& address : addresses)
     calls.add(address, protocol::call(host_, address, question, kTimeout));
@@ -102,10 +115,11 @@ os::Task<> Revocations::ask_others() {
   while (auto finished = co_await calls.next()) {
     if (!finished->outcome) continue;
     for (const std::string& token : finished->outcome->revoked_tokens()) revoke(token);
+    if (finished->outcome->has_drain()) co_await take_drain(finished->outcome->drain());
     if (const int64_t unix_ms = finished->outcome->unix_ms(); unix_ms != 0)
       leads_ms[finished->outcome->recorder().machine()] = unix_ms - host_.loop.unix_ms();
   }
-  leads_ms.erase(machine_);  // It may have other recorders, and has one vote.
+  leads_ms.erase(self_.machine());  // It may have other recorders, and has one vote.
   if (leads_ms.size() >= kFewestOtherCalendars)
     gatekeeper_.hear_agreed_time(host_.loop.unix_ms() + agreed_lead_ms(leads_ms));
 }

@@ -6,8 +6,8 @@ import socket
 import pytest
 
 from forwarding import Forwarder
-from harness import Cluster, wait_until
-from recordings import newest_step
+from harness import BIN, REFUSED, Cluster, Program, wait_until
+from recordings import Recorded, newest_step
 from wire import endpoint
 
 PRESSES = ",".join(map(str, range(30, 20_000, 30)))
@@ -117,3 +117,17 @@ def test_gateways_that_give_one_name_are_both_reported_to(tmp_path):
         assert [heard_by(cluster, gateway) for gateway in cluster.gateways] == [3, 3]
     finally:
         cluster.close()
+
+
+def test_a_drain_that_someone_undoes_does_not_exit_as_if_it_were_done(empty):
+    empty.recorders = [empty.add("recorder") for _ in range(3)]
+    Recorded(empty.start(), 100, steps=200)
+    empty.recorders.append(empty.add("recorder", mark_share=0.000001).start())
+    empty.wait_ready()
+    waiting = Program(empty.folder, "drain", [BIN / "tickrec", "drain", "recorder-1"],
+                      empty.env).start()
+    empty.programs.append(waiting)
+    wait_until(lambda: any(one["draining"] for one in empty.json("status")["recorders"]),
+               "the drain has begun")
+    empty.tickrec("drain", "recorder-1", "--undo")
+    assert waiting.wait() == REFUSED

@@ -241,6 +241,7 @@ os::Task<> Directory::keep_roster() {
     // This folder was a copy, so what seemed to be its old addresses are other recorders'.
     const bool has_new_id = self_.id() != roster_.self().recorder().id();
     if (has_new_id) overlay_.meet(roster_.former_addresses());
+    std::ranges::for_each(roster_.former_addresses(), owner_.on_former_address);
     roster_.describe_self(self_, owner_.draining());
     if (roster_.changes() != before) overlay_.wake();
     if (std::exchange(saved, roster_.changes()) != roster_.changes())

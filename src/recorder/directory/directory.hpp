@@ -15,6 +15,8 @@ class Directory {
   struct Owner {
     const std::vector<os::Address>& gateways;
     std::function<bool()> draining;
+    // Is told now and then of each other address that the roster has for this recorder.
+    std::function<void(const os::Address&)> on_former_address;
   };
 
   // `self` must outlive it.
