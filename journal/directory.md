@@ -85,3 +85,9 @@ The last row stores less, but would put 20 rooms on three recorders of an idle f
 - Each call in a survey waits for its slowest part, so a doubt costs about half a second while any machine is silent without refusing.
 - After every recorder has restarted with no gateway up, each look-up costs a survey.
 - Every command starts at one of the recorders that the settings name. The load driver names 32.
+
+## A test that waits a heartbeat
+
+`TheFirstRoomOfANewClusterIsToldOfAZoneThatStartsLate` stops every server just after a zone has joined, and expects the zone to be remembered.
+It once did so without a wait. The other recorders learn of a zone in the reply to their next report, and the zone started on the very second of that report.
+With starts from 3.5 to 5 s, the test without its wait passed only at 3.995 s, of twelve times tried. So it had passed by luck, and the manual is right that a zone counts after a few seconds.

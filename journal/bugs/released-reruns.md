@@ -7,7 +7,7 @@ Kind: access. State: partly fixed.
 
 **Cause.** One holder's word was enough however many were silent, and that of restarted holders never was.
 
-**Fix.** A release that misses a holder used to be offered to six machines. It is now acknowledged only once six have it, or a majority of a smaller cluster. So a look-up knows how many silent machines could hide one, and opens the mark, on one sure holder or any three, only if fewer are. Otherwise it refuses, with the command that plays the steps. The simulation's referee has lost its excuse for a mark that opens in doubt. Still open: three holders that all missed a release vouch for the mark with no survey, and a running gateway that is cut off from all who know goes on showing it. To refuse those would stop re-runs in any partition.
+**Fix.** A release that misses a holder used to be offered to six machines. It is now acknowledged only once six have it, or a majority of a smaller cluster. So a look-up knows how many silent machines could hide one, and opens the mark, on one sure holder or any three, only if fewer are. Otherwise it refuses, with the command that plays the steps. The simulation's referee has lost its excuse for a mark that opens in doubt. Still open: three holders that all missed a release vouch for the mark with no survey, and a running gateway that is cut off from all who know goes on showing it. Those holders have seen exactly what they would if the others had merely stopped, so to refuse would stop re-runs in any partition. It is left, since it is no serious hole: the reader has a valid token, the re-run is exact, and the same steps open by their session. A release of e554561 that missed a holder may be on only three machines. It is exposed as it was then, until a gateway has told that holder.
 
 **Cost.** With no gateway that knows the mark, one that lacks a holder is refused while six machines are silent, or most of a smaller cluster.
 

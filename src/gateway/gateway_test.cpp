@@ -135,7 +135,8 @@ TEST_F(GatewayTest, TheFirstRoomOfANewClusterIsToldOfAZoneThatStartsLate) {
   place.set_session(user.host().random.id<SessionId>().bytes());
   EXPECT_THAT(ask(place, "east")->zones(), ElementsAre("north", "south"));
 
-  universe.run_for(kHeartbeat);  // Recorders hear of it in the reply to their next report.
+  // Recorders hear of it in the reply to their next report. The room was answered sooner than that.
+  universe.run_for(kHeartbeat);
   running.clear();
   start_gateway("east");
   for (const char* name : {"n1", "n2", "n3"}) start_recorder(name, "north");

@@ -17,8 +17,9 @@ constexpr size_t kNearbyMachines = Roster::kFan;
 // All rooms of a map try its first few places in the same order, which keeps them together. After
 // those, each is drawn from twice as many as the last, so a few more tries reach the whole ring.
 constexpr unsigned kSteadyPlaces = 4;
-// Beyond the places that it takes to reach the whole ring, in case those were unlucky.
-constexpr unsigned kExtraPlaces = 3;
+// Beyond the places that it takes to reach the whole ring, in case those were unlucky. The last
+// takes a room however busy it is, so it must seldom be reached.
+constexpr unsigned kExtraPlaces = 9;
 constexpr std::chrono::milliseconds kTimeForPlace = 1s;
 constexpr os::Duration kTimeForAll = 3s;
 // A load this fresh is used again. Others place rooms there too, so an older one makes hot spots.
@@ -31,6 +32,9 @@ constexpr os::Duration kArrivalTime = 5s;
 // together while the rest of the fleet is idle, or has only just been filled.
 constexpr double kBusyStreams = 18;
 constexpr double kBusyFactor = 1.25;
+// The recorders before it place rooms there too, and this one cannot see those on their way. It
+// takes them to be twice its own, or a burst would carry the recorder well past busy.
+constexpr double kOtherPlacers = 2;
 // The first recorders of a new cluster may all be in one zone. A room that is told of one zone has
 // its marks acknowledged there.
 constexpr os::Duration kWaitForZones = 6s;
@@ -164,7 +168,10 @@ os::Task<PlaceNear::Reply> Placer::place_here(PlaceNear request) {
 
   const double busy = std::max(kBusyStreams, kBusyFactor * overlay_.average_load());
   if (!request.however_busy()) {
-    for (protocol::RecorderOffer& offer : offers) offer.busy = offer.streams >= busy;
+    for (protocol::RecorderOffer& offer : offers) {
+      const size_t on_their_way = nearby_[offer.recorder->address()].sent.size();
+      offer.busy = offer.streams + kOtherPlacers * on_their_way >= busy;
+    }
   }
   const std::vector<protocol::RecorderOffer> chosen =
       protocol::choose_recorders(std::move(offers), room, copies_, host_.random);
