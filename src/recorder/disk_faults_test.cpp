@@ -157,20 +157,21 @@ TEST_F(DiskFaults, ReadsThatAllFailForAWhileCostNothing) {
 }
 
 TEST_F(DiskFaults, ADiskThatSyncsWithNoPauseHasNotStalled) {
-  machine.storage.longest_sync = std::chrono::milliseconds(300);
+  Machine& busy = add_machine(10'000 * kMB);  // So that it keeps to one file.
+  busy.storage.longest_sync = std::chrono::milliseconds(300);
   const os::Time end = universe.now() + std::chrono::seconds(20);
   const auto keep_pressing = [&]() -> os::Task<> {
     while (universe.now() < end) {
       const Keep request = new_keep(100);
-      co_await object_sender.deliver(machine.address(), request);
+      co_await object_sender.deliver(busy.address(), request);
       co_await os::sleep(client.host().loop, universe.random().up_to(200ms));
       const protocol::Ping ping;
-      const auto pong = co_await protocol::call(client.host(), machine.address(), ping, 5s);
+      const auto pong = co_await protocol::call(client.host(), busy.address(), ping, 5s);
       EXPECT_FALSE(pong.disk_stalled());
     }
   };
   os::Scope pressers(client.host().loop);
-  for (int count = 0; count < 8; ++count) pressers.spawn(keep_pressing());
+  for (int count = 0; count < 40; ++count) pressers.spawn(keep_pressing());
   universe.run_for(std::chrono::seconds(25));
 }
 
