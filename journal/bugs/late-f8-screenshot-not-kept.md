@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** None.
 
-**Test.** `Streaming.AMarkKeepsItsOwnScreenshotThoughNotEvenItsAnnouncementCameInTime`.
+**Test.** `Streaming.AMarkKeepsItsOwnScreenshotThoughNotEvenItsAnnouncementCameInTime`. Seen to fail without the fix.

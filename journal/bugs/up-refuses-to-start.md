@@ -12,4 +12,4 @@ marks held.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_local_cluster.py::test_it_starts_with_a_drained_recorder`.
+**Test.** `tests/e2e/test_local_cluster.py::test_it_starts_with_a_drained_recorder`. Seen to fail without the fix.
