@@ -4,59 +4,89 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Lost data
 
-- [A release by age takes a young mark if every clock that dated it was slow](every-calendar-slow.md): **open**
-- [Nothing is repaired while every gateway is down, and rot can stay unseen for 35 hours](no-repair-without-a-gateway.md): **partly fixed**
+- [A release by age takes a young mark if every clock that dated it was slow](every-calendar-slow.md): **partly fixed**
+- [A mark held no screenshot if its room and uplink were killed in the 10 s after it](killed-pod-mark-keeps-no-screenshots.md): **partly fixed**
+- [Nothing was repaired while every gateway was down, and rot could stay unseen for 35 hours](no-repair-without-a-gateway.md): **partly fixed**
 - [Pending presses and the crash mark went when a room was killed with its uplink](room-and-uplink-killed.md): **partly fixed**
-- [SQLite corrupted its file under mmap_size, and cannot use WAL](sqlite-shared-mapping.md): **partly fixed**
-- [One recorder's crash just after F8 left the mark with none of its screenshots](stored-screenshot-lost.md): **partly fixed**
+- [If a mark's holders stalled for 2.6 s, two changes that exclude each other both won](blip-voids-claims.md)
 - [A recorder that starts with descriptor 2 closed logs into its own data](closed-stderr-recorder.md)
+- [Three recorders in containers on one machine acknowledged a mark as three machines](containers-count-as-machines.md)
 - [A crash got no mark when the shares had no room for it, though its id was logged](crash-mark-refused.md)
+- [A refused crash mark was thrown away if a crash reporter was still running](crash-reporter-loses-refused-mark.md)
+- [A restarted uplink emptied a folder recording that it could not read, saved marks and all](damaged-start-empties-recording.md)
 - [A dead disk under a live recorder counts as a copy for ever](dead-disk-counts-as-copy.md)
 - [A room with an expired or revoked token lost its crash mark for good](denied-room-loses-crash-mark.md)
+- [`drain` exited 0 with its marks unmoved if it heard that the recorder was not being drained](drain-exits-0-undone.md)
 - [A drain leaves a session's unmarked screenshots, frames and reports behind](drain-loses-screenshots.md)
+- [A recorder that was safe to stop counted as the third copy of an edit or a release](drained-recorder-takes-edits.md)
 - [A recorder that is "safe to stop" takes new marks whenever it hears no gateway](drained-recorder-takes-marks.md)
+- [A recorder that was drained while it was off took marks if it was started with no gateway up](drained-while-off-takes-marks.md)
+- [A backup that was tried beside its cluster still joined it, in four ways](drill-joins-live-cluster.md)
 - [Three recorders on one machine acknowledged a press if `machine` was empty](empty-machine-counts-thrice.md)
 - [`unsent = ""` silently turned keeping off](empty-unsent-loses-crash.md)
+- [An export that followed an edit left it out](export-lacks-last-edit.md)
 - [An output option replaced a pipe, a link or a device with a file](export-replaces-a-device.md)
 - [`export -o` and `batch --junit` replaced a recording, or the only copy of a released mark](export-replaces-a-recording.md)
+- [`export` replaced the only good copy of a mark if another copy was listed but could not be read](export-trusts-unreadable-copy.md)
+- [The crash mark of a game that failed in a server that lived on was dropped if it was refused](failed-game-loses-refused-mark.md)
+- [Unsent presses of a tester who had pressed often were dropped if the share was full](flooders-presses-dropped-as-sent.md)
 - [A game's fsync did nothing](fsync-does-nothing.md)
+- [A release by age took a new mark when a gateway shared a fast machine with a recorder](gateway-clock-votes-twice.md)
 - [A disk that hangs counts as a copy for ever](hung-disk-counts-as-copy.md)
 - [`--junit /dev/stdout >> log` replaced the log](junit-replaces-redirected-log.md)
+- [A refused press that was kept for later lost its steps from the unsent file](kept-press-loses-its-steps.md)
+- [A mark's last copy could wait for seconds that nothing needed](last-copy-waits.md)
+- [A mark never held its F8's own screenshot if the tester's link had stalled](late-f8-screenshot-not-kept.md)
 - [A later edit, or the undo of a drain, lost to an earlier one made through another gateway](later-edit-lost.md)
 - [A mark by command that raced eviction was saved without its own step](mark-races-eviction.md)
+- [A call through a null pointer got no crash mark if the server's handler called `exit` or `finish`](null-call-loses-crash-mark.md)
+- [During an upgrade, an old room's sender deleted a new room's refused crash mark](old-room-drops-new-crash-mark.md)
+- [An unsent session of e554561 was called damaged after the upgrade, and its marks were never saved](old-unsent-files-called-damaged.md)
 - [copy_file onto the same file emptied it](one-file-two-names.md)
+- [A gateway that stalled for a moment stored an old edit again, over a later one](paused-gateway-redoes-edit.md)
 - [One lost page in a checkpoint that followed a saved mark made the mark unusable](power-cut-hole-in-shortcut.md)
 - [A power cut made a whole folder recording unreadable, saved marks too](power-cut-spoils-folder.md)
+- [One read error set a sound unsent session aside for good, and `--send-unsent` then exited 0](read-error-strands-crash-mark.md)
 - [A crash in an outage lost its mark if the home was read-only or the disk was full](read-only-home.md)
 - [`release --machine X` ignored the option, and released every machine's marks](release-ignores-machine.md)
 - [An edit was acknowledged while another gateway released its mark by the old status](reopened-during-release.md)
 - [A backup that is started beside its cluster joins it, and takes live marks with it](restore-drill-takes-marks.md)
+- [F8 said "saved" though the room's folder recording had been deleted](saved-to-a-removed-file.md)
 - [`--send-unsent` deleted the only copy of marks that were refused](send-unsent-drops-refused-marks.md)
+- [`--send-unsent` exited 0 while another user or token name had a crash mark on the machine](send-unsent-misses-others.md)
 - [`--send-unsent` exited 0 before a crashed room's uplink had written its file](send-unsent-outruns-uplink.md)
 - [A mark can be acknowledged in one zone, once the other has been silent for an hour](silent-zone-forgotten.md)
+- [After a split of 30 s, a release by filter took a mark that the other side had reopened](split-release-takes-reopened.md)
+- [In a split, two edits with the same `was` were both acknowledged](split-was-both-win.md)
+- [SQLite corrupted its file under mmap_size, and could not use WAL](sqlite-shared-mapping.md)
+- [A cut-off gateway called a working recorder safe to stop](stale-gateway-says-safe.md)
+- [A game corrupted a database that another process also wrote](stale-read-under-lock.md)
+- [One recorder's crash just after F8 left the mark with none of its screenshots](stored-screenshot-lost.md)
 - [`release --text verified` took every mark that a worker had verified](text-matches-proof.md)
 - [Two slow clocks made a release by age take a new mark](two-slow-clocks-release.md)
 - [After `drain --undo` of a zone, a running room saves marks in one zone](undone-zone-is-not-needed.md)
 - [A release by filter took healthy or reopened marks that a paused or cut-off gateway had chosen](unreachable-releases-all.md)
 - [`--send-unsent` exited 0 with a crash mark unsent](unsent-after-new-init.md)
 - [Two edits that each required a mark to have no owner both succeeded](was-both-win.md)
+- [A widening that did not fit kept its mark's window from being repaired](widening-blocks-window-repair.md)
+- [A folder that was emptied under a running recorder still counted as a copy](wiped-under-live-recorder.md)
 
 ## Marks that do not re-run
 
-- [An uplink's crash can lose the checkpoint that follows a gap, which lengthens the gap](crash-loses-base-after-gap.md): **open**
-- [A room that records to a folder can start no uplink again once its server is a user who may not write the file](folder-after-setuid.md): **open**
 - [A game that breaks the rules on outside state is told "saved", and its mark never re-runs](known-2-state-outside.md): **open**
 - [A write that capture misses gives a wrong live hash, and goes unnoticed if it is soon overwritten](missed-write-goes-unnoticed.md): **open**
-- [One more rdtsc than the room ran shifts the readings that the world keeps](rdtsc-saved-but-diverges.md): **open**
 - [A mark never re-ran if the world kept what rdtsc, cpuid or a raw syscall gave](known-1-unrecorded-instructions.md): **partly fixed**
 - [An engine that owns its memory never re-ran if it kept a file open](own-memory-open-file.md): **partly fixed**
+- [One more rdtsc than the room ran shifted the readings that the world keeps](rdtsc-saved-but-diverges.md): **partly fixed**
 - [An action that `on_hash` added was applied and not logged, or dropped; and a throw from it doubled a step's inputs](add-from-on-hash.md)
 - [A library that was rebuilt while its room opened was stored in place of the one that ran](build-replaced-while-opening.md)
 - [In a server with descriptor 2 closed, a warning overwrote the room's shared memory](closed-stderr-spoils-link.md)
+- [An uplink's crash could lose the checkpoint that follows a gap, which lengthened the gap](crash-loses-base-after-gap.md)
 - [No uplink could start on a folder recording whose first entry was cut](cut-first-entry-stops-folder.md)
 - [There was no mark for `exit` in a job](exit-in-job-has-no-mark.md)
 - [There was no crash mark if `finish` ran at exit or in a crash reporter](exit-with-global-room.md)
 - [`finish` said that all was saved after its uplink was killed](finish-true-with-sigchld-ignored.md)
+- [A room that records to a folder could start no uplink again once its server was a user who may not write the file](folder-after-setuid.md)
 - [After a frozen uplink's session was evicted, its build was never sent again](frozen-uplink-no-build.md)
 - [A world that grew past about 2.4 GiB could not be re-run, and a grown one cost screenshots](grown-world-cannot-rerun.md)
 - [After a step stalled for 10 s, the hang's half-made record stood in for the real one](hang-mark-shadows-finished-step.md)
@@ -69,9 +99,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A file logger in an OutsideWorld scope ended every re-run](outside-log-file.md)
 - [A FILE* printed with %p gave the process's own address](printed-file-pointer.md)
 - [A room could start no uplink once `tickrec` was replaced, or out of its user's reach](replaced-program-stops-room.md)
+- [An uplink that restarted during a level load made a gap](restarted-uplink-sheds-backlog.md)
 - [After a large level load a room never recorded again, and a press at a dropped step was never answered](ring-full-of-dropped-steps.md)
 - [A server's fflush(NULL) lost lines of the game's log, and its marks diverged](server-flushes-all.md)
 - [In a server that had called `mlockall`, the game's stack was not wiped](server-locks-memory.md)
+- [Large files on a narrow link made a gap, with no fault](slow-link-sheds-backlog.md)
 - [A function's static that a job made first gave another world on other threads](static-in-job.md)
 - [A mark never re-ran if the game set up a locale, a handler or a standard stream](std-locale-state.md)
 - [A tick thread that had an ended thread's id got no signal stack, and no bound on added time](tick-thread-after-loader-diverges.md)
@@ -82,52 +114,69 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
-- [`inspect`, `history` and `each` leave out virtual bases, and all but the first element of some heap arrays](history-misses-hidden-parts.md): **open**
-- [A mark whose copies were all destroyed before a gateway started is not listed as lost](lists-that-mislead.md): **open**
 - [A change in a block that only an offset leads to could be missed](block-behind-an-offset.md): **partly fixed**
 - [A patch that only puts a bug off, or makes it far rarer, is proved](bug-put-off.md): **partly fixed**
-- [New state was handed over without its past](lua-key-by-helper.md): **partly fixed**
+- [A mark whose copies were all destroyed was no longer listed once the gateways restarted](lists-that-mislead.md): **partly fixed**
 - [A game that orders by address made a scratch allocation a difference](ordered-by-address.md): **partly fixed**
 - [A number whose meaning a patch changes was a difference](renumbered-define.md): **partly fixed**
+- [A re-run's view ignored the parameters of the other views](api-ignores-parameters.md)
 - [The API's `inspect` showed another step than the command's](api-inspects-another-step.md)
 - [An array behind a plain pointer had elements that do not exist](array-has-phantom-elements.md)
 - [`batch` passed over a linked folder, and passed](batch-skips-linked-folder.md)
 - ["No difference" was said of a patch that changes steps before the window](change-before-the-window.md)
 - [Checks misread atomics, durations, an enum's other names and Lua's objects](check-atomic-is-always-true.md)
+- [In a check, a reference to a `bool` was always true](check-bool-reference-is-true.md)
+- [A check that indexed a `char` array read `nil`, and passed](check-char-array-index.md)
+- [An alias in one enum made two names equal in every enum and text](check-enum-alias-leaks.md)
 - [Checks passed on broken worlds when an id was 2^63 or more](check-large-id-as-key.md)
+- [A check could not tell a script's handles apart, or use them as keys](check-lua-handles.md)
 - [Checks misread texts and pointers](check-misreads-text-and-pointers.md)
 - [Checks lost hashes that wrap round, signed ids, and what pointers used to do](check-numerals-do-not-wrap.md)
 - [Checks passed on broken worlds when they used the world's objects as keys, or compared or unpacked them](check-object-as-key.md)
 - [A static that Clang keeps as a flag was compared as that flag](clang-flag-hides-value.md)
 - [The web page said "identical" where the command said "Differs"](compare-says-identical.md)
+- [A crash that only the hand-over made go away was proved fixed](crash-fixed-by-the-hand-over.md)
 - [A patch that crashes one step later was proved to fix a crash](crash-one-step-later.md)
 - [The other plays left out custom kinds, leavers and the order of arrival](custom-kinds-not-nudged.md)
 - [Plays had a player act after the game's own way to leave](custom-leave-then-inputs.md)
 - [The doctor called a game unsafe for using another file's thread_local](doctor-extern-thread-local.md)
 - [The doctor called a diverging mark's game safe](doctor-like-says-safe.md)
 - [A crash in `draw` was blamed on a step](draw-crash-blamed-on-step.md)
+- [A check compared durations of different units by their counts](durations-compare-by-count.md)
 - [`build=` with no value answered `identical` for the recorded build](empty-build-parameter.md)
 - [An option with an empty value took the next option for its value](empty-value-swallows-next-option.md)
 - [Adding an enumerator was a difference, if a value had a second name](enum-range-marker.md)
 - [A look-up left out a widening when one machine was down and two were late](export-lacks-widening.md)
+- [A re-run or export right after a widening lacked it](export-outruns-widening.md)
 - [`rerun FILE` opened an earlier mark, and could hide a crash](folder-opens-earlier-mark.md)
 - [`history` missed changes](history-misses-changes.md)
+- [`inspect`, `history` and `each` left out virtual bases, and all but the first element of some heap arrays](history-misses-hidden-parts.md)
+- [`history` missed changes of heap bytes, and of an array that two fields point to](history-misses-pointed-to.md)
 - [`--ignore`, or a function's constant, hid real state](ignore-hides-shared-state.md)
+- [No other play had an input and a leave of one player in one step](input-then-leave-never-played.md)
+- [JSON kept one entry of a Lua table whose keys are handles](json-drops-lua-entries.md)
 - [A re-run that was killed or paused from outside was blamed on the game](killed-player-diverged.md)
 - [A patch's new file was guessed to open, so a patch that crashes was proved](known-20-new-file-opens.md)
 - [A patch that raises `heap_bytes` was said to crash](larger-heap-still-crashes.md)
+- [The action that crashed was taken for a leave, and left out of the long plays](last-action-taken-for-leave.md)
+- [On a perfect network, a slow client's messages were called late](late-message-in-order.md)
 - [A true fix failed in a room whose step number had leapt over the end of a timer](leap-fails-a-true-fix.md)
 - [A true fix was inconclusive because "the game depends on where its code lies"](literal-write-blames-addresses.md)
 - [Plays that ended at a file were taken for passes](long-plays-cut-short.md)
 - [A script's patch that only made garbage was a difference](lua-garbage-differs.md)
+- [New state was handed over without its past](lua-key-by-helper.md)
 - [The values of a map were read at the wrong place if they were packed or held a SIMD vector](map-of-simd-or-packed.md)
 - [A new field or global was handed the value of a removed one](new-field-takes-removed-ones-value.md)
 - [The web page showed one step's or path's values as another's](old-values-shown-as-current.md)
+- [A patch that e554561 built was said to differ on a newer build's mark](older-patch-differs.md)
+- [With `--step`, "No difference" was said though earlier steps were untried](one-step-skips-earlier-ones.md)
 - [With an option before the command, an empty option still swallowed the next](option-before-command-swallows.md)
 - [A saved state of another length was no difference, if the patch changed any type](own-memory-longer-state.md)
+- [The web page showed four kinds of value wrongly](page-shows-wrong-values.md)
 - [The API called a patched world verified](patched-world-called-verified.md)
 - [A name that two values have was silently read as one of them](path-picks-a-namesake.md)
 - [A pause was blamed on a check, on a game that prints, or on a caller](paused-check-is-blamed.md)
+- [A signal as a player started, or a frozen cgroup, was blamed on the game](player-disturbed-at-its-start.md)
 - [A true fix was said to fail, in plays that no room could have](plays-that-cannot-happen.md)
 - [A press from the playable client was saved in the room's next session](press-lands-in-the-next-session.md)
 - [A patch that crashes, or whose check errs, in other plays was proved](proved-though-it-crashes.md)
@@ -137,26 +186,29 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`prove` forgot a failure that it had seen](retry-forgets-a-failure.md)
 - [`clients` took equal inputs for one that was sent again](same-input-repeated.md)
 - [A widening that added nothing took "verified" away for good](same-window-never-verified.md)
-- [Moved fields in a `make_shared<T\[\]>` array were a difference](shared-array-differs.md)
+- [Moved fields in a `make_shared<T[]>` array were a difference](shared-array-differs.md)
 - [What a shortened array lost was not compared](shortened-array-not-compared.md)
 - [A slow step before the window hid a hang of the patch](slow-step-hides-a-hang.md)
 - [Only the first element of a small heap array was compared, or handed over](small-array-not-compared.md)
 - [With no debug information, moved fields were a difference](split-dwarf-differs.md)
+- [In a split, a gateway gave a mark without its widening, and no warning](split-hides-widening.md)
 - [A build differed from itself, in a session that was taken over at step 0](take-over-at-step-0-differs.md)
 - [`--take-over` gave the server step 0's world, and named the marked step](take-over-serves-step-0.md)
 - [Globals whose symbols start with `__` or `_ZG` were never compared](unnamed-globals-not-compared.md)
+- [A verdict rested on a call that failed only in the sandbox](unrecordable-patch-gets-verdict.md)
 - [Equal texts differed by their capacity, or by what follows their end](wide-string-capacity.md)
 - [Memory was handed over in its old shape](widened-byte-array.md)
 - [A widened mark stayed "verified" over steps that nobody had checked](widened-stays-verified.md)
-- [On a perfect network, a slow client's messages were called late](late-message-in-order.md)
 
 ## Access
 
 - [Rooms whose tokens have one name can write each other's sessions, and fill the share](rooms-share-a-token.md): **open**
 - [An expired token released a mark through a slow clock, and a fast clock locked a good token out](expired-token.md): **partly fixed**
 - [A released mark re-ran from a holder that had missed its release, and a held one was refused](released-reruns.md): **partly fixed**
+- [`--serve` ran a stranger's build outside the sandbox without asking](serve-trusts-released-import.md): **partly fixed**
 - [A check took gigabytes, past its limit](check-passes-memory-limit.md)
 - [A drained recorder that still ran let half the machines release with a revoked token](drained-recorder-tips-the-vote.md)
+- [A server's expired token read and edited marks through a gateway with a slow clock](expired-server-token.md)
 - [Idle connections with no token stopped the HTTP port](idle-connections-stop-http.md)
 - [A link held an operator's token, and a tab acted for someone who had signed out](link-holds-a-token.md)
 - [Released marks came back for a minute after a drain](moved-releases-are-unseen.md)
@@ -164,25 +216,27 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`revoke` did not name a gateway that had not heard](revoke-omits-cut-off-gateway.md)
 - [A revoked token released a mark in an evenly split cluster](revoked-even-split.md)
 - [The sandbox did not limit a build's threads or its memory files](sandbox-has-no-thread-limit.md)
-- [`--serve` ran a stranger's build outside the sandbox without asking](serve-trusts-released-import.md)
 - [A slow machine with a gateway and a recorder voted twice on the time](shared-machine-votes-twice.md)
+- [With no gateway, a slow machine with two recorders served an expired token](sibling-recorder-votes-twice.md)
+- [`--serve` did not ask before it ran a session that had taken an import over](take-over-forgets-import.md)
 
 ## Hangs and crashes
 
-- [A drain never ends beside a full zone](drain-waits-for-full-zone.md): **partly fixed**
 - [Some stalls in fleet runs were never explained](unexplained-stalls.md): **open**
-- [A debugger that attaches during a parallel loop can send a job thread astray](debugger-misleads-job-thread.md): **partly fixed**
 - [A press waits for slow recorders while others are idle](slow-holders-stall-f8.md): **partly fixed**
 - [The API gave a re-run up after two minutes, and said to try again](api-gives-up-at-two-minutes.md)
 - [One bad sector keeps a recorder down](bad-sector-stops-recorder.md)
 - [`batch` aborted when its output failed](batch-aborts-on-output.md)
 - [`batch` ran out of descriptors](batch-keeps-soft-file-limit.md)
+- [A disk that was only busy was declared failed every 17 s](busy-disk-called-dead.md)
 - [A loop that waited on clock() never ended](clock-budget-hangs.md)
 - [After most clocks had jumped years ahead for a moment, gateways refused every token until they restarted](clock-glitch-locks-out-for-good.md)
 - [Recorders that start together on copies of one folder never meet](clones-never-meet.md)
 - [A tiny room's core dump took 5.7 GB](core-dump-holds-five-gigabytes.md)
 - [A dead name server stops F8 unless DNS is the last source of names](dead-name-server-forgets.md)
+- [A debugger that attaches during a parallel loop could send a job thread astray](debugger-misleads-job-thread.md)
 - [A debugger test failed now and then, and a debugger that attached in the timer's handler was noticed late](debugger-names-the-timers-signal.md)
+- [A drain never ends beside a full zone](drain-waits-for-full-zone.md)
 - [Releases fail once edits have filled the reserve](edits-fill-the-reserve.md)
 - [One empty screenshot stopped all of a room's client uploads](empty-screenshot.md)
 - [A server whose signal handler called `exit` died of SIGSEGV](exit-in-signal-handler-crashes.md)
@@ -195,10 +249,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A recorder's new address stalls F8 for a minute](moved-recorder-stalls-f8.md)
 - [A host whose first address is silent is never reached](name-with-dead-address.md)
 - [A drain that no command waited for hides marks later](old-drain-hides-marks.md)
+- [Two drains at once could leave too few machines for F8](parallel-drains-stop-f8.md)
 - [realloc(p, 0) kept its block, until the room ended](realloc-to-zero-leaks.md)
 - [F8 stops for good once a zone is drained or renamed](retired-zone-stops-f8.md)
 - [A server that kept a handle of its game died opening its second room](second-room-after-dlsym-crashes.md)
 - [With a revoked token, `--send-unsent` never ended if a session with no mark was waiting](send-unsent-hangs-on-refused-token.md)
+- [`--send-unsent` waited 15 minutes after a room with a revoked token had ended](send-unsent-waits-for-denied-uplink.md)
 - [Under `--serve`, a server that waits for all its children never ended](served-server-never-exits.md)
 - [A job that slept never woke in a room with write marks](sleep-in-job.md)
 - [On a disk smaller than the budget, F8 hangs where it should be refused](small-disk-press-hangs.md)
@@ -209,19 +265,22 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [std::locale("") ended the room](users-locale-throws.md)
 - [fgetws on a file killed the live server, and fwprintf wrote nothing](wide-file-stream.md)
 - [A worker played on for callers that had gone](worker-runs-abandoned-work.md)
+- [F8 was never answered in a room that named only recorders, if those were in one named zone](zoned-room-without-gateways.md)
 
 ## Other promises
 
 - [A heavy step goes unhashed if the room has no idle time after it](heavy-steps-go-unhashed.md): **open**
 - [Many patches get no verdict on a mark after 20 minutes](no-verdict-on-late-marks.md): **open**
-- [A press is refused as "share full" while the shares are under 80% full in all](share-full-with-room-elsewhere.md): **open**
 - [Pages of the manual contradicted each other, and some tests passed without running](manual-contradictions.md): **partly fixed**
 - [Write marks could add over 2 ms to a step by design](marks-pass-two-ms-by-design.md): **partly fixed**
 - [A fault from which the server recovered made a crash mark of its clean end](recovered-fault-makes-crash-mark.md): **partly fixed**
+- [A press is refused as "share full" while the shares are under 80% full in all](share-full-with-room-elsewhere.md): **partly fixed**
+- [The manual's alerts on the share stayed quiet while every F8 was refused](alerts-quiet-while-f8-refused.md)
 - [A game's streams gave wrong positions, or lost bytes](append-position.md)
 - [Two of the audit's checks rejected a right verdict](audit-rejects-crashed.md)
 - [The one file that the manual says to back up could not make tokens](backed-up-key-is-not-enough.md)
 - [`batch --workers` failed while the gateways were down](batch-workers-needs-gateway.md)
+- [A burst of rooms with no gateway put up to twice the average on one recorder](burst-makes-hot-spot.md)
 - [Three tests of capture had been loosened](capture-tests-were-loosened.md)
 - [A silent or late recorder's screenshots were taken not to exist](clients-silent-recorder.md)
 - [A mark made by command said that nothing was dropped](command-mark-hides-drops.md)
@@ -233,6 +292,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Frames were lost behind F8's screenshots, with no drop listed](f8-screenshots-push-out-frames.md)
 - [A game's rounding mode was forgotten after each step](float-mode-forgotten.md)
 - [No port that is forwarded to or from loopback connects](forwarded-port-never-connects.md)
+- [Once edits filled their part of the recorders, edited marks were never repaired](full-edits-stop-repair.md)
 - [`batch --workers` and the API split a path to ignore at its comma](ignore-with-a-comma.md)
 - [A large export could never be imported over a slow link](import-gives-up-on-slow-link.md)
 - [`init` ignored settings that were given as variables](init-ignores-variables.md)
@@ -241,11 +301,14 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A game's mapped file turned to zeros](mapped-file-zeros.md)
 - [A press from another thread, during the step that met an obstacle, was shortened with no reason](mid-step-press-has-no-reason.md)
 - [A note that was not UTF-8 lost good letters too](note-loses-letters.md)
+- [The package lacked the seccomp profile that its manual names](package-lacks-seccomp-profile.md)
 - [The web page could not open an element of a Lua list, and dropped `::` from a command](page-breaks-paths.md)
 - [On the web page, unsent edits looked saved, keys acted on another mark, and small things were untrue](page-untruths.md)
 - [Pages skipped a mark that was released between two of them](paging-skips-released.md)
 - [With no home that could be written, crash marks had no limit](read-only-home-crash-flood.md)
 - [A ticket that was given again could be the next to expire](reissued-ticket-expires.md)
+- [On a disk that something else had filled, a release no longer made room for a press](release-frees-no-share.md)
+- [A renewed room.toml lost a `recorders` line that had been added to it](renewed-room-token-drops-recorders.md)
 - [A renewed token's file lacked the cluster's settings](renewed-token-drops-settings.md)
 - [A press that was sent again was refused, though its mark was held](repeated-press-refused.md)
 - [A new build's sample was lost with its worker](sample-lost-with-worker.md)
