@@ -7,8 +7,12 @@ Kind: re-run. State: open.
 
 **Cause.** A room cannot see these at no cost to its steps. The doctor and a worker's proof find them afterwards.
 
-**Fix.** The standard streams' part is [fixed](std-locale-state.md). For the rest, a room would have to follow every value or re-run the mark before it answers. A search of the world for outside addresses would accuse harmless numbers and padding. Not tried.
+**Fix.** The standard streams' part is [fixed](std-locale-state.md). For the rest, F8 cannot know. Whether a mark re-runs depends on whether its window uses the outside state, not on whether the game has any. The test's two games keep such a pointer and such a global for good, and their later marks re-run exactly. A profiler reads its outside globals in every step, and jobs that race may happen to run in the re-run's order. So to refuse on sight would refuse marks that re-run today, and only following every value, or the re-run itself, tells them apart. That re-run is the worker's proof, which comes after the answer.
 
-**Cost.** None.
+To log the outside globals and restore them fails for the same games that the manual invites: a logger's "started" flag would come back without its thread or its buffer.
 
-**Test.** `tests/e2e/test_outside_state.py::test_a_mark_that_is_called_saved_reruns`, expected to fail.
+So the proof, and `tickrec rerun`, now name the suspects of a divergence: each pointer that leaves the world, the `TICKREC_OUTSIDE` globals, and jobs.
+
+**Cost.** A divergence takes one more short replay to explain.
+
+**Test.** In `tests/e2e/test_outside_state.py`, `test_a_divergence_names_the_outside_state` and `test_a_window_that_does_not_use_the_outside_state_reruns`. `test_a_mark_that_is_called_saved_reruns` is expected to fail.

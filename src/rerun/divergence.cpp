@@ -1,6 +1,8 @@
 #include "rerun/divergence.hpp"
 
 #include "base/log.hpp"
+#include "base/text.hpp"
+#include "rerun/escaped_pointers.hpp"
 #include "rerun/replay.hpp"
 
 namespace tickrec::rerun {
@@ -43,12 +45,42 @@ void compare_with_live(Recording& recording, const PlayerOptions& player, Report
   report.from_live = {*step, std::move(fields), more};
 }
 
+// A room cannot refuse a game for any of these, since most that have them re-run.
+std::vector<std::string> suspects_in(const types::WorldView& world) {
+  constexpr size_t kMostGlobals = 4;
+  std::vector<std::string> suspects = escaped_pointers(world, std::nullopt).certain;
+  const elf::File& file = world.program().file();
+  const elf::Section* const outside = file.section(".tickrec.outside");
+  const size_t most = suspects.size() + kMostGlobals;
+  for (const elf::Symbol& symbol : file.symbols()) {
+    if (outside != nullptr && symbol.address - outside->address < outside->data.size() &&
+        suspects.size() < most)
+      suspects.push_back(fmt::format("{} is TICKREC_OUTSIDE, and not restored",
+                                     printable(elf::demangle(symbol.name))));
+  }
+  if (file.symbol_named("tickrec_parallel_for") != nullptr)
+    suspects.emplace_back("one job may write what another uses");
+  return suspects;
+}
+
+void name_suspects(Recording& recording, const PlayerOptions& player, Report& report) {
+  const Step step = report.original.stop->step;
+  Replay again(recording, {step - 1, step}, {.player = player, .watch = true, .verify = false});
+  try {
+    for (again.catch_up(); !again.at_end(); again.advance())
+      report.suspects = suspects_in(again.world());
+    report.suspects = suspects_in(again.world());
+  } catch (const Stopped&) {  // NOLINT(bugprone-empty-catch): the step before it has to do.
+  }
+}
+
 }  // namespace
 
 void explain_divergence(Recording& recording, const PlayerOptions& player, Report& report) {
   try {
     despite_interruptions([&] {
       find_exact_step(recording, player, report);
+      name_suspects(recording, player, report);
       compare_with_live(recording, player, report);
     });
   } catch (const Error& error) {

@@ -94,6 +94,7 @@ std::string divergence_lines(const Report& report) {
     text = fmt::format("By the live checkpoint of step {}, these differ:\n{}",
                        report.from_live->step, list_fields(*report.from_live, "live", "re-run"));
   }
+  for (const std::string& suspect : report.suspects) text += fmt::format("Suspect: {}.\n", suspect);
   return text + "Find the cause with `tickrec doctor GAME.so`.\n";
 }
 
@@ -215,6 +216,7 @@ Json to_json(const Report& report) {
             {"outlived_live_room", report.outlived_live_room},
             {"original", to_json(report.original)},
             {"difference_from_live", to_json(report.from_live, "live", "rerun")},
+            {"suspects", report.suspects},
             {"patched", report.patched ? to_json(*report.patched) : Json()},
             {"first_difference", to_json(report.first_difference)},
             {"from_step_0", report.from_step_0 ? Json(*report.from_step_0) : Json()},

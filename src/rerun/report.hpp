@@ -51,6 +51,7 @@ struct Report {
   std::optional<StateHash> full_hash;
   // After a divergence: what differs from the next live checkpoint.
   std::optional<StepDifference> from_live;
+  std::vector<std::string> suspects;  // And what the game has that may be the cause.
 
   std::optional<Side> patched;
   std::vector<std::string> hand_over_notes;

@@ -111,3 +111,22 @@ def test_what_is_read_under_a_lock_is_not_what_the_step_read_before(shop):
             wait_until(Path("waiting").exists, "the game has read the file")
             turn.write("b")
         assert shop.json("rerun", room.result())["verdict"] == "identical"
+
+
+def test_shared_pages_cross_while_the_game_sleeps(shop):
+    game = shop.build(world("", """
+        if (n != 5) return;
+        const int file = open("turn", O_RDWR);
+        flock(file, LOCK_SH);
+        auto* turn = static_cast<volatile char*>(mmap(0, 2, PROT_WRITE, MAP_SHARED, file, 0));
+        turn[0] = 'b';
+        for (int tries = 0; turn[1] != 'b'; usleep(10000))
+          if (++tries == 3000) tickrec_fail("it is stale");
+        """, headers=["fcntl.h", "sys/file.h", "sys/mman.h", "unistd.h"]))
+    Path("turn").write_text("aa")
+    with ThreadPoolExecutor(1) as pool:
+        room = pool.submit(shop.play, game, 10)
+        wait_until(lambda: Path("turn").read_text() == "ba", "the game has written")
+        with open("turn", "r+") as turn:
+            turn.write("bb")
+        assert shop.json("rerun", room.result())["verdict"] == "identical"

@@ -272,7 +272,6 @@ extern "C" void tickrec_carry_out_call() {
   }
   leave_open_scopes();
   if (process.is_playing) {
-    if (process.may_change_world) write_shared_pages();
     detach_streams();
     put_state_in_world();
   }

@@ -8,6 +8,7 @@
 #include "game/runtime/console.hpp"
 #include "game/runtime/instructions.hpp"
 #include "game/runtime/process.hpp"
+#include "game/runtime/shared_pages.hpp"
 
 namespace tickrec::ingame {
 namespace {
@@ -144,6 +145,7 @@ void put_state(int) {
     if (world_header().float_modes != modes) world_header().float_modes = modes;
   }
   if (owns_its_memory() || !process.may_change_world) return;
+  write_shared_pages();
   CxxState state = state_now();
   for (const auto word : kWords) {
     if (state.*word == first_state.*word) state.*word = 0;

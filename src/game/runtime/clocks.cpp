@@ -4,7 +4,7 @@
 
 #include <ctime>
 
-#include "game/runtime/open_files.hpp"
+#include "game/runtime/shared_pages.hpp"
 
 REAL(clock_gettime);
 REAL(nanosleep);
@@ -119,7 +119,10 @@ clock_t __wrap_clock() {
 // Whether a signal cuts a sleep short is up to the machine, so in a game none does.
 int __wrap_nanosleep(const timespec* time, timespec* left) {
   if (!must_be_reproducible()) return __real_nanosleep(time, left);
-  return to_int(ask_loader(Request::kSleep, nullptr, 0, const_cast<timespec*>(time)));
+  if (process.may_change_world) write_shared_pages();
+  const int64_t result = ask_loader(Request::kSleep, nullptr, 0, const_cast<timespec*>(time));
+  if (process.may_change_world) read_shared_pages();
+  return to_int(result);
 }
 
 int __wrap_usleep(unsigned us) {

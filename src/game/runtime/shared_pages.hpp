@@ -1,7 +1,7 @@
 // Pages of a file that the game has mapped to share with other processes, as SQLite's write-ahead
 // log does. They are a copy in the world. Processes that share memory order their uses of it by
 // locks. So the game's changes go to the file before each lock or unlock, and others' come from the
-// file after it, through the log. The same happens as a step ends and starts.
+// file after it, through the log. The same happens around a sleep, and between steps.
 #pragma once
 
 #include "game/runtime/open_files.hpp"

@@ -4,12 +4,12 @@
 #include <thread>
 
 #include "game/compare/comparison.hpp"
-#include "rerun/doctor/escaped_pointers.hpp"
 #include "rerun/doctor/game_process.hpp"
 #include "rerun/doctor/library_checks.hpp"
 #include "rerun/doctor/races.hpp"
 #include "rerun/doctor/stacks.hpp"
 #include "rerun/doctor/unrepeatable_instructions.hpp"
+#include "rerun/escaped_pointers.hpp"
 #include "rerun/stop.hpp"
 #include "tickrec/game.h"
 
@@ -228,7 +228,7 @@ class Examination {
   // Returns the words that only playing on can judge.
   std::vector<uint64_t> check_pointers() {
     if (std::ranges::count(findings_, "escaped_pointer", &Finding::kind) > 0) return {};
-    EscapedPointers found = escaped_pointers(live_.world(), live_.pid());
+    rerun::EscapedPointers found = rerun::escaped_pointers(live_.world(), live_.pid());
     if (!found.certain.empty()) add_escaped_pointers(step_, std::move(found.certain));
     pointers_to_actions_ = std::move(found.to_actions);
     return std::move(found.words_to_actions);

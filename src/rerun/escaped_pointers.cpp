@@ -1,4 +1,4 @@
-#include "rerun/doctor/escaped_pointers.hpp"
+#include "rerun/escaped_pointers.hpp"
 
 #include <algorithm>
 #include <filesystem>
@@ -10,12 +10,15 @@
 #include "game/runtime/exchange.hpp"
 #include "game/types/heap_blocks.hpp"
 #include "game/types/locator.hpp"
-#include "rerun/doctor/finding.hpp"
 
-namespace tickrec::doctor {
+namespace tickrec::rerun {
 namespace {
 
 using namespace ingame;
+
+constexpr size_t kMostListed = 8;
+// Only what is near the top of the address space moves; a sanitizer's vast tables lie lower.
+constexpr uint64_t kMovingBegin = 0x5000'0000'0000, kMovingEnd = 0x8000'0000'0000;
 
 struct Region {
   uint64_t begin = 0;
@@ -34,8 +37,7 @@ std::vector<Region> regions_outside_game(pid_t pid) {
     std::string access, offset, device, inode, path;
     words >> std::hex >> region.begin >> dash >> region.end >> access >> offset >> device >>
         inode >> path;
-    // Only what is near the top of the address space moves; a sanitizer's vast tables lie lower.
-    const bool moves = region.begin >= 0x5000'0000'0000 && region.begin < 0x8000'0000'0000;
+    const bool moves = region.begin >= kMovingBegin && region.begin < kMovingEnd;
     if (!moves || access.starts_with("---")) continue;
     region.name = path.starts_with('/') ? std::filesystem::path(path).filename().string()
                                         : "memory that was allocated outside the world";
@@ -46,8 +48,10 @@ std::vector<Region> regions_outside_game(pid_t pid) {
 
 }  // namespace
 
-EscapedPointers escaped_pointers(const types::WorldView& world, pid_t pid) {
-  std::vector<Region> regions = regions_outside_game(pid);
+EscapedPointers escaped_pointers(const types::WorldView& world, std::optional<pid_t> pid) {
+  std::vector<Region> regions =
+      pid ? regions_outside_game(*pid)
+          : std::vector<Region>{{kMovingBegin, kMovingEnd, "memory outside the world"}};
   // A game is given no address below the actions. One gets into the world only from the SDK's own
   // stack frames, as padding that nothing reads.
   const uint64_t actions = kExchangeAddress + offsetof(Exchange, actions);
@@ -66,11 +70,11 @@ EscapedPointers escaped_pointers(const types::WorldView& world, pid_t pid) {
         const bool may_be_unused = &region == &regions.front() && (!type || type->is_byte());
         if (may_be_unused) found.words_to_actions.push_back(address);
         std::vector<std::string>& list = may_be_unused ? found.to_actions : found.certain;
-        if (list.size() == kMostPlaces) return;
+        if (list.size() == kMostListed) return;
         list.push_back(
             printable(fmt::format("{} points into {}", places.locate(address).name, region.name)));
       });
   return found;
 }
 
-}  // namespace tickrec::doctor
+}  // namespace tickrec::rerun

@@ -2,15 +2,16 @@
 
 #include <sys/types.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
 #include "game/types/world_view.hpp"
 
-namespace tickrec::doctor {
+namespace tickrec::rerun {
 
 struct EscapedPointers {
-  // Clauses such as "log points into libc.so.6". Each list has at most kMostPlaces.
+  // Clauses such as "log points into libc.so.6". Each list has only the first few.
   std::vector<std::string> certain;
   // In undescribed memory, and to an action or the config. Those have the same address in every
   // process, and unset bytes pick it up from the stack, so it matters only if the game follows it.
@@ -19,6 +20,7 @@ struct EscapedPointers {
 };
 
 // Each word of `world` that points to memory of process `pid` which a restore does not bring back.
-EscapedPointers escaped_pointers(const types::WorldView& world, pid_t pid);
+// Without a process, to any address at which one may have such memory.
+EscapedPointers escaped_pointers(const types::WorldView& world, std::optional<pid_t> pid);
 
-}  // namespace tickrec::doctor
+}  // namespace tickrec::rerun
