@@ -20,7 +20,7 @@ struct Up {
   void declare(Arguments& arguments) {
     arguments.optional("--dir", folder, "Its data and settings (default: ~/.local/state/tickrec)");
     arguments.optional("--port", port,
-                       "The first of its ports (default: the first free from 7400)");
+                       "The first of its ports (default: as before, or the first free from 7400)");
     arguments.optional("--size", recorders, "How many recorders (default: as before, or 5)");
     arguments.flag("--detach", detach, "Leave it running, until 'tickrec down'");
   }

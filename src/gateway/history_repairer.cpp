@@ -10,7 +10,7 @@ namespace tickrec::gateway {
 namespace {
 
 constexpr unsigned kSessionsAtOnce = 8;
-constexpr unsigned kOrdersForSession = 8;
+constexpr unsigned kOrdersForSession = 8;  // Unless a drain waits for it.
 constexpr size_t kJobsInRound = 200;
 // An order's effect shows in the next inventory. Until then the same plan would be made again.
 constexpr auto kReportTime = 1500ms;
@@ -26,6 +26,16 @@ StepSet steps_with_copies(const KnownSession& session, unsigned copies) {
     if (counts(part)) by_machine[part.recorder->info.machine()].add(part.kept);
   }
   return steps_in_at_least(copies, by_machine | std::views::values);
+}
+
+// A drain waits for all that its recorder has, unless that has been silent past its grace.
+bool is_awaited(const Recorder* recorder) {
+  return recorder != nullptr && recorder->draining && !recorder->retired &&
+         recorder->presence != Presence::kGone;
+}
+
+StepSet short_of_copies(const Index& index, const KnownSession& session, const Loss& loss) {
+  return loss.steps.without(steps_with_copies(session, index.copies()));
 }
 
 Spread spread_of(const KnownSession& session, StepRange steps) {
@@ -62,7 +72,7 @@ std::optional<HistoryOrder> plan_copy(const Index& index, const KnownSession& se
 
 std::optional<HistoryOrder> plan_history_repair(const Index& index, const KnownSession& session,
                                                 const Loss& loss, unsigned attempt) {
-  const StepSet wanted = loss.steps.without(steps_with_copies(session, index.copies()));
+  const StepSet wanted = short_of_copies(index, session, loss);
   if (auto order = plan_copy(index, session, wanted, false, attempt)) return order;
   if (loss.worth == Loss::Worth::kSpareRoom) return std::nullopt;
   const StepSet urgent = loss.worth == Loss::Worth::kEveryCopy
@@ -96,10 +106,11 @@ void HistoryRepairer::work() {
 bool HistoryRepairer::advance(const Key& key, Job& job) {
   if (job.retry.not_before > host_.loop.now()) return true;
   const KnownSession* session = index_.sessions().find(key.second);
-  if (session == nullptr || job.orders == kOrdersForSession) return false;
+  const Recorder* from = index_.fleet().find(key.first);
+  if (session == nullptr || (job.orders >= kOrdersForSession && !is_awaited(from))) return false;
   if (!write_off_what_was_evicted(*session, job)) return true;
   const auto order = plan_history_repair(index_, *session, job.loss, job.retry.attempt);
-  if (!order) return move_extras(key.first, *session, job);
+  if (!order) return from != nullptr && finish_drain(*from, *session, job);
   if (!dispatcher_.has_room(*order)) return true;
 
   protocol::CopySession request;
@@ -109,16 +120,22 @@ bool HistoryRepairer::advance(const Key& key, Job& job) {
 }
 
 // Frames, screenshots and reports are often on one recorder alone, so a drain hands them on.
-bool HistoryRepairer::move_extras(const RecorderId& from, const KnownSession& session, Job& job) {
-  const Recorder* source = index_.fleet().find(from);
-  if (job.extras_moved || source == nullptr || !source->up() || !source->draining) return false;
-  const KnownSession::Part* part = session.part_on(*source);
-  if (part == nullptr) return false;
-  if (!source->closed()) return true;
+bool HistoryRepairer::finish_drain(const Recorder& from, const KnownSession& session, Job& job) {
+  const KnownSession::Part* part = session.part_on(from);
+  if (!from.draining || part == nullptr) return false;
+  const auto wait_if_awaited = [&] {
+    job.retry.not_before = host_.loop.now() + kReportTime;
+    return is_awaited(&from);
+  };
+  const bool lacks_copies = !short_of_copies(index_, session, job.loss).within(part->kept).empty();
+  if (lacks_copies && wait_if_awaited()) return true;
+  if (job.extras_moved) return false;
+  if (!from.up()) return part->has_extras && wait_if_awaited();
+  if (!from.closed()) return true;
   if (!part->has_extras) return false;
   const Wish wish = wish_for(session, job.retry.attempt);
-  const Burden burden{source, choose_target(index_, {}, wish), wish.seed, part->bytes};
-  if (burden.target == nullptr) return false;
+  const Burden burden{&from, choose_target(index_, {}, wish), wish.seed, part->bytes};
+  if (burden.target == nullptr) return wait_if_awaited();
   if (!dispatcher_.has_room(burden)) return true;
 
   protocol::CopySession request;

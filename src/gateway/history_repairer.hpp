@@ -52,8 +52,8 @@ class HistoryRepairer {
   bool advance(const Key& key, Job& job);
   // False if that is not known yet.
   bool write_off_what_was_evicted(const KnownSession& session, Job& job) const;
-  // As advance().
-  bool move_extras(const RecorderId& from, const KnownSession& session, Job& job);
+  // As advance(), when no copy of the log can be ordered.
+  bool finish_drain(const Recorder& from, const KnownSession& session, Job& job);
   void give(protocol::CopySession request, const KnownSession& session, const Burden& burden,
             Job& job);
   // Extras have no `delivery`, since no report shows them.

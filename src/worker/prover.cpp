@@ -35,6 +35,16 @@ std::string as_detail(std::string text) {
   return text.substr(0, text.find_last_not_of(' ') + 1);
 }
 
+// `facts` are oldest first.
+bool was_replaced(uint64_t nonce, const std::vector<format::Fact>& facts) {
+  Bytes id;
+  ByteWriter(id).fixed(nonce);
+  const auto own = std::ranges::find_if(facts, [&](const format::Fact& fact) {
+    return fact.key() == "proof" && fact.id().starts_with(id);
+  });
+  return std::ranges::count(own, facts.end(), "proof", &format::Fact::key) > 1;
+}
+
 bool would_happen_again(const Error& error) {
   if (protocol::tells_of_newer_format(error.what())) return false;
   return error.cause() == Cause::kRefused || error.cause() == Cause::kDamaged ||
@@ -91,7 +101,7 @@ os::Task<> Prover::prove_waiting_marks() {
     if (!proved) {
       log::warning("mark not proved", "mark", mark, "error", proved.error().what());
       const std::lock_guard lock(begun_mutex_);
-      std::erase_if(begun_, [&](const auto& proof) { return proof.first == mark; });
+      std::erase_if(begun_, [&](const Begun& proof) { return proof.mark == mark; });
     }
     if (marks_.empty()) hungry_.notify();
   }
@@ -106,12 +116,17 @@ os::Task<> Prover::explain_later(MarkId mark) {
   }
 }
 
-// Every gateway may offer a mark, and offers it again once it has been widened.
-bool Prover::is_first_to_begin(const MarkId& mark, StepRange window) {
+// Every gateway may offer a mark, and offers it again once it has been widened. A slow proof of
+// the earlier window may then be stored last, and the wider one must be made anew.
+bool Prover::is_first_to_begin(const Begun& proof, const std::vector<format::Fact>& facts) {
   const std::lock_guard lock(begun_mutex_);
-  if (std::ranges::count(begun_, std::pair(mark, window)) > 0) return false;
+  const auto is_as_good = [&](const Begun& other) {
+    return other.mark == proof.mark && other.window == proof.window &&
+           !was_replaced(other.nonce, facts);
+  };
+  if (std::ranges::any_of(begun_, is_as_good)) return false;
   if (begun_.size() == kMostRemembered) begun_.pop_front();
-  begun_.emplace_back(mark, window);
+  begun_.push_back(proof);
   return true;
 }
 
@@ -121,13 +136,15 @@ os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
   bool has_detail = false;  // Of an earlier proof, which was void.
   bool is_repeat = false;
   bool is_widened = false;
+  const uint64_t nonce = host_.random();
   const auto job = [&](const Bench& bench) {
     const auto recording = ClusterRecording::of_mark(bench.cluster, mark.hex());
-    is_repeat = !has_diverged && !is_first_to_begin(mark, recording->window());
+    const std::vector<format::Fact> edits = recording->facts();
+    is_repeat = !has_diverged && !is_first_to_begin({mark, recording->window(), nonce}, edits);
     if (is_repeat) return;
     is_widened =
         std::ranges::count(recording->holds(), format::Hold::WIDENED, &format::Hold::purpose) > 0;
-    has_detail = std::ranges::count(recording->facts(), "proof_detail", &format::Fact::key) > 0;
+    has_detail = std::ranges::count(edits, "proof_detail", &format::Fact::key) > 0;
     report = rerun_quietly(*recording, recording->window(), bench);
     if (report.verdict() == Verdict::kIdentical && report.unverified.covers(report.steps))
       fail(Cause::kRefused, "it re-runs, but the live room has no hash of {}", report.steps);
@@ -142,7 +159,7 @@ os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
   const char* const proof = verified ? "verified" : ran ? "diverged" : "failed";
   protocol::EditMark edit;
   edit.set_mark(mark.hex());
-  edit.set_nonce(host_.random());
+  edit.set_nonce(nonce);
   auto& facts = *edit.mutable_facts();
   facts["proof"] = proof;
   if (!verified) facts["proof_detail"] = as_detail(ran ? to_text(report) : ran.error().what());

@@ -35,8 +35,14 @@ class Prover {
   const ProofCounts& counts() const { return counts_; }
 
  private:
+  struct Begun {
+    MarkId mark;
+    StepRange window;
+    uint64_t nonce;  // Of the edit that stores its result.
+  };
+
   os::Task<> prove_waiting_marks();
-  bool is_first_to_begin(const MarkId& mark, StepRange window);
+  bool is_first_to_begin(const Begun& proof, const std::vector<format::Fact>& facts);
   os::Task<bool> prove(MarkId mark, bool has_diverged = false);
   os::Task<> explain_later(MarkId mark);
   os::Task<> sample_waiting_sessions();
@@ -50,7 +56,7 @@ class Prover {
   std::deque<protocol::Enlist::Sample> samples_;
   std::deque<Bytes> recent_;  // The builds last taken, which every gateway may offer.
   std::mutex begun_mutex_;    // Jobs run on threads of their own.
-  std::deque<std::pair<MarkId, StepRange>> begun_;  // The latest proofs.
+  std::deque<Begun> begun_;   // The latest proofs.
   std::deque<Bytes> sampled_;
   ProofCounts counts_;
   os::Signal offered_;

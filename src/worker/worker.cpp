@@ -14,6 +14,8 @@ constexpr const char* kDefaultAddress = "127.0.0.1:7420";
 constexpr os::Duration kEnlistInterval = 1s;
 // Two of these without an answer, and the worker reports itself unhealthy.
 constexpr os::Duration kEnlistTimeout = 5s;
+// For a worker that has just started or woken to hear from a gateway.
+constexpr os::Duration kLongestCatchUp = 3 * kEnlistInterval;
 
 }  // namespace
 
@@ -23,11 +25,12 @@ Worker::Worker(os::RealHost& real, const protocol::Settings& settings, unsigned 
       gateways_(host_, settings.gateways),
       jobs_(real, settings, slots),
       prover_(host_, gateways_, jobs_, settings.copies),
+      heard_(host_.loop),
       server_(host_, gatekeeper_, settings.listen.empty() ? kDefaultAddress : settings.listen),
       address_(settings.advertised(server_.address())) {
   server_.on<protocol::Query>(protocol::kReaders,
                               [this](const protocol::Caller& caller, protocol::Query query) {
-                                return answer(std::move(query), caller.gives_up);
+                                return answer(caller, std::move(query));
                               });
   server_.on<protocol::StillWaiting>(
       protocol::kReaders, [this](const protocol::Caller&, const protocol::StillWaiting& waiting) {
@@ -38,9 +41,7 @@ Worker::Worker(os::RealHost& real, const protocol::Settings& settings, unsigned 
     if (known_gateways_.configure(gateway)) enlist_with(gateway);
   }
   if (settings.http.empty()) return;
-  const auto trouble = [this]() -> std::string {
-    return host_.loop.now() > last_heard_ + 2 * kEnlistTimeout ? "no gateway answers" : "";
-  };
+  const auto trouble = [this]() -> std::string { return is_cut_off() ? "no gateway answers" : ""; };
   const auto has_heard = [this] { return last_heard_ != os::Time(); };
   site_.emplace(real, settings.http, settings.credentials, gatekeeper_,
                 http::Site::Monitor{trouble, std::bind_front(&Worker::measure, this), has_heard});
@@ -62,13 +63,25 @@ void Worker::enlist_with(const os::Address& gateway) {
   enlisted_.try_emplace(gateway, host_.loop).first->second.spawn(stay_enlisted(gateway));
 }
 
-os::Task<protocol::Query::Reply> Worker::answer(protocol::Query query, os::Time gives_up) {
+bool Worker::is_cut_off() const { return host_.loop.now() > last_heard_ + 2 * kEnlistTimeout; }
+
+// Only gateways tell a worker of revoked tokens, and none can name a worker that it does not hear.
+os::Task<> Worker::admit(protocol::Caller caller) {
+  const auto is_in_touch = [this] { return last_heard_ != os::Time() && !is_cut_off(); };
+  if (!is_in_touch()) co_await heard_.wait_for(kLongestCatchUp);
+  if (!is_in_touch())
+    fail(Cause::kUnavailable, "this worker hears no gateway, so it cannot check tokens");
+  gatekeeper_.require_good(caller);
+}
+
+os::Task<protocol::Query::Reply> Worker::answer(protocol::Caller caller, protocol::Query query) {
   protocol::Query::Reply reply;
   reply.set_content_type("application/json");
   const auto job = [&](const Bench& bench) { reply.set_body(views_.answer(query, bench)); };
-  Wait wait{gives_up};
+  Wait wait{caller.gives_up};
   os::Scope listening(host_.loop);
   if (query.id() != 0) listening.spawn(listen_for_caller(query.id(), wait));
+  co_await admit(caller);
   co_await jobs_.run(job, wait);
   co_return reply;
 }
@@ -102,6 +115,7 @@ os::Task<> Worker::stay_enlisted(os::Address gateway) {
       last_heard_ = host_.loop.now();
       for (const std::string& token : reply->revoked_tokens()) gatekeeper_.revoke(token);
       gatekeeper_.hear_agreed_time(reply->agreed_unix_ms());
+      heard_.notify();
       prover_.take(*reply);
       const auto change = known_gateways_.hear(gateway, reply->gateways(), last_heard_);
       for (const os::Address& other : change.gone) enlisted_.erase(other);

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "http/site.hpp"
+#include "os/signal.hpp"
 #include "protocol/known_gateways.hpp"
 #include "worker/prover.hpp"
 #include "worker/views.hpp"
@@ -19,7 +20,9 @@ class Worker {
   const os::Address& address() const { return address_; }
 
  private:
-  os::Task<protocol::Query::Reply> answer(protocol::Query query, os::Time gives_up);
+  bool is_cut_off() const;
+  os::Task<> admit(protocol::Caller caller);
+  os::Task<protocol::Query::Reply> answer(protocol::Caller caller, protocol::Query query);
   os::Task<> listen_for_caller(uint64_t query, Wait& wait);
   void note_waiting(uint64_t query);
   void measure(http::Metrics& metrics) const;
@@ -33,6 +36,7 @@ class Worker {
   std::map<uint64_t, std::weak_ptr<int>> silences_;  // Of each query's caller, in seconds.
   Jobs jobs_;
   Prover prover_;
+  os::Signal heard_;  // From a gateway.
   protocol::Server server_;
   os::Address address_;
   protocol::KnownGateways known_gateways_;

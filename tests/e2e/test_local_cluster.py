@@ -1,8 +1,10 @@
 """`tickrec up` and `down` on a folder that has been drained, edited, or is somebody else's."""
 import json
 import re
+import shutil
 import socket
 import subprocess
+import tomllib
 
 import pytest
 
@@ -104,3 +106,23 @@ def test_down_signals_no_pid_of_another_namespace(desk):
     done = run(*container, BIN / "tickrec", "down", env=desk.env, code=REFUSED)
     assert "another container" in done.stderr
     assert [r["up"] for r in desk.recorders()] == [True] * 4
+
+
+def test_a_folder_and_its_copy_keep_their_own_ports(desk, tmp_path):
+    def gateways(folder):
+        return tomllib.loads((folder / "tickrec.toml").read_text())["gateways"]
+    desk.up("--budget", "100MB")
+    desk.tickrec("down")
+    copy = shutil.copytree(desk.folder, tmp_path / "copy")
+    own = gateways(desk.folder)
+    try:
+        desk.tickrec("up", "--detach")
+        assert gateways(desk.folder) == own
+        desk.up("--dir", copy)
+        its = gateways(copy)
+        desk.tickrec("down")
+        desk.tickrec("down", "--dir", copy)
+        desk.tickrec("up", "--detach", "--dir", copy)
+        assert gateways(copy) == its != own
+    finally:
+        desk.tickrec("down", "--dir", copy)

@@ -1,4 +1,5 @@
 """Tokens that are revoked, renewed or shared."""
+import signal
 import tomllib
 
 import pytest
@@ -6,7 +7,7 @@ import pytest
 from harness import BIN, COULD_NOT_RUN, clean_environment, run, wait_until
 from recordings import Recorded
 from test_access import connect, issue
-from wire import DENIED
+from wire import ANSWERED, DENIED
 
 
 def test_a_new_disk_refuses_a_revoked_token_with_no_gateway_up(make_cluster):
@@ -46,3 +47,24 @@ def test_a_rooms_token_does_not_open_the_session_of_another_room(make_cluster):
     session = bytes.fromhex(Recorded(cluster, steps=100).session)
     token = tomllib.loads((cluster.folder / "room.toml").read_text())["token"]
     assert connect(cluster.recorders[0], token).call("ListPieces", {1: session})[0] == DENIED
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_worker_that_missed_a_revocation_reruns_nothing_for_the_token(make_cluster, restarts):
+    cluster = make_cluster(recorders=3, gateways=1, workers=1)
+    worker, [gateway] = cluster.servers["worker-1"], cluster.gateways
+    mark = Recorded(cluster, 100, steps=200).marks[0]
+    issued = issue(cluster, "engineer")
+
+    def ask():
+        return connect(worker, issued["token"]).call("Query", {1: mark.encode(), 2: b"report"})
+    wait_until(lambda: ask()[0] == ANSWERED, "the worker re-runs the mark")
+
+    worker.kill() if restarts else worker.signal(signal.SIGSTOP)
+    wait_until(lambda: not cluster.json("status")["workers"], "the gateway misses the worker")
+    cluster.tickrec("revoke", issued["id"])
+    gateway.kill()
+    worker.start() if restarts else worker.signal(signal.SIGCONT)
+    wait_until(lambda: "hears no gateway" in ask()[1], "the worker declines")
+    gateway.start()
+    wait_until(lambda: ask()[0] == DENIED, "the worker has heard")

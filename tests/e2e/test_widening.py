@@ -4,6 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 from duel import record_in
 from harness import BUILD, wait_until
 from recordings import Recorded, wait_until_kept
+from test_access import connect, issue
+from wire import ANSWERED
 
 
 def window_of(cluster, mark):
@@ -56,3 +58,20 @@ def test_a_widened_mark_is_verified_again(make_cluster):
                "the wider window is verified", 60)
     cluster.tickrec("mark", mark, "--after", "4s")
     wait_until(lambda: cluster.json("show", mark)["proof"] == "diverged", "it is re-run again")
+
+
+def test_a_widened_mark_is_verified_again_if_an_earlier_windows_proof_is_stored_last(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1, workers=1)
+    room = record_in(cluster)
+    wait_until_kept(cluster, room.session, 200)
+    mark = cluster.json("mark", room.session, "--step", 60)["id"]
+    cluster.tickrec("mark", mark, "--after", "1s")
+
+    def is_verified():
+        return cluster.json("show", mark)["facts"].get("proof_steps") == "0 to 90"
+    wait_until(is_verified, "the wider window is verified")
+
+    slow_worker = connect(cluster.gateways[0], issue(cluster, "server")["token"])
+    for fact in {1: b"proof", 2: b"verified"}, {1: b"proof_steps", 2: b"0 to 70"}:
+        assert slow_worker.call("EditMark", {1: mark.encode(), 2: fact})[0] == ANSWERED
+    wait_until(is_verified, "it is verified again")

@@ -3,6 +3,10 @@
 #include <netinet/in.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+#include <charconv>
+#include <ranges>
+
 #include "base/fd.hpp"
 #include "base/files.hpp"
 #include "base/text.hpp"
@@ -18,6 +22,7 @@ constexpr unsigned kUsualRecorders = 5;
 constexpr unsigned kMostRecorders = 64;
 constexpr unsigned kLowestPort = 7400;
 constexpr unsigned kHighestPort = 16000;
+constexpr std::string_view kLoopback = "127.0.0.1:";
 
 bool is_free(unsigned port) {
   const Fd socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket");
@@ -27,13 +32,30 @@ bool is_free(unsigned port) {
   return ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 
-unsigned choose_first_port(std::optional<uint64_t> asked, unsigned needed) {
+// That of the first gateway, when the folder was last started.
+std::optional<unsigned> last_first_port(const std::filesystem::path& server_settings) {
+  if (!exists(server_settings)) return std::nullopt;
+  for (const protocol::SettingLine& line : protocol::read_settings_file(server_settings)) {
+    if (line.key != "gateways" || !line.value.starts_with(kLoopback)) continue;
+    uint16_t port = 0;
+    std::from_chars(line.value.data() + kLoopback.size(), std::to_address(line.value.end()), port);
+    if (port != 0) return port;
+  }
+  return std::nullopt;
+}
+
+// Running rooms go on calling the last ports, and would take a copy of the folder for this one.
+unsigned choose_first_port(std::optional<uint64_t> asked, std::optional<unsigned> last,
+                           unsigned needed) {
+  const unsigned highest = UINT16_MAX + 1 - needed;
   if (asked) {
-    const unsigned highest = UINT16_MAX + 1 - needed;
     if (*asked < 1 || *asked > highest)
       fail(Cause::kInvalid, "--port must be from 1 to {}", highest);
     return *asked;
   }
+  if (last && *last <= highest &&
+      std::ranges::all_of(std::views::iota(*last, *last + needed), is_free))
+    return *last;
   for (unsigned first = kLowestPort, port = first; port < kHighestPort; ++port) {
     if (!is_free(port)) first = port + 1;
     if (port + 1 - first == needed) return first;
@@ -80,8 +102,9 @@ Layout::Layout(std::filesystem::path folder, std::optional<uint64_t> first_port,
                std::optional<uint64_t> size)
     : folder_(std::move(folder)) {
   const unsigned recorders = choose_size(folder_, size);
-  unsigned port = choose_first_port(first_port, 2 * (kGateways + recorders + kWorkers));
-  const auto next_address = [&] { return fmt::format("127.0.0.1:{}", port++); };
+  unsigned port = choose_first_port(first_port, last_first_port(server_settings()),
+                                    2 * (kGateways + recorders + kWorkers));
+  const auto next_address = [&] { return fmt::format("{}{}", kLoopback, port++); };
   const auto add = [&](const char* role, unsigned count) {
     for (unsigned number = 1; number <= count; ++number) {
       members_.push_back({role, name_of(role, number), next_address(), next_address()});

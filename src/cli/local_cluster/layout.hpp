@@ -23,8 +23,9 @@ struct Member {
 // Where a local cluster's parts listen and keep their files.
 class Layout {
  public:
-  // By default it has as many recorders as it had before, or else five, and the first free run of
-  // ports from 7400. Throws kRefused rather than leave out a recorder that has a folder.
+  // By default it has as many recorders as it had before, or else five. It has the same ports if
+  // they are free, or else the first free run from 7400. Throws kRefused rather than leave out a
+  // recorder that has a folder.
   Layout(std::filesystem::path folder, std::optional<uint64_t> first_port,
          std::optional<uint64_t> size);
 
