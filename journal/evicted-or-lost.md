@@ -45,3 +45,9 @@ the newest report. Where none is left, the refusal names both causes.
 
 With `release_after_s = 40` no mark seemed old enough to border on evicted log. That time is the mean of an
 exponential, and some marks outlast the run.
+
+## History that goes before repair
+
+We looked again at whether this is a fault. `small.toml` with its old disk, two destroyed machines and damage ran 22 times on full disks. In each, every hole in a session was a logged gap or
+eviction, and every screenshot was stored or counted. A full recorder can copy a lost machine's unmarked history only by evicting as much other history, so no fix would keep more.
+It stays a stated limit.

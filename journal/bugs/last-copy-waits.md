@@ -7,7 +7,7 @@ Kind: loss. State: fixed.
 
 **Cause.** Not shown for that run. The only faults that can reach an old mark there are the two machines and the damage, 5 s later, which is more than is promised. But a test in simulated time shows that repair could have won that race. A new gateway gave an old hold's silent holders the 20 s of a new hold's maker. And it could choose a machine that had just restarted, and then wait 3 s for it.
 
-**Fix.** A last copy of a hold that once had all its copies is repaired at once, and to a recorder that is ready if there is one. Three losses can still be quicker than any repair.
+**Fix.** A last copy of a hold that once had all its copies is repaired at once, and to a recorder that is ready if there is one. Three losses can still be quicker than any repair. Ten runs with the fix lost nothing, which is too few to show a change.
 
 **Cost.** A gateway under 20 s old makes a spare copy when two holders are silent for 3 s, as an older one does.
 
