@@ -22,3 +22,19 @@ No difference is larger than that between the runs of one commit. Both miss the 
 Two costs lie outside this workload. Built games are larger, with their macros and more of the runtime: the export of a young synthetic room grew
 from 872 to 986 kB. An import test's share of 1 MB no longer held it, and is now 2 MB, which still does not hold its wider window.
 And "No difference" now replays the session from step 0: one run on a two-minute Ashfall mark took 4.7 s, where it took 1.1 s.
+
+## Do the verdicts stay useful?
+
+[The bench of verdicts](../bench/verdicts/README.md) ran all six sets once on e554561 and once with the fixes up to "Give no verdict that rests on a call which the sandbox made fail", with its default options but for
+`--unrelated 50`. Each build's games were made with its own SDK. The last row is a separate corpus of everyday patches, in two other games.
+
+| | e554561: right | Wrong | No answer | Fixed: right | Wrong | No answer |
+|---|--:|--:|--:|--:|--:|--:|
+| `rerun --build`, 1,017 patches | 1,008 | 0 | 9 | 1,007 | 0 | 10 |
+| `prove`, 111 fixes | 104 | 0 | 7 | 104 | 0 | 7 |
+| `prove`, 61 fixes that leave the bug | 21 | 0 | 40 | 21 | 0 | 40 |
+| `prove`, 298 unrelated pairs | 262 | 0 | 36 | 262 | 0 | 36 |
+| 90 everyday cases | 88 | 1 | 1 | 88 | 0 | 2 |
+
+One right answer of 1,483 became inconclusive: `harbour-goods-first-used`, which renumbers an enum. So did the one wrong answer, a renumbered
+`#define`. These sessions are short, so the table does not show what marks after 20 minutes have lost: each bug's file names that.

@@ -18,7 +18,7 @@ steps the patch was tested, and that a rarer failure is not ruled out.
 
 Three more ways were weighed for the rarer bug, and none is general. More steps only move the line: to meet one misfire in 500,000 shots 99 times in 100
 takes 2.3 million shots, which at 1 ms a step is hours, and a patch with odds of one in 10^8 passes those too. Asking that the code which
-the original ran only in the failing step be gone, or be run, refuses every true fix that adds a guard, and sees nothing once a compiler
+the original ran only in the failing step be gone, or be run, refuses a true fix that guards such code, and sees nothing once a compiler
 has made the branch into arithmetic. Doubting a patch that changes only constants refuses the fix of any off-by-one. In general,
 whether a patched step can reach the failure is whether a program reaches a line, which no program can decide.
 

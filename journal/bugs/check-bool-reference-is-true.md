@@ -3,11 +3,11 @@ Kind: verdict. State: fixed.
 
 **Found by** a model tester.
 
-**How it showed.** `expect(door.powered)` passed for a `const bool&` or a `bool*` that led to `false`.
+**How it showed.** `expect(door.powered)` passed for a `const bool&` or a `bool*` that led to `false`, and for an `atomic_flag`.
 
 **Cause.** Both were objects, and Lua takes any object for true.
 
-**Fix.** A reference reads as its `bool`. A pointer is true unless it is null, as in C, and `if` and `not` cannot be told
+**Fix.** A reference and a flag read as their `bool`. A pointer is true unless it is null, as in C, and `if` and `not` cannot be told
 otherwise. `expect` of one that points to `false` is an error, since it may mean either.
 
 **Cost.** `[0]` of such a reference no longer works.

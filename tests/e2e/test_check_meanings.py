@@ -11,12 +11,13 @@ GAME = world("""
     std::string label = "Idle";
     bool is_on = true, &power = is_on, *lamp = &is_on;
     std::atomic<bool> is_ready = true, &ready = is_ready;
+    std::atomic_flag is_free = true;
     char map[2][4] = {"#.#", "#.#"};
     std::chrono::seconds stunned{0};
     std::chrono::milliseconds longest{500}, fuse{2000}, &timer = fuse;""", """
     if (n != 70) return;
     anim = Anim::None, goal = Goal::Chase, label = "None", map[1][1] = '#';
-    is_ready = is_on = false;
+    is_ready = is_on = false, is_free.clear();
     stunned = std::chrono::seconds(2);""", """
     enum class Goal { None, Idle = None, Chase };
     enum class Anim { None, Idle };
@@ -32,7 +33,7 @@ def find(tmp_path_factory):
 
 
 @pytest.mark.parametrize("condition", [
-    "w.power", "w.ready", "w.lamp == true", 'w.tool == "None" and w.goal == "Idle"',
+    "w.power", "w.ready", "w.is_free", "w.lamp == true", 'w.tool == "None" and w.goal == "Idle"',
     'w.anim == "Idle"', 'w.goal and rawequal(w.anim, "Idle")', 'w.map[1]:byte(2) ~= 35',
     "w.stunned <= w.longest", "w.stunned ~= w.fuse", "w.timer > w.stunned", "w.stunned + 1 < 2"])
 def test_it_fails_when_the_game_would_find_it_false(find, condition):

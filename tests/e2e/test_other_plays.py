@@ -214,6 +214,19 @@ def test_long_plays_go_on_past_an_autosave_or_prove_nothing(shop, monkeypatch, s
     assert words in proof["explanation"]
 
 
+@pytest.mark.parametrize("save", [
+    'std::filesystem::create_directories("saves"); std::ofstream("saves/last") << n;',
+    'char name[] = "saves/XXXXXX"; close(mkstemp(name)); rename(name, "saves/last");'])
+def test_an_autosaves_folder_or_temporary_file_ends_no_play(shop, monkeypatch, save):
+    monkeypatch.chdir(shop.folder)
+    (shop.folder / "saves").mkdir()
+    game = world("int hits = 0;", f"if (n % 300 == 0) {{ {save} }} if (!actions.empty()) abort();",
+                 headers=["filesystem", "fstream", "unistd.h"])
+    proof = proof_of(shop, game, ("abort()", "++hits"), 2100, [(2000, INPUT, 1, "hit")],
+                     crashes=True)
+    assert proof["verdict"] == "proved", proof
+
+
 @pytest.mark.parametrize("fix, verdict", [("1", "proved"), ("n % 2 ? 2 : 1", "inconclusive")])
 def test_an_input_that_is_moved_still_finds_the_file_that_it_reads(shop, monkeypatch, fix, verdict):
     monkeypatch.chdir(shop.folder)

@@ -63,3 +63,16 @@ def test_state_does_not_pass_for_a_constant_that_the_patch_edits(shop, top, flag
     proof = shop.json("prove", shop.play(original, 37001), "--build", patch,
                       *shop.check("expect(w.lua.state.x == 0)"), code=INCONCLUSIVE)
     assert "stuck, which is the game's state" in proof["reason"]
+
+
+@pytest.mark.parametrize("assign", [
+    "flags[1] = n > 100",
+    pytest.param("set(flags, n > 100)", marks=pytest.mark.xfail(
+        strict=True, reason="state that is set through an argument passes for a constant"))])
+def test_state_that_is_set_by_index_does_not_pass_for_a_constant(shop, assign):
+    script = RULES % ("local flags = { true } local function set(list, to) list[1] = to end",
+                      f"if n == 100 or n == 36000 then {assign} end "
+                      "state.x = flags[1] and n > 36800 and n % 40 == 0 and 1 or 0")
+    original, patch = shop.build_scripts(script, edited(script, "{ true }", "{ false }"))
+    proof = shop.prove(shop.play(original, 37001), patch, *shop.check("expect(w.lua.state.x == 0)"))
+    assert proof["verdict"] == "inconclusive" and "is the game's state" in proof["reason"]

@@ -392,17 +392,22 @@ void LuaComparer::note_redefinition(uint64_t name, Both<uint64_t> prints) {
 
 Redefinitions LuaComparer::redefined_constants() const {
   if (redefinitions_.empty()) return {};
-  std::set<std::string> endings;
+  std::set<std::string> endings, tables;
   for (const Value function : old_functions_) {
     const lua::Assignments assigned = lua::assignments_of(unwatched_.prototype(function));
     for (const std::string& name : assigned.upvalues) endings.insert('.' + name);
+    for (const std::string& name : assigned.indexed_tables) tables.insert('.' + name);
     for (const std::string& key : assigned.named_keys)
       endings.insert(key.starts_with("_ENV.") ? key.substr(key.find('.')) : '.' + key);
   }
   Redefinitions constants = redefinitions_;
   std::erase_if(constants, [&](const auto& redefinition) {
-    return std::ranges::any_of(
-        endings, [&](const std::string& ending) { return redefinition.second.ends_with(ending); });
+    const auto ends_with_any = [](std::string_view path, const std::set<std::string>& ends) {
+      return std::ranges::any_of(ends, [&](const std::string& end) { return path.ends_with(end); });
+    };
+    const std::string_view path = redefinition.second;
+    return ends_with_any(path, endings) ||
+           ends_with_any(path.substr(0, path.find_last_of(".[")), tables);
   });
   return constants;
 }

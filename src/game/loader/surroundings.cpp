@@ -417,7 +417,8 @@ int64_t Surroundings::open(const char* path, const FileHandle& file, unsigned pe
   const Question question{ReadingKind::kOpen, path, version, static_cast<uint64_t>(file.flags)};
   if (!answers_.contains(question) && may_lack_folder(path)) return ingame::kUnrecorded;
   const int64_t error =
-      find(question, opened, is_exclusive ? IfUnrecorded::kStop : IfUnrecorded::kSucceed).error;
+      find(question, opened, is_exclusive && !usual_ ? IfUnrecorded::kStop : IfUnrecorded::kSucceed)
+          .error;
   if (error == 0) changes_->note_name(path);
   return error;
 }

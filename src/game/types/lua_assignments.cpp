@@ -179,6 +179,7 @@ class Tracer {
 
   void store(const Origin& table, const Origin& key, const Origin& value) {
     if (key.text) found_.named_keys.insert(table.name + '.' + *key.text);
+    if (!key.text && !table.name.empty()) found_.indexed_tables.insert(table.name);
     if (value.is_nil) return;
     note_possible_key(key);
     note_possible_key(value);

@@ -17,6 +17,8 @@ struct Assignments {
   std::set<std::string> upvalues;
   // Those that it spells out, by the name of their table: "door.open", or "_ENV.score" of a global.
   std::set<std::string> named_keys;
+  // The names of the tables that it assigns to by an index or a computed key.
+  std::set<std::string> indexed_tables;
   // The slots in which it may put a key that was not there, with the name if it spells that out.
   std::map<uint64_t, std::optional<std::string>> keys;
   // The slots that it assigns to, or computes with and so expects. A shared one is of a table that

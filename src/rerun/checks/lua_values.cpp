@@ -79,7 +79,7 @@ Value unwrapped(Value value, std::string_view* unit = nullptr) {
   while (value.form() == Value::Form::kStruct && value.type().fields.size() == 1) {
     const std::string& name = value.type().name;
     if (!name.starts_with("atomic<") && !name.starts_with("__atomic_base<") &&
-        !name.starts_with("duration<") && !name.starts_with("time_point<"))
+        name != "atomic_flag" && !name.starts_with("duration<") && !name.starts_with("time_point<"))
       break;
     if (unit != nullptr && unit->empty()) *unit = types::unit_of(value.type());
     value = value.field(value.type().fields.front().name).value();
@@ -105,7 +105,7 @@ std::optional<bool> flag_behind(const Value& value) {
 void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer step) {
   if (!value) return lua_pushnil(lua);
   // Lua takes any object for true, so a flag cannot stay one.
-  if (value->type().name.starts_with("atomic<")) {
+  if (value->type().name.starts_with("atomic<") || value->type().name == "atomic_flag") {
     if (const Value inner = unwrapped(*value); &inner.type() != &value->type())
       return push_value(lua, inner, step);
   }

@@ -32,14 +32,19 @@ BytesView name_of(BytesView path) { return path.substr(path.rfind('/') + 1); }
 std::vector<Reading> last_readings(const std::deque<StepRecord>& recorded,
                                    bool (*is_wanted)(ReadingKind), size_t most_bytes) {
   std::vector<Reading> kept;
-  std::set<BytesView> seen, changed;
+  std::set<BytesView> seen, changed, relisted;
   for (auto record = recorded.rbegin(); record != recorded.rend(); ++record) {
     std::map<BytesView, std::vector<Reading>> by_path;
     for (const Reading& reading : unpack_readings(record->readings)) {
-      if (reading.kind == ReadingKind::kWritten) changed.insert(name_of(reading.path));
+      // A folder whose files have changed is named with a slash, and is still there.
+      if (reading.kind == ReadingKind::kWritten)
+        (reading.path.starts_with('/') ? relisted : changed).insert(name_of(reading.path));
       if (is_wanted(reading.kind)) by_path[reading.path].push_back(reading);
     }
-    for (const auto& [path, readings] : by_path) {
+    for (auto& [path, readings] : by_path) {
+      if (relisted.contains(name_of(path)))
+        std::erase_if(readings,
+                      [](const Reading& one) { return one.kind == ReadingKind::kFolder; });
       size_t bytes = 0;
       for (const Reading& reading : readings) bytes += path.size() + reading.answer.size() + 1;
       if (!seen.insert(path).second || changed.contains(name_of(path)) || bytes > most_bytes)

@@ -371,13 +371,12 @@ OtherPlays play_rounds(Plays& plays, Step first, Search search) {
 void play_last_round(Plays& plays, Step first, OtherPlays& found) {
   std::vector<Result> results = plays.last_round();
   if (const Ending& recorded = results.front().patched; recorded.kind == kCutShort)
-    found.cut_short_too_soon = fmt::format("{}, in step {}", recorded.how, recorded.step);
+    found.cut_short_too_soon = recorded.how;
   for (const Result& result : results) found.steps += result.patched.steps_passed;
   const auto long_plays = std::span(results).subspan(1, kLongPlays);
   if (std::ranges::all_of(long_plays,
                           [](const Result& one) { return one.patched.kind == kCutShort; })) {
-    const Ending& ending = long_plays.front().patched;
-    found.cut_short_too_soon = fmt::format("{}, in step {}", ending.how, ending.step);
+    found.cut_short_too_soon = long_plays.front().patched.how;
   }
   const auto failed = std::ranges::find_if(results, &Ending::is_failure, &Result::patched);
   if (failed != results.end()) found.failure = {failed->patched, std::move(failed->play), first};

@@ -1,0 +1,19 @@
+# A script's state that is set by an index passed for a constant
+Kind: verdict. State: partly fixed.
+
+**Found by** a model tester, who tried to break the fix of [state that passes for a
+constant](reload-state-passes-for-constant.md).
+
+**How it showed.** A patch that edits the first value of `flags[1]` was put to the test with that value, which the game had
+since written over and back. That gave a false "Differs", or a false proof.
+
+**Cause.** Only assignments by name made a value state.
+
+**Fix.** So does one to its table by an index or a computed key. It is open for a table that is written only as an argument.
+Taking every table that is passed to a function for state would refuse the tuning of any table of kinds, and the world shows
+nothing: the value is as it started. Before 20 minutes a proof plays from step 0 too.
+
+**Cost.** Tuning a table that the script also writes by index starts from step 0.
+
+**Test.** `tests/e2e/test_reloads.py::test_state_that_is_set_by_index_does_not_pass_for_a_constant`, seen to fail without the
+fix. Its second case is expected to fail.
