@@ -36,6 +36,13 @@ ClockTimes times_of(const Reading& clock) {
   return {static_cast<int64_t>(clock.version + clock.number), static_cast<int64_t>(clock.number)};
 }
 
+std::optional<int64_t> age_us_in(BytesView packed) {
+  for (const Reading& reading : unpack_readings(packed)) {
+    if (reading.kind == ReadingKind::kClock) return times_of(reading).age_us;
+  }
+  return std::nullopt;
+}
+
 Bytes clock_after(BytesView packed, int64_t later_us) {
   Bytes later;
   for (Reading reading : unpack_readings(packed)) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/bytes.hpp"
@@ -65,6 +66,8 @@ struct ClockTimes {
 };
 void append_clock(Bytes& packed, ClockTimes times);
 ClockTimes times_of(const Reading& clock);
+// Of the room, if `packed` has a clock.
+std::optional<int64_t> age_us_in(BytesView packed);
 
 // For a step that no room has played: only the clock of `packed`, if it has one, that much later.
 Bytes clock_after(BytesView packed, int64_t later_us);

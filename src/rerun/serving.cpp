@@ -5,6 +5,7 @@
 
 #include "base/files.hpp"
 #include "base/process.hpp"
+#include "base/readings.hpp"
 #include "sdk/room/resume.hpp"
 
 namespace tickrec::rerun {
@@ -82,6 +83,7 @@ std::string prepare_resume(Recording& recording, const Trial& trial, Step start,
                           .map_name = session.map(),
                           .take_over = serving == Serving::kTakeOver};
   LogCursor log_cursor = restored.log_cursor();
+  if (point.take_over) point.age_us = age_us_in(log_cursor.at(point.step).readings);
   for (Step step = point.step + 1; !point.take_over && step <= trial.steps.last; ++step) {
     point.replay.push_back(log_cursor.at(step));
     if (patched) point.replay.back().hash.reset();

@@ -137,3 +137,13 @@ def test_many_zones_take_little_room_and_still_add_up(shop):
     file = shop.play(shop.build(source), 300, lead=50)
     assert int(shop.json("inspect", file, "score")["value"]) > 150
     assert file.stat().st_size < 300 * 6000
+
+
+def test_the_counter_never_goes_back(shop):
+    shop.play(shop.build(game("""
+        if (called() < epoch) tickrec_fail("it went back");
+        for (int i = 0; i < 29'000; ++i) {
+          Zone zone;
+          for (volatile int work = 0; i < 9000 && work < 500; work = work + 1) continue;
+        }
+        epoch = called();""")), 10)

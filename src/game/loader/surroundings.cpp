@@ -60,8 +60,9 @@ bool names_a_file(Request request, uint64_t number) {
          request != Request::kClose && request != Request::kSleep && request != Request::kSetMask &&
          request != Request::kSetVariable && request != Request::kLogState &&
          request != Request::kRecallState && request != Request::kRepeat &&
-         request != Request::kBeginResults && request != Request::kReportResults &&
-         request != Request::kSync && request != Request::kFollow && request != Request::kWhereIs;
+         request != Request::kRestoreSetting && request != Request::kBeginResults &&
+         request != Request::kReportResults && request != Request::kSync &&
+         request != Request::kFollow && request != Request::kWhereIs;
 }
 
 // Whether its answer can depend on more of what the step has done than its version has.
@@ -911,6 +912,10 @@ int64_t Surroundings::answer_about_process(Request request, const char* path, ui
       return set(path, static_cast<const char*>(data), number != 0);
     case Request::kFact:
       return tell(static_cast<ingame::Fact>(number), path, data, size);
+    case Request::kRestoreSetting:
+      if (!is_live_) return 0;
+      return size == 0 ? -MachineFiles::outcome(chdir(path)).error
+                       : -set_variable(path, static_cast<const char*>(data), number != 0).error;
     case Request::kLogState:
       return log_state(path, BytesView(static_cast<const char*>(data), size));
     case Request::kRecallState:

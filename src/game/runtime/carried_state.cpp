@@ -2,12 +2,15 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <new>
 #include <span>
+#include <utility>
 
 #include "game/runtime/console.hpp"
 #include "game/runtime/instructions.hpp"
 #include "game/runtime/process.hpp"
+#include "game/runtime/process_settings.hpp"
 #include "game/runtime/shared_pages.hpp"
 
 namespace tickrec::ingame {
@@ -98,10 +101,22 @@ CxxState state_now() {
   return now;
 }
 
+using Handlers = std::array<uint64_t, 3>;  // To terminate, for the unexpected, and for new.
+Handlers handlers_before_scope;
+
+Handlers handlers_now() {
+  return {_ZN10__cxxabiv119__terminate_handlerE, _ZN10__cxxabiv120__unexpected_handlerE,
+          reinterpret_cast<uint64_t>(std::get_new_handler())};
+}
+
+void set_handlers(const Handlers& handlers) {
+  _ZN10__cxxabiv119__terminate_handlerE = handlers[0];
+  _ZN10__cxxabiv120__unexpected_handlerE = handlers[1];
+  std::set_new_handler(reinterpret_cast<std::new_handler>(handlers[2]));
+}
+
 void set_state(const CxxState& state) {
-  _ZN10__cxxabiv119__terminate_handlerE = state.terminate_handler;
-  _ZN10__cxxabiv120__unexpected_handlerE = state.unexpected_handler;
-  std::set_new_handler(reinterpret_cast<std::new_handler>(state.new_handler));
+  set_handlers({state.terminate_handler, state.unexpected_handler, state.new_handler});
   if (has_locales()) _ZNSt6locale2id11_S_refcountE = static_cast<int>(state.facet_kinds);
   for (size_t lane = 0; lane < tickrec_lanes.size(); ++lane)
     tickrec_lanes[lane].exceptions = state.exceptions[lane];
@@ -110,12 +125,16 @@ void set_state(const CxxState& state) {
 constexpr std::array kWords{&CxxState::terminate_handler, &CxxState::unexpected_handler,
                             &CxxState::new_handler, &CxxState::facet_kinds};
 
-using Handlers = std::array<uint64_t, 3>;  // The first of those.
-Handlers handlers_before_scope;
-
-Handlers handlers_now() {
-  return {_ZN10__cxxabiv119__terminate_handlerE, _ZN10__cxxabiv120__unexpected_handlerE,
-          reinterpret_cast<uint64_t>(std::get_new_handler())};
+// A game that reads past a short action would find an earlier call's bytes, and a restored one not.
+void wipe_input() {
+  Exchange& call = exchange();
+  uint64_t bytes = std::exchange(call.input_bytes, 0);
+  if (const uint64_t count = std::exchange(call.action_count, 0); count > 0) {
+    const tickrec_action& last = call.actions[count - 1];
+    bytes = static_cast<const char*>(last.data) - call.input + last.size;
+    std::memset(call.actions, 0, count * sizeof last);
+  }
+  std::memset(call.input, 0, std::min(bytes, Exchange::kInputBytes));
 }
 
 // These two run aside, since they take other paths in a restored process.
@@ -126,6 +145,7 @@ void take_state(int) {
   const uint64_t modes = exchange().call == Call::kAdopt ? 0 : world_header().float_modes;
   set_float_modes(modes != 0 ? modes : first_float_modes);
   if (owns_its_memory()) return;
+  if (exchange().call == Call::kResume) restore_process_settings();
   CxxState state = tickrec_cxx_state;
   for (const auto word : kWords) {
     if (state.*word == 0) state.*word = first_state.*word;
@@ -139,6 +159,7 @@ void take_state(int) {
 // What has not changed is not written, or every step would have that page to hash.
 void put_state(int) {
   if (log_instruction_results != nullptr) log_instruction_results();
+  wipe_input();
   const Call call = exchange().call;
   if (call == Call::kCreate || call == Call::kStep || call == Call::kReload) {
     const uint64_t modes = float_modes() != first_float_modes ? float_modes() : 0;
@@ -171,9 +192,14 @@ void note_start_of_scope() {
 
 void note_end_of_scope() {
   const Handlers now = handlers_now();
+  Handlers after = now;
   for (size_t which = 0; which < now.size(); ++which) {
-    if (now[which] != handlers_before_scope[which]) first_state.*kWords[which] = now[which];
+    const uint64_t before = handlers_before_scope[which];
+    // The world's own stays, since a restored process may run this scope again.
+    if (now[which] != before && std::exchange(first_state.*kWords[which], now[which]) != before)
+      after[which] = before;
   }
+  if (after != now) set_handlers(after);
   note_console_after_scope();
 }
 

@@ -69,6 +69,9 @@ enum class Request : uint32_t {
   // count. 1 is added to `number` if the game itself may have changed them.
   kReadShared,
   kWriteShared,  // As kWrite, but it never makes the file longer.
+  // A room that takes a world over does kChangeFolder, or with a `size` of 1 kSetVariable. A re-run
+  // does nothing, and none is logged.
+  kRestoreSetting,
 };
 
 // What else a game can ask about its machine. The values are stored, so they never change.

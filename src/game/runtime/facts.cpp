@@ -12,6 +12,7 @@
 #include <string>
 
 #include "game/runtime/open_files.hpp"
+#include "game/runtime/process_settings.hpp"
 
 REAL(getcwd);
 REAL(realpath);
@@ -89,8 +90,10 @@ char* ask_variable(const char* name) {
 
 // With no value, it is removed.
 int set_variable(std::string_view name, const char* value, bool replaces) {
-  return to_int(
-      ask_about(Request::kSetVariable, subject_of(name).c_str(), replaces ? 1 : 0, value));
+  const std::string subject = subject_of(name);
+  const int64_t result = ask_about(Request::kSetVariable, subject.c_str(), replaces ? 1 : 0, value);
+  if (result == 0) note_variable(subject.c_str(), value, replaces);
+  return to_int(result);
 }
 
 template <typename Id>

@@ -100,6 +100,9 @@ struct WorldHeader {
   TimeResults times;
   uint64_t float_modes;     // The x87's above MXCSR's. 0 while they are as the process started.
   uint64_t waited_work_ns;  // What loops that wait for clock() have added to it.
+  // What the game has done to its process: see process_settings.cpp.
+  char working_folder[512];
+  char set_variables[2048];
 
   uint64_t world_bytes() const { return heap_end - kWorldAddress; }
   bool has_unused_reserve() const { return reserve_end != 0 && reserve_is_used == 0; }

@@ -32,6 +32,11 @@ void print_to_nowhere(const std::locale& locale) {
   format.imbue(locale);
   std::use_facet<std::num_put<Char>>(std::locale::classic())
       .put(static_cast<std::basic_streambuf<Char>*>(nullptr), format, Char(' '), 0L);
+  for (const bool is_international : {false, true}) {
+    std::use_facet<std::money_put<Char>>(std::locale::classic())
+        .put(static_cast<std::basic_streambuf<Char>*>(nullptr), is_international, format, Char(' '),
+             std::basic_string<Char>(1, '0'));
+  }
 }
 
 bool is_outside_global(const void* object) {
@@ -65,11 +70,11 @@ std::locale* __wrap__ZNSt6locale6globalERKS_(std::locale* old, const std::locale
 }
 
 // A scope may be the first to print a number to std::cout, and would give the world's locale a
-// cache that is outside the world.
+// cache that is outside the world. Nor may the world make the cache of a scope's locale.
 std::locale* __wrap__ZNSt8ios_base5imbueERKSt6locale(std::locale* old, std::ios_base* stream,
                                                      const std::locale* chosen) {
-  if (allocates_in_world() && is_outside_global(stream)) {
-    take_turn();
+  if (is_outside_global(stream)) {
+    if (allocates_in_world()) take_turn();
     print_to_nowhere<char>(*chosen);
     print_to_nowhere<wchar_t>(*chosen);
   }

@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "game/runtime/open_files.hpp"
+#include "game/runtime/process_settings.hpp"
 
 REAL(faccessat);
 REAL(mkdirat);
@@ -129,7 +130,9 @@ int64_t rename_path(const char* from, const char* to) {
 int change_folder(const char* path) {
   if (!process.may_change_world) return to_int(-EACCES);
   make_open_folders_absolute();
-  return to_int(ask_about(Request::kChangeFolder, path, 0));
+  const int64_t result = ask_about(Request::kChangeFolder, path, 0);
+  if (result == 0) note_working_folder(path);
+  return to_int(result);
 }
 
 }  // namespace

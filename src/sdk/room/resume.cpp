@@ -9,6 +9,7 @@ namespace tickrec::room {
 namespace {
 
 constexpr uint8_t kVersion = 2;
+constexpr uint64_t kFirstAge = 2;
 
 }  // namespace
 
@@ -23,7 +24,8 @@ Bytes encode(const ResumePoint& point) {
   out.varint(point.seed);
   out.sized(point.config);
   out.sized(point.map_name);
-  out.varint(point.take_over ? 1 : 0);
+  // An older reader takes any number but 0 for a take-over.
+  out.varint(!point.take_over ? 0 : point.age_us ? kFirstAge + *point.age_us : 1);
   for (const StepRecord& record : point.replay) {
     out.sized(record.actions);
     out.sized(record.readings);
@@ -45,8 +47,10 @@ ResumePoint decode_resume_point(BytesView bytes) {
                     .step = Step(in.varint()),
                     .seed = in.varint(),
                     .config = Bytes(in.sized()),
-                    .map_name = Bytes(in.sized()),
-                    .take_over = in.varint() != 0};
+                    .map_name = Bytes(in.sized())};
+  const uint64_t way = in.varint();
+  point.take_over = way != 0;
+  if (way >= kFirstAge) point.age_us = static_cast<int64_t>(way - kFirstAge);
   for (Step step = point.step; !in.done();) {
     StepRecord& record = point.replay.emplace_back(StepRecord{++step, Bytes(in.sized())});
     record.readings = in.sized();

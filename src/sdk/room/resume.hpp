@@ -22,6 +22,7 @@ struct ResumePoint {
   Bytes config;
   std::string map_name;
   bool take_over = false;
+  std::optional<int64_t> age_us;  // If it is taken over: the recorded room's, at `step`.
   // Unless it is taken over: the steps after `step`, with whatever they can be checked against.
   std::deque<StepRecord> replay;
 };
@@ -41,6 +42,7 @@ class Resume {
   const tickrec_room_options& options() const { return options_; }
 
   bool is_replay() const { return !point_.take_over; }
+  std::optional<int64_t> age_us() const { return point_.age_us; }
   uint64_t steps_left() const { return point_.replay.size() - played_; }
   // Throws kRefused after the last step, and once a step has come out unlike the live one.
   const StepRecord& next_record();
