@@ -155,6 +155,19 @@ def test_a_player_may_act_and_leave_in_one_step(shop, fix, verdict):
     assert proof["verdict"] == verdict, proof
 
 
+@pytest.mark.xfail(strict=True, reason="long plays repeat a game's own way to join")
+def test_a_games_own_way_to_join_is_not_repeated(shop):
+    game = world("std::set<uint32_t> present; int hits = 0;", f"""
+        for (const auto& action : actions) {{
+          if (action.kind == {CUSTOM} && !present.insert(action.client).second) abort();
+          if (tickrec::data_of(action) == "bomb") abort();
+        }}""", headers=["cstdlib", "set"])
+    actions = [(1500, CUSTOM, 2, "-"), *[(step, INPUT, 2, "move") for step in range(1505, 1990, 7)],
+               (2000, INPUT, 2, "bomb")]
+    proof = proof_of(shop, game, ('"bomb") abort()', '"bomb") ++hits'), 2100, actions, crashes=True)
+    assert proof["verdict"] == "proved", proof["explanation"]
+
+
 def test_inputs_keep_their_order_of_arrival(shop):
     game = world("bool is_ghost = false;",
                  "is_ghost = actions.size() == 2 && actions[0].client == 2;")
