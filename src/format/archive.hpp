@@ -7,19 +7,12 @@
 #include <set>
 #include <vector>
 
+#include "format/archive_name.hpp"
 #include "format/records.hpp"
 
 // One session's pieces, marks and objects in one file, which re-runs with no cluster. See
 // docs/formats/archive.md.
 namespace tickrec::format {
-
-constexpr std::string_view kArchiveExtension = ".tickrec";
-
-// Where a room records to, if it is given a folder.
-inline std::filesystem::path recording_in(const std::filesystem::path& folder,
-                                          const SessionId& session) {
-  return folder / session.hex().append(kArchiveExtension);
-}
 
 enum class ArchiveKind : uint32_t {
   kExport = 1,     // Whole or refused: it must end as its writer ended it.

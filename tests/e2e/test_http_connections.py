@@ -35,7 +35,7 @@ def test_idle_connections_give_way_to_a_new_one(make_cluster):
 def test_an_empty_parameter_of_a_rerun_is_refused(make_cluster):
     client = Client(make_cluster(recorders=3, gateways=1))
     for name in "build", "from", "to", "step":
-        said = client.json("GET", f"marks/3fa9c2/rerun/report?{name}=", status=400)
+        said = client.json("GET", f"marks/3fa9c2/rerun/inspect?{name}=", status=400)
         assert f"'{name}' is empty" in said["error"]["message"]
 
 

@@ -9,7 +9,7 @@
 #include <filesystem>
 
 #include "base/log.hpp"
-#include "format/archive.hpp"
+#include "format/archive_name.hpp"
 
 namespace tickrec::room {
 namespace {
