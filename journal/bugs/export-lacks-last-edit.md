@@ -7,7 +7,7 @@ Kind: loss. State: fixed.
 
 **Cause.** The export took the edits from the cache of any gateway.
 
-**Fix.** It has the gateway ask the mark's holders first, as an edit does.
+**Fix.** It has the gateway ask the mark's holders first, as an edit does. `tickrec show` asks in the same way, since a test that edited a mark and then showed it failed now and then.
 
 **Cost.** A round trip for each export.
 

@@ -179,6 +179,7 @@ struct Show {
     } else {
       DescribeMark request;
       request.set_mark(id);
+      request.set_fresh(true);  // A script may have just edited it, through another gateway.
       const DescribeMark::Reply mark = context.ask(request);
       json = api::to_json(mark);
       if (!context.json()) print_mark(mark, now_unix_ms);
