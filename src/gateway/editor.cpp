@@ -131,7 +131,8 @@ os::Task<EditMark::Reply> Editor::edit(std::string by, EditMark request) {
   if (request.nonce() == 0) request.set_nonce(host_.random());
   const MarkRef mark = co_await locator_.find_unreleased_mark(request.mark());
   const std::vector<MarkRef> marks(1, mark);
-  co_await locks_.run_alone(marks, request.nonce(), store_edit(by, mark, request));
+  co_await locks_.run_alone(marks, MarkLocks::Purpose::kEdit, request.nonce(),
+                            store_edit(by, mark, request));
   EditMark::Reply reply;
   *reply.mutable_summary() = summarize(*mark);
   co_return reply;
@@ -140,7 +141,12 @@ os::Task<EditMark::Reply> Editor::edit(std::string by, EditMark request) {
 // It must win over every edit that has been acknowledged, through any gateway.
 os::Task<> Editor::store_edit(std::string by, MarkRef mark, const EditMark& request) {
   FreshReports reports(host_, index_);
+  const MarkLocks::Claim& claim = locks_.claim_on(mark->id);
   co_await reports.ask_about(mark);
+  if (claim.may_be_released) {
+    co_await reports.ask_all();
+    co_await reports.wait_for_stragglers();
+  }
   reports.require_recent();
   if (const format::Tombstone* release = mark->release()) protocol::fail_released(*release);
   if (reports.holders_heard(*mark) == 0 && !reports.is_complete()) {
@@ -149,9 +155,15 @@ os::Task<> Editor::store_edit(std::string by, MarkRef mark, const EditMark& requ
          "'tickrec status'",
          mark->id);
   }
-  if (reports.holders_heard(*mark) > 0 && !locks_.is_claimed(mark->id))
+  if (reports.holders_heard(*mark) > 0 && !claim.granted)
     fail(Cause::kUnavailable, "nothing was changed: the holders of mark {} were slow; try again",
          mark->id);
+  if (claim.may_be_released && !reports.has_heard_all()) {
+    fail(Cause::kUnavailable,
+         "nothing was changed: a release of mark {} broke off, and a silent recorder may have "
+         "stored it; see 'tickrec status'",
+         mark->id);
+  }
   require_one_side(reports, *mark, request);
   if (mark->facts.size() + request.facts().size() > kFactsOnMark) {
     fail(Cause::kInvalid, "a mark takes up to {} edits", kFactsOnMark);

@@ -42,6 +42,7 @@ struct Recorder {
   bool retired = false;   // Its drain was finished, or an operator has given it up for lost.
   bool in_touch = false;  // As in its inventories, while they keep coming.
   os::Time started;  // Its process, by this gateway's clock. A late inventory makes it too late.
+  os::Duration uptime_lead{};  // Of its uptime over this gateway's clock, or a little less.
   os::Time up_since;
   os::Time last_up;
   os::Time last_heard;
@@ -72,6 +73,7 @@ struct Recorder {
 
   void end_idle_streams(os::Time now);
 
+  os::Duration uptime_at(os::Time time) const { return time.time_since_epoch() + uptime_lead; }
   bool up() const { return presence == Presence::kUp; }
   // It is silent, and an operator has said that it need not come back.
   bool is_given_up() const { return retired && !up(); }

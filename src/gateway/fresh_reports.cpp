@@ -76,6 +76,11 @@ bool FreshReports::is_complete() const {
   return true;
 }
 
+bool FreshReports::has_heard_all() const {
+  return std::ranges::none_of(index_.fleet().all(),
+                              [this](const auto& entry) { return is_missed(entry.second); });
+}
+
 bool FreshReports::has_most_that_are_up() const {
   return 2 * heard_.size() > index_.fleet().all().size() - index_.fleet().silent();
 }

@@ -31,6 +31,7 @@ class FreshReports {
 
   // Whatever was acknowledged is on `copies` machines, and fewer than that are unheard.
   bool is_complete() const;
+  bool has_heard_all() const;
   bool has_most_that_are_up() const;
   bool has_heard(const RecorderId& id) const { return heard_.contains(id); }
   // How many machines are within reach, and how many are missed. Those not asked count as they

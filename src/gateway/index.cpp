@@ -89,6 +89,11 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
   recorder.boot = inventory.boot();
   recorder.sequence = inventory.sequence();
   recorder.started = time_before(loop_.now(), inventory.uptime_ms());
+  // No process has run for this long, and any longer could overflow.
+  constexpr uint64_t kLongestUptimeMs = std::chrono::years(100) / 1ms;
+  recorder.uptime_lead =
+      std::chrono::milliseconds(std::min(inventory.uptime_ms(), kLongestUptimeMs)) -
+      loop_.now().time_since_epoch();
   recorder.slowed_by = protocol::heartbeat_of(inventory) - kHeartbeat;
   fleet_.describe(recorder, inventory.recorder(), inventory.usage());
   marks_.set_in_touch(recorder, inventory.in_touch());

@@ -15,19 +15,27 @@ class MarkLocks {
  public:
   explicit MarkLocks(os::Host& host) : host_(host), unlocked_(host.loop), endings_(host.loop) {}
 
+  enum class Purpose : uint8_t { kEdit, kRelease };
+  struct Claim {
+    bool granted = false;  // If not, and a holder answers now, another gateway may change it too.
+    // An earlier release by filter broke off, and any recorder may have its tombstone.
+    bool may_be_released = false;
+    os::Time until;  // No holder lets it run out sooner.
+  };
+
   // Runs `change` once no other change of these marks is running. `request` is the same wherever
   // one request is repeated. Throws kUnavailable if the wait is long.
-  os::Task<> run_alone(std::vector<MarkRef> marks, uint64_t request, os::Task<> change);
-  // For that change: whether a holder has granted its claim. If not, and a holder answers now,
-  // another gateway may be changing the mark too.
-  bool is_claimed(const MarkId& mark) const { return locked_.at(mark); }
+  os::Task<> run_alone(std::vector<MarkRef> marks, Purpose purpose, uint64_t request,
+                       os::Task<> change);
+  // For that change.
+  const Claim& claim_on(const MarkId& mark) const { return locked_.at(mark); }
 
  private:
   class Lock;
   class Claims;
 
   os::Host& host_;
-  std::map<MarkId, bool> locked_;  // And whether it is claimed.
+  std::map<MarkId, Claim> locked_;
   os::Signal unlocked_;
   os::Scope endings_;
 };

@@ -79,7 +79,8 @@ os::Task<ReleaseMatching::Reply> Releaser::release(std::string by, ReleaseMatchi
   const std::vector<MarkRef> marks = co_await find(request.marks());
   ReleaseMatching::Reply reply;
   const uint64_t nonce = request.nonce() != 0 ? request.nonce() : host_.random();
-  co_await locks_.run_alone(marks, nonce, release_if_matching(by, marks, request.filter(), reply));
+  co_await locks_.run_alone(marks, MarkLocks::Purpose::kRelease, nonce,
+                            release_if_matching(by, marks, request.filter(), reply));
   co_return reply;
 }
 
@@ -93,7 +94,8 @@ os::Task<> Releaser::release_if_matching(std::string by, std::vector<MarkRef> ma
   std::vector<MarkRef> chosen;
   for (const MarkRef& mark : marks) {
     const bool is_repeat = mark->release() != nullptr;
-    const bool may_be_changing = reports.holders_heard(*mark) > 0 && !locks_.is_claimed(mark->id);
+    const bool may_be_changing =
+        reports.holders_heard(*mark) > 0 && !locks_.claim_on(mark->id).granted;
     if (!is_repeat && !matches(*mark)) {
       reply.add_changed(mark->id.bytes());
     } else if (!is_repeat &&
@@ -104,10 +106,11 @@ os::Task<> Releaser::release_if_matching(std::string by, std::vector<MarkRef> ma
       chosen.push_back(mark);
     }
   }
-  co_await store_tombstones(by, chosen);
+  if (!chosen.empty())
+    co_await store_tombstones(by, chosen, locks_.claim_on(chosen.front()->id).until);
 }
 
-os::Task<> Releaser::store_tombstones(std::string by, std::vector<MarkRef> marks) {
+os::Task<> Releaser::store_tombstones(std::string by, std::vector<MarkRef> marks, os::Time until) {
   protocol::Append records;
   for (const MarkRef& mark : marks) {
     format::Tombstone& tombstone = *records.add_tombstones();
@@ -117,7 +120,7 @@ os::Task<> Releaser::store_tombstones(std::string by, std::vector<MarkRef> marks
     // An earlier release may have failed halfway, so it is stored again rather than trusted.
     if (mark->release() != nullptr) tombstone = *mark->release();
   }
-  co_await store_records(host_, index_, std::move(records));
+  co_await store_records(host_, index_, std::move(records), until);
   for (const MarkRef& mark : marks) log::info("mark released", "mark", mark->id, "by", by);
 }
 

@@ -25,7 +25,8 @@ class Releaser {
   os::Task<> release_if_matching(std::string by, std::vector<MarkRef> marks,
                                  const protocol::MarkFilter& filter,
                                  protocol::ReleaseMatching::Reply& reply);
-  os::Task<> store_tombstones(std::string by, std::vector<MarkRef> marks);
+  os::Task<> store_tombstones(std::string by, std::vector<MarkRef> marks,
+                              os::Time until = os::kNever);
   os::Task<> weigh(const std::vector<MarkRef>& marks, protocol::ReleaseMarks::Reply& reply);
 
   os::Host& host_;

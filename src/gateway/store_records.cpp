@@ -25,9 +25,10 @@ size_t machines_in(const Fleet& fleet) {
 
 class RecordWriter {
  public:
-  RecordWriter(os::Host& host, const Index& index, const Append& records)
+  RecordWriter(os::Host& host, const Index& index, const Append& records, os::Time until)
       : host_(host),
         index_(index),
+        until_(until),
         deadline_(host.loop.now() + kRequestTime - 2s),
         calls_(host.loop) {
     for (const format::Tombstone& tombstone : records.tombstones()) {
@@ -152,6 +153,8 @@ class RecordWriter {
         batch.to = recorder->info.address();
         batch.marks.push_back(id);
         batch.records.MergeFrom(entry.records);
+        if (until_ != os::kNever)
+          batch.records.set_until_uptime_ms(recorder->uptime_at(until_) / 1ms);
         entry.asked.push_back(recorder->info);
       }
     }
@@ -197,6 +200,7 @@ class RecordWriter {
 
   os::Host& host_;
   const Index& index_;
+  const os::Time until_;
   const os::Time deadline_;
   std::map<MarkId, Entry> entries_;  // Those that are not yet on enough machines.
   std::vector<Batch> failed_;
@@ -221,9 +225,9 @@ void require_enough_machines(const Index& index) {
 
 }  // namespace
 
-os::Task<> store_records(os::Host& host, Index& index, protocol::Append records) {
+os::Task<> store_records(os::Host& host, Index& index, protocol::Append records, os::Time until) {
   if (records.ByteSizeLong() > 0) require_enough_machines(index);
-  RecordWriter writer(host, index, records);
+  RecordWriter writer(host, index, records, until);
   co_await writer.run();
   index.learn(records);
 }

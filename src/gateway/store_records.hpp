@@ -8,7 +8,9 @@ namespace tickrec::gateway {
 // Has each tombstone and fact synced on `copies` machines (rule 12): its mark's holders, and others
 // in place of any that fail or are slow. A release that misses a holder needs more. Throws
 // kUnavailable if that cannot be done, although some recorders may then have the records, which
-// repair will spread. Nothing is sent if too few machines are heard.
-os::Task<> store_records(os::Host& host, Index& index, protocol::Append records);
+// repair will spread. Nothing is sent if too few machines are heard. No recorder takes them after
+// `until`.
+os::Task<> store_records(os::Host& host, Index& index, protocol::Append records,
+                         os::Time until = os::kNever);
 
 }  // namespace tickrec::gateway

@@ -2,7 +2,8 @@
 
 #include <algorithm>
 #include <map>
-#include <vector>
+#include <ranges>
+#include <set>
 
 #include "base/ids.hpp"
 #include "os/loop.hpp"
@@ -14,19 +15,32 @@ namespace tickrec::recorder {
 class MarkClaims {
  public:
   protocol::ClaimMarks::Reply answer(const protocol::ClaimMarks& request, os::Time now) {
-    std::vector<MarkId> marks(request.marks().begin(), request.marks().end());
+    const std::set<MarkId> marks(request.marks().begin(), request.marks().end());
     const bool is_ending = request.time_ms() == 0;
     std::erase_if(claims_, [&](const auto& entry) {
-      return entry.second.until <= now || (is_ending && entry.second.attempt == request.attempt());
+      const auto& [mark, claim] = entry;
+      if (is_ending && claim.attempt == request.attempt()) return true;
+      const bool is_settled = !claim.for_release || (request.edited() && marks.contains(mark));
+      return claim.until <= now && is_settled;
     });
-    const auto is_anothers = [&](const MarkId& mark) {
-      const auto claim = claims_.find(mark);
-      return claim != claims_.end() && claim->second.claimant != request.claimant();
-    };
     protocol::ClaimMarks::Reply reply;
-    if (is_ending || std::ranges::any_of(marks, is_anothers)) return reply;
-    const os::Time until = now + std::chrono::milliseconds(request.time_ms());
-    for (const MarkId& mark : marks) claims_[mark] = {request.claimant(), request.attempt(), until};
+    if (is_ending) return reply;
+    for (const MarkId& mark : marks) {
+      const auto [first, last] = claims_.equal_range(mark);
+      for (const auto& [id, claim] : std::ranges::subrange(first, last)) {
+        if (claim.until > now && claim.claimant != request.claimant()) return {};
+        if (claim.until <= now) reply.add_may_be_released(mark.bytes());
+      }
+    }
+    const Claim claim{request.claimant(), request.attempt(),
+                      now + std::chrono::milliseconds(request.time_ms()), request.for_release()};
+    for (const MarkId& mark : marks) {
+      const auto [first, last] = claims_.equal_range(mark);
+      const auto taken_over =
+          std::find_if(first, last, [](const auto& entry) { return !entry.second.for_release; });
+      if (taken_over != last) claims_.erase(taken_over);
+      claims_.emplace(mark, claim);
+    }
     reply.set_granted(true);
     return reply;
   }
@@ -36,9 +50,10 @@ class MarkClaims {
     uint64_t claimant;
     uint64_t attempt;
     os::Time until;
+    bool for_release;  // It is then neither taken over nor forgotten when it runs out.
   };
 
-  std::map<MarkId, Claim> claims_;
+  std::multimap<MarkId, Claim> claims_;
 };
 
 }  // namespace tickrec::recorder

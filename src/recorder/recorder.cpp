@@ -302,6 +302,9 @@ class Recorder::Service {
 
   Answer<protocol::Append> append(Caller caller, protocol::Append request) {
     check(caller, request);
+    const uint64_t uptime_ms = duplicate_id_check_.uptime() / 1ms;
+    if (request.until_uptime_ms() != 0 && uptime_ms > request.until_uptime_ms())
+      fail(Cause::kUnavailable, "the release came too late, and its marks may have changed");
     revocations_->hear(request);
     directory_->note_releases(request);
     require_working_disk();
