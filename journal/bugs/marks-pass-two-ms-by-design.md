@@ -24,6 +24,8 @@ So on this machine Brawl shows no gain, and no loss beyond the noise. It has mar
 
 What remains: a stalled or crowded machine, which took 158 of a fleet's 35.8 million light steps past 2 ms; megabytes read in a step, which must be copied before they change; a sudden rewrite of a large world; and the error of the estimate.
 
+None of these can be bounded. No program runs while its machine is stalled. Bytes that a step reads must be copied before the game or another process changes them, and the only other choice is a gap. Of ten steps that each read one file, on a busy machine, none passed 2 ms at 2 MiB, seven did at 4 MiB, and all at 16 MiB. A rewrite shows only once it has begun, and an exact estimate would need a look at every instruction.
+
 **Cost.** An escape on a full core can cost hashes, unless the server calls `await_hash`. Job threads take SIGVTALRM.
 
 **Test.** `MarkAllowanceWithJobs.*`, which take 4 s, and did not end in a minute without the fix. `tests/e2e/test_tick_and_hashes.py::test_reading_a_large_file_adds_at_most_2_ms` is expected to fail.

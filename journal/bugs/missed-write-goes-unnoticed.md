@@ -7,7 +7,9 @@ Kind: re-run. State: open.
 
 **Cause.** A step checks eight pages, and a whole world is checked only every 10 s or more.
 
-**Fix.** To notice every such write, each step would have to read the whole world, which takes over 2 ms. So this is left. A mark with a wrong hash fails its proof, and is listed so.
+**Fix.** None is possible within 2 ms. Only a read of the byte, or the processor's own tracking, can see a write that has no mark. Hashing 40 MiB took 2.4 ms at best on one core (XXH3, the best of 41, in a 32-core virtual machine), and it would have to end before the next step. The processor's tracking is `TICKREC_WRITE_MARKS=off`, whose page faults are what [marks were made to avoid](../write-marks.md). To protect the world between steps would kill a server that writes it, and miss a write during a step.
+
+Nor would noticing save the mark. A write from outside the game is in no log, so no re-run can repeat it. It would only turn `diverged`, which the mark's proof gives, into an earlier refusal.
 
 **Cost.** None.
 

@@ -19,6 +19,18 @@ def play(desk, habit, name="filer"):
     return room
 
 
+def test_random_calls_on_descriptors_give_what_they_give_a_plain_program(desk):
+    def results(folder, *command):
+        (desk.folder / folder).mkdir()
+        printed = run(*command, env=desk.env, cwd=desk.folder / folder).stdout
+        return [line for line in printed.splitlines() if line.startswith(">")]
+
+    plain = results("plain", BIN / "appender-plain")
+    assert len(plain) == 8000
+    assert results("game", BIN / "duel-server", game("appender"), "", "room") == plain
+    assert desk.json("rerun", *desk.folder.glob("game/room/*.tickrec"))["verdict"] == "identical"
+
+
 def test_two_paths_of_one_file_are_one_file(desk):
     play(desk, "names")
 

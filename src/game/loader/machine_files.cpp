@@ -55,8 +55,8 @@ int MachineFiles::descriptor(const char* path, const Handle& file) {
   if (opened.path != path && leads_to(path, opened.fd)) opened.path = path;
   if (opened.path != path)
     open(path, {file.slot, file.flags & ~(O_TRUNC | O_EXCL)}, kUsualPermissions);
-  if (std::exchange(opened.flags, file.flags) != file.flags)
-    fcntl(opened.fd.get(), F_SETFL, file.flags);
+  if (std::exchange(opened.flags, file.flags) != file.flags) sets_flags_ = true;
+  if (sets_flags_) fcntl(opened.fd.get(), F_SETFL, file.flags);
   return opened.fd.get();
 }
 
@@ -67,10 +67,13 @@ void MachineFiles::duplicate(const char* path, const Handle& file, int32_t origi
 
 void MachineFiles::write(const char* path, const Handle& file, uint64_t offset, BytesView bytes) {
   const int fd = descriptor(path, file);
+  // Nothing but an append moves the descriptor. See status_after_append().
+  const bool appends = (file.flags & O_APPEND) != 0;
   while (!bytes.empty()) {
-    ssize_t count =
-        TEMP_FAILURE_RETRY(pwrite(fd, bytes.data(), bytes.size(), static_cast<off_t>(offset)));
-    if (count < 0 && errno == ESPIPE)
+    ssize_t count = appends ? -1
+                            : TEMP_FAILURE_RETRY(pwrite(fd, bytes.data(), bytes.size(),
+                                                        static_cast<off_t>(offset)));
+    if (appends || (count < 0 && errno == ESPIPE))
       count = TEMP_FAILURE_RETRY(::write(fd, bytes.data(), bytes.size()));
     if (count <= 0) {
       opened_.at(file.slot).write_error = count < 0 ? errno : EIO;
@@ -79,8 +82,6 @@ void MachineFiles::write(const char* path, const Handle& file, uint64_t offset, 
     bytes.remove_prefix(count);
     offset += count;
   }
-  // Nothing else moves the descriptor. See status_after_append().
-  if ((file.flags & (O_APPEND | O_ACCMODE)) == (O_APPEND | O_RDWR)) lseek(fd, 0, SEEK_END);
 }
 
 void MachineFiles::overwrite(const char* path, const Handle& file, uint64_t offset,

@@ -66,6 +66,8 @@ class MachineFiles {
   int descriptor(const char* path, const Handle& file);
 
   std::array<Opened, Handle::kCount> opened_;
+  // The game has changed a file's. Duplicates share them, so no slot knows what they are now.
+  bool sets_flags_ = false;
 };
 
 }  // namespace tickrec::game

@@ -79,6 +79,7 @@ int64_t control(OpenFile& file, int command, uint64_t argument) {
       return file.handle.flags & (O_ACCMODE | kSettableFlags);
     case F_SETFL:
       if (!process.may_change_world) return -EACCES;
+      if (file.is_at_end) seek_file(file, 0, SEEK_CUR);  // The next write may need its offset.
       file.handle.flags ^= (file.handle.flags ^ static_cast<int>(argument)) & kSettableFlags;
       update_duplicates(file);
       return 0;

@@ -160,8 +160,11 @@ ssize_t __wrap_write(int descriptor, const void* from, size_t size) {
 }
 
 ssize_t __wrap_pwrite(int descriptor, const void* from, size_t size, off_t offset) {
-  if (OpenFile* const file = file_of(descriptor))
+  if (OpenFile* const file = file_of(descriptor)) {
+    // This too may append, and must leave the position where the last write() did.
+    if (file->is_at_end) seek_file(*file, 0, SEEK_CUR);
     return at_offset(*file, offset, [&] { return write_file(*file, from, size); });
+  }
   return must_be_reproducible() ? or_errno(-EBADF) : __real_pwrite(descriptor, from, size, offset);
 }
 

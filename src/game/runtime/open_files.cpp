@@ -191,7 +191,7 @@ int64_t read_file(OpenFile& file, void* to, uint64_t size) {
 // It always seems to succeed, so that a full disk changes nothing in the world.
 int64_t write_file(OpenFile& file, const void* from, uint64_t size) {
   if (!file.can_write()) return -EBADF;
-  if (!process.may_change_world) return static_cast<int64_t>(size);
+  if (!process.may_change_world || size == 0) return static_cast<int64_t>(size);
   ask_about(Request::kWrite, file, file.offset, const_cast<void*>(from), size);
   note_written(file, size);
   return static_cast<int64_t>(size);
@@ -231,14 +231,15 @@ void find_folder_again(OpenFile& folder) {
 
 int64_t seek_file(OpenFile& file, int64_t offset, int whence) {
   if (file.kind == Kind::kDevice || !process.may_change_world) return -ESPIPE;
-  // Where a log ends is the disk's to say, since others may append to it too.
-  const bool is_at_end =
-      file.is_at_end || ((file.handle.flags & O_APPEND) != 0 && !file.can_read());
+  // A log's stream is at the file's end. So is that of an engine which may have opened it again.
+  const bool is_log = (file.handle.flags & O_APPEND) != 0 && !file.can_read() &&
+                      (file.has_stream || owns_its_memory());
+  const bool is_at_end = file.is_at_end || is_log;
   int64_t base = whence == SEEK_CUR ? file.offset : 0;
   if (whence == SEEK_END || (whence == SEEK_CUR && is_at_end)) {
     FileStatus status{};
     const int64_t known =
-        whence == SEEK_CUR && file.can_read()
+        whence == SEEK_CUR && !is_log
             ? ask_about(Request::kStatus, file, kStatusOfAppend + file.handle.slot, &status,
                         sizeof status)
             : status_of(file, status);
