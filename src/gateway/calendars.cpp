@@ -19,6 +19,20 @@ AgreedTime median_of(int64_t first_unix_ms, const ByMachine& others) {
   return {readings[(readings.size() - 1) / 2], readings[readings.size() / 2]};
 }
 
+// How far at least half of the mark's holders are behind, or 0 if they are not.
+int64_t holders_lag_ms(const Mark& mark, AgreedTime now) {
+  const KnownHold* window = mark.window();
+  if (window == nullptr) return 0;
+  boost::container::small_vector<int64_t, 4> lags_ms;
+  for (const Copy& copy : window->copies) {
+    const int64_t unix_ms = copy.recorder->usage.unix_ms();
+    if (copy.recorder->up() && unix_ms > 0) lags_ms.push_back(now.earliest_unix_ms - unix_ms);
+  }
+  std::ranges::sort(lags_ms);
+  const int64_t lag_ms = lags_ms.empty() ? 0 : lags_ms[lags_ms.size() / 2];
+  return lag_ms > protocol::kCalendarToleranceMs ? lag_ms : 0;
+}
+
 }  // namespace
 
 std::optional<int64_t> calendar_of(const Recorder& recorder, os::Time now) {
@@ -70,6 +84,9 @@ AgreedTime agreed_making(const Mark& mark, AgreedTime now) {
       made.latest_unix_ms = std::max(made.latest_unix_ms, unix_ms);
   };
   allow_for(mark.info.made_unix_ms());
+  // Holders that are as slow as the maker store no note.
+  if (mark.info.made_unix_ms() > 0 && mark.info.made_unix_ms() < now.earliest_unix_ms)
+    allow_for(mark.info.made_unix_ms() + holders_lag_ms(mark, now));
   for (const KnownFact& fact : mark.facts) {
     if (is_note(fact)) allow_for(fact.record.unix_ms());
   }

@@ -191,6 +191,24 @@ TEST_F(Operations, ARoomsWrongCalendarDoesNotAgeItsMarks) {
   EXPECT_EQ(older_than(kMonth), 2);
 }
 
+TEST_F(Operations, AMarkIsNotOldIfItsRoomAndTheHoldersThatAreLeftHaveSlowCalendars) {
+  start_seventh_recorder();
+  user.calendar_error = -kError;
+  for (const char* name : {"a", "b"}) running.at(name).calendar_error = -kError;
+  save_mark({"a", "b", "c"});
+  wipe("c");  // With the only note of the right time.
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  universe.run_for(2 * kGrace);
+  EXPECT_EQ(older_than(kMonth), 0);
+
+  running.at("d").calendar_error = -kError;
+  save_mark({"a", "b", "d"});
+  universe.run_for(kSettle);
+  EXPECT_EQ(older_than(kMonth), 0);
+  move_every_calendar(kMonth + 1h);
+  EXPECT_EQ(older_than(kMonth), 2);
+}
+
 TEST_F(Operations, OneServersWrongCalendarNeitherAgesAMarkNorMakesItNew) {
   for (const char* server : {"west", "a"}) {
     for (const auto error : {-kError, kError}) {
