@@ -1,5 +1,5 @@
 # A backup that was tried beside its cluster still joined it, in four ways
-Kind: loss. State: fixed.
+Kind: loss. State: partly fixed.
 
 **Found by** a model tester of the operator's tools.
 
@@ -7,8 +7,8 @@ Kind: loss. State: fixed.
 
 **Cause.** The [first fix](restore-drill-takes-marks.md) left out the addresses that a folder knew. Any server with the live settings, and no such folder, is a bridge.
 
-**Fix.** Nothing but its credentials can tell a drill's gateway from one more live gateway. So the manual now has a drill run `tickrec init`, which no live server accepts. For a drill that does not, a folder remembers where it was before it moved. If a gateway or the roster names that address, and a recorder with its id answers there, it is a backup that has met its cluster. It then stops, and says why. A release through a gateway that has the live settings is a live release, as it must be.
+**Fix.** Nothing but its credentials can tell a drill's gateway from one more live gateway. So the manual now has a drill run `tickrec init`, which no live server accepts. For a drill that does not, a folder remembers where it was before it moved. If a gateway or the roster names that address, and a recorder with its id answers there, it is a backup that has met its cluster. It then stops, and says why. A release through a gateway that has the live settings is still a live release. That has no fix: it is started just as a new live gateway is.
 
 **Cost.** None.
 
-**Test.** `Drill.StopsIfAnEmptyRecorderJoinsItToTheLiveCluster`, seen to fail without the fix.
+**Test.** `Drill.StopsIfAnEmptyRecorderJoinsItToTheLiveCluster`, seen to fail without the fix. `tests/e2e/test_open_bugs.py` expects that release to take a live mark.

@@ -67,5 +67,17 @@ TEST_F(InterruptedRelease, StopsEditsWhileASilentRecorderMayHaveStoredIt) {
   EXPECT_TRUE(is_released());
 }
 
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(InterruptedRelease, DISABLED_StopsThemThoughTheOtherHoldersHaveRestarted) {
+  begin_release();
+  universe.wires.isolate("a");
+  delayed.at("a")();
+  for (const char* holder : {"b", "c"}) start_recorder(holder);
+  universe.run_for(kGrace);
+  const bool is_reopened = static_cast<bool>(set_status("reopened"));
+  universe.wires.rejoin("a");
+  EXPECT_FALSE(is_reopened && is_released());
+}
+
 }  // namespace
 }  // namespace tickrec::gateway::testing

@@ -323,6 +323,20 @@ TEST_P(Drill, StopsIfAnEmptyRecorderJoinsItToTheLiveCluster) {
   }
 }
 
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(Membership, DISABLED_ADrillsGatewayWithTheLiveSettingsReleasesNoLiveMark) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  sim::Process& gateway = restart("drill");
+  const GatewayOptions options{.listen = "drill:1", .peers = {"east:1"}};
+  gateway.start<Gateway>(gateway.host(), options, gateway.gatekeeper());
+  universe.run_for(30s);
+  protocol::ReleaseMarks request;
+  request.add_marks(mark);
+  std::ignore = ask(request, "drill");
+  universe.run_for(5s);
+  EXPECT_TRUE(ask(about<protocol::LocateMark>(mark)));
+}
+
 TEST_P(Drill, OpensItsMarksAndNeverCallsTheLiveCluster) {
   for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
   universe.run_for(10s);

@@ -209,6 +209,20 @@ TEST_F(Operations, AMarkIsNotOldIfItsRoomAndTheHoldersThatAreLeftHaveSlowCalenda
   EXPECT_EQ(older_than(kMonth), 2);
 }
 
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(Operations, DISABLED_AMarkIsNotOldOnceItsSlowHoldersHaveBeenReplaced) {
+  user.calendar_error = -kError;
+  start_seventh_recorder();
+  for (const char* name : {"a", "b", "c"}) running.at(name).calendar_error = -kError;
+  save_mark({"a", "b", "c"});
+  for (const char* name : {"a", "b"}) {
+    universe.run_for(2 * kGrace);
+    running.erase(name);
+  }
+  universe.run_for(4 * kGrace);
+  EXPECT_EQ(older_than(kMonth), 0);
+}
+
 TEST_F(Operations, OneServersWrongCalendarNeitherAgesAMarkNorMakesItNew) {
   for (const char* server : {"west", "a"}) {
     for (const auto error : {-kError, kError}) {

@@ -159,3 +159,15 @@ def test_a_client_uploads_if_its_rooms_name_also_has_an_ipv6_address_that(lan, i
         done = game.shell("tickrec clients saved/*.tickrec --list --json", code=None)
         return json.loads(done.stdout)
     wait_until(lambda: listing().get("screenshots"), "a screenshot is stored")
+
+
+@pytest.mark.xfail(strict=True, raises=LookupError, reason="only the client knows of them")
+def test_what_a_client_drops_is_listed_though_it_never_reaches_the_uplink(cluster):
+    room = start_room(cluster, TICKREC_ADVERTISE=f"{cluster.ip}:1")
+    bots = start_bots(cluster, room, "--players", 1, "--screenshot-clients", 1, "--complain", "none")
+    bots.wait_for("screenshot")
+    assert (bots.stop(), room.stop()) == (0, 0)
+    wait_until(lambda: not cluster.json("show", room.session, code=None).get("live", True),
+               "its last report is stored")
+    if not cluster.json("show", room.session)["drops"]:
+        raise LookupError("no drop is listed")

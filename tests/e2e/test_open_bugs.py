@@ -9,6 +9,9 @@ from harness import BIN, run
     ("uplink_test",
      "Streaming.DISABLED_AMarkKeepsRoutineScreenshotsThoughItsMachineIsLostBeforeTheAftermath"),
     ("gateway_test", "MakingRoom.DISABLED_SavesTheFirstPressThatIsLargerThanAnyBefore"),
+    ("gateway_test", "InterruptedRelease.DISABLED_StopsThemThoughTheOtherHoldersHaveRestarted"),
+    ("gateway_test", "Operations.DISABLED_AMarkIsNotOldOnceItsSlowHoldersHaveBeenReplaced"),
+    ("gateway_test", "Membership.DISABLED_ADrillsGatewayWithTheLiveSettingsReleasesNoLiveMark"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
 ])
