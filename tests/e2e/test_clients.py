@@ -164,7 +164,8 @@ def test_a_client_uploads_if_its_rooms_name_also_has_an_ipv6_address_that(lan, i
 @pytest.mark.xfail(strict=True, raises=LookupError, reason="only the client knows of them")
 def test_what_a_client_drops_is_listed_though_it_never_reaches_the_uplink(cluster):
     room = start_room(cluster, TICKREC_ADVERTISE=f"{cluster.ip}:1")
-    bots = start_bots(cluster, room, "--players", 1, "--screenshot-clients", 1, "--complain", "none")
+    bots = start_bots(cluster, room, "--players", 1, "--screenshot-clients", 1,
+                      "--complain", "none")
     bots.wait_for("screenshot")
     assert (bots.stop(), room.stop()) == (0, 0)
     wait_until(lambda: not cluster.json("show", room.session, code=None).get("live", True),
