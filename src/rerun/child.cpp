@@ -108,7 +108,13 @@ class Child {
         begin_readings(order);
         answer_.set_world_bytes(game_->world_bytes(order.config()));
         return true;
+      case Order::CONSTRUCT_GLOBALS:
+        begin_readings(order);
+        game_->construct_globals(
+            capture::map_populated(inherited(kWorldFd), game::kWorldAddress).size());
+        return true;
       case Order::MEASURE_HAND_OVER:
+        hand_over_->keep({order.written_constants().begin(), order.written_constants().end()});
         original_world_.emplace(kWorldFd, inherited(kWorldFd).size(), kOriginalWorldAddress);
         for (const Order& pages : overwrites_) overwrite(original_world_->bytes(), pages);
         answer_.set_world_bytes(hand_over_->world_bytes(original_world_->view()));

@@ -54,7 +54,8 @@ Replay::Replay(const format::SessionInfo& session, Snapshot snapshot, Step last,
       program_(std::move(snapshot.program)),
       step_(opening_.step),
       ordered_(step_),
-      first_values_(std::move(snapshot.first_values)) {
+      first_values_(std::move(snapshot.first_values)),
+      written_constants_(std::move(snapshot.written_constants)) {
   TICKREC_ASSERT(options.wait_at_first_step || overwrites_.empty());
   WatchedWorld& world = player_->world();
   world.leave_file(snapshot.world.file->view().size());
@@ -157,7 +158,11 @@ types::HandOver::Outcome Replay::take_over(Replay& original) {
 
   constexpr std::string_view kOccasion = "while taking the world over";
   for (const Order& pages : original.overwrites_) player_->send(pages);
-  player_->send(order_for(Order::MEASURE_HAND_OVER, step_));
+  original.written_constants_.look_at(original, options_.player);
+  Order measure = order_for(Order::MEASURE_HAND_OVER, step_);
+  for (const uint64_t address : original.written_constants_.addresses())
+    measure.add_written_constants(address);
+  player_->send(measure);
   const Answer measured = player_->receive(kOccasion);
   if (const auto& wanted = measured.wanted_first_values();
       !wanted.empty() && original.recording_ != nullptr && !options_.player.afresh)
@@ -205,8 +210,9 @@ Snapshot Replay::snapshot(Step step) const {
   TICKREC_ASSERT(step == step_ || step + 1 == step_);
   const bool undoes = step < shown_.step;
   const Shown at = undoes ? shown_before_ : shown();
-  Snapshot snapshot{at.step,  at.hash,      {}, opening_.library, opening_.log_cursor,
-                    program_, first_values_};
+  Snapshot snapshot{
+      at.step,       at.hash,           {}, opening_.library, opening_.log_cursor, program_,
+      first_values_, written_constants_};
   if (last_mimicked_ && last_mimicked_->first == at.step) {
     snapshot.world = last_mimicked_->second;
     return snapshot;

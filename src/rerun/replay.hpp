@@ -6,6 +6,7 @@
 #include "rerun/inspection.hpp"
 #include "rerun/opening.hpp"
 #include "rerun/patch/world_guesser.hpp"
+#include "rerun/patch/written_constants.hpp"
 #include "rerun/player.hpp"
 
 namespace tickrec::rerun {
@@ -41,6 +42,7 @@ struct Snapshot {
   LogCursor log_cursor;
   std::shared_ptr<const types::Program> program;  // Of the library, if it has been read already.
   types::FirstValues first_values;  // Of the new fields of the patch that took over from it.
+  WrittenConstants written_constants;
 };
 
 // A room that a build is to open with the session's config.
@@ -162,6 +164,7 @@ class Replay {
   std::optional<std::pair<Step, SavedWorld>> last_mimicked_;
   Recording* recording_ = nullptr;  // If it started from one.
   types::FirstValues first_values_;
+  WrittenConstants written_constants_;
   bool was_played_ = false;
   std::unique_ptr<LaterSegments> later_;
 };

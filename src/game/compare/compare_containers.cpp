@@ -38,6 +38,7 @@ class ContainerComparer {
   void compare() {
     const Type& type = match_.original();
     if (elements_[kOriginal].count != elements_[kPatched].count) report();
+    if (match_.ordering != nullptr) compare_ordering();
     if (common_ == 0) return;
     if (type.is_string() || type.kind == Kind::kBits) return compare_contents();
     if (type.kind == Kind::kOptional) return compare_value(walk_, *match_.element, at_);
@@ -47,10 +48,26 @@ class ContainerComparer {
     walk_.note_constant_rows(*match_.element,
                              {elements_[kOriginal].count, elements_[kPatched].count},
                              [&](uint64_t row) { return addresses({row, row}); });
+    if (is_view()) compare_pointers(walk_, &match_, at_[kOriginal], addresses({0, 0}), common_);
     compare_in_order();
   }
 
  private:
+  // Where a span points is state too, as is the rest of what it points into.
+  bool is_view() const {
+    return std::ranges::all_of(kSides, [&](Side side) {
+      return match_.types[side]->kind == Kind::kSpan &&
+             walk_.worlds[side].has(elements_[side].first);
+    });
+  }
+
+  void compare_ordering() {
+    const Walk::Within within(walk_, PathPart{match_.original().ordering_state.name});
+    const auto at =
+        for_both([&](Side side) { return at_[side] + match_.types[side]->ordering_state.offset; });
+    walk_.leads_to({.form = Form::kSlice, .match = match_.ordering, .at = at}, Stage::kOwned);
+  }
+
   void report() {
     const bool may_count_enumerators =
         walk_.builds.may_be_indexed_by_renumbered_enum(elements_[kOriginal].count);
@@ -82,9 +99,11 @@ class ContainerComparer {
   }
 
   void add(Both<uint64_t> indexes, uint64_t count) {
-    walk_.leads_to(
-        {.form = Form::kValues, .match = match_.element, .at = addresses(indexes), .count = count},
-        Stage::kOwned, true, static_cast<int64_t>(indexes[kOriginal]));
+    walk_.leads_to({.form = is_view() ? Form::kSlice : Form::kValues,
+                    .match = match_.element,
+                    .at = addresses(indexes),
+                    .count = count},
+                   Stage::kOwned, true, static_cast<int64_t>(indexes[kOriginal]));
   }
 
   void compare_in_order() {

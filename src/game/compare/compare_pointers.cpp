@@ -95,6 +95,7 @@ class TargetComparer {
  public:
   TargetComparer(Walk& walk, const Part& part)
       : walk_(walk),
+        count_(part.count),
         pointer_(part.match),
         values_(part.at),
         at_(part.at),
@@ -122,8 +123,11 @@ class TargetComparer {
     }
     const bool is_alone =
         is_whole_object_ || (pointer_ != nullptr && pointer_->original().is_smart_pointer());
-    if (match_ != nullptr && (known.is_owned || is_in_values || known.is_in_union ||
-                              (is_alone && is_all_of(*blocks[kOriginal]))))
+    if (match_ != nullptr && (known.is_owned || is_in_values || known.is_in_union))
+      return add_value();
+    if (match_ != nullptr) compare_room_for_subclass();
+    if (match_ != nullptr && is_alone && is_all_of(*blocks[kOriginal]) &&
+        (is_whole_object_ || !may_be_subclass({*blocks[kOriginal], *blocks[kPatched]})))
       return add_value();
     compare_blocks({*blocks[kOriginal], *blocks[kPatched]}, known);
   }
@@ -307,7 +311,9 @@ class TargetComparer {
       walk_.is_unsettled("it points to freed memory in one world", texts());
   }
 
-  bool fits(Side side) const { return walk_.worlds[side].has(at_[side], match_->size(side)); }
+  bool fits(Side side) const {
+    return walk_.worlds[side].has(at_[side], count_ * match_->size(side));
+  }
 
   // A shared_ptr's counts come before its object.
   bool is_all_of(const Block& block) const {
@@ -316,10 +322,50 @@ class TargetComparer {
             std::max(sizeof(ingame::Block), match_->original().alignment));
   }
 
+  bool is_span() const { return pointer_ != nullptr && pointer_->original().kind == Kind::kSpan; }
+  bool is_all_in_span(Both<Block> blocks) const {
+    return std::ranges::all_of(kSides, [&](Side side) {
+      const uint64_t used = count_ * match_->size(side);
+      return at_[side] == blocks[side].payload && blocks[side].is_for(used) &&
+             is_zeroes(walk_.worlds[side].bytes(at_[side] + used, blocks[side].size - used));
+    });
+  }
+
+  // What a block is rounded up by is zeros.
+  bool may_be_subclass(Both<Block> blocks) const {
+    return std::ranges::any_of(kSides, [&](Side side) {
+      return at_[side] == blocks[side].payload &&
+             walk_.worlds[side].holds_several(blocks[side], *match_->types[side]);
+    });
+  }
+
+  // A subclass may keep members in the padding that ends its base. So may a copy leave stale bytes.
+  void compare_room_for_subclass() {
+    const auto ends = for_both([&](Side side) { return end_of_fields(*match_->types[side]); });
+    const uint64_t size = match_->size(kOriginal);
+    if (!match_->same_bytes || ends[kOriginal] == size) return;
+    const auto uses_it = [&](const Type* subclass) {
+      return std::ranges::any_of(subclass->fields, [&](const Field& field) {
+        return field.offset >= ends[kOriginal] && field.offset < size;
+      });
+    };
+    if (std::ranges::none_of(
+            walk_.worlds[kOriginal].possible_subclasses(match_->original(), at_[kOriginal]),
+            uses_it) ||
+        !fits(kPatched))
+      return;
+    const auto padding = for_both([&](Side side) {
+      return walk_.worlds[side].bytes(at_[side] + ends[side], size - ends[side]);
+    });
+    if (padding[kOriginal] != padding[kPatched])
+      walk_.is_unsettled("its padding differs, in which a subclass may keep members", texts());
+  }
+
   void add_value() {
     const bool is_owner = pointer_ != nullptr && pointer_->original().is_smart_pointer();
     if (fits(kOriginal) && fits(kPatched))
-      walk_.leads_to({.form = Form::kValues, .match = match_, .at = at_}, Stage::kOwned, is_owner);
+      walk_.leads_to({.form = Form::kValues, .match = match_, .at = at_, .count = count_},
+                     Stage::kOwned, is_owner, count_ > 1 ? 0 : PartGraph::Route::kNoIndex);
   }
 
   void compare_blocks(Both<Block> blocks, const Acquaintance& known) {
@@ -336,7 +382,11 @@ class TargetComparer {
     if (match_ != nullptr && match_->original().is_byte() && sizes[kOriginal] == sizes[kPatched] &&
         !blocks[kOriginal].is_for(1))
       match_ = nullptr;
-    if (match_ != nullptr && !is_whole_object_ && compare_contents(blocks)) return;
+    // An arena would pass for a longer array, whose elements a patch has not really changed.
+    const bool may_be_in_arena = is_span() && match_ != nullptr && !match_->same_bytes;
+    if (may_be_in_arena && is_all_in_span(blocks)) return add_value();
+    if (match_ != nullptr && !is_whole_object_ && !may_be_in_arena && compare_contents(blocks))
+      return;
     const bool is_foreign = target_type(pointer_, kOriginal) != nullptr &&
                             target_type(pointer_, kOriginal)->kind >= Kind::kForeign;
     const Walk::Within block(walk_, std::max(walk_.standing(), at_ != starts ? Standing::kDoubtful
@@ -355,7 +405,7 @@ class TargetComparer {
       const Walk::Within value(walk_, walk_.graph.part(walk_.id()).standing);
       add_value();
     }
-    if (at_ != starts) return compare_storage(walk_, starts, sizes);
+    if (at_ != starts || is_span()) return compare_storage(walk_, starts, sizes);
     compare_tails(blocks);
   }
 
@@ -373,11 +423,8 @@ class TargetComparer {
   // What follows a struct in its block: a flexible array, or the rest of a larger struct.
   void compare_tails(Both<Block> blocks) {
     const auto tails = for_both([&](Side side) {
-      const Type& type = *match_->types[side];
-      uint64_t end = 0;
-      for (const Field& field : type.fields) end = std::max(end, field.offset + field.type->size);
       return blocks[side].payload +
-             std::min(type.kind == Kind::kStruct ? end : type.size, blocks[side].size);
+             std::min(end_of_fields(*match_->types[side]), blocks[side].size);
     });
     const auto sizes = for_both([&](Side side) { return blocks[side].end() - tails[side]; });
     const Field* flexible = flexible_array_of(match_->original());
@@ -460,6 +507,7 @@ class TargetComparer {
   }
 
   Walk& walk_;
+  const uint64_t count_;  // Of the values that are known to be there.
   const Match* const pointer_;
   const Both<uint64_t> values_;
   Both<uint64_t> at_;
@@ -488,7 +536,8 @@ bool is_unused_set_of_thread_locals(Walk& walk, const Match* pointer, Both<uint6
 
 }  // namespace
 
-void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<uint64_t> values) {
+void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<uint64_t> values,
+                      uint64_t count) {
   const auto is_in_world = [&](Side side) {
     return values[side] >= ingame::kGlobalsAddress && walk.worlds[side].has(values[side]);
   };
@@ -511,7 +560,8 @@ void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<u
     const Walk::Within standing(walk, leads_to_state || walk.standing() == Standing::kInferred
                                           ? Standing::kDeclared
                                           : walk.standing());
-    return walk.leads_to({.form = Form::kTarget, .match = pointer, .at = values}, stage);
+    return walk.leads_to({.form = Form::kTarget, .match = pointer, .at = values, .count = count},
+                         stage);
   }
   const auto is_sentinel = [&](Side side) {
     return values[side] + kLargestSentinel < 2 * kLargestSentinel;
@@ -530,6 +580,31 @@ void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<u
     return walk.differs(address, texts);
   if (!compare_as_addresses(walk, address, values))
     walk.is_unsettled("it points outside the world", texts);
+}
+
+void compare_what_is_shared(Walk& walk, const Match& pointer, Both<uint64_t> at) {
+  if (walk.is_ignored()) return;
+  const auto compare = [&](const Both<std::optional<Run>>& values, Part::Form form) {
+    if (!values[kOriginal] && !values[kPatched]) return;
+    if (!values[kOriginal] || !values[kPatched] ||
+        values[kOriginal]->type->name != values[kPatched]->type->name)
+      return walk.is_unsettled("it was made for another class", [] { return Both<std::string>(); });
+    walk.leads_to({.form = form,
+                   .match = &walk.builds.match(*values[kOriginal]->type, *values[kPatched]->type),
+                   .at = {values[kOriginal]->address, values[kPatched]->address}},
+                  Stage::kOwned, true);
+  };
+  for (const Side side : kSides) {
+    const uint64_t counts = walk.worlds[side].read(at[side] + sizeof(uint64_t));
+    if (walk.worlds[side].has(counts, sizeof(uint64_t))) walk.graph.reads(counts, sizeof(uint64_t));
+  }
+  compare(for_both([&](Side side) {
+            return walk.worlds[side].shared_object(*pointer.types[side], at[side]);
+          }),
+          Form::kValues);
+  const Walk::Within deleter(walk, PathPart{"(deleter)"});
+  compare(for_both([&](Side side) { return walk.worlds[side].deleter_of(at[side]); }),
+          Form::kSlice);
 }
 
 void compare_target(Walk& walk, const Part& part) { TargetComparer(walk, part).compare(); }

@@ -319,6 +319,8 @@ void compare_value(Walk& walk, const Match& match, Both<uint64_t> at) {
         walk.graph.reads(owner_count_address(walk.worlds[side], at[side]), sizeof(uint32_t));
       return pointer_at(walk.worlds[side], *match.types[side], at[side]);
     });
+    if (type.kind == Kind::kShared && match.patched().kind == Kind::kShared)
+      compare_what_is_shared(walk, match, at);
     return compare_pointers(walk, &match, at[kOriginal], values);
   }
   switch (type.kind) {
@@ -372,6 +374,7 @@ void compare_roots(Walk& walk) {
 
   walk.graph.reads(ingame::kWorldAddress, offsetof(ingame::WorldHeader, free_lists));
   const auto headers = for_both([&](Side side) { return walk.worlds[side].header(); });
+  compare_runtime_state(walk);
   const auto types = for_both([&](Side side) { return walk.worlds[side].root_type(); });
   const Both<uint64_t> roots{headers[kOriginal].root, headers[kPatched].root};
   const bool is_typed = types[kOriginal] != nullptr && types[kPatched] != nullptr &&

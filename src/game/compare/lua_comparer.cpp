@@ -88,12 +88,19 @@ void LuaComparer::compare_thread(Both<Value> threads) {
   compare_slot({}, globals);
   compare_frames(for_both([&](Side side) { return readers_[side].frames(threads[side]); }));
   // Later, so that a table's path is by way of the globals if it has one.
-  const Walk::Within registry(walk_, PathPart{"(registry)"});
-  const auto tables =
-      for_both([&](Side side) { return readers_[side].registry(threads[side].bits).bits; });
-  walk_.leads_to(
-      {.form = Part::Form::kLua, .at = tables, .count = static_cast<uint64_t>(Sort::kTable)},
-      Walk::Stage::kWholeBlock);
+  const auto compare_later = [&](std::string_view name, auto table_of) {
+    const Walk::Within within(walk_, PathPart{name});
+    const auto tables =
+        for_both([&](Side side) { return (readers_[side].*table_of)(threads[side].bits); });
+    if (tables[kOriginal].sort != Sort::kTable || tables[kPatched].sort != Sort::kTable)
+      return compare_slot({}, tables);
+    walk_.leads_to({.form = Part::Form::kLua,
+                    .at = {tables[kOriginal].bits, tables[kPatched].bits},
+                    .count = static_cast<uint64_t>(Sort::kTable)},
+                   Walk::Stage::kWholeBlock);
+  };
+  compare_later("(registry)", &lua::Reader::registry);
+  compare_later("(metatable of strings)", &lua::Reader::metatable_of_strings);
 }
 
 void LuaComparer::compare_frames(const Both<std::vector<lua::Frame>>& frames) {
@@ -120,7 +127,23 @@ void LuaComparer::compare_frames(const Both<std::vector<lua::Frame>>& frames) {
                                  fmt::format("at instruction {}", patched.position)};
       });
     }
+    // Other code may keep other things in the same places.
+    const bool is_edited = original.function.sort == Sort::kFunction && !is_same_code;
+    const Walk::Within edited(
+        walk_, is_edited ? std::max(walk_.standing(), Standing::kDoubtful) : walk_.standing());
+    compare_unnamed("(varargs)", {original.varargs, patched.varargs});
+    compare_unnamed("(temporaries)", {original.temporaries, patched.temporaries});
   }
+}
+
+void LuaComparer::compare_unnamed(std::string_view name,
+                                  const Both<std::vector<lua::Variable>>& values) {
+  const Walk::Within within(walk_, PathPart{name});
+  if (values[kOriginal].size() == values[kPatched].size()) return compare_variables(values);
+  const auto counts = [&] {
+    return for_both([&](Side side) { return fmt::format("{} values", values[side].size()); });
+  };
+  walk_.differs(walk_.graph.part(walk_.id()).at[kOriginal] + 1, counts);
 }
 
 // An object that is a key is known by the numbers and strings that it holds.

@@ -47,6 +47,7 @@ class LuaComparer {
 
   void compare_thread(Both<lua::Value> threads);
   void compare_frames(const Both<std::vector<lua::Frame>>& frames);
+  void compare_unnamed(std::string_view name, const Both<std::vector<lua::Variable>>& values);
   void compare_table(Both<lua::Value> tables);
   void compare_function(Both<lua::Value> functions);
   void compare_code(Both<lua::Value> functions);

@@ -118,13 +118,18 @@ class Walk {
 
 // Each compares one part, or one value within it. They call one another.
 void compare_roots(Walk& walk);
+void compare_runtime_state(Walk& walk);
 void compare_run(Walk& walk, const Part& part);
 void compare_value(Walk& walk, const Match& match, Both<uint64_t> at);
 void compare_container(Walk& walk, const Match& match, Both<uint64_t> at);
 // Of an array at `first` in the original, which the patch may have shortened.
 void compare_lost_elements(Walk& walk, const Match& array, uint64_t first);
 // `pointer` may be null, for a word of no known type. `address` is where the original keeps it.
-void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<uint64_t> values);
+// It may be a span, of `count` elements.
+void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<uint64_t> values,
+                      uint64_t count = 1);
+// What only the counts of two shared_ptrs lead to: a larger object, and a deleter.
+void compare_what_is_shared(Walk& walk, const Match& pointer, Both<uint64_t> at);
 void compare_target(Walk& walk, const Part& part);
 // Leaves them for later, unless they are plainly equal.
 void compare_storage(Walk& walk, Both<uint64_t> at, Both<uint64_t> sizes);

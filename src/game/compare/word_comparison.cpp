@@ -25,6 +25,7 @@ bool WordComparison::are_alike(const Changes& changes) {
   const uint64_t heap = headers[kOriginal].heap_begin;
   if (!builds_.changes().empty() || heap != headers[kPatched].heap_begin ||
       headers[kOriginal].saved_bytes != headers[kPatched].saved_bytes ||
+      headers[kOriginal].float_modes != headers[kPatched].float_modes ||
       !builds_.are_alike(headers[kOriginal].root, headers[kPatched].root, worlds_[kPatched])) {
     return false;
   }

@@ -143,7 +143,8 @@ class HandOver::Plan {
     std::memset(at(kGlobalsAddress), 0, header.heap_begin - kGlobalsAddress);
     game.adopt(constructor_bytes(original), spare_bytes(bytes));
 
-    const std::set<const elf::Symbol*> replaced = settings_to_replace(builds_, original, patched);
+    const std::set<const elf::Symbol*> replaced =
+        settings_to_replace(builds_, original, patched, written_constants);
     for (const BuildPair::Global& global : builds_.globals()) {
       if (replaced.contains(global.symbols[kOriginal]))
         outcome.notes.push_back(fmt::format("the constant {} has the patch's value",
@@ -180,6 +181,7 @@ class HandOver::Plan {
   Pages pointing_pages;
   bool trusts_untyped = false;
   uint64_t least_growth = 0;
+  std::set<uint64_t> written_constants;
   std::set<std::string> wanted_first_values;
 
  private:
@@ -194,7 +196,8 @@ class HandOver::Plan {
     if (measured_.data() == bytes.data() && measured_.size() == bytes.size()) return spare_bytes_;
     std::set<const elf::Symbol*> constants;
     for (const BuildPair::Global& global : builds_.globals()) {
-      if (global.is_const && !is_function_static(*global.symbols[kOriginal]) && !is_control_)
+      if (global.is_const && !is_function_static(*global.symbols[kOriginal]) && !is_control_ &&
+          !written_constants.contains(global.symbols[kOriginal]->address))
         constants.insert(global.symbols[kOriginal]);
     }
     const Survey survey(builds_, bytes, constants, is_control_, trusts_untyped);
@@ -255,6 +258,10 @@ HandOver::~HandOver() = default;
 void HandOver::trust_untyped_memory() { plan_->trusts_untyped = true; }
 
 void HandOver::grow_by(uint64_t bytes) { plan_->least_growth = bytes; }
+
+void HandOver::keep(std::set<uint64_t> written_constants) {
+  plan_->written_constants = std::move(written_constants);
+}
 
 const HandOver::Pages& HandOver::pointing_pages() const { return plan_->pointing_pages; }
 

@@ -48,6 +48,10 @@ class HandOver {
   // a leak, or a read past the world's end.
   void grow_by(uint64_t bytes);
 
+  // The original's const globals at these addresses have been written, so they are carried over as
+  // variables are.
+  void keep(std::set<uint64_t> written_constants);
+
   // The size of the patched world, which is larger than the original. Throws kRefused.
   uint64_t world_bytes(BytesView original_world) const;
   // Afterwards, the keys of that world's new fields that no description gives a default.

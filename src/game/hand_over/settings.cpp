@@ -25,13 +25,13 @@ class Settings {
   Settings(BuildPair& builds, const WorldView& original, const WorldView& patched)
       : builds_(builds), worlds_{original, patched}, blocks_(patched) {}
 
-  std::set<const elf::Symbol*> to_replace() {
+  std::set<const elf::Symbol*> to_replace(const std::set<uint64_t>& written) {
     std::vector<const elf::Symbol*> changed;
     Both<std::vector<const elf::Symbol*>> fresh_and_kept{builds_.lone_globals(kPatched), {}};
     for (const BuildPair::Global& global : builds_.globals()) {
       const bool is_replaced =
           is_setting(*global.symbols[kOriginal], global.match->original(), global.is_const) &&
-          is_changed(global);
+          !written.contains(global.symbols[kOriginal]->address) && is_changed(global);
       if (is_replaced) changed.push_back(global.symbols[kOriginal]);
       fresh_and_kept[is_replaced ? 0 : 1].push_back(global.symbols[kPatched]);
     }
@@ -152,6 +152,15 @@ bool is_setting(const elf::Symbol& global, const Type& type, bool is_const) {
   return is_const && !is_function_static(global) && !leads_to_state(type, seen);
 }
 
+bool may_have_mutable_member(const Type& type, int depth) {
+  constexpr int kDeepest = 16;  // A container may hold its own kind only by way of a struct.
+  const auto may_have_one = [&](const Type* part) {
+    return part != nullptr && (depth == kDeepest || may_have_mutable_member(*part, depth + 1));
+  };
+  return (type.kind == Kind::kStruct && !type.name.empty()) || type.kind == Kind::kFunction ||
+         may_have_one(type.element) || std::ranges::any_of(type.fields, may_have_one, &Field::type);
+}
+
 bool is_as_linked(const WorldView& world, const elf::Symbol& global) {
   const BytesView now = world.bytes(global.address, global.size);
   const BytesView linked = world.program().file().from(global.address).substr(0, global.size);
@@ -159,8 +168,9 @@ bool is_as_linked(const WorldView& world, const elf::Symbol& global) {
 }
 
 std::set<const elf::Symbol*> settings_to_replace(BuildPair& builds, const WorldView& original,
-                                                 const WorldView& patched) {
-  return Settings(builds, original, patched).to_replace();
+                                                 const WorldView& patched,
+                                                 const std::set<uint64_t>& written) {
+  return Settings(builds, original, patched).to_replace(written);
 }
 
 }  // namespace tickrec::types

@@ -51,9 +51,16 @@ uint64_t untyped_saved_bytes(const WorldView& world, const Census& census) {
   return header.saved_bytes - std::min(typed, header.saved_bytes);
 }
 
-// The runtime's own globals hold no type of the game's.
+// The runtime's own globals hold no type of the game's. Nor do the records in its lists of mapped
+// pages, which are linked by their first words.
 bool is_runtimes(const Region& region) {
-  return region.global != nullptr && region.global->name.starts_with("tickrec_");
+  if (region.global != nullptr) return region.global->name.starts_with("tickrec_");
+  const Region* head = &region;
+  while (head->from != nullptr && head->match == nullptr &&
+         head->holder_address == head->from->address)
+    head = head->from;
+  return head->global != nullptr && (head->global->name == "tickrec_file_pages" ||
+                                     head->global->name == "tickrec_shared_pages");
 }
 
 class Checker {

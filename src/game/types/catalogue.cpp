@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <regex>
 
 #include "game/runtime/layout.hpp"
 #include "game/types/descriptions.hpp"
@@ -15,6 +16,9 @@ namespace tickrec::types {
 using namespace dwarf;
 
 namespace {
+
+// std::regex takes stack for each character.
+constexpr size_t kLongestClassName = 1000;
 
 // Two tools' spellings of one type have the same words: a symbol's "Pool<unsigned long, 8ul>" is
 // "Pool<long unsigned int, 8>" in debug information. Only a symbol has parameters, and
@@ -69,6 +73,16 @@ std::string name_within(const elf::Symbol& symbol, std::string_view before,
   const std::string name = elf::demangle(symbol.name);
   if (!name.starts_with(before) || !name.ends_with(after)) return "";
   return name.substr(before.size(), name.size() - before.size() - after.size());
+}
+
+// Empty unless it is the vtable of a shared_ptr's counts, with the usual allocator and deleter.
+std::string name_of_counted_class(const elf::Symbol& vtable) {
+  static const std::regex kCounts(
+      R"(vtable for std::_Sp_counted_ptr(?:_inplace)?<(.+?)(?: const)?(?:\*|, std::allocator<void>), \(__gnu_cxx::_Lock_policy\)\d>)");
+  const std::string name = elf::demangle(vtable.name);
+  std::smatch found;
+  return name.size() < kLongestClassName && std::regex_match(name, found, kCounts) ? found.str(1)
+                                                                                   : "";
 }
 
 // Lua's objects are read as version 5.4 lays them out, and only that has these functions.
@@ -127,7 +141,11 @@ void Catalogue::read_symbols(const elf::File& library, const DebugIndex& index,
   ClassFinder classes(index, reader);
   for (const elf::Symbol& symbol : library.symbols()) {
     const Type* behind = nullptr;
-    if (symbol.name.starts_with("_ZTV")) {
+    if (symbol.name.starts_with("_ZTVSt") &&
+        symbol.name.find("_Sp_counted_ptr") != std::string_view::npos) {
+      if (const Type* counted = classes.find(name_of_counted_class(symbol), symbol))
+        counted_classes_[key_of(symbol)] = counted;
+    } else if (symbol.name.starts_with("_ZTV")) {
       behind = classes.find(name_within(symbol, "vtable for ", ""), symbol);
     } else if (symbol.name.starts_with("_ZN7tickrec8describe6TypeOf")) {
       behind = classes.find(name_within(symbol, "tickrec::describe::TypeOf<", ">::value"), symbol);
@@ -214,6 +232,11 @@ const Type* Catalogue::class_of(const elf::Symbol& vtable) const {
   const auto found = behind_symbols_.find(key_of(vtable));
   return found != behind_symbols_.end() && vtable.name.starts_with("_ZTV") ? found->second
                                                                            : nullptr;
+}
+
+const Type* Catalogue::class_counted_by(const elf::Symbol& vtable) const {
+  const auto found = counted_classes_.find(key_of(vtable));
+  return found != counted_classes_.end() ? found->second : nullptr;
 }
 
 const Type* Catalogue::callable_of(const elf::Symbol& function) const {

@@ -39,7 +39,10 @@ class Catalogue {
   const Global* global(const elf::Symbol& symbol) const;
   // Null if it is no vtable, or its class is unknown.
   const Type* class_of(const elf::Symbol& vtable) const;
-  // What a std::function holds, if this is its invoker or its manager.
+  // The class of the game's that a shared_ptr was made for, if this is the vtable of its counts.
+  const Type* class_counted_by(const elf::Symbol& vtable) const;
+  // What a std::function holds, if this is its invoker or its manager. A shared_ptr's deleter, if
+  // this calls that.
   const Type* callable_of(const elf::Symbol& function) const;
 
   // The game's own structs, classes, unions and enums. Several source files may use one name.
@@ -64,6 +67,7 @@ class Catalogue {
   std::vector<const Type*> root_candidates_;
   std::map<SymbolKey, Global> globals_;
   std::map<SymbolKey, const Type*> behind_symbols_;  // Vtables, invokers and managers.
+  std::map<SymbolKey, const Type*> counted_classes_;
   TypesByName records_;
   std::vector<const Type*> unnamed_enums_;
   TypesByName closures_;

@@ -114,6 +114,7 @@ void Census::visit(const Region& region, const Match& match, uint64_t address) {
     storage_.push_back({&region, &match, address});
     if (follows_untyped_) scan(region, address, type.size);
   } else if (type.is_pointer()) {
+    add_shared_object({&region, &match, address});
     const uint64_t target = pointer_at(world_, type, address);
     if (!world_.has(target)) return;
     const bool says_little = is_untyped(match.element) || type.element->is_number();
@@ -200,6 +201,32 @@ void Census::visit_container(const Region& region, const Match& match, uint64_t 
   }
 }
 
+void Census::add_shared_object(const Pointer& pointer) {
+  const std::optional<Run> object =
+      world_.shared_object(pointer.match->original(), pointer.address);
+  const Match* match = object ? matcher_(*object->type, 0) : nullptr;
+  if (match == nullptr || index_.any_of(object->address, 1, [&](const Region* region) {
+        return region->match == match;
+      }))
+    return;
+  add({.match = match,
+       .address = object->address,
+       .from = pointer.region,
+       .holder = pointer.match,
+       .holder_address = pointer.address});
+}
+
+// No byte need show that it is one: the subclass's members may be zeros, or lie in its padding.
+bool Census::may_be_changed_subclass(const Region& value) {
+  return value.match != nullptr &&
+         std::ranges::any_of(world_.possible_subclasses(value.match->original(), value.address),
+                             [&](const Type* subclass) {
+                               const Match* match = matcher_(*subclass, 0);
+                               return match != nullptr && !match->same_bytes &&
+                                      value.match->same_bytes;
+                             });
+}
+
 void Census::follow(const Pointer& pointer) {
   Region target{.from = pointer.region, .holder = pointer.match, .holder_address = pointer.address};
   const Type* holder = pointer.match != nullptr ? &pointer.match->original() : nullptr;
@@ -235,6 +262,7 @@ void Census::follow(const Pointer& pointer) {
     target.count = target.capacity = viewed.count;
     target.first_index = 0;
   }
+  const bool may_be_more = may_be_changed_subclass(target);
   const bool may_fill_block = target.match != nullptr && !is_in_storage;
   const std::optional<Run> run =
       may_fill_block && (!is_whole || is_view)
@@ -243,7 +271,7 @@ void Census::follow(const Pointer& pointer) {
   const Match* element = !run                                     ? nullptr
                          : run->type == &target.match->original() ? target.match
                                                                   : matcher_(*run->type, 0);
-  if (element != nullptr) {
+  if (element != nullptr && !(may_be_more && element == target.match)) {
     const bool is_array = world_.holds_several(*block, *run->type) ||
                           (run->address != target.address && element == target.match);
     target.is_inferred = is_array;
@@ -256,8 +284,9 @@ void Census::follow(const Pointer& pointer) {
     return add(target);
   }
   if (target.match != nullptr) add(target);
-  if (is_in_storage || (target.match != nullptr && is_whole &&
-                        block->size <= target.end() - target.address + 2 * Block::kMostSpareBytes))
+  if (is_in_storage) return;
+  if (target.match != nullptr && is_whole && !may_be_more &&
+      block->size <= target.end() - target.address + 2 * Block::kMostSpareBytes)
     return;
   if (!untyped_blocks_.insert(block->payload).second) return;
   add({.address = block->payload,

@@ -114,21 +114,29 @@ void DebugIndex::add_standard_part(Dwarf_Die entry) {
     standard_parts[name].push_back(entry);
 }
 
+void DebugIndex::add_callable(Dwarf_Die holder, Dwarf_Die parameter) {
+  for (const Dwarf_Die method : children_of(holder, DW_TAG_subprogram)) {
+    callables[offset_of(method)] = parameter;
+    if (const Dwarf_Addr address = address_of(method)) functions[address] = method;
+  }
+}
+
 void DebugIndex::add_standard_library(Dwarf_Die scope) {
   Dwarf_Off last = offset_of(scope);
   for_each_child(scope, [&](Dwarf_Die type) {
     last = offset_of(type);
     add_standard_part(type);
-    if (!is_record(tag_of(type)) || !name_of(type).starts_with("_Function_handler<")) return;
+    if (!is_record(tag_of(type))) return;
+    if (name_of(type).starts_with("_Sp_counted_deleter<")) {
+      const std::vector<Dwarf_Die> parameters = children_of(type, DW_TAG_template_type_parameter);
+      if (parameters.size() > 1) add_callable(type, parameters[1]);
+    }
+    if (!name_of(type).starts_with("_Function_handler<")) return;
     for (const Dwarf_Die base : children_of(type, DW_TAG_inheritance)) {
       const std::optional<Dwarf_Die> manager = plain_type_of(base);
       if (!manager) continue;
-      for (const Dwarf_Die parameter : children_of(*manager, DW_TAG_template_type_parameter)) {
-        for (const Dwarf_Die method : children_of(type, DW_TAG_subprogram)) {
-          callables[offset_of(method)] = parameter;
-          if (const Dwarf_Addr address = address_of(method)) functions[address] = method;
-        }
-      }
+      for (const Dwarf_Die parameter : children_of(*manager, DW_TAG_template_type_parameter))
+        add_callable(type, parameter);
     }
   });
   // If nothing follows, libdw leaves the end of the unit in `next`, or null.

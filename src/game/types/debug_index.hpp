@@ -38,7 +38,8 @@ class DebugIndex {
   std::vector<Dwarf_Die> unplaced_tables;       // gcc gives some constants a value and no address.
   std::map<uint64_t, Dwarf_Die> functions;      // By address.
   std::map<uint64_t, Dwarf_Die> thread_locals;  // By offset.
-  // The callable that a std::function holds, by the declaration of its invoker or its manager.
+  // The callable that a std::function holds, by the declaration of its invoker or its manager, and
+  // a shared_ptr's deleter, by that of any method of its counts.
   std::unordered_map<Dwarf_Off, Dwarf_Die> callables;
   // The standard library's pairs, and its containers' nodes, by the name of their template.
   std::map<std::string_view, std::vector<Dwarf_Die>> standard_parts;
@@ -55,6 +56,7 @@ class DebugIndex {
   void add_record(Dwarf_Die record, const Scope& scope);
   void add_name(Dwarf_Die record, std::string name);
   void add_standard_library(Dwarf_Die scope);
+  void add_callable(Dwarf_Die holder, Dwarf_Die parameter);
   void add_standard_part(Dwarf_Die entry);
 
   Bytes image_;  // libelf writes to it when it unpacks compressed sections.

@@ -25,9 +25,10 @@ struct Closure {
   static constexpr uint64_t kNupvalues = 10, kCode = 24, kUpvalues = 32, kUpValV = 16;
 };
 struct Proto {
-  static constexpr uint64_t kNumparams = 10, kSizeupvalues = 16, kSizek = 20, kSizecode = 24,
-                            kSizep = 32, kSizelocvars = 36, kLinedefined = 44, kK = 56, kCode = 64,
-                            kP = 72, kUpvalues = 80, kLocvars = 104, kSource = 112;
+  static constexpr uint64_t kNumparams = 10, kIsVararg = 11, kSizeupvalues = 16, kSizek = 20,
+                            kSizecode = 24, kSizep = 32, kSizelocvars = 36, kLinedefined = 44,
+                            kK = 56, kCode = 64, kP = 72, kUpvalues = 80, kLocvars = 104,
+                            kSource = 112;
   static constexpr uint64_t kUpvaldescBytes = 16, kInstack = 8, kIdx = 9;
   static constexpr uint64_t kLocVarBytes = 16, kStartpc = 8, kEndpc = 12;
 };
@@ -35,14 +36,18 @@ struct Udata {
   static constexpr uint64_t kNuvalue = 10, kLen = 16, kMetatable = 24, kBareMemory = 32, kUv = 40;
 };
 struct State {
-  static constexpr uint64_t kTop = 16, kG = 24, kCi = 32, kStack = 48, kUsedBytes = 56;
-  static constexpr uint64_t kRegistry = 64;  // In global_State.
+  static constexpr uint64_t kStatus = 10, kTop = 16, kG = 24, kCi = 32, kStack = 48,
+                            kUsedBytes = 56;
+  // In global_State. The last is mt[LUA_TSTRING].
+  static constexpr uint64_t kRegistry = 64, kMainthread = 264, kStringMetatable = 512;
 };
 struct CallInfo {
-  static constexpr uint64_t kFunc = 0, kPrevious = 16, kSavedpc = 32, kBytes = 64;
+  static constexpr uint64_t kFunc = 0, kPrevious = 16, kSavedpc = 32, kNextraargs = 44, kBytes = 64;
 };
 
 constexpr uint8_t kShortString = 4, kUserdataTag = 7, kThreadTag = 8;
+constexpr uint8_t kYielded = 1;   // LUA_YIELD
+constexpr uint32_t kOpCall = 68;  // An instruction has this in 7 bits, and then its register in 8.
 constexpr uint64_t kGlobalsIndex = 2;      // LUA_RIDX_GLOBALS
 constexpr int kDeepestFunctions = 200;     // LUAI_MAXCCALLS, which bounds the parser.
 constexpr size_t kMostFrames = 1'000'000;  // LUAI_MAXSTACK
@@ -123,6 +128,16 @@ Value Reader::globals(uint64_t state) const {
     if (entry.key == Value{Sort::kInteger, kGlobalsIndex}) return entry.value;
   }
   return {};
+}
+
+// The first releases of 5.4 have it elsewhere, as they do their main thread.
+Value Reader::metatable_of_strings(uint64_t state) const {
+  const uint64_t shared = world_.read(state + State::kG);
+  const uint64_t main = world_.read(shared + State::kMainthread);
+  if (!world_.has(main, State::kUsedBytes) || world_.read(main + State::kG) != shared) return {};
+  watched(shared + State::kStringMetatable, sizeof(uint64_t));
+  const Value table{Sort::kTable, world_.read(shared + State::kStringMetatable)};
+  return is_live(table) ? table : Value();
 }
 
 std::vector<Entry> Reader::entries(Value table) const {
@@ -268,10 +283,32 @@ std::pair<uint64_t, uint64_t> Reader::memory(Value userdata) const {
   return {begin, world_.bytes(begin, world_.read(at + Udata::kLen)).size()};
 }
 
-Frame Reader::frame_of(uint64_t call) const {
+std::vector<Variable> Reader::cells(uint64_t begin, uint64_t end) const {
+  std::vector<Variable> numbered;
+  for (uint64_t cell = begin; cell < end; cell += kValueBytes)
+    numbered.push_back({std::to_string(numbered.size() + 1), value_at(cell), cell});
+  return numbered;
+}
+
+// Where its caller put the function. One with varargs copies itself and its parameters above them.
+uint64_t Reader::start_of(uint64_t call) const {
+  const uint64_t base = world_.read(call + CallInfo::kFunc);
+  const Value function = value_at(base);
+  if (function.sort != Sort::kFunction) return base;
+  const uint64_t prototype = world_.read(function.bits + Closure::kCode);
+  if (world_.read<uint8_t>(prototype + Proto::kIsVararg) == 0) return base;
+  return base - kValueBytes * (1 + world_.read<uint8_t>(prototype + Proto::kNumparams) +
+                               world_.read<uint32_t>(call + CallInfo::kNextraargs));
+}
+
+// `end` is where the next call starts, or zero if the thread will never go on.
+Frame Reader::frame_of(uint64_t call, uint64_t end) const {
   const uint64_t base = world_.read(call + CallInfo::kFunc);
   Frame frame{value_at(base)};
-  if (frame.function.sort != Sort::kFunction) return frame;
+  if (frame.function.sort != Sort::kFunction) {
+    frame.temporaries = cells(base + kValueBytes, end);
+    return frame;
+  }
   const uint64_t prototype = world_.read(frame.function.bits + Closure::kCode);
   frame.position =
       (world_.read(call + CallInfo::kSavedpc) - world_.read(prototype + Proto::kCode)) / 4 - 1;
@@ -284,26 +321,36 @@ Frame Reader::frame_of(uint64_t call) const {
     const uint64_t cell = base + (frame.locals.size() + 1) * kValueBytes;
     frame.locals.push_back({name_at(local, i), value_at(cell), cell});
   }
+  if (end == 0) return frame;
+  frame.varargs = cells(
+      start_of(call) + kValueBytes * (1 + world_.read<uint8_t>(prototype + Proto::kNumparams)),
+      base);
+  // A metamethod is called from above all the registers, of which some are stale.
+  const auto instruction = world_.read<uint32_t>(world_.read(call + CallInfo::kSavedpc) - 4);
+  if ((instruction & 0x7f) == kOpCall) {
+    frame.temporaries = cells(base + (frame.locals.size() + 1) * kValueBytes,
+                              base + ((instruction >> 7 & 0xff) + 1) * kValueBytes);
+  }
   return frame;
 }
 
 std::vector<Frame> Reader::frames(Value thread) const {
   watched(thread.bits, State::kUsedBytes);
   std::vector<Frame> frames;
+  const uint64_t top = world_.read(thread.bits + State::kTop);
+  uint64_t end = world_.read<uint8_t>(thread.bits + State::kStatus) == kYielded ? top : 0;
   for (uint64_t call = world_.read(thread.bits + State::kCi);;) {
     watched(call, CallInfo::kBytes);
     const uint64_t previous = world_.read(call + CallInfo::kPrevious);
     if (previous == 0) break;
     if (frames.size() == kMostFrames) fail(Cause::kDamaged, "a Lua thread is damaged");
-    frames.push_back(frame_of(std::exchange(call, previous)));
+    frames.push_back(frame_of(call, end));
+    if (end != 0) end = start_of(call);
+    call = previous;
   }
   std::ranges::reverse(frames);
   if (!frames.empty()) return frames;
-  std::vector<Variable>& stack = frames.emplace_back().locals;
-  const uint64_t top = world_.read(thread.bits + State::kTop);
-  for (uint64_t cell = world_.read(thread.bits + State::kStack) + kValueBytes; cell < top;
-       cell += kValueBytes)
-    stack.push_back({std::to_string(stack.size() + 1), value_at(cell), cell});
+  frames.emplace_back().locals = cells(world_.read(thread.bits + State::kStack) + kValueBytes, top);
   return frames;
 }
 

@@ -54,6 +54,9 @@ struct Frame {
   Value function;
   uint64_t position = 0;  // In the function's instructions.
   std::vector<Variable> locals;
+  std::vector<Variable> varargs;
+  // What an expression has worked out so far, or a C function has on its stack.
+  std::vector<Variable> temporaries;
 };
 
 // A function's code, as it was compiled.
@@ -85,6 +88,8 @@ class Reader {
   Value value_at(uint64_t address) const;
   Value registry(uint64_t state) const;
   Value globals(uint64_t state) const;
+  // The one that all strings share. Nil if there is none.
+  Value metatable_of_strings(uint64_t state) const;
 
   // The array's part first, in order. None has a nil value.
   std::vector<Entry> entries(Value table) const;
@@ -112,7 +117,9 @@ class Reader {
   std::string name_at(uint64_t address, uint64_t otherwise) const;
   uint64_t hash_prototype(uint64_t prototype, int depth, std::set<uint64_t>* all) const;
   Prototype read_prototype(uint64_t prototype, int depth) const;
-  Frame frame_of(uint64_t call) const;
+  std::vector<Variable> cells(uint64_t begin, uint64_t end) const;
+  uint64_t start_of(uint64_t call) const;
+  Frame frame_of(uint64_t call, uint64_t end) const;
 
   WorldView world_;
   Watcher watcher_;

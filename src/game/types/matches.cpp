@@ -204,6 +204,10 @@ const Match& Matches::match(const Type& original, const Type& patched) {
     if (original.is_pool) made.is_plain = false;
   } else if (original.element != nullptr && patched.element != nullptr) {
     lacking_element_.push_back(&made);
+    if (original.ordering_state.type != nullptr && patched.ordering_state.type != nullptr) {
+      made.ordering = &match(*original.ordering_state.type, *patched.ordering_state.type);
+      made.same_bytes = made.same_bytes && made.ordering->same_bytes;
+    }
   } else {
     match_fields(made);
   }

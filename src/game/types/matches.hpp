@@ -28,6 +28,7 @@ struct Match {
   Both<const Type*> types{};
   std::vector<Member> members;  // The fields, or a variant's alternatives, that both have.
   const Match* element = nullptr;
+  const Match* ordering = nullptr;  // If both tables have an `ordering_state`.
   // If an enum indexes this array and the patch renumbers it: each element's new index.
   std::vector<std::optional<uint64_t>> new_indexes;
 

@@ -8,6 +8,7 @@
 #include "game/types/orderings.hpp"
 #include "game/types/standard_layouts.hpp"
 #include "game/types/type_reader.hpp"
+#include "game/types/typed_world.hpp"
 
 namespace tickrec::types {
 
@@ -63,6 +64,19 @@ std::string_view node_template_of(Kind kind) {
          : kind == Kind::kList        ? "_List_node"
          : kind == Kind::kForwardList ? "_Fwd_list_node"
                                       : "";
+}
+
+// A hash table starts with its hasher. A tree has its comparator just before its header.
+void place_ordering(Type& table, const Type& ordering) {
+  constexpr uint64_t kTreeHeaderBytes = 40;
+  const uint64_t room = ingame::round_up(ordering.size, sizeof(void*));
+  if (table.has_slots() || end_of_fields(ordering) == 0 || ordering.alignment > sizeof(void*) ||
+      room + kTreeHeaderBytes > table.size)
+    return;
+  table.ordering_state =
+      table.kind == Kind::kTree
+          ? Field{"(comparator)", table.size - kTreeHeaderBytes - room, &ordering}
+          : Field{"(hasher)", 0, &ordering};
 }
 
 }  // namespace
@@ -129,6 +143,7 @@ bool TypeReader::fill_standard(Type& type, Dwarf_Die entry) {
     if (ordering) type.ordering = name_of(*ordering).substr(0, name_of(*ordering).find('<'));
     if (ordering && !is_standard_ordering(index_, *ordering, *first))
       type.own_ordering = offset_of(*ordering);
+    if (ordering) place_ordering(type, read(*ordering));
   }
   const std::optional<Dwarf_Die> value =
       standard->has_keys_and_values ? plain_type_of(parameters[1]) : std::nullopt;

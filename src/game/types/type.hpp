@@ -99,6 +99,7 @@ struct Type {
   bool is_pool = false;          // An array that the game declares as raw memory: see Matches.
   std::string ordering;          // The comparator of a map or a set, or a hash table's hasher.
   uint64_t own_ordering = 0;     // Its entry of debug information, if it runs the game's code.
+  Field ordering_state;          // That comparator or hasher, if it has members.
   uint64_t place_in_node = 0;    // Of a container's element. Zero if it follows from its alignment.
   uint64_t construct = 0;        // The address of tickrec_type::construct.
 

@@ -13,8 +13,11 @@ constexpr uint64_t kOffsetToTopBytes = 16;
 constexpr uint64_t kFarthestLinkOffset = 4096;
 
 constexpr uint64_t kElementsTried = 16;
-// After a pointer to a vtable and the two counts of a shared array's owners.
-constexpr uint64_t kLengthAmongCounts = 16;
+// A shared_ptr's counts are a pointer to a vtable and two numbers. Then comes its object, a pointer
+// to that, its deleter, or its array's length.
+constexpr uint64_t kCountsBytes = 16;
+// In that vtable, the function that calls the deleter follows two destructors.
+constexpr uint64_t kDisposeSlot = 16;
 
 bool embeds(const Type& holder, const Type& member, uint64_t offset) {
   const auto is_there = [&](const Field& part) {
@@ -31,6 +34,12 @@ bool embeds(const Type& holder, const Type& member, uint64_t offset) {
 bool is_same_type(const Type& one, const Type& other) {
   return &one == &other ||
          (one.kind == other.kind && one.size == other.size && one.name == other.name);
+}
+
+uint64_t end_of_fields(const Type& type) {
+  uint64_t end = 0;
+  for (const Field& field : type.fields) end = std::max(end, field.offset + field.type->size);
+  return type.kind == Kind::kStruct ? end : type.size;
 }
 
 const Field* flexible_array_of(const Type& type) {
@@ -101,6 +110,59 @@ std::optional<Run> TypedWorld::callable_in(uint64_t function) {
   return std::nullopt;
 }
 
+TypedWorld::Counts TypedWorld::counts_at(uint64_t address) {
+  if (!has(address, kCountsBytes + sizeof(uint64_t)) || !program().holds(read(address))) return {};
+  const uint64_t functions = read(address);
+  const auto [known, is_new] = counts_.try_emplace(functions);
+  const elf::Symbol* vtable = is_new ? program().file().symbol_at(functions) : nullptr;
+  if (vtable == nullptr) return known->second;
+  const elf::Symbol* dispose = vtable->name.starts_with("_ZTVSt19_Sp_counted_deleter")
+                                   ? program().file().symbol_at(read(functions + kDisposeSlot))
+                                   : nullptr;
+  return known->second = {types_.class_counted_by(*vtable),
+                          vtable->name.starts_with("_ZTVSt23_Sp_counted_ptr_inplace"),
+                          dispose != nullptr ? types_.callable_of(*dispose) : nullptr};
+}
+
+std::optional<Run> TypedWorld::shared_object(const Type& pointer, uint64_t address) {
+  if (pointer.kind != Kind::kShared) return std::nullopt;
+  const uint64_t at = read(address + sizeof(uint64_t));
+  const Counts counts = counts_at(at);
+  if (counts.object == nullptr) return std::nullopt;
+  const Run object{counts.object,
+                   counts.has_object_within
+                       ? ingame::round_up(at + kCountsBytes, counts.object->alignment)
+                       : read(at + kCountsBytes)};
+  const Type* declared = pointer.element;
+  const bool is_shown = declared != nullptr && read(address) - object.address < object.type->size &&
+                        (is_same_type(*declared, *object.type) ||
+                         (declared->is_polymorphic && object.type->is_polymorphic));
+  return !is_shown && has(object.address, object.type->size) ? std::optional(object) : std::nullopt;
+}
+
+std::optional<Run> TypedWorld::deleter_of(uint64_t shared_pointer) {
+  const uint64_t at = read(shared_pointer + sizeof(uint64_t));
+  const Type* deleter = counts_at(at).deleter;
+  if (deleter == nullptr || end_of_fields(*deleter) == 0) return std::nullopt;
+  const Run run{deleter, ingame::round_up(at + kCountsBytes, deleter->alignment)};
+  return has(run.address, deleter->size) ? std::optional(run) : std::nullopt;
+}
+
+std::vector<const Type*> TypedWorld::possible_subclasses(const Type& base, uint64_t address) {
+  if (base.kind != Kind::kStruct || base.is_polymorphic) return {};
+  const auto [known, is_new] = subclasses_.try_emplace(&base);
+  if (is_new) {
+    const auto is_first = [&](const Field& one) { return one.offset == 0 && one.type == &base; };
+    for (const auto& [name, type] : types_.records()) {
+      if (std::ranges::any_of(type->bases, is_first)) known->second.push_back(type);
+    }
+  }
+  std::vector<const Type*> fitting = known->second;
+  const std::optional<Block> block = fitting.empty() ? std::nullopt : blocks_.at(address);
+  std::erase_if(fitting, [&](const Type* type) { return !block || !block->is_for(type->size); });
+  return fitting;
+}
+
 const std::vector<const Type*>& TypedWorld::holders_of(const Type& member, uint64_t offset) {
   static const std::vector<const Type*> kNone;
   if (member.kind != Kind::kStruct || offset > kFarthestLinkOffset) return kNone;
@@ -118,9 +180,9 @@ std::optional<Run> TypedWorld::counted_array(const Type& pointer, uint64_t addre
   const Type& element = *pointer.element;
   const uint64_t first = pointer_at(*this, pointer, address);
   if (const uint64_t counts = pointer.kind == Kind::kShared ? read(address + kWord) : 0;
-      counts > first && has(counts, kLengthAmongCounts + kWord) && blocks_.at(first)) {
+      counts > first && has(counts, kCountsBytes + kWord) && blocks_.at(first)) {
     const elf::Symbol* vtable = program().file().symbol_at(read(counts));
-    const uint64_t count = read(counts + kLengthAmongCounts);
+    const uint64_t count = read(counts + kCountsBytes);
     if (vtable != nullptr && vtable->name.starts_with("_ZTVSt17_Sp_counted_array") &&
         count <= (counts - first) / element.size && counts < blocks_.at(first)->end())
       return Run{&element, first, count};

@@ -32,6 +32,14 @@ class TypedWorld : public WorldView {
   std::optional<Run> object_at(uint64_t address);
   // What a std::function holds. Nothing if it is empty, or its callable's type is unknown.
   std::optional<Run> callable_in(uint64_t function);
+  // What a shared_ptr keeps alive, if that is more than it points to: an object of a subclass, or
+  // one of which it shows a member.
+  std::optional<Run> shared_object(const Type& pointer, uint64_t address);
+  // A shared_ptr's deleter, if that has members.
+  std::optional<Run> deleter_of(uint64_t shared_pointer);
+  // The classes that start with this base, have no vtable to show it, and could be all of the block
+  // that starts there.
+  std::vector<const Type*> possible_subclasses(const Type& base, uint64_t address);
   // What a block holds, given a pointer to a `type` at `address` in it: that value alone, an array
   // of them, or the one struct that has such a member there and fills the block. Nothing if none of
   // those would account for the block, or several would.
@@ -52,17 +60,29 @@ class TypedWorld : public WorldView {
     uint64_t offset;  // Of this pointer to it, within the whole object.
   };
 
+  // What the vtable of a shared_ptr's counts says.
+  struct Counts {
+    const Type* object = nullptr;
+    bool has_object_within = false;
+    const Type* deleter = nullptr;
+  };
+
+  Counts counts_at(uint64_t address);
   const std::vector<const Type*>& holders_of(const Type& member, uint64_t offset);
 
   const Catalogue& types_;
   HeapBlocks blocks_;
   std::unordered_map<uint64_t, Vtable> vtables_;
+  std::unordered_map<uint64_t, Counts> counts_;
+  std::unordered_map<const Type*, std::vector<const Type*>> subclasses_;
   std::unordered_map<uint64_t, const Type*> callables_;
   std::map<std::pair<const Type*, uint64_t>, std::vector<const Type*>> holders_;
 };
 
 // Whether these are one type. Each source file has its own copy of a number's or a pointer's.
 bool is_same_type(const Type& one, const Type& other);
+// Where a struct's last field ends. A subclass may use the padding after it.
+uint64_t end_of_fields(const Type& type);
 // The array of no fixed length that ends a struct, if one does.
 const Field* flexible_array_of(const Type& type);
 

@@ -121,8 +121,10 @@ class Value::Digester {
     for (const lua::Frame& frame : reader.frames(object)) {
       add_number(frame.position);
       add_number(std::hash<Scalar>()(reader.scalar(frame.function)));
-      for (const lua::Variable& local : frame.locals)
-        add_number(std::hash<Scalar>()(reader.scalar(local.value)));
+      for (const auto& held : {frame.locals, frame.varargs, frame.temporaries}) {
+        for (const lua::Variable& variable : held)
+          add_number(std::hash<Scalar>()(reader.scalar(variable.value)));
+      }
     }
   }
 

@@ -36,10 +36,10 @@ std::optional<std::string> first_of(const types::Differences& found) {
 // A hand-over has all of the patch's set-up if it makes the original's new world into the patch's.
 std::optional<std::string> left_out_by_hand_over(const Replay& original, const Replay& patched,
                                                  const format::SessionInfo& session,
-                                                 const types::FirstValues& first_values,
-                                                 const Trial& trial) {
+                                                 const Snapshot& handed_over, const Trial& trial) {
   Snapshot created = original.snapshot(Step(0));
-  created.first_values = first_values;
+  created.first_values = handed_over.first_values;
+  created.written_constants = handed_over.written_constants;
   Replay start(session, std::move(created), Step(0),
                {.player = trial.player.silent(),
                 .watch = true,
@@ -141,8 +141,7 @@ SetUpTest::NewRooms SetUpTest::open_new_rooms(LogCursor log_cursor, Step last) c
              : !both.not_compared().empty() ||
                    !changed_assets(original->program(), patched->program()).empty();
   if (may_be_applied) {
-    change =
-        left_out_by_hand_over(*original, *patched, session_, handed_over_.first_values, trial_);
+    change = left_out_by_hand_over(*original, *patched, session_, handed_over_, trial_);
   }
   // A world that is handed over keeps its heap. A larger one matters only if the patch runs out.
   if (!patched->program().definition().grows) {

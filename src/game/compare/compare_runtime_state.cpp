@@ -1,0 +1,71 @@
+// Compares what the runtime keeps for the game, where later steps depend on it.
+#include <algorithm>
+
+#include "base/text.hpp"
+#include "game/compare/walk.hpp"
+#include "game/runtime/open_files.hpp"
+
+namespace tickrec::types {
+namespace {
+
+using ingame::OpenFile;
+
+// How floats are rounded lasts from one step to the next, but in a build of an older SDK.
+void compare_float_modes(Walk& walk) {
+  const uint64_t address = ingame::kWorldAddress + offsetof(ingame::WorldHeader, float_modes);
+  walk.graph.reads(address, sizeof(uint64_t));
+  const auto modes = for_both([&](Side side) { return walk.worlds[side].read(address); });
+  const auto keeps_them = [&](Side side) {
+    return walk.builds.program(side).file().symbol_named("tickrec_cxx_state") != nullptr;
+  };
+  if (modes[kOriginal] == modes[kPatched] || !std::ranges::all_of(kSides, keeps_them)) return;
+  const Walk::Within within(walk, PathPart{"(floating-point modes)"});
+  walk.differs(address, [&] {
+    return for_both([&](Side side) {
+      return modes[side] == 0 ? "as at the start" : fmt::format("{:#x}", modes[side]);
+    });
+  });
+}
+
+// Of those that are open only to be read, since a longer log is no difference.
+void compare_file_positions(Walk& walk) {
+  constexpr uint64_t kTableBytes = ingame::FileHandle::kCount * sizeof(OpenFile);
+  const auto tables = for_both([&](Side side) {
+    return walk.builds.program(side).file().symbol_named("tickrec_open_files");
+  });
+  if (!std::ranges::all_of(kSides, [&](Side side) {
+        return tables[side] != nullptr && walk.worlds[side].has(tables[side]->address, kTableBytes);
+      }))
+    return;
+  walk.reads({tables[kOriginal]->address, tables[kPatched]->address}, {kTableBytes, kTableBytes});
+  for (uint64_t offset = 0; offset < kTableBytes; offset += sizeof(OpenFile)) {
+    const auto files = for_both([&](Side side) {
+      return walk.worlds[side].read<OpenFile>(tables[side]->address + offset);
+    });
+    const auto paths = for_both([&](Side side) {
+      return std::string_view(files[side].path, strnlen(files[side].path, OpenFile::kPathBytes));
+    });
+    const auto is_read = [](const OpenFile& file) {
+      return (file.kind == OpenFile::Kind::kFile || file.kind == OpenFile::Kind::kAsset) &&
+             (file.handle.flags & O_ACCMODE) == O_RDONLY;
+    };
+    if (!std::ranges::all_of(files, is_read) || paths[kOriginal] != paths[kPatched] ||
+        files[kOriginal].offset == files[kPatched].offset)
+      continue;
+    const Walk::Within within(walk, PathPart{"(open files)"});
+    walk.is_unsettled("one may only have read further ahead", [&] {
+      return for_both([&](Side side) {
+        return fmt::format("at byte {} of {}", files[side].offset, printable(paths[side]));
+      });
+    });
+  }
+}
+
+}  // namespace
+
+void compare_runtime_state(Walk& walk) {
+  compare_float_modes(walk);
+  compare_file_positions(walk);
+}
+
+}  // namespace tickrec::types

@@ -1,0 +1,50 @@
+#include "rerun/patch/written_constants.hpp"
+
+#include "game/hand_over/settings.hpp"
+#include "game/types/value.hpp"
+#include "rerun/replay.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using Digests = std::map<uint64_t, uint64_t>;
+
+Digests digests_of_settings(const types::WorldView& world) {
+  Digests digests;
+  const types::Program& program = world.program();
+  if (program.definition().owns_its_memory) return digests;
+  for (const elf::Symbol& global : program.globals()) {
+    const types::Catalogue::Global* declared = program.types().global(global);
+    if (declared == nullptr || types::is_tools_own(global) ||
+        !types::is_setting(global, *declared->type, declared->is_const) ||
+        !types::may_have_mutable_member(*declared->type))
+      continue;
+    digests[global.address] = types::Value(world, *declared->type, global.address).digest();
+  }
+  return digests;
+}
+
+Digests digests_as_constructed(const Replay& original, const PlayerOptions& options) {
+  const ingame::WorldHeader header = original.world().header();
+  Player player(options.silent());
+  player.load(original.library());
+  player.file().clear(header.heap_begin - ingame::kWorldAddress +
+                      ingame::room_for_constructors(header.constructor_bytes));
+  player.send_readings(LogCursor(original.log_cursor()).set_up_readings());
+  Order order;
+  order.set_kind(Order::CONSTRUCT_GLOBALS);
+  player.send(order);
+  player.receive("while constructing its globals");
+  return digests_of_settings({original.program(), player.file().view()});
+}
+
+}  // namespace
+
+void WrittenConstants::look_at(const Replay& original, const PlayerOptions& options) {
+  for (const auto& [address, digest] : digests_of_settings(original.world())) {
+    if (!constructed_) constructed_ = digests_as_constructed(original, options);
+    if (constructed_->at(address) != digest) addresses_.insert(address);
+  }
+}
+
+}  // namespace tickrec::rerun
