@@ -124,3 +124,42 @@ def test_the_doctor_finds_a_system_call_that_is_not_recorded(desk, counter):
 
 def test_the_doctor_accuses_no_instruction_that_does_not_run(desk, counter):
     assert desk.json("doctor", counter)["findings"] == []
+
+
+# A re-run that is given any other reading cannot read it back, and so never gets to the ending.
+FATAL = """
+    if (n != 60) return;
+    std::ofstream("stamp") << __rdtsc();
+    std::ifstream("stamp").get();
+"""
+
+
+@pytest.mark.parametrize("ending", ["*(volatile int*)8 = 1;", 'tickrec_fail("slow");', "exit(3);"])
+def test_the_step_that_a_room_dies_in_has_its_readings(tmp_path, monkeypatch, ending):
+    monkeypatch.chdir(tmp_path)
+    shop = Workshop(tmp_path)
+    game = shop.build(world("", FATAL + ending, headers=["fstream", "x86intrin.h"]))
+    stop = shop.json("rerun", shop.play(game, 100, crashes=True))["original"]["stop"]
+    assert (stop["kind"], stop["step"]) == ("crashed", 60)
+
+
+def test_a_step_that_goes_on_after_a_backtrace_has_its_readings_once(tmp_path):
+    shop = Workshop(tmp_path)
+    game = shop.build(world("uint64_t luck = 0;", """
+        luck += __rdtsc() + std::ifstream("/proc/self/stat").get();
+        FILE* const file = fopen("/proc/self/status", "r");
+        luck += getc(file);
+        if (tickrec::OutsideWorld outside; n == 60 && getenv("LIVE")) raise(SIGURG);
+        luck += getc(file) + __rdtsc();
+        fclose(file);""", headers=["csignal", "fstream", "x86intrin.h"]))
+    shop.env["LIVE"] = "1"
+    assert shop.json("rerun", shop.play(game, 100))["verdict"] == "identical"
+
+
+@pytest.mark.xfail(strict=True, reason="only a function that has a size is searched")
+def test_an_instruction_in_assembly_with_no_size_is_given_again(tmp_path):
+    shop = Workshop(tmp_path)
+    before = r'''asm(".text; .byte 0xcc; .hidden stamp; stamp: rdtsc; nop; nop; nop; ret");
+                 extern "C" unsigned stamp();'''
+    file = shop.play(shop.build(world("unsigned luck = 0;", "luck += stamp();", before)), 100)
+    assert shop.json("rerun", file, code=None)["verdict"] == "identical"

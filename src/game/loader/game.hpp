@@ -75,6 +75,8 @@ class Game {
   // Where its clock and files come from. An older build has neither.
   Surroundings& surroundings();
   bool takes_readings() const;
+  // As Surroundings::log_unfinished_results(), of the process's game, which must be in a step.
+  static void log_unfinished_results();
 
   // The size to start with, a multiple of ingame::kWorldGrainBytes. Call it before mapping the
   // world.

@@ -112,6 +112,8 @@ std::string occasion_of(Call call) {
 
 }  // namespace
 
+void Game::log_unfinished_results() { the_surroundings->log_unfinished_results(); }
+
 void unmap_world() { munmap(at(kWorldAddress), kWorldLimitAddress - kWorldAddress); }
 
 bool discard_pages(void* address, size_t size) {
@@ -152,6 +154,8 @@ Library::Library(const std::filesystem::path& path, const elf::File& file, Marks
                           definition_.initialised_globals_bytes);
   exchange().step = 0;
   the_surroundings = &surroundings_;
+  if (const elf::Symbol* const pack = file.symbol_named(kPackResultsSymbol))
+    surroundings_.get_unfinished_results_from(reinterpret_cast<PackResults*>(pack->address));
   if (definition_.owns_its_memory) surroundings_.keep_held_files();
   if (definition_.grows) surroundings_.note_new_feature();
   const bool swaps_thread_locals =
@@ -193,6 +197,7 @@ uint64_t Library::call(Call call, uint64_t first, uint64_t second, uint64_t thir
   wipe_stack();
   jobs_.begin_call();
   enter_(kStackTopAddress);
+  if (shared.failure[0] != '\0') surroundings_.log_failed_steps_results();
   obstacles_.look();
   if (jobs_.has_run_jobs()) surroundings_.note_new_feature();
   if (const auto what = surroundings_.take_unrecorded())

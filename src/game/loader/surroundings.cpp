@@ -1,6 +1,7 @@
 #include "game/loader/surroundings.hpp"
 
 #include <fcntl.h>
+#include <sched.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -32,6 +33,22 @@ constexpr uint64_t kLongRunBytes = 16 << 10;
 constexpr const char* kLocks = "its locks";
 
 constexpr auto kStateFact = static_cast<uint64_t>(ingame::Fact::kState);
+
+// No signal's handler may allocate. Few steps' results take a hundredth of this.
+constexpr size_t kMostUnfinishedResultBytes = 2 << 20;
+
+// Keeps a signal's handler from the log, and waits for one that another thread is in.
+class LogInUse {
+ public:
+  explicit LogInUse(std::atomic_flag& flag) : flag_(flag) {
+    while (flag_.test_and_set()) sched_yield();
+  }
+  LogInUse(const LogInUse&) = delete;
+  ~LogInUse() { flag_.clear(); }
+
+ private:
+  std::atomic_flag& flag_;
+};
 
 int64_t give(BytesView bytes, void* to, uint64_t size) {
   size = std::min<uint64_t>(size, bytes.size());
@@ -108,6 +125,8 @@ void Surroundings::log_to(Bytes& readings, size_t most_bytes) {
 void Surroundings::begin_live(ClockTimes now) {
   is_live_ = true;
   clock_ = now;
+  unfinished_results_.clear();  // The server may have jumped out of the last step.
+  is_log_in_use_.clear();
   packed_.clear();
   append_clock(packed_, now);
   if (uses_new_feature_) {
@@ -766,6 +785,36 @@ int64_t Surroundings::recall_state(const char* subject, void* to, uint64_t size)
   return logged != answers_.end() ? give(logged->second.bytes, to, size) : 0;
 }
 
+void Surroundings::get_unfinished_results_from(ingame::PackResults* pack) {
+  pack_results_ = pack;
+  unfinished_results_.reserve(kMostUnfinishedResultBytes);
+}
+
+void Surroundings::log_unfinished_results() {
+  if (pack_results_ == nullptr || !log_.append || is_log_in_use_.test_and_set()) return;
+  const auto [bytes, size] = pack_results_();
+  if (size > 0 && size < kMostUnfinishedResultBytes / 2) {
+    take_back_unfinished_results();
+    append_reading(unfinished_results_, {ReadingKind::kFact, ingame::kResultsSubject, kStateFact, 0,
+                                         0, BytesView(reinterpret_cast<const char*>(bytes), size)});
+    log_.append(unfinished_results_);
+  }
+  is_log_in_use_.clear();
+}
+
+void Surroundings::take_back_unfinished_results() {
+  if (unfinished_results_.empty()) return;
+  log_.take_back(unfinished_results_.size());
+  unfinished_results_.clear();
+}
+
+void Surroundings::log_failed_steps_results() {
+  const auto [bytes, size] = pack_results_ != nullptr ? pack_results_() : ingame::PackedResults{};
+  if (size > 0)
+    answer(Request::kLogState, ingame::kResultsSubject, 0, const_cast<uint8_t*>(bytes), size,
+           nullptr);
+}
+
 void Surroundings::begin_results(ingame::ResultsStart& start) const {
   using enum ingame::ResultsStart::Source;
   if (is_live_) {
@@ -823,6 +872,11 @@ void Surroundings::free_slot(const FileHandle& file, bool may_hold_lock) {
 
 int64_t Surroundings::answer(Request request, const char* path, uint64_t number, void* data,
                              uint64_t size, const FileHandle* file) {
+  std::optional<LogInUse> in_use;
+  if (pack_results_ != nullptr && request != Request::kSleep) {
+    in_use.emplace(is_log_in_use_);
+    take_back_unfinished_results();
+  }
   if (request != Request::kRepeat) note_new_feature();
   if (usual_ && path != nullptr) add_usual_answers(path);
   if (request == Request::kRead || request == Request::kReadLine)

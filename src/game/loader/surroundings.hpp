@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <map>
@@ -59,7 +60,14 @@ class Surroundings {
   void invent_other_results() { invents_other_results_ = true; }
   void stand_still_in(uint64_t step) { still_step_ = step; }
 
+  // For a step that may never end: logs what its instructions have given so far. If it does go on,
+  // that is taken back. Safe in a signal handler, on a thread that is playing the step.
+  void log_unfinished_results();
+
   // ---- For the Game ----
+  void get_unfinished_results_from(ingame::PackResults* pack);
+  // The step has failed, and so not logged them itself.
+  void log_failed_steps_results();
   int64_t answer(ingame::Request request, const char* path, uint64_t number, void* data,
                  uint64_t size, const ingame::FileHandle* file);
   // What it last gave ingame::kUnrecorded for.
@@ -188,6 +196,7 @@ class Surroundings {
   int64_t recall_state(const char* subject, void* to, uint64_t size) const;
   int64_t answer_about_process(ingame::Request request, const char* path, uint64_t number,
                                void* data, uint64_t size);
+  void take_back_unfinished_results();
   void begin_results(ingame::ResultsStart& start) const;
   void note_if_unknown(ingame::Request request, const char* path, const ingame::FileHandle& file);
   void look_for_link(const char* path);
@@ -206,6 +215,9 @@ class Surroundings {
   bool is_live_ = true;
   bool uses_new_feature_ = false;
   bool uses_newer_feature_ = false;
+  ingame::PackResults* pack_results_ = nullptr;
+  Bytes unfinished_results_;  // As they are at the log's end. Its room is reserved.
+  std::atomic_flag is_log_in_use_;
   bool invents_other_results_ = false;
   std::optional<uint64_t> still_step_;
   const char* obstacle_ = nullptr;

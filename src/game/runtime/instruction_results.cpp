@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdlib>
 #include <span>
 #include <utility>
@@ -70,10 +71,12 @@ ResultsStart start;
 uint64_t age_us = 0;
 uint64_t later_cycles = 0;  // In a step that no room has played, and that has the last one's log.
 bool is_rooms_build = false;
+std::atomic<bool> is_log_due = false;
 bool has_read_counter = false;  // In this process.
 
 std::span<LaneResults> all_lanes() { return {lanes, kLanes}; }
 bool is_live() { return start.source == Source::kProcessor; }
+bool is_logged_call() { return exchange().call == Call::kCreate || exchange().call == Call::kStep; }
 
 void read_log(NumberReader in) {
   is_rooms_build = in.next() == build_digest();
@@ -109,6 +112,7 @@ void recall() {
   }
   ask_loader(Request::kBeginResults, kResultsSubject, 0, &start, sizeof start);
   for (LaneResults& lane : all_lanes()) lane.last_cycles = is_live() ? 0 : start.cycles;
+  is_log_due = is_live() && is_logged_call();
 }
 
 void report() {
@@ -121,9 +125,7 @@ void report() {
 }
 
 // Once the game has read the counter each step logs it, so that a patch's readings fit the room's.
-void log() {
-  if (exchange().call != Call::kCreate && exchange().call != Call::kStep) return;
-  if (!is_live()) return report();
+PackedResults pack() {
   NumberWriter out(logged);
   for (const uint64_t number : {build_digest(), age_us, start.cycles}) out.put(number);
   const size_t header_bytes = out.size();
@@ -139,8 +141,13 @@ void log() {
         out.put(number);
     }
   }
-  if (has_read_counter || out.size() > header_bytes)
-    ask_loader(Request::kLogState, kResultsSubject, 0, logged, out.size());
+  return {logged, has_read_counter || out.size() > header_bytes ? out.size() : 0};
+}
+
+void log() {
+  if (!is_live() && is_logged_call()) report();
+  if (const size_t size = is_log_due.exchange(false) ? pack().size : 0; size > 0)
+    ask_loader(Request::kLogState, kResultsSubject, 0, logged, size);
 }
 
 [[gnu::constructor(101)]] void make_lanes() {
@@ -286,6 +293,10 @@ void take_system_call(LaneResults& lane, const CallPath& path, uint64_t& result,
 }
 
 }  // namespace
+
+extern "C" [[gnu::retain, gnu::used]] PackedResults tickrec_pack_results() {
+  return is_log_due ? pack() : PackedResults{};
+}
 
 // The event is below the registers, and below that is the address in the stub to return to.
 extern "C" void tickrec_take_result(Event event, uint64_t* registers, uint64_t frame_pointer) {

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 
 namespace tickrec::ingame {
@@ -71,6 +72,15 @@ constexpr uint64_t kInvented = 2;  // It asked for more than the room did.
 // As the paths of readings: the room's results, and that report.
 constexpr const char* kResultsSubject = "its instructions";
 constexpr const char* kReportSubject = "its use of instructions";
+
+// Gives what a live call has taken so far, as it would be logged, unless it has been. It is for a
+// step that does not end, and is safe in a signal handler.
+struct PackedResults {
+  const uint8_t* bytes;
+  size_t size;
+};
+using PackResults = PackedResults();
+constexpr const char* kPackResultsSymbol = "tickrec_pack_results";
 
 // Null unless the game has stubs. They run aside, as each call that plays starts and ends.
 extern void (*recall_instruction_results)();

@@ -9,6 +9,7 @@
 #include <cstdlib>
 #include <mutex>
 
+#include "game/loader/game.hpp"
 #include "game/loader/job_scheduler.hpp"
 #include "game/loader/marked_code.hpp"
 #include "sdk/room/last_fault.hpp"
@@ -90,6 +91,10 @@ bool is_stepping(const shared_memory::Shared& shared, capture::Duration for_at_l
   return since != capture::Clock::time_point() && capture::Clock::now() - since >= for_at_least;
 }
 
+bool is_playing_step(const shared_memory::Shared& shared) {
+  return is_stepping(shared) && (gettid() == shared.tick_thread || game::is_job_thread());
+}
+
 // The world dies with the process, and a scanning thread may still be hashing the last step.
 void await_last_hash(const shared_memory::Shared& shared) {
   if (is_stepping(shared)) return;
@@ -114,6 +119,7 @@ void on_signal(int signal, siginfo_t* info, void* context) {
   const int saved = errno;
   const bool is_fatal = signal != shared_memory::kBacktraceSignal;
   shared_memory::Shared* const shared = own_link();
+  if (shared != nullptr && is_playing_step(*shared)) game::Game::log_unfinished_results();
   if (shared != nullptr && is_fatal) {
     last_fault.note(next_instruction(context), __builtin_return_address(0));
     shared->signal = signal;
@@ -190,8 +196,7 @@ void give_back_signal(int signal) {
 
 // Not by a handler of the server's that has interrupted it.
 bool is_called_by_step(const shared_memory::Shared& shared) {
-  return is_stepping(shared) && (gettid() == shared.tick_thread || game::is_job_thread()) &&
-         !capture::is_on_signal_stack();
+  return is_playing_step(shared) && !capture::is_on_signal_stack();
 }
 
 void note_exit() {
@@ -199,6 +204,7 @@ void note_exit() {
   if (shared == nullptr) return;
   forget_recovered_fault(*shared);
   const bool by_the_step = is_called_by_step(*shared);
+  if (by_the_step) game::Game::log_unfinished_results();
   if (by_the_step && shared->signal == 0 && shared->leaving != shared_memory::Leaving::kExit)
     note_backtrace(*shared);
   const bool blames_step = by_the_step || is_stepping(*shared, kStuckAfter);
