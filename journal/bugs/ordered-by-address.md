@@ -9,7 +9,8 @@ Kind: verdict. State: partly fixed.
 
 **Fix.** Once a table that is keyed by pointers has had the same objects in another order, every later difference is
 unsettled. The rest is open: `std::sort` of pointers, or a dangling pointer to reused memory, leaves no sign but the
-difference itself. Doubting every patch that allocates differently would doubt most of them.
+difference itself. Doubting every patch that allocates differently would doubt most of them. No comparison of the worlds
+can do better: in the test's `sorted` case, a patch that really spawns the two enemies in the other order leaves the same world.
 
 **Cost.** A real difference is inconclusive too, after such a table has changed its order.
 

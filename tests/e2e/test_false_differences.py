@@ -121,3 +121,12 @@ def test_an_order_by_address_settles_nothing(shop, holder, add):
         first = (*enemies.begin())->id;""", "struct Enemy { int id; };",
                  ["algorithm", "set", "vector"])
     assert_doubts(shop.try_patch(game, "= nullptr", "= new Enemy{}"), "keyed by addresses")
+
+
+@pytest.mark.xfail(strict=True, reason="nothing says which member of a union is in use")
+def test_what_a_unions_other_member_left_behind_is_no_difference(shop):
+    game = world("int kind = 0; union { int key; int place[2]; } event{};", """
+        if (n == 70) kind = 1, event.place[0] = event.place[1] = 7;
+        if (n == 80) kind = 2, event.key = 5;""")
+    report = shop.try_patch(game, "kind = 2,", "kind = 2, event = {},")
+    assert report["verdict"] != "differs"

@@ -140,6 +140,20 @@ def test_the_metatable_of_strings_is_compared(shop):
     assert first_difference(report) == (80, ["lua.(metatable of strings).width"])
 
 
+@pytest.mark.parametrize("use, verdict", [("ammo = ammo - 1", "inconclusive"),
+                                          ("return ammo", "identical")])
+def test_whether_closures_share_an_upvalue_matters_if_they_assign_to_it(shop, use, verdict):
+    script = """function on_step(n)
+      if n ~= 80 then return end
+      guns = {}
+      local ammo = 9 for i = 1, 2 do guns[i] = function() %s end end
+    end""" % use
+    game, patch = shop.build_scripts(script, edited(script, "local ammo = 9 for i = 1, 2 do",
+                                                    "for i = 1, 2 do local ammo = 9"))
+    report = shop.json("rerun", shop.play(game, 100, lead=100), "--build", patch, code=None)
+    assert report["verdict"] == verdict, report
+
+
 SCHEDULER = """hp = 100
 function wait(steps) for _ = 1, steps do coroutine.yield() end return 1 end
 function spawn(f, ...) task = coroutine.create(f) coroutine.resume(task, ...) end

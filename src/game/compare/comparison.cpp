@@ -149,6 +149,7 @@ class WorldComparer {
           compare_bytes(walk_, part);
           break;
         case Part::Form::kLua:
+        case Part::Form::kUpvalue:
           lua_.compare(part);
           break;
       }

@@ -35,6 +35,7 @@ LuaComparer::LuaComparer(Walk& walk)
       new_(walk.worlds[kOriginal], walk.worlds[kPatched]) {}
 
 void LuaComparer::compare(const Part& part) {
+  if (part.form == Part::Form::kUpvalue) return compare_sharing(part);
   const auto sort = static_cast<Sort>(part.count);
   const auto objects = for_both([&](Side side) { return Value{sort, part.at[side]}; });
   // An object that Lua has freed leads nowhere. One that it has replaced may not be what it was.
@@ -262,7 +263,33 @@ void LuaComparer::compare_function(Both<Value> functions) {
                        return readers_[side].c_function(functions[side]);
                      }));
   }
-  compare_variables(for_both([&](Side side) { return readers_[side].upvalues(functions[side]); }));
+  compare_variables(for_both([&](Side side) { return readers_[side].upvalues(functions[side]); }),
+                    functions[kOriginal].sort == Sort::kFunction
+                        ? &upvalues_assigned_by(functions[kOriginal])
+                        : nullptr);
+}
+
+const std::set<std::string>& LuaComparer::upvalues_assigned_by(Value original) {
+  const auto [known, is_new] = assigned_upvalues_.try_emplace(unwatched_.code_hash(original));
+  if (is_new) known->second = lua::assignments_of(unwatched_.prototype(original)).upvalues;
+  return known->second;
+}
+
+// Closures that share an upvalue in one world must do so in the other, if one of them assigns to
+// it.
+void LuaComparer::compare_sharing(const Part& cells) {
+  bool is_parted = false;
+  for (const Side side : kSides) {
+    walk_.graph.for_each_claim(side, cells.at[side], 1, [&](PartGraph::Id id) {
+      const Part& other = walk_.graph.part(id);
+      is_parted = is_parted || (other.form == Part::Form::kUpvalue && other.at != cells.at &&
+                                other.count + cells.count > 0);
+    });
+  }
+  walk_.graph.claim(walk_.id(), {1, 1});
+  if (is_parted)
+    walk_.is_unsettled("another closure shares it in only one world",
+                       [] { return Both<std::string>(); });
 }
 
 // A library keeps its own state in an upvalue of its C functions, and may start it from an address,
@@ -302,7 +329,8 @@ void LuaComparer::compare_userdata(Both<Value> userdata) {
 }
 
 // Those that only one version of a function has are like a struct's new fields.
-void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& variables) {
+void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& variables,
+                                    const std::set<std::string>* assigned) {
   for (const lua::Variable& patched : variables[kPatched]) {
     if (walk_.is_first &&
         std::ranges::count(variables[kOriginal], patched.name, &lua::Variable::name) == 0)
@@ -319,6 +347,11 @@ void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& vari
     if (walk_.is_first) new_.note_old_cell(patched->cell);
     const Walk::Within within(walk_, PathPart{original->name});
     compare_slot({.cell = original->cell}, {original->value, patched->value});
+    if (assigned == nullptr || walk_.is_ignored()) continue;
+    walk_.leads_to({.form = Part::Form::kUpvalue,
+                    .at = {original->cell, patched->cell},
+                    .count = assigned->count(original->name)},
+                   Walk::Stage::kBytes);
   }
 }
 

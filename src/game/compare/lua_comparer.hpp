@@ -53,7 +53,11 @@ class LuaComparer {
   void compare_code(Both<lua::Value> functions);
   bool is_librarys_seed(Both<uint64_t> at, Both<uint64_t> sizes);
   void compare_userdata(Both<lua::Value> userdata);
-  void compare_variables(const Both<std::vector<lua::Variable>>& variables);
+  // `assigned` is given for a Lua function's upvalues: the names of those that it assigns to.
+  void compare_variables(const Both<std::vector<lua::Variable>>& variables,
+                         const std::set<std::string>* assigned = nullptr);
+  void compare_sharing(const Part& cells);
+  const std::set<std::string>& upvalues_assigned_by(lua::Value original);
   void compare_slot(const Holder& slot, Both<lua::Value> values);
   void report(const Holder& slot, Both<lua::Value> values);
   bool may_be_collected(Side side, lua::Value table, const lua::Entry& entry) const;
@@ -74,6 +78,7 @@ class LuaComparer {
   Both<std::set<uint64_t>> scripts_;   // The code of all functions, at the start.
   std::set<Both<uint64_t>> versions_;  // Of the functions that the patch edits.
   std::map<Both<uint64_t>, Both<Bytes>> seeds_;
+  std::map<uint64_t, std::set<std::string>> assigned_upvalues_;  // By the hash of the code.
   std::set<uint64_t> globals_;
   std::map<uint64_t, Holder> first_holders_;    // Of each of the original's objects, at the start.
   std::map<Holder, Both<uint64_t>> redefined_;  // With fingerprints of both values.

@@ -24,12 +24,13 @@ enum class Standing : uint8_t {
 // Something in each of two worlds, which should be equal.
 struct Part {
   enum class Form : uint8_t {
-    kRoots,   // The globals, and the state that the game's callbacks get.
-    kValues,  // `count` of them, side by side. Pointers are looked up among these.
-    kSlice,   // The same, as a piece of other values.
-    kTarget,  // Of a pointer, whose match this has.
-    kBytes,   // `count` of them, of no known type.
-    kLua,     // An object, whose lua::Sort is `count`.
+    kRoots,    // The globals, and the state that the game's callbacks get.
+    kValues,   // `count` of them, side by side. Pointers are looked up among these.
+    kSlice,    // The same, as a piece of other values.
+    kTarget,   // Of a pointer, whose match this has.
+    kBytes,    // `count` of them, of no known type.
+    kLua,      // An object, whose lua::Sort is `count`.
+    kUpvalue,  // Where a closure keeps one. `count` is 1 if it assigns to it, or else 0.
   };
 
   Form form = Form::kRoots;
