@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import wait_until
+from harness import BIN, wait_until
 from workshop import Workshop, edited, world
 
 # Gold only moves between players, so a reader that sees half a change, or loses one, can tell.
@@ -130,3 +130,23 @@ def test_shared_pages_cross_while_the_game_sleeps(shop):
         with open("turn", "r+") as turn:
             turn.write("bb")
         assert shop.json("rerun", room.result())["verdict"] == "identical"
+
+
+@pytest.mark.parametrize("journal, locking, is_safe", [
+    ("wal", "normal", False), ("wal", "exclusive", False), ("delete", "exclusive", False),
+    ("delete", "normal", True)])
+def test_no_room_takes_over_a_world_that_trusts_its_database(shop, journal, locking, is_safe):
+    with closing(sqlite3.connect("game.db")) as db:
+        db.execute(f"pragma journal_mode = {journal}")
+    game = shop.build(edited(LEDGER, SETTINGS, f"pragma locking_mode = {locking}; {SETTINGS}"),
+                      options=["-lsqlite3"])
+    file = shop.play(game, 50, lead=20)
+    assert payments_by("game") == 50
+
+    def serve(way, code):
+        return shop.tickrec("rerun", file, way, "--trust", "--", BIN / "duel-server", game, "",
+                            shop.new_folder(), 120, code=code)
+
+    serve("--serve", 0)
+    assert ("locked or shared" in serve("--take-over", 0 if is_safe else 2).stderr) != is_safe
+    assert payments_by("game") == (170 if is_safe else 50)

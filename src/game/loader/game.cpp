@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/limits.hpp"
+#include "base/text.hpp"
 #include "game/loader/library.hpp"
 
 namespace tickrec::game {
@@ -142,6 +143,15 @@ void Game::resume() {
     fail(Cause::kDamaged, "the restored bytes are not a world");
   }
   library_->call(Call::kResume);
+}
+
+void Game::require_no_file_in_use() const {
+  const char* const path = library_->file_in_use();
+  if (path == nullptr) return;
+  fail(Cause::kRefused,
+       "no room can take this world over: the game has {} locked or shared, as an open database "
+       "does, and the file may have changed since. To play on would spoil it. --serve is safe",
+       printable(path));
 }
 
 Outgoing Game::step(Step step, BytesView packed_actions) {

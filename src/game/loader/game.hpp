@@ -91,6 +91,9 @@ class Game {
   void construct_globals(uint64_t world_bytes);
   // Call it each time that the world's bytes have been replaced by those of some step.
   void resume();
+  // For a world that is to play on with this machine's files. Throws kRefused if it would spoil
+  // one.
+  void require_no_file_in_use() const;
   // `packed_actions` is as in StepRecord.
   Outgoing step(Step step, BytesView packed_actions);
   // Leaves the world as it is. The packed shapes last until the next call into the game, and are

@@ -49,6 +49,7 @@ class Library {
   void reset_globals() const;
   // The call's step and input are in ingame::exchange() already. Throws kRefused if the game fails.
   uint64_t call(ingame::Call call, uint64_t first = 0, uint64_t second = 0, uint64_t third = 0);
+  const char* file_in_use() const { return file_in_use_ != nullptr ? file_in_use_() : nullptr; }
 
  private:
   Library(const std::filesystem::path& path, const elf::File& file, Marks marks);
@@ -63,6 +64,7 @@ class Library {
   std::optional<std::string> why_unmarked_;
   void (*enter_)(uint64_t stack_top) = nullptr;
   Bytes initial_globals_;
+  ingame::FileInUse* file_in_use_ = nullptr;
 };
 
 }  // namespace tickrec::game

@@ -51,7 +51,12 @@ int64_t lock_range(OpenFile& file, int command, struct flock& given) {
                     .length = given.l_len,
                     .owner = 0};
   const int64_t result = ask_for_lock(Request::kLockRange, file, command, &range);
-  if (result < 0 || (command != F_GETLK && command != F_OFD_GETLK)) return result;
+  if (result < 0) return result;
+  if (command != F_GETLK && command != F_OFD_GETLK) {
+    file.has_part_to_itself = given.l_type == F_WRLCK && given.l_len != 0 && range.start != 0;
+    update_duplicates(file);
+    return result;
+  }
   given.l_type = static_cast<int16_t>(range.type);
   if (range.type == F_UNLCK) return 0;
   given.l_whence = SEEK_SET;

@@ -19,4 +19,9 @@ struct Leftovers {
   std::atomic<int64_t> system_call = -1;
 };
 
+// Gives the path of a file that the world takes to be just as it left it, because it shares its
+// pages or has locked a part. Otherwise null. The loader calls it directly, between calls.
+using FileInUse = const char*();
+constexpr const char* kFileInUseSymbol = "tickrec_file_in_use";
+
 }  // namespace tickrec::ingame

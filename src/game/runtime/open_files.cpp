@@ -151,6 +151,7 @@ void update_duplicates(const OpenFile& file) {
     other.offset = file.offset;
     other.is_at_end = file.is_at_end;
     other.has_locked = file.has_locked;
+    other.has_part_to_itself = file.has_part_to_itself;
     other.handle.flags = file.handle.flags;
   });
 }

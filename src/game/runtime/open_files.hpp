@@ -28,6 +28,9 @@ struct OpenFile {
   bool has_stream : 1;
   bool has_line_buffer : 1;
   bool has_no_buffer : 1;
+  // Not of a stream: its last change of locks took a part of the file to write, as a database's
+  // does.
+  bool has_part_to_itself : 1;
   int stream_flags;  // End of file and error, as glibc has them.
   int pushed_back;   // One more than the character, or 0.
 

@@ -151,6 +151,14 @@ void read_shared_pages(const char* path) {
   }
 }
 
+extern "C" [[gnu::retain, gnu::used]] const char* tickrec_file_in_use() {
+  if (const SharedPage* const page = first_page()) return file_in(page->slot).path;
+  for (int slot = 0; slot < FileHandle::kCount; ++slot) {
+    if (file_in(slot).has_part_to_itself) return file_in(slot).path;
+  }
+  return nullptr;
+}
+
 int64_t sync_shared_pages(const char* begin, const char* end, bool waits) {
   write_shared_pages();
   read_shared_pages();

@@ -131,6 +131,7 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
   if (const std::string world_file = text_of(options.world_file); !world_file.empty()) {
     memory_.emplace(restored_world(world_file, game_));
     game_.resume();
+    if (replay() == nullptr) game_.require_no_file_in_use();
   } else {
     outgoing =
         create(start, options.recording == TICKREC_RECORD ? &recording.set_up_readings : nullptr);
