@@ -49,6 +49,20 @@ def test_a_patch_to_such_a_constant_changes_the_set_up(shop):
     assert first_difference(report) == (1, ["id"])
 
 
+def test_so_does_one_whose_type_does_not_show_what_is_written(shop):
+    game = shop.build(world(
+        "int sum = 0;",
+        "sum += ++const_cast<int&>(g_ids[0]) + ++((const Tally&)*g_base).count +"
+        "       ++((const Tally*)g_handle)->count;",
+        """struct Base { int kind = 1; };
+           struct Tally : Base { mutable int count = 0; };
+           const std::vector<int> g_ids(3);
+           const std::shared_ptr<const Base> g_base = std::make_shared<Tally>();
+           const void* const g_handle = new Tally;""", HEADERS))
+    report = shop.json("rerun", shop.play(game, 100, lead=50), "--build", game, code=None)
+    assert report["verdict"] == "identical" and took_over(report), report
+
+
 def test_a_late_crash_that_such_a_constant_counts_up_to_is_not_proved(shop):
     game = shop.build(world("", "if (g_names.take() >= 39000) __builtin_trap();", NAMES, HEADERS))
     report = shop.prove(shop.play(game, 40000, crashes=True), game)

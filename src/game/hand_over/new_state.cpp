@@ -43,6 +43,16 @@ class NewParts {
   std::set<const Match*> seen_;
 };
 
+// Debug information does not say whether a member is mutable. A std::function's captures may be.
+bool may_have_mutable_member(const Type& type, int depth = 0) {
+  constexpr int kDeepest = 16;  // A container may hold its own kind only by way of a struct.
+  const auto may_have_one = [&](const Type* part) {
+    return part != nullptr && (depth == kDeepest || may_have_mutable_member(*part, depth + 1));
+  };
+  return (type.kind == Kind::kStruct && !type.name.empty()) || type.kind == Kind::kFunction ||
+         may_have_one(type.element) || std::ranges::any_of(type.fields, may_have_one, &Field::type);
+}
+
 // An older SDK left these outside the world, so a build has them only for being newer.
 bool is_new_only_to_the_world(const elf::Symbol& global, const elf::File& original) {
   const auto is_of_rand = [](const elf::Import& import) {

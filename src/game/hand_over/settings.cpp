@@ -152,15 +152,6 @@ bool is_setting(const elf::Symbol& global, const Type& type, bool is_const) {
   return is_const && !is_function_static(global) && !leads_to_state(type, seen);
 }
 
-bool may_have_mutable_member(const Type& type, int depth) {
-  constexpr int kDeepest = 16;  // A container may hold its own kind only by way of a struct.
-  const auto may_have_one = [&](const Type* part) {
-    return part != nullptr && (depth == kDeepest || may_have_mutable_member(*part, depth + 1));
-  };
-  return (type.kind == Kind::kStruct && !type.name.empty()) || type.kind == Kind::kFunction ||
-         may_have_one(type.element) || std::ranges::any_of(type.fields, may_have_one, &Field::type);
-}
-
 bool is_as_linked(const WorldView& world, const elf::Symbol& global) {
   const BytesView now = world.bytes(global.address, global.size);
   const BytesView linked = world.program().file().from(global.address).substr(0, global.size);

@@ -11,9 +11,6 @@ namespace tickrec::types {
 // Whether play can change neither it nor anything that it leads to.
 bool is_setting(const elf::Symbol& global, const Type& type, bool is_const);
 
-// Debug information does not say whether a member is mutable. A std::function's captures may be.
-bool may_have_mutable_member(const Type& type, int depth = 0);
-
 // Whether a global still holds the value that it has in its library's file.
 bool is_as_linked(const WorldView& world, const elf::Symbol& global);
 

@@ -91,6 +91,9 @@ bool Value::look_inside() {
     } else if (form() == Form::kPointer && !type.points_to_array &&
                (type.kind == Kind::kOwner || type.kind == Kind::kShared)) {
       held = type.element->is_polymorphic ? world.object_at(target) : std::nullopt;
+      const std::optional<Run> whole = held ? std::nullopt : world.shared_object(type, address_);
+      if (whole && std::ranges::count(whole->type->bases, type.element, &Field::type) > 0)
+        held = whole;
       if (!held) held = {type.element, target};
     }
   }

@@ -93,8 +93,15 @@ class Value::Digester {
     if (value.lua_) return add_lua_object(value.world(), *value.lua_);
     if (value.type().kind == Kind::kOpaque)
       add_bytes(value.world().bytes(value.address(), value.type().size));
+    if (value.type().points_to_const && value.type().element == nullptr) add_untyped_target(value);
     if (value.type().kind == Kind::kFunction && !std::holds_alternative<std::monostate>(scalar))
       add_function(value);
+  }
+
+  void add_untyped_target(const Value& pointer) {
+    TypedWorld& world = pointer.world();
+    if (const auto block = world.blocks().at(pointer_at(world, pointer.type(), pointer.address())))
+      add_bytes(world.bytes(block->payload, block->size));
   }
 
   void add_function(const Value& function) {

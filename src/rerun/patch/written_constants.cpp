@@ -17,7 +17,7 @@ Digests digests_of_settings(const types::WorldView& world) {
     const types::Catalogue::Global* declared = program.types().global(global);
     if (declared == nullptr || types::is_tools_own(global) ||
         !types::is_setting(global, *declared->type, declared->is_const) ||
-        !types::may_have_mutable_member(*declared->type))
+        declared->type->is_number())
       continue;
     digests[global.address] = types::Value(world, *declared->type, global.address).digest();
   }
