@@ -35,12 +35,13 @@ enum class ReadingKind : uint8_t {
   kMakeLink = 21,
   kObstacle = 22,  // Not asked: the answer says why the room cannot be re-run.
   kSetMask = 23,
-  kChanged = 24,    // Another reading, whose answer changed within the step.
-  kSync = 25,       // Only if it failed.
-  kHeld = 26,       // Not asked: an engine that owns its memory has this file open.
-  kMoved = 27,      // An open folder has another path now.
-  kShared = 28,     // A page that the game shares, if the file has other bytes there.
-  kHeldBytes = 29,  // Not asked: a run of a kHeld file that the engine read as it opened it.
+  kChanged = 24,         // Another reading, whose answer changed within the step.
+  kSync = 25,            // Only if it failed.
+  kHeld = 26,            // Not asked: an engine that owns its memory has this file open.
+  kMoved = 27,           // An open folder has another path now.
+  kShared = 28,          // A page that the game shares, if the file has other bytes there.
+  kHeldBytes = 29,       // Not asked: a run of a kHeld file that the engine read as it opened it.
+  kAllowedImports = 30,  // Not asked, and only of set-up: the room's TICKREC_ALLOW_IMPORTS.
 };
 
 // The number of a kNewFeature, if the feature is one that version 2 of the log had no word for.

@@ -30,9 +30,9 @@ Bytes store_readings(BytesView readings, size_t kept_bytes, std::vector<Object>&
   if (readings.size() <= kept_bytes) return Bytes(readings);
   Bytes kept, contents, others;
   for (const Reading& reading : unpack_readings(readings)) {
-    const bool stays = reading.kind == ReadingKind::kClock ||
-                       reading.kind == ReadingKind::kObstacle ||
-                       reading.kind == ReadingKind::kNewFeature;
+    const bool stays =
+        reading.kind == ReadingKind::kClock || reading.kind == ReadingKind::kObstacle ||
+        reading.kind == ReadingKind::kAllowedImports || reading.kind == ReadingKind::kNewFeature;
     append_reading(stays ? kept : reading.kind == ReadingKind::kBytes ? contents : others, reading);
   }
   keep_or_store(contents, kept_bytes, kept, objects);

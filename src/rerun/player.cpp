@@ -11,6 +11,7 @@
 
 #include "base/files.hpp"
 #include "base/limits.hpp"
+#include "base/readings.hpp"
 #include "base/text.hpp"
 #include "rerun/child.hpp"
 
@@ -47,13 +48,20 @@ std::string text_of(os::Duration duration) {
 
 }  // namespace
 
-std::shared_ptr<const Imports> imports_allowed_by(const elf::File& original) {
+std::shared_ptr<const Imports> imports_allowed_by(const elf::File& original,
+                                                  BytesView set_up_readings) {
   auto names = std::make_shared<Imports>();
-  for (const elf::Import& import : original.imports()) names->emplace(import.name);
-  const char* const allowed = std::getenv("TICKREC_ALLOW_IMPORTS");
-  for (const auto name :
-       std::views::split(std::string_view(allowed != nullptr ? allowed : ""), ','))
-    names->emplace(name.begin(), name.end());
+  const auto allow = [&](std::string_view list) {
+    for (const auto name : std::views::split(list, ',')) names->emplace(name.begin(), name.end());
+  };
+  const std::vector<Reading> readings = unpack_readings(set_up_readings);
+  const auto rooms = std::ranges::find(readings, ReadingKind::kAllowedImports, &Reading::kind);
+  if (rooms != readings.end()) {
+    allow(rooms->answer);
+  } else {
+    for (const elf::Import& import : original.imports()) names->emplace(import.name);
+  }
+  if (const char* const users = std::getenv("TICKREC_ALLOW_IMPORTS")) allow(users);
   return names;
 }
 

@@ -13,9 +13,11 @@
 namespace tickrec::rerun {
 
 using Imports = std::set<std::string, std::less<>>;
-// Those that a patch of that build may call, even if no room records them: what the build has too,
-// and what TICKREC_ALLOW_IMPORTS names.
-std::shared_ptr<const Imports> imports_allowed_by(const elf::File& original);
+// Those that a patch of that build may call, even if no room records them: what
+// TICKREC_ALLOW_IMPORTS names, here or in the room. An older room does not say, and may have
+// allowed any that the build has.
+std::shared_ptr<const Imports> imports_allowed_by(const elf::File& original,
+                                                  BytesView set_up_readings);
 
 struct PlayerOptions {
   os::Duration step_timeout = std::chrono::seconds(10);

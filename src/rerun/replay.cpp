@@ -150,7 +150,7 @@ types::HandOver::Outcome Replay::take_over(Replay& original) {
   }
   original.player_->world().leave_file(original.player_->file().view().size(),
                                        StateHash{original.answer_.hash()});
-  player_->allow_only(imports_allowed_by(original.program().file()));
+  player_->allow_only(imports_allowed_by(original.program().file(), session_.set_up_readings()));
   if (!takes_over()) {
     create(true);
     return {};

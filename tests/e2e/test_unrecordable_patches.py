@@ -24,3 +24,9 @@ def test_a_patch_that_calls_what_no_room_records_gets_no_verdict(shop):
     shop.tickrec(*rerun, harmless)
     shop.env["TICKREC_ALLOW_IMPORTS"] = "getppid,pipe"
     shop.tickrec(*rerun, patch)
+
+
+def test_nor_does_one_that_calls_what_the_original_only_imports(shop):
+    source = edited(GAME, "getppid();", f"if (n == 1000) {{ {PIPE} }}")
+    report = shop.try_patch(source, "/* more */", PIPE)
+    assert report["verdict"] == "inconclusive" and "calls pipe" in report["reason"]

@@ -127,6 +127,9 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
   opened_ = {start.started_unix_ms * 1000,
              static_cast<int64_t>(start.first_step.number() * 1'000'000 / start.steps_per_second)};
   if (resume_) opened_.age_us = resume_->age_us().value_or(opened_.age_us);
+  append_reading(recording.set_up_readings,
+                 {.kind = ReadingKind::kAllowedImports,
+                  .answer = text_of(std::getenv("TICKREC_ALLOW_IMPORTS"))});
   game::Outgoing outgoing;
   if (const std::string world_file = text_of(options.world_file); !world_file.empty()) {
     memory_.emplace(restored_world(world_file, game_));
