@@ -4,10 +4,14 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Lost data
 
+- [A backup that was tried beside its cluster still joined it, in four ways](drill-joins-live-cluster.md): **partly fixed**
 - [A release by age takes a young mark if every clock that dated it was slow](every-calendar-slow.md): **partly fixed**
+- [A release by filter that broke off could take a mark that was reopened afterwards](interrupted-release-takes-reopened.md): **partly fixed**
 - [A mark held no screenshot if its room and uplink were killed in the 10 s after it](killed-pod-mark-keeps-no-screenshots.md): **partly fixed**
 - [Nothing was repaired while every gateway was down, and rot could stay unseen for 35 hours](no-repair-without-a-gateway.md): **partly fixed**
 - [Pending presses and the crash mark went when a room was killed with its uplink](room-and-uplink-killed.md): **partly fixed**
+- [A release by age took a young mark whose room and holders still had slow clocks](slow-holders-age-a-mark.md): **partly fixed**
+- [A descriptor that appends had the wrong position, and could overwrite its file](append-offsets.md)
 - [If a mark's holders stalled for 2.6 s, two changes that exclude each other both won](blip-voids-claims.md)
 - [A recorder that starts with descriptor 2 closed logs into its own data](closed-stderr-recorder.md)
 - [Three recorders in containers on one machine acknowledged a mark as three machines](containers-count-as-machines.md)
@@ -16,12 +20,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A restarted uplink emptied a folder recording that it could not read, saved marks and all](damaged-start-empties-recording.md)
 - [A dead disk under a live recorder counts as a copy for ever](dead-disk-counts-as-copy.md)
 - [A room with an expired or revoked token lost its crash mark for good](denied-room-loses-crash-mark.md)
+- [A drain gave up on unmarked history, and then said "safe to stop"](drain-drops-history.md)
 - [`drain` exited 0 with its marks unmoved if it heard that the recorder was not being drained](drain-exits-0-undone.md)
 - [A drain leaves a session's unmarked screenshots, frames and reports behind](drain-loses-screenshots.md)
 - [A recorder that was safe to stop counted as the third copy of an edit or a release](drained-recorder-takes-edits.md)
 - [A recorder that is "safe to stop" takes new marks whenever it hears no gateway](drained-recorder-takes-marks.md)
 - [A recorder that was drained while it was off took marks if it was started with no gateway up](drained-while-off-takes-marks.md)
-- [A backup that was tried beside its cluster still joined it, in four ways](drill-joins-live-cluster.md)
 - [Three recorders on one machine acknowledged a press if `machine` was empty](empty-machine-counts-thrice.md)
 - [`unsent = ""` silently turned keeping off](empty-unsent-loses-crash.md)
 - [An export that followed an edit left it out](export-lacks-last-edit.md)
@@ -38,6 +42,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A mark's last copy could wait for seconds that nothing needed](last-copy-waits.md)
 - [A mark never held its F8's own screenshot if the tester's link had stalled](late-f8-screenshot-not-kept.md)
 - [A later edit, or the undo of a drain, lost to an earlier one made through another gateway](later-edit-lost.md)
+- [A release by filter took a mark whose last holder was only silent, after a gateway's restart](loss-note-lets-filter-release.md)
 - [A mark by command that raced eviction was saved without its own step](mark-races-eviction.md)
 - [A call through a null pointer got no crash mark if the server's handler called `exit` or `finish`](null-call-loses-crash-mark.md)
 - [During an upgrade, an old room's sender deleted a new room's refused crash mark](old-room-drops-new-crash-mark.md)
@@ -56,11 +61,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`--send-unsent` exited 0 while another user or token name had a crash mark on the machine](send-unsent-misses-others.md)
 - [`--send-unsent` exited 0 before a crashed room's uplink had written its file](send-unsent-outruns-uplink.md)
 - [A mark can be acknowledged in one zone, once the other has been silent for an hour](silent-zone-forgotten.md)
+- [A release by age took a young mark whose holders' clocks were even slower than its room's](slower-holders-age-a-mark.md)
 - [After a split of 30 s, a release by filter took a mark that the other side had reopened](split-release-takes-reopened.md)
 - [In a split, two edits with the same `was` were both acknowledged](split-was-both-win.md)
 - [SQLite corrupted its file under mmap_size, and could not use WAL](sqlite-shared-mapping.md)
 - [A cut-off gateway called a working recorder safe to stop](stale-gateway-says-safe.md)
 - [A game corrupted a database that another process also wrote](stale-read-under-lock.md)
+- [A release that waited on stalled disks took a mark that was reopened meanwhile](stalled-disk-release-takes-reopened.md)
 - [One recorder's crash just after F8 left the mark with none of its screenshots](stored-screenshot-lost.md)
 - [`release --text verified` took every mark that a worker had verified](text-matches-proof.md)
 - [Two slow clocks made a release by age take a new mark](two-slow-clocks-release.md)
@@ -101,8 +108,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A room could start no uplink once `tickrec` was replaced, or out of its user's reach](replaced-program-stops-room.md)
 - [An uplink that restarted during a level load made a gap](restarted-uplink-sheds-backlog.md)
 - [After a large level load a room never recorded again, and a press at a dropped step was never answered](ring-full-of-dropped-steps.md)
+- [A mark diverged if both a scope and the world set a terminate handler](scope-and-world-set-handler.md)
+- [A re-run crashed or diverged if one side of a scope filled a cache of the other's locale](scope-prints-money.md)
 - [A server's fflush(NULL) lost lines of the game's log, and its marks diverged](server-flushes-all.md)
 - [In a server that had called `mlockall`, the game's stack was not wiped](server-locks-memory.md)
+- [A game that read past a short action did not re-run](short-packet-does-not-rerun.md)
 - [Large files on a narrow link made a gap, with no fault](slow-link-sheds-backlog.md)
 - [A function's static that a job made first gave another world on other threads](static-in-job.md)
 - [A mark never re-ran if the game set up a locale, a handler or a standard stream](std-locale-state.md)
@@ -114,10 +124,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [What a union's other member left behind is a difference](union-stale-bytes.md): **open**
 - [A change in a block that only an offset leads to could be missed](block-behind-an-offset.md): **partly fixed**
 - [A patch that only puts a bug off, or makes it far rarer, is proved](bug-put-off.md): **partly fixed**
 - [A mark whose copies were all destroyed was no longer listed once the gateways restarted](lists-that-mislead.md): **partly fixed**
 - [A game that orders by address made a scratch allocation a difference](ordered-by-address.md): **partly fixed**
+- [A script's state that is set by an index passed for a constant](reload-resets-by-index.md): **partly fixed**
 - [A number whose meaning a patch changes was a difference](renumbered-define.md): **partly fixed**
 - [A re-run's view ignored the parameters of the other views](api-ignores-parameters.md)
 - [The API's `inspect` showed another step than the command's](api-inspects-another-step.md)
@@ -135,6 +147,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Checks passed on broken worlds when they used the world's objects as keys, or compared or unpacked them](check-object-as-key.md)
 - [A static that Clang keeps as a flag was compared as that flag](clang-flag-hides-value.md)
 - [The web page said "identical" where the command said "Differs"](compare-says-identical.md)
+- [A hand-over reset a const global that play had written](const-global-loses-mutable-state.md)
+- [Comparators, deleters, where a span points and the rounding mode were not compared](container-state-not-compared.md)
+- [A suspended coroutine's varargs and temporaries were not compared](coroutine-values-not-compared.md)
+- [rdtsc went backwards after a step with very many readings](counter-goes-back.md)
 - [A crash that only the hand-over made go away was proved fixed](crash-fixed-by-the-hand-over.md)
 - [A patch that crashes one step later was proved to fix a crash](crash-one-step-later.md)
 - [The other plays left out custom kinds, leavers and the order of arrival](custom-kinds-not-nudged.md)
@@ -158,6 +174,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A re-run that was killed or paused from outside was blamed on the game](killed-player-diverged.md)
 - [A patch's new file was guessed to open, so a patch that crashes was proved](known-20-new-file-opens.md)
 - [A patch that raises `heap_bytes` was said to crash](larger-heap-still-crashes.md)
+- [In a split, one side undid a drain while the other called the recorder safe to stop](larger-side-says-safe.md)
 - [The action that crashed was taken for a leave, and left out of the long plays](last-action-taken-for-leave.md)
 - [On a perfect network, a slow client's messages were called late](late-message-in-order.md)
 - [A true fix failed in a room whose step number had leapt over the end of a timer](leap-fails-a-true-fix.md)
@@ -166,6 +183,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A script's patch that only made garbage was a difference](lua-garbage-differs.md)
 - [New state was handed over without its past](lua-key-by-helper.md)
 - [The values of a map were read at the wrong place if they were packed or held a SIMD vector](map-of-simd-or-packed.md)
+- [A mapped file kept a patch that changes a small struct from taking over](mapped-file-blocks-hand-over.md)
 - [A new field or global was handed the value of a removed one](new-field-takes-removed-ones-value.md)
 - [The web page showed one step's or path's values as another's](old-values-shown-as-current.md)
 - [A patch that e554561 built was said to differ on a newer build's mark](older-patch-differs.md)
@@ -187,12 +205,16 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`clients` took equal inputs for one that was sent again](same-input-repeated.md)
 - [A widening that added nothing took "verified" away for good](same-window-never-verified.md)
 - [Moved fields in a `make_shared<T[]>` array were a difference](shared-array-differs.md)
+- [Whether two Lua closures share an upvalue was not compared](shared-upvalue-not-compared.md)
 - [What a shortened array lost was not compared](shortened-array-not-compared.md)
 - [A slow step before the window hid a hang of the patch](slow-step-hides-a-hang.md)
 - [Only the first element of a small heap array was compared, or handed over](small-array-not-compared.md)
+- [A hand-over left a small subclass or a comparator in its old layout](small-subclass-hand-over.md)
+- [A small subclass with no vtable was not compared](small-subclass-not-compared.md)
 - [With no debug information, moved fields were a difference](split-dwarf-differs.md)
 - [In a split, a gateway gave a mark without its widening, and no warning](split-hides-widening.md)
 - [A build differed from itself, in a session that was taken over at step 0](take-over-at-step-0-differs.md)
+- [A room that took a world over lost the game's folder and variables, and its clock leapt](take-over-forgets-surroundings.md)
 - [`--take-over` gave the server step 0's world, and named the marked step](take-over-serves-step-0.md)
 - [Globals whose symbols start with `__` or `_ZG` were never compared](unnamed-globals-not-compared.md)
 - [A verdict rested on a call that failed only in the sandbox](unrecordable-patch-gets-verdict.md)
@@ -207,6 +229,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A released mark re-ran from a holder that had missed its release, and a held one was refused](released-reruns.md): **partly fixed**
 - [`--serve` ran a stranger's build outside the sandbox without asking](serve-trusts-released-import.md): **partly fixed**
 - [A check took gigabytes, past its limit](check-passes-memory-limit.md)
+- [A worker that heard no gateway re-ran marks for a revoked token, and `revoke` did not name it](cut-off-worker-takes-revoked-token.md)
 - [A drained recorder that still ran let half the machines release with a revoked token](drained-recorder-tips-the-vote.md)
 - [A server's expired token read and edited marks through a gateway with a slow clock](expired-server-token.md)
 - [Idle connections with no token stopped the HTTP port](idle-connections-stop-http.md)
@@ -244,9 +267,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An absurd allocation ended the room, though the game would have handled it](failed-allocation-ends-room.md)
 - [Under `ulimit -f`, opening a room killed the server](file-size-limit-kills-server.md)
 - [A gateway behind a balancer, or with another's name, is not reported to](gateway-deaf-after-failover.md)
+- [Repair with no gateway filled the shares, and F8 was refused until one was back](gatewayless-repair-fills-shares.md)
 - [One `history` took a worker out, and SIGTERM did not stop it](history-wedges-worker.md)
 - [Releases failed for good after most machines were given up](lost-machines-block-releases.md)
 - [A recorder's new address stalls F8 for a minute](moved-recorder-stalls-f8.md)
+- [A recorder that had really moved stopped as a backup when its old machine was started](moved-recorder-stops.md)
 - [A host whose first address is silent is never reached](name-with-dead-address.md)
 - [A drain that no command waited for hides marks later](old-drain-hides-marks.md)
 - [Two drains at once could leave too few machines for F8](parallel-drains-stop-f8.md)
@@ -259,6 +284,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A job that slept never woke in a room with write marks](sleep-in-job.md)
 - [On a disk smaller than the budget, F8 hangs where it should be refused](small-disk-press-hangs.md)
 - [A recorder wedges on a small disk, a filled one or a lowered budget, and releases free nothing](small-disk-wedges.md)
+- [A server's own crash reporter did not run after a return from a smashed stack](smashed-return-skips-crash-reporter.md)
 - [A short lack of tasks deadlocks a recorder or an uplink](task-limit-deadlock.md)
 - [Two `up` at once hang, and can leave a folder that never starts](two-ups-at-once.md)
 - [`up` does not start after a drain](up-refuses-to-start.md)
@@ -270,7 +296,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 ## Other promises
 
 - [A heavy step goes unhashed if the room has no idle time after it](heavy-steps-go-unhashed.md): **open**
+- [A step that reads over 48 MiB cannot be marked, and a room's later crashes get no mark](large-read-is-a-gap.md): **open**
 - [Many patches get no verdict on a mark after 20 minutes](no-verdict-on-late-marks.md): **open**
+- [A proof's long plays repeat a game's own way to join](own-join-is-repeated.md): **open**
+- [Searches stayed slow after a fleet's faults had ended](searches-slow-after-overload.md): **open**
+- [What a client drops is listed nowhere if it never reaches the uplink again](unreached-client-drops-unlisted.md): **open**
 - [Pages of the manual contradicted each other, and some tests passed without running](manual-contradictions.md): **partly fixed**
 - [Write marks could add over 2 ms to a step by design](marks-pass-two-ms-by-design.md): **partly fixed**
 - [A fault from which the server recovered made a crash mark of its clean end](recovered-fault-makes-crash-mark.md): **partly fixed**
@@ -278,6 +308,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [The manual's alerts on the share stayed quiet while every F8 was refused](alerts-quiet-while-f8-refused.md)
 - [A game's streams gave wrong positions, or lost bytes](append-position.md)
 - [Two of the audit's checks rejected a right verdict](audit-rejects-crashed.md)
+- [A true fix was not proved in a game that looks for its folder, or uses `mkstemp`, as it saves](autosave-folder-blocks-proof.md)
 - [The one file that the manual says to back up could not make tokens](backed-up-key-is-not-enough.md)
 - [`batch --workers` failed while the gateways were down](batch-workers-needs-gateway.md)
 - [A burst of rooms with no gateway put up to twice the average on one recorder](burst-makes-hot-spot.md)
@@ -297,6 +328,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A large export could never be imported over a slow link](import-gives-up-on-slow-link.md)
 - [`init` ignored settings that were given as variables](init-ignores-variables.md)
 - [A kill's mark showed an earlier hang's backtrace](kill-mark-has-old-backtrace.md)
+- [A widened mark stayed unverified if its earlier window's proof was stored last](late-proof-leaves-mark-unverified.md)
 - [A cut-off gateway made `tickrec mark` say that kept steps were gone](lone-gateway-denies-steps.md)
 - [A game's mapped file turned to zeros](mapped-file-zeros.md)
 - [A press from another thread, during the step that met an obstacle, was shortened with no reason](mid-step-press-has-no-reason.md)
@@ -321,3 +353,4 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`status` is quiet while every F8 is refused](uneven-shares-no-warning.md)
 - [`status` was quiet while no recorder could be called](unreachable-recorders-no-warning.md)
 - [`up` erases edits to its settings, and overwrites a studio's](up-discards-settings.md)
+- [`tickrec up` forgot its ports, so a folder and its copy could swap them](up-forgets-its-ports.md)

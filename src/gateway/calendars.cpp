@@ -86,7 +86,7 @@ AgreedTime agreed_making(const Mark& mark, AgreedTime now) {
   allow_for(mark.info.made_unix_ms());
   // Holders that are as slow as the maker store no note.
   if (mark.info.made_unix_ms() > 0 && mark.info.made_unix_ms() < now.earliest_unix_ms)
-    allow_for(mark.info.made_unix_ms() + holders_lag_ms(mark, now));
+    allow_for(std::min(mark.info.made_unix_ms() + holders_lag_ms(mark, now), now.latest_unix_ms));
   for (const KnownFact& fact : mark.facts) {
     if (is_note(fact)) allow_for(fact.record.unix_ms());
   }

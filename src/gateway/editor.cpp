@@ -201,6 +201,13 @@ os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {
   if (!reports.is_complete() && !reports.has_most_that_are_up())
     fail(Cause::kUnavailable, "nothing was changed: this gateway's news is late; try again");
   if (!reports.has_heard(id)) co_await reports.wait_for_stragglers();
+  const FreshReports::Sides sides = reports.sides();
+  // The larger side of a split would go on calling it safe to stop.
+  if (request.change() == Drain::STOP && !reports.is_complete() && sides.here <= sides.away) {
+    fail(Cause::kUnavailable,
+         "nothing was changed: {} of {} machines cannot be heard; see 'tickrec status'", sides.away,
+         sides.here + sides.away);
+  }
   const bool was_at_work = index_.drain_state(id).empty();
   if (const std::optional<std::string> state = drain_state_after(id, request.change())) {
     co_await set_drain(id, *state, by, request.nonce());
@@ -208,7 +215,6 @@ os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {
   }
   Drain::Reply progress = drain_progress(id);
   // The other side of a split may have begun this drain, or undone it.
-  const FreshReports::Sides sides = reports.sides();
   if (!reports.has_heard(id) && sides.here <= sides.away) {
     if (!progress.draining() && request.change() == Drain::NONE)
       fail(Cause::kUnavailable,

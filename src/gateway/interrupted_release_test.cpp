@@ -67,6 +67,16 @@ TEST_F(InterruptedRelease, StopsEditsWhileASilentRecorderMayHaveStoredIt) {
   EXPECT_TRUE(is_released());
 }
 
+TEST_F(InterruptedRelease, StopsEditsWhileAStalledDiskHasIt) {
+  begin_release();
+  universe.storage("a").syncs_hang = true;
+  delayed.at("a")();
+  universe.run_for(9s);
+  const bool is_reopened = static_cast<bool>(set_status("reopened"));
+  universe.storage("a").syncs_hang = false;
+  EXPECT_FALSE(is_reopened && is_released());
+}
+
 // It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
 TEST_F(InterruptedRelease, DISABLED_StopsThemThoughTheOtherHoldersHaveRestarted) {
   begin_release();

@@ -125,5 +125,36 @@ TEST_F(LostCopies, LeaveAMarkThatLaterGatewaysListAsLostUntilItIsReleased) {
   EXPECT_EQ(ask(protocol::SearchMarks())->total(), 0U);
 }
 
+TEST_F(LostCopies, OfWhichOneIsOnlySilentAreNotReleasedByAFilterAndComeBackWhole) {
+  protocol::Keep keep = keep_of_new_mark();
+  keep.mutable_hold()->mutable_mark()->set_backtrace("in step()");
+  for (const char* holder : {"a", "b", "c"}) ASSERT_TRUE(ask(keep, holder));
+  const std::string mark = to_hex(keep.hold().mark().id());
+  universe.run_for(1s);
+  stop({"c"});
+  wipe({"a", "b"});
+  universe.run_for(6min);
+  stop({"east", "west"});
+  start_gateways();
+  protocol::ReleaseMatching request;
+  request.add_marks(mark);
+  request.mutable_filter()->add_states(MarkSummary::UNREACHABLE);
+  EXPECT_THAT(ask(request)->released(), IsEmpty());
+
+  start_recorder("c");
+  universe.run_for(10s);
+  EXPECT_EQ(ask(about<protocol::DescribeMark>(mark))->summary().mark().backtrace(), "in step()");
+}
+
+TEST_F(LostCopies, LeaveRoomForAPressWhileNobodyDropsSpares) {
+  for (int count = 0; count < 39; ++count) {
+    save_mark({"a", "b", "c"}, 200'000);
+    save_mark({"d", "e", "f"}, 200'000);
+  }
+  stop({"east", "west", "b", "c"});
+  universe.run_for(3min);
+  save_mark({"d", "e", "f"}, 200'000);
+}
+
 }  // namespace
 }  // namespace tickrec::gateway::testing

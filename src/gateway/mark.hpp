@@ -92,7 +92,8 @@ struct Mark {
   bool vouched = false;  // No release of it can date from before this gateway started.
   // An old tombstone is on disks alone. So a mark that no recorder in touch has may have been ended
   // long ago, and is in doubt until the disks have been asked.
-  bool suspect = false;  // That may have become so since the last settle().
+  bool is_known_only_by_note = false;  // Of its loss, which leaves some of `info` out.
+  bool suspect = false;                // That may have become so since the last settle().
   bool doubted = false;
   bool withheld = false;  // It is doubted, and was never known to be in force.
   mutable std::weak_ptr<void> readers;

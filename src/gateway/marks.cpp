@@ -118,7 +118,7 @@ Mark& Marks::change(const MarkId& id, Recorder* recorder) {
 }
 
 void Marks::describe(Mark& mark, const format::Hold& hold) {
-  if (!mark.info.id().empty()) return;
+  if (!mark.info.id().empty() && !std::exchange(mark.is_known_only_by_note, false)) return;
   mark.info = hold.mark();
   mark.session = hold.session();
   by_session_[session_of(mark)].insert(&mark);
@@ -127,7 +127,10 @@ void Marks::describe(Mark& mark, const format::Hold& hold) {
 
 void Marks::put_lost(Mark& mark, const format::Hold& window) {
   if (!mark_of_hold_.try_emplace(HoldId(window.id()), mark.id).second) return;
-  describe(mark, window);
+  if (mark.info.id().empty()) {
+    describe(mark, window);
+    mark.is_known_only_by_note = true;
+  }
   protocol::HoldEntry entry;
   *entry.mutable_hold() = window;
   mark.holds.push_back(known_hold(entry, clock_.now()));
@@ -157,6 +160,7 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
   if (entry.has_age_ms())
     hold->made = std::max(hold->made, std::optional(time_before(clock_.now(), entry.age_ms())));
   hold->bytes = std::max(hold->bytes, entry.bytes());  // A note of its loss does not say.
+  if (hold->shortened.empty()) hold->shortened = entry.hold().shortened();
   hold->put(recorder, clock_.now(), condition_of(entry));
   end_holds(mark);
 }

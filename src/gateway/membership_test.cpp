@@ -93,6 +93,24 @@ TEST_F(Membership, AGatewayThatIsCutOffCallsNoSilentRecorderSafeToStop) {
   }
 }
 
+TEST_F(Membership, TheSmallerSideOfASplitUndoesNoDrain) {
+  start_recorder("g");
+  universe.run_for(10s);
+  ASSERT_TRUE(drain("a"));
+  for (const char* small : {"a", "b", "c", "west"}) {
+    for (const char* large : {"d", "e", "f", "g", "east"}) {
+      universe.wires.cut(small, large);
+      universe.wires.cut(large, small);
+    }
+  }
+  universe.run_for(10s);
+  Drain undo;
+  undo.set_recorder("a:1");
+  undo.set_change(Drain::STOP);
+  EXPECT_FALSE(ask(undo));
+  EXPECT_FALSE(takes_marks("a"));
+}
+
 TEST_F(Membership, ARecorderThatWasDrainedWhileOffHearsOfItWithNoGateway) {
   stop({"a"});
   universe.run_for(10s);
@@ -335,6 +353,21 @@ TEST_F(Membership, DISABLED_ADrillsGatewayWithTheLiveSettingsReleasesNoLiveMark)
   std::ignore = ask(request, "drill");
   universe.run_for(5s);
   EXPECT_TRUE(ask(about<protocol::LocateMark>(mark)));
+}
+
+TEST_P(Drill, IsNotARecorderThatHasMovedThoughItsOldMachineStartsAgain) {
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
+  universe.run_for(10s);
+  stop({"b"});
+  universe.storage("moved") = universe.storage("b").copy();
+  start_with("moved", "east", "c");
+  universe.run_for(10s);
+  stop({"moved"});
+  start_with("b", "east", "a");
+  universe.run_for(5s);
+  start_with("moved", "east", "c");
+  universe.run_for(30s);
+  EXPECT_TRUE(takes_marks("moved"));
 }
 
 TEST_P(Drill, OpensItsMarksAndNeverCallsTheLiveCluster) {

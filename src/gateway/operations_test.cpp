@@ -209,6 +209,15 @@ TEST_F(Operations, AMarkIsNotOldIfItsRoomAndTheHoldersThatAreLeftHaveSlowCalenda
   EXPECT_EQ(older_than(kMonth), 2);
 }
 
+TEST_F(Operations, AMarkIsNotOldIfItsHoldersAreEvenSlowerThanItsRoom) {
+  start_seventh_recorder();
+  user.calendar_error = -kError;
+  for (const char* name : {"a", "b", "c"}) running.at(name).calendar_error = -kError - 10min;
+  save_mark({"a", "b", "c"});
+  universe.run_for(kGrace);
+  EXPECT_EQ(older_than(kMonth), 0);
+}
+
 // It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
 TEST_F(Operations, DISABLED_AMarkIsNotOldOnceItsSlowHoldersHaveBeenReplaced) {
   user.calendar_error = -kError;

@@ -28,9 +28,10 @@ constexpr os::Duration kAlarmLife = 3 * kCountPeriod;
 constexpr os::Duration kPeerTimeout = 3s;
 constexpr size_t kHoldsAskedAtOnce = 2000;  // So that a call fits in a socket's buffer.
 constexpr size_t kSessionsAtOnce = 16;      // Half of what the repairer takes at once.
-// Nobody drops spare copies meanwhile, so they must not take the room of new marks. Only a last
-// copy outranks those.
-constexpr uint32_t kMostSharePercent = 90;
+// Nobody drops spare copies meanwhile, so they must not take the room of new marks, which
+// may fill 95%.
+constexpr uint32_t kMostSharePercent = 80;
+constexpr uint32_t kMostSharePercentForALastCopy = 85;
 
 }  // namespace
 
@@ -107,7 +108,8 @@ os::Task<GatewaylessRepair::Lacks> GatewaylessRepair::take_count() {
     co_await count_batch({batch, ids.end()}, lacks);
     ids.erase(batch, ids.end());
   }
-  // A few that are cut off together would copy all that they have to each other.
+  // A few that are cut off together would copy all that they have to each
+  // other.
   if (2 * (answering_.size() + 1) < asked_.size() + 1) lacks.clear();
   co_return lacks;
 }
@@ -204,7 +206,8 @@ os::Task<> GatewaylessRepair::add_copy(MarkId mark, const Lack& lack,
       targets, [&](const RecorderInfo& target) { return !spread.has_zone(target); });
   protocol::CopyHolds order;
   order.add_holds(lack.hold.bytes());
-  if (spread.machines() > 1) order.set_up_to_percent(kMostSharePercent);
+  order.set_up_to_percent(spread.machines() > 1 ? kMostSharePercent
+                                                : kMostSharePercentForALastCopy);
   for (const RecorderInfo& target : targets) {
     *order.mutable_to() = target;
     const auto copied = co_await os::attempt(repairer_.copy_holds(order));

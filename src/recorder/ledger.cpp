@@ -67,6 +67,14 @@ os::Task<> Ledger::sync(std::vector<Key> keys) {
   }
 }
 
+std::vector<Ledger::Key> Ledger::pending_tombstones() const {
+  std::vector<Key> keys;
+  for (const Noted* record : unpublished_) {
+    if (record->kind == EntryKind::kTombstone) keys.push_back(key_of(tombstone_in(*record)));
+  }
+  return keys;
+}
+
 std::vector<MarkId> Ledger::publish() {
   std::vector<MarkId> marks;
   const auto synced = std::ranges::stable_partition(unpublished_, std::not_fn(&Record::synced));

@@ -30,6 +30,8 @@ class Ledger {
   // failure is only logged.
   void note_revocation(const std::string& token_id);
   os::Task<> sync(std::vector<Key> keys);
+  // Those that have been taken, and are not in published() yet.
+  std::vector<Key> pending_tombstones() const;
   // Lists in published() all that has been synced. Returns the marks that it has tombstones for.
   std::vector<MarkId> publish();
   // Moves the tombstones that were published before `time` to the archive. Throws as

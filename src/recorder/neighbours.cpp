@@ -40,10 +40,11 @@ void Neighbours::take_over(const RecorderInfo& self, const std::vector<os::Addre
     log::info("the folder has a new address and new settings, so it forgets where the others were",
               "was", before);
     if (std::ranges::find_first_of(gateways, known_.gateways()) == gateways.end() &&
-        !gateways.empty())
+        !gateways.empty()) {
       disown_seeds(seeds);
+      known_.set_was_at(before);
+    }
     disown_addresses();
-    known_.set_was_at(before);
   }
   known_.set_address(self.address());
   known_.mutable_gateways()->Assign(gateways.begin(), gateways.end());

@@ -24,7 +24,7 @@ class Neighbours {
   // until they are met through the settings.
   void take_over(const protocol::RecorderInfo& self, const std::vector<os::Address>& gateways,
                  const std::vector<os::Address>& seeds);
-  // Where the folder was before that, if it ever did.
+  // Where the folder was before that, if its gateways were all new too.
   const os::Address& was_at() const { return known_.was_at(); }
   // Those of the settings that may be called.
   std::vector<os::Address> seeds() const;

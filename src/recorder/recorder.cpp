@@ -410,6 +410,7 @@ class Recorder::Service {
 
   Answer<protocol::ReportNow> report_now(Caller, protocol::ReportNow) {
     co_await calendar_notes_->review();  // A release by age may follow.
+    co_await store_->publish_releases();
     store_->changes.hurry();
     protocol::ReportNow::Reply reply;
     reply.set_ticket(boot_ + ++times_hurried_);

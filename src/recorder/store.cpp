@@ -269,6 +269,11 @@ os::Task<> Store::append(protocol::Append request) {
   if (old_tombstones_ >= kMostOldTombstones) archive_due_.notify();
 }
 
+os::Task<> Store::publish_releases() {
+  co_await ledger.sync(ledger.pending_tombstones());
+  publish_ledger();
+}
+
 // Edits share the ledger with tombstones, and must leave those their reserve.
 void Store::require_room_for(const format::Fact& fact) {
   const bool is_edit =

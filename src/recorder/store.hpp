@@ -29,6 +29,8 @@ class Store {
   // As in Keep.Reply. Only gateways order copies, so none is on its way while they are all down.
   bool is_settling(bool gateways_are_down) const;
   os::Task<> append(protocol::Append request);
+  // Waits until every release that has been taken is synced, and would be in a report.
+  os::Task<> publish_releases();
   // Writes objects that copies have lost. verify() then makes those complete again.
   os::Task<> mend(std::vector<format::Object> found);
   // Reads what has not been read since boot, syncs what is new, and reviews each copy.

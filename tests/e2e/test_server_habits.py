@@ -189,6 +189,14 @@ def test_a_call_through_a_bad_pointer_is_marked_and_reaches_the_servers_handler(
     assert server.wait() == 4
 
 
+def test_so_does_a_return_from_a_smashed_stack(in_cluster, shared_cluster):
+    server = in_cluster(fault="finish")
+    server.do("play", 10)
+    server.begin_step("smash")
+    assert "crashed at step 11" in failure_of(shared_cluster, server)["note"]
+    assert server.wait() == 4
+
+
 @pytest.mark.parametrize("habit", [{}, {"global": 1}], ids=str)
 def test_a_handler_may_call_exit(in_cluster, shared_cluster, habit):
     server = in_cluster(term=1, **habit)

@@ -62,6 +62,7 @@ struct Errand {
     const std::string rest = order.substr(order.find(' ') + 1);
     if (order == "crash") *static_cast<volatile int*>(nowhere) = 1;
     if (order.starts_with("call ")) std::bit_cast<void (*)()>(std::stoul(rest))();
+    if (order == "smash") asm volatile("push $4096; push $0; ret");
     if (order == "fail") tickrec_fail("as ordered");
     if (order == "overflow") sum += overflow(0);
     if (order == "exit") std::exit(3);

@@ -6,6 +6,7 @@
 #include <pthread.h>
 
 #include <bit>
+#include <csetjmp>
 #include <cstdlib>
 #include <mutex>
 
@@ -19,7 +20,8 @@ namespace {
 
 constexpr std::array kFatalSignals{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGSYS, SIGTRAP};
 constexpr std::array kStopSignals{SIGTERM, SIGINT, SIGHUP};
-constexpr int kOwnFrames = 2;  // The handler, and what the kernel or libc calls it from.
+// guarded_backtrace(), the handler, and what the kernel or libc calls that from.
+constexpr int kOwnFrames = 3;
 // Thirty times a usual step. A stop that meets one this old may be a watchdog's answer to it.
 constexpr capture::Duration kStuckAfter = std::chrono::seconds(1);
 constexpr int kHashPatienceMs = 200;
@@ -30,6 +32,10 @@ std::array<struct sigaction, NSIG> earlier_actions;
 LastFault last_fault;
 // Then faults may be routine, and none may hold up the server.
 std::atomic<bool> has_recovered = false;
+
+// The thread that is in guarded_backtrace(), and its way out.
+std::atomic<pid_t> unwinding_thread = 0;
+sigjmp_buf unwinding_ended;
 
 // Null in a child that the room forked, and once the session has ended.
 shared_memory::Shared* own_link() {
@@ -64,6 +70,22 @@ greg_t in_original_code(greg_t address) {
   return static_cast<greg_t>(game::MarkedCode::original_address(address));
 }
 
+// A smashed stack can make the unwinder fault, and the server's own handler must still have its
+// turn. `frames` starts as nulls, and keeps what was found until then.
+[[gnu::noinline]] int guarded_backtrace(std::span<void*> frames) {
+  pid_t nobody = 0;
+  if (!unwinding_thread.compare_exchange_strong(nobody, gettid())) return 0;
+  if (sigsetjmp(unwinding_ended, 1) == 0) {  // NOLINT(cert-err52-cpp)
+    sigset_t faults{}, before{};
+    sigaddset(&faults, SIGSEGV);
+    pthread_sigmask(SIG_UNBLOCK, &faults, &before);
+    backtrace(frames.data(), static_cast<int>(frames.size()));
+    pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  }
+  unwinding_thread = 0;
+  return static_cast<int>(std::ranges::find(frames, nullptr) - frames.begin());
+}
+
 // `context` is the signal's, if there is one. Only a game's original code can be unwound. After a
 // call to where no code is, the unwinder would fault there too, so it starts from the caller.
 [[gnu::always_inline]] inline void note_backtrace(shared_memory::Shared& shared,
@@ -80,7 +102,7 @@ greg_t in_original_code(greg_t address) {
   } else {
     registers[REG_RIP] = in_original_code(interrupted);
   }
-  const int count = backtrace(frames.data(), frames.size());
+  const int count = guarded_backtrace(frames);
   registers[REG_RIP] = interrupted;
   registers[REG_RSP] = stack;
   write_backtrace(shared, std::span(frames).first(count).subspan(std::min(count, kOwnFrames)));
@@ -116,6 +138,8 @@ void repeat_fault_in_original_code(void* context) {
 }
 
 void on_signal(int signal, siginfo_t* info, void* context) {
+  if (signal == SIGSEGV && unwinding_thread == gettid())
+    siglongjmp(unwinding_ended, 1);  // NOLINT(cert-err52-cpp)
   const int saved = errno;
   const bool is_fatal = signal != shared_memory::kBacktraceSignal;
   shared_memory::Shared* const shared = own_link();
