@@ -3,6 +3,7 @@ import pytest
 
 from duel import Desk
 from harness import BIN, BUILD, CHECK_FAILED, DIFFERS, OK, SOURCE, run, wait_until
+from workshop import Workshop, world
 
 
 def crew(variant):
@@ -99,3 +100,13 @@ def test_one_function_may_use_a_thread_local_in_and_out_of_the_world(desk, compi
         # These scopes handle outside addresses in their caller's frame, which no wipe reaches.
         desk.json("doctor", game, "--game-config", config, "--steps", 100,
                   "--allow", "unsteady_stack")
+
+
+def test_no_signal_of_the_rooms_cuts_a_wait_in_a_jobs_scope_short(tmp_path):
+    shop = Workshop(tmp_path)
+    shop.env["TICKREC_JOB_THREADS"] = "2"
+    shop.play(shop.build(world("", """
+        if (n == 5) tickrec::parallel_for(2, [](size_t) {
+          const tickrec::OutsideWorld outside;
+          if (poll(nullptr, 0, 100) != 0) abort();
+        });""", headers=["poll.h", "tickrec/jobs.hpp"])), 10)

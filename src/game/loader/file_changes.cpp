@@ -30,6 +30,9 @@ constexpr const char* kLinks = "//";
 // Stands for every move to another working folder.
 constexpr const char* kWorkingFolder = "//.";
 
+constexpr uint64_t kVersionsInTurn = 1 << 16;  // A file's making and its slot add less.
+constexpr uint64_t kMostTurns = 1 << 24;       // A version further off is another digest.
+
 bool is_relative(std::string_view path) { return !path.starts_with('/'); }
 
 uint16_t short_hash(std::string_view name) {
@@ -132,8 +135,12 @@ bool FileChanges::has_listing_departed(std::string_view folder) const {
 }
 
 uint64_t FileChanges::version_of(std::string_view path) const {
-  constexpr uint64_t kApart = 1 << 16;  // A file's making and its slot add less.
-  return own_version_of(path) + kApart * others_turns_;
+  return own_version_of(path) + kVersionsInTurn * others_turns_;
+}
+
+std::optional<uint64_t> FileChanges::turns_of(std::string_view path, uint64_t version) const {
+  const uint64_t turns = (version - own_version_of(path)) / kVersionsInTurn;
+  return turns < kMostTurns ? std::optional(turns) : std::nullopt;
 }
 
 uint64_t FileChanges::own_version_of(std::string_view path) const {

@@ -274,6 +274,7 @@ bool MarkedCode::remove() {
   if (state == State::kAbsent || !job_threads_are_busy()) return drop_detours();
   cards::mark_unseen_for_good();
   is_removal_due = true;
+  if (const auto callback = removal_callback.load()) callback();
   return false;
 }
 

@@ -82,6 +82,13 @@ bool names_a_file(Request request, uint64_t number) {
          request != Request::kFollow && request != Request::kWhereIs;
 }
 
+bool only_looks(Request request, const FileHandle* file) {
+  using enum Request;
+  constexpr Request kLooks[] = {kStatus, kAccess, kRead, kReadLine, kList, kFact};
+  return std::ranges::count(kLooks, request) > 0 ||
+         (request == kOpen && (file->flags & (O_CREAT | O_TRUNC)) == 0);
+}
+
 // Whether its answer can depend on more of what the step has done than its version has.
 bool may_change(ReadingKind kind, uint64_t number) {
   using enum ReadingKind;
@@ -675,7 +682,9 @@ int64_t Surroundings::lock(Request request, const char* path, const FileHandle& 
   };
   const uint64_t details = range != nullptr ? XXH64(range, sizeof *range, operation) : operation;
   changes_->note_write(kLocks, std::nullopt, fmt::format("{} {} {};", details, file.slot, path));
-  const Answer& answer = look_up(ReadingKind::kLock, kLocks, 0, act);
+  const Answer& answer = find({ReadingKind::kLock, kLocks, changes_->version_of(kLocks), 0}, act,
+                              usual_ ? IfUnrecorded::kSucceed : IfUnrecorded::kStop);
+  if (range != nullptr && answer.bytes.empty()) range->type = F_UNLCK;  // Nobody else has it.
   if (range != nullptr) give(answer.bytes, range, sizeof *range);
   // What the step read before may be stale now. An older room went on giving that.
   const Question asks_again{ReadingKind::kLock, kLocks, 0, 1};
@@ -879,6 +888,38 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
   }
   if (request != Request::kRepeat) note_new_feature();
   if (usual_ && path != nullptr) add_usual_answers(path);
+  int64_t result = answer_in_turn(request, path, number, data, size, file);
+  if (result != ingame::kUnrecorded || !only_looks(request, file)) return result;
+  // A patch may look on the other side of a lock. Nothing need have changed at that lock.
+  const uint64_t now = changes_->others_turns();
+  const std::optional<std::string> reason = unrecorded_;
+  for (const uint64_t turns : other_turns_of(path)) {
+    changes_->set_others_turns(turns);
+    unrecorded_.reset();
+    cursor_ = {};
+    result = answer_in_turn(request, path, number, data, size, file);
+    if (result != ingame::kUnrecorded) break;
+  }
+  changes_->set_others_turns(now);
+  if (result == ingame::kUnrecorded) unrecorded_ = reason;
+  return result;
+}
+
+// Those in which the room asked about the path: the earlier from the last, and then the later.
+std::vector<uint64_t> Surroundings::other_turns_of(const char* path) const {
+  std::set<uint64_t> found;
+  for (const auto& [question, answer] : answers_) {
+    if (question.path != path) continue;
+    if (const auto turns = changes_->turns_of(path, question.version)) found.insert(*turns);
+  }
+  const uint64_t now = changes_->others_turns();
+  std::vector<uint64_t> turns(std::reverse_iterator(found.lower_bound(now)), found.rend());
+  turns.insert(turns.end(), found.upper_bound(now), found.end());
+  return turns;
+}
+
+int64_t Surroundings::answer_in_turn(Request request, const char* path, uint64_t number, void* data,
+                                     uint64_t size, const FileHandle* file) {
   if (request == Request::kRead || request == Request::kReadLine)
     return read(path, *file, number, data, size, request == Request::kReadLine);
   cursor_ = {};

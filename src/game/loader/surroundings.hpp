@@ -54,7 +54,7 @@ class Surroundings {
   // For a patch. Once it has written to a path that the room did not use, no file can be read.
   void doubt_unknown_files();
   // For steps that no room has played. What a step's own readings lack is taken from these, and any
-  // change to a file is taken to work.
+  // change to a file, or lock, is taken to work.
   void assume(Bytes usual_readings);
   // These vary what rdtsc and its kin give a re-run: see ingame::ResultsStart.
   void invent_other_results() { invents_other_results_ = true; }
@@ -194,6 +194,9 @@ class Surroundings {
   int64_t set(const char* variable, const char* value, bool replaces);
   int64_t log_state(const char* subject, BytesView state);
   int64_t recall_state(const char* subject, void* to, uint64_t size) const;
+  int64_t answer_in_turn(ingame::Request request, const char* path, uint64_t number, void* data,
+                         uint64_t size, const ingame::FileHandle* file);
+  std::vector<uint64_t> other_turns_of(const char* path) const;
   int64_t answer_about_process(ingame::Request request, const char* path, uint64_t number,
                                void* data, uint64_t size);
   void take_back_unfinished_results();
