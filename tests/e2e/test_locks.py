@@ -3,7 +3,7 @@ from pathlib import Path
 
 import pytest
 
-from workshop import Workshop, edited, world
+from workshop import CUSTOM, INPUT, JOIN, Workshop, edited, world
 
 GAME = world("int hp = 100, rule = 0;", """
     /*before*/
@@ -35,3 +35,32 @@ def test_a_fix_is_proved(shop):
     source = edited(GAME, "/*after*/", "if (hp < 0) abort();")
     game, fix = shop.build_all(source, edited(source, "hp -= 200", "hp = 0"))
     assert shop.prove(shop.play(game, 100, crashes=True), fix)["proof"]["verdict"] == "proved"
+
+
+# A save holds its guard for 40 steps. The patch cures the admin's, but a player's can still fail.
+SAVER = world("int lost = 0, guard = -1; uint64_t began = 0;", """
+    if (began != 0 && n == began + 40) DROP;
+    const auto save = [&] { TAKE ? void(began = n) : void(++lost); };
+    if (n % 100 == 50) save();
+    for (auto& action : actions) {
+      if (tickrec::data_of(action) == "save") save();
+      if (action.kind == 256) save();
+    }""", """
+    bool lock(int& guard) {
+      const int file = open("guard", O_CREAT | O_WRONLY, 0600);
+      return flock(file, LOCK_EX | LOCK_NB) == 0 ? (guard = file, true) : (close(file), false);
+    }""", ["fcntl.h", "sys/file.h", "unistd.h"])
+
+
+@pytest.mark.parametrize("take, drop", [
+    ('close(open("guard", O_CREAT | O_EXCL | O_WRONLY, 0600)) == 0', 'unlink("guard")'),
+    ("lock(guard)", "close(guard)")], ids=["new_file", "flock"])
+def test_a_play_meets_the_games_own_guard(shop, take, drop):
+    source = edited(SAVER, "TAKE", take, "DROP", drop)
+    game, half = shop.build_all(source, edited(source, "if (action.kind == 256) save();", ""))
+    actions = [(1, JOIN, 1, "j"), *((step, INPUT, 1, "m") for step in range(5, 2040, 7)),
+               *((step, INPUT, 1, "save") for step in range(95, 1900, 100)),
+               (1975, CUSTOM, 1, "admin")]
+    file = shop.play(game, 2040, actions, lead=900)
+    proof = shop.prove(file, half, *shop.check("expect(w.lost == 0)"))["proof"]
+    assert proof["verdict"] != "proved"

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -443,10 +444,17 @@ int64_t Surroundings::open(const char* path, const FileHandle& file, unsigned pe
       changes_->version_of(is_exclusive ? whole : whole.substr(0, whole.rfind('/') + 1));
   const Question question{ReadingKind::kOpen, path, version, static_cast<uint64_t>(file.flags)};
   if (!answers_.contains(question) && may_lack_folder(path)) return ingame::kUnrecorded;
+  bool may_succeed = !is_exclusive;
+  if (is_exclusive && usual_ && (!answers_.contains(question) || changes_->has_departed(path))) {
+    const std::optional<bool> exists = own_files_.exists(path);
+    if (exists == true) return -EEXIST;
+    may_succeed = exists || has_just_drawn_;
+    if (may_succeed) answers_.erase(question);
+  }
   const int64_t error =
-      find(question, opened, is_exclusive && !usual_ ? IfUnrecorded::kStop : IfUnrecorded::kSucceed)
-          .error;
+      find(question, opened, may_succeed ? IfUnrecorded::kSucceed : IfUnrecorded::kStop).error;
   if (error == 0) changes_->note_name(path);
+  if (error == 0 && usual_) own_files_.note(path, true);
   return error;
 }
 
@@ -682,8 +690,14 @@ int64_t Surroundings::lock(Request request, const char* path, const FileHandle& 
   };
   const uint64_t details = range != nullptr ? XXH64(range, sizeof *range, operation) : operation;
   changes_->note_write(kLocks, std::nullopt, fmt::format("{} {} {};", details, file.slot, path));
-  const Answer& answer = find({ReadingKind::kLock, kLocks, changes_->version_of(kLocks), 0}, act,
-                              usual_ ? IfUnrecorded::kSucceed : IfUnrecorded::kStop);
+  const Answer& answer =
+      find({ReadingKind::kLock, kLocks, changes_->version_of(kLocks), 0}, act,
+           usual_ && !own_files_.may_be_locked(file.slot, path) ? IfUnrecorded::kSucceed
+                                                                : IfUnrecorded::kStop);
+  const bool releases =
+      range != nullptr ? range->type == F_UNLCK && range->length == 0 : (operation & LOCK_UN) != 0;
+  if (usual_ && answer.error == 0)
+    releases ? own_files_.note_release(file.slot) : own_files_.note_lock(file.slot, path);
   if (range != nullptr && answer.bytes.empty()) range->type = F_UNLCK;  // Nobody else has it.
   if (range != nullptr) give(answer.bytes, range, sizeof *range);
   // What the step read before may be stale now. An older room went on giving that.
@@ -719,6 +733,8 @@ int64_t Surroundings::change(ReadingKind kind, const char* path, const std::stri
   const int64_t error = find({kind, subject, version, number}, act, otherwise).error;
   if (error != 0) return error;
   changes_->note_change(path, fmt::format("{} {}", static_cast<int>(kind), version));
+  if (usual_ && kind != ReadingKind::kChangeMode)
+    own_files_.note(path, kind != ReadingKind::kRemove && kind != ReadingKind::kRename);
   if (unknown_files_ && (kind == ReadingKind::kRemove || kind == ReadingKind::kRename))
     unknown_files_->forget_folder(path);
   return 0;
@@ -732,6 +748,7 @@ int64_t Surroundings::rename(const char* path, const char* new_path) {
   const int64_t error = change(ReadingKind::kRename, path, paths, 0,
                                [&] { return MachineFiles::outcome(::rename(path, new_path)); });
   if (error < 0) return error;
+  if (usual_) own_files_.note(new_path, true);
   changes_->note_change(
       new_path, fmt::format("{} {}{}", static_cast<int>(ReadingKind::kRename), version, path));
   return 0;
@@ -876,6 +893,7 @@ void Surroundings::free_slot(const FileHandle& file, bool may_hold_lock) {
   settle_runs();  // In case the step crashes.
   if (!before_repeat_) machine_->close(file);
   if (held_files_) held_files_->note_close(file);
+  own_files_.note_release(file.slot);
   if (may_hold_lock) changes_->note_write(kLocks, std::nullopt, fmt::format("{};", file.slot));
 }
 
@@ -889,6 +907,7 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
   if (request != Request::kRepeat) note_new_feature();
   if (usual_ && path != nullptr) add_usual_answers(path);
   int64_t result = answer_in_turn(request, path, number, data, size, file);
+  has_just_drawn_ = request == Request::kReadDevice && file == nullptr;
   if (result != ingame::kUnrecorded || !only_looks(request, file)) return result;
   // A patch may look on the other side of a lock. Nothing need have changed at that lock.
   const uint64_t now = changes_->others_turns();
@@ -961,6 +980,7 @@ int64_t Surroundings::answer_in_turn(Request request, const char* path, uint64_t
     case Request::kDuplicate:
       if (acts()) machine_->duplicate(path, *file, static_cast<int32_t>(number));
       progress_.opened_versions.erase(file->slot);
+      own_files_.note_duplicate(file->slot, static_cast<int>(number));
       return 0;
     case Request::kLock:
     case Request::kLockRange:

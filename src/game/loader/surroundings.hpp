@@ -11,6 +11,7 @@
 #include "base/error.hpp"
 #include "base/readings.hpp"
 #include "game/loader/held_files.hpp"
+#include "game/loader/own_files.hpp"
 #include "game/runtime/exchange.hpp"
 #include "game/runtime/instructions.hpp"
 
@@ -227,6 +228,8 @@ class Surroundings {
   std::optional<ClockTimes> clock_;
   Bytes recorded_;
   std::optional<Bytes> usual_;
+  OwnFiles own_files_;           // Only with those.
+  bool has_just_drawn_ = false;  // Its last request was for random bytes, as mkstemp() makes.
   std::map<BytesView, std::vector<Reading>> usual_by_path_;
   std::set<BytesView> usual_paths_in_step_;
   Bytes packed_;  // The reading that is being logged.
