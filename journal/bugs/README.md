@@ -69,6 +69,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A game corrupted a database that another process also wrote](stale-read-under-lock.md)
 - [A release that waited on stalled disks took a mark that was reopened meanwhile](stalled-disk-release-takes-reopened.md)
 - [One recorder's crash just after F8 left the mark with none of its screenshots](stored-screenshot-lost.md)
+- [A room that took a world over lost an SQLite database's commits, or corrupted it](take-over-loses-wal-commits.md)
 - [`release --text verified` took every mark that a worker had verified](text-matches-proof.md)
 - [Two slow clocks made a release by age take a new mark](two-slow-clocks-release.md)
 - [After `drain --undo` of a zone, a running room saves marks in one zone](undone-zone-is-not-needed.md)
@@ -128,6 +129,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A change in a block that only an offset leads to could be missed](block-behind-an-offset.md): **partly fixed**
 - [A patch that only puts a bug off, or makes it far rarer, is proved](bug-put-off.md): **partly fixed**
 - [A mark whose copies were all destroyed was no longer listed once the gateways restarted](lists-that-mislead.md): **partly fixed**
+- ["No difference" for a script's patch that calls os.execute](lua-patch-calls-system.md): **partly fixed**
 - [A game that orders by address made a scratch allocation a difference](ordered-by-address.md): **partly fixed**
 - [A script's state that is set by an index passed for a constant](reload-resets-by-index.md): **partly fixed**
 - [A number whose meaning a patch changes was a difference](renumbered-define.md): **partly fixed**
@@ -179,6 +181,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [On a perfect network, a slow client's messages were called late](late-message-in-order.md)
 - [A true fix failed in a room whose step number had leapt over the end of a timer](leap-fails-a-true-fix.md)
 - [A true fix was inconclusive because "the game depends on where its code lies"](literal-write-blames-addresses.md)
+- [Half a fix was proved, since a lock file was always free in other plays](lock-file-always-free-in-plays.md)
+- [A game that locks its log got no verdict on some patches, and no proof](lock-hides-readings-from-patch.md)
 - [Plays that ended at a file were taken for passes](long-plays-cut-short.md)
 - [A script's patch that only made garbage was a difference](lua-garbage-differs.md)
 - [New state was handed over without its past](lua-key-by-helper.md)
@@ -327,6 +331,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`batch --workers` and the API split a path to ignore at its comma](ignore-with-a-comma.md)
 - [A large export could never be imported over a slow link](import-gives-up-on-slow-link.md)
 - [`init` ignored settings that were given as variables](init-ignores-variables.md)
+- [A wait in a job's OutsideWorld scope ended with EINTR](job-alarm-cuts-waits-short.md)
 - [A kill's mark showed an earlier hang's backtrace](kill-mark-has-old-backtrace.md)
 - [A widened mark stayed unverified if its earlier window's proof was stored last](late-proof-leaves-mark-unverified.md)
 - [A cut-off gateway made `tickrec mark` say that kept steps were gone](lone-gateway-denies-steps.md)
