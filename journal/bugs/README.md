@@ -11,6 +11,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Nothing was repaired while every gateway was down, and rot could stay unseen for 35 hours](no-repair-without-a-gateway.md): **partly fixed**
 - [Pending presses and the crash mark went when a room was killed with its uplink](room-and-uplink-killed.md): **partly fixed**
 - [A release by age took a young mark whose room and holders still had slow clocks](slow-holders-age-a-mark.md): **partly fixed**
+- [A release by filter took a mark whose last disk was only not mounted](absent-disk-lets-filter-release.md)
 - [A descriptor that appends had the wrong position, and could overwrite its file](append-offsets.md)
 - [If a mark's holders stalled for 2.6 s, two changes that exclude each other both won](blip-voids-claims.md)
 - [A recorder that starts with descriptor 2 closed logs into its own data](closed-stderr-recorder.md)
@@ -36,6 +37,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Unsent presses of a tester who had pressed often were dropped if the share was full](flooders-presses-dropped-as-sent.md)
 - [A game's fsync did nothing](fsync-does-nothing.md)
 - [A release by age took a new mark when a gateway shared a fast machine with a recorder](gateway-clock-votes-twice.md)
+- [A wiped disk's marks were never repaired if the last gateway died just after hearing of it](gateway-dies-before-repair.md)
 - [A disk that hangs counts as a copy for ever](hung-disk-counts-as-copy.md)
 - [`--junit /dev/stdout >> log` replaced the log](junit-replaces-redirected-log.md)
 - [A refused press that was kept for later lost its steps from the unsent file](kept-press-loses-its-steps.md)

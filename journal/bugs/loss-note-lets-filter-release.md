@@ -7,7 +7,7 @@ Kind: loss. State: fixed.
 
 **Cause.** That gateway knew the mark only by the note of its loss. The note names no holder, so none seemed unheard. It also leaves out the backtrace, and the first description was kept for good.
 
-**Fix.** Such a mark matches a filter only if every recorder is heard or given up. A real hold's description replaces the note's.
+**Fix.** Such a mark matches a filter only if every recorder is heard or given up, which [was not enough](absent-disk-lets-filter-release.md). A real hold's description replaces the note's.
 
 **Cost.** While any recorder is silent, such a mark is released only by its id.
 

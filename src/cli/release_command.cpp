@@ -88,8 +88,8 @@ void print(const Context& context, const ReleaseMatching::Reply& done,
     fmt::print("Kept {} that turned out not to match.\n", count_of(done.changed_size()));
   if (!done.unconfirmed().empty()) {
     fmt::print(
-        "Kept {} of which silent recorders may know more. Start those, give them up with 'tickrec "
-        "drain --lost', or release by id.\n",
+        "Kept {} of which silent recorders or absent disks may know more. Release by id, or first "
+        "start the silent recorders or give them up with 'tickrec drain --lost'.\n",
         count_of(done.unconfirmed_size()));
   }
 }

@@ -70,6 +70,7 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
   const bool named_all = static_cast<size_t>(reply.tombstones_size()) < most_named;
   reply.set_caught_up(caught_up && recorder.listed && named_all);
   reply.set_vouched(reply.caught_up() && vouches_for(recorder));
+  reply.set_marks_are_short(marks_.count(protocol::MarkSummary::SHORT) > 0);
   reply.set_draining(recorder.draining);
   if (const format::Fact* drain = drain_fact(recorder.id);
       drain != nullptr && protocol::wins_over(*drain, inventory.drain()))

@@ -146,6 +146,25 @@ TEST_F(LostCopies, OfWhichOneIsOnlySilentAreNotReleasedByAFilterAndComeBackWhole
   EXPECT_EQ(ask(about<protocol::DescribeMark>(mark))->summary().mark().backtrace(), "in step()");
 }
 
+TEST_F(LostCopies, OfWhichOneIsOnADiskThatWasNotMountedAreNotReleasedByAFilter) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(1s);
+  stop({"c"});
+  sim::Storage unmounted = universe.storage("c").copy();
+  wipe({"a", "b", "c"});
+  universe.run_for(1min);
+  start_gateways();
+  protocol::ReleaseMatching request;
+  request.add_marks(mark);
+  EXPECT_THAT(ask(request)->released(), IsEmpty());
+
+  stop({"c"});
+  universe.storage("c") = std::move(unmounted);
+  start_recorder("c");
+  universe.run_for(1min);
+  EXPECT_THAT(recorders_with(mark), SizeIs(3));
+}
+
 TEST_F(LostCopies, LeaveRoomForAPressWhileNobodyDropsSpares) {
   for (int count = 0; count < 39; ++count) {
     save_mark({"a", "b", "c"}, 200'000);

@@ -45,8 +45,8 @@ bool is_sure_match(const Mark& mark, const MarkFilter& filter, const FreshReport
   const bool may_miss_an_edit =
       heard < copies || (reports.has_unheard_holder(mark) && asks_about_edits(filter));
   if (may_miss_an_edit && !reports.is_complete()) return false;
-  // A note of its loss does not say who had it, so any silent recorder may.
-  if (mark.is_known_only_by_note && !reports.has_heard_all()) return false;
+  // A note of its loss does not say who had it, so a disk that this gateway never met may.
+  if (mark.is_known_only_by_note) return false;
   return !reports.has_unheard_holder(mark) || (heard > 0 && !asks_for_missing_copies(filter));
 }
 

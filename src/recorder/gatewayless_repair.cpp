@@ -50,7 +50,9 @@ GatewaylessRepair::GatewaylessRepair(os::Host& host, Store& store, const Recorde
 
 void GatewaylessRepair::hear_from_gateway(const protocol::Inventory::Reply& reply) {
   needed_from_ = host_.loop.now() + protocol::heartbeat_of(reply) + kGatewayOverdue;
-  may_have_lost_its_own_ = false;
+  if (!old_disk_missed_by_) old_disk_missed_by_ = needed_from_;
+  if (host_.loop.now() >= *old_disk_missed_by_ && !reply.marks_are_short())
+    may_have_lost_its_own_ = false;
 }
 
 os::Task<> GatewaylessRepair::run() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "recorder/repairer.hpp"
@@ -44,9 +45,10 @@ class GatewaylessRepair {
   Repairer& repairer_;
   const unsigned copies_;
   os::Time needed_from_;
-  bool may_have_lost_its_own_ = true;  // It has started, and has told nobody what it has.
-  std::set<os::Address> partners_;     // Recorders that the directory has named as holders.
-  std::set<os::Address> asked_;        // These two are of the latest count.
+  bool may_have_lost_its_own_ = true;  // It has started, and nobody has seen to what it lacks.
+  std::optional<os::Time> old_disk_missed_by_;  // By gateways, if this is a new one.
+  std::set<os::Address> partners_;  // Recorders that the directory has named as holders.
+  std::set<os::Address> asked_;     // These two are of the latest count.
   std::set<os::Address> answering_;
   std::map<HoldId, os::Time> lacking_since_;
   os::Scope tasks_;

@@ -162,6 +162,13 @@ TEST_F(WithoutGateways, APrefixMustHaveOneMatch) {
 class InAnyFleet : public WithoutGateways, public testing::WithParamInterface<unsigned> {
  protected:
   InAnyFleet() { start({.recorder_machines = GetParam()}); }
+
+  int holders_of(const Saved& mark) {
+    protocol::Survey survey;
+    *survey.mutable_subject() = protocol::subject_of(mark.id.hex(), protocol::Subject::MARK);
+    survey.set_time_ms(2000);
+    return ask(addresses.back(), survey).findings().matches(0).holders_size();
+  }
 };
 INSTANTIATE_TEST_SUITE_P(Of, InAnyFleet, testing::Values(10, 100));
 
@@ -172,10 +179,21 @@ TEST_P(InAnyFleet, RecordersReplaceLostCopiesWithinAMinuteByThemselves) {
     studio->node_at(holder).process.reset();
     universe.run_for(1min);
   }
-  protocol::Survey survey;
-  *survey.mutable_subject() = protocol::subject_of(mark.id.hex(), protocol::Subject::MARK);
-  survey.set_time_ms(2000);
-  EXPECT_EQ(ask(addresses.back(), survey).findings().matches(0).holders_size(), 3);
+  EXPECT_EQ(holders_of(mark), 3);
+}
+
+TEST_P(InAnyFleet, AWipedDiskIsRepairedThoughTheGatewayThatItToldDiesFirst) {
+  const Saved mark = save(0);
+  universe.run_for(5s);
+  Node& wiped = studio->node_at(mark.holders[0]);
+  wiped.process.reset();
+  universe.storage(wiped.machine) = {};
+  studio->start(wiped);
+  universe.run_for(1s);
+  gateway().process.reset();
+  ASSERT_EQ(holders_of(mark), 2);
+  universe.run_for(1min);
+  EXPECT_EQ(holders_of(mark), 3);
 }
 
 TEST_P(InAnyFleet, AMarkIsFoundAfterRepairHasMovedEveryCopy) {
