@@ -42,6 +42,7 @@ enum class ReadingKind : uint8_t {
   kShared = 28,          // A page that the game shares, if the file has other bytes there.
   kHeldBytes = 29,       // Not asked: a run of a kHeld file that the engine read as it opened it.
   kAllowedImports = 30,  // Not asked, and only of set-up: the room's TICKREC_ALLOW_IMPORTS.
+  kStartFolder = 31,  // Likewise: the server's working folder, or that of one which it took over.
 };
 
 // The number of a kNewFeature, if the feature is one that version 2 of the log had no word for.

@@ -32,7 +32,8 @@ Bytes store_readings(BytesView readings, size_t kept_bytes, std::vector<Object>&
   for (const Reading& reading : unpack_readings(readings)) {
     const bool stays =
         reading.kind == ReadingKind::kClock || reading.kind == ReadingKind::kObstacle ||
-        reading.kind == ReadingKind::kAllowedImports || reading.kind == ReadingKind::kNewFeature;
+        reading.kind == ReadingKind::kAllowedImports || reading.kind == ReadingKind::kStartFolder ||
+        reading.kind == ReadingKind::kNewFeature;
     append_reading(stays ? kept : reading.kind == ReadingKind::kBytes ? contents : others, reading);
   }
   keep_or_store(contents, kept_bytes, kept, objects);

@@ -83,7 +83,13 @@ std::string prepare_resume(Recording& recording, const Trial& trial, Step start,
                           .map_name = session.map(),
                           .take_over = serving == Serving::kTakeOver};
   LogCursor log_cursor = restored.log_cursor();
-  if (point.take_over) point.age_us = age_us_in(log_cursor.at(point.step).readings);
+  if (point.take_over) {
+    point.age_us = age_us_in(log_cursor.at(point.step).readings);
+    for (const Reading& reading : unpack_readings(session.set_up_readings())) {
+      if (reading.kind == ReadingKind::kStartFolder)
+        point.start_folders.emplace_back(reading.answer);
+    }
+  }
   for (Step step = point.step + 1; !point.take_over && step <= trial.steps.last; ++step) {
     point.replay.push_back(log_cursor.at(step));
     if (patched) point.replay.back().hash.reset();

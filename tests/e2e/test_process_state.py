@@ -57,3 +57,74 @@ def test_a_room_that_takes_over_has_the_games_folder_variables_and_clock(shop):
     done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server", game,
                         "", shop.new_folder(), 30005, code=None)
     assert "11111\n" in done.stdout, done.stderr
+
+
+KEEPER = """
+    std::string saves;
+    static std::string here() { return std::filesystem::current_path(); }
+    static std::string text_of(std::string path) {
+      std::string text;
+      return std::ifstream(path) >> text, text;
+    }"""
+SAVING = """
+    const std::string folder = saves + (getenv("SAVES") ?: "");
+    if (n == 2) std::ofstream(folder + "counts") << "ab";
+    if (n == 300 || n == 303) {
+      std::ofstream(folder + "new") << n;
+      std::filesystem::rename(folder + "new", folder + "save");
+      std::ofstream(folder + "log", std::ios::app) << n;
+      std::fstream(folder + "counts") << n % 10;
+    }
+    if (n == 304) {
+      unlink((folder + "old").c_str());
+      std::set<std::string> names;
+      for (auto entry : std::filesystem::directory_iterator(folder + "."))
+        names.insert(entry.path().filename());
+      printf("found %s %s %s %zu%zu%zu\\n", text_of(folder + "rules").c_str(),
+             text_of(folder + "save").c_str(), text_of(folder + "counts").c_str(),
+             names.count("rules"), names.count("save"), names.count("old"));
+      fflush(stdout);
+    }"""
+
+
+def take_over_elsewhere(shop, monkeypatch, start, used):
+    """`start` makes the game use the folder `used`, which the new room must not change."""
+    live, own, used = shop.folder / "live", shop.folder / "own", shop.folder / used
+    for folder in (live, own, used):
+        folder.mkdir(parents=True, exist_ok=True)
+    (used / "rules").write_text("ctf")
+    (used / "old").touch()
+    start = start.replace("USED", str(used))
+    game = shop.build(world(KEEPER, f"if (n == 1) {{ {start}; }} {SAVING}",
+                            headers=["fcntl.h", "filesystem", "fstream", "set", "unistd.h"]))
+    monkeypatch.chdir(live)
+    file = shop.play(game, 300, lead=50)
+    before = {path.name: path.read_text() for path in used.iterdir()}
+    assert before["save"] == "300"
+    monkeypatch.chdir(own)
+    done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server", game,
+                        "", played := shop.new_folder(), 305, code=None)
+    assert {path.name: path.read_text() for path in used.iterdir()} == before
+    assert [path.read_text() for path in own.rglob("save")] == ["303"]
+    return done.stdout, played
+
+
+@pytest.mark.parametrize("start, used", [
+    ('chdir("USED")', "live/data"),
+    ('chdir("USED")', "rooms/17"),
+    ('chdir("../data")', "data"),
+    ('int home = open(".", O_RDONLY); chdir("/"); fchdir(home); close(home)', "live"),
+    ('setenv("SAVES", (here() + "/").c_str(), 1)', "live"),
+    ('setenv("SAVES", "USED/", 1)', "rooms/17"),
+    ('saves = here() + "/data/"', "live/data")],
+    ids=["below", "outside", "beside", "fchdir", "variable", "variable_outside", "remembered"])
+def test_a_room_that_takes_over_leaves_the_live_rooms_files_alone(shop, monkeypatch, start, used):
+    found, played = take_over_elsewhere(shop, monkeypatch, start, used)
+    assert "found ctf 303 3b 110\n" in found
+    file, = played.glob("*.tickrec")
+    assert shop.json("rerun", file)["verdict"] == "identical"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/take-over-enters-live-folder.md")
+def test_also_those_that_the_game_knows_only_by_a_whole_path_elsewhere(shop, monkeypatch):
+    take_over_elsewhere(shop, monkeypatch, 'saves = "USED/"', "rooms/17")

@@ -14,6 +14,8 @@
 namespace tickrec::game {
 namespace {
 
+using enum FormerFolders::Content;
+
 MachineFiles::Result take(uint64_t size, const auto& read) {
   Bytes bytes(size, '\0');
   const ssize_t count = TEMP_FAILURE_RETRY(read(bytes.data()));
@@ -22,9 +24,9 @@ MachineFiles::Result take(uint64_t size, const auto& read) {
   return {0, std::move(bytes)};
 }
 
-bool leads_to(const char* path, const Fd& file) {
+bool leads_to(const std::string& path, const Fd& file) {
   struct stat named{}, opened{};
-  return file && stat(path, &named) == 0 && fstat(file.get(), &opened) == 0 &&
+  return file && stat(path.c_str(), &named) == 0 && fstat(file.get(), &opened) == 0 &&
          named.st_dev == opened.st_dev && named.st_ino == opened.st_ino;
 }
 
@@ -32,17 +34,24 @@ bool leads_to(const char* path, const Fd& file) {
 
 MachineFiles::Result MachineFiles::outcome(int64_t returned) { return {returned < 0 ? errno : 0}; }
 
-bool MachineFiles::is_link(const char* path) {
+bool MachineFiles::is_link(const char* path) const {
+  const std::string place = former_.to_read(path);
   struct stat found{};
-  if (lstat(path, &found) != 0) return false;
+  if (lstat(place.c_str(), &found) != 0) return false;
   if (!S_ISLNK(found.st_mode)) return S_ISREG(found.st_mode) && found.st_nlink > 1;
-  return stat(path, &found) != 0 || S_ISREG(found.st_mode) || S_ISDIR(found.st_mode);
+  return stat(place.c_str(), &found) != 0 || S_ISREG(found.st_mode) || S_ISDIR(found.st_mode);
 }
 
 MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
                                         unsigned permissions) {
-  const auto fd =
-      static_cast<int>(TEMP_FAILURE_RETRY(::open(path, file.flags | O_CLOEXEC, permissions)));
+  const bool is_log = (file.flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
+  const bool starts_empty =
+      (file.flags & O_CREAT) != 0 && (is_log || (file.flags & (O_TRUNC | O_EXCL)) != 0);
+  const std::string place = (file.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY
+                                ? former_.to_read(path)
+                                : former_.to_write(path, starts_empty ? kNotNeeded : kNeeded);
+  const auto fd = static_cast<int>(
+      TEMP_FAILURE_RETRY(::open(place.c_str(), file.flags | O_CLOEXEC, permissions)));
   Result result = outcome(fd);
   opened_.at(file.slot) = {path, file.flags, Fd(fd)};
   return result;
@@ -52,7 +61,7 @@ int MachineFiles::descriptor(const char* path, const Handle& file) {
   constexpr unsigned kUsualPermissions = 0666;
   Opened& opened = opened_.at(file.slot);
   // A folder's path changes when it is renamed. To open it again would drop its locks.
-  if (opened.path != path && leads_to(path, opened.fd)) opened.path = path;
+  if (opened.path != path && leads_to(former_.to_read(path), opened.fd)) opened.path = path;
   if (opened.path != path)
     open(path, {file.slot, file.flags & ~(O_TRUNC | O_EXCL)}, kUsualPermissions);
   if (std::exchange(opened.flags, file.flags) != file.flags) sets_flags_ = true;
@@ -118,17 +127,44 @@ void MachineFiles::follow(const char* path, const Handle& file) {
 
 std::optional<std::string> MachineFiles::new_path_of(const char* path, const Handle& folder) {
   const Fd& fd = opened_.at(folder.slot).fd;
-  if (!fd || leads_to(path, fd)) return std::nullopt;
+  if (!fd || leads_to(former_.to_read(path), fd)) return std::nullopt;
   std::error_code unknown;
   const auto found =
       std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd.get()), unknown);
-  return leads_to(found.c_str(), fd) ? std::optional(found.string()) : std::nullopt;
+  return leads_to(found, fd) ? std::optional(found.string()) : std::nullopt;
 }
 
 MachineFiles::Result MachineFiles::change_mode(const char* path, const Handle* file,
                                                unsigned permissions) {
   return outcome(file != nullptr ? fchmod(descriptor(path, *file), permissions)
-                                 : chmod(path, permissions));
+                                 : chmod(former_.to_write(path, kNeeded).c_str(), permissions));
+}
+
+MachineFiles::Result MachineFiles::access(const char* path, int wanted) const {
+  return outcome(::access(former_.to_read(path).c_str(), wanted));
+}
+
+MachineFiles::Result MachineFiles::make_folder(const char* path, unsigned permissions) {
+  return outcome(mkdir(former_.to_write(path, kNeeded).c_str(), permissions));
+}
+
+MachineFiles::Result MachineFiles::remove(const char* path, int flags) {
+  return outcome(unlinkat(AT_FDCWD, former_.to_write(path, kNeeded).c_str(), flags));
+}
+
+MachineFiles::Result MachineFiles::rename(const char* path, const char* new_path) {
+  const std::string from = former_.to_write(path, kNeeded);
+  return outcome(::rename(from.c_str(), former_.to_write(new_path, kNotNeeded).c_str()));
+}
+
+MachineFiles::Result MachineFiles::make_link(const char* path, const char* target, bool is_hard) {
+  const std::string place = former_.to_write(path, kNeeded);
+  return outcome(is_hard ? link(former_.to_write(target, kNeeded).c_str(), place.c_str())
+                         : symlink(target, place.c_str()));
+}
+
+MachineFiles::Result MachineFiles::change_folder(const char* path) {
+  return outcome(chdir(former_.to_enter(path).c_str()));
 }
 
 MachineFiles::Result MachineFiles::lock(const char* path, const Handle& file, int operation) {
@@ -179,7 +215,7 @@ MachineFiles::Result MachineFiles::list(const char* path, const Handle& folder) 
                                                    closedir);
   if (!stream) return {errno};
   again.release();
-  std::map<std::string, unsigned char> types;
+  std::map<std::string, unsigned char> types = former_.former_entries(path);
   while (const dirent* entry = readdir(stream.get())) types[entry->d_name] = entry->d_type;
   Result result;
   for (const auto& [name, type] : types) result.bytes += static_cast<char>(type) + name + '\0';
@@ -190,9 +226,9 @@ MachineFiles::Result MachineFiles::status(const char* path, const Handle* file,
                                           bool follows_links) {
   constexpr int64_t kSecondNs = 1'000'000'000;
   struct stat found{};
-  Result result = outcome(
-      file != nullptr ? fstat(descriptor(path, *file), &found)
-                      : fstatat(AT_FDCWD, path, &found, follows_links ? 0 : AT_SYMLINK_NOFOLLOW));
+  Result result = outcome(file != nullptr ? fstat(descriptor(path, *file), &found)
+                                          : fstatat(AT_FDCWD, former_.to_read(path).c_str(), &found,
+                                                    follows_links ? 0 : AT_SYMLINK_NOFOLLOW));
   if (result.error != 0) return result;
   ByteWriter(result.bytes)
       .fixed(ingame::FileStatus{found.st_mode, static_cast<uint64_t>(found.st_size),

@@ -6,6 +6,7 @@
 
 #include "base/bytes.hpp"
 #include "base/fd.hpp"
+#include "game/loader/former_folders.hpp"
 #include "game/runtime/exchange.hpp"
 
 namespace tickrec::game {
@@ -18,6 +19,8 @@ class MachineFiles {
     int error = 0;
     Bytes bytes;
   };
+
+  FormerFolders& former_folders() { return former_; }
 
   Result open(const char* path, const Handle& file, unsigned permissions);
   void duplicate(const char* path, const Handle& file, int32_t original_slot);
@@ -35,6 +38,12 @@ class MachineFiles {
   // Where an open folder is, if its path no longer leads to it.
   std::optional<std::string> new_path_of(const char* path, const Handle& folder);
   Result change_mode(const char* path, const Handle* file, unsigned permissions);
+  Result access(const char* path, int wanted) const;
+  Result make_folder(const char* path, unsigned permissions);
+  Result remove(const char* path, int flags);
+  Result rename(const char* path, const char* new_path);
+  Result make_link(const char* path, const char* target, bool is_hard);
+  Result change_folder(const char* path);
   Result lock(const char* path, const Handle& file, int operation);
   // The bytes are the LockedRange that fcntl() gives back.
   Result lock_range(const char* path, const Handle& file, int command, ingame::LockedRange range);
@@ -50,7 +59,7 @@ class MachineFiles {
   // The same, but the size is where the last append through this descriptor ended.
   Result status_after_append(const char* path, const Handle& file);
   // Whether it is a symbolic or a hard link. One to a device or a pipe does not count.
-  static bool is_link(const char* path);
+  bool is_link(const char* path) const;
   // Of a system call that gives nothing else.
   static Result outcome(int64_t returned);
 
@@ -65,6 +74,7 @@ class MachineFiles {
   // A room that took a world over has files open that this process has not.
   int descriptor(const char* path, const Handle& file);
 
+  FormerFolders former_;
   std::array<Opened, Handle::kCount> opened_;
   // The game has changed a file's. Duplicates share them, so no slot knows what they are now.
   bool sets_flags_ = false;

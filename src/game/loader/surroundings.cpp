@@ -316,7 +316,7 @@ void Surroundings::look_for_link(const char* path) {
   const Question here{ReadingKind::kLink, path, folder, 0};
   // An older log has 0 for every folder.
   const bool is_link = acts()
-                           ? MachineFiles::is_link(path)
+                           ? machine_->is_link(path)
                            : answers_.contains(here) ||
                                  (!is_live_ && answers_.contains({ReadingKind::kLink, path, 0, 0}));
   if (!is_link) return;
@@ -666,7 +666,11 @@ void Surroundings::repeat(bool begins) {
 }
 
 int64_t Surroundings::tell(ingame::Fact fact, const char* subject, void* to, uint64_t size) {
-  const auto ask = [&] { return ask_machine(fact, subject); };
+  const auto ask = [&] {
+    if (!names_a_file(Request::kFact, static_cast<uint64_t>(fact)))
+      return ask_machine(fact, subject);
+    return ask_machine(fact, machine_->former_folders().to_read(subject).c_str());
+  };
   const auto pass_on = [&](int64_t error, BytesView bytes) {
     give(bytes, to, size);
     return error < 0 ? error : static_cast<int64_t>(bytes.size());
@@ -746,7 +750,7 @@ int64_t Surroundings::rename(const char* path, const char* new_path) {
   const std::string paths = fmt::format("{}/{}", path, new_path);
   const uint64_t version = changes_->version_of(paths);
   const int64_t error = change(ReadingKind::kRename, path, paths, 0,
-                               [&] { return MachineFiles::outcome(::rename(path, new_path)); });
+                               [&] { return machine_->rename(path, new_path); });
   if (error < 0) return error;
   if (usual_) own_files_.note(new_path, true);
   changes_->note_change(
@@ -755,9 +759,9 @@ int64_t Surroundings::rename(const char* path, const char* new_path) {
 }
 
 int64_t Surroundings::make_link(const char* path, const char* target, bool is_hard) {
-  const int64_t error = change(
-      ReadingKind::kMakeLink, path, fmt::format("{}/{}", path, target), is_hard ? 1 : 0,
-      [&] { return MachineFiles::outcome(is_hard ? link(target, path) : symlink(target, path)); });
+  const int64_t error =
+      change(ReadingKind::kMakeLink, path, fmt::format("{}/{}", path, target), is_hard ? 1 : 0,
+             [&] { return machine_->make_link(path, target, is_hard); });
   if (error < 0) return error;
   changes_->note_link(path);
   if (is_hard) changes_->note_link(target);
@@ -766,7 +770,7 @@ int64_t Surroundings::make_link(const char* path, const char* target, bool is_ha
 
 int64_t Surroundings::change_folder(const char* path) {
   const int64_t error = look_up(ReadingKind::kChangeFolder, path, 0, [&] {
-                          return MachineFiles::outcome(chdir(path));
+                          return machine_->change_folder(path);
                         }).error;
   if (error < 0) return error;
   changes_->note_working_folder(path);
@@ -799,6 +803,19 @@ int64_t Surroundings::set(const char* variable, const char* value, bool replaces
   changes_->note_write(variable, replaces ? 0 : 1,
                        value != nullptr ? fmt::format("={};", value) : ";");
   return 0;
+}
+
+void Surroundings::keep_out_of(std::string_view folder) {
+  machine_->former_folders().add_start(folder);
+}
+
+int64_t Surroundings::restore_folder(const char* path) {
+  return -MachineFiles::outcome(chdir(machine_->former_folders().to_return_to(path).c_str())).error;
+}
+
+int64_t Surroundings::restore_variable(const char* variable, const char* value, bool replaces) {
+  if (value != nullptr) machine_->former_folders().add_value(value);
+  return -set_variable(variable, value, replaces).error;
 }
 
 int64_t Surroundings::log_state(const char* subject, BytesView state) {
@@ -954,7 +971,7 @@ int64_t Surroundings::answer_in_turn(Request request, const char* path, uint64_t
       return status(path, file, number, data, size);
     case Request::kAccess:
       return look_up(ReadingKind::kAccess, path, number,
-                     [&] { return MachineFiles::outcome(access(path, static_cast<int>(number))); })
+                     [&] { return machine_->access(path, static_cast<int>(number)); })
           .error;
     case Request::kReadDevice:
       return read_device(path, file, data, size);
@@ -987,11 +1004,10 @@ int64_t Surroundings::answer_in_turn(Request request, const char* path, uint64_t
       return lock(request, path, *file, number, static_cast<ingame::LockedRange*>(data));
     case Request::kMakeFolder:
       return change(ReadingKind::kMakeFolder, path, path, number,
-                    [&] { return MachineFiles::outcome(mkdir(path, number)); });
+                    [&] { return machine_->make_folder(path, number); });
     case Request::kRemove:
-      return change(ReadingKind::kRemove, path, path, number, [&] {
-        return MachineFiles::outcome(unlinkat(AT_FDCWD, path, static_cast<int>(number)));
-      });
+      return change(ReadingKind::kRemove, path, path, number,
+                    [&] { return machine_->remove(path, static_cast<int>(number)); });
     case Request::kChangeMode:
       return change(ReadingKind::kChangeMode, path, path, number,
                     [&] { return machine_->change_mode(path, file, number); });
@@ -1029,8 +1045,8 @@ int64_t Surroundings::answer_about_process(Request request, const char* path, ui
       return tell(static_cast<ingame::Fact>(number), path, data, size);
     case Request::kRestoreSetting:
       if (!is_live_) return 0;
-      return size == 0 ? -MachineFiles::outcome(chdir(path)).error
-                       : -set_variable(path, static_cast<const char*>(data), number != 0).error;
+      return size == 0 ? restore_folder(path)
+                       : restore_variable(path, static_cast<const char*>(data), number != 0);
     case Request::kLogState:
       return log_state(path, BytesView(static_cast<const char*>(data), size));
     case Request::kRecallState:

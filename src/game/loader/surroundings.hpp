@@ -52,6 +52,8 @@ class Surroundings {
   // One of these two comes before each step, and before Game::world_bytes().
   void begin_live(ClockTimes now);
   void begin_recorded(Bytes readings);
+  // For a room that takes over, before the game resumes: where a recorded server started.
+  void keep_out_of(std::string_view folder);
   // For a patch. Once it has written to a path that the room did not use, no file can be read.
   void doubt_unknown_files();
   // For steps that no room has played. What a step's own readings lack is taken from these, and any
@@ -193,6 +195,8 @@ class Surroundings {
   int64_t change_folder(const char* path);
   int64_t set_mask(const char* subject, unsigned mask);
   int64_t set(const char* variable, const char* value, bool replaces);
+  int64_t restore_folder(const char* path);
+  int64_t restore_variable(const char* variable, const char* value, bool replaces);
   int64_t log_state(const char* subject, BytesView state);
   int64_t recall_state(const char* subject, void* to, uint64_t size) const;
   int64_t answer_in_turn(ingame::Request request, const char* path, uint64_t number, void* data,

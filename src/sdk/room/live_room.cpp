@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <xxhash.h>
 
+#include <set>
+
 #include "base/log.hpp"
 #include "base/mark_id.hpp"
 #include "base/text.hpp"
@@ -130,6 +132,7 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
   append_reading(recording.set_up_readings,
                  {.kind = ReadingKind::kAllowedImports,
                   .answer = text_of(std::getenv("TICKREC_ALLOW_IMPORTS"))});
+  note_start_folders(recording.set_up_readings);
   game::Outgoing outgoing;
   if (const std::string world_file = text_of(options.world_file); !world_file.empty()) {
     memory_.emplace(restored_world(world_file, game_));
@@ -158,6 +161,17 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
                                [this](size_t distance, size_t size) {
                                  return recording_->recall_readings(distance, size);
                                }});
+}
+
+// The world may remember any of them, so a room that takes over from this one keeps out of all.
+void LiveRoom::note_start_folders(Bytes& readings) {
+  std::set<std::string> folders;
+  if (resume_) folders.insert(resume_->start_folders().begin(), resume_->start_folders().end());
+  for (const std::string& folder : folders) game_.surroundings().keep_out_of(folder);
+  std::error_code removed;
+  if (const auto own = std::filesystem::current_path(removed); !removed) folders.insert(own);
+  for (const std::string& folder : folders)
+    append_reading(readings, {.kind = ReadingKind::kStartFolder, .answer = folder});
 }
 
 // Past their limit the rest are left out, and a patch's verdict is then inconclusive.

@@ -44,6 +44,7 @@ class LiveRoom {
   // `readings` may be null.
   game::Outgoing create(const shared_memory::SessionStart& start, Bytes* readings);
   ClockTimes now() const;
+  void note_start_folders(Bytes& readings);
   void prepare_buffers();
   void log_new_obstacle();
   // Returns whether the game has made its world larger.

@@ -26,6 +26,12 @@ Bytes encode(const ResumePoint& point) {
   out.sized(point.map_name);
   // An older reader takes any number but 0 for a take-over.
   out.varint(!point.take_over ? 0 : point.age_us ? kFirstAge + *point.age_us : 1);
+  // It takes each of these for a step, and plays none.
+  for (const std::string& folder : point.start_folders) {
+    out.sized(folder);
+    out.sized("");
+    out.varint(0);
+  }
   for (const StepRecord& record : point.replay) {
     out.sized(record.actions);
     out.sized(record.readings);
@@ -51,6 +57,8 @@ ResumePoint decode_resume_point(BytesView bytes) {
   const uint64_t way = in.varint();
   point.take_over = way != 0;
   if (way >= kFirstAge) point.age_us = static_cast<int64_t>(way - kFirstAge);
+  for (; point.take_over && !in.done(); in.sized(), in.varint())
+    point.start_folders.emplace_back(in.sized());
   for (Step step = point.step; !in.done();) {
     StepRecord& record = point.replay.emplace_back(StepRecord{++step, Bytes(in.sized())});
     record.readings = in.sized();

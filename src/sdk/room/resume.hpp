@@ -3,6 +3,7 @@
 #include <deque>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "base/step_record.hpp"
 #include "tickrec/room.h"
@@ -22,7 +23,8 @@ struct ResumePoint {
   Bytes config;
   std::string map_name;
   bool take_over = false;
-  std::optional<int64_t> age_us;  // If it is taken over: the recorded room's, at `step`.
+  std::optional<int64_t> age_us;           // If it is taken over: the recorded room's, at `step`.
+  std::vector<std::string> start_folders;  // Likewise: see ReadingKind::kStartFolder.
   // Unless it is taken over: the steps after `step`, with whatever they can be checked against.
   std::deque<StepRecord> replay;
 };
@@ -43,6 +45,7 @@ class Resume {
 
   bool is_replay() const { return !point_.take_over; }
   std::optional<int64_t> age_us() const { return point_.age_us; }
+  const std::vector<std::string>& start_folders() const { return point_.start_folders; }
   uint64_t steps_left() const { return point_.replay.size() - played_; }
   // Throws kRefused after the last step, and once a step has come out unlike the live one.
   const StepRecord& next_record();

@@ -1,0 +1,155 @@
+#include "game/loader/former_folders.hpp"
+
+#include <dirent.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "base/log.hpp"
+
+namespace tickrec::game {
+namespace {
+
+namespace fs = std::filesystem;
+using Path = fs::path;
+
+// 0 if there is none.
+unsigned type_of(const Path& path, int (*ask)(const char*, struct stat*) = lstat) {
+  struct stat found{};
+  return ask(path.c_str(), &found) == 0 ? found.st_mode & S_IFMT : 0;
+}
+
+Path tidy(const Path& path) {
+  const Path normal = path.lexically_normal();
+  return normal.has_filename() ? normal : normal.parent_path();
+}
+
+Path real(const Path& path) {
+  std::error_code unknown;
+  const Path whole = fs::absolute(path, unknown);
+  const Path found = fs::weakly_canonical(whole, unknown);
+  return tidy(unknown ? whole : found);
+}
+
+// Its last part may be a link that the game means itself.
+Path in_real_folder(const Path& path) {
+  const Path name = path.filename();
+  if (name.empty() || name == "." || name == "..") return real(path);
+  return real(path.has_parent_path() ? path.parent_path() : ".") / name;
+}
+
+bool is_within(const Path& path, const Path& folder) {
+  return std::ranges::mismatch(folder, path).in1 == folder.end();
+}
+
+}  // namespace
+
+const Path& FormerFolders::here() {
+  if (here_.empty()) here_ = real(".");
+  return here_;
+}
+
+// The root is no room's own.
+void FormerFolders::add_start(const Path& folder) {
+  starts_.insert(folder);
+  if (folder.has_relative_path()) stand_ins_[folder] = here();
+}
+
+void FormerFolders::add_value(const Path& value) {
+  if (!value.is_absolute()) return;
+  const Path whole = real(value);
+  const Path known = type_of(whole) != 0 ? whole : whole.parent_path();
+  if (known.has_relative_path() && type_of(known) != 0 && !stand_in_of(whole))
+    stand_ins_[whole] = here() / whole.filename();
+}
+
+std::string FormerFolders::to_return_to(const Path& folder) {
+  const Path whole = real(folder);
+  // Two servers that start side by side get to the same folder by "..".
+  const auto leads_there_too = [&](const Path& start) {
+    return start != here() && tidy(folder).string().starts_with("..") &&
+           real(start / folder) == whole;
+  };
+  if (folder.is_relative() && std::ranges::none_of(starts_, leads_there_too)) return folder;
+  if (whole.has_relative_path() && !stand_in_of(whole)) stand_ins_[whole] = here();
+  std::string own = to_enter(whole.c_str());
+  if (own != whole)
+    log::info("this room writes in a folder of its own", "in", own, "not_in", whole.string());
+  return own;
+}
+
+std::string FormerFolders::to_enter(const char* folder) {
+  if (stand_ins_.empty() || *folder == '\0') return folder;
+  const Path whole = real(folder);
+  if (const auto places = stand_in_of(whole);
+      places && places->own != whole && type_of(whole) == S_IFDIR)
+    entered_ = places;
+  return to_write((Path(folder) / ".").c_str(), Content::kNeeded);
+}
+
+// The innermost folder counts.
+std::optional<FormerFolders::Places> FormerFolders::stand_in_of(const Path& whole) const {
+  for (Path folder = whole; folder.has_relative_path(); folder = folder.parent_path()) {
+    if (const auto found = stand_ins_.find(folder); found != stand_ins_.end())
+      return Places{whole, tidy(found->second / whole.lexically_relative(folder))};
+    if (folder == here_) break;
+  }
+  return std::nullopt;
+}
+
+std::optional<FormerFolders::Places> FormerFolders::places_of(const Path& path) const {
+  if (path.empty()) return std::nullopt;
+  const Path whole = in_real_folder(path);
+  std::optional<Places> places = stand_in_of(whole);
+  if (!places || places->own == whole) {
+    if (!entered_ || (path.is_absolute() && !is_within(whole, entered_->own))) return std::nullopt;
+    places = {tidy(entered_->former / whole.lexically_relative(entered_->own)), whole};
+  }
+  // A device, a pipe or a socket has nothing to lose.
+  const unsigned type = type_of(places->former, stat);
+  if (type != 0 && type != S_IFREG && type != S_IFDIR) places->own = places->former;
+  return places;
+}
+
+bool FormerFolders::shows_former(const Places& places) const {
+  return type_of(places.own) == 0 && !written_.contains(places.own) && type_of(places.former) != 0;
+}
+
+std::string FormerFolders::to_read(const char* path) const {
+  const auto places = stand_ins_.empty() ? std::nullopt : places_of(path);
+  return !places ? path : shows_former(*places) ? places->former : places->own;
+}
+
+std::string FormerFolders::to_write(const char* path, Content content) {
+  const auto places = stand_ins_.empty() ? std::nullopt : places_of(path);
+  if (!places) return path;
+  const auto& [former, own] = *places;
+  std::error_code left_to_the_call;
+  if (type_of(former.parent_path(), stat) == S_IFDIR && !written_.contains(own.parent_path()))
+    fs::create_directories(own.parent_path(), left_to_the_call);
+  if (content == Content::kNeeded && shows_former(*places)) {
+    if (type_of(former, stat) == S_IFDIR) {
+      fs::create_directory(own, left_to_the_call);
+    } else {
+      fs::copy_file(former, own, left_to_the_call);
+    }
+  }
+  if (type_of(former) != 0) written_.insert(own);
+  return own;
+}
+
+std::map<std::string, unsigned char> FormerFolders::former_entries(const char* folder) const {
+  const auto places = stand_ins_.empty() ? std::nullopt : places_of(Path(folder) / ".");
+  if (!places) return {};
+  std::map<std::string, unsigned char> types;
+  std::error_code unreadable;
+  for (fs::directory_iterator entry(places->former, unreadable), end; entry != end;
+       entry.increment(unreadable)) {
+    const Path name = entry->path().filename();
+    if (shows_former({entry->path(), places->own / name}))
+      types[name] = IFTODT(type_of(entry->path()));
+  }
+  return types;
+}
+
+}  // namespace tickrec::game

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+namespace tickrec::game {
+
+// A world that is taken over remembers the recorded room's folders, which that room may still use.
+// Each gets a stand-in where this server started. The game writes only there, and reads from the
+// former folder what it has not written. In any other room every path is itself.
+// It never throws for the disk's sake.
+class FormerFolders {
+ public:
+  using Path = std::filesystem::path;
+  enum class Content : uint8_t { kNeeded, kNotNeeded };
+
+  // Where a recorded server started. This one's working folder stands in for it.
+  void add_start(const Path& folder);
+  // The game had put this in a variable, and it may be a path.
+  void add_value(const Path& value);
+  // These two give the folder to enter: for one that the game was in as it was recorded, and for
+  // one that it asks for now.
+  std::string to_return_to(const Path& folder);
+  std::string to_enter(const char* folder);
+
+  std::string to_read(const char* path) const;
+  std::string to_write(const char* path, Content content);
+  // The former folder's entries that show in this one, with their types as readdir() has them.
+  std::map<std::string, unsigned char> former_entries(const char* folder) const;
+
+ private:
+  struct Places {
+    Path former, own;
+  };
+
+  const Path& here();
+  std::optional<Places> stand_in_of(const Path& whole) const;
+  // Nothing if it is only itself.
+  std::optional<Places> places_of(const Path& path) const;
+  bool shows_former(const Places& places) const;
+
+  Path here_;
+  std::set<Path> starts_;
+  std::map<Path, Path> stand_ins_;
+  std::optional<Places> entered_;  // Paths into its stand-in also find the former's files.
+  std::set<Path> written_;         // If such a file is gone, the game has removed it.
+};
+
+}  // namespace tickrec::game
