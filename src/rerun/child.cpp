@@ -166,9 +166,11 @@ class Child {
     original_.emplace(read_inherited(kOriginalLibraryFd));
     patched_.emplace(read_inherited(kLibraryFd));
     if (order.has_control()) {
-      const auto& moved = order.control().moved_types();
+      types::MockChanges mocked;
+      for (const std::string& name : order.control().moved_types()) mocked[name] = true;
+      for (const std::string& name : order.control().types_rebuilt_in_place()) mocked[name] = false;
       const auto& pages = order.control().pointing_pages();
-      hand_over_.emplace(*original_, *patched_, types::TypeNames(moved.begin(), moved.end()),
+      hand_over_.emplace(*original_, *patched_, std::move(mocked),
                          types::HandOver::Pages(pages.begin(), pages.end()));
       hand_over_->grow_by(order.control().growth());
     } else {
@@ -224,9 +226,11 @@ class Child {
       first_values[first.key()] = {first.value(), first.has_unused_zeros(), first.unknown()};
     start_from_file(hand_over_->world_bytes(original_world_->view()), StateHash{},
                     capture::Tracking::kAutomatic);  // The hand-over's own writes have no marks.
+    hand_over_->make_up(order.made_up_number());
     const auto outcome = hand_over_->carry_out(original_world_->view(), *game_, first_values);
     for (const std::string& note : outcome.notes) answer_.add_notes(note);
     for (const std::string& name : outcome.new_state) answer_.add_new_state(name);
+    for (const std::string& key : outcome.made_up) answer_.add_made_up(key);
     answer_.set_needs_control(outcome.needs_control);
     for (const std::string& place : outcome.guesses) answer_.add_guesses(place);
     for (const uint32_t page : hand_over_->pointing_pages()) answer_.add_pointing_pages(page);

@@ -182,6 +182,7 @@ types::HandOver::Outcome Replay::take_over(Replay& original) {
   answer_.set_digest(original.answer_.digest());
   types::HandOver::Outcome outcome{.needs_control = answer_.needs_control()};
   for (const Bytes& place : answer_.guesses()) outcome.guesses.insert(printable(place));
+  for (const Bytes& key : answer_.made_up()) outcome.made_up.insert(printable(key));
   for (const Bytes& note : answer_.notes()) outcome.notes.push_back(printable(note));
   outcome.new_state.insert(answer_.new_state().begin(), answer_.new_state().end());
   for (const Bytes& doubt : answer_.doubts()) outcome.doubts.push_back(printable(doubt));
@@ -196,6 +197,7 @@ Order Replay::order_to_take_over(Replay& original, const Answer& measured) const
                            {wanted.begin(), wanted.end()}, options_.player);
   }
   Order order = order_for(Order::HAND_OVER, step_);
+  order.set_made_up_number(options_.made_up_number);
   for (const auto& [key, first] : original.first_values_) {
     FirstValue& sent = *order.add_first_values();
     sent.set_key(key);

@@ -31,6 +31,7 @@ struct ReplayOptions {
   // gives an absent chunk to the system, or handles SIGSEGV itself, may diverge.
   Restoring restoring = Restoring::kWhole;
   std::optional<Control> control;  // If the patched build is a control's.
+  int64_t made_up_number = 0;      // See HandOver::make_up().
 };
 
 // A build's world at one step, from which it can be played again.

@@ -105,6 +105,7 @@ class TrialRun {
     if (!report_.doubt) instruction_doubts_.vouch_for(recording_, trial_, report_);
     if (set_up_) {
       set_up_->vouch_for(report_, guesses_, reloaded_);
+      set_up_->test_made_up_fields(report_, made_up_);
       if (!report_.doubt && !report_.first_departure()) report_.doubt = doubt_about_files_;
       stage_times_.end("set_up");
     }
@@ -192,6 +193,7 @@ class TrialRun {
     if (is_handed_over())
       growth_ = patched_.replay->world().world().size() - original_.replay->world().world().size();
     guesses_ = std::move(outcome.guesses);
+    made_up_ = std::move(outcome.made_up);
     const auto& pages = patched_.replay->answer().pointing_pages();
     pointing_pages_.assign(pages.begin(), pages.end());
     comparison_.emplace(*original_.replay, *patched_.replay, trial_.ignored_paths);
@@ -397,6 +399,7 @@ class TrialRun {
   bool needs_control_ = false;
   uint64_t growth_ = 0;  // Of the world, by the hand-over.
   std::set<std::string> guesses_;
+  std::set<std::string> made_up_;
   std::vector<uint32_t> pointing_pages_;
   std::optional<ControlFromStep0> control_from_0_;
   std::optional<ControlRun> control_;

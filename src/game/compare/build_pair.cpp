@@ -145,13 +145,13 @@ std::vector<Both<const Type*>> find_reshaped_structs(Both<const Catalogue*> type
 
 }  // namespace
 
-BuildPair::BuildPair(const Program& original, const Program& patched, TypeNames moved)
+BuildPair::BuildPair(const Program& original, const Program& patched, MockChanges mocked)
     : programs_{&original, &patched},
       types_(types_of(original, patched)),
       relocation_(original, patched),
       lambdas_(original, patched),
       renumbered_enums_(find_renumbered_enums(types_)),
-      matches_(std::move(moved), renumbered_enums_, find_reshaped_structs(types_)) {
+      matches_(std::move(mocked), renumbered_enums_, find_reshaped_structs(types_)) {
   match_records();
   match_closures();
   match_globals();
@@ -356,12 +356,11 @@ bool BuildPair::may_be_taken_for(const Match& element, uint64_t block_bytes) con
   });
 }
 
-TypeNames BuildPair::moved_structs() const {
-  TypeNames names;
+MockChanges BuildPair::changed_structs() const {
+  MockChanges names;
   for (const Change& change : changes_) {
-    if (!change.is_closure && change.match->must_move &&
-        change.match->original().kind == Kind::kStruct)
-      names.insert(change.scope);
+    if (!change.is_closure && change.match->original().kind == Kind::kStruct)
+      names[change.scope] |= change.match->must_move;
   }
   return names;
 }

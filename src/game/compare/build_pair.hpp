@@ -24,8 +24,7 @@ class BuildPair {
     bool is_closure = false;
   };
 
-  // The structs named in `moved` count as changed, even if they are not.
-  BuildPair(const Program& original, const Program& patched, TypeNames moved = {});
+  BuildPair(const Program& original, const Program& patched, MockChanges mocked = {});
   BuildPair(const BuildPair&) = delete;
 
   const Program& program(Side side) const { return *programs_[side]; }
@@ -48,8 +47,8 @@ class BuildPair {
   // For values of the type `element` that were only inferred to fill a block: whether the patch
   // changes a type that the block may hold instead.
   bool may_be_taken_for(const Match& element, uint64_t block_bytes) const;
-  // Of the structs whose values a hand-over moves to other places.
-  TypeNames moved_structs() const;
+  // The structs whose values a hand-over rebuilds.
+  MockChanges changed_structs() const;
 
   // Those in the world that both have, in the original's order.
   const std::vector<Global>& globals() const { return globals_; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "game/hand_over/refusal.hpp"
+#include "game/types/elements.hpp"
 #include "game/types/number.hpp"
 #include "game/types/pools.hpp"
 
@@ -20,6 +21,29 @@ bool can_be_zeros(const Type& type) {
                              [](const Field& field) { return can_be_zeros(*field.type); });
 }
 
+bool write_number(const Type& type, uint64_t address, int64_t number) {
+  const auto real = static_cast<double>(number);
+  const bool is_real = type.kind == Kind::kFloat;
+  const void* bytes = is_real ? static_cast<const void*>(&real) : &number;
+  return convert_number({.kind = is_real ? Kind::kFloat : Kind::kInt, .size = sizeof number},
+                        {static_cast<const char*>(bytes), sizeof number}, type, at(address));
+}
+
+// In a value that is all zeros. Its strings become empty ones.
+void make_up(const Type& type, uint64_t address, int64_t number) {
+  if (type.is_number()) {
+    while (!write_number(type, address, number) && number != 0) number /= 2;
+  } else if (type.kind == Kind::kString) {
+    const uint64_t text = address + type.size - kShortTextBytes;
+    std::memcpy(at(text - 2 * sizeof text), &text, sizeof text);
+  } else if (type.kind == Kind::kStruct) {
+    for (const Field& field : type.fields) make_up(*field.type, address + field.offset, number);
+  } else if (type.kind == Kind::kArray) {
+    for (uint64_t i = 0; i < type.length(); ++i)
+      make_up(*type.element, address + i * type.element->size, number);
+  }
+}
+
 // An element that is in use got its new fields from the code that filled it in, not from the
 // array's constructor.
 Defaults for_elements(const Match& array, Defaults defaults) {
@@ -30,10 +54,12 @@ Defaults for_elements(const Match& array, Defaults defaults) {
 
 class Converter {
  public:
-  explicit Converter(const Destination& destination)
+  explicit Converter(const Destination& destination, bool is_dead = false)
       : game_(destination.game),
         patched_(destination.world),
-        first_values_(destination.first_values) {}
+        first_values_(destination.first_values),
+        made_up_(destination.made_up),
+        is_dead_(is_dead) {}
 
   void convert_slot(const Match& match, const char* from, uint64_t to, Defaults defaults) {
     const bool is_unused = defaults == Defaults::kNone && is_blank(match.original(), from);
@@ -45,14 +71,26 @@ class Converter {
   void convert_each(const Match& match, const char* from, uint64_t to, uint64_t count,
                     Defaults defaults) {
     const bool constructs =
-        match.has_new_fields && match.patched().construct != 0 && defaults != Defaults::kInPlace;
+        match.has_new_fields && may_construct(match.patched()) && defaults != Defaults::kInPlace;
     if (constructs) game_.construct(match.patched().construct, to, count);
-    for (uint64_t i = 0; i < count; ++i)
-      convert(match, from + i * match.size(kOriginal), to + i * match.size(kPatched),
-              constructs ? Defaults::kInPlace : defaults);
+    for (uint64_t i = 0; i < count; ++i) {
+      try {
+        convert(match, from + i * match.size(kOriginal), to + i * match.size(kPatched),
+                constructs ? Defaults::kInPlace : defaults);
+      } catch (const Error& error) {
+        if (!is_dead_ || error.cause() != Cause::kRefused) throw;
+      }
+    }
   }
 
  private:
+  Destination destination() const { return {game_, patched_, first_values_, made_up_}; }
+
+  // Nothing would free what a dead value's constructor allocates.
+  bool may_construct(const Type& type) const {
+    return type.construct != 0 && (!is_dead_ || is_trivial(type));
+  }
+
   void convert(const Match& match, const char* from, uint64_t to, Defaults defaults) {
     const Type& original = match.original();
     const Type& patched = match.patched();
@@ -69,10 +107,7 @@ class Converter {
     } else if (kind == Kind::kArray) {
       convert_array(match, from, to, defaults);
     } else if (kind == Kind::kOptional) {
-      std::fill_n(at(to), patched.size, '\0');
-      at(to)[patched.element->size] = from[original.element->size];
-      convert_each(*match.element, from, to, from[original.element->size] != 0 ? 1 : 0,
-                   Defaults::kNone);
+      convert_optional(match, from, to);
     } else if (kind == Kind::kVariant) {
       convert_variant(match, from, to);
     } else if (kind == Kind::kUnion && is_zeroes({from, original.size})) {
@@ -126,6 +161,15 @@ class Converter {
                    defaults);
   }
 
+  void convert_optional(const Match& match, const char* from, uint64_t to) {
+    const Match& value = *match.element;
+    const char has_value = from[value.size(kOriginal)];
+    std::fill_n(at(to), match.size(kPatched), '\0');
+    at(to)[value.size(kPatched)] = has_value;
+    if (has_value == 0) return convert_remains(value, from, to, 1, destination());
+    convert_each(value, from, to, 1, Defaults::kNone);
+  }
+
   void fill(const std::string& key, const Type& type, uint64_t to, Defaults defaults) {
     const auto found = first_values_.find(key);
     const FirstValue* first = found != first_values_.end() ? &found->second : nullptr;
@@ -134,8 +178,11 @@ class Converter {
     const bool may_be_zeros = stays_blank || defaults == Defaults::kZeros;
     if (first != nullptr && first->unknown.empty() && !stays_blank) {
       place_copy(first->bytes, type, to);
-    } else if (may_be_zeros && type.construct != 0) {
+    } else if ((may_be_zeros || is_dead_) && may_construct(type)) {
       game_.construct(type.construct, to, 1);
+    } else if (is_dead_) {
+      made_up_.fields.insert(key);
+      make_up(type, to, made_up_.number);
     } else if (!may_be_zeros || !can_be_zeros(type)) {
       refuse_hand_over(fmt::format("{} is new, and nothing says what value it would have by now{}",
                                    key, first != nullptr ? ": " + first->unknown : ""));
@@ -155,7 +202,9 @@ class Converter {
       std::fill_n(at(target), value.size(kPatched), '\0');
       if (is_zeroes({source, value.size(kOriginal)})) continue;
       if (is_free(match, source, to, target)) {
+        // The pool may keep words of its own in it, which stay unless an old field moves there.
         std::copy_n(source, common, at(target));
+        Converter(destination(), true).convert_slot(value, source, target, Defaults::kInPlace);
       } else {
         convert_slot(value, source, target, Defaults::kNone);
       }
@@ -203,6 +252,8 @@ class Converter {
   game::Game& game_;
   const WorldView& patched_;
   const FirstValues& first_values_;
+  MadeUp& made_up_;
+  const bool is_dead_;
 };
 
 }  // namespace
@@ -218,6 +269,19 @@ void convert_slots(const Match& match, const char* from, uint64_t to, uint64_t c
   for (uint64_t i = 0; i < count; ++i) {
     converter.convert_slot(match, from + i * match.size(kOriginal), to + i * match.size(kPatched),
                            Defaults::kNone);
+  }
+}
+
+void convert_remains(const Match& match, const char* from, uint64_t to, uint64_t count,
+                     const Destination& destination) {
+  Converter converter(destination, true);
+  for (uint64_t i = 0; i < count; ++i) {
+    const BytesView old(from + i * match.size(kOriginal), match.size(kOriginal));
+    if (is_zeroes(old)) continue;
+    const Bytes value(old);
+    const uint64_t target = to + i * match.size(kPatched);
+    std::fill_n(at(target), match.size(kPatched), '\0');
+    converter.convert_each(match, value.data(), target, 1, Defaults::kNone);
   }
 }
 

@@ -14,11 +14,18 @@ enum class Defaults : uint8_t {
   kInPlace,  // The patch has constructed the value that is written over.
 };
 
+// Nothing may say what a dead value would hold in a new field. It then gets one that is made up.
+struct MadeUp {
+  int64_t number = 0;            // For each number in it, halved until it fits.
+  std::set<std::string> fields;  // The keys of those that got one.
+};
+
 // The world that values are converted into.
 struct Destination {
   game::Game& game;
   const WorldView& world;
   const FirstValues& first_values;
+  MadeUp& made_up;
 };
 
 // Adds the keys of the new fields in a value for which only a first value would do.
@@ -32,5 +39,10 @@ void convert_values(const Match& match, const char* from, uint64_t to, uint64_t 
 // The same for slots, some of which may never have been used.
 void convert_slots(const Match& match, const char* from, uint64_t to, uint64_t count,
                    const Destination& destination);
+// The same for what dead values have left behind. That is no state, but a stale index or pointer
+// reads it, and such a bug must outlive the hand-over. It refuses nothing and allocates nothing: a
+// part that makes no sense is left out. `from` may be `to`.
+void convert_remains(const Match& match, const char* from, uint64_t to, uint64_t count,
+                     const Destination& destination);
 
 }  // namespace tickrec::types

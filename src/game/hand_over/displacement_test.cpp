@@ -53,7 +53,7 @@ void expect_the_same_play(const std::vector<elf::Run>& runs) {
   write_all(file.get(), displaced.file().bytes());
 
   const HandOver hand_over(original, displaced,
-                           moved_structs(original, zoo::program("new_fields")));
+                           changed_structs(original, zoo::program("new_fields")));
   game::PrivateRoom room(fmt::format("/proc/self/fd/{}", file.get()));
   room.map(hand_over.world_bytes(before), before);
   hand_over.carry_out(before, room.game());

@@ -13,7 +13,6 @@ namespace {
 // this address, and no likely number looks like it.
 constexpr uint64_t kOwnAddress = 0xf1e1'd5a7'0000'0000;
 constexpr uint64_t kWordBytes = 8;
-constexpr uint64_t kShortTextBytes = 16;  // They end a std::string.
 
 // The bits of a number's `index`th byte that are its own.
 uint8_t mask_of(const Type& type, uint64_t index) {

@@ -102,8 +102,8 @@ void check_lone_globals(BuildPair& builds, const WorldView& original,
 
 class HandOver::Plan {
  public:
-  Plan(const Program& original, const Program& patched, TypeNames moved, bool is_control)
-      : builds_(original, patched, std::move(moved)), is_control_(is_control) {
+  Plan(const Program& original, const Program& patched, MockChanges mocked, bool is_control)
+      : builds_(original, patched, std::move(mocked)), is_control_(is_control) {
     if (original.definition().owns_its_memory != patched.definition().owns_its_memory)
       refuse_hand_over("only one of the builds has save and load callbacks");
     check_thread_locals(builds_);
@@ -160,7 +160,8 @@ class HandOver::Plan {
     if (!definition.owns_its_memory) correct_heap(transplant, header, survey.migration.is_empty());
     // Default constructors must not use up, say, a global counter of ids.
     const Bytes constructed(patched.bytes(kGlobalsAddress, definition.globals_bytes));
-    const Destination destination{game, patched, first_values};
+    MadeUp made_up{made_up_number};
+    const Destination destination{game, patched, first_values, made_up};
     survey.migration.rebuild(destination);
     std::ranges::copy(constructed, at(kGlobalsAddress));
     carry_globals(original, patched, replaced, transplant, destination);
@@ -172,6 +173,7 @@ class HandOver::Plan {
       ingame::world_header().root = root;
       outcome.needs_control = !survey.migration.is_empty() || builds_.relocation().moves_code();
     }
+    outcome.made_up = std::move(made_up.fields);
     game.resume();
     for (std::string& note : outcome.notes) note = printable(note);
     return outcome;
@@ -181,6 +183,7 @@ class HandOver::Plan {
   Pages pointing_pages;
   bool trusts_untyped = false;
   uint64_t least_growth = 0;
+  int64_t made_up_number = 0;
   std::set<uint64_t> written_constants;
   std::set<std::string> wanted_first_values;
 
@@ -247,10 +250,10 @@ class HandOver::Plan {
 };
 
 HandOver::HandOver(const Program& original, const Program& patched)
-    : plan_(std::make_unique<Plan>(original, patched, TypeNames(), false)) {}
-HandOver::HandOver(const Program& original, const Program& displaced, TypeNames moved,
+    : plan_(std::make_unique<Plan>(original, patched, MockChanges(), false)) {}
+HandOver::HandOver(const Program& original, const Program& displaced, MockChanges mocked,
                    std::optional<Pages> pointing_pages)
-    : plan_(std::make_unique<Plan>(original, displaced, std::move(moved), true)) {
+    : plan_(std::make_unique<Plan>(original, displaced, std::move(mocked), true)) {
   plan_->pages_to_search = std::move(pointing_pages);
 }
 HandOver::~HandOver() = default;
@@ -258,6 +261,8 @@ HandOver::~HandOver() = default;
 void HandOver::trust_untyped_memory() { plan_->trusts_untyped = true; }
 
 void HandOver::grow_by(uint64_t bytes) { plan_->least_growth = bytes; }
+
+void HandOver::make_up(int64_t number) { plan_->made_up_number = number; }
 
 void HandOver::keep(std::set<uint64_t> written_constants) {
   plan_->written_constants = std::move(written_constants);
@@ -278,8 +283,8 @@ HandOver::Outcome HandOver::carry_out(BytesView original_world, game::Game& game
   return plan_->carry_out(original_world, game, first_values);
 }
 
-TypeNames moved_structs(const Program& original, const Program& patched) {
-  return BuildPair(original, patched).moved_structs();
+MockChanges changed_structs(const Program& original, const Program& patched) {
+  return BuildPair(original, patched).changed_structs();
 }
 
 }  // namespace tickrec::types

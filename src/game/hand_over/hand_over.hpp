@@ -29,14 +29,17 @@ class HandOver {
     bool needs_control = false;  // Code or data moved, so a hidden address may be out of date.
     // The places whose contents it could only guess, which a new room can put to the test.
     std::set<std::string> guesses;
+    // The new fields that got a made-up value in what dead values left behind.
+    std::set<std::string> made_up;
   };
 
   // Compares the builds' types. It needs no world, so it can run while the original catches up.
   HandOver(const Program& original, const Program& patched);
   // For a control: to the original's own code as elf::displace() leaves it. The values of the
-  // `moved` structs go to new blocks, as they do for a patch that changes those.
+  // `mocked` structs are rebuilt as they are for a patch that changes those, so that it loses what
+  // that loses, such as the bytes behind a variant's alternative.
   // If `pointing_pages` is given, no other page of the heap points into the library.
-  HandOver(const Program& original, const Program& displaced, TypeNames moved,
+  HandOver(const Program& original, const Program& displaced, MockChanges mocked,
            std::optional<Pages> pointing_pages = {});
   ~HandOver();
 
@@ -47,6 +50,9 @@ class HandOver {
   // For a control: its world is to grow by at least so much, as the patch's did. More room can hide
   // a leak, or a read past the world's end.
   void grow_by(uint64_t bytes);
+
+  // What the numbers in Outcome::made_up get in place of zero, to test whether the game reads them.
+  void make_up(int64_t number);
 
   // The original's const globals at these addresses have been written, so they are carried over as
   // variables are.
@@ -70,7 +76,7 @@ class HandOver {
   std::unique_ptr<Plan> plan_;
 };
 
-// The structs whose values a hand-over between these builds moves to new blocks.
-TypeNames moved_structs(const Program& original, const Program& patched);
+// The structs whose values a hand-over between these builds rebuilds.
+MockChanges changed_structs(const Program& original, const Program& patched);
 
 }  // namespace tickrec::types

@@ -92,6 +92,8 @@ void Migration::plan(const Region& region) {
   if (holder_kind(region) == Kind::kDeque || holder_kind(region) == Kind::kFlatTable) {
     if (!containers_.contains(region.holder_address))
       refuse(region, "the patch changes its container");
+    if (keeps_its_blocks(*region.holder))
+      return moves_.push_back({&region, region.address, region.address, region.address});
     return moves_.push_back({.region = &region, .from = region.address, .is_repacked = true});
   }
   if (!match.must_move && census_.leaf_at(region.address).region == &region && !is_in_function)
@@ -215,7 +217,11 @@ void Migration::rebuild(const Move& move, const Destination& destination) const 
   const Region& region = *move.region;
   const Match& match = *region.match;
   const Bytes values(at(region.address), region.count * region.stride());
-  if (holder_kind(region) == Kind::kVector) rebuild_spare_elements(move, destination);
+  if (holder_kind(region) == Kind::kVector || holder_kind(region) == Kind::kDeque) {
+    convert_remains(match, at(region.address + values.size()),
+                    move.to_first + region.count * match.size(kPatched),
+                    region.capacity - region.count, destination);
+  }
   if (move.has_new_block) {
     std::copy_n(at(move.from), region.address - move.from, at(move.to));
     std::copy_n(at(round_up(region.end(), 8)), trailer_bytes(region),
@@ -230,25 +236,6 @@ void Migration::rebuild(const Move& move, const Destination& destination) const 
   // The end of a block that a plain pointer leads to was never used, if it is zeros.
   const uint64_t used = (values.find_last_not_of('\0') + region.stride()) / region.stride();
   convert_slots(match, values.data(), move.to_first, used, destination);
-}
-
-// They are no state, but a stale index reads them, and that bug must outlive the hand-over.
-void Migration::rebuild_spare_elements(const Move& move, const Destination& destination) {
-  const Region& region = *move.region;
-  const Match& match = *region.match;
-  if (match.has_new_fields && !is_trivial(match.patched())) return;  // Those would allocate.
-  for (uint64_t index = region.count; index < region.capacity; ++index) {
-    const BytesView old(at(region.address + index * region.stride()), region.stride());
-    if (is_zeroes(old)) continue;
-    const Bytes value(old);
-    const uint64_t to = move.to_first + index * match.size(kPatched);
-    std::fill_n(at(to), match.size(kPatched), '\0');
-    try {
-      convert_values(match, value.data(), to, 1, Defaults::kZeros, destination);
-    } catch (const Error& error) {
-      if (error.cause() != Cause::kRefused) throw;  // What has been destroyed need make no sense.
-    }
-  }
 }
 
 void Migration::rebuild_saved_state(const Region& region, const Destination& destination) const {

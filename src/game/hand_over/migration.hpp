@@ -43,7 +43,6 @@ class Migration {
   [[noreturn]] void refuse(const Region& region, std::string_view reason) const;
   bool is_in_old_directory(uint64_t address) const;
   void rebuild(const Move& move, const Destination& destination) const;
-  static void rebuild_spare_elements(const Move& move, const Destination& destination);
   void rebuild_saved_state(const Region& region, const Destination& destination) const;
 
   TypedWorld& original_;

@@ -15,14 +15,20 @@ uint64_t deque_blocks(uint64_t count, const Type& element) {
 }
 
 Repacking repack_deque(const WorldView& original, uint64_t address, uint64_t count,
-                       const Type& element, game::Game& game) {
+                       const Match& deque, game::Game& game) {
   const auto old_word = [&](uint64_t index) { return original.read(address + kWordBytes * index); };
   if (old_word(0) == 0) return {};  // It was never constructed.
-  Repacking made{.old_blocks = {old_word(0)},
-                 .old_directory = {old_word(0), kWordBytes * old_word(1)}};
+  Repacking made{.old_directory = {old_word(0), kWordBytes * old_word(1)}};
+  if (keeps_its_blocks(deque)) {
+    for (uint64_t i = 0; i < kDequeBytes / kWordBytes; ++i)
+      made.words[address + kWordBytes * i] = old_word(i);
+    return made;
+  }
+  made.old_blocks.push_back(old_word(0));
   for (uint64_t entry = old_word(5); entry <= old_word(9); entry += kWordBytes)
     made.old_blocks.push_back(original.read(entry));
 
+  const Type& element = deque.element->patched();
   const uint64_t length = deque_block_length(element.size);
   const uint64_t blocks = deque_blocks(count, element);
   const uint64_t map_length = std::max(kShortestDequeMap, blocks + 2);
@@ -60,6 +66,10 @@ Repacking repack_flat_table(const WorldView& original, const Census::Leaf& table
 
 }  // namespace
 
+bool keeps_its_blocks(const Match& container) {
+  return container.original().kind == Kind::kDeque && container.element->is_rebuilt_in_place();
+}
+
 uint64_t bytes_to_repack(const WorldView& original, const Census::Leaf& container) {
   const Type& type = container.match->original();
   const Type& element = container.match->element->patched();
@@ -76,7 +86,7 @@ Repacking repack(const WorldView& original, const Census::Leaf& container, game:
   const Elements elements = elements_of(original, type, container.address);
   if (type.kind == Kind::kFlatTable) return repack_flat_table(original, container, elements, game);
   return repack_deque(original, container.address + type.size - kDequeBytes, elements.count,
-                      container.match->element->patched(), game);
+                      *container.match, game);
 }
 
 }  // namespace tickrec::types

@@ -15,6 +15,9 @@ struct Repacking {
   Block old_directory;                 // Only the container may point here.
 };
 
+// If so, its elements stay where they are, and its Repacking only keeps its words as they were.
+bool keeps_its_blocks(const Match& container);
+
 // At most what repack() allocates.
 uint64_t bytes_to_repack(const WorldView& original, const Census::Leaf& container);
 Repacking repack(const WorldView& original, const Census::Leaf& container, game::Game& game);

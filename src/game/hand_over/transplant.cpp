@@ -40,7 +40,9 @@ bool Transplant::correct(uint64_t from, char* to, uint64_t size) {
     const bool is_aligned = address % sizeof word == 0;
     if (migration_.replaces(address)) return;
     Use use = use_of(address);
-    if (use.kind != Use::kPointer && tag == 0 && is_link_between_slots(address, pointer))
+    if (use.kind != Use::kPointer && tag == 0 &&
+        (is_link_between_slots(address, pointer) ||
+         (use.kind == Use::kData && is_within_dead_container(address, pointer))))
       use = {Use::kPointer, &Census::kVoid};
     if (use.kind == Use::kData) return;
     if (tag != 0 || use.kind == Use::kInteger || (!is_aligned && use.kind != Use::kPointer))
@@ -76,6 +78,22 @@ bool Transplant::is_link_between_slots(uint64_t address, uint64_t pointer) const
   if (!is_control_ && !slot->keeps_first_word())
     refuse(address, pointer, "may link a free slot to", "and the patch changes how a slot starts");
   return true;
+}
+
+// A short string and an empty list point into themselves, and still do when they are dead.
+bool Transplant::is_within_dead_container(uint64_t address, uint64_t pointer) const {
+  if (builds_.changes().empty() || address % sizeof pointer != 0) return false;
+  const auto [region, live, first] = census_.leaf_at(address);
+  if (live != nullptr || region->match->same_bytes) return false;
+  const auto part_at = [&](uint64_t place) -> const Match* {
+    if (place < region->address || place >= region->end()) return nullptr;
+    const auto found = region->match->place_of((place - region->address) % region->stride());
+    return found ? found->match : nullptr;
+  };
+  const Match* part = part_at(address);
+  return part != nullptr && part == part_at(pointer) &&
+         (part->original().kind == Kind::kString || part->original().has_nodes()) &&
+         std::max(address, pointer) - std::min(address, pointer) < part->size(kOriginal);
 }
 
 Transplant::Use Transplant::use_of(uint64_t address) const {

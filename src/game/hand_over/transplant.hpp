@@ -36,6 +36,7 @@ class Transplant {
 
   Use use_of(uint64_t address) const;
   bool is_link_between_slots(uint64_t address, uint64_t pointer) const;
+  bool is_within_dead_container(uint64_t address, uint64_t pointer) const;
   std::optional<uint64_t> corrected(uint64_t address, uint64_t pointer, const Use& use);
   std::optional<uint64_t> relocated(uint64_t address, uint64_t pointer, const Use& use);
   void check_hidden_pointer(uint64_t address, uint64_t pointer, uint64_t tag);

@@ -199,6 +199,13 @@ void Census::visit_container(const Region& region, const Match& match, uint64_t 
     add(part);
     ++*part.first_index;
   }
+  if (kind != Kind::kDeque || !match.element->is_rebuilt_in_place()) return;
+  for (const auto& [first, slots] : spare_slots_of(world_, match.original(), address)) {
+    part.address = first;
+    part.count = 0;
+    part.capacity = slots;
+    if (slots > 0) add(part);
+  }
 }
 
 void Census::add_shared_object(const Pointer& pointer) {

@@ -162,6 +162,18 @@ Elements elements_of(const WorldView& world, const Type& type, uint64_t address)
   return ContainerReader(world, type, address).read();
 }
 
+std::array<std::pair<uint64_t, uint64_t>, 2> spare_slots_of(const WorldView& world,
+                                                            const Type& deque, uint64_t address) {
+  const uint64_t stride = deque.element->size;
+  const auto between = [&](uint64_t first_word, uint64_t last_word) {
+    const uint64_t words = address + deque.size - kDequeBytes;
+    const uint64_t first = world.read(words + 8 * first_word);
+    const uint64_t count = (world.read(words + 8 * last_word) - first) / stride;
+    return std::pair(first, count <= deque_block_length(stride) ? count : 0);
+  };
+  return {between(3, 2), between(6, 8)};
+}
+
 uint64_t node_header_bytes(const Type& container) {
   if (container.has_slots()) return 0;
   if (container.place_in_node != 0) return container.place_in_node;

@@ -32,10 +32,16 @@ Elements elements_of(const WorldView& world, const Type& type, uint64_t address)
 // The bytes of a node of a map, a set or a list that come before its element.
 uint64_t node_header_bytes(const Type& container);
 
+constexpr uint64_t kShortTextBytes = 16;  // They end a std::string.
+
 // A deque is a map of blocks, that map's length, and two iterators. Each of those is a position,
 // the start and end of its block, and that block's place in the map.
 constexpr uint64_t kDequeBytes = 80;
 inline uint64_t deque_block_length(uint64_t stride) { return std::max<uint64_t>(512 / stride, 1); }
+// The unused slots of a sound deque's blocks, before its elements and after them: the address of
+// the first, and how many.
+std::array<std::pair<uint64_t, uint64_t>, 2> spare_slots_of(const WorldView& world,
+                                                            const Type& deque, uint64_t address);
 
 // An Abseil table starts with a pointer to one byte for each slot, which is negative unless that
 // slot is in use.

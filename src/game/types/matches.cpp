@@ -81,6 +81,11 @@ bool may_index(const Type& enumeration, uint64_t length) {
   return length - largest <= 1;
 }
 
+bool Match::is_rebuilt_in_place() const {
+  return !same_bytes && !must_move &&
+         patched().alignment <= std::max(original().alignment, alignof(std::max_align_t));
+}
+
 bool Match::keeps_first_word() const {
   constexpr uint64_t kWordBytes = 8;
   if (same_bytes) return true;
@@ -185,10 +190,13 @@ const Match& Matches::match(const Type& original, const Type& patched) {
   known_[types] = &made;
 
   made.is_compatible = are_compatible(original, patched);
-  made.must_move = original.size != patched.size || moved_.contains(original.name);
-  made.same_bytes =
-      !made.must_move && original.kind == patched.kind && original.bit_count == patched.bit_count &&
-      original.first_bit == patched.first_bit && original.flag_values == patched.flag_values;
+  const auto mock = mocked_.find(original.name);
+  const bool is_mocked = mock != mocked_.end();
+  made.must_move = original.size != patched.size || (is_mocked && mock->second);
+  made.same_bytes = !made.must_move && !is_mocked && original.kind == patched.kind &&
+                    original.bit_count == patched.bit_count &&
+                    original.first_bit == patched.first_bit &&
+                    original.flag_values == patched.flag_values;
   made.is_plain = original.is_number() || original.is_storage() || original.kind == Kind::kStruct ||
                   original.kind == Kind::kArray;
   made.same_bytes = made.same_bytes && made.is_compatible;

@@ -43,6 +43,8 @@ struct Match {
   uint64_t size(Side side) const { return types[side]->size; }
   // Whether an array of these may hold values of any type.
   bool is_of_bytes() const { return original().is_byte() && size(kPatched) == 1; }
+  // Whether the patch changes it, but its values still fit where they are.
+  bool is_rebuilt_in_place() const;
   // Whether a struct's first word stays as it is, as a link between free slots must.
   bool keeps_first_word() const;
   bool is_new(const Field& field, Side side) const;  // Or gone, if it is the original's.
@@ -56,7 +58,8 @@ struct Match {
   std::optional<Place> place_of(uint64_t offset, const Type* wanted = nullptr) const;
 };
 
-using TypeNames = std::set<std::string>;
+// For a control: the structs that count as changed though they are not, each with its `must_move`.
+using MockChanges = std::map<std::string, bool>;
 
 // Matches two builds' types, field by field, by name.
 //
@@ -64,11 +67,11 @@ using TypeNames = std::set<std::string>;
 // pool of them. Its Match is of two arrays, whatever the game declares.
 class Matches {
  public:
-  // The structs named in `moved` count as changed, even if they are not. `renumbered` are enums,
-  // and `reshaped` are the structs whose size or number of fields the patch changes.
-  explicit Matches(TypeNames moved = {}, std::vector<Both<const Type*>> renumbered = {},
+  // `renumbered` are enums, and `reshaped` are the structs whose size or number of fields the patch
+  // changes.
+  explicit Matches(MockChanges mocked = {}, std::vector<Both<const Type*>> renumbered = {},
                    std::vector<Both<const Type*>> reshaped = {})
-      : moved_(std::move(moved)),
+      : mocked_(std::move(mocked)),
         renumbered_(std::move(renumbered)),
         reshaped_(std::move(reshaped)) {}
   Matches(const Matches&) = delete;
@@ -84,7 +87,7 @@ class Matches {
   void match_alternatives(Match& variant);
   void match_indexes(Match& array) const;
 
-  const TypeNames moved_;
+  const MockChanges mocked_;
   const std::vector<Both<const Type*>> renumbered_;
   const std::vector<Both<const Type*>> reshaped_;
   std::deque<Type> pools_;

@@ -18,13 +18,19 @@ bool is_like_the_patch(const std::vector<types::Difference>& fields, const Repor
                                     &types::Difference::path) != fields.end();
 }
 
-std::optional<Doubt> doubt_of(const std::optional<Departure>& departure) {
+std::optional<Doubt> doubt_of(const std::optional<Departure>& departure,
+                              bool rebuilds_values = false) {
   if (!departure || departure->may_be_timing) return std::nullopt;
-  return Doubt{fmt::format("the game depends on where its code lies. With no patch, but moved to "
-                           "other addresses, the original {}.",
-                           departure->what),
-               "Use an index or a name in place of an address that is hashed, sorted or kept as an "
-               "offset, or leave the value out with --ignore."};
+  return Doubt{
+      fmt::format(
+          "the game depends on where its code lies{}. With no patch, but moved to "
+          "other addresses, the original {}.",
+          rebuilds_values
+              ? ", or on where values of a changed type lie, or on what dead ones left behind"
+              : "",
+          departure->what),
+      "Use an index or a name in place of an address that is hashed, sorted or kept as an "
+      "offset, or leave the value out with --ignore."};
 }
 
 }  // namespace
@@ -41,8 +47,9 @@ ControlRun::ControlRun(const Replay& original, Step start, const types::Program&
                .worlds_may_lag = true,
                .control = Control()},
       cleared_(start) {
-  for (const std::string& name : types::moved_structs(original.program(), patched)) {
-    options_.control->add_moved_types(name);
+  for (const auto& [name, moves] : types::changed_structs(original.program(), patched)) {
+    moves ? options_.control->add_moved_types(name)
+          : options_.control->add_types_rebuilt_in_place(name);
   }
   options_.control->set_growth(growth);
   for (const uint32_t page : pointing_pages) options_.control->add_pointing_pages(page);
@@ -67,7 +74,8 @@ std::optional<Doubt> ControlRun::doubt_about(const Report& report, Step last) {
         "patch, but handed over in the same way, the original {}.",
         departure->what)};
   }
-  return doubt_of(departure);
+  return doubt_of(departure, options_.control->moved_types_size() > 0 ||
+                                 options_.control->types_rebuilt_in_place_size() > 0);
 }
 
 std::optional<Departure> ControlRun::try_with(const Bytes& library, Step last) const {

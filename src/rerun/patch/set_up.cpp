@@ -15,6 +15,8 @@ using ingame::kWorldAddress;
 
 // A room's first second is always tried, as set-up. It costs the reference room 60 ms.
 constexpr uint64_t kSetUpSteps = 30;
+// One of these is on the other side of any likely threshold than zero is.
+constexpr std::array<int64_t, 3> kOtherMadeUpNumbers{1 << 30, -(1 << 30), 1};
 
 // The original is mimicked where it can be, and its steps need not be the live room's.
 ReplayOptions options_for(const Trial& trial) {
@@ -193,6 +195,30 @@ void SetUpTest::vouch_for(Report& report, const std::set<std::string>& guesses,
                      : !guesses.empty() && report.untried) {
     report.doubt = rehearse_hand_over(recording_, handed_over_, trial_, guesses, departs);
   }
+}
+
+void SetUpTest::test_made_up_fields(Report& report, const std::set<std::string>& fields) const {
+  if (fields.empty() || report.doubt || report.verdict() == Verdict::kDiverged ||
+      report.steps.first == Step(0))
+    return;
+  const auto outcome_with = [&](int64_t number) {
+    ReplayOptions options = options_for(trial_);
+    options.made_up_number = number;
+    Replay original(session_, handed_over_, report.first_departure().value_or(report.steps.last),
+                    options, &*trial_.patched);
+    return first_departure(original, *trial_.patched, trial_.ignored_paths)
+        .value_or(Departure())
+        .what;
+  };
+  const std::string with_zeros = outcome_with(0);
+  if (std::ranges::all_of(kOtherMadeUpNumbers,
+                          [&](int64_t number) { return outcome_with(number) == with_zeros; }))
+    return;
+  report.doubt = {
+      fmt::format("{} is new, and the patch reads it in a value that died before step {}, of which "
+                  "nothing says "
+                  "what it would hold.",
+                  fmt::join(fields, " or "), handed_over_.step)};
 }
 
 // The statics that were built between step 0 and the hand-over are built again, by both builds,

@@ -22,6 +22,8 @@ class SetUpTest {
   // hand-over.
   void vouch_for(Report& report, const std::set<std::string>& guesses,
                  const types::Redefinitions& reloaded);
+  // Gives it a doubt if it would be another with other values in those: see HandOver::Outcome.
+  void test_made_up_fields(Report& report, const std::set<std::string>& fields) const;
 
  private:
   struct NewRooms {
