@@ -14,14 +14,24 @@ GAME = world("""
     std::atomic_flag is_free = true;
     char map[2][4] = {"#.#", "#.#"};
     std::chrono::seconds stunned{0};
-    std::chrono::milliseconds longest{500}, fuse{2000}, &timer = fuse;""", """
+    std::chrono::milliseconds longest{500}, fuse{2000}, &timer = fuse;
+    std::atomic<std::chrono::seconds> dazed{}, *daze = &dazed;
+    std::atomic<std::chrono::milliseconds> limit{longest};
+    std::optional<std::chrono::seconds> slowed = stunned;
+    std::reference_wrapper<std::chrono::seconds> stun = stunned;
+    std::reference_wrapper<bool> light = is_on;
+    int hp = 1;
+    std::atomic_ref<int> shared_hp{hp};
+    std::chrono::sys_seconds woke{};
+    std::atomic<std::chrono::sys_seconds> rose{};
+    std::chrono::sys_time<std::chrono::milliseconds> due{longest};""", """
     if (n != 70) return;
     anim = Anim::None, goal = Goal::Chase, label = "None", map[1][1] = '#';
     is_ready = is_on = false, is_free.clear();
-    stunned = std::chrono::seconds(2);""", """
+    slowed = dazed = stunned = std::chrono::seconds(2), rose = woke += stunned, hp = 0;""", """
     enum class Goal { None, Idle = None, Chase };
     enum class Anim { None, Idle };
-    enum class Tool { None, Axe };""", ["atomic", "chrono", "string"])
+    enum class Tool { None, Axe };""", ["atomic", "chrono", "functional", "optional", "string"])
 
 
 @pytest.fixture(scope="module")
@@ -40,10 +50,19 @@ def test_it_fails_when_the_game_would_find_it_false(find, condition):
     assert find(condition, CHECK_FAILED)["step"] == 70
 
 
+@pytest.mark.parametrize("condition", [
+    "w.dazed <= w.longest", "w.stunned <= w.limit", "w.dazed <= w.limit", "w.dazed ~= w.fuse",
+    "w.dazed == 0", "w.daze <= w.longest", "w.slowed <= w.longest", "w.stun ~= w.fuse", "w.light",
+    "w.shared_hp ~= 0", "w.woke <= w.due", "w.rose <= w.due"])
+def test_a_wrapped_value_keeps_its_meaning(find, condition):
+    assert find(condition, CHECK_FAILED)["step"] == 70
+
+
 @pytest.mark.parametrize("condition, words", [
     ("w.lamp", "points to a bool"), ('w.goal and w.anim == "Idle"', "one value of Goal"),
     ('w.goal and w.label == "Idle"', "one value of Goal"), ("w.map[1][1] ~= 35", "text:byte"),
-    ("w.stunned * 2 <= w.longest", "more than one unit")])
+    ("w.stunned * 2 <= w.longest", "more than one unit"),
+    ("w.dazed * 2 <= w.longest", "more than one unit")])
 def test_it_does_not_pass_for_being_unclear(find, condition, words):
     assert words in find(condition, COULD_NOT_RUN)["error"]
 

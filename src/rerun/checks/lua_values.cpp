@@ -74,15 +74,28 @@ void push_part(lua_State* lua, const Value& value, lua_Integer step) {
   part.shown_as = is_pointer ? std::optional(value) : std::nullopt;
 }
 
+std::optional<Value> only_member_of(const Value& value) {
+  if (value.form() != Value::Form::kStruct || value.type().fields.size() != 1) return std::nullopt;
+  return value.field(value.type().fields.front().name);
+}
+
+bool is_atomic(const types::Type& type) {
+  return type.name.starts_with("atomic<") || type.name.starts_with("__atomic_base<") ||
+         type.name == "atomic_flag";
+}
+
+bool is_a_reference_wrapper(const types::Type& type) {
+  return type.name.starts_with("reference_wrapper<") || type.name.starts_with("atomic_ref<");
+}
+
 // The one member of a std::atomic, a duration or a time_point, however deep.
-Value unwrapped(Value value, std::string_view* unit = nullptr) {
-  while (value.form() == Value::Form::kStruct && value.type().fields.size() == 1) {
-    const std::string& name = value.type().name;
-    if (!name.starts_with("atomic<") && !name.starts_with("__atomic_base<") &&
-        name != "atomic_flag" && !name.starts_with("duration<") && !name.starts_with("time_point<"))
-      break;
+Value unwrapped(Value value, std::string_view* unit) {
+  while (is_atomic(value.type()) || value.type().name.starts_with("duration<") ||
+         value.type().name.starts_with("time_point<")) {
+    std::optional<Value> member = only_member_of(value);
+    if (!member) break;
     if (unit != nullptr && unit->empty()) *unit = types::unit_of(value.type());
-    value = value.field(value.type().fields.front().name).value();
+    value = *std::move(member);
   }
   return value;
 }
@@ -104,10 +117,13 @@ std::optional<bool> flag_behind(const Value& value) {
 
 void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer step) {
   if (!value) return lua_pushnil(lua);
-  // Lua takes any object for true, so a flag cannot stay one.
-  if (value->type().name.starts_with("atomic<") || value->type().name == "atomic_flag") {
-    if (const Value inner = unwrapped(*value); &inner.type() != &value->type())
-      return push_value(lua, inner, step);
+  // Lua takes any object for true, so a flag cannot stay one. A duration stays, to keep its unit.
+  if (const auto held = is_atomic(value->type()) ? only_member_of(*value) : std::nullopt)
+    return push_value(lua, held, step);
+  if (const auto link =
+          is_a_reference_wrapper(value->type()) ? only_member_of(*value) : std::nullopt) {
+    const std::optional<bool> flag = flag_behind(*link);
+    return flag ? PushScalar{lua}(*flag) : push_value(lua, link, step);
   }
   if (value->type().is_reference && value->form() == Value::Form::kPointer &&
       value->type().element != nullptr && !value->type().element->is_pointer()) {
