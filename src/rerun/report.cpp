@@ -47,6 +47,10 @@ Json to_json(const Proof& proof) {
           {"advice", proof.advice.empty() ? Json() : Json(proof.advice)}};
 }
 
+Json to_json(const CutShort& cut) {
+  return {{"step", cut.step.number()}, {"reason", cut.why.reason}, {"advice", cut.why.advice}};
+}
+
 std::string list_fields(const StepDifference& difference, std::string_view first,
                         std::string_view second) {
   std::string text;
@@ -104,6 +108,8 @@ std::string patch_lines(const Report& report) {
     if (report.patched->stop) text += fmt::format("It first differs at step {}:\n", first->step);
     text += list_fields(*first, "original", "patched");
   }
+  if (const auto& cut = report.cut_short)
+    text += fmt::format("Cut short: {} {}\n", cut->text(), cut->why.advice);
   const bool is_a_pass = report.verdict() == Verdict::kIdentical ||
                          (report.proof && report.proof->verdict == Verdict::kProved);
   if (report.untried && is_a_pass) {
@@ -146,6 +152,10 @@ std::string findings(const Report& report) {
 }
 
 }  // namespace
+
+std::string CutShort::text() const {
+  return fmt::format("step {} and later ones cannot be played, since {}", step, why.reason);
+}
 
 std::optional<Step> Side::first_failure() const {
   if (check && check->first_failure) return check->first_failure;
@@ -219,6 +229,7 @@ Json to_json(const Report& report) {
             {"suspects", report.suspects},
             {"patched", report.patched ? to_json(*report.patched) : Json()},
             {"first_difference", to_json(report.first_difference)},
+            {"cut_short", report.cut_short ? to_json(*report.cut_short) : Json()},
             {"from_step_0", report.from_step_0 ? Json(*report.from_step_0) : Json()},
             {"proof", report.proof ? to_json(*report.proof) : Json()},
             {"carried_over", report.hand_over_notes},

@@ -30,6 +30,15 @@ struct Side {
   std::optional<Step> first_failure() const;
 };
 
+// A step in which a patch wanted what the recording cannot give.
+struct CutShort {
+  Step step;
+  Doubt why;
+
+  // A whole sentence, which starts in lower case.
+  std::string text() const;
+};
+
 // Whether a patch fixes a bug.
 struct Proof {
   Verdict verdict;
@@ -59,6 +68,7 @@ struct Report {
   std::optional<StepRange> untried;         // Earlier steps, of which the verdict says nothing.
   std::optional<Doubt> doubt;  // It makes the verdict inconclusive, whatever the builds did.
   std::optional<StepDifference> first_difference;
+  std::optional<CutShort> cut_short;  // After that. Nothing is known of the patch from there on.
   std::vector<std::string> not_compared;   // What only one build has, and what the user ignores.
   std::optional<std::string> from_step_0;  // Why the patch was replayed from there, unasked.
   std::optional<Proof> proof;

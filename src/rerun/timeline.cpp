@@ -85,6 +85,10 @@ void Timeline::add_steps(Replay& replay, const Progress& progress) {
     if (stop_->kind != Stop::Kind::kDiverged) unfinished_ = replay.next_record();
   } catch (const PastLiveRoomsDeath&) {
     unfinished_ = replay.next_record();
+  } catch (const Unrecorded& unrecorded) {
+    if (!is_patched_) throw;
+    stop_ = {Stop::Kind::kCrashed, replay.step() + 1, unrecorded.what_it_does()};
+    unfinished_ = replay.next_record();
   }
 }
 

@@ -68,17 +68,9 @@ class TrialRun {
       run_builds();
     } catch (const PastLiveRoomsDeath&) {
       throw;
-    } catch (const UnrecordableCall& call) {
-      report_.doubt = {fmt::format("the patch {}.", call.what_it_does()),
-                       "If nothing of it reaches the world, use an OutsideWorld scope, or name it "
-                       "in TICKREC_ALLOW_IMPORTS for this command."};
     } catch (const Unrecorded& unrecorded) {
       if (!trial_.patched) throw;
-      throw_if_live_room_died_first();
-      report_.doubt = {
-          fmt::format("the patch {}.", unrecorded.what_it_does()),
-          "A re-run has only what the room read in that step. List a new file to read under "
-          "ASSETS. With --afresh, a new file to write is taken to be no link."};
+      report_.doubt = doubt_about(unrecorded);
     }
     return std::move(report_);
   }
@@ -113,6 +105,19 @@ class TrialRun {
     [[maybe_unused]] const auto freed =
         std::async(std::launch::async | std::launch::deferred, [this] { patched_.replay.reset(); });
     original_.replay.reset();
+  }
+
+  Doubt doubt_about(const Unrecorded& unrecorded) {
+    const std::string reason = fmt::format("the patch {}.", unrecorded.what_it_does());
+    if (dynamic_cast<const UnrecordableCall*>(&unrecorded) != nullptr) {
+      return {reason,
+              "If nothing of it reaches the world, use an OutsideWorld scope, or name it in "
+              "TICKREC_ALLOW_IMPORTS for this command."};
+    }
+    throw_if_live_room_died_first();
+    return {reason,
+            "A re-run has only what the room read in that step. List a new file to read under "
+            "ASSETS. With --afresh, a new file to write is taken to be no link."};
   }
 
   // The patch has read what the live room did not. If that died in the same step, only the original
@@ -235,7 +240,7 @@ class TrialRun {
       if (trial_.stop_at_failed_check && check_failed) report_.steps.last = step;
       if (step == report_.steps.last || report_.doubt) return;
 
-      if (patched_.replay) advance(patched_);
+      if (patched_.replay) advance_patched();
       const Replay* const patched = patched_.replay ? &*patched_.replay : nullptr;
       if (original_.replay && !original_.replay->advance_like(patched)) advance_original();
       if (original_.stop && original_.stop->kind == Stop::Kind::kDiverged) return;
@@ -253,6 +258,17 @@ class TrialRun {
       note_stop(runner.stop->step);
       end_comparison();
       runner.replay.reset();
+    }
+  }
+
+  // A difference stands, whatever the patch asks for in a later step.
+  void advance_patched() {
+    try {
+      advance(patched_);
+    } catch (const Unrecorded& unrecorded) {
+      if (!report_.first_difference) throw;
+      report_.cut_short = {patched_.replay->step() + 1, doubt_about(unrecorded)};
+      patched_.replay.reset();
     }
   }
 

@@ -88,6 +88,30 @@ def test_a_patch_that_crashed_shows_no_values_for_later_steps(cluster, browser, 
     assert set(browser.texts(".values td:nth-child(3)")) == {"–"}
 
 
+def compare_with_a_call_in_step_80(cluster, browser, folder, *edits):
+    source = world("int hp = 100, ends[2] = {};", "if (n == 70) hp = 1; if (n == 80) hp += 0;",
+                   headers=["unistd.h"])
+    workshop = Workshop(folder)
+    game, patch = workshop.build_all(source, edited(source, "+= 0", "+= pipe(ends)", *edits))
+    compare(cluster, browser, workshop.play(game, 100, lead=50), patch)
+
+
+def test_a_patch_that_calls_what_no_room_records_is_explained(cluster, browser, tmp_path):
+    compare_with_a_call_in_step_80(cluster, browser, tmp_path)
+    browser.expect(".difference .badge", "inconclusive")
+    browser.expect(".difference .banner", "calls pipe")
+    shows_step(browser, 100)
+
+
+def test_a_patch_is_shown_as_far_as_such_a_call(cluster, browser, tmp_path):
+    compare_with_a_call_in_step_80(cluster, browser, tmp_path, "hp = 1;", "hp = 777;")
+    browser.expect(".difference h2", "step 70")
+    browser.expect(".difference .hint", "Cut short in step 80")
+    browser.expect(".values td:nth-child(3)", "777")
+    browser.press(Keys.END)
+    browser.expect(".inspector .hint", "Patched: it stopped after step 79")
+
+
 def test_values_are_never_shown_under_another_path_or_step(make_cluster, browser):
     cluster = make_cluster(recorders=3, gateways=1, workers=1)
     open_mark(cluster, browser, record_in(cluster).mark, "?path=fighters[0]")

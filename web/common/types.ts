@@ -118,7 +118,9 @@ export interface Report {
     fields: { path: string; original: string; patched: string }[];
     more_fields: boolean;
   } | null;
-  patched: { stop: { step: number } | null };
+  /** A later step, in which the patch wanted what the recording cannot give. */
+  cut_short?: { step: number; reason: string; advice: string } | null;
+  patched: { stop: { step: number } | null } | null;
   carried_over: string[];
   started_afresh: string[];
   not_compared?: string[];

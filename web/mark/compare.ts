@@ -78,7 +78,8 @@ function toneOf(verdict: string): Tone {
 }
 
 /** Offered where the verdict's own advice is `--afresh`. */
-function afreshButton({ mark, chosen, build, afresh }: Scene, { advice }: Report): Child {
+function afreshButton({ mark, chosen, build, afresh }: Scene, report: Report): Child {
+  const advice = report.advice ?? report.cut_short?.advice;
   const again = () =>
     navigate(address(`/marks/${mark.value.id}`, { build, afresh: 1, ...asParams(chosen) }));
   return !afresh && advice?.includes("--afresh") && button("afresh", again, "Compare afresh");
@@ -112,7 +113,7 @@ function explanation(scene: Scene, report: Report): Child[] {
 }
 
 export function differencePanel(scene: Scene, report: Report): HTMLElement {
-  const { verdict, proof } = report;
+  const { verdict, proof, cut_short: cut } = report;
   const difference = differenceIn(report);
   const rows = (difference?.fields ?? []).map(({ path, original, patched }) => {
     const goThere = () => {
@@ -123,6 +124,7 @@ export function differencePanel(scene: Scene, report: Report): HTMLElement {
   });
   const notes = [
     ...(difference?.more_fields ? ["More fields differ than are listed."] : []),
+    ...(difference && cut ? [`Cut short in step ${cut.step}: ${cut.reason} ${cut.advice}`] : []),
     ...(report.from_step_0
       ? [`The patch was played from step 0. ${messageOf(report.from_step_0)}`]
       : []),

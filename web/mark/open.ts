@@ -150,7 +150,7 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
   const report = await comparisonOf(mark, chosen, visit);
   const build = report?.build;
   const afresh = report && afreshIn(query);
-  const firstDifference = report && (differenceIn(report) ?? report.patched.stop)?.step;
+  const firstDifference = report && (differenceIn(report) ?? report.patched?.stop)?.step;
   const steps = report
     ? (chosen ?? stepsToCompare(mark, held, report, firstDifference))
     : stepsToPlay(mark, held, query);

@@ -30,7 +30,8 @@ std::optional<bool> passes_from(Recording& recording, const Trial& trial, Step s
   late.player.afresh =
       true;  // The patch has passed with its past already. This only tests its luck.
   const Report report = run_steps(recording, late, stage_times);
-  if (report.doubt || report.original.first_failure() != failure) return std::nullopt;
+  if (report.doubt || report.cut_short || report.original.first_failure() != failure)
+    return std::nullopt;
   return !report.patched->first_failure();
 }
 

@@ -57,6 +57,9 @@ std::optional<Proof> judge_recorded_inputs(Recording& recording, const Report& r
   if (report.doubt) return Proof{kInconclusive, report.doubt->reason, report.doubt->advice};
   if (report.patched->stop && report.patched->stop->step == Step(0))
     return Proof{kCrashed, "the patched build cannot open a room."};
+  const bool has_a_test = report.original.check || report.original.stop;
+  if (report.cut_short && has_a_test && !report.patched->first_failure())
+    return Proof{kInconclusive, report.cut_short->text(), report.cut_short->why.advice};
   if (!report.original.first_failure()) {
     return Proof{kNotReproduced,
                  report.original.check
@@ -191,7 +194,7 @@ Attempt attempt(Recording& recording, const Trial& trial, StageTimes& stage_time
   Report report = run_whole_patch(recording, trial, stage_times);
   report.proof = judge_recorded_inputs(recording, report);
   if (!report.proof) return exclude_luck(recording, trial, std::move(report), stage_times);
-  const bool patch_failed = report.patched->first_failure().has_value();
+  const bool patch_failed = report.patched && report.patched->first_failure();
   return {std::move(report), patch_failed};
 }
 
@@ -204,7 +207,7 @@ bool may_have_started_too_late(const Attempt& first) {
 // A failure stands, unless the patch has none when it starts earlier.
 bool overrules(const Attempt& earlier, const Attempt& first) {
   if (earlier.verdict() == kProved) return true;
-  if (earlier.report.doubt) return false;
+  if (earlier.report.doubt || (earlier.report.cut_short && !earlier.patch_failed)) return false;
   if (earlier.verdict() == kInconclusive) return !earlier.patch_failed;
   return earlier.patch_failed &&
          (first.verdict() == kAlreadyBroken || first.verdict() == kInconclusive);

@@ -173,6 +173,7 @@ void SetUpTest::vouch_for(Report& report, const std::set<std::string>& guesses,
     report.from_step_0 = "the patched build cannot open a room.";
     report.patched = Side{rooms.stop};
     report.first_difference.reset();
+    report.cut_short.reset();
     report.doubt.reset();
     report.untried.reset();
     return;

@@ -3,11 +3,32 @@
 #include "rerun/trial_run.hpp"
 
 namespace tickrec::rerun {
+namespace {
+
+Report run_from_step_0(Recording& recording, Trial trial, const Doubt& why,
+                       StageTimes& stage_times) {
+  trial.steps.first = Step(0);
+  Report report = run_steps(recording, trial, stage_times);
+  report.from_step_0 = why.reason;
+  return report;
+}
+
+// In a world of its own the patch may have read that earlier, when the live room did.
+Report unless_it_plays_on_from_step_0(Recording& recording, const Trial& trial, Report cut,
+                                      StageTimes& stage_times) {
+  if (!can_replay_from_step_0(recording, trial.steps.last)) return cut;
+  Report whole = run_from_step_0(recording, trial, cut.cut_short->why, stage_times);
+  return whole.verdict() == Verdict::kInconclusive || whole.cut_short ? cut : whole;
+}
+
+}  // namespace
 
 Report run_whole_patch(Recording& recording, const Trial& trial, StageTimes& stage_times) {
   Report handed_over = run_steps(recording, trial, stage_times);
-  if (handed_over.verdict() != Verdict::kInconclusive || trial.steps.first == Step(0))
-    return handed_over;
+  if (trial.steps.first == Step(0)) return handed_over;
+  if (handed_over.verdict() == Verdict::kDiffers && handed_over.cut_short)
+    return unless_it_plays_on_from_step_0(recording, trial, std::move(handed_over), stage_times);
+  if (handed_over.verdict() != Verdict::kInconclusive) return handed_over;
 
   Doubt& doubt = *handed_over.doubt;
   if (!can_replay_from_step_0(recording, trial.steps.last)) {
@@ -19,11 +40,7 @@ Report run_whole_patch(Recording& recording, const Trial& trial, StageTimes& sta
     doubt.advice = doubt.advice.empty() ? way_out : doubt.advice + " " + way_out;
     return handed_over;
   }
-  Trial whole = trial;
-  whole.steps.first = Step(0);
-  Report report = run_steps(recording, whole, stage_times);
-  report.from_step_0 = doubt.reason;
-  return report;
+  return run_from_step_0(recording, trial, doubt, stage_times);
 }
 
 void doubt_untried_steps(Recording& recording, const Trial& trial, Report& report) {
