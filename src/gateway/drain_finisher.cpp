@@ -5,17 +5,6 @@
 #include "gateway/timing.hpp"
 
 namespace tickrec::gateway {
-namespace {
-
-// It wins over the drain and over nothing else, so it cannot hide an undo that this gateway has yet
-// to hear of. Every gateway makes the same one.
-format::Fact finished(format::Fact drain) {
-  drain.mutable_id()->push_back('\0');
-  drain.set_value(protocol::kDrained);
-  return drain;
-}
-
-}  // namespace
 
 os::Task<> DrainFinisher::run() {
   for (;;) {
@@ -25,7 +14,7 @@ os::Task<> DrainFinisher::run() {
     for (const auto& [id, recorder] : index_.fleet().all()) {
       if (recorder.up() && recorder.closed() && !recorder.retired &&
           editor_.drain_progress(id).safe_to_stop())
-        *records.add_facts() = finished(*index_.drain_fact(id));
+        *records.add_facts() = protocol::finished(*index_.drain_fact(id));
     }
     if (records.facts().empty()) continue;
     const os::Outcome<> stored =

@@ -191,7 +191,6 @@ os::Task<protocol::RevokeToken::Reply> Editor::revoke(std::string by, std::strin
 
 os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {
   const RecorderId id = find_recorder(index_, request.recorder());
-  const std::string key = kDrainingKey + id.hex();
   // Only "not yet" may come from the cache.
   if (const Drain::Reply cached = drain_progress(id);
       request.change() == Drain::NONE && cached.draining() && !cached.safe_to_stop())
@@ -223,8 +222,12 @@ os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {
     progress.set_safe_to_stop(false);
   }
   // Gateways that never hear the recorder will need this one's word for it.
-  if (progress.safe_to_stop() && index_.drain_state(id) != protocol::kDrained)
-    co_await set_cluster_fact(key, protocol::kDrained, by);
+  if (progress.draining() && progress.safe_to_stop() &&
+      index_.drain_state(id) != protocol::kDrained) {
+    protocol::Append records;
+    *records.add_facts() = protocol::finished(*index_.drain_fact(id));
+    co_await store_records(host_, index_, std::move(records));
+  }
   co_return progress;
 }
 

@@ -1,6 +1,8 @@
 // Recorders and zones join and leave by what is stored, never by silence.
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "gateway/small_cluster.hpp"
 #include "protocol/hold_maker.hpp"
 
@@ -150,6 +152,31 @@ TEST_F(Membership, ADrainThatNobodyWaitsForIsStoredAsDone) {
   start_gateways();
   EXPECT_THAT(warnings(), IsEmpty());
   EXPECT_EQ(ask(protocol::SearchMarks())->total(), 1U);
+}
+
+TEST_F(Membership, LateWordThatADrainIsDoneDoesNotOverruleItsUndo) {
+  std::vector<std::function<void()>> late;
+  const auto usual = universe.wires.receivers;
+  for (auto& receiver : universe.wires.receivers | std::views::values) {
+    receiver = [&late, receiver](const sim::Wires::Request& call, sim::Wires::Respond respond) {
+      if (call.payload.find(protocol::kDrained) == Bytes::npos)
+        return receiver(call, std::move(respond));
+      late.emplace_back([=] { receiver(call, respond); });
+    };
+  }
+  change("a", Drain::START);
+  universe.run_for(10s);
+  Drain request;
+  request.set_recorder("a:1");
+  ASSERT_FALSE(ask(request, "west"));
+
+  running.at("east").calendar_error = -1min;
+  request.set_change(Drain::STOP);
+  ASSERT_TRUE(ask(request, "east"));
+  universe.wires.receivers = usual;
+  for (const auto& deliver : late) deliver();
+  universe.run_for(10s);
+  EXPECT_TRUE(takes_marks("a"));
 }
 
 TEST_F(Membership, ADrainMovesWhatClientsSentThoughTheLogHasItsCopies) {

@@ -22,6 +22,14 @@ inline bool wins_over(const format::Fact& fact, const format::Fact& other) {
          std::pair(other.counter(), BytesView(other.id()));
 }
 
+// It wins over the drain and over nothing else, so it cannot hide an undo that its maker has yet
+// to hear of. Every gateway makes the same one.
+inline format::Fact finished(format::Fact drain) {
+  drain.mutable_id()->push_back('\0');
+  drain.set_value(kDrained);
+  return drain;
+}
+
 // A request may reach two gateways, and each makes a fact of it whose id starts with its nonce.
 // Only the first counts, since the other may have been numbered after later edits.
 inline bool repeats(const format::Fact& fact, const format::Fact& first) {
