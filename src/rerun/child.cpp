@@ -95,6 +95,9 @@ class Child {
         game_->surroundings().begin_recorded({});
         game_->surroundings().log_to(readings_);
         return false;
+      case Order::ALLOW_IMPORTS:
+        for (const std::string& name : order.allowed_imports()) game_->allow_import(name);
+        return false;
       case Order::READINGS:
         readings_.append(order.readings());
         return false;

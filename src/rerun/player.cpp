@@ -7,11 +7,9 @@
 #include <sys/socket.h>
 
 #include <csignal>
-#include <ranges>
 
 #include "base/files.hpp"
 #include "base/limits.hpp"
-#include "base/readings.hpp"
 #include "base/text.hpp"
 #include "rerun/child.hpp"
 
@@ -47,23 +45,6 @@ std::string text_of(os::Duration duration) {
 }
 
 }  // namespace
-
-std::shared_ptr<const Imports> imports_allowed_by(const elf::File& original,
-                                                  BytesView set_up_readings) {
-  auto names = std::make_shared<Imports>();
-  const auto allow = [&](std::string_view list) {
-    for (const auto name : std::views::split(list, ',')) names->emplace(name.begin(), name.end());
-  };
-  const std::vector<Reading> readings = unpack_readings(set_up_readings);
-  const auto rooms = std::ranges::find(readings, ReadingKind::kAllowedImports, &Reading::kind);
-  if (rooms != readings.end()) {
-    allow(rooms->answer);
-  } else {
-    for (const elf::Import& import : original.imports()) names->emplace(import.name);
-  }
-  if (const char* const users = std::getenv("TICKREC_ALLOW_IMPORTS")) allow(users);
-  return names;
-}
 
 Player::Player(const PlayerOptions& options, const std::shared_ptr<WorldFile>& file,
                const Player* original)
@@ -136,6 +117,15 @@ void Player::order_load() {
   if (options_.still_step) order.set_still_step(options_.still_step->number());
   order.set_doubts_unknown_files(is_patched_ && !options_.afresh);
   send(order);
+  if (options_.allowed_imports) allow_only(options_.allowed_imports);
+}
+
+void Player::allow_only(std::shared_ptr<const Imports> imports) {
+  Order order;
+  order.set_kind(Order::ALLOW_IMPORTS);
+  for (const std::string& name : *imports) order.add_allowed_imports(name);
+  send(order);
+  options_.allowed_imports = std::move(imports);
 }
 
 void Player::nap() {
@@ -174,10 +164,8 @@ Answer Player::receive_within(os::Duration timeout) {
   }
   if (answer.is_unrecorded()) throw Unrecorded(printable(answer.error()));
   // It has failed in the sandbox, and would not in a room.
-  if (const Bytes& call = answer.unrecorded_call();
-      !call.empty() && options_.allowed_imports &&
-      !options_.allowed_imports->contains(call.substr(0, call.find(' '))))
-    throw UnrecordableCall(printable(call));
+  if (options_.allowed_imports && !answer.unrecorded_call().empty())
+    throw UnrecordableCall(printable(answer.unrecorded_call()));
   if (static_cast<Cause>(answer.cause()) == Cause::kSystem)
     throw Interrupted(fmt::format("could not go on ({})", printable(answer.error())));
   if (answer.starts_from_live_world()) {

@@ -13,11 +13,6 @@
 namespace tickrec::rerun {
 
 using Imports = std::set<std::string, std::less<>>;
-// Those that a patch of that build may call, even if no room records them: what
-// TICKREC_ALLOW_IMPORTS names, here or in the room. An older room does not say, and may have
-// allowed any that the build has.
-std::shared_ptr<const Imports> imports_allowed_by(const elf::File& original,
-                                                  BytesView set_up_readings);
 
 struct PlayerOptions {
   os::Duration step_timeout = std::chrono::seconds(10);
@@ -67,9 +62,8 @@ class Player {
   // Called while receiving, for each absent chunk that the game touches: as Pager::supply().
   void on_wanted_chunk(std::function<bool(size_t)> supply) { supply_ = std::move(supply); }
 
-  void allow_only(std::shared_ptr<const Imports> imports) {
-    options_.allowed_imports = std::move(imports);
-  }
+  // After load(), and before the game has a world.
+  void allow_only(std::shared_ptr<const Imports> imports);
 
   // None of these waits for the child.
   void load(BytesView library);

@@ -2,6 +2,7 @@
 
 #include "base/text.hpp"
 #include "rerun/later_segments.hpp"
+#include "rerun/patch/allowed_imports.hpp"
 #include "rerun/patch/rehearsal.hpp"
 #include "sdk/capture/page_hash.hpp"
 
@@ -150,7 +151,7 @@ types::HandOver::Outcome Replay::take_over(Replay& original) {
   }
   original.player_->world().leave_file(original.player_->file().view().size(),
                                        StateHash{original.answer_.hash()});
-  player_->allow_only(imports_allowed_by(original.program().file(), session_.set_up_readings()));
+  player_->allow_only(imports_allowed_by(original, program().file()));
   if (!takes_over()) {
     create(true);
     return {};

@@ -118,6 +118,7 @@ class Replay {
   // Reads every byte of the game's own memory. Only at the end.
   StateHash hash_from_scratch();
   const format::SessionInfo& session() const { return session_; }
+  Recording* recording() const { return recording_; }  // Null unless it started from one.
   Player& player() const { return *player_; }
   const LogCursor& log_cursor() const { return opening_.log_cursor; }
   const Bytes& library() const { return opening_.library; }

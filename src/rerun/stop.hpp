@@ -47,8 +47,14 @@ class Unrecorded : public Error {
 // A patch has called what no room records.
 class UnrecordableCall : public Unrecorded {
  public:
-  explicit UnrecordableCall(const std::string& import)
-      : Unrecorded("calls " + import + ", which a room cannot record") {}
+  // `call` is the import's name, and perhaps more words.
+  explicit UnrecordableCall(const std::string& call)
+      : Unrecorded("calls " + call + ", which a room cannot record"),
+        import_(call.substr(0, call.find(' '))) {}
+  const std::string& import() const { return import_; }
+
+ private:
+  std::string import_;
 };
 
 // The recorded build has done so in the step in which the live room died, which never got that far.

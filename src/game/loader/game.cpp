@@ -104,6 +104,7 @@ const std::optional<std::string>& Game::why_unmarked() const { return library_->
 const char* Game::obstacle() const { return library_->obstacle(); }
 
 std::optional<std::string> Game::take_unrecorded_call() { return library_->take_unrecorded_call(); }
+void Game::allow_import(std::string_view name) { library_->allow_import(name); }
 void Game::use_job_threads() { library_->jobs().use_threads(); }
 
 Surroundings& Game::surroundings() { return library_->surroundings(); }

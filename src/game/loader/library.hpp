@@ -43,6 +43,7 @@ class Library {
   const std::optional<std::string>& why_unmarked() const { return why_unmarked_; }
   const char* obstacle() const { return obstacles_.first(); }
   std::optional<std::string> take_unrecorded_call() { return obstacles_.take_called_import(); }
+  void allow_import(std::string_view name) { obstacles_.allow(name); }
   JobRunner& jobs() { return jobs_; }
   Surroundings& surroundings() { return surroundings_; }
   // Gives the globals in the world the values that they had before any constructor ran.

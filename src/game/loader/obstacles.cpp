@@ -62,6 +62,10 @@ std::string unrecorded_instruction(uint64_t address) {
       address);
 }
 
+bool scans(std::string_view import) {
+  return import.ends_with("sscanf") || import.ends_with("fscanf");
+}
+
 bool is_allowed(std::string_view import, const Definition& game) {
   // Such an engine starts its threads again as it loads, and they wait through syscall().
   constexpr std::array kThreading{"pthread_", "thrd_", "sem_", "syscall"};
@@ -83,6 +87,10 @@ std::vector<std::string_view> foreign_libraries(const elf::File& library) {
     return std::ranges::any_of(kLibc, [&](const char* part) { return name.starts_with(part); });
   });
   return names;
+}
+
+bool is_watched(std::string_view import, const elf::File& library) {
+  return scans(import) || hazard_of(import, library) != nullptr;
 }
 
 bool has_stray_thread_locals(const elf::File& library, const Definition& game) {
@@ -120,12 +128,11 @@ void Obstacles::watch_imports(const elf::File& library, const Definition& game) 
     return;
   gates_ = reinterpret_cast<ingame::Import*>(table->address);
   for (const elf::Import& import : library.imports()) {
-    const bool scans = import.name.ends_with("sscanf") || import.name.ends_with("fscanf");
-    if (is_allowed(import.name, game) || (!scans && hazard_of(import.name, library) == nullptr))
-      continue;
+    if (is_allowed(import.name, game) || !is_watched(import.name, library)) continue;
     if (import.number < GATE_COUNT && gates_[import.number].function != 0) {
-      gates_[import.number].traits |= scans ? WATCHED | SCANS : WATCHED;
-      watched_.emplace(import.number, std::string(import.name) + (scans ? " with %m" : ""));
+      gates_[import.number].traits |= scans(import.name) ? WATCHED | SCANS : WATCHED;
+      watched_.emplace(import.number,
+                       std::string(import.name) + (scans(import.name) ? " with %m" : ""));
     } else if (*reinterpret_cast<const uint64_t*>(import.slot) != 0) {
       report(unwatchable(import.name));
     }
@@ -154,9 +161,21 @@ void Obstacles::look() {
 std::optional<std::string> Obstacles::take_called_import() {
   const uint64_t gate = leftovers_ != nullptr ? leftovers_->watched_import.exchange(0) : 0;
   const auto called = gate != 0 ? watched_.find(gate) : watched_.end();
-  if (called == watched_.end()) return std::nullopt;
-  gates_[gate].traits &= ~WATCHED;
-  return called->second;
+  if (called != watched_.end()) {
+    gates_[gate].traits &= ~WATCHED;
+    return called->second;
+  }
+  if (!watches_system_calls_ || leftovers_ == nullptr || leftovers_->system_call < 0)
+    return std::nullopt;
+  watches_system_calls_ = false;
+  return fmt::format("syscall {}", leftovers_->system_call.load());
+}
+
+void Obstacles::allow(std::string_view import) {
+  if (import == "syscall") watches_system_calls_ = false;
+  for (const auto& [gate, name] : watched_) {
+    if (name.substr(0, name.find(' ')) == import) gates_[gate].traits &= ~WATCHED;
+  }
 }
 
 void Obstacles::report(std::string text) {

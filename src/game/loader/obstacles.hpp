@@ -14,6 +14,8 @@ namespace tickrec::game {
 
 // Those that it needs besides libc. A recording does not have them, and a re-run cannot load them.
 std::vector<std::string_view> foreign_libraries(const elf::File& library);
+// Whether a call of it may be one that no room records.
+bool is_watched(std::string_view import, const elf::File& library);
 // Whether some of its code finds a thread_local variable without asking the runtime, and so gets
 // that of the thread, outside the world.
 bool has_stray_thread_locals(const elf::File& library, const Definition& game);
@@ -37,6 +39,8 @@ class Obstacles {
   const char* first() const { return first_; }
   // For a re-run: the name of a watched import that the game has called. It is watched no more.
   std::optional<std::string> take_called_import();
+  // Only the first in each call into the game is noted, so one that is allowed must not be watched.
+  void allow(std::string_view import);
 
  private:
   void report(std::string text);

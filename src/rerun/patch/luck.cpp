@@ -97,8 +97,7 @@ class Plays {
     window_ = {LogCursor(original.log_cursor()).take({first, last}),
                last - first + kTailSeconds * second};
     player_.usual_readings = std::make_shared<Bytes>(usual_readings(window_.records));
-    player_.allowed_imports =
-        imports_allowed_by(original.program().file(), session_.set_up_readings());
+    player_.allowed_imports = patched.player().options().allowed_imports;
     const uint64_t fitting =
         std::max<uint64_t>(kMemoryForPlays / builds_.patched.world->view().size(), 1);
     lanes_.resize(std::min<uint64_t>({trial.jobs, kPlaysInRound, fitting}), builds_);
