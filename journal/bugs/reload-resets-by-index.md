@@ -9,11 +9,12 @@ since written over and back. That gave a false "Differs", or a false proof.
 
 **Cause.** Only assignments by name made a value state.
 
-**Fix.** So does one to its table by an index or a computed key. It is open for a table that is written only as an argument.
-Taking every table that is passed to a function for state would refuse the tuning of any table of kinds, and the world shows
-nothing: the value is as it started. Before 20 minutes a proof plays from step 0 too.
+**Fix.** So does one to its table by an index or a computed key. Taking every table that is passed to a function for
+state would refuse the tuning of any table of kinds. So each function's writes to its parameters are followed to its callers, by the names
+that the world has for it, and so are writes to a table's elements, as in a `pairs` loop. It is open for an alias, such as a function's result
+or a second key that holds the table. The world shows nothing: the value is as it started. Before 20 minutes a proof plays from step 0 too.
 
 **Cost.** Tuning a table that the script also writes by index starts from step 0.
 
-**Test.** `tests/e2e/test_reloads.py::test_state_that_is_set_by_index_does_not_pass_for_a_constant`, seen to fail without the
-fix. Its second case is expected to fail.
+**Test.** `tests/e2e/test_reloads.py::test_state_that_is_set_by_index_does_not_pass_for_a_constant` and
+`test_state_that_a_method_or_a_loop_sets_does_not_pass_for_a_constant`, seen to fail without the fix. The first one's last case is expected to fail.

@@ -66,9 +66,9 @@ def test_state_does_not_pass_for_a_constant_that_the_patch_edits(shop, top, flag
 
 
 @pytest.mark.parametrize("assign", [
-    "flags[1] = n > 100",
-    pytest.param("set(flags, n > 100)", marks=pytest.mark.xfail(
-        strict=True, reason="state that is set through an argument passes for a constant"))])
+    "flags[1] = n > 100", "set(flags, n > 100)",
+    pytest.param("set(n > 0 and flags or {}, n > 100)", marks=pytest.mark.xfail(
+        strict=True, reason="state that is set through an alias passes for a constant"))])
 def test_state_that_is_set_by_index_does_not_pass_for_a_constant(shop, assign):
     script = RULES % ("local flags = { true } local function set(list, to) list[1] = to end",
                       f"if n == 100 or n == 36000 then {assign} end "
@@ -76,3 +76,30 @@ def test_state_that_is_set_by_index_does_not_pass_for_a_constant(shop, assign):
     original, patch = shop.build_scripts(script, edited(script, "{ true }", "{ false }"))
     proof = shop.prove(shop.play(original, 37001), patch, *shop.check("expect(w.lua.state.x == 0)"))
     assert proof["verdict"] == "inconclusive" and "is the game's state" in proof["reason"]
+
+
+DOORS = """local Door = {} Door.__index = Door
+    function Door:jam(to) self.stuck = to end
+    local function jam_all(list, to) for _, door in pairs(list) do door:jam(to) end end
+    local doors = { front = setmetatable({ stuck = true }, Door) }
+    local KINDS = { oak = setmetatable({ stuck = true, weight = 1 }, Door) }
+    local function weigh(kind) return kind.stuck and kind.weight or 0 end"""
+
+
+@pytest.mark.parametrize("assign", [
+    "doors.front:jam(n > 100)", "jam_all(doors, n > 100)", "doors[next(doors)].stuck = n > 100",
+    "for _, door in pairs(doors) do door.stuck = n > 100 end"])
+def test_state_that_a_method_or_a_loop_sets_does_not_pass_for_a_constant(shop, assign):
+    script = RULES % (DOORS, f"if n == 100 or n == 36000 then {assign} end "
+                             "state.x = doors.front.stuck and n > 36800 and n % 40 == 0 and 1 or 0")
+    original, patch = shop.build_scripts(script, edited(script, "true }", "false }"))
+    proof = shop.prove(shop.play(original, 37001), patch, *shop.check("expect(w.lua.state.x == 0)"))
+    assert proof["verdict"] == "inconclusive" and "is the game's state" in proof["reason"]
+
+
+def test_a_table_that_functions_only_read_can_be_tuned(shop):
+    script = RULES % (DOORS, "jam_all(doors, true) "
+                             "if n == 36900 then state.x = weigh(KINDS.oak) end")
+    original, patch = shop.build_scripts(script, edited(script, "true, weight", "false, weight"))
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=DIFFERS)
+    assert report["first_difference"]["step"] == 36900

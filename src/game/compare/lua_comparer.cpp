@@ -5,7 +5,7 @@
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "game/types/fingerprint.hpp"
-#include "game/types/lua_assignments.hpp"
+#include "game/types/lua_written_paths.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -225,6 +225,7 @@ void LuaComparer::compare_table(Both<Value> tables) {
     const Holder slot{tables[kOriginal], Value{Sort::kInteger, print}};
     if (has_ours && has_theirs && key.sort > Sort::kString)
       compare_slot(slot, {pair[kOriginal].key, pair[kPatched].key});
+    if (key.sort == Sort::kString) note_name(part.name, pair[kOriginal].value);
     compare_slot(slot, {pair[kOriginal].value, pair[kPatched].value});
   }
   const Walk::Within meta(walk_, PathPart{"(metatable)"});
@@ -346,6 +347,7 @@ void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& vari
     if (patched == variables[kPatched].end()) continue;
     if (walk_.is_first) new_.note_old_cell(patched->cell);
     const Walk::Within within(walk_, PathPart{original->name});
+    note_name(original->name, original->value);
     compare_slot({.cell = original->cell}, {original->value, patched->value});
     if (assigned == nullptr || walk_.is_ignored()) continue;
     walk_.leads_to({.form = Part::Form::kUpvalue,
@@ -353,6 +355,10 @@ void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& vari
                     .count = assigned->count(original->name)},
                    Walk::Stage::kBytes);
   }
+}
+
+void LuaComparer::note_name(std::string_view name, Value original) {
+  if (walk_.is_first && original.sort == Sort::kFunction) function_names_[original].emplace(name);
 }
 
 bool LuaComparer::are_equal(Both<Value> values) {
@@ -448,23 +454,16 @@ void LuaComparer::note_redefinition(uint64_t name, Both<uint64_t> prints) {
 
 Redefinitions LuaComparer::redefined_constants() const {
   if (redefinitions_.empty()) return {};
-  std::set<std::string> endings, tables;
+  std::vector<lua::WrittenPaths::Function> functions;
   for (const Value function : old_functions_) {
-    const lua::Assignments assigned = lua::assignments_of(unwatched_.prototype(function));
-    for (const std::string& name : assigned.upvalues) endings.insert('.' + name);
-    for (const std::string& name : assigned.indexed_tables) tables.insert('.' + name);
-    for (const std::string& key : assigned.named_keys)
-      endings.insert(key.starts_with("_ENV.") ? key.substr(key.find('.')) : '.' + key);
+    const auto names = function_names_.find(function);
+    functions.push_back({names != function_names_.end() ? names->second : std::set<std::string>(),
+                         lua::assignments_of(unwatched_.prototype(function))});
   }
+  const lua::WrittenPaths written(functions);
   Redefinitions constants = redefinitions_;
-  std::erase_if(constants, [&](const auto& redefinition) {
-    const auto ends_with_any = [](std::string_view path, const std::set<std::string>& ends) {
-      return std::ranges::any_of(ends, [&](const std::string& end) { return path.ends_with(end); });
-    };
-    const std::string_view path = redefinition.second;
-    return ends_with_any(path, endings) ||
-           ends_with_any(path.substr(0, path.find_last_of(".[")), tables);
-  });
+  std::erase_if(constants,
+                [&](const auto& redefinition) { return written.has(redefinition.second); });
   return constants;
 }
 

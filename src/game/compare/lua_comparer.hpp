@@ -58,6 +58,7 @@ class LuaComparer {
                          const std::set<std::string>* assigned = nullptr);
   void compare_sharing(const Part& cells);
   const std::set<std::string>& upvalues_assigned_by(lua::Value original);
+  void note_name(std::string_view name, lua::Value original);
   void compare_slot(const Holder& slot, Both<lua::Value> values);
   void report(const Holder& slot, Both<lua::Value> values);
   bool may_be_collected(Side side, lua::Value table, const lua::Entry& entry) const;
@@ -85,6 +86,7 @@ class LuaComparer {
   std::vector<Definition> definitions_;
   Redefinitions redefinitions_;
   std::set<lua::Value> old_functions_;
+  std::map<lua::Value, std::set<std::string>> function_names_;
 };
 
 }  // namespace tickrec::types

@@ -53,6 +53,8 @@ enum Opcode : uint8_t {
 // Each sort of loop keeps so many registers for itself, before its variables.
 constexpr size_t kCountRegisters = 3, kIterationRegisters = 4;
 
+constexpr uint64_t kOutermost = 0;  // The place of the function that is asked about.
+
 struct Instruction {
   explicit Instruction(uint32_t bits)
       : opcode(bits & 0x7f),
@@ -79,7 +81,7 @@ struct Origin {
   std::optional<std::string> text;   // If it is a constant one.
   uint64_t slot = 0;                 // That it was read from.
   std::set<uint64_t> computed_from;  // Slots that would have raised an error if they were empty.
-  std::string name;                  // Of the upvalue or the key that it was read from.
+  TableRoute route;                  // For an iterator, that of its table.
 };
 
 Origin simple(uint64_t sort, uint64_t number, bool is_shared = true) {
@@ -104,17 +106,22 @@ Origin combined(uint64_t sort, const Origin& one, const Origin& other) {
 
 uint64_t slot_of(const Origin& table, const Origin& key) { return mix(table.rough, key.exact); }
 
+TableRoute element_of(TableRoute table) {
+  ++table.depth;
+  return table;
+}
+
 Origin entry_of(const Origin& table, const Origin& key) {
   return {.exact = mix(table.exact, key.exact),
           .rough = mix(table.rough, key.text ? key.exact : 0),
           .is_shared = table.is_shared && key.is_shared,
           .slot = slot_of(table, key),
-          .name = key.text.value_or("")};
+          .route = key.text ? TableRoute{*key.text} : element_of(table.route)};
 }
 
 Origin upvalue_named(const std::string& name) {
   Origin origin = simple(kGetUpvalue, std::hash<std::string>()(name));
-  origin.name = name;
+  origin.route.name = name;
   return origin;
 }
 
@@ -151,7 +158,11 @@ class Tracer {
  private:
   using Registers = std::deque<Origin>;  // It grows while one is being assigned.
 
-  Origin parameter(size_t index) const { return simple(place_, index, false); }
+  Origin parameter(size_t index) const {
+    Origin origin = simple(place_, index, false);
+    if (place_ == kOutermost) origin.route.parameter = index;
+    return origin;
+  }
   Origin& at(size_t index) {
     while (registers_.size() <= index) registers_.push_back(parameter(registers_.size()));
     return registers_[index];
@@ -178,8 +189,7 @@ class Tracer {
   }
 
   void store(const Origin& table, const Origin& key, const Origin& value) {
-    if (key.text) found_.named_keys.insert(table.name + '.' + *key.text);
-    if (!key.text && !table.name.empty()) found_.indexed_tables.insert(table.name);
+    if (table.route.is_known()) found_.writes.insert({table.route, key.text});
     if (value.is_nil) return;
     note_possible_key(key);
     note_possible_key(value);
@@ -280,7 +290,20 @@ class Tracer {
     for (size_t i = 1; i < count; ++i) result = combined(kCall, result, get(function + i));
     // As table.remove() and ipairs() do, it may give a part of its first argument.
     result.rough = mix(callee.rough, count > 1 ? get(function + 1).rough : 0);
+    const bool iterates =
+        callee.route == TableRoute{"pairs"} || callee.route == TableRoute{"ipairs"};
+    const TableRoute iterated = iterates ? get(function + 1).route : TableRoute();
     for (size_t i = 0; i < results; ++i) at(first + i) = combined(kCall, result, integer(i));
+    at(first).route = iterated;
+  }
+
+  void note_arguments(size_t function, size_t count) {
+    const TableRoute callee = get(function).route;
+    if (callee.name.empty() || callee.depth > 0) return;
+    for (size_t i = 1; i < count; ++i) {
+      const TableRoute table = get(function + i).route;
+      if (table.is_known()) found_.arguments.insert({callee.name, i - 1, table});
+    }
   }
 
   void trace_control(const Instruction& next) {
@@ -289,13 +312,16 @@ class Tracer {
       at(a) = get(b);
     } else if (opcode == kCall || opcode == kTailCall) {
       // With no count, the arguments end with all that the last call returned.
-      trace_call(a, b > 0 ? b : std::max(last_call_, a) - a + 1, a, std::max<size_t>(c, 2) - 1);
+      const size_t count = b > 0 ? b : std::max(last_call_, a) - a + 1;
+      note_arguments(a, count);
+      trace_call(a, count, a, std::max<size_t>(c, 2) - 1);
       last_call_ = a;
     } else if (opcode == kStartCount) {
       at(a + kCountRegisters) = combined(opcode, get(a), get(a + 1));
     } else if (opcode == kStartIteration) {
       // A generic loop seldom has more variables.
       trace_call(a, 2, a + kIterationRegisters, 4);
+      at(a + kIterationRegisters + 1).route = element_of(get(a).route);
     } else if (opcode == kVarargs) {
       for (size_t i = 0; i + 1 < std::max<size_t>(c, 2); ++i)
         at(a + i) = simple(mix(place_, opcode), i, false);
@@ -329,7 +355,7 @@ Assignments assignments_of(const Prototype& function) {
   for (const Prototype::Upvalue& upvalue : function.upvalues)
     upvalues.push_back(upvalue_named(upvalue.name));
   Assignments found;
-  Tracer(function, std::move(upvalues), kMove, found).trace();
+  Tracer(function, std::move(upvalues), kOutermost, found).trace();
   return found;
 }
 

@@ -8,6 +8,31 @@
 
 namespace tickrec::types::lua {
 
+// How code gets a table: from an upvalue or a key with that name, or else as a parameter.
+struct TableRoute {
+  std::string name;
+  std::optional<size_t> parameter;
+  size_t depth = 0;  // How many times it then takes some element.
+
+  bool is_known() const { return !name.empty() || parameter; }
+  auto operator<=>(const TableRoute&) const = default;
+};
+
+struct Write {
+  TableRoute table;
+  std::optional<std::string> key;  // Nothing for an index or a computed one.
+
+  auto operator<=>(const Write&) const = default;
+};
+
+struct Argument {
+  std::string callee;
+  size_t position = 0;
+  TableRoute table;
+
+  auto operator<=>(const Argument&) const = default;
+};
+
 // What a function assigns to, with the functions that it can make.
 //
 // A slot is a key of a table. Its number comes from how the code gets the two, such as "the field
@@ -15,10 +40,8 @@ namespace tickrec::types::lua {
 // code is added.
 struct Assignments {
   std::set<std::string> upvalues;
-  // Those that it spells out, by the name of their table: "door.open", or "_ENV.score" of a global.
-  std::set<std::string> named_keys;
-  // The names of the tables that it assigns to by an index or a computed key.
-  std::set<std::string> indexed_tables;
+  std::set<Write> writes;        // A global is a key of "_ENV".
+  std::set<Argument> arguments;  // That it passes to functions with names.
   // The slots in which it may put a key that was not there, with the name if it spells that out.
   std::map<uint64_t, std::optional<std::string>> keys;
   // The slots that it assigns to, or computes with and so expects. A shared one is of a table that

@@ -1,0 +1,75 @@
+#include "game/types/lua_written_paths.hpp"
+
+#include <algorithm>
+
+namespace tickrec::types::lua {
+namespace {
+
+// A function may call itself with an element of its argument.
+constexpr size_t kDeepestElement = 4;
+
+// To their parameters, by the names of the functions.
+using WritesByCallee = std::map<std::string, std::set<Write>>;
+
+WritesByCallee writes_of_the_library() {
+  WritesByCallee writes;
+  for (const char* name : {"insert", "remove", "sort"})
+    writes[name].insert({.table = {.parameter = 0}});
+  return writes;
+}
+
+std::set<Write> writes_with_callees(const Assignments& caller, const WritesByCallee& callees) {
+  std::set<Write> writes = caller.writes;
+  for (const auto& [name, position, table] : caller.arguments) {
+    const auto callee = callees.find(name);
+    if (callee == callees.end()) continue;
+    for (const Write& write : callee->second) {
+      const size_t depth = table.depth + write.table.depth;
+      if (write.table.parameter == position && depth <= kDeepestElement)
+        writes.insert({{table.name, table.parameter, depth}, write.key});
+    }
+  }
+  return writes;
+}
+
+std::string_view without_last_part(std::string_view path) {
+  return path.substr(0, path.find_last_of(".["));
+}
+
+bool ends_with_name(std::string_view path, const std::string& name) {
+  return path.ends_with('.' + name);
+}
+
+}  // namespace
+
+WrittenPaths::WrittenPaths(const std::vector<Function>& functions) {
+  WritesByCallee callees = writes_of_the_library();
+  for (bool has_grown = true; std::exchange(has_grown, false);) {
+    for (const auto& [names, assignments] : functions) {
+      variables_.insert(assignments.upvalues.begin(), assignments.upvalues.end());
+      for (const Write& write : writes_with_callees(assignments, callees)) {
+        if (write.table.parameter) {
+          for (const std::string& name : names) has_grown |= callees[name].insert(write).second;
+        } else if (write.table == TableRoute{"_ENV"} && write.key) {
+          variables_.insert(*write.key);
+        } else {
+          writes_.insert(write);
+        }
+      }
+    }
+  }
+}
+
+bool WrittenPaths::has(std::string_view path) const {
+  const auto is_variable = [&](const std::string& name) { return ends_with_name(path, name); };
+  const auto is_written = [&](const Write& write) {
+    if (write.key && !ends_with_name(path, *write.key)) return false;
+    std::string_view table =
+        write.key ? path.substr(0, path.size() - write.key->size() - 1) : without_last_part(path);
+    for (size_t i = 0; i < write.table.depth; ++i) table = without_last_part(table);
+    return ends_with_name(table, write.table.name);
+  };
+  return std::ranges::any_of(variables_, is_variable) || std::ranges::any_of(writes_, is_written);
+}
+
+}  // namespace tickrec::types::lua

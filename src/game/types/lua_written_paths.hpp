@@ -1,0 +1,26 @@
+#pragma once
+
+#include "game/types/lua_assignments.hpp"
+
+namespace tickrec::types::lua {
+
+// The values that a script's functions may assign to, themselves or by passing a table to another.
+// It goes by names alone.
+class WrittenPaths {
+ public:
+  struct Function {
+    std::set<std::string> names;  // Of the keys and variables that hold it.
+    Assignments assignments;
+  };
+
+  explicit WrittenPaths(const std::vector<Function>& functions);
+
+  // For a path such as "lua.doors[2].open".
+  bool has(std::string_view path) const;
+
+ private:
+  std::set<std::string> variables_;
+  std::set<Write> writes_;  // To tables with names.
+};
+
+}  // namespace tickrec::types::lua
