@@ -156,10 +156,24 @@ def test_a_step_that_goes_on_after_a_backtrace_has_its_readings_once(tmp_path):
     assert shop.json("rerun", shop.play(game, 100))["verdict"] == "identical"
 
 
-@pytest.mark.xfail(strict=True, reason="only a function that has a size is searched")
-def test_an_instruction_in_assembly_with_no_size_is_given_again(tmp_path):
+CALL = "stamp()"
+BY_POINTER = "[] { unsigned (*volatile pointer)() = stamp; return pointer(); }()"
+
+
+@pytest.mark.parametrize("code, call", [
+    ("stamp: rdtsc; nop; nop; nop; ret", CALL),
+    ("stamp: rdtsc; ret", CALL),
+    ("stamp: call 1f; jmp 2f; 1: xor %eax, %eax; ret; .byte 6; 2: lfence; rdtsc; ret", CALL),
+    (".type stamp, @function; stamp: lfence; rdtsc; ret", BY_POINTER),
+    pytest.param("stamp: lfence; rdtsc; ret", BY_POINTER, marks=pytest.mark.xfail(
+        strict=True, reason="nothing tells it from a table"))],
+    ids=["called", "cramped", "behind_data", "typed", "untyped"])
+def test_an_instruction_in_assembly_with_no_size_is_given_again(tmp_path, code, call):
     shop = Workshop(tmp_path)
-    before = r'''asm(".text; .byte 0xcc; .hidden stamp; stamp: rdtsc; nop; nop; nop; ret");
-                 extern "C" unsigned stamp();'''
-    file = shop.play(shop.build(world("unsigned luck = 0;", "luck += stamp();", before)), 100)
+    before = f"""asm(".text; .byte 0xcc; .hidden stamp, table; {code};"
+                     "table: .byte 0x0f, 0x31, 0x90, 0x90, 0x90, 0xc3");
+                 extern "C" unsigned stamp();
+                 extern "C" [[gnu::visibility("hidden")]] const volatile char table[];"""
+    step = f'luck += {call}; if (table[0] != 0x0f) tickrec_fail("the table has changed");'
+    file = shop.play(shop.build(world("unsigned luck = 0;", step, before)), 100)
     assert shop.json("rerun", file, code=None)["verdict"] == "identical"

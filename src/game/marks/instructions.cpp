@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <map>
 #include <span>
 
 #include "base/error.hpp"
@@ -164,12 +165,80 @@ elf::Segment code_segment(const elf::File& library, Code::Extent extent) {
   return *std::ranges::find(library.segments(), true, &elf::Segment::is_code);
 }
 
+// Finds the code that no symbol's size covers, by going where a processor would.
+class Tracer {
+ public:
+  Tracer(const elf::File& library, const Code& known) : library_(library), known_(known) {
+    for (const Instruction& instruction : known) note_ways_from(instruction);
+    const elf::Section* const symbols = library.section(".symtab");
+    for (ByteReader in(symbols != nullptr ? symbols->data : BytesView()); !in.done();) {
+      const auto symbol = in.fixed<Elf64_Sym>();
+      if (ELF64_ST_TYPE(symbol.st_info) == STT_FUNC) certain_.push_back(symbol.st_value);
+    }
+  }
+
+  std::map<uint64_t, Instruction> trace() && {
+    while (!certain_.empty() || !likely_.empty()) {
+      std::vector<uint64_t>& starts = !certain_.empty() ? certain_ : likely_;
+      const uint64_t start = starts.back();
+      starts.pop_back();
+      for (const Instruction& instruction : run_from(start)) {
+        found_.emplace(instruction.address, instruction);
+        note_ways_from(instruction);
+      }
+    }
+    return std::move(found_);
+  }
+
+ private:
+  // What follows a call may be data, if that does not return.
+  void note_ways_from(const Instruction& instruction) {
+    if (instruction.target != 0 && is_free(instruction.target, 1))
+      certain_.push_back(instruction.target);
+    if (instruction.flow == Flow::kCall && found_.contains(instruction.address))
+      likely_.push_back(instruction.end());
+  }
+
+  bool is_free(uint64_t address, uint64_t bytes) const {
+    const uint64_t last = address + bytes - 1;
+    const auto after = found_.upper_bound(last);
+    const auto known = std::ranges::upper_bound(known_, last, {}, &Instruction::address);
+    return known_.contains(address) && known_.contains(last) &&
+           library_.symbol_at(address) == nullptr && library_.symbol_at(last) == nullptr &&
+           (after == found_.begin() || std::prev(after)->second.end() <= address) &&
+           (known == known_.begin() || std::prev(known)->end() <= address);
+  }
+
+  // As far as a call, an end or known code. Nothing, unless all of that decodes.
+  std::vector<Instruction> run_from(uint64_t next) {
+    std::vector<Instruction> run;
+    try {
+      while (!found_.contains(next) && !known_.find(next)) {
+        const Instruction instruction = decoder_.decode(next, library_.from(next));
+        if (!is_free(next, instruction.bytes.size())) return {};
+        next = run.emplace_back(instruction).end();
+        if (!instruction.goes_on() || instruction.flow == Flow::kCall) break;
+      }
+    } catch (const Error&) {
+      return {};
+    }
+    return run;
+  }
+
+  const elf::File& library_;
+  const Code& known_;
+  Decoder decoder_;
+  std::vector<uint64_t> certain_, likely_;
+  std::map<uint64_t, Instruction> found_;
+};
+
 }  // namespace
 
 Code::Code(const elf::File& library, Extent extent)
     : extent_(extent), segment_(code_segment(library, extent)) {
   if (!is_whole()) {
     decode_functions(library);
+    add_unsized(library);
     return;
   }
   Decoder decoder;
@@ -205,6 +274,16 @@ void Code::decode_functions(const elf::File& library) {
       if (next < end) instructions_.resize(earlier);
     }
   }
+}
+
+// Most games' is only the linker's and the runtime's, and is better left alone.
+void Code::add_unsized(const elf::File& library) {
+  const std::map<uint64_t, Instruction> unsized = Tracer(library, *this).trace();
+  if (std::ranges::all_of(unsized,
+                          [](const auto& one) { return one.second.asks == Asks::kNothing; }))
+    return;
+  for (const auto& [address, instruction] : unsized) instructions_.push_back(instruction);
+  std::ranges::sort(instructions_, {}, &Instruction::address);
 }
 
 std::optional<size_t> Code::find(uint64_t address) const {

@@ -98,7 +98,7 @@ class Code {
  public:
   enum class Extent : uint8_t {
     kWhole,      // Throws kRefused unless all decodes, and each jump leads to an instruction.
-    kFunctions,  // Each that decodes, with its padding. There may be data between them.
+    kFunctions,  // Each that decodes, and code that they lead to. There may be data between them.
   };
   explicit Code(const elf::File& library, Extent extent = Extent::kWhole);
 
@@ -120,6 +120,7 @@ class Code {
 
  private:
   void decode_functions(const elf::File& library);
+  void add_unsized(const elf::File& library);
 
   Extent extent_;
   elf::Segment segment_;
