@@ -1,6 +1,7 @@
 #include "game/types/lua_written_paths.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tickrec::types::lua {
 namespace {
