@@ -38,6 +38,18 @@ struct Changes : testing::SmallCluster {
     (*edit.mutable_facts())[key] = value;
     return edit;
   }
+  // Each gateway is asked to give the mark its first owner.
+  int winners_of_race(const std::string& mark) {
+    os::Group<std::string, EditMark::Reply> calls(user.host().loop);
+    for (const auto& [gateway, owner] : {std::pair("east:1", "ana"), {"west:1", "bo"}}) {
+      EditMark edit = setting(mark, "owner", owner);
+      (*edit.mutable_was())["owner"] = "";
+      calls.add(owner, call(user.host(), gateway, edit, 10s));
+    }
+    int winners = 0;
+    while (auto finished = user.run(calls.next())) winners += finished->outcome ? 1 : 0;
+    return winners;
+  }
   // A gateway may say that it is behind, for a while.
   template <typename Request>
   typename Request::Reply insist(const Request& request, const char* gateway = "west") {
@@ -142,6 +154,17 @@ TEST_F(Changes, OfTwoEditsAtOnceThatExpectNoOwnerOneIsRefused) {
   }
 }
 
+TEST_F(Changes, OfTwoEditsThroughGatewaysThatReachNoHolderInCommonOneWins) {
+  for (const os::Duration cut_for : {0s, 5s}) {
+    const std::string mark = settled_mark();
+    cut_from("east", {"a", "b"});
+    cut_from("west", {"c"});
+    universe.run_for(cut_for);
+    EXPECT_EQ(winners_of_race(mark), 1);
+    universe.wires.heal();
+  }
+}
+
 TEST_F(Changes, AReleaseByFilterKeepsAMarkThatWasReopenedOutOfItsGatewaysHearing) {
   const std::string mark = settled_mark();
   ASSERT_TRUE(ask(setting(mark, "status", "fixed")));
@@ -217,6 +240,21 @@ TEST_F(Changes, SlowCalendarsOnAllItsHoldersDoNotAgeAMark) {
     filter.set_older_than_ms(std::chrono::milliseconds(kMonth).count());
     EXPECT_EQ(release_if(mark, filter).changed_size(), 1);
   }
+}
+
+TEST_F(Changes, AMarksAgeDoesNotCountFromATryThatFailed) {
+  const Keep keep = keep_of_new_mark();
+  Keep without_objects = keep;
+  without_objects.clear_objects();
+  universe.run_for(3min);
+  for (const char* name : {"a", "b", "c"})
+    ASSERT_EQ(ask(without_objects, name)->answer(), Keep::Reply::MISSING);
+  universe.run_for(10min);
+  for (const char* name : {"a", "b", "c"}) ASSERT_EQ(ask(keep, name)->answer(), Keep::Reply::HELD);
+  universe.run_for(kSettle);
+  MarkFilter filter;
+  filter.set_older_than_ms(5min / 1ms);
+  EXPECT_EQ(release_if(to_hex(keep.hold().mark().id()), filter).changed_size(), 1);
 }
 
 TEST_F(Changes, AGatewayThatWasPausedListsWhatWasSavedMeanwhile) {
@@ -362,15 +400,7 @@ TEST_F(Changes, OfTwoEditsThatWaitForStalledHoldersAtMostOneWins) {
     const os::Timer wake = user.host().loop.after(stall, [this] {
       for (const char* name : {"a", "b", "c"}) running.at(name).resume();
     });
-    os::Group<std::string, EditMark::Reply> calls(user.host().loop);
-    for (const auto& [gateway, owner] : {std::pair("east:1", "ana"), {"west:1", "bo"}}) {
-      EditMark edit = setting(mark, "owner", owner);
-      (*edit.mutable_was())["owner"] = "";
-      calls.add(owner, call(user.host(), gateway, edit, 10s));
-    }
-    int winners = 0;
-    while (auto finished = user.run(calls.next())) winners += finished->outcome ? 1 : 0;
-    EXPECT_LE(winners, 1) << stall / 1ms;
+    EXPECT_LE(winners_of_race(mark), 1) << stall / 1ms;
     universe.run_for(kGrace);
   }
 }

@@ -165,6 +165,12 @@ os::Task<> Editor::store_edit(std::string by, MarkRef mark, const EditMark& requ
          mark->id);
   }
   require_one_side(reports, *mark, request);
+  if (claim.granted && !claim.is_sole && !request.was().empty()) {
+    fail(Cause::kUnavailable,
+         "nothing was changed: a holder of mark {} and half the machines do not answer, so another "
+         "gateway may be editing it; see 'tickrec status'",
+         mark->id);
+  }
   if (mark->facts.size() + request.facts().size() > kFactsOnMark) {
     fail(Cause::kInvalid, "a mark takes up to {} edits", kFactsOnMark);
   }

@@ -100,7 +100,7 @@ class Gateway {
   TombstoneSweeper tombstone_sweeper_;
   Locator locator_;
   Repairer repairer_;
-  MarkLocks locks_{host_};
+  MarkLocks locks_{host_, index_};
   Releaser releaser_{host_, index_, locator_, locks_};
   Editor editor_;
   DrainFinisher drain_finisher_{host_, index_, readiness_, editor_};

@@ -1,6 +1,7 @@
 #include "gateway/mark_locks.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "gateway/timing.hpp"
 #include "os/scope.hpp"
@@ -37,41 +38,70 @@ class MarkLocks::Lock {
   const std::vector<MarkRef>& marks_;
 };
 
-// One attempt to claim marks at their holders. Whatever it got ends with it.
+// One attempt to claim marks. Whatever it got ends with it.
 class MarkLocks::Claims {
  public:
   Claims(MarkLocks& locks, const std::vector<MarkRef>& marks, Purpose purpose, uint64_t request)
-      : locks_(locks), purpose_(purpose) {
-    const uint64_t attempt = locks.host_.random();
-    for (const MarkRef& mark : marks) {
-      for (const Recorder* holder : mark->holders()) {
-        ClaimMarks& claim = by_holder_[holder->info.address()];
-        claim.add_marks(mark->id.bytes());
-        claim.set_claimant(request);
-        claim.set_attempt(attempt);
-        claim.set_for_release(purpose == Purpose::kRelease);
-        claim.set_time_ms(kRequestTime / 1ms);
-      }
-    }
+      : locks_(locks), marks_(marks), purpose_(purpose) {
+    blank_.set_claimant(request);
+    blank_.set_attempt(locks.host_.random());
+    blank_.set_time_ms(kRequestTime / 1ms);
   }
   Claims(const Claims&) = delete;
   ~Claims() {
-    for (auto& [holder, claim] : by_holder_)
-      locks_.endings_.spawn(end_claim(locks_.host_, holder, std::move(claim)));
+    for (auto& [recorder, claim] : sent_)
+      locks_.endings_.spawn(end_claim(locks_.host_, recorder, std::move(claim)));
   }
 
-  // A holder that does not answer is passed over. One that is too old to know the call grants it.
+  // False if another change has one of the marks.
   os::Task<bool> take() {
+    if (!co_await take_at_holders()) co_return false;
+    ClaimMarks doubtful = blank_;
+    for (const MarkRef& mark : marks_) {
+      Claim& claim = locks_.locked_.at(mark->id);
+      claim.is_sole = is_granted_by_all_holders(*mark);
+      if (claim.granted && !claim.is_sole) doubtful.add_marks(mark->id.bytes());
+    }
+    if (doubtful.marks().empty()) co_return true;
+    co_return co_await take_at_most_machines(std::move(doubtful));
+  }
+
+  // A release that fails may still have tombstones on their way, so its claims are left to run out.
+  os::Task<> cover(os::Task<> change) {
+    const os::Outcome<> changed = co_await os::attempt(std::move(change));
+    if (!changed && purpose_ == Purpose::kRelease) sent_.clear();
+    if (!changed) throw Error(changed.error());
+    for (auto& [recorder, claim] : sent_) claim.set_edited(purpose_ == Purpose::kEdit);
+  }
+
+ private:
+  using Calls = os::Group<os::Address, ClaimMarks::Reply>;
+
+  // A recorder that is too old to know the call grants it.
+  static bool has_answered(const os::Outcome<ClaimMarks::Reply>& reply) {
+    return reply || reply.error().cause() == Cause::kInvalid;
+  }
+
+  os::Task<bool> take_at_holders() {
     os::Host& host = locks_.host_;
-    os::Group<os::Address, ClaimMarks::Reply> calls(host.loop);
-    for (const auto& [holder, claim] : by_holder_)
+    for (const MarkRef& mark : marks_) {
+      for (const Recorder* holder : mark->holders()) {
+        ClaimMarks& claim = sent_.try_emplace(holder->info.address(), blank_).first->second;
+        claim.add_marks(mark->id.bytes());
+        claim.set_for_release(purpose_ == Purpose::kRelease);
+      }
+    }
+    Calls calls(host.loop);
+    for (const auto& [holder, claim] : sent_)
       calls.add(holder, protocol::call(host, holder, claim, kFreshReportTime));
     os::Time deadline = os::kNever;
     while (auto finished = co_await calls.next(deadline)) {
-      if (!finished->outcome && finished->outcome.error().cause() != Cause::kInvalid) continue;
+      if (!has_answered(finished->outcome)) continue;
       if (finished->outcome && !finished->outcome->granted()) co_return false;
-      for (const Bytes& mark : by_holder_.at(finished->key).marks())
+      for (const Bytes& mark : sent_.at(finished->key).marks()) {
         locks_.locked_.at(MarkId(mark)).granted = true;
+        grants_.emplace(mark, finished->key);
+      }
       if (!finished->outcome) continue;
       deadline = std::min(deadline, host.loop.now() + kPatience);
       for (const Bytes& mark : finished->outcome->may_be_released()) {
@@ -82,18 +112,52 @@ class MarkLocks::Claims {
     co_return true;
   }
 
-  // A release that fails may still have tombstones on their way, so its claims are left to run out.
-  os::Task<> cover(os::Task<> change) {
-    const os::Outcome<> changed = co_await os::attempt(std::move(change));
-    if (!changed && purpose_ == Purpose::kRelease) by_holder_.clear();
-    if (!changed) throw Error(changed.error());
-    for (auto& [holder, claim] : by_holder_) claim.set_edited(purpose_ == Purpose::kEdit);
+  bool is_granted_by_all_holders(const Mark& mark) const {
+    Spread granting;
+    for (const KnownHold& hold : mark.holds) {
+      for (const Copy& copy : hold.copies) {
+        if (hold.ended || copy.recorder->is_given_up()) continue;
+        if (!copy.recorder->up() || !grants_.contains({mark.id, copy.recorder->info.address()}))
+          return false;
+        granting.add(copy.recorder->info);
+      }
+    }
+    return granting.machines() >= locks_.index_.copies();
   }
 
- private:
+  // Only holders need to remember a release that broke off, so this claim is not said to be for
+  // one.
+  os::Task<bool> take_at_most_machines(ClaimMarks claim) {
+    os::Host& host = locks_.host_;
+    std::set<std::string> machines;
+    std::map<os::Address, std::string> machine_at;
+    Calls calls(host.loop);
+    for (const auto& [id, recorder] : locks_.index_.fleet().all()) {
+      if (recorder.retired) continue;
+      const os::Address& address = recorder.info.address();
+      machines.insert(recorder.info.machine());
+      if (!recorder.up()) continue;
+      machine_at[address] = recorder.info.machine();
+      sent_.try_emplace(address, claim);
+      calls.add(address, protocol::call(host, address, claim, kFreshReportTime));
+    }
+    std::set<std::string> granting;
+    while (2 * granting.size() <= machines.size()) {
+      auto finished = co_await calls.next();
+      if (!finished) co_return true;
+      if (finished->outcome && !finished->outcome->granted()) co_return false;
+      if (has_answered(finished->outcome)) granting.insert(machine_at.at(finished->key));
+    }
+    for (const Bytes& mark : claim.marks()) locks_.locked_.at(MarkId(mark)).is_sole = true;
+    co_return true;
+  }
+
   MarkLocks& locks_;
+  const std::vector<MarkRef>& marks_;
   const Purpose purpose_;
-  std::map<os::Address, ClaimMarks> by_holder_;
+  ClaimMarks blank_;
+  std::map<os::Address, ClaimMarks> sent_;  // One for each recorder, since an end names no marks.
+  std::set<std::pair<MarkId, os::Address>> grants_;  // By holders.
 };
 
 os::Task<> MarkLocks::run_alone(std::vector<MarkRef> marks, Purpose purpose, uint64_t request,

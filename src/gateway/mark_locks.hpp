@@ -3,21 +3,24 @@
 #include <map>
 #include <vector>
 
-#include "gateway/mark.hpp"
+#include "gateway/index.hpp"
 #include "os/host.hpp"
 #include "os/scope.hpp"
 
 namespace tickrec::gateway {
 
 // Keeps a change of a mark from coming between another's look at that mark and its own change.
-// Between gateways that works so long as they reach one of its holders in common.
+// It claims the mark at all its holders or, if one is missing, at most of the machines too. So two
+// gateways always meet at some recorder.
 class MarkLocks {
  public:
-  explicit MarkLocks(os::Host& host) : host_(host), unlocked_(host.loop), endings_(host.loop) {}
+  MarkLocks(os::Host& host, const Index& index)
+      : host_(host), index_(index), unlocked_(host.loop), endings_(host.loop) {}
 
   enum class Purpose : uint8_t { kEdit, kRelease };
   struct Claim {
     bool granted = false;  // If not, and a holder answers now, another gateway may change it too.
+    bool is_sole = false;  // If not, another that reaches other recorders may.
     // An earlier release by filter broke off, and any recorder may have its tombstone.
     bool may_be_released = false;
     os::Time until;  // No holder lets it run out sooner.
@@ -35,6 +38,7 @@ class MarkLocks {
   class Claims;
 
   os::Host& host_;
+  const Index& index_;
   std::map<MarkId, Claim> locked_;
   os::Signal unlocked_;
   os::Scope endings_;

@@ -97,7 +97,7 @@ os::Task<> Releaser::release_if_matching(std::string by, std::vector<MarkRef> ma
   for (const MarkRef& mark : marks) {
     const bool is_repeat = mark->release() != nullptr;
     const bool may_be_changing =
-        reports.holders_heard(*mark) > 0 && !locks_.claim_on(mark->id).granted;
+        reports.holders_heard(*mark) > 0 && !locks_.claim_on(mark->id).is_sole;
     if (!is_repeat && !matches(*mark)) {
       reply.add_changed(mark->id.bytes());
     } else if (!is_repeat &&

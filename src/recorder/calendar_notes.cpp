@@ -30,16 +30,14 @@ format::Fact CalendarNotes::note_of(const Bytes& mark, int64_t unix_ms) const {
   return note;
 }
 
-os::Task<> CalendarNotes::check(const format::Hold& hold) {
+std::optional<format::Fact> CalendarNotes::note_for(const format::Hold& hold) {
   least_lead_ms_ = std::min(least_lead_ms_, lead_ms());
   const int64_t made_unix_ms = hold.mark().made_unix_ms();
   const int64_t now_unix_ms = loop_.unix_ms();
   const bool agrees = made_unix_ms >= now_unix_ms - kCalendarToleranceMs &&
                       made_unix_ms <= now_unix_ms + kCalendarToleranceMs;
-  if (agrees || made_unix_ms == 0 || hold.purpose() != format::Hold::WINDOW) co_return;
-  protocol::Append records;
-  *records.add_facts() = note_of(hold.mark().id(), now_unix_ms);
-  co_await store_.append(std::move(records));
+  if (agrees || made_unix_ms == 0 || hold.purpose() != format::Hold::WINDOW) return std::nullopt;
+  return note_of(hold.mark().id(), now_unix_ms);
 }
 
 os::Task<> CalendarNotes::review() {

@@ -11,8 +11,8 @@ class CalendarNotes {
   // `self` must outlive it.
   CalendarNotes(os::Loop& loop, Store& store, const protocol::RecorderInfo& self);
 
-  // Before a hold is taken from its maker, so that no gateway hears of the mark without the note.
-  os::Task<> check(const format::Hold& hold);
+  // What to store if this hold is now taken from its maker.
+  std::optional<format::Fact> note_for(const format::Hold& hold);
   // If the calendar has been put forward, dates the marks that were made since boot again, by the
   // steady clock. It also happens by itself, within a second.
   os::Task<> review();

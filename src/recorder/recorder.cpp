@@ -264,12 +264,13 @@ class Recorder::Service {
   Answer<protocol::Keep> keep(Caller caller, protocol::Keep request) {
     check(caller, request);
     receive(request);
-    if (!request.repair()) co_await calendar_notes_->check(request.hold());
+    std::optional<format::Fact> note;
+    if (!request.repair()) note = calendar_notes_->note_for(request.hold());
     const SessionId session(request.hold().session().id());
     const bool borrow = request.borrow();
     const bool gives_way = request.hold().purpose() >= format::Hold::SHORTCUT && is_bulky(request);
     const bool is_awaited = request.hold().purpose() <= format::Hold::SHORTCUT && !request.repair();
-    Answer<protocol::Keep> keeping = store_->keep(std::move(request));
+    Answer<protocol::Keep> keeping = store_->keep(std::move(request), std::move(note));
     if (gives_way) keeping = follow_ups_.pass(std::move(keeping));
     protocol::Keep::Reply reply = co_await keeping;
     require_open();  // A drain that began meanwhile may have been called safe without this copy.

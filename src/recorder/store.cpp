@@ -58,6 +58,7 @@ struct Store::Attempt {
   std::vector<format::Object> objects;
   bool repair;
   uint64_t most_held_bytes;
+  protocol::Append notes;  // Until they are stored.
   bool disk_is_full = false;
   uint64_t archive_generation = 0;  // The one that was consulted.
 };
@@ -132,13 +133,14 @@ os::Task<> Store::sync_streamed(std::span<const format::Object> latest) {
   synced_bytes_ = std::max(synced_bytes_, streamed_bytes);
 }
 
-os::Task<Keep::Reply> Store::keep(Keep request) {
+os::Task<Keep::Reply> Store::keep(Keep request, std::optional<format::Fact> note) {
   Attempt attempt;
   attempt.objects = take_objects(*request.mutable_objects());
   attempt.payload = request.hold().SerializeAsString();
   attempt.most_held_bytes = most_held_bytes(request);
   attempt.hold = std::move(*request.mutable_hold());
   attempt.repair = request.repair();
+  if (note) *attempt.notes.add_facts() = std::move(*note);
 
   for (int waits = 0; waits < kMostWaits; ++waits) {
     Progress progress = advance(attempt);
@@ -200,6 +202,7 @@ Store::Progress Store::advance(Attempt& attempt) {
   // Until now, the size of what was missing was an estimate.
   if (!admit(copy, attempt)) return Keep::Reply::SHARE_FULL;
   if (!copy.pins.present()) return Keep::Reply::MISSING;
+  if (!attempt.notes.facts().empty()) return append(std::exchange(attempt.notes, {}));
 
   if (!copy.record.placed()) volume.write(copy.record, Lane::kHolds);
   if (!copy.sound()) {

@@ -25,7 +25,10 @@ class Store {
 
   // Returns the objects that are missing. A repair that is not worth taking lacks none.
   os::Task<std::set<ObjectId>> store(protocol::Store request);
-  os::Task<protocol::Keep::Reply> keep(protocol::Keep request);
+  // `note` is stored only if the hold is, and first, so that no gateway hears of the mark without
+  // it.
+  os::Task<protocol::Keep::Reply> keep(protocol::Keep request,
+                                       std::optional<format::Fact> note = {});
   // As in Keep.Reply. Only gateways order copies, so none is on its way while they are all down.
   bool is_settling(bool gateways_are_down) const;
   os::Task<> append(protocol::Append request);
