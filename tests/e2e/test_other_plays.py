@@ -137,6 +137,63 @@ def test_a_crash_in_a_games_own_way_to_leave_can_be_proved_fixed(shop):
     assert proof["verdict"] == "proved", proof
 
 
+def stays(join, on_leave, on_second_leave="abort()"):
+    """A game whose players leave by a kind of its own."""
+    return world("std::set<uint32_t> present; int slots = 0, players = 0;", f"""
+        for (const auto& action : actions) {{
+          if (action.kind == {join}) present.insert(action.client), ++players;
+          if (action.kind != {CUSTOM + 1}) continue;
+          {on_leave};
+          --players;
+          if (!present.erase(action.client)) {on_second_leave};
+        }}""", headers=["cstdlib", "set"])
+
+
+def stay(client, join, first, last):
+    return [(first, join, client, "-"), (last, CUSTOM + 1, client, "-"),
+            *[(step, INPUT, client, "move") for step in range(first + 1, last, 7)]]
+
+
+@pytest.mark.parametrize("join", [JOIN, CUSTOM])
+@pytest.mark.parametrize("joined", [1, 1600])
+@pytest.mark.parametrize("limit, verdict", [("< 0", "proved"), ("> 2", "inconclusive"),
+                                            ("> 9", "inconclusive")])
+def test_a_player_who_has_left_comes_back_before_leaving_again(shop, join, joined, limit, verdict):
+    actions = sorted(stay(2, join, 1, 300) + stay(1, join, joined, 2000))
+    proof = proof_of(shop, stays(join, "if (++slots > 1) abort()"), ("> 1", limit), 2100, actions,
+                     crashes=True)
+    assert proof["verdict"] == verdict, proof["explanation"]
+
+
+def test_a_second_leave_that_fails_a_check_is_not_held_against_a_fix(shop):
+    proof = proof_of(shop, stays(JOIN, "++players", ""), ("  ++players;", ""), 2100,
+                     sorted(stay(1, JOIN, 1, 2000)),
+                     *shop.check("expect(w.players == #w.present)"))
+    assert proof["verdict"] == "proved", proof["explanation"]
+
+
+@pytest.mark.parametrize("trades, limit", [([100, 2000], 2), ([2000], 4)])
+def test_a_limit_that_a_join_resets_is_still_reached(shop, trades, limit):
+    game = world("int slots = 0;", f"""
+        for (const auto& action : actions) {{
+          if (action.kind == {JOIN}) slots = 0;
+          if (action.kind == {CUSTOM} && ++slots > {len(trades) - 1}) abort();
+        }}""", headers=["cstdlib"])
+    actions = sorted([(1, JOIN, 1, "-"), *[(step, INPUT, 1, "move") for step in range(5, 1990, 7)],
+                      *[(step, CUSTOM, 1, "trade") for step in trades]])
+    proof = proof_of(shop, game, (f"> {len(trades) - 1}", f"> {limit}"), 2100, actions,
+                     crashes=True)
+    assert proof["verdict"] == "inconclusive" and "for longer" in proof["reason"]
+
+
+@pytest.mark.xfail(strict=True, reason="a long play may repeat a game's own way to leave")
+def test_a_fix_is_proved_though_a_third_leave_would_crash(shop):
+    game = stays(JOIN, "if (++slots > 0) abort()", "if (players < 0) abort()")
+    proof = proof_of(shop, game, ("> 0", "< 0"), 2100,
+                     sorted([(1, JOIN, 2, "-"), *stay(1, JOIN, 1, 2000)]), crashes=True)
+    assert proof["verdict"] == "proved", proof["explanation"]
+
+
 @pytest.mark.parametrize("fix, verdict", [("key == 'b' || ", "inconclusive"), ("", "proved")])
 def test_a_player_may_act_and_leave_in_one_step(shop, fix, verdict):
     game = world("std::map<uint32_t, int> ammo;", """
@@ -155,7 +212,6 @@ def test_a_player_may_act_and_leave_in_one_step(shop, fix, verdict):
     assert proof["verdict"] == verdict, proof
 
 
-@pytest.mark.xfail(strict=True, reason="long plays repeat a game's own way to join")
 def test_a_games_own_way_to_join_is_not_repeated(shop):
     game = world("std::set<uint32_t> present; int hits = 0;", f"""
         for (const auto& action : actions) {{
@@ -165,6 +221,38 @@ def test_a_games_own_way_to_join_is_not_repeated(shop):
     actions = [(1500, CUSTOM, 2, "-"), *[(step, INPUT, 2, "move") for step in range(1505, 1990, 7)],
                (2000, INPUT, 2, "bomb")]
     proof = proof_of(shop, game, ('"bomb") abort()', '"bomb") ++hits'), 2100, actions, crashes=True)
+    assert proof["verdict"] == "proved", proof["explanation"]
+
+
+SPAWNS = world("std::set<uint32_t> present; int slots = 0;", f"""
+    for (const auto& action : actions) {{
+      if (action.kind == {CUSTOM} && !present.insert(action.client).second) abort();
+      if (action.kind == {LEAVE}) present.erase(action.client);
+      if (tickrec::data_of(action) == "bomb" && ++slots > 0) abort();
+    }}""", headers=["cstdlib", "set"])
+SPAWN = [(1500, CUSTOM, 2, "-"), *[(step, INPUT, 2, "move") for step in range(1505, 1990, 7)]]
+
+
+@pytest.mark.parametrize("last", [
+    [(2000, INPUT, 2, "bomb")], [(1995, CUSTOM + 1, 2, "aim"), (2000, CUSTOM + 1, 2, "bomb")],
+    [(1995, LEAVE, 2, "-"), (2000, INPUT, 1, "bomb")]])
+@pytest.mark.parametrize("limit, verdict", [("< 0", "proved"), ("> 4", "inconclusive")])
+def test_a_play_with_one_join_still_repeats_the_bug(shop, last, limit, verdict):
+    proof = proof_of(shop, SPAWNS, ("> 0", limit), 2100, SPAWN + last, crashes=True)
+    assert proof["verdict"] == verdict, proof["explanation"]
+
+
+def test_a_patch_that_crashes_on_a_first_actions_repeat_is_not_proved(shop):
+    proof = proof_of(shop, edited(SPAWNS, ".second) abort()", ".second) {}"),
+                     ("> 0", "< 0", ".second) {}", ".second) abort()"), 2100,
+                     [*SPAWN, (2000, INPUT, 2, "bomb")], crashes=True)
+    assert proof["verdict"] == "inconclusive" and "for longer" in proof["reason"]
+
+
+@pytest.mark.xfail(strict=True, reason="long plays may repeat a game's own way to join")
+@pytest.mark.parametrize("last", [(2000, CUSTOM, 3, "bomb"), (2000, CUSTOM + 1, 2, "bomb")])
+def test_a_crash_in_what_looks_like_a_join_or_a_leave_can_be_proved_fixed(shop, last):
+    proof = proof_of(shop, SPAWNS, ("> 0", "< 0"), 2100, [*SPAWN, last], crashes=True)
     assert proof["verdict"] == "proved", proof["explanation"]
 
 

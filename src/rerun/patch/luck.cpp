@@ -67,6 +67,17 @@ Contender copy_of(const Replay& replay) {
   return {replay.library(), file_of(replay.world().world()), replay.answer().messages()};
 }
 
+// The actions of that client and kind.
+size_t count_of(const Action& like, const Play& play) {
+  size_t count = 0;
+  for (const StepRecord& record : play.records) {
+    count += std::ranges::count_if(unpack_actions(record.actions), [&](const Action& action) {
+      return action.client == like.client && action.kind == like.kind;
+    });
+  }
+  return count;
+}
+
 class Plays {
  public:
   // Those that open no room start from the builds' worlds of step `first`.
@@ -108,6 +119,30 @@ class Plays {
     if (auto log = read_first_steps(recording, end)) new_room_ = {*std::move(log), end.number()};
   }
 
+  // Whether the session's log, which may be long, has what could be the game's own joins or leaves.
+  bool learn_own_stays(Recording& recording) {
+    if (std::ranges::all_of(window_.records,
+                            [](const StepRecord& record) { return own_kinds_in(record).empty(); }))
+      return false;
+    StayFinder finder;
+    try {
+      const StepRange kept = recording.runnable_end_of({Step(0), steps_.last});
+      LogCursor log(recording, recording.plan(kept));
+      for (Step step = kept.first; step <= kept.last; ++step) {
+        finder.note(log.at(step));
+        log.forget_before(step);
+        keep_going();
+      }
+    } catch (const Interrupted&) {
+      throw;
+    } catch (const Error& error) {
+      if (error.cause() != Cause::kUnavailable && error.cause() != Cause::kDamaged) throw;
+      return false;
+    }
+    own_stays_ = finder.found();
+    return !own_stays_.join_kinds.empty() || !own_stays_.leave_kinds.empty();
+  }
+
   std::vector<Result> round(size_t begun, bool counts_escapes) {
     done_ = (steps_.count() - 1) * (begun % kFewestPlays) / kFewestPlays;
     return in_lanes(kPlaysInRound, [&](Contenders& lane, size_t index) {
@@ -128,9 +163,7 @@ class Plays {
       };
       if (index == 0)
         return try_window(delay(window_.records, window_.steps, 0), "when play goes on after them");
-      if (--index < kLongPlays) {
-        return try_patch(lane, long_play(index), Excuse::kStopInThatStep, window_.steps);
-      }
+      if (--index < kLongPlays) return try_long_play(lane, index, {});
       index -= kLongPlays;
       if (index == kDelays.size()) return try_far_ahead(lane);
       if (index > kDelays.size()) return try_repeating_the_trigger(lane);
@@ -221,10 +254,54 @@ class Plays {
     run(patched, play);
   }
 
-  Play long_play(size_t number, const std::set<uint16_t>& repeated_kinds = {}) const {
-    return {nudge_in_laps(window_.records, earlier_joins_, kLaps * window_.steps, number,
-                          repeated_kinds),
-            "when play goes on for longer"};
+  Play long_play(size_t number, const Meanings& meanings = {}) const {
+    return {nudge_in_laps(window_.records, earlier_joins_, kLaps * window_.steps, number, meanings),
+            meanings.repeated_kinds.empty()
+                ? "when play goes on for longer"
+                : "when play goes on for longer and repeats the failing step's actions, even one "
+                  "that may be a player's way to leave"};
+  }
+
+  std::set<uint16_t> trigger_kinds() const {
+    const size_t index = failure_ - window_.records.front().step;
+    return index < window_.records.size() ? own_kinds_in(window_.records[index])
+                                          : std::set<uint16_t>();
+  }
+
+  // No room has a player join or leave twice running. If the patch fails just where the play may
+  // first have done that, by a kind of the game's own, it is given one that does not.
+  Result try_long_play(Contenders& lane, size_t number, Meanings meanings) const {
+    Result result =
+        try_patch(lane, long_play(number, meanings), Excuse::kStopInThatStep, window_.steps);
+    if (!result.patched.is_failure()) return result;
+    OwnStays& taken = meanings.stays;
+    const std::optional<Action> repeat =
+        own_stays_.first_repeat_in(result.play.records, result.patched.step);
+    if (!repeat || taken.is_join(repeat->kind) || taken.is_leave(repeat->kind)) return result;
+    taken.joins = own_stays_.joins;
+    if (own_stays_.is_join(repeat->kind)) {
+      if (trigger_kinds().contains(repeat->kind) || !stops_if_repeated(lane.original, *repeat))
+        return result;
+      taken.join_kinds.insert(repeat->kind);
+      return try_long_play(lane, number, std::move(meanings));
+    }
+    // The player comes back for each lap, so that what its leaves use up still runs out.
+    taken.join_kinds = own_stays_.join_kinds;
+    taken.leave_kinds.insert(repeat->kind);
+    meanings.repeated_kinds.erase(repeat->kind);
+    if (count_of(*repeat, long_play(number, meanings)) < count_of(*repeat, result.play))
+      return result;
+    Result with_comebacks = try_long_play(lane, number, std::move(meanings));
+    return with_comebacks.patched.kind == kFinished ? with_comebacks : result;
+  }
+
+  // At once, and so before the bug.
+  bool stops_if_repeated(Contender& build, const Action& action) const {
+    const Play play{stutter(window_.records, action)};
+    if (play.records.empty() || play.records.back().step == failure_) return false;
+    const Ending ending =
+        play_out(session_, player_, build, play, nullptr, [this] { keep_going(); });
+    return ending.kind == kStopped && ending.step == play.records.back().step;
   }
 
   Play nudged(size_t number) const {
@@ -257,10 +334,9 @@ class Plays {
   // failure in a step with such an action counts.
   Result try_repeating_the_trigger(Contenders& lane) const {
     const Step first = window_.records.front().step;
-    if (failure_ - first >= window_.records.size()) return {};
-    const std::set<uint16_t> kinds = own_kinds_in(window_.records[failure_ - first]);
+    const std::set<uint16_t> kinds = trigger_kinds();
     if (kinds.empty()) return {};
-    Result result = try_patch(lane, long_play(kLongPlays, kinds), Excuse::kStopInThatStep);
+    Result result = try_long_play(lane, kLongPlays, {.repeated_kinds = kinds});
     if (!shows_the_bug(result.patched)) return {};
     const bool has_trigger =
         std::ranges::any_of(own_kinds_in(result.play.records.at(result.patched.step - first)),
@@ -326,6 +402,7 @@ class Plays {
   Contenders builds_;
   Script window_;
   Joins earlier_joins_;
+  OwnStays own_stays_;              // Empty until they are learnt.
   std::optional<Script> new_room_;  // If the session's start is kept.
   std::vector<Contenders> lanes_;
   std::atomic<uint64_t> done_ = 0;  // As a part of `steps_`.
@@ -368,8 +445,11 @@ OtherPlays play_rounds(Plays& plays, Step first, Search search) {
   return found;
 }
 
-void play_last_round(Plays& plays, Step first, OtherPlays& found) {
+void play_last_round(Recording& recording, Plays& plays, Step first, OtherPlays& found) {
   std::vector<Result> results = plays.last_round();
+  if (std::ranges::any_of(results, &Ending::is_failure, &Result::patched) &&
+      plays.learn_own_stays(recording))
+    results = plays.last_round();
   if (const Ending& recorded = results.front().patched; recorded.kind == kCutShort)
     found.cut_short_too_soon = recorded.how;
   for (const Result& result : results) found.steps += result.patched.steps_passed;
@@ -405,7 +485,7 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Re
   if (auto log = tries_step_0 ? read_first_steps(recording, report.steps.last) : std::nullopt)
     whole = std::async(std::launch::async, &Plays::play_from_step_0, &plays, *std::move(log));
   OtherPlays found = play_rounds(plays, first, search);
-  if (!found.failure) play_last_round(plays, first, found);
+  if (!found.failure) play_last_round(recording, plays, first, found);
   if (!found.failure && found.bug_recurs() && !new_state.empty() && failure > first) {
     Result result =
         Plays(recording, trial, report, failure, failure - 1).try_with_counters_run_out(new_state);

@@ -34,14 +34,11 @@ struct Move {
 
 bool is_input(const Action& action) { return action.kind == TICKREC_ACTION_INPUT; }
 
-bool is_of_own_kind(const Action& action) {
-  return action.client != 0 && action.kind >= TICKREC_ACTION_FIRST_CUSTOM;
-}
-
 // What holds of all the recorded actions, and so must hold of a play.
 class Habits {
  public:
-  explicit Habits(const std::deque<StepRecord>& recorded) {
+  explicit Habits(const std::deque<StepRecord>& recorded, OwnStays known = {})
+      : known_(std::move(known)) {
     for (size_t index = 1; index < recorded.size(); ++index) {
       uint32_t last_client = 0;
       for (const Action& action : unpack_actions(recorded[index].actions)) {
@@ -52,12 +49,13 @@ class Habits {
     }
   }
 
+  const OwnStays& known() const { return known_; }
   bool sorts_inputs_by_client() const { return sorts_inputs_by_client_; }
   bool joins(const Action& action) const {
-    return action.kind == TICKREC_ACTION_JOIN || bounds_a_stay(action, &Stay::first_kind);
+    return known_.is_join(action.kind) || bounds_a_stay(action, &Stay::first_kind);
   }
   bool leaves(const Action& action) const {
-    return action.kind == TICKREC_ACTION_LEAVE || bounds_a_stay(action, &Stay::last_kind);
+    return known_.is_leave(action.kind) || bounds_a_stay(action, &Stay::last_kind);
   }
   // The others are there from the start.
   bool is_newcomer(uint32_t client) const {
@@ -73,11 +71,8 @@ class Habits {
     size_t actions = 0;
   };
 
-  // A backend's reply, say, may come whether the client is there or not.
   void note(const Action& action) {
-    if (!is_input(action) && !is_of_own_kind(action) && action.kind != TICKREC_ACTION_JOIN &&
-        action.kind != TICKREC_ACTION_LEAVE)
-      return;
+    if (!is_part_of_a_stay(action)) return;
     Stay& stay = stays_.try_emplace(action.client, Stay{action.kind}).first->second;
     stay.last_kind = action.kind;
     ++stay.counts[action.kind], ++stay.actions;
@@ -90,6 +85,7 @@ class Habits {
            stay.actions > kFewestActionsInAStay;
   }
 
+  const OwnStays known_;
   std::map<uint32_t, Stay> stays_;
   bool sorts_inputs_by_client_ = true;
 };
@@ -274,11 +270,15 @@ class Roster {
 
   // Whether it is to be played.
   bool admit(const Action& action) {
-    // The game's own ways to join and leave are only guessed at, so no more is done than is safe.
-    if (is_of_own_kind(action))
-      return !habits_.leaves(action) || habits_.is_newcomer(action.client) || is_last_lap_;
-    const bool is_join = action.kind == TICKREC_ACTION_JOIN;
-    if (action.client == 0 || (!is_join && action.kind != TICKREC_ACTION_LEAVE)) return true;
+    const bool is_join = habits_.known().is_join(action.kind);
+    if (action.client == 0) return true;
+    if (!is_join && !habits_.known().is_leave(action.kind)) {
+      // Any other way to leave is only a guess, so no more is done than is safe.
+      if (!habits_.leaves(action) || is_last_lap_) return true;
+      if (!habits_.is_newcomer(action.client)) return false;
+      if (habits_.known().joins.contains(action.client)) present_[action.client] = false;
+      return true;
+    }
     if (!is_last_lap_ && !joins_.contains(action.client)) return false;
     bool& is_present =
         present_.try_emplace(action.client, !habits_.is_newcomer(action.client)).first->second;
@@ -350,6 +350,22 @@ std::deque<StepRecord> leap(std::deque<StepRecord> records, uint64_t steps,
   return records;
 }
 
+std::deque<StepRecord> stutter(const std::deque<StepRecord>& recorded, const Action& like) {
+  Sequences sequences(recorded);
+  for (size_t index = 1; index < recorded.size(); ++index) {
+    const std::vector<Action> actions = unpack_actions(recorded[index].actions);
+    for (const Action& action : actions) sequences.note(action);
+    const auto found = std::ranges::find_if(actions, [&](const Action& action) {
+      return action.client == like.client && action.kind == like.kind;
+    });
+    if (found == actions.end()) continue;
+    return with_actions(recorded, index + 1, [&](size_t at) {
+      return at <= index ? recorded[at].actions : sequences.pack({{*found}});
+    });
+  }
+  return {};
+}
+
 void note_joins(const StepRecord& record, Joins& joins) {
   for (const Action& action : unpack_actions(record.actions)) {
     if (action.kind == TICKREC_ACTION_JOIN) append_action(joins[action.client] = {}, action);
@@ -365,11 +381,11 @@ std::set<uint16_t> own_kinds_in(const StepRecord& record) {
 }
 
 std::deque<StepRecord> nudge_in_laps(const std::deque<StepRecord>& recorded, const Joins& earlier,
-                                     uint64_t steps, uint64_t number,
-                                     const std::set<uint16_t>& repeated_kinds) {
+                                     uint64_t steps, uint64_t number, const Meanings& meanings) {
   Joins joins = earlier;
   for (const StepRecord& record : recorded) note_joins(record, joins);
-  const Habits habits(recorded);
+  joins.insert(meanings.stays.joins.begin(), meanings.stays.joins.end());
+  const Habits habits(recorded, meanings.stays);
   Roster roster(habits, std::move(joins));
   Sequences sequences(recorded);
   const size_t lap_steps = recorded.size() + kLongestEventShift;  // So that none is left out.
@@ -383,7 +399,7 @@ std::deque<StepRecord> nudge_in_laps(const std::deque<StepRecord>& recorded, con
       moves = roster.begin_lap(index + lap_steps > steps);
     }
     for (const Move& move : lap->moves_at(index_in_lap)) {
-      if (repeated_kinds.contains(move.action.kind) || roster.admit(move.action))
+      if (meanings.repeated_kinds.contains(move.action.kind) || roster.admit(move.action))
         moves.push_back(move);
     }
     return sequences.pack(moves);

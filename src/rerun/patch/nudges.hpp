@@ -1,10 +1,6 @@
 #pragma once
 
-#include <deque>
-#include <map>
-#include <set>
-
-#include "base/step_record.hpp"
+#include "rerun/patch/own_stays.hpp"
 
 namespace tickrec::rerun {
 
@@ -29,17 +25,24 @@ std::deque<StepRecord> delay(const std::deque<StepRecord>& recorded, uint64_t st
 std::deque<StepRecord> leap(std::deque<StepRecord> records, uint64_t steps,
                             uint32_t steps_per_second);
 
-// The last join of each client, packed as a step's actions are.
-using Joins = std::map<uint32_t, Bytes>;
+// The recorded actions as far as the first of that client and kind, and then a step with only that
+// again. Empty if there is none.
+std::deque<StepRecord> stutter(const std::deque<StepRecord>& recorded, const Action& like);
+
 void note_joins(const StepRecord& record, Joins& joins);
+
+// What a long play takes the game's own kinds for. Of any others it guesses.
+struct Meanings {
+  std::set<uint16_t> repeated_kinds;  // No way to leave.
+  OwnStays stays;
+};
 
 // A long play of `steps` steps, in which all of `recorded` comes round again and again, nudged anew
 // in each lap. A client that has left comes back for the next lap, if its join is in `recorded` or
-// among the `earlier` ones. If not, it leaves only in the last lap. The game's own way to leave is
-// only a guess, which is not made of the `repeated_kinds`.
+// among the `earlier` ones. If not, it leaves only in the last lap.
 std::deque<StepRecord> nudge_in_laps(const std::deque<StepRecord>& recorded, const Joins& earlier,
                                      uint64_t steps, uint64_t number,
-                                     const std::set<uint16_t>& repeated_kinds = {});
+                                     const Meanings& meanings = {});
 
 // The kinds of the game's own that clients have in that step.
 std::set<uint16_t> own_kinds_in(const StepRecord& record);
