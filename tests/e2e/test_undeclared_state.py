@@ -203,3 +203,65 @@ def test_a_mapped_file_is_no_obstacle_to_a_hand_over(shop):
     report = shop.try_patch(game, "int hp = 5; short armour = 0;", "short armour = 0; int hp = 5;",
                             "hp = 1", "hp = 2")
     assert first_difference(report) == (80, ["enemies[0].hp"]) and took_over(report)
+
+
+DOORS = """struct Header { char kind; int id; };
+struct Door { char kind; bool is_locked; int id; };
+union Thing { Header header; Door door; };"""
+
+
+@pytest.mark.parametrize("members, door", [
+    ("Thing things[4] = {};", "&things[2].door"),
+    ("alignas(8) unsigned char arena[256] = {};", "(Door*)(arena + 32)"),
+    ("", "new Door{}")], ids=["union", "arena", "heap"])
+def test_a_pointer_to_a_header_does_not_hide_what_is_in_its_padding(shop, members, door):
+    game = world(f"{members} Header* selected = (Header*)({door});",
+                 "if (n == 80) ((Door*)selected)->is_locked = false;", DOORS)
+    report = shop.try_patch(game, "= false", "= true")
+    assert report["verdict"] == "inconclusive", report
+    assert "step 80" in report["reason"] and "Door::is_locked" in report["reason"]
+
+
+@pytest.mark.parametrize("table, element, old, new", [
+    ("std::vector<int> kWaves = {1, 2, 3, 4}", "int", "3, 4}", "3, 5}"),
+    ('std::string kWaves = "1234 and enough for a block"', "char", "1234", "1235")],
+    ids=["vector", "string"])
+def test_a_span_does_not_make_the_rest_of_a_constant_state(shop, table, element, old, new):
+    game = world(f"int hp = 0; std::span<const {element}> wave;",
+                 "wave = {kWaves.data() + 0, 2}; if (n == 90) hp = kWaves[3];",
+                 f"const {table};", HEADERS)
+    report = shop.try_patch(game, old, new, flags=["--from", "0"])
+    assert first_difference(report) == (90, ["hp"])
+    assert first_difference(shop.try_patch(game, "+ 0", "+ 8 * (n == 80)"))[0] == 80
+
+
+@pytest.mark.parametrize("members", ["WHOLE ALIAS", "ALIAS WHOLE"])
+def test_an_alias_does_not_undo_what_is_ignored(shop, members):
+    game = world(edited(members, "WHOLE", "std::shared_ptr<Damage> all;",
+                        "ALIAS", "std::shared_ptr<int> part;"), """
+        if (n % 40 == 1) all = std::make_shared<Damage>(), part = {all, &all->dealer};
+        all->amount += 1;""", EVENTS, HEADERS)
+    report = shop.try_patch(game, "+= 1", "+= 2", flags=["--ignore", "all.amount"])
+    assert report["verdict"] == "identical", report
+
+
+def test_a_deleter_that_only_one_build_has_is_no_obstacle(shop):
+    old = "std::shared_ptr<int>((int*)calloc(1, 4), free)"
+    game = world("int hp = 0; std::shared_ptr<int> loot;", f"loot = {old}; if (n == 80) hp = 1;",
+                 "", HEADERS)
+    report = shop.try_patch(game, old, "std::make_shared<int>()", "hp = 1", "hp = 2")
+    assert first_difference(report) == (80, ["hp"])
+
+
+@pytest.mark.parametrize("old, new, held", [
+    ("Event*, Timer*", "Order*", "(Timer*)nullptr"),
+    ("idle::State, chase::State", "flee::State", "chase::State{}")], ids=["pointers", "namesakes"])
+def test_a_variants_alternatives_go_by_their_whole_names(shop, old, new, held):
+    states = "".join(f"namespace {name} {{ struct State {{ int steps = 0; }}; }}"
+                     for name in ("idle", "chase", "flee"))
+    game = world(f"std::variant<std::monostate, {old}> target; int score = 0;", f"""
+        if (n == 10) target = {held};
+        score += std::holds_alternative<decltype({held})>(target);
+        if (n == 80) score += 1;""", EVENTS + states, [*HEADERS, "variant"])
+    report = shop.try_patch(game, old, f"{new}, {old}", "+= 1", "+= 2")
+    assert first_difference(report) == (80, ["score"]) and took_over(report)

@@ -40,6 +40,10 @@ class ContainerComparer {
     if (elements_[kOriginal].count != elements_[kPatched].count) report();
     if (match_.ordering != nullptr) compare_ordering();
     if (common_ == 0) return;
+    const bool owns_bytes =
+        type.kind == Kind::kString || (type.kind == Kind::kVector && type.element->is_byte());
+    if (owns_bytes && walk_.standing() == Standing::kConstant)
+      walk_.constant_bytes.insert(addresses({0, 0}));
     if (type.is_string() || type.kind == Kind::kBits) return compare_contents();
     if (type.kind == Kind::kOptional) return compare_value(walk_, *match_.element, at_);
     if (type.is_table()) return compare_by_key();

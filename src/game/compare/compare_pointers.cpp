@@ -115,7 +115,9 @@ class TargetComparer {
 
     const auto blocks =
         for_both([&](Side side) { return walk_.worlds[side].blocks().target_of(at_[side]); });
+    if (!is_in_values) compare_padding(blocks[kOriginal], known);
     if (!blocks[kOriginal] || !blocks[kPatched]) return compare_outside_blocks(blocks, known);
+    if (compare_as_view_of_constant({*blocks[kOriginal], *blocks[kPatched]})) return;
     for (const Side side : kSides) {
       walk_.graph.reads(blocks[side]->header(), sizeof(ingame::Block));
       walk_.graph.reads(blocks[side]->end() - std::min(blocks[side]->size, Block::kMostSpareBytes),
@@ -125,7 +127,6 @@ class TargetComparer {
         is_whole_object_ || (pointer_ != nullptr && pointer_->original().is_smart_pointer());
     if (match_ != nullptr && (known.is_owned || is_in_values || known.is_in_union))
       return add_value();
-    if (match_ != nullptr) compare_room_for_subclass();
     if (match_ != nullptr && is_alone && is_all_of(*blocks[kOriginal]) &&
         (is_whole_object_ || !may_be_subclass({*blocks[kOriginal], *blocks[kPatched]})))
       return add_value();
@@ -339,26 +340,33 @@ class TargetComparer {
     });
   }
 
-  // A subclass may keep members in the padding that ends its base. So may a copy leave stale bytes.
-  void compare_room_for_subclass() {
-    const auto ends = for_both([&](Side side) { return end_of_fields(*match_->types[side]); });
-    const uint64_t size = match_->size(kOriginal);
-    if (!match_->same_bytes || ends[kOriginal] == size) return;
-    const auto uses_it = [&](const Type* subclass) {
-      return std::ranges::any_of(subclass->fields, [&](const Field& field) {
-        return field.offset >= ends[kOriginal] && field.offset < size;
-      });
-    };
-    if (std::ranges::none_of(
-            walk_.worlds[kOriginal].possible_subclasses(match_->original(), at_[kOriginal]),
-            uses_it) ||
-        !fits(kPatched))
-      return;
-    const auto padding = for_both([&](Side side) {
-      return walk_.worlds[side].bytes(at_[side] + ends[side], size - ends[side]);
-    });
-    if (padding[kOriginal] != padding[kPatched])
-      walk_.is_unsettled("its padding differs, in which a subclass may keep members", texts());
+  // Another struct may keep members in this one's padding. So may a copy leave stale bytes.
+  void compare_padding(const std::optional<Block>& block, const Acquaintance& known) {
+    if (match_ == nullptr || !match_->same_bytes || !fits(kOriginal) || !fits(kPatched)) return;
+    for (const auto& [holder, field] : walk_.worlds[kOriginal].tenants_of(match_->original())) {
+      if (!known.is_in_storage && (!block || holder->size > block->end() - at_[kOriginal]))
+        continue;
+      const uint64_t size = std::min(field->type->size, match_->size(kOriginal) - field->offset);
+      const auto at = for_both([&, field = field](Side side) { return at_[side] + field->offset; });
+      walk_.reads(at, {size, size});
+      if (walk_.worlds[kOriginal].bytes(at[kOriginal], size) ==
+          walk_.worlds[kPatched].bytes(at[kPatched], size))
+        continue;
+      return walk_.is_unsettled(fmt::format("its padding differs, in which a subclass may keep "
+                                            "members, or a struct that starts alike: {}::{}",
+                                            holder->name, field->name),
+                                texts());
+    }
+  }
+
+  // As a span of another constant, it has only its place to be compared by.
+  bool compare_as_view_of_constant(Both<Block> blocks) {
+    if (!is_span() || !pointer_->original().points_to_const ||
+        !walk_.constant_bytes.contains({blocks[kOriginal].payload, blocks[kPatched].payload}))
+      return false;
+    if (at_[kOriginal] - blocks[kOriginal].payload != at_[kPatched] - blocks[kPatched].payload)
+      walk_.differs(at_[kOriginal], texts());
+    return true;
   }
 
   void add_value() {
@@ -534,6 +542,13 @@ bool is_unused_set_of_thread_locals(Walk& walk, const Match* pointer, Both<uint6
   });
 }
 
+bool is_in_one_build(BuildPair& builds, Side side, uint64_t address) {
+  const elf::Symbol* symbol = builds.program(side).file().symbol_at(address);
+  return symbol != nullptr &&
+         (side == kOriginal ? builds.relocation().counterpart(*symbol) == nullptr
+                            : builds.relocation().is_new(*symbol));
+}
+
 }  // namespace
 
 void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<uint64_t> values,
@@ -547,8 +562,10 @@ void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<u
     if (walk.is_ignored() && (!is_owner || pointer->original().kind != Kind::kOwner)) return;
     const Match* target = target_match(pointer);
     Stage stage = Stage::kUntyped;
-    if (is_owner || (pointer != nullptr && pointer->element != nullptr &&
-                     pointer->element->original().kind == Kind::kLuaState)) {
+    if (is_owner && walk.worlds[kOriginal].shared_object(pointer->original(), address)) {
+      stage = Stage::kShared;  // After the object that it points into.
+    } else if (is_owner || (pointer != nullptr && pointer->element != nullptr &&
+                            pointer->element->original().kind == Kind::kLuaState)) {
       stage = Stage::kOwner;
     } else if (target != nullptr && !target->original().is_number()) {
       stage = Stage::kWholeBlock;
@@ -584,27 +601,40 @@ void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<u
 
 void compare_what_is_shared(Walk& walk, const Match& pointer, Both<uint64_t> at) {
   if (walk.is_ignored()) return;
-  const auto compare = [&](const Both<std::optional<Run>>& values, Part::Form form) {
+  const auto compare = [&](const Both<std::optional<Run>>& values, Form form, Stage stage,
+                           std::string_view otherwise) {
     if (!values[kOriginal] && !values[kPatched]) return;
     if (!values[kOriginal] || !values[kPatched] ||
         values[kOriginal]->type->name != values[kPatched]->type->name)
-      return walk.is_unsettled("it was made for another class", [] { return Both<std::string>(); });
+      return walk.is_unsettled(otherwise, [] { return Both<std::string>(); });
     walk.leads_to({.form = form,
                    .match = &walk.builds.match(*values[kOriginal]->type, *values[kPatched]->type),
                    .at = {values[kOriginal]->address, values[kPatched]->address}},
-                  Stage::kOwned, true);
+                  stage, true);
   };
+  const auto counts =
+      for_both([&](Side side) { return walk.worlds[side].read(at[side] + sizeof(uint64_t)); });
   for (const Side side : kSides) {
-    const uint64_t counts = walk.worlds[side].read(at[side] + sizeof(uint64_t));
-    if (walk.worlds[side].has(counts, sizeof(uint64_t))) walk.graph.reads(counts, sizeof(uint64_t));
+    if (walk.worlds[side].has(counts[side], sizeof(uint64_t)))
+      walk.graph.reads(counts[side], sizeof(uint64_t));
   }
   compare(for_both([&](Side side) {
             return walk.worlds[side].shared_object(*pointer.types[side], at[side]);
           }),
-          Form::kValues);
+          Form::kShared, Stage::kShared, "it was made for another class");
+  const auto deleters = for_both([&](Side side) { return walk.worlds[side].deleter_of(at[side]); });
+  // A sort of deleter that only one build has is like such a field.
+  const Side side = deleters[kOriginal] ? kOriginal : kPatched;
+  if (deleters[kOriginal].has_value() != deleters[kPatched].has_value() &&
+      is_in_one_build(walk.builds, side, walk.worlds[side].read(counts[side])))
+    return;
   const Walk::Within deleter(walk, PathPart{"(deleter)"});
-  compare(for_both([&](Side side) { return walk.worlds[side].deleter_of(at[side]); }),
-          Form::kSlice);
+  compare(deleters, Form::kSlice, Stage::kOwned, "it is another deleter");
+}
+
+// By now any pointer to the whole object has given it its path, by which it may be ignored.
+void compare_shared_object(Walk& walk, const Part& part) {
+  walk.leads_to({.form = Form::kValues, .match = part.match, .at = part.at}, Stage::kOwned, true);
 }
 
 void compare_target(Walk& walk, const Part& part) { TargetComparer(walk, part).compare(); }

@@ -270,10 +270,15 @@ void compare_variant(Walk& walk, const Match& match, Both<uint64_t> at) {
     if (member.fields == held) return compare_embedded(walk, *member.match, at, true);
   }
   if (held[kOriginal] == nullptr && held[kPatched] == nullptr) return;
-  walk.differs(at[kOriginal], [&] {
+  const auto texts = [&] {
     return for_both(
         [&](Side side) { return held[side] != nullptr ? "a " + held[side]->name : "nothing"; });
-  });
+  };
+  if (std::ranges::all_of(kSides, [&](Side side) {
+        return held[side] != nullptr && match.is_new(*held[side], side);
+      }))
+    return walk.is_unsettled("the patch may have renamed that alternative", texts);
+  walk.differs(at[kOriginal], texts);
 }
 
 void compare_functions(Walk& walk, Both<uint64_t> at) {

@@ -145,6 +145,9 @@ class WorldComparer {
         case Part::Form::kTarget:
           compare_target(walk_, part);
           break;
+        case Part::Form::kShared:
+          compare_shared_object(walk_, part);
+          break;
         case Part::Form::kBytes:
           compare_bytes(walk_, part);
           break;

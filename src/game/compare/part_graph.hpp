@@ -28,6 +28,7 @@ struct Part {
     kValues,   // `count` of them, side by side. Pointers are looked up among these.
     kSlice,    // The same, as a piece of other values.
     kTarget,   // Of a pointer, whose match this has.
+    kShared,   // The object that a shared_ptr was made for, if it points to less.
     kBytes,    // `count` of them, of no known type.
     kLua,      // An object, whose lua::Sort is `count`.
     kUpvalue,  // Where a closure keeps one. `count` is 1 if it assigns to it, or else 0.
@@ -56,7 +57,15 @@ class PartGraph {
 
   // Parts wait for those of earlier stages, so that memory is met first by the pointer that says
   // most about it.
-  enum class Stage : uint8_t { kOwned, kOwner, kWholeBlock, kWithinBlock, kUntyped, kBytes };
+  enum class Stage : uint8_t {
+    kOwned,
+    kOwner,
+    kShared,
+    kWholeBlock,
+    kWithinBlock,
+    kUntyped,
+    kBytes
+  };
 
   // How a part was first reached.
   struct Route {

@@ -43,6 +43,7 @@ class Walk {
   Both<TypedWorld> worlds;
   PartGraph graph;
   LateConstants late_constants;
+  std::set<Both<uint64_t>> constant_bytes;  // Where constant strings and vectors keep theirs.
   const bool is_strict;
 
   // Only a full walk explains itself, with paths and findings.
@@ -130,6 +131,7 @@ void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<u
                       uint64_t count = 1);
 // What only the counts of two shared_ptrs lead to: a larger object, and a deleter.
 void compare_what_is_shared(Walk& walk, const Match& pointer, Both<uint64_t> at);
+void compare_shared_object(Walk& walk, const Part& part);
 void compare_target(Walk& walk, const Part& part);
 // Leaves them for later, unless they are plainly equal.
 void compare_storage(Walk& walk, Both<uint64_t> at, Both<uint64_t> sizes);

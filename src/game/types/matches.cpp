@@ -296,6 +296,14 @@ void Matches::match_alternatives(Match& variant) {
         fields[kPatched] - variant.patched().fields.data())
       variant.same_bytes = false;
   }
+  // Namesakes go by their order, which says nothing once one is added or removed.
+  for (const Match::Member& member : variant.members) {
+    const auto counts = for_both([&](Side side) {
+      return std::ranges::count(variant.types[side]->fields, member.fields[side]->name,
+                                &Field::name);
+    });
+    if (counts[kOriginal] != counts[kPatched]) variant.is_compatible = variant.same_bytes = false;
+  }
   // An alternative that is new has no values yet.
   variant.has_new_fields = std::ranges::any_of(
       variant.members, [](const Match::Member& member) { return member.match->has_new_fields; });

@@ -57,6 +57,22 @@ std::optional<Dwarf_Die> type_of_member(std::optional<Dwarf_Die> record, std::st
   return member ? plain_type_of(*member) : std::nullopt;
 }
 
+// Tells a type from a variant's other alternatives. It leaves out const.
+std::string spelling_of(const DebugIndex& index, std::optional<Dwarf_Die> type, int depth = 0) {
+  constexpr int kDeepest = 8;
+  if (!type || depth == kDeepest) return "void";
+  const auto spell = [&](Dwarf_Die user) {
+    return spelling_of(index, plain_type_of(user), depth + 1);
+  };
+  if (!index.qualified_name(*type).empty()) return std::string(index.qualified_name(*type));
+  if (tag_of(*type) == DW_TAG_pointer_type) return spell(*type) + "*";
+  if (tag_of(*type) != DW_TAG_subroutine_type) return std::string(name_of(*type));
+  std::string parameters;
+  for (const Dwarf_Die parameter : children_of(*type, DW_TAG_formal_parameter))
+    parameters += (parameters.empty() ? "" : ", ") + spell(parameter);
+  return spell(*type) + "(" + parameters + ")";
+}
+
 // Empty if it has none of the standard library's.
 std::string_view node_template_of(Kind kind) {
   return kind == Kind::kTree          ? "_Rb_tree_node"
@@ -123,6 +139,7 @@ bool TypeReader::fill_standard(Type& type, Dwarf_Die entry) {
     return true;
   }
   if (!first) return false;
+  type.points_to_const = kind == Kind::kSpan && has_const_type(parameters.front());
   if (type.is_string()) {
     const uint64_t bytes = number_of(*first, DW_AT_byte_size);
     if (bytes != 1 && bytes != 2 && bytes != 4) return false;
@@ -176,7 +193,7 @@ bool TypeReader::fill_variant(Type& type, Dwarf_Die entry) {
     const std::optional<Dwarf_Die> held =
         named.empty() ? type_of_member(holder, "_M_storage") : plain_type_of(named.front());
     if (!held || read(*held).size > which.offset) return false;
-    alternatives.push_back({std::string(name_of(*held)), 0, &read(*held)});
+    alternatives.push_back({spelling_of(index_, held), 0, &read(*held)});
     type.alignment = std::max(type.alignment, read(*held).alignment);
   }
   if (alternatives.empty() || !which.type->is_number() || which.offset >= type.size) return false;

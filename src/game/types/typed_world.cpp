@@ -29,6 +29,26 @@ bool embeds(const Type& holder, const Type& member, uint64_t offset) {
                                           std::ranges::any_of(holder.bases, is_there));
 }
 
+// One shared name makes it no accident.
+bool has_header(const Type& holder, const Type& header) {
+  bool shares_a_name = false;
+  for (const Field& field : header.fields) {
+    const auto twin = std::ranges::find_if(holder.fields, [&](const Field& other) {
+      return other.offset == field.offset && other.type->size == field.type->size;
+    });
+    if (twin == holder.fields.end()) return false;
+    shares_a_name = shares_a_name || twin->plain_name() == field.plain_name();
+  }
+  return shares_a_name;
+}
+
+bool is_padding(const Type& type, uint64_t offset) {
+  return offset < type.size &&
+         std::ranges::none_of(
+             type.fields,
+             [&](const Field& field) { return offset - field.offset < field.type->size; });
+}
+
 }  // namespace
 
 bool is_same_type(const Type& one, const Type& other) {
@@ -161,6 +181,18 @@ std::vector<const Type*> TypedWorld::possible_subclasses(const Type& base, uint6
   const std::optional<Block> block = fitting.empty() ? std::nullopt : blocks_.at(address);
   std::erase_if(fitting, [&](const Type* type) { return !block || !block->is_for(type->size); });
   return fitting;
+}
+
+const std::vector<TypedWorld::Tenant>& TypedWorld::tenants_of(const Type& header) {
+  const auto [known, is_new] = tenants_.try_emplace(&header);
+  if (!is_new || header.kind != Kind::kStruct || header.is_polymorphic) return known->second;
+  for (const auto& [name, holder] : types_.records()) {
+    if (holder->kind != Kind::kStruct || !has_header(*holder, header)) continue;
+    for (const Field& field : holder->fields) {
+      if (is_padding(header, field.offset)) known->second.push_back({holder, &field});
+    }
+  }
+  return known->second;
 }
 
 const std::vector<const Type*>& TypedWorld::holders_of(const Type& member, uint64_t offset) {

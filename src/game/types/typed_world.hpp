@@ -40,6 +40,13 @@ class TypedWorld : public WorldView {
   // The classes that start with this base, have no vtable to show it, and could be all of the block
   // that starts there.
   std::vector<const Type*> possible_subclasses(const Type& base, uint64_t address);
+  // A field of a subclass, or of another struct that has all of a header's fields in their places,
+  // which lies in that one's padding.
+  struct Tenant {
+    const Type* holder;
+    const Field* field;
+  };
+  const std::vector<Tenant>& tenants_of(const Type& header);
   // What a block holds, given a pointer to a `type` at `address` in it: that value alone, an array
   // of them, or the one struct that has such a member there and fills the block. Nothing if none of
   // those would account for the block, or several would.
@@ -75,6 +82,7 @@ class TypedWorld : public WorldView {
   std::unordered_map<uint64_t, Vtable> vtables_;
   std::unordered_map<uint64_t, Counts> counts_;
   std::unordered_map<const Type*, std::vector<const Type*>> subclasses_;
+  std::unordered_map<const Type*, std::vector<Tenant>> tenants_;
   std::unordered_map<uint64_t, const Type*> callables_;
   std::map<std::pair<const Type*, uint64_t>, std::vector<const Type*>> holders_;
 };
