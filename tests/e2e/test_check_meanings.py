@@ -67,6 +67,54 @@ def test_it_does_not_pass_for_being_unclear(find, condition, words):
     assert words in find(condition, COULD_NOT_RUN)["error"]
 
 
+POINTERS = world("""
+    Unit own[8], *units = g_units, *squad = own, *boss = &g_boss, *lone = new Unit;
+    char* arena = new char[4000]();
+    Unit* pooled = new (arena + 64) Unit[8];
+    std::vector<Unit> list = std::vector<Unit>(8);
+    Unit* tail = list.data() + 2;
+    unsigned __int128 guid = 0, low = (unsigned __int128)9 << 64, high = low * 2;
+    __int128 debt = 0;
+    long double fuel = 0;
+    __float128 mass = 0;
+    _Float16 height = 1.5;
+    std::complex<float> phase{1, 0};""", """
+    if (n != 70) return;
+    for (Unit* first : {units, squad, pooled, tail}) first[3].hp = -1;
+    boss->hp = lone->hp = debt = -1, guid = 1, fuel = mass = 0.5, height = 2.5, high = low - 1;
+    phase = {1, 2};""", "struct Unit { long hp = 100, more[7] = {}; }; Unit g_units[8], g_boss;",
+                 ["complex", "vector"])
+
+
+@pytest.fixture(scope="module")
+def find_by_pointers(tmp_path_factory):
+    shop = Workshop(tmp_path_factory.mktemp("shop"))
+    file = shop.play(shop.build(POINTERS), 100)
+    return lambda body, code: shop.json("find", file, *shop.check(body), code=code)
+
+
+ALL_ALIVE = "for _, unit in each(w.{}) do expect(unit.hp >= 0) end"
+
+
+@pytest.mark.parametrize("name", ["units", "squad", "pooled", "tail"])
+def test_a_pointer_into_an_array_is_no_list_of_one(find_by_pointers, name):
+    for body in ALL_ALIVE.format(name), f"expect(#w.{name} > 0)":
+        assert "does not keep its length" in find_by_pointers(body, COULD_NOT_RUN)["error"]
+    assert find_by_pointers(f"expect(w.{name}[3].hp >= 0)", CHECK_FAILED)["step"] == 70
+
+
+@pytest.mark.parametrize("name", ["boss", "lone"])
+def test_a_pointer_with_room_for_one_is(find_by_pointers, name):
+    assert find_by_pointers(ALL_ALIVE.format(name), CHECK_FAILED)["step"] == 70
+
+
+@pytest.mark.parametrize("condition", [
+    "w.guid == 0", "w.debt ~= -1", "w.low < w.high", "w.fuel == 0", "w.mass < 0.5", "w.height < 2",
+    'w.phase._M_value == "1+0i"'])
+def test_rare_numbers_read_as_what_they_are(find_by_pointers, condition):
+    assert find_by_pointers(f"expect({condition})", CHECK_FAILED)["step"] == 70
+
+
 @pytest.fixture(scope="module")
 def find_in_script(tmp_path_factory):
     shop = Workshop(tmp_path_factory.mktemp("shop"))
@@ -79,11 +127,11 @@ def find_in_script(tmp_path_factory):
     file = shop.play(shop.build(host, """
         local function aim(at) return function() return at end end
         target, task, dead, squad, plan = boss, patrol, {}, {}, aim(1)
-        first_plan = plan
+        first_plan, heir = plan, setmetatable({}, {__index = dead})
         function on_step(n)
           if n ~= 70 then return end
           target, task, plan, loot = hero, chase, aim(2), {}
-          dead[orc], dead[squad], dead[true], dead[0.5] = 1, 1, 1, 1
+          dead[orc], dead[squad], dead[true], dead[0.5], dead[7] = 1, 1, 1, 1, 1
         end"""), 100)
     return lambda condition: shop.json(
         "find", file, *shop.check(f"local s = w.lua expect({condition})"), code=CHECK_FAILED)
@@ -95,3 +143,8 @@ def find_in_script(tmp_path_factory):
     'type(s.plan) == "function" and s.task == "coroutine" and not s.loot'])
 def test_a_scripts_objects_are_told_apart(find_in_script, condition):
     assert find_in_script(condition)["step"] == 70
+
+
+@pytest.mark.parametrize("key", ["7", "true", "s.squad"])
+def test_a_scripts_table_inherits_every_sort_of_key(find_in_script, key):
+    assert find_in_script(f"not s.heir[{key}]")["step"] == 70

@@ -63,6 +63,41 @@ def test_so_does_one_whose_type_does_not_show_what_is_written(shop):
     assert report["verdict"] == "identical" and took_over(report), report
 
 
+@pytest.mark.parametrize("variable, view, part", [
+    ("int g_scores[4];", "std::span<const int> scores = g_scores;", "g_scores"),
+    ('char g_name[] = "abc";', "std::string_view name = g_name;", "g_name")])
+def test_a_constant_that_only_views_a_variable_is_not_written(shop, variable, view, part):
+    rules = f"""{variable}
+        struct Rules {{ std::string title = "x"; int speed = 3; {view} }}; const Rules g_rules;"""
+    game = world("int hp = 0;", f"{part}[0] = n; if (n == 80) hp = g_rules.speed;", rules, HEADERS)
+    report = shop.try_patch(game, "speed = 3", "speed = 4")
+    assert first_difference(report) == (80, ["hp"])
+    assert took_over(report), report
+
+
+def test_one_that_views_the_heap_is_carried_over(shop):
+    step = "sum += ++g_ids[0] + ++const_cast<char&>(g_tag[0]) + ++g_pool[0] + g_window[0];"
+    game = shop.build(world("int sum = 0;", step, """
+        std::vector<int> g_pool(4);
+        const std::span<const int> g_window = g_pool;
+        const std::span<int> g_ids{new int[4](), 4};
+        const std::string_view g_tag{new char[4](), 4};""", HEADERS))
+    report = shop.json("rerun", shop.play(game, 100, lead=50), "--build", game, code=None)
+    assert report["verdict"] == "identical" and took_over(report), report
+
+
+def test_a_constants_constructor_has_as_much_scratch_as_the_patchs(shop):
+    game = world("int hp = 0;", "if (n == 80) hp = g_table[1];", """
+        std::vector<int> make() {
+          std::vector<int> scratch(1300 * 256, 1);
+          for (size_t i = 1; i < scratch.size(); ++i) scratch[i] = scratch[i - 1] * 3u + 1;
+          return {scratch.end() - 8, scratch.end()};
+        }
+        const std::vector<int> g_table = make();""", HEADERS)
+    report = shop.try_patch(game, "g_table[1]", "g_table[2]")
+    assert first_difference(report) == (80, ["hp"]) and took_over(report), report
+
+
 def test_a_late_crash_that_such_a_constant_counts_up_to_is_not_proved(shop):
     game = shop.build(world("", "if (g_names.take() >= 39000) __builtin_trap();", NAMES, HEADERS))
     report = shop.prove(shop.play(game, 40000, crashes=True), game)

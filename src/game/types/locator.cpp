@@ -17,6 +17,17 @@ bool leads_to_bytes(const Region& region) {
   return element != nullptr && element->is_byte();
 }
 
+bool has_member(const Type& holder, uint64_t offset, const Type& member) {
+  if (holder.kind == Kind::kArray)
+    return has_member(*holder.element, offset % holder.element->size, member);
+  const auto leads_there = [&](const Field& field) {
+    if (offset < field.offset || offset - field.offset >= field.type->size) return false;
+    return (offset == field.offset && is_same_type(*field.type, member)) ||
+           has_member(*field.type, offset - field.offset, member);
+  };
+  return holder.kind == Kind::kStruct && std::ranges::any_of(holder.fields, leads_there);
+}
+
 }  // namespace
 
 class Locator::Index {
@@ -99,6 +110,13 @@ std::string Locator::name_of_target(uint64_t address, const Type* target) const 
       object && (target == nullptr || target->is_polymorphic))
     return index_->name(object->address, object->type);
   return index_->name(address, target != nullptr ? target : &Census::kVoid);
+}
+
+bool Locator::is_a_member(uint64_t address, const Type& type) const {
+  const Region* region = index_->census.leaf_at(address).region;
+  return region != nullptr && region->match != nullptr && region->stride() > 0 &&
+         has_member(region->match->original(), (address - region->address) % region->stride(),
+                    type);
 }
 
 bool Locator::is_first_route(uint64_t pointer_address) const {

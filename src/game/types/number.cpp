@@ -1,5 +1,7 @@
 #include "game/types/number.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <bit>
 #include <cmath>
@@ -41,6 +43,19 @@ bool write_integer(const Type& type, Wide value, char* to) {
 double real_in(const Type& type, BytesView bytes) {
   if (type.kind != Kind::kFloat) return static_cast<double>(integer_in(type, bytes));
   return type.size == 4 ? ByteReader(bytes).fixed<float>() : ByteReader(bytes).fixed<double>();
+}
+
+template <typename Number>
+Number number_in(BytesView bytes) {
+  Number number{};
+  bytes.copy(reinterpret_cast<char*>(&number), sizeof number);
+  return number;
+}
+
+template <typename Part>
+std::string complex_in(BytesView bytes) {
+  const auto [real, imaginary] = number_in<std::array<Part, 2>>(bytes);
+  return fmt::format("{}{:+}i", real, imaginary);
 }
 
 std::optional<int64_t> renumber_enumerator(const Type& from, int64_t value, const Type& to) {
@@ -119,6 +134,35 @@ Scalar decode_number(const Type& type, BytesView bytes) {
   if (const std::string* name = type.enumerator_name(static_cast<int64_t>(value))) return *name;
   if (type.kind == Kind::kUint) return static_cast<uint64_t>(value);
   return static_cast<int64_t>(value);
+}
+
+Scalar decode_rare_number(RareNumber sort, BytesView bytes) {
+  switch (sort) {
+    case RareNumber::kInt128:
+      if (const auto value = number_in<Wide>(bytes); value < 0) {
+        if (value >= INT64_MIN) return static_cast<int64_t>(value);
+        return fmt::format("{:040}", value);
+      }
+      [[fallthrough]];
+    case RareNumber::kUint128:
+      if (const auto value = number_in<Bits>(bytes); value > UINT64_MAX)
+        return fmt::format("{:039}", value);
+      return number_in<uint64_t>(bytes);
+    case RareNumber::kFloat16:
+      return static_cast<double>(number_in<_Float16>(bytes));
+    case RareNumber::kBfloat16:
+      return double{std::bit_cast<float>(uint32_t{number_in<uint16_t>(bytes)} << 16)};
+    case RareNumber::kLongDouble:
+      return static_cast<double>(number_in<long double>(bytes));
+    case RareNumber::kFloat128:
+      return static_cast<double>(number_in<__float128>(bytes));
+    case RareNumber::kComplex:
+      return bytes.size() == 2 * sizeof(float) ? complex_in<float>(bytes)
+                                               : complex_in<double>(bytes);
+    case RareNumber::kNone:
+      break;
+  }
+  return {};
 }
 
 bool are_equal_numbers(const Type& type, BytesView bytes, const Type& other,

@@ -21,6 +21,10 @@ int64_t integer_of(const Type& type, BytesView bytes);
 // The type of such an integer, if the compiler keeps it as a flag.
 Type as_flag(Type integer, std::array<int64_t, 2> values);
 
+// A float is the nearest double. An integer that 64 bits cannot hold is a text of 39 digits, and a
+// complex number is a text too.
+Scalar decode_rare_number(RareNumber sort, BytesView bytes);
+
 // Whether two numbers mean the same. Enums go by name, and floats of one size bit for bit.
 bool are_equal_numbers(const Type& type, BytesView bytes, const Type& other, BytesView other_bytes);
 

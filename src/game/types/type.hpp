@@ -50,6 +50,18 @@ enum class Kind : uint8_t {
   kLuaState,
 };
 
+// Numbers that are compared and handed over as their bytes, and only shown as what they are.
+enum class RareNumber : uint8_t {
+  kNone,
+  kInt128,
+  kUint128,
+  kFloat16,
+  kBfloat16,
+  kLongDouble,
+  kFloat128,
+  kComplex,
+};
+
 struct Type;
 
 struct Field {
@@ -88,6 +100,7 @@ struct Type {
   uint8_t first_bit = 0;
   // If the compiler keeps an integer as a flag: what it is when that is clear, and when it is set.
   std::optional<std::array<int64_t, 2>> flag_values;
+  RareNumber rare_number = RareNumber::kNone;
   uint8_t character_bytes = 1;  // Of a string.
   bool is_character = false;    // A plain char.
   bool is_polymorphic = false;  // It starts with a pointer to a vtable.

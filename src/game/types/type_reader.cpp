@@ -47,6 +47,18 @@ bool has_own_destructor(Dwarf_Die method) {
          !has(method, DW_AT_defaulted);
 }
 
+RareNumber rare_number_of(uint64_t encoding, uint64_t size, std::string_view name) {
+  using enum RareNumber;
+  const bool is_wide = size == 2 * kWordBytes;
+  if (encoding == DW_ATE_signed && is_wide) return kInt128;
+  if (encoding == DW_ATE_unsigned && is_wide) return kUint128;
+  if (encoding == DW_ATE_complex_float && (is_wide || size == kWordBytes)) return kComplex;
+  if (encoding != DW_ATE_float) return kNone;
+  if (size == 2) return name == "__bf16" ? kBfloat16 : kFloat16;
+  if (!is_wide) return kNone;
+  return name.ends_with("128") ? kFloat128 : kLongDouble;
+}
+
 }  // namespace
 
 const Type* TypeReader::read_type_of(Dwarf_Die entry) {
@@ -125,8 +137,9 @@ void TypeReader::point_to(Type& pointer, Dwarf_Die entry) {
 
 void TypeReader::fill_number(Type& type, Dwarf_Die entry) {
   type.alignment = std::bit_floor(std::max<uint64_t>(type.size, 1));
-  if (type.size > kWordBytes || !std::has_single_bit(type.size)) return;
   const uint64_t encoding = number_of(entry, DW_AT_encoding);
+  type.rare_number = rare_number_of(encoding, type.size, name_of(entry));
+  if (type.size > kWordBytes || !std::has_single_bit(type.size)) return;
   if (encoding == DW_ATE_boolean) {
     type.kind = Kind::kBool;
   } else if (encoding == DW_ATE_float) {

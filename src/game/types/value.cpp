@@ -25,6 +25,13 @@ bool is_list(const Type& type) {
   return type.is_container() || type.kind == Kind::kArray || type.kind == Kind::kBits;
 }
 
+bool starts_with_array_of(const Type& element, const Type& type) {
+  if (type.kind == Kind::kArray)
+    return type.element == &element || starts_with_array_of(element, *type.element);
+  return type.kind == Kind::kStruct && !type.fields.empty() && type.fields.front().offset == 0 &&
+         starts_with_array_of(element, *type.fields.front().type);
+}
+
 // The compiler's pointer to a vtable is no field of the game's.
 bool is_shown(const Field& field) { return !field.name.starts_with("_vptr"); }
 
@@ -55,8 +62,20 @@ struct Value::Shared {
 
   const Locator& places() { return locator ? *locator : locator.emplace(world); }
 
+  // Whether the block fits a struct whose first member is an array of these.
+  bool may_be_a_holder(const Block& block, const Type& element) {
+    const auto [sizes, is_new] = holder_sizes.try_emplace(&element);
+    if (is_new) {
+      for (const auto& [name, type] : world.types().records()) {
+        if (starts_with_array_of(element, *type)) sizes->second.push_back(type->size);
+      }
+    }
+    return std::ranges::any_of(sizes->second, [&](uint64_t size) { return block.is_for(size); });
+  }
+
   TypedWorld world;
   std::optional<Locator> locator;
+  std::map<const Type*, std::vector<uint64_t>> holder_sizes;
   std::map<std::pair<const Type*, uint64_t>, Type> arrays;  // That pointers start, by their length.
   // Of containers that take a walk, and a word for each element. Many values may be of one.
   std::map<std::pair<uint64_t, const Type*>, Elements> scattered;
@@ -173,7 +192,9 @@ std::optional<Value> Value::array_started() const {
     if (!run || run->type != element || count < 2 || !world.holds_several(*block, *element))
       return std::nullopt;
     // It may be a small struct's first member, or one object of a pool. That has another name.
-    if ((block->is_for(element->size) || element->is_polymorphic) && !leads_first())
+    if ((block->is_for(element->size) || element->is_polymorphic ||
+         shared_->may_be_a_holder(*block, *element)) &&
+        !leads_first())
       return std::nullopt;
   }
   if (count == 0) return std::nullopt;
@@ -196,6 +217,26 @@ uint64_t Value::spare_elements() const {
   return form() == Form::kPointer ? target().spare_elements_ : spare_elements_;
 }
 
+// As in C, but within its block or its global.
+std::optional<uint64_t> Value::elements_in_reach() const {
+  if (type_->element == nullptr) return 1;
+  TypedWorld& world = shared_->world;
+  const uint64_t first = pointer_at(world, *type_, address_);
+  if (const std::optional<Block> block = world.blocks().target_of(first))
+    return (block->end() - first) / type_->element->size;
+  const elf::Symbol* global = world.program().file().symbol_at(first);
+  if (global == nullptr || first >= global->address + global->size) return std::nullopt;
+  return (global->address + global->size - first) / type_->element->size;
+}
+
+bool Value::may_lead_to_more() const {
+  if (form() != Form::kPointer || target().form() == Form::kList) return false;
+  const std::optional<uint64_t> reach = elements_in_reach();
+  return !reach ||
+         (*reach > 1 && !shared_->places().is_a_member(pointer_at(shared_->world, *type_, address_),
+                                                       *type_->element));
+}
+
 bool Value::leads_first() const { return shared_->places().is_first_route(address_); }
 
 bool Value::is_text() const {
@@ -213,6 +254,7 @@ Scalar Value::scalar() const {
   if (bit_) return *bit_;
   if (lua_) return lua::Reader(world).scalar(*lua_);
   const BytesView own = world.bytes(address_, type_->size);
+  if (type_->rare_number != RareNumber::kNone) return decode_rare_number(type_->rare_number, own);
   if (type_->is_number()) return decode_number(*type_, own);
   if (type_->is_string()) {
     const BytesView text =
@@ -267,19 +309,29 @@ std::vector<Value::Named> Value::fields_of_virtual_bases() const {
   return named;
 }
 
+template <typename Test>
+std::optional<Value> Value::inherited_entry(const Test& is_wanted) const {
+  const lua::Reader reader(shared_->world);
+  std::optional<lua::Value> table = lua_;
+  for (int i = 0; i < kDeepestHolders && table && table->sort == lua::Sort::kTable; ++i) {
+    for (const auto& [key, value] : reader.entries(*table)) {
+      if (is_wanted(key)) return part(value);
+    }
+    table = entry_named(reader, reader.metatable(*table), "__index");
+  }
+  return std::nullopt;
+}
+
+std::optional<Value> Value::look_up(const std::function<bool(const Value& key)>& is_wanted) const {
+  return inherited_entry([&](lua::Value key) { return is_wanted(part(key)); });
+}
+
 std::optional<Value> Value::field(std::string_view name) const {
   if (form() == Form::kPointer) return first_target().field(name);
   if (form() == Form::kTable) {
     const lua::Reader reader(shared_->world);
-    // As the script reads it: an object inherits from its metatable's __index.
-    std::optional<lua::Value> table = lua_;
-    for (int i = 0; i < kDeepestHolders && table; ++i) {
-      if (const std::optional<lua::Value> own = entry_named(reader, *table, name))
-        return part(*own);
-      if (table->sort != lua::Sort::kTable) break;
-      table = entry_named(reader, reader.metatable(*table), "__index");
-    }
-    return std::nullopt;
+    return inherited_entry(
+        [&](lua::Value key) { return key.sort == lua::Sort::kString && reader.text(key) == name; });
   }
   for (const Field& field : type_->fields) {
     if (field.name == name) return part(*field.type, address_ + field.offset);
@@ -369,20 +421,15 @@ uint64_t Value::size() const {
 std::optional<Value> Value::element(uint64_t index) const {
   TypedWorld& world = shared_->world;
   if (form() == Form::kTable) {
-    for (const auto& [key, value] : lua::Reader(world).entries(*lua_)) {
-      if (key == lua::Value{lua::Sort::kInteger, index}) return part(value);
-    }
-    return std::nullopt;
+    return inherited_entry(
+        [&](lua::Value key) { return key == lua::Value{lua::Sort::kInteger, index}; });
   }
   if (form() == Form::kPointer) {
     if (const Value whole = target(); whole.form() == Form::kList || index == 0)
       return whole.form() == Form::kList ? whole.element(index) : whole;
-    // As in C, but within its block.
-    const uint64_t first = pointer_at(world, *type_, address_);
-    const std::optional<Block> block =
-        type_->element != nullptr ? world.blocks().target_of(first) : std::nullopt;
-    if (!block || index >= (block->end() - first) / type_->element->size) return std::nullopt;
-    return part(*type_->element, first + index * type_->element->size);
+    if (index >= elements_in_reach().value_or(0)) return std::nullopt;
+    return part(*type_->element,
+                pointer_at(world, *type_, address_) + index * type_->element->size);
   }
   if (index >= size()) return std::nullopt;
   if (type_->kind != Kind::kBits) return part(*type_->element, elements().address(index));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -57,6 +58,11 @@ class Value {
   // Of an array that a plain pointer starts: how many of its last elements, which are zeros, may be
   // only what its block was rounded up by.
   uint64_t spare_elements() const;
+  // For kPointer: whether its size() of 1 is only a guess, since more elements may follow.
+  bool may_lead_to_more() const;
+  // For kTable: the value of a key, as the script reads it. An object inherits from its
+  // metatable's __index.
+  std::optional<Value> look_up(const std::function<bool(const Value& key)>& is_wanted) const;
 
   // Such as "enemies[412].shield_steps"; empty for this value. Throws kInvalid if the path is
   // malformed or names no field, with the fields that there are. Returns nothing if the path is
@@ -72,7 +78,8 @@ class Value {
   bool is_text() const;
   // Of all that text() would show if it left nothing out, and of what it cannot show: an object's
   // class, a variant's alternative and a function's code. Only for comparing one build's values.
-  uint64_t digest() const;
+  enum class Views : uint8_t { kByContents, kByPlace };  // Spans and string_views of globals.
+  uint64_t digest(Views views = Views::kByContents) const;
 
   // Frees what it and its relatives have remembered of this step. They can still be read.
   void forget_step() const;
@@ -86,6 +93,9 @@ class Value {
   Value part(lua::Value value) const;
   bool look_inside();
   std::optional<Value> array_started() const;
+  std::optional<uint64_t> elements_in_reach() const;
+  template <typename Test>
+  std::optional<Value> inherited_entry(const Test& is_wanted) const;
   std::vector<Named> fields_of_virtual_bases() const;
   TypedWorld& world() const;
   const Elements& elements() const;

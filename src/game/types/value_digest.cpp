@@ -22,6 +22,8 @@ bool is_flat(const Type& type) {
 // It keeps a stack of its own, since a chain may have any number of links.
 class Value::Digester {
  public:
+  explicit Digester(Views views) : views_(views) {}
+
   uint64_t of(const Value& whole) {
     add(whole);
     while (!pending_.empty()) {
@@ -47,6 +49,7 @@ class Value::Digester {
     add_number(value.alternatives_);
     const Form form = value.form();
     if (form == Form::kPointer && value.leads_first()) return add_later(value.target());
+    if (only_points(value)) return add_place_of(value);
     if (form == Form::kScalar || form == Form::kPointer) return add_scalar(value);
     add_bytes(value.type().name);
     if (value.type().is_polymorphic) add_number(value.world().read(value.address()));
@@ -58,6 +61,18 @@ class Value::Digester {
     if (form == Form::kList) return add_list(value);
     if (form == Form::kTable) return add_table(value);
     for (Named& field : value.fields()) add_later(std::move(field.second));
+  }
+
+  bool only_points(const Value& value) const {
+    const Kind kind = value.type().kind;
+    if (views_ == Views::kByContents || (kind != Kind::kSpan && kind != Kind::kStringView))
+      return false;
+    return value.world().program().file().symbol_at(value.elements().first) != nullptr;
+  }
+
+  void add_place_of(const Value& view) {
+    add_number(view.elements().count);
+    add_number(view.elements().first);
   }
 
   void add_list(const Value& list) {
@@ -135,12 +150,13 @@ class Value::Digester {
     }
   }
 
+  const Views views_;
   uint64_t digest_ = 0;
   std::vector<std::pair<Value, std::optional<uint64_t>>>
       pending_;  // Or a list, from that index on.
   std::map<std::pair<uint64_t, const Type*>, uint64_t> met_;
 };
 
-uint64_t Value::digest() const { return Digester().of(*this); }
+uint64_t Value::digest(Views views) const { return Digester(views).of(*this); }
 
 }  // namespace tickrec::types

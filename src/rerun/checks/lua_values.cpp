@@ -157,6 +157,11 @@ const Part& list_argument(lua_State* lua) {
 }
 
 uint64_t length_of(const Value& list) {
+  if (list.may_lead_to_more()) {
+    fail(Cause::kInvalid,
+         "this points to one element or several: a plain pointer does not keep its length. Loop "
+         "over the array itself, or up to the game's own count");
+  }
   if (const uint64_t spare = list.spare_elements(); spare > 0) {
     fail(Cause::kInvalid,
          "this array has {} to {} elements: a plain pointer does not keep its length. Loop up to "
@@ -177,12 +182,14 @@ bool is_unnamed_key(lua_State* lua, int key) {
 
 int look_up_unnamed_key(lua_State* lua) {
   const Part& table = first_argument(lua);
-  for (const auto& [key, value] : table.object.entries()) {
+  const std::optional<Value> value = table.object.look_up([&](const Value& key) {
     push_value(lua, key, table.step);
-    if (lua_rawequal(lua, 2, -1) != 0) return push_value(lua, value, table.step), 1;
+    const bool is_wanted = lua_rawequal(lua, 2, -1) != 0;
     lua_pop(lua, 1);
-  }
-  return 0;
+    return is_wanted;
+  });
+  push_value(lua, value, table.step);
+  return 1;
 }
 
 // `type`, which gives for a script's value what it gives the script.

@@ -19,7 +19,8 @@ Digests digests_of_settings(const types::WorldView& world) {
         !types::is_setting(global, *declared->type, declared->is_const) ||
         declared->type->is_number())
       continue;
-    digests[global.address] = types::Value(world, *declared->type, global.address).digest();
+    digests[global.address] =
+        types::Value(world, *declared->type, global.address).digest(types::Value::Views::kByPlace);
   }
   return digests;
 }
@@ -28,8 +29,12 @@ Digests digests_as_constructed(const Replay& original, const PlayerOptions& opti
   const ingame::WorldHeader header = original.world().header();
   Player player(options.silent());
   player.load(original.library());
-  player.file().clear(header.heap_begin - ingame::kWorldAddress +
-                      ingame::room_for_constructors(header.constructor_bytes));
+  // No less than a hand-over gives the patch's.
+  const uint64_t reserve =
+      header.has_unused_reserve() ? header.reserve_end - header.reserve_begin : 0;
+  const uint64_t room = std::max(ingame::round_up(reserve, ingame::kWorldGrainBytes),
+                                 ingame::room_for_constructors(header.constructor_bytes));
+  player.file().clear(header.heap_begin - ingame::kWorldAddress + room);
   player.send_readings(LogCursor(original.log_cursor()).set_up_readings());
   Order order;
   order.set_kind(Order::CONSTRUCT_GLOBALS);
