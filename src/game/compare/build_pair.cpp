@@ -5,6 +5,8 @@
 
 #include "base/error.hpp"
 #include "game/compare/code_comparer.hpp"
+#include "game/compare/guessed_globals.hpp"
+#include "game/compare/vtables.hpp"
 #include "game/types/fingerprint.hpp"
 #include "game/types/heap_blocks.hpp"
 #include "game/types/number.hpp"
@@ -143,6 +145,16 @@ std::vector<Both<const Type*>> find_reshaped_structs(Both<const Catalogue*> type
   return found;
 }
 
+// What the names of the functions that a coroutine is split into start with. Empty for any other.
+std::string_view coroutine_of(const elf::Symbol& code) {
+  if (code.kind != elf::Symbol::Kind::kFunction) return {};
+  for (const std::string_view part : {".actor", ".resume", ".destroy", ".cleanup"}) {
+    if (const size_t at = code.name.find(part); at != std::string_view::npos)
+      return code.name.substr(0, at);
+  }
+  return {};
+}
+
 }  // namespace
 
 BuildPair::BuildPair(const Program& original, const Program& patched, MockChanges mocked)
@@ -155,6 +167,8 @@ BuildPair::BuildPair(const Program& original, const Program& patched, MockChange
   match_records();
   match_closures();
   match_globals();
+  for (const size_t index : find_guessed_globals(*this))
+    globals_[index].is_renamed = globals_[index].is_namesake = true;
   match_renamed_global();
   find_renumbering();
   if (types_[kOriginal] != types_[kPatched])
@@ -323,11 +337,23 @@ const BuildPair::Change* BuildPair::change_behind(const elf::Symbol& code) {
       std::string_view(name).substr(std::min(name.find('<'), name.size()));
   const bool has_lambda =
       name.find("{lambda") != std::string::npos || name.find("$_") != std::string::npos;
-  const bool is_of_coroutine = code.name.ends_with(".actor") || code.name.ends_with(".resume");
+  const bool is_of_coroutine = !coroutine_of(code).empty();
   const auto change = std::ranges::find_if(changes_, [&](const Change& one) {
     return is_of_coroutine || ((!one.is_closure || has_lambda) && has_word(arguments, one.scope));
   });
   return known->second = change != changes_.end() ? &*change : nullptr;
+}
+
+bool BuildPair::changes_coroutine(const elf::Symbol& code) {
+  const std::string_view coroutine = coroutine_of(code);
+  if (coroutine.empty()) return false;
+  const auto [known, is_new] = changed_coroutines_.try_emplace(coroutine);
+  if (!is_new) return known->second;
+  return known->second =
+             std::ranges::any_of(program(kOriginal).file().symbols(), [&](const elf::Symbol& part) {
+               return part.name.starts_with(coroutine) && coroutine_of(part) == coroutine &&
+                      !is_body_unchanged(*this, part);
+             });
 }
 
 bool BuildPair::changes_save() {
@@ -365,7 +391,18 @@ MockChanges BuildPair::changed_structs() const {
   return names;
 }
 
+const BuildPair::VtablePointer& BuildPair::vtable_pointer(uint64_t address) {
+  const auto [known, is_new] = vtable_pointers_.try_emplace(address);
+  VtablePointer& pointer = known->second;
+  if (is_new) pointer.vtable = vtable_entered_at(program(kOriginal), address);
+  if (is_new && pointer.vtable != nullptr)
+    pointer.patched = translate_vtable_pointer(*this, *pointer.vtable, address);
+  return pointer;
+}
+
 std::optional<uint64_t> BuildPair::translate(uint64_t address, const Type* target) {
+  if (const VtablePointer& pointer = vtable_pointer(address); pointer.vtable != nullptr)
+    return pointer.patched;
   const elf::Symbol* symbol =
       reshaped_.empty() ? nullptr : program(kOriginal).file().symbol_at(address);
   const auto reshaped = reshaped_.find(symbol);
@@ -391,6 +428,12 @@ std::optional<uint64_t> BuildPair::translate(uint64_t address, const Type* targe
 bool BuildPair::are_alike(uint64_t original, uint64_t patched, const WorldView& patched_world,
                           const Type* target) {
   if (!program(kOriginal).holds(original)) return original == patched;
+  // In memory of no known type another base's pointer may have its place. The class is the state.
+  if (const VtablePointer& pointer = vtable_pointer(original); pointer.vtable != nullptr) {
+    if (pointer.patched == patched) return true;
+    const elf::Symbol* theirs = vtable_entered_at(program(kPatched), patched);
+    return theirs != nullptr && theirs == relocation_.counterpart(*pointer.vtable);
+  }
   if (!reshaped_.empty() && reshaped_.contains(program(kOriginal).file().symbol_at(original)))
     return translate(original, target) == patched;
   return relocation_.are_alike(original, patched, patched_world);

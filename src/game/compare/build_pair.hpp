@@ -15,7 +15,8 @@ class BuildPair {
     Both<const elf::Symbol*> symbols;
     const Match* match;  // Opaque if either build has no type for it.
     bool is_const = false;
-    bool is_renamed = false;  // Or it is another global, which has taken this one's place.
+    bool is_renamed = false;   // Or it is another global, which has taken this one's place.
+    bool is_namesake = false;  // It `is_renamed` only in that its name does not show which it is.
   };
   // A type that a world cannot keep as it is.
   struct Change {
@@ -42,6 +43,9 @@ class BuildPair {
   // A std::any, a delegate or a coroutine keeps a value of a type that only the function or vtable
   // beside it knows. Returns a changed type that this one is a template of, if there is one.
   const Change* change_behind(const elf::Symbol& code);
+  // Whether this function resumes or destroys a coroutine whose code the patch changes. Only that
+  // code says where a frame keeps its locals, and how it numbers the places at which it waits.
+  bool changes_coroutine(const elf::Symbol& code);
   // Whether an engine that owns its memory may now save other things, or in another order.
   bool changes_save();
   // For values of the type `element` that were only inferred to fill a block: whether the patch
@@ -79,6 +83,12 @@ class BuildPair {
     std::vector<std::optional<uint64_t>> new_rows;  // Empty unless rows move.
   };
 
+  struct VtablePointer {
+    const elf::Symbol* vtable = nullptr;  // Null if the address is no such pointer.
+    std::optional<uint64_t> patched;
+  };
+
+  const VtablePointer& vtable_pointer(uint64_t address);
   void match_records();
   void match_closures();
   void match_globals();
@@ -95,9 +105,11 @@ class BuildPair {
   std::map<uint64_t, Type> opaque_types_;
   std::vector<Change> changes_;
   std::map<const elf::Symbol*, const Change*> changes_behind_;
+  std::map<std::string_view, bool> changed_coroutines_;
   std::vector<Global> globals_;
   Both<std::vector<const elf::Symbol*>> lone_globals_;
   std::map<const elf::Symbol*, Reshaped> reshaped_;
+  std::unordered_map<uint64_t, VtablePointer> vtable_pointers_;
   std::optional<std::string> renumbering_;
   std::vector<RenumberedName> renumbered_names_;
   std::optional<bool> changes_save_;

@@ -51,12 +51,7 @@ class CodeComparer {
     });
   }
 
- private:
-  const elf::File& file(Side side) const { return builds_.program(side).file(); }
-  BytesView bytes_of(Side side, uint64_t address, uint64_t size) const {
-    return file(side).from(address).substr(0, size);
-  }
-
+  // With what its `followed` ranges call.
   bool is_unchanged(const elf::Symbol& function, const CodeRanges& followed) {
     const elf::Symbol* patched = builds_.relocation().counterpart(function);
     if (patched == nullptr) return false;
@@ -85,6 +80,12 @@ class CodeComparer {
     elf::for_each_possible_operand(code, [&](elf::Operand operand) { compare(operand, false); });
     for_each_possible_branch(code, [&](elf::Operand operand) { compare(operand, true); });
     return agrees && theirs == code.data;
+  }
+
+ private:
+  const elf::File& file(Side side) const { return builds_.program(side).file(); }
+  BytesView bytes_of(Side side, uint64_t address, uint64_t size) const {
+    return file(side).from(address).substr(0, size);
   }
 
   // Other bytes that look like an offset are left to be compared as they are.
@@ -147,6 +148,10 @@ bool is_function_unchanged(BuildPair& builds, uint64_t address) {
   const elf::Symbol* function = builds.program(kOriginal).file().symbol_at(address);
   return function != nullptr && CodeComparer(builds, {}, Reach::kOwnCode)
                                     .is_unchanged({{address, function->address + function->size}});
+}
+
+bool is_body_unchanged(BuildPair& builds, const elf::Symbol& function) {
+  return CodeComparer(builds, {}, Reach::kOwnCode).is_unchanged(function, {});
 }
 
 }  // namespace tickrec::types

@@ -44,6 +44,14 @@ bool starts_file_buffer(const Walk& walk, uint64_t word) {
   return vtable != nullptr && vtable->name.starts_with("_ZTVSt13basic_filebuf");
 }
 
+// Whether this word of the original's is one of the two that start a coroutine's frame, which the
+// patch may lay out in another way.
+bool starts_changed_frame(Walk& walk, uint64_t word) {
+  const Program& program = walk.worlds[kOriginal].program();
+  const elf::Symbol* code = program.holds(word) ? program.file().symbol_at(word) : nullptr;
+  return code != nullptr && code->address == word && walk.builds.changes_coroutine(*code);
+}
+
 class ByteComparer {
  public:
   ByteComparer(Walk& walk, const Part& part) : walk_(walk), part_(part) {}
@@ -53,7 +61,8 @@ class ByteComparer {
     walk_.reads(part_.at, {size, size});
     if (are_plainly_equal(walk_, part_.at, size)) return;
     const bool has_words = part_.at[kOriginal] % 8 == part_.at[kPatched] % 8;
-    std::optional<Walk::Within> stream;
+    std::optional<Walk::Within> doubtful;
+    is_in_changed_frame_ = is_rest_of_changed_frame();
     for (uint64_t offset = 0; offset < size;) {
       const uint64_t length = std::min(8 - (part_.at[kOriginal] + offset) % 8, size - offset);
       const auto words = for_both([&](Side side) {
@@ -63,8 +72,9 @@ class ByteComparer {
             .copy(reinterpret_cast<char*>(&word), length);
         return word;
       });
-      if (!stream && starts_file_buffer(walk_, words[kOriginal]))
-        stream.emplace(walk_, std::max(walk_.standing(), Standing::kDoubtful));
+      is_in_changed_frame_ = is_in_changed_frame_ || starts_changed_frame(walk_, words[kOriginal]);
+      if (!doubtful && (is_in_changed_frame_ || starts_file_buffer(walk_, words[kOriginal])))
+        doubtful.emplace(walk_, std::max(walk_.standing(), Standing::kDoubtful));
       if (words[kOriginal] != words[kPatched] || is_top_of_address(words[kOriginal]))
         compare_word(offset, words, has_words && length == 8);
       offset += length;
@@ -72,6 +82,14 @@ class ByteComparer {
   }
 
  private:
+  // A finished coroutine has only its second function.
+  bool is_rest_of_changed_frame() const {
+    TypedWorld& world = walk_.worlds[kOriginal];
+    const std::optional<Block> block = world.blocks().target_of(part_.at[kOriginal]);
+    return block && block->size >= 2 * sizeof(uint64_t) &&
+           starts_changed_frame(walk_, world.read(block->payload + sizeof(uint64_t)));
+  }
+
   // Whether a typed value, which is compared for itself, lies here in a pool.
   bool is_typed(Side side, uint64_t address) const {
     bool found = false;
@@ -164,9 +182,12 @@ class ByteComparer {
     };
     const bool has_remains = first_byte >= 4 && (is_top_of_address(words[kOriginal]) ||
                                                  is_top_of_address(words[kPatched]));
-    if (has_remains ||
-        (is_whole && is_top_of_address(words[kOriginal]) != is_top_of_address(words[kPatched]) &&
-         words[kOriginal] != 0 && words[kPatched] != 0)) {
+    if (is_in_changed_frame_) {
+      walk_.is_unsettled("it is in the frame of a coroutine whose code the patch changes", texts);
+    } else if (has_remains ||
+               (is_whole &&
+                is_top_of_address(words[kOriginal]) != is_top_of_address(words[kPatched]) &&
+                words[kOriginal] != 0 && words[kPatched] != 0)) {
       walk_.is_unsettled("it has no known type, and may be what is left of a pointer", texts);
     } else if (may_hold_changed_type()) {
       walk_.is_unsettled("it has no known type, and the patch changes types that it may hold",
@@ -209,6 +230,7 @@ class ByteComparer {
 
   Walk& walk_;
   const Part& part_;
+  bool is_in_changed_frame_ = false;
 };
 
 }  // namespace

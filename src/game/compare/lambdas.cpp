@@ -4,10 +4,7 @@
 #include <ranges>
 
 namespace tickrec::types {
-namespace {
 
-// The name without its lambdas' numbers: gcc writes "{lambda(int)#2}", and clang also "$_2".
-// Empty if it has none.
 std::string family_name(const elf::Symbol& symbol) {
   const auto mentions = [&](std::string_view mark) {
     return symbol.name.find(mark) != std::string_view::npos;
@@ -22,8 +19,6 @@ std::string family_name(const elf::Symbol& symbol) {
   }
   return family == name ? "" : family;
 }
-
-}  // namespace
 
 bool Lambdas::may_be_renumbered(const elf::Symbol& symbol) {
   if (!cleared_.insert(&symbol).second) return false;

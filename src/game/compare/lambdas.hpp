@@ -9,6 +9,10 @@
 
 namespace tickrec::types {
 
+// The name without its lambdas' numbers: gcc writes "{lambda(int)#2}", and clang also "$_2".
+// Empty if it has none.
+std::string family_name(const elf::Symbol& symbol);
+
 // A lambda's symbols have only its number to go by, so after a patch that adds, removes or reorders
 // lambdas, a name may mean another one.
 class Lambdas {

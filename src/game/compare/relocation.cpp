@@ -21,40 +21,11 @@ bool offset_survives(const elf::Symbol& original, const elf::Symbol& patched, ui
   return offset < patched.size && !original.name.starts_with(ingame::kAssetSymbolPrefix);
 }
 
-// A function's static without the number that gcc gives it: C has "count.3", and C++ ends a second
-// one of the same name with "_0".
-std::string_view stem_of(const elf::Symbol& symbol) {
-  const std::string_view name = symbol.name;
-  const size_t mark = name.find_last_not_of("0123456789");
-  if (symbol.kind != elf::Symbol::Kind::kObject || mark + 1 == name.size() || mark > name.size())
-    return name;
-  const std::string_view stem = name.substr(0, mark);
-  if (name[mark] == '.') return stem;
-  const bool is_local = name.starts_with("_ZZ") || name.starts_with("_ZGVZ");
-  // The ending may also be part of its name, as in "slot_1".
-  return is_local && name[mark] == '_' && !elf::demangle(name).ends_with(name.substr(mark)) ? stem
-                                                                                            : name;
-}
-
 // "count" for "game::next(int)::count[abi:cxx11]".
 std::string plain_name_of(const elf::Symbol& symbol) {
   std::string name = elf::demangle(stem_of(symbol));
   if (name.ends_with(']')) name.erase(std::min(name.rfind('['), name.size()));
   return name.substr(name.rfind(':') + 1);
-}
-
-// A template's `<42>` is mangled as "Li42E". Nothing if it has none.
-std::optional<std::string> without_int_arguments(std::string_view name) {
-  std::string rest;
-  for (size_t at = name.find("Li"); at != std::string_view::npos; at = name.find("Li", at + 1)) {
-    const size_t end = name.find_first_not_of("0123456789", at + 2);
-    if (end == at + 2 || end == std::string_view::npos || name[end] != 'E') continue;
-    rest += name.substr(0, at + 2);
-    name.remove_prefix(end);
-    at = 0;
-  }
-  if (rest.empty()) return std::nullopt;
-  return rest + std::string(name);
 }
 
 // Not the compiler's, the standard library's or tickrec's, and not outside the world.
@@ -98,6 +69,32 @@ std::vector<uint64_t> find_literal(const Program& original, const elf::File& pat
 }
 
 }  // namespace
+
+std::string_view stem_of(const elf::Symbol& symbol) {
+  const std::string_view name = symbol.name;
+  const size_t mark = name.find_last_not_of("0123456789");
+  if (symbol.kind != elf::Symbol::Kind::kObject || mark + 1 == name.size() || mark > name.size())
+    return name;
+  const std::string_view stem = name.substr(0, mark);
+  if (name[mark] == '.') return stem;
+  const bool is_local = name.starts_with("_ZZ") || name.starts_with("_ZGVZ");
+  // The ending may also be part of its name, as in "slot_1".
+  return is_local && name[mark] == '_' && !elf::demangle(name).ends_with(name.substr(mark)) ? stem
+                                                                                            : name;
+}
+
+std::optional<std::string> without_int_arguments(std::string_view name) {
+  std::string rest;
+  for (size_t at = name.find("Li"); at != std::string_view::npos; at = name.find("Li", at + 1)) {
+    const size_t end = name.find_first_not_of("0123456789", at + 2);
+    if (end == at + 2 || end == std::string_view::npos || name[end] != 'E') continue;
+    rest += name.substr(0, at + 2);
+    name.remove_prefix(end);
+    at = 0;
+  }
+  if (rest.empty()) return std::nullopt;
+  return rest + std::string(name);
+}
 
 Relocation::Relocation(const Program& original, const Program& patched)
     : original_(original), patched_(patched) {

@@ -9,6 +9,12 @@
 
 namespace tickrec::types {
 
+// A function's static without the number that gcc gives it: C has "count.3", and C++ ends a second
+// one of the same name with "_0".
+std::string_view stem_of(const elf::Symbol& symbol);
+// A template's `<42>` is mangled as "Li42E". Nothing if it has none.
+std::optional<std::string> without_int_arguments(std::string_view name);
+
 // Finds, in a patched build, the function, table, global or string literal that an address in the
 // original build means.
 class Relocation {

@@ -4,6 +4,7 @@
 
 #include "base/limits.hpp"
 #include "base/text.hpp"
+#include "game/compare/guessed_globals.hpp"
 #include "game/hand_over/conversion.hpp"
 #include "game/hand_over/new_state.hpp"
 #include "game/hand_over/refusal.hpp"
@@ -152,6 +153,11 @@ class HandOver::Plan {
     }
     Survey survey(builds_, bytes, replaced, is_control_, trusts_untyped);
     outcome.guesses = survey.guesses;
+    for (const BuildPair::Global& global : builds_.globals()) {
+      const elf::Symbol& ours = *global.symbols[kOriginal];
+      if (global.is_namesake && !is_as_linked(original, ours))
+        outcome.guesses.insert(std::string(kGuessedGlobal) + original.program().path_of(ours));
+    }
     if (!is_control_) check_table_order(builds_, survey.census, replaced);
     check_renames(builds_, original, survey.census);
     outcome.new_state = new_state_of(builds_, survey.census);
@@ -224,7 +230,7 @@ class HandOver::Plan {
   void carry_globals(const WorldView& original, const WorldView& patched,
                      const std::set<const elf::Symbol*>& replaced, Transplant& transplant,
                      const Destination& destination) {
-    for (const auto& [symbols, match, is_const, is_renamed] : builds_.globals()) {
+    for (const auto& [symbols, match, is_const, is_renamed, is_namesake] : builds_.globals()) {
       const auto& [ours, theirs] = symbols;
       // If nothing seems to have written it, it has the patch's first value. That shows as a
       // difference.

@@ -89,7 +89,7 @@ class Checker {
 void check_renames(const BuildPair& builds, const WorldView& original, const Census& census) {
   if (have_same_code(builds)) return;
   for (const BuildPair::Global& global : builds.globals()) {
-    if (global.is_renamed)
+    if (global.is_renamed && !global.is_namesake)
       refuse("global " + display_name(*global.symbols[kOriginal]),
              display_name(*global.symbols[kPatched]));
   }

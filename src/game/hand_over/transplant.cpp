@@ -163,6 +163,9 @@ std::optional<uint64_t> Transplant::relocated(uint64_t address, uint64_t pointer
       refuse(address, pointer, "points to",
              "and the patch adds, removes or reorders lambdas beside that one, which have only "
              "their numbers for names");
+    if (!is_control_ && builds_.changes_coroutine(*symbol))
+      refuse(address, pointer, "points to",
+             "and the patch changes the code of that coroutine, which lays out its frame");
     const bool is_typed =
         use.knows_what_is_behind ||
         (is_vtable(*symbol) && (builds_.types(kOriginal).class_of(*symbol) != nullptr ||

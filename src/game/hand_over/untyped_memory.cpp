@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <regex>
 
+#include "game/compare/vtables.hpp"
 #include "game/hand_over/refusal.hpp"
 #include "game/types/lua_state.hpp"
 #include "game/types/reachability.hpp"
@@ -223,25 +224,17 @@ class Checker {
   std::vector<const Change*> homeless_;  // Of those, the ones that nothing is declared to hold.
 };
 
-bool moves_virtual_functions(const BuildPair& builds) {
-  return std::ranges::any_of(
-      builds.program(kOriginal).file().symbols(), [&](const elf::Symbol& symbol) {
-        const elf::Symbol* patched =
-            is_vtable(symbol) ? builds.program(kPatched).file().symbol_named(symbol.name) : nullptr;
-        return patched != nullptr && patched->size != symbol.size;
-      });
-}
-
 }  // namespace
 
 std::set<std::string> check_untyped_memory(BuildPair& builds, TypedWorld& original,
                                            const Census& census) {
   // A pointer to a member is only an offset, into its class or its vtable.
+  std::optional<bool> moves_methods;
   for (const Census::Leaf& leaf : census.member_pointers()) {
     const bool is_to_method = leaf.match->size(kOriginal) > sizeof(uint64_t);
     const bool is_to_virtual = is_to_method && original.read(leaf.address) % 2 == 1;
-    if (is_to_virtual ? moves_virtual_functions(builds)
-                      : !is_to_method && !builds.changes().empty()) {
+    if (is_to_virtual && !moves_methods) moves_methods = moves_virtual_functions(builds);
+    if (is_to_virtual ? *moves_methods : !is_to_method && !builds.changes().empty()) {
       refuse_hand_over(fmt::format("{} is a pointer to a member, and the patch moves {}",
                                    census.path_to(*leaf.region, leaf.address),
                                    is_to_method ? "virtual functions" : "fields"));

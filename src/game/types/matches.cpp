@@ -40,7 +40,33 @@ void take_in(Match& parent, const Match& embedded) {
   parent.must_move = parent.must_move || embedded.must_move;
 }
 
-// The nth anonymous union of one goes with the nth of the other.
+bool is_anonymous_union(const Field& field) {
+  return field.name.empty() && field.type->kind == Kind::kUnion;
+}
+
+bool has_member(const Type& record, const Field& member) {
+  if (is_anonymous_union(member)) {
+    return std::ranges::any_of(member.type->fields,
+                               [&](const Field& inner) { return has_member(record, inner); });
+  }
+  return std::ranges::any_of(record.fields, [&](const Field& field) {
+    return is_anonymous_union(field) ? has_member(*field.type, member) : field.name == member.name;
+  });
+}
+
+// An anonymous union is known by its members. Null unless each of the two is the other's first.
+const Field* same_union_as(const Field& field, const Type& holder, const Type& other) {
+  const auto first_like = [](const Field& wanted, const Type& record) -> const Field* {
+    const auto found = std::ranges::find_if(record.fields, [&](const Field& candidate) {
+      return is_anonymous_union(candidate) && has_member(*candidate.type, wanted);
+    });
+    return found != record.fields.end() ? &*found : nullptr;
+  };
+  const Field* found = is_anonymous_union(field) ? first_like(field, other) : nullptr;
+  return found != nullptr && first_like(*found, holder) == &field ? found : nullptr;
+}
+
+// Of other fields with one name, or none, the nth of one type goes with the nth of the other.
 const Field* namesake_of(const Field& field, const Type& holder, const Type& other) {
   // A patch may hide a base's member, or stop hiding it.
   const auto is_it = [&](const Field& candidate, const Field& wanted) {
@@ -54,10 +80,14 @@ const Field* namesake_of(const Field& field, const Type& holder, const Type& oth
       if (std::ranges::any_of(holder.fields, is_theirs)) return nullptr;
     }
   }
-  auto rank = std::count_if(holder.fields.data(), &field,
-                            [&](const Field& earlier) { return earlier.name == field.name; });
+  if (const Field* same = same_union_as(field, holder, other)) return same;
+  auto rank = std::count_if(holder.fields.data(), &field, [&](const Field& earlier) {
+    return earlier.name == field.name && same_union_as(earlier, holder, other) == nullptr;
+  });
   for (const Field& candidate : other.fields) {
-    if (candidate.name == field.name && rank-- == 0) return &candidate;
+    if (candidate.name == field.name && same_union_as(candidate, other, holder) == nullptr &&
+        rank-- == 0)
+      return &candidate;
   }
   return nullptr;
 }

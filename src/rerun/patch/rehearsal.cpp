@@ -2,6 +2,7 @@
 
 #include "base/readings.hpp"
 #include "base/text.hpp"
+#include "game/compare/guessed_globals.hpp"
 #include "game/hand_over/births.hpp"
 #include "game/hand_over/untyped_memory.hpp"
 #include "rerun/patch/departure.hpp"
@@ -47,17 +48,25 @@ std::optional<LogCursor> whole_log(Recording& recording, const Trial& trial, Ste
   return LogCursor(recording, recording.plan({Step(0), last}));
 }
 
+// As a clause after "the patch". Nothing unless the guess is of which global is which.
+std::optional<std::string> doubt_about_global(std::string_view guess) {
+  if (!guess.starts_with(types::kGuessedGlobal)) return std::nullopt;
+  return fmt::format("changes code that uses {}, whose name does not show which variable it is",
+                     guess);
+}
+
 // A new room has not saved all that an old one does.
 std::optional<Doubt> doubt_about_untested(const std::set<std::string>& guesses,
                                           const std::set<std::string>& tested) {
   for (const std::string& place : guesses) {
     if (place == types::kNewSavedState)
       return Doubt{"the patch changes its save callback, and may misread what the original saved."};
-    if (!tested.contains(place)) {
-      return Doubt{fmt::format(
-          "the patch changes types, and nothing shows in what shape {} holds them, if it does.",
-          place)};
-    }
+    if (tested.contains(place)) continue;
+    if (const auto doubt = doubt_about_global(place))
+      return Doubt{fmt::format("the patch {}.", *doubt)};
+    return Doubt{fmt::format(
+        "the patch changes types, and nothing shows in what shape {} holds them, if it does.",
+        place)};
   }
   return std::nullopt;
 }
@@ -134,8 +143,14 @@ std::optional<Doubt> rehearse_hand_over(Recording& recording, const Snapshot& ha
         if (plays_all && trial.progress) trial.progress(step, {Step(0), *departs});
         return true;
       });
-  if (own && own->is_unsettled)
-    return Doubt{fmt::format("the patch changes types, and in a new room it {}.", own->what)};
+  std::optional<std::string> of_global;
+  for (const std::string& guess : guesses) {
+    if (!of_global) of_global = doubt_about_global(guess);
+  }
+  if (own && own->is_unsettled) {
+    return Doubt{fmt::format("the patch {}, and in a new room it {}.",
+                             of_global.value_or("changes types"), own->what)};
+  }
   if (plays_all && reached > handed_over.step) {
     if (reached == departs && (own || !whole->at_end())) return std::nullopt;
     return Doubt{
@@ -160,8 +175,9 @@ std::optional<Doubt> rehearse_hand_over(Recording& recording, const Snapshot& ha
       "the patch {}. In a new room it plays as the original does, but if it takes that room over "
       "it "
       "{}.",
-      handed_over.first_values.empty() ? "changes types that the world may hold unseen"
-                                       : "needs what its new fields would have held by now",
+      handed_over.first_values.empty()
+          ? of_global.value_or("changes types that the world may hold unseen")
+          : "needs what its new fields would have held by now",
       departure->what)};
 }
 

@@ -1,0 +1,86 @@
+#include "game/compare/guessed_globals.hpp"
+
+#include <algorithm>
+
+#include "game/compare/code_comparer.hpp"
+#include "game/elf/operands.hpp"
+
+namespace tickrec::types {
+namespace {
+
+std::string function_of(const BuildPair& builds, Side side, const elf::Symbol& global) {
+  const Catalogue::Global* declared = builds.types(side).global(global);
+  return declared != nullptr ? declared->function : "";
+}
+
+// It is the same for the statics that only numbers tell apart.
+std::string family_of(const BuildPair& builds, const elf::Symbol& global) {
+  const std::string of_lambda = family_name(global);
+  return fmt::format("{} {} {}", global.source, function_of(builds, kOriginal, global),
+                     of_lambda.empty() ? stem_of(global) : of_lambda);
+}
+
+// Not a template's argument, for which Relocation has its own rule.
+bool has_moved(const BuildPair& builds, Both<const elf::Symbol*> symbols) {
+  const auto& [ours, theirs] = symbols;
+  const auto scopes = for_both([&](Side side) {
+    std::string name = path_name(*symbols[side]);
+    std::erase_if(name, [](char c) { return c >= '0' && c <= '9'; });
+    return name;
+  });
+  const bool is_cs_static = !is_function_static(*ours) && !is_function_static(*theirs);
+  return (is_cs_static &&
+          function_of(builds, kOriginal, *ours) != function_of(builds, kPatched, *theirs)) ||
+         (!ours->source.empty() && !theirs->source.empty() && ours->source != theirs->source) ||
+         (without_int_arguments(ours->name) ? scopes[kOriginal] != scopes[kPatched]
+                                            : path_name(*ours) != path_name(*theirs));
+}
+
+// The functions that name each of these globals.
+using Users = std::map<const elf::Symbol*, std::set<const elf::Symbol*>>;
+void find_users(const elf::File& file, Users& users) {
+  for (const elf::Segment& segment : file.segments()) {
+    if (!segment.is_code) continue;
+    elf::for_each_possible_operand(segment, [&](elf::Operand operand) {
+      if (operand.target < ingame::kGlobalsAddress) return;
+      const auto used = users.find(file.symbol_at(operand.target));
+      if (used == users.end()) return;
+      const uint64_t place = segment.address + (operand.offset.data() - segment.data.data());
+      if (const elf::Symbol* function = file.symbol_at(place)) used->second.insert(function);
+    });
+  }
+}
+
+}  // namespace
+
+std::vector<size_t> find_guessed_globals(BuildPair& builds) {
+  if (&builds.program(kOriginal) == &builds.program(kPatched)) return {};
+  std::map<std::string, std::vector<Both<const elf::Symbol*>>> families;
+  for (const BuildPair::Global& global : builds.globals()) {
+    if (!is_tools_own(*global.symbols[kOriginal]))
+      families[family_of(builds, *global.symbols[kOriginal])].push_back(global.symbols);
+  }
+  Users users;
+  for (const auto& [name, family] : families) {
+    for (const Both<const elf::Symbol*>& symbols : family) {
+      if (family.size() > 1 || has_moved(builds, symbols)) users[symbols[kOriginal]];
+    }
+  }
+  if (users.empty()) return {};
+  find_users(builds.program(kOriginal).file(), users);
+
+  std::map<const elf::Symbol*, bool> changed;
+  const auto is_changed = [&](const elf::Symbol* function) {
+    const auto [known, is_new] = changed.try_emplace(function);
+    if (is_new) known->second = !is_body_unchanged(builds, *function);
+    return known->second;
+  };
+  std::vector<size_t> guessed;
+  for (size_t i = 0; i < builds.globals().size(); ++i) {
+    const auto used = users.find(builds.globals()[i].symbols[kOriginal]);
+    if (used != users.end() && std::ranges::any_of(used->second, is_changed)) guessed.push_back(i);
+  }
+  return guessed;
+}
+
+}  // namespace tickrec::types

@@ -1,0 +1,150 @@
+"""What has no name of its own is paired by what it is, or its verdict says that it cannot be."""
+import pytest
+
+from workshop import Workshop, world
+
+COMPILERS = ["g++", "clang++-19"]
+LATE = 36_100  # Past the 20 minutes that are played from step 0 unasked.
+
+
+@pytest.fixture(scope="module")
+def shop(tmp_path_factory):
+    return Workshop(tmp_path_factory.mktemp("shop"))
+
+
+def try_patch(shop, before, members, step, *edits, steps=100, **options):
+    """Besides its `edits`, the patch changes the score 20 steps before the end."""
+    game = world(members + " int score = 0;", f"{step} if (n == {steps - 20}) score += 5;", before,
+                 ["coroutine", "cstdio", "vector"])
+    return shop.try_patch(game, *edits, "score += 5", "score += 7", steps=steps, **options)
+
+
+def outcome(report):
+    """The verdict, its step, and whether the patch took the world over."""
+    return (report["verdict"], (report["first_difference"] or {}).get("step"),
+            report["from_step_0"] is None)
+
+
+TASK = """struct Task {
+      struct promise_type {
+        Task get_return_object() {
+          return {std::coroutine_handle<promise_type>::from_promise(*this)};
+        }
+        std::suspend_always initial_suspend() { return {}; }
+        std::suspend_always final_suspend() noexcept { return {}; }
+        void return_void() {}
+        void unhandled_exception() {}
+      };
+      std::coroutine_handle<> handle;
+    };
+    #define WAIT co_await std::suspend_always{}
+    [[gnu::noinline]] void walk(int& x) { x += 3; }
+    """
+ROUND = "for (;;) { x += 1; WAIT; x *= 3; WAIT; x /= 2.5; WAIT; walk(x); x %= 1000; WAIT; }"
+
+
+def try_coroutine(shop, body, *edits, **options):
+    return try_patch(shop, TASK + f"Task patrol(int& x) {{ {body} }}",
+                     "int x = 0; Task guard = patrol(x);", "guard.handle.resume();", *edits,
+                     options=["-O2"], **options)
+
+
+@pytest.mark.parametrize("compiler, body, edited_body", [
+    ("g++", "for (;;) if (x % 2) { WAIT; x += 1; } else { WAIT; x += 101; }",
+     "for (;;) if (x % 2 == 0) { WAIT; x += 101; } else { WAIT; x += 1; }"),
+    ("clang++-19", ROUND, "if (x < 0) WAIT; " + ROUND),
+    ("clang++-19", "int a = 1, b = 7; for (;;) { a += b; x = a; WAIT; }",
+     "long c = x; int a = 1, b = 7; for (;;) { a += b; x = a; WAIT; if (c < 0) x = 0; }"),
+], ids=["swapped_branches", "new_await", "new_local"])
+def test_an_edited_coroutine_does_not_get_its_old_frame(shop, compiler, body, edited_body):
+    report = try_coroutine(shop, body, body, edited_body, compiler=compiler)
+    assert "code of that coroutine" in report["from_step_0"], report
+    assert report["verdict"] == "inconclusive" and "guard.handle" in report["reason"], report
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_a_coroutine_that_only_moves_keeps_its_frame(shop, compiler):
+    report = try_coroutine(shop, ROUND, "x += 3;", 'x += x < 0 ? puts("low") : 3;',
+                           compiler=compiler)
+    assert outcome(report) == ("differs", 80, True), report
+
+
+def test_what_an_edited_coroutine_does_to_the_world_is_a_difference(shop):
+    report = try_coroutine(shop, ROUND, "x *= 3", "x *= 4")
+    assert outcome(report) == ("differs", 2, False), report
+
+
+ARMOUR = "virtual int armour() { return 3; }"
+CRATE = f"""struct Drawable {{ virtual int layer() {{ return 1; }} /* more */ int x = 0; }};
+    struct Damageable {{ virtual int health() {{ return y; }} {ARMOUR} int y = 2; }};
+    struct Crate : Drawable, Damageable {{ int health() override {{ return y + x + 4; }} }};"""
+
+
+@pytest.mark.parametrize("compiler, options", [("g++", []), ("clang++-19", ["-fno-rtti"])])
+@pytest.mark.parametrize("edits", [
+    (ARMOUR, "", "/* more */", ARMOUR), ("/* more */", "virtual void draw() {}"),
+    (": Drawable, Damageable", ": Damageable, Drawable")], ids=["moved", "added", "swapped"])
+def test_each_base_keeps_its_own_virtual_functions(shop, edits, compiler, options):
+    report = try_patch(shop, CRATE, "std::vector<Damageable*> targets; int total = 0;",
+                       """if (n == 10) targets.push_back(new Crate);
+                          for (Damageable* target : targets) total += target->health();""",
+                       *edits, compiler=compiler, options=options)
+    assert outcome(report) == ("differs", 80, True), report
+
+
+def test_a_pointer_to_a_virtual_function_is_not_kept_when_they_are_reordered(shop):
+    walk, run = "virtual int walk() { return 1; }", "virtual int run() { return 2; }"
+    report = try_patch(shop, f"struct Legs {{ {walk}{run} }};",
+                       "Legs* legs = new Legs; int (Legs::*gait)() = nullptr; int x = 0;",
+                       "if (n == 10) gait = &Legs::run; if (gait) x += (legs->*gait)();",
+                       walk + run, run + walk)
+    assert report["verdict"] == "inconclusive", report
+    assert "moves virtual functions" in report["from_step_0"]
+
+
+EVERY = "#define EVERY(steps, what) { static int timer; if (++timer == steps) timer = 0, what; }"
+LAMBDA = "#define EVERY(steps, what) [&] { static int t; if (++t == steps) t = 0, what; }();"
+FIRST, SECOND = "EVERY(7, ++a);", "EVERY(11, ++b);"
+
+
+@pytest.mark.parametrize("macro, steps", [(EVERY, 100), (EVERY, LATE), (LAMBDA, 100)],
+                         ids=["early", "late", "lambdas"])
+def test_statics_of_one_name_that_change_places_are_no_difference(shop, macro, steps):
+    report = try_patch(shop, macro, "int a = 0, b = 0;", FIRST + SECOND, FIRST + SECOND,
+                       SECOND + FIRST, steps=steps)
+    assert report["verdict"] == "inconclusive", report
+    assert "does not show which variable" in (report["from_step_0"] or report["reason"])
+
+
+@pytest.mark.parametrize("steps", [100, LATE])
+def test_statics_of_one_name_that_keep_their_places_cost_no_verdict(shop, steps):
+    report = try_patch(shop, EVERY, "int a = 0, b = 0;", FIRST + SECOND, steps=steps)
+    assert outcome(report) == ("differs", steps - 20, True), report
+
+
+COUNT = "static int timer; if (++timer < 0) a = 0;"
+HELPERS = f"""void spawn(int& a) {{ {COUNT} ++a; }}
+              void heal(int& b, uint64_t n) {{ /* new */ }}"""
+
+
+def test_a_new_static_does_not_get_the_value_of_another_functions(shop):
+    report = try_patch(shop, HELPERS, "int a = 0, b = 0;", "spawn(a), heal(b, n);", COUNT, "",
+                       "/* new */", "static int timer; if (n >= 70 && ++timer > 20) ++b;")
+    assert report["verdict"] == "inconclusive", report
+
+
+def test_a_static_keeps_its_value_when_its_function_is_renamed(shop):
+    report = try_patch(shop, HELPERS, "int a = 0;", "spawn(a);", "spawn", "create")
+    assert outcome(report) == ("differs", 80, True), report
+
+
+AMMO, TARGET = "union { int ammo; float fuel; };", "union { int target; float range; };"
+
+
+@pytest.mark.parametrize("before, after, takes_over", [
+    (AMMO, TARGET + AMMO, False), (AMMO + TARGET, TARGET + AMMO, True),
+    (TARGET + AMMO, AMMO, True)], ids=["added", "swapped", "removed"])
+def test_an_anonymous_union_goes_by_its_members(shop, before, after, takes_over):
+    report = try_patch(shop, f"struct Unit {{ int kind; {before} }};", "Unit unit{};",
+                       "++unit.ammo;", before, after)
+    assert outcome(report) == ("differs", 80, takes_over), report
