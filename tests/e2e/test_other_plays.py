@@ -165,6 +165,14 @@ def test_a_player_who_has_left_comes_back_before_leaving_again(shop, join, joine
     assert proof["verdict"] == verdict, proof["explanation"]
 
 
+def test_so_does_an_idle_one_who_leaves_as_another_joins(shop):
+    actions = [(1, CUSTOM, 1, "-"), (2, CUSTOM, 2, "-"), (3, CUSTOM, 3, "-"),
+               (1700, CUSTOM, 4, "-"), (1700, CUSTOM + 1, 2, "-"), (1900, CUSTOM + 1, 1, "-")]
+    proof = proof_of(shop, stays(CUSTOM, "if (++slots > 1) abort()"), ("> 1", "< 0"), 2100, actions,
+                     crashes=True)
+    assert proof["verdict"] == "proved", proof["explanation"]
+
+
 def test_a_second_leave_that_fails_a_check_is_not_held_against_a_fix(shop):
     proof = proof_of(shop, stays(JOIN, "++players", ""), ("  ++players;", ""), 2100,
                      sorted(stay(1, JOIN, 1, 2000)),

@@ -275,24 +275,31 @@ class Plays {
         try_patch(lane, long_play(number, meanings), Excuse::kStopInThatStep, window_.steps);
     if (!result.patched.is_failure()) return result;
     OwnStays& taken = meanings.stays;
-    const std::optional<Action> repeat =
-        own_stays_.first_repeat_in(result.play.records, result.patched.step);
-    if (!repeat || taken.is_join(repeat->kind) || taken.is_leave(repeat->kind)) return result;
     taken.joins = own_stays_.joins;
-    if (own_stays_.is_join(repeat->kind)) {
-      if (trigger_kinds().contains(repeat->kind) || !stops_if_repeated(lane.original, *repeat))
-        return result;
-      taken.join_kinds.insert(repeat->kind);
+    for (const Action& repeat :
+         own_stays_.first_repeats_in(result.play.records, result.patched.step)) {
+      if (taken.is_join(repeat.kind) || taken.is_leave(repeat.kind)) continue;
+      if (own_stays_.is_leave(repeat.kind))
+        return try_with_comebacks(lane, number, std::move(meanings), repeat, result);
+      if (trigger_kinds().contains(repeat.kind) || !stops_if_repeated(lane.original, repeat))
+        continue;
+      taken.join_kinds.insert(repeat.kind);
       return try_long_play(lane, number, std::move(meanings));
     }
-    // The player comes back for each lap, so that what its leaves use up still runs out.
-    taken.join_kinds = own_stays_.join_kinds;
-    taken.leave_kinds.insert(repeat->kind);
-    meanings.repeated_kinds.erase(repeat->kind);
-    if (count_of(*repeat, long_play(number, meanings)) < count_of(*repeat, result.play))
-      return result;
-    Result with_comebacks = try_long_play(lane, number, std::move(meanings));
-    return with_comebacks.patched.kind == kFinished ? with_comebacks : result;
+    return result;
+  }
+
+  // The player comes back for each lap, so that what its leaves use up still runs out.
+  Result try_with_comebacks(Contenders& lane, size_t number, Meanings meanings, const Action& leave,
+                            const Result& without) const {
+    meanings.stays.join_kinds = own_stays_.join_kinds;
+    meanings.stays.leave_kinds.insert(leave.kind);
+    meanings.repeated_kinds.erase(leave.kind);
+    // It cannot if its join is not known. The last lap may end before one play's leave.
+    if (count_of(leave, long_play(number, meanings)) + 1 < count_of(leave, without.play))
+      return without;
+    Result with = try_long_play(lane, number, std::move(meanings));
+    return with.patched.kind == kFinished ? with : without;
   }
 
   // At once, and so before the bug.

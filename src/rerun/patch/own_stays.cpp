@@ -23,8 +23,9 @@ bool OwnStays::is_leave(uint16_t kind) const {
   return kind == TICKREC_ACTION_LEAVE || leave_kinds.contains(kind);
 }
 
-std::optional<Action> OwnStays::first_repeat_in(const std::deque<StepRecord>& play,
-                                                Step step) const {
+std::vector<Action> OwnStays::first_repeats_in(const std::deque<StepRecord>& play,
+                                               Step step) const {
+  std::vector<Action> repeats;
   std::map<uint32_t, bool> present;
   std::set<uint32_t> have_repeated;
   for (const StepRecord& record : play) {
@@ -34,10 +35,11 @@ std::optional<Action> OwnStays::first_repeat_in(const std::deque<StepRecord>& pl
       if (!joins && !is_leave(action.kind)) continue;
       bool& is_present = present.try_emplace(action.client, !joins).first->second;
       if (std::exchange(is_present, joins) != joins || !is_of_own_kind(action)) continue;
-      if (have_repeated.insert(action.client).second && record.step == step) return action;
+      if (have_repeated.insert(action.client).second && record.step == step)
+        repeats.push_back(action);
     }
   }
-  return std::nullopt;
+  return repeats;
 }
 
 void StayFinder::note(const StepRecord& record) {

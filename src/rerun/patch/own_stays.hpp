@@ -2,8 +2,8 @@
 
 #include <deque>
 #include <map>
-#include <optional>
 #include <set>
+#include <vector>
 
 #include "base/step_record.hpp"
 
@@ -24,9 +24,9 @@ struct OwnStays {
 
   bool is_join(uint16_t kind) const;
   bool is_leave(uint16_t kind) const;
-  // An action of those kinds in `step`, if it is its client's first in `play` to join while there,
-  // or to leave when gone.
-  std::optional<Action> first_repeat_in(const std::deque<StepRecord>& play, Step step) const;
+  // The actions of those kinds in `step` that are their client's first in `play` to join while
+  // there, or to leave when gone.
+  std::vector<Action> first_repeats_in(const std::deque<StepRecord>& play, Step step) const;
 };
 
 // Finds the kinds that a session has only where a join or a leave could be.
