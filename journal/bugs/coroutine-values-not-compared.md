@@ -9,6 +9,6 @@ Kind: verdict. State: fixed.
 
 **Fix.** A frame also has its varargs and the registers below the call that it is in, or a C function's stack. In a function that the patch edits, a register may mean something else, so a difference there is `inconclusive`. The metatable of strings is compared. A frame that waits inside a metamethod has stale registers among its live ones, and only its locals and varargs are read.
 
-**Cost.** A patch that rearranges an expression in which a coroutine waits can be inconclusive.
+**Cost.** A patch that rearranges an expression in which a coroutine waits can be inconclusive, [if it still waits in the last step](waiting-expression-no-verdict.md).
 
 **Test.** `tests/e2e/test_undeclared_state.py::test_what_a_coroutine_holds_without_a_name_is_compared`, seen to fail without the fix, and `test_the_metatable_of_strings_is_compared`.

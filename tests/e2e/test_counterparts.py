@@ -1,7 +1,7 @@
 """What has no name of its own is paired by what it is, or its verdict says that it cannot be."""
 import pytest
 
-from workshop import Workshop, world
+from workshop import LUA_HOST, Workshop, edited, world
 
 COMPILERS = ["g++", "clang++-19"]
 LATE = 36_100  # Past the 20 minutes that are played from step 0 unasked.
@@ -113,7 +113,7 @@ def test_statics_of_one_name_that_change_places_are_no_difference(shop, macro, s
     report = try_patch(shop, macro, "int a = 0, b = 0;", FIRST + SECOND, FIRST + SECOND,
                        SECOND + FIRST, steps=steps)
     assert report["verdict"] == "inconclusive", report
-    assert "does not show which variable" in (report["from_step_0"] or report["reason"])
+    assert "name does not show" in report["reason"]
 
 
 @pytest.mark.parametrize("steps", [100, LATE])
@@ -148,3 +148,99 @@ def test_an_anonymous_union_goes_by_its_members(shop, before, after, takes_over)
     report = try_patch(shop, f"struct Unit {{ int kind; {before} }};", "Unit unit{};",
                        "++unit.ammo;", before, after)
     assert outcome(report) == ("differs", 80, takes_over), report
+
+
+def test_a_subclass_that_no_block_needs_is_no_obstacle(shop):
+    report = try_patch(shop, "struct Vec { float x = 1, y; }; struct Tagged : Vec { int a, b; };",
+                       "Vec* place = new Vec{}; Tagged tagged{};", "place->x += ++tagged.a;",
+                       "int a, b;", "int b, a;")
+    assert outcome(report) == ("differs", 80, True), report
+
+
+def try_script(shop, script, *edits, steps=100, flags=()):
+    host = edited(LUA_HOST, "lua_settop(lua, 0);",
+                  'luaL_requiref(lua, "coroutine", luaopen_coroutine, 1); lua_settop(lua, 0);')
+    game, patch = shop.build(host, script), shop.build(host, edited(script, *edits))
+    return shop.json("rerun", shop.play(game, steps, lead=steps), "--build", patch, *flags,
+                     code=None)
+
+
+def differences(report):
+    assert report["verdict"] == "differs", report
+    found = report["first_difference"]
+    return found["step"], [(field["path"], field["original"], field["patched"])
+                           for field in found["fields"]]
+
+
+WAKE = """wake, all, score, steps = {}, {}, 0, 0
+function on_step(n)
+  --[[litter]]
+  steps = steps + 1
+  if n %% 10 == 0 then local key = %s; %s end
+  local old = all[n - 95]
+  if old then wake[old], all[n - 95] = nil end
+  for who, at in pairs(wake) do if at ~= true and at <= n then wake[who] = nil end end
+  if n == 800 then score = 5 end
+end"""
+LITTER = "--[[litter]]", 'local unused, label = {n, n, {}}, "step " .. n'
+KEYS = {"entities": ('{kind = "orc", place = {x = n}}', "wake[key] = n + 95"),
+        "coroutines": ("coroutine.create(print)", "wake[key] = n + 95"),
+        "closures": ("function() return n end", "wake[key] = n + 95"),
+        "set": ("{}", "wake[key], all[n] = true, key"),
+        "twins": ("{}", "wake[key], wake[{}], wake[{}] = n + 95, n + 95, n + 95")}
+
+
+@pytest.mark.parametrize("keys", KEYS)
+def test_lua_keys_that_look_alike_are_not_paired_by_address(shop, keys):
+    report = try_script(shop, WAKE % KEYS[keys], *LITTER, "score = 5", "score = 7", steps=900,
+                        flags=["--ignore", "lua.steps"])
+    assert differences(report) == (800, [("lua.score", "5", "7")])
+
+
+@pytest.mark.parametrize("keys", ["entities", "coroutines", "closures"])
+def test_a_difference_behind_such_a_key_is_that_of_its_own_entry(shop, keys):
+    report = try_script(shop, WAKE % KEYS[keys], *LITTER, "n + 95", "n + (n == 700 and 96 or 95)",
+                        steps=900)
+    assert differences(report) == (700, [("lua.wake.(key)", "795", "796")])
+
+
+def test_several_such_entries_that_change_at_once_are_a_difference(shop):
+    report = try_script(shop, WAKE % KEYS["twins"], *LITTER, "if old then", """
+        if n == 703 then for who, at in pairs(wake) do wake[who] = at + 1 end end
+        if old then""", steps=900)
+    assert differences(report)[0] == 703
+
+
+def test_a_set_with_another_member_differs(shop):
+    report = try_script(shop, WAKE % KEYS["set"], "if old then",
+                        "if n == 703 then wake[all[690]] = nil end if old then", steps=900)
+    assert differences(report) == (703, [("lua.wake.(key)", "true", "nil")])
+
+
+@pytest.mark.parametrize("body", ["", "error()"], ids=["finished", "failed"])
+def test_a_dead_coroutine_is_not_one_that_has_yet_to_start(shop, body):
+    report = try_script(shop, f"""scene = coroutine.create(function() {body} end)
+        function on_step(n) if n == -1 then coroutine.resume(scene) end end""", "-1", "80")
+    assert differences(report) == (80, [("lua.scene.(status)", "suspended", "dead")])
+
+
+WAITS = """hp = 100
+function wait(steps) for _ = 1, steps do coroutine.yield() end return 1 end
+function hurt(amount, times) hp = hp - (tonumber(amount) or amount[1]) * times end
+function on_step(n)
+  if n == 60 then task = coroutine.create(function() %s end) end
+  if task then coroutine.resume(task) end
+end"""
+
+
+@pytest.mark.parametrize("body, edited_body", [
+    ("hurt(10, wait(20))", "hurt(11, wait(20))"), ("hurt({10}, wait(20))", "hurt({11}, wait(20))"),
+    ("hp = hp - wait(20)", "hp = math.min(50, hp - wait(20))")], ids=["tuned", "table", "wrapped"])
+def test_an_edited_expression_that_waits_differs_when_it_goes_on(shop, body, edited_body):
+    step, found = differences(try_script(shop, WAITS % body, body, edited_body))
+    assert (step, found[0][0]) == (80, "lua.hp")
+
+
+def test_an_edited_expression_that_still_waits_at_the_end_is_not_passed(shop):
+    report = try_script(shop, WAITS % "hurt(10, wait(90))", "hurt(10", "hurt(11")
+    assert report["verdict"] == "inconclusive" and "still waits" in report["reason"], report

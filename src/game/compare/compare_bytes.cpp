@@ -16,6 +16,8 @@ constexpr uint64_t kAddressMask = (uint64_t{1} << 8 * kAddressBytes) - 1;
 constexpr uint64_t kLargestLowTag = 7;
 constexpr uint64_t kLargestPartBytes = ingame::kPageBytes;
 constexpr uint64_t kPiecesInARun = 16;
+constexpr const char* kInChangedFrame =
+    "it is in the frame of a coroutine whose code the patch changes";
 
 bool is_address(const TypedWorld& world, uint64_t word) {
   return (word >= ingame::kGlobalsAddress && world.has(word)) || world.program().holds(word);
@@ -62,7 +64,7 @@ class ByteComparer {
     if (are_plainly_equal(walk_, part_.at, size)) return;
     const bool has_words = part_.at[kOriginal] % 8 == part_.at[kPatched] % 8;
     std::optional<Walk::Within> doubtful;
-    is_in_changed_frame_ = is_rest_of_changed_frame();
+    if (is_rest_of_changed_frame()) doubtful.emplace(walk_, kInChangedFrame);
     for (uint64_t offset = 0; offset < size;) {
       const uint64_t length = std::min(8 - (part_.at[kOriginal] + offset) % 8, size - offset);
       const auto words = for_both([&](Side side) {
@@ -72,8 +74,9 @@ class ByteComparer {
             .copy(reinterpret_cast<char*>(&word), length);
         return word;
       });
-      is_in_changed_frame_ = is_in_changed_frame_ || starts_changed_frame(walk_, words[kOriginal]);
-      if (!doubtful && (is_in_changed_frame_ || starts_file_buffer(walk_, words[kOriginal])))
+      if (!doubtful && starts_changed_frame(walk_, words[kOriginal]))
+        doubtful.emplace(walk_, kInChangedFrame);
+      if (!doubtful && starts_file_buffer(walk_, words[kOriginal]))
         doubtful.emplace(walk_, std::max(walk_.standing(), Standing::kDoubtful));
       if (words[kOriginal] != words[kPatched] || is_top_of_address(words[kOriginal]))
         compare_word(offset, words, has_words && length == 8);
@@ -182,12 +185,9 @@ class ByteComparer {
     };
     const bool has_remains = first_byte >= 4 && (is_top_of_address(words[kOriginal]) ||
                                                  is_top_of_address(words[kPatched]));
-    if (is_in_changed_frame_) {
-      walk_.is_unsettled("it is in the frame of a coroutine whose code the patch changes", texts);
-    } else if (has_remains ||
-               (is_whole &&
-                is_top_of_address(words[kOriginal]) != is_top_of_address(words[kPatched]) &&
-                words[kOriginal] != 0 && words[kPatched] != 0)) {
+    if (has_remains ||
+        (is_whole && is_top_of_address(words[kOriginal]) != is_top_of_address(words[kPatched]) &&
+         words[kOriginal] != 0 && words[kPatched] != 0)) {
       walk_.is_unsettled("it has no known type, and may be what is left of a pointer", texts);
     } else if (may_hold_changed_type()) {
       walk_.is_unsettled("it has no known type, and the patch changes types that it may hold",
@@ -230,7 +230,6 @@ class ByteComparer {
 
   Walk& walk_;
   const Part& part_;
-  bool is_in_changed_frame_ = false;
 };
 
 }  // namespace

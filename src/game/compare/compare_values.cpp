@@ -370,6 +370,8 @@ void compare_roots(Walk& walk) {
                                                                  : Standing::kDeclared;
     const std::string name = walk.builds.program(kOriginal).path_of(symbol);
     const Walk::Within within(walk, PathPart{name});
+    const Walk::Within guessed(
+        walk, global.is_namesake ? "its name does not show that it is the same variable" : nullptr);
     walk.leads_to({Form::kValues,
                    standing,
                    global.match,

@@ -52,6 +52,7 @@ class WorldComparer {
     Differences found{.are_alike = are_alike_};
     // Its bytes need not have changed as it was built, and only now can it be told what differs.
     if (walk_.late_constants.look(walk_.worlds[kOriginal], walk_.worlds[kPatched])) changes.reset();
+    if (needs_full_walk_) changes.reset();
     if (!are_alike_) {
       std::vector<Finding> written = lua_.written_definitions();
       const bool is_late = !written.empty();
@@ -80,6 +81,8 @@ class WorldComparer {
     found.new_variables = lua_.new_variables();
     return found;
   }
+
+  void expect_end() { needs_full_walk_ = lua_.expect_end(); }
 
   bool is_first() const { return walk_.is_first; }
 
@@ -152,6 +155,7 @@ class WorldComparer {
           compare_bytes(walk_, part);
           break;
         case Part::Form::kLua:
+        case Part::Form::kLuaNamesakes:
         case Part::Form::kUpvalue:
           lua_.compare(part);
           break;
@@ -217,6 +221,7 @@ class WorldComparer {
   UnreachedComparer unreached_;
   const bool compares_unreached_;
   bool are_alike_ = true;
+  bool needs_full_walk_ = false;
   bool was_handed_over_ = false;
 };
 
@@ -257,6 +262,8 @@ Differences Comparison::compare(Changes changes) {
 Differences Comparison::compare_copies(Changes changes) {
   return state_->compare_copies(std::move(changes));
 }
+
+void Comparison::expect_end() { state_->expect_end(); }
 
 std::vector<std::string> Comparison::not_compared() const { return state_->not_compared(); }
 

@@ -73,6 +73,8 @@ class Comparison {
   // In place of the first compare(), if the patched world was handed over, and so has the same
   // bytes as the original everywhere else.
   Differences compare_copies(Changes changes);
+  // Before the last comparison, which also looks at values that would have shown only later.
+  void expect_end();
 
   // What only one of the builds has, and what is ignored, such as "Enemy::armour (only in the
   // patch)".

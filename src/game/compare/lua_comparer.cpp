@@ -1,6 +1,7 @@
 #include "game/compare/lua_comparer.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
@@ -36,6 +37,9 @@ LuaComparer::LuaComparer(Walk& walk)
 
 void LuaComparer::compare(const Part& part) {
   if (part.form == Part::Form::kUpvalue) return compare_sharing(part);
+  if (part.form == Part::Form::kLuaNamesakes)
+    return compare_namesakes(
+        for_both([&](Side side) { return Value{Sort::kTable, part.at[side]}; }));
   const auto sort = static_cast<Sort>(part.count);
   const auto objects = for_both([&](Side side) { return Value{sort, part.at[side]}; });
   // An object that Lua has freed leads nowhere. One that it has replaced may not be what it was.
@@ -50,7 +54,9 @@ void LuaComparer::compare(const Part& part) {
   }
   if (walk_.is_first) new_.note_old_object(objects[kPatched]);
   // Two closures of one function are told apart by their upvalues.
-  if (!objects[kOriginal].is_function() && is_paired_otherwise(objects)) {
+  if (const auto rival = objects[kOriginal].is_function() ? std::nullopt : rival_of(objects)) {
+    const Walk::Within guessed(
+        walk_, *rival == Standing::kDoubtful ? "which object is which was only guessed" : nullptr);
     return walk_.differs(part.at[kOriginal], [&] {
       return Both<std::string>{texts_of(objects)[kOriginal],
                                "another " + texts_of(objects)[kPatched]};
@@ -69,14 +75,20 @@ void LuaComparer::compare(const Part& part) {
   }
 }
 
-bool LuaComparer::is_paired_otherwise(Both<Value> objects) const {
-  bool found = false;
+bool LuaComparer::expect_end() {
+  is_last_ = true;
+  return has_put_off_values_;
+}
+
+// The best standing of a part that pairs one of them with another object.
+std::optional<Standing> LuaComparer::rival_of(Both<Value> objects) const {
+  std::optional<Standing> found;
   for (const Side side : kSides) {
     walk_.graph.for_each_claim(side, objects[side].bits, 1, [&](PartGraph::Id id) {
       const Part& other = walk_.graph.part(id);
-      found =
-          found || (other.form == Part::Form::kLua &&
-                    other.at != Both<uint64_t>{objects[kOriginal].bits, objects[kPatched].bits});
+      if (other.form == Part::Form::kLua &&
+          other.at != Both<uint64_t>{objects[kOriginal].bits, objects[kPatched].bits})
+        found = std::min(found.value_or(other.standing), other.standing);
     });
   }
   return found;
@@ -87,7 +99,15 @@ void LuaComparer::compare_thread(Both<Value> threads) {
       for_both([&](Side side) { return readers_[side].globals(threads[side].bits); });
   globals_.insert(globals[kOriginal].bits);
   compare_slot({}, globals);
-  compare_frames(for_both([&](Side side) { return readers_[side].frames(threads[side]); }));
+  const auto is_dead = for_both([&](Side side) { return readers_[side].is_dead(threads[side]); });
+  if (is_dead[kOriginal] == is_dead[kPatched]) {
+    compare_frames(for_both([&](Side side) { return readers_[side].frames(threads[side]); }));
+  } else {
+    const Walk::Within status(walk_, PathPart{"(status)"});
+    walk_.differs(threads[kOriginal].bits, [&] {
+      return for_both([&](Side side) { return std::string(is_dead[side] ? "dead" : "suspended"); });
+    });
+  }
   // Later, so that a table's path is by way of the globals if it has one.
   const auto compare_later = [&](std::string_view name, auto table_of) {
     const Walk::Within within(walk_, PathPart{name});
@@ -128,10 +148,14 @@ void LuaComparer::compare_frames(const Both<std::vector<lua::Frame>>& frames) {
                                  fmt::format("at instruction {}", patched.position)};
       });
     }
-    // Other code may keep other things in the same places.
+    // Other code may keep other things in the same places. What those do shows when it goes on.
     const bool is_edited = original.function.sort == Sort::kFunction && !is_same_code;
+    if (is_edited && !is_last_) {
+      has_put_off_values_ = true;
+      continue;
+    }
     const Walk::Within edited(
-        walk_, is_edited ? std::max(walk_.standing(), Standing::kDoubtful) : walk_.standing());
+        walk_, is_edited ? "it still waits in a function that the patch edits" : nullptr);
     compare_unnamed("(varargs)", {original.varargs, patched.varargs});
     compare_unnamed("(temporaries)", {original.temporaries, patched.temporaries});
   }
@@ -154,7 +178,7 @@ uint64_t LuaComparer::fingerprint_of_key(Side side, Value key) const {
   if (key.sort == Sort::kString) return std::hash<std::string_view>()(reader.text(key));
   if (key.sort == Sort::kInteger) return key.bits;  // So that a list is in order already.
   if (key.sort < Sort::kString) return mix(sort, key.bits);
-  uint64_t sum = sort;
+  uint64_t sum = mix(sort, 0);
   if (key.sort == Sort::kTable) {
     for (const auto& [name, value] : reader.entries(key)) {
       if (name.sort <= Sort::kString && value.sort <= Sort::kString)
@@ -179,58 +203,100 @@ bool LuaComparer::may_be_collected(Side side, Value table, const lua::Entry& ent
   return false;
 }
 
-void LuaComparer::compare_table(Both<Value> tables) {
-  struct Keyed {
-    uint64_t print;
-    uint64_t order;
-    lua::Entry entry;
-  };
+// Calls `visit` with each fingerprint of a key, and the entries that have it.
+template <typename Visit>
+void LuaComparer::for_each_key(Both<Value> tables, const Visit& visit) {
   const auto entries = for_both([&](Side side) {
-    std::vector<Keyed> keyed;
+    std::vector<KeyedEntry> keyed;
     for (const lua::Entry& entry : readers_[side].entries(tables[side]))
-      keyed.push_back({fingerprint_of_key(side, entry.key),
-                       entry.key.sort > Sort::kString ? entry.key.bits : 0, entry});
-    const auto place = [](const Keyed& one) { return std::pair(one.print, one.order); };
-    if (!std::ranges::is_sorted(keyed, {}, place)) std::ranges::sort(keyed, {}, place);
+      keyed.push_back({fingerprint_of_key(side, entry.key), entry});
+    if (!std::ranges::is_sorted(keyed, {}, &KeyedEntry::print))
+      std::ranges::sort(keyed, {}, &KeyedEntry::print);
     return keyed;
   });
-  for (auto ours = entries[kOriginal].begin(), theirs = entries[kPatched].begin();
-       ours != entries[kOriginal].end() || theirs != entries[kPatched].end();) {
-    const bool has_ours = theirs == entries[kPatched].end() ||
-                          (ours != entries[kOriginal].end() && ours->print <= theirs->print);
-    const bool has_theirs = ours == entries[kOriginal].end() ||
-                            (theirs != entries[kPatched].end() && theirs->print <= ours->print);
-    const Side side = has_ours ? kOriginal : kPatched;
-    const uint64_t print = (has_ours ? ours : theirs)->print;
-    const Both<lua::Entry> pair{has_ours ? ours++->entry : lua::Entry(),
-                                has_theirs ? theirs++->entry : lua::Entry()};
-    const Value key = pair[side].key;
-
-    PathPart part{"(key)"};
-    if (key.sort == Sort::kInteger) part = {.index = static_cast<int64_t>(key.bits)};
-    if (const auto name =
-            key.sort == Sort::kString ? lua::Reader(walk_.worlds[side]).text(key) : "";
-        !name.empty())
-      part = {name};
-    if (part.name == kBufferMetatable) continue;
-    const Walk::Within within(walk_, part);
-    if (has_ours != has_theirs && may_be_collected(side, tables[side], pair[side])) {
-      walk_.is_unsettled("its table is weak, and the collector may have taken it",
-                         [&] { return texts_of({pair[kOriginal].value, pair[kPatched].value}); });
-      continue;
+  Both<std::span<const KeyedEntry>> rest{entries[kOriginal], entries[kPatched]};
+  while (!rest[kOriginal].empty() || !rest[kPatched].empty()) {
+    uint64_t print = UINT64_MAX;
+    for (const Side side : kSides) {
+      if (!rest[side].empty()) print = std::min(print, rest[side].front().print);
     }
-    if (!has_ours && key.sort == Sort::kString && !walk_.is_first && !walk_.is_ignored() &&
-        walk_.explains())
-      new_.note_set_key(part.name);
-    const Holder slot{tables[kOriginal], Value{Sort::kInteger, print}};
-    if (has_ours && has_theirs && key.sort > Sort::kString)
-      compare_slot(slot, {pair[kOriginal].key, pair[kPatched].key});
-    if (key.sort == Sort::kString) note_name(part.name, pair[kOriginal].value);
-    compare_slot(slot, {pair[kOriginal].value, pair[kPatched].value});
+    visit(print, for_both([&](Side side) {
+            size_t count = 0;
+            while (count < rest[side].size() && rest[side][count].print == print) ++count;
+            return std::exchange(rest[side], rest[side].subspan(count)).first(count);
+          }));
+  }
+}
+
+void LuaComparer::compare_table(Both<Value> tables) {
+  bool has_namesakes = false;
+  for_each_key(tables, [&](uint64_t print, Both<std::span<const KeyedEntry>> entries) {
+    if (are_namesakes(entries)) {
+      has_namesakes = true;
+      return;
+    }
+    compare_entry(tables, print, for_both([&](Side side) {
+                    return entries[side].empty() ? lua::Entry() : entries[side].front().entry;
+                  }));
+  });
+  // Last, when other routes have shown which of the keys is which.
+  if (has_namesakes) {
+    walk_.leads_to(
+        {.form = Part::Form::kLuaNamesakes, .at = {tables[kOriginal].bits, tables[kPatched].bits}},
+        Walk::Stage::kBytes);
   }
   const Walk::Within meta(walk_, PathPart{"(metatable)"});
   compare_slot({tables[kOriginal], Value()},
                for_both([&](Side side) { return readers_[side].metatable(tables[side]); }));
+}
+
+void LuaComparer::compare_namesakes(Both<Value> tables) {
+  NamesakePairer pairer(walk_);
+  for_each_key(tables, [&](uint64_t print, Both<std::span<const KeyedEntry>> entries) {
+    if (!are_namesakes(entries)) return;
+    const bool is_weak = std::ranges::any_of(kSides, [&](Side side) {
+      const auto holder = std::ranges::find_if(
+          entries[side], [](const KeyedEntry& keyed) { return keyed.entry.value.is_object(); });
+      return !entries[side].empty() &&
+             may_be_collected(
+                 side, tables[side],
+                 (holder != entries[side].end() ? *holder : entries[side].front()).entry);
+    });
+    for (const auto& [pair, is_guess] : pairer.pair(entries, is_weak)) {
+      const Walk::Within guessed(
+          walk_, is_guess ? "nothing shows which of that table's keys is which" : nullptr);
+      compare_entry(tables, print, pair);
+    }
+  });
+}
+
+// The key is nil for a table that has no such entry.
+void LuaComparer::compare_entry(Both<Value> tables, uint64_t print, const Both<lua::Entry>& pair) {
+  const bool has_ours = pair[kOriginal].key.sort != Sort::kNil;
+  const bool has_theirs = pair[kPatched].key.sort != Sort::kNil;
+  const Side side = has_ours ? kOriginal : kPatched;
+  const Value key = pair[side].key;
+
+  PathPart part{"(key)"};
+  if (key.sort == Sort::kInteger) part = {.index = static_cast<int64_t>(key.bits)};
+  if (const auto name = key.sort == Sort::kString ? lua::Reader(walk_.worlds[side]).text(key) : "";
+      !name.empty())
+    part = {name};
+  if (part.name == kBufferMetatable) return;
+  const Walk::Within within(walk_, part);
+  if (has_ours != has_theirs && may_be_collected(side, tables[side], pair[side])) {
+    walk_.is_unsettled("its table is weak, and the collector may have taken it",
+                       [&] { return texts_of({pair[kOriginal].value, pair[kPatched].value}); });
+    return;
+  }
+  if (!has_ours && key.sort == Sort::kString && !walk_.is_first && !walk_.is_ignored() &&
+      walk_.explains())
+    new_.note_set_key(part.name);
+  const Holder slot{tables[kOriginal], Value{Sort::kInteger, print}};
+  if (has_ours && has_theirs && key.sort > Sort::kString)
+    compare_slot(slot, {pair[kOriginal].key, pair[kPatched].key});
+  if (key.sort == Sort::kString) note_name(part.name, pair[kOriginal].value);
+  compare_slot(slot, {pair[kOriginal].value, pair[kPatched].value});
 }
 
 // Functions with other code are two versions of one, or two that the game has chosen between.
@@ -389,6 +455,12 @@ void LuaComparer::compare_slot(const Holder& slot, Both<Value> values) {
   const Both<uint64_t> bits{values[kOriginal].bits, values[kPatched].bits};
   if (sort == values[kPatched].sort && values[kOriginal].is_object()) {
     if (walk_.is_first) first_holders_.emplace(bits[kOriginal], slot);
+    // A doubtful route casts no doubt on what another has paired.
+    const Part* known = walk_.standing() == Standing::kDoubtful
+                            ? firm_part_at(walk_, kOriginal, bits[kOriginal])
+                            : nullptr;
+    const Walk::Within paired(
+        walk_, known != nullptr && known->at == bits ? known->standing : walk_.standing());
     // A table's path is by way of other tables if it has one.
     return walk_.leads_to(
         {.form = Part::Form::kLua, .at = bits, .count = static_cast<uint64_t>(sort)},

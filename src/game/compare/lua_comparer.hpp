@@ -3,6 +3,7 @@
 #include <map>
 
 #include "game/compare/comparison.hpp"
+#include "game/compare/lua_namesakes.hpp"
 #include "game/compare/new_variables.hpp"
 #include "game/compare/stale_closures.hpp"
 #include "game/compare/walk.hpp"
@@ -19,6 +20,9 @@ class LuaComparer {
   explicit LuaComparer(Walk& walk);
 
   void compare(const Part& part);
+  // No step follows the next walk. Returns whether that must be a full one, since values were left
+  // to show in later steps.
+  bool expect_end();
   // What has differed from the start, and has now been written.
   std::vector<Finding> written_definitions() const;
   // After the first walk of a world that was handed over.
@@ -48,7 +52,11 @@ class LuaComparer {
   void compare_thread(Both<lua::Value> threads);
   void compare_frames(const Both<std::vector<lua::Frame>>& frames);
   void compare_unnamed(std::string_view name, const Both<std::vector<lua::Variable>>& values);
+  template <typename Visit>
+  void for_each_key(Both<lua::Value> tables, const Visit& visit);
   void compare_table(Both<lua::Value> tables);
+  void compare_namesakes(Both<lua::Value> tables);
+  void compare_entry(Both<lua::Value> tables, uint64_t print, const Both<lua::Entry>& pair);
   void compare_function(Both<lua::Value> functions);
   void compare_code(Both<lua::Value> functions);
   bool is_librarys_seed(Both<uint64_t> at, Both<uint64_t> sizes);
@@ -63,7 +71,7 @@ class LuaComparer {
   void report(const Holder& slot, Both<lua::Value> values);
   bool may_be_collected(Side side, lua::Value table, const lua::Entry& entry) const;
   bool are_equal(Both<lua::Value> values);
-  bool is_paired_otherwise(Both<lua::Value> objects) const;
+  std::optional<Standing> rival_of(Both<lua::Value> objects) const;
   uint64_t fingerprint_of_key(Side side, lua::Value key) const;
   uint64_t print_of(Side side, lua::Value value) const;
   void note_redefinition(uint64_t name, Both<uint64_t> prints);
@@ -85,6 +93,8 @@ class LuaComparer {
   std::map<Holder, Both<uint64_t>> redefined_;  // With fingerprints of both values.
   std::vector<Definition> definitions_;
   Redefinitions redefinitions_;
+  bool is_last_ = false;
+  bool has_put_off_values_ = false;
   std::set<lua::Value> old_functions_;
   std::map<lua::Value, std::set<std::string>> function_names_;
 };

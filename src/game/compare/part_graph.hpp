@@ -24,14 +24,15 @@ enum class Standing : uint8_t {
 // Something in each of two worlds, which should be equal.
 struct Part {
   enum class Form : uint8_t {
-    kRoots,    // The globals, and the state that the game's callbacks get.
-    kValues,   // `count` of them, side by side. Pointers are looked up among these.
-    kSlice,    // The same, as a piece of other values.
-    kTarget,   // Of a pointer, whose match this has.
-    kShared,   // The object that a shared_ptr was made for, if it points to less.
-    kBytes,    // `count` of them, of no known type.
-    kLua,      // An object, whose lua::Sort is `count`.
-    kUpvalue,  // Where a closure keeps one. `count` is 1 if it assigns to it, or else 0.
+    kRoots,         // The globals, and the state that the game's callbacks get.
+    kValues,        // `count` of them, side by side. Pointers are looked up among these.
+    kSlice,         // The same, as a piece of other values.
+    kTarget,        // Of a pointer, whose match this has.
+    kShared,        // The object that a shared_ptr was made for, if it points to less.
+    kBytes,         // `count` of them, of no known type.
+    kLua,           // An object, whose lua::Sort is `count`.
+    kLuaNamesakes,  // The entries of a table whose keys are objects that look alike.
+    kUpvalue,       // Where a closure keeps one. `count` is 1 if it assigns to it, or else 0.
   };
 
   Form form = Form::kRoots;
@@ -75,7 +76,8 @@ class PartGraph {
     int64_t first_index = kNoIndex;  // If its values are elements.
     bool may_be_by_enum = false;     // In an array that a renumbered enum may index.
     Stage stage = Stage::kOwned;
-    bool is_owned = false;  // It is a global's, a container's or a smart pointer's.
+    const char* doubt = nullptr;  // Why it is doubtful, if that is known.
+    bool is_owned = false;        // It is a global's, a container's or a smart pointer's.
 
     static constexpr int64_t kNoIndex = -1;
   };

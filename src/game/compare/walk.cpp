@@ -20,6 +20,7 @@ Walk::Within::Within(Walk& walk, Standing standing)
       depth_(walk.path_.size()),
       progress_(walk.progress_),
       standing_(walk.standing_),
+      doubt_(walk.doubt_),
       may_be_by_enum_(walk.may_be_by_enum_) {
   walk.standing_ = standing;
 }
@@ -29,7 +30,14 @@ Walk::Within::Within(Walk& walk, PathPart part) : Within(walk, walk.standing_) {
   if (progress_.candidates != 0) walk.progress_ = walk.ignored_.after(progress_, part);
 }
 
+Walk::Within::Within(Walk& walk, const char* doubt) : Within(walk, walk.standing_) {
+  if (doubt == nullptr) return;
+  walk.standing_ = std::max(walk.standing_, Standing::kDoubtful);
+  walk.doubt_ = doubt;
+}
+
 Walk::Within::~Within() {
+  walk_.doubt_ = doubt_;
   walk_.path_.resize(depth_);
   walk_.progress_ = progress_;
   walk_.standing_ = standing_;
@@ -58,6 +66,7 @@ void Walk::begin_part(PartGraph::Id id) {
   is_part_equal_ = true;
   progress_ = route.from == PartGraph::kNone ? ignored_.start() : route.progress;
   standing_ = graph.part(id).standing;
+  doubt_ = standing_ == Standing::kDoubtful ? route.doubt : nullptr;
   may_be_by_enum_ = route.may_be_by_enum;
 }
 
@@ -111,6 +120,7 @@ void Walk::leads_to(Part part, Stage stage, bool is_owned, int64_t first_index) 
                             .first_index = first_index,
                             .may_be_by_enum = may_be_by_enum_,
                             .stage = is_within ? Stage::kWithinBlock : stage,
+                            .doubt = doubt_,
                             .is_owned = is_owned};
   };
   graph.leads_to(part, progress_, std::ref(route));
@@ -122,7 +132,7 @@ void Walk::differs(uint64_t address, const Texts& texts, Weight weight) {
   if (standing_ == Standing::kForeign)
     return is_unsettled("it may be padding, in code that has no debug information", texts);
   if (standing_ == Standing::kDoubtful)
-    return is_unsettled("nothing shows that it is state", texts);
+    return is_unsettled(doubt_ != nullptr ? doubt_ : "nothing shows that it is state", texts);
   is_part_equal_ = false;
   if (!explains_ || !reported_.insert(address).second) return;
   ++difference_count_;

@@ -25,6 +25,8 @@ class Walk {
    public:
     Within(Walk& walk, PathPart part);
     Within(Walk& walk, Standing standing);
+    // Doubtful, for this reason, which is a clause. As before if it is null.
+    Within(Walk& walk, const char* doubt);
     Within(const Within&) = delete;
     ~Within();
 
@@ -33,6 +35,7 @@ class Walk {
     size_t depth_;
     IgnoredPaths::Progress progress_;
     Standing standing_;
+    const char* doubt_;
     bool may_be_by_enum_;
   };
 
@@ -114,6 +117,7 @@ class Walk {
   std::vector<PathPart> path_;
   IgnoredPaths::Progress progress_;
   Standing standing_ = Standing::kDeclared;
+  const char* doubt_ = nullptr;
   bool may_be_by_enum_ = false;
 };
 

@@ -223,6 +223,23 @@ void Census::add_shared_object(const Pointer& pointer) {
        .holder_address = pointer.address});
 }
 
+// Whether the block is right as it is, even if it holds this subclass: the patch only moves members
+// of that about, and all those are zeros.
+bool Census::is_same_as_either(const Match& subclass, const Region& base) {
+  const Block block = *world_.blocks().at(base.address);
+  const uint64_t end = end_of_fields(base.match->original());
+  const auto is_kept = [&](const Match::Member& member) {
+    const auto& [ours, theirs] = member.fields;
+    return member.match->same_bytes && !member.is_renamed &&
+           (ours->offset == theirs->offset || std::min(ours->offset, theirs->offset) >= end);
+  };
+  return !subclass.has_new_fields && !subclass.patched().is_partial &&
+         subclass.size(kPatched) <= block.size &&
+         subclass.patched().alignment <= alignof(std::max_align_t) &&
+         std::ranges::all_of(subclass.members, is_kept) &&
+         is_zeroes(world_.bytes(base.address + end, block.size - end));
+}
+
 // No byte need show that it is one: the subclass's members may be zeros, or lie in its padding.
 bool Census::may_be_changed_subclass(const Region& value) {
   return value.match != nullptr &&
@@ -230,7 +247,7 @@ bool Census::may_be_changed_subclass(const Region& value) {
                              [&](const Type* subclass) {
                                const Match* match = matcher_(*subclass, 0);
                                return match != nullptr && !match->same_bytes &&
-                                      value.match->same_bytes;
+                                      value.match->same_bytes && !is_same_as_either(*match, value);
                              });
 }
 

@@ -90,6 +90,7 @@ class Census {
   void visit_container(const Region& region, const Match& match, uint64_t address);
   void visit_pool(const Region& region, const Match& match, uint64_t address);
   void add_shared_object(const Pointer& pointer);
+  bool is_same_as_either(const Match& subclass, const Region& base);
   bool may_be_changed_subclass(const Region& value);
   void follow(const Pointer& pointer);
   void scan(const Region& region, uint64_t address, uint64_t size);

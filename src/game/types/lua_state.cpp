@@ -48,6 +48,7 @@ struct CallInfo {
 constexpr uint8_t kShortString = 4, kUserdataTag = 7, kThreadTag = 8;
 constexpr uint8_t kYielded = 1;   // LUA_YIELD
 constexpr uint32_t kOpCall = 68;  // An instruction has this in 7 bits, and then its register in 8.
+constexpr uint64_t kMainThreadIndex = 1;   // LUA_RIDX_MAINTHREAD
 constexpr uint64_t kGlobalsIndex = 2;      // LUA_RIDX_GLOBALS
 constexpr int kDeepestFunctions = 200;     // LUAI_MAXCCALLS, which bounds the parser.
 constexpr size_t kMostFrames = 1'000'000;  // LUAI_MAXSTACK
@@ -332,6 +333,18 @@ Frame Reader::frame_of(uint64_t call, uint64_t end) const {
                               base + ((instruction >> 7 & 0xff) + 1) * kValueBytes);
   }
   return frame;
+}
+
+bool Reader::is_dead(Value thread) const {
+  const auto status = static_cast<uint8_t>(watched(thread.bits, State::kUsedBytes)[State::kStatus]);
+  if (status != 0) return status != kYielded;
+  const uint64_t call = world_.read(thread.bits + State::kCi);
+  if (world_.read(call + CallInfo::kPrevious) != 0 ||
+      world_.read(thread.bits + State::kTop) != world_.read(call + CallInfo::kFunc) + kValueBytes)
+    return false;
+  return std::ranges::none_of(entries(registry(thread.bits)), [&](const Entry& entry) {
+    return entry.key == Value{Sort::kInteger, kMainThreadIndex} && entry.value == thread;
+  });
 }
 
 std::vector<Frame> Reader::frames(Value thread) const {

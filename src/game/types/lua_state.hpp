@@ -106,6 +106,8 @@ class Reader {
   Prototype prototype(Value function) const;
   // The address and the size of a userdata's bytes.
   std::pair<uint64_t, uint64_t> memory(Value userdata) const;
+  // As coroutine.status() says. The main thread never is.
+  bool is_dead(Value thread) const;
   // Outermost first. A thread with no call in progress has one frame, of what is on its stack.
   std::vector<Frame> frames(Value thread) const;
 

@@ -16,6 +16,7 @@ void add_changes(const Replay& replay, types::Changes& changes) {
 }  // namespace
 
 types::Differences SideBySide::compare_worlds() {
+  if (original_.at_end()) worlds_.expect_end();
   if (original_.step() == Step(0)) return worlds_.compare();
   add_changes(original_, changes_);
   add_changes(patched_, changes_);
