@@ -92,6 +92,18 @@ def test_each_base_keeps_its_own_virtual_functions(shop, edits, compiler, option
     assert outcome(report) == ("differs", 80, True), report
 
 
+@pytest.mark.parametrize("edits", [
+    ("Drawable, virtual Damageable", "Damageable, virtual Drawable"),
+    ("int y = 2, z = 9;", "int z = 9, y = 2;")], ids=["bases", "fields"])
+def test_virtual_bases_that_change_places_are_no_difference(shop, edits):
+    crate = edited(CRATE, ": Drawable, Damageable", ": virtual Drawable, virtual Damageable",
+                   "y = 2", "y = 2, z = 9")
+    report = try_patch(shop, crate, "Crate* crate = nullptr; int total = 0;",
+                       "if (n == 10) crate = new Crate; if (crate) total += crate->y;", *edits)
+    assert report["verdict"] == "inconclusive", outcome(report)
+    assert "Crate" in report["from_step_0"]
+
+
 def test_a_pointer_to_a_virtual_function_is_not_kept_when_they_are_reordered(shop):
     walk, run = "virtual int walk() { return 1; }", "virtual int run() { return 2; }"
     report = try_patch(shop, f"struct Legs {{ {walk}{run} }};",
@@ -104,11 +116,14 @@ def test_a_pointer_to_a_virtual_function_is_not_kept_when_they_are_reordered(sho
 
 EVERY = "#define EVERY(steps, what) { static int timer; if (++timer == steps) timer = 0, what; }"
 LAMBDA = "#define EVERY(steps, what) [&] { static int t; if (++t == steps) t = 0, what; }();"
+COUNTED = """template <int> bool every(int steps) { static int t; return ++t == steps && !(t = 0); }
+             #define EVERY(steps, what) if (every<__COUNTER__>(steps)) what"""
 FIRST, SECOND = "EVERY(7, ++a);", "EVERY(11, ++b);"
 
 
-@pytest.mark.parametrize("macro, steps", [(EVERY, 100), (EVERY, LATE), (LAMBDA, 100)],
-                         ids=["early", "late", "lambdas"])
+@pytest.mark.parametrize("macro, steps",
+                         [(EVERY, 100), (EVERY, LATE), (LAMBDA, 100), (COUNTED, 100)],
+                         ids=["early", "late", "lambdas", "template"])
 def test_statics_of_one_name_that_change_places_are_no_difference(shop, macro, steps):
     report = try_patch(shop, macro, "int a = 0, b = 0;", FIRST + SECOND, FIRST + SECOND,
                        SECOND + FIRST, steps=steps)

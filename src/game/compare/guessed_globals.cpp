@@ -1,5 +1,7 @@
 #include "game/compare/guessed_globals.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 #include "game/compare/code_comparer.hpp"
@@ -15,9 +17,12 @@ std::string function_of(const BuildPair& builds, Side side, const elf::Symbol& g
 
 // It is the same for the statics that only numbers tell apart.
 std::string family_of(const BuildPair& builds, const elf::Symbol& global) {
-  const std::string of_lambda = family_name(global);
-  return fmt::format("{} {} {}", global.source, function_of(builds, kOriginal, global),
-                     of_lambda.empty() ? stem_of(global) : of_lambda);
+  std::string name = family_name(global);
+  if (name.empty()) name = stem_of(global);
+  // A macro may give a template its line or a count.
+  if (is_function_static(global)) name = without_int_arguments(name).value_or(name);
+  const std::string function = function_of(builds, kOriginal, global);
+  return fmt::format("{} {} {}", global.source, function.substr(0, function.find('<')), name);
 }
 
 // Not a template's argument, for which Relocation has its own rule.

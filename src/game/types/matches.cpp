@@ -315,8 +315,22 @@ void Matches::match_fields(Match& parent) {
   if (parent.members.size() < patched.fields.size()) parent.has_new_fields = true;
   if (parent.has_new_fields || parent.members.size() < original.fields.size())
     parent.same_bytes = false;
+  parent.same_bytes = parent.same_bytes && keeps_virtual_bases(original, patched);
   // Any member of a union may be the one in use, so its bytes alone can be compared.
   if (original.kind == Kind::kUnion) parent.is_plain = true;
+}
+
+// They are no fields, and lie after those in their order.
+bool Matches::keeps_virtual_bases(const Type& original, const Type& patched) {
+  return std::ranges::equal(
+      original.virtual_bases, patched.virtual_bases,
+      [&](const VirtualBase& ours, const VirtualBase& theirs) {
+        const auto is_ours = [&](const VirtualBase& base) {
+          return base.type->name == ours.type->name;
+        };
+        return (is_ours(theirs) || std::ranges::none_of(patched.virtual_bases, is_ours)) &&
+               match(*ours.type, *theirs.type).same_bytes;
+      });
 }
 
 void Matches::match_alternatives(Match& variant) {

@@ -84,6 +84,7 @@ class Matches {
   const Match& match(const Type& original, const Type& patched);
   const Match* match_pool(Both<const Type*> storage, std::string_view holder);
   void match_fields(Match& parent);
+  bool keeps_virtual_bases(const Type& original, const Type& patched);
   void match_alternatives(Match& variant);
   void match_indexes(Match& array) const;
 
