@@ -130,3 +130,11 @@ def test_what_a_unions_other_member_left_behind_is_no_difference(shop):
         if (n == 80) kind = 2, event.key = 5;""")
     report = shop.try_patch(game, "kind = 2,", "kind = 2, event = {},")
     assert report["verdict"] != "differs"
+
+
+def test_a_class_that_is_only_renamed_is_no_difference(shop):
+    game = world("Creep* creep = new Runner; int x = 0;", "x += creep->speed();", """
+        struct Creep { virtual int speed() { return 1; } };
+        struct Runner : Creep { int speed() override { return 2; } };""")
+    report = shop.try_patch(game, "Runner", "Sprint")
+    assert report["verdict"] == "identical", report

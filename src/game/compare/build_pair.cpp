@@ -431,8 +431,8 @@ bool BuildPair::are_alike(uint64_t original, uint64_t patched, const WorldView& 
   // In memory of no known type another base's pointer may have its place. The class is the state.
   if (const VtablePointer& pointer = vtable_pointer(original); pointer.vtable != nullptr) {
     if (pointer.patched == patched) return true;
-    const elf::Symbol* theirs = vtable_entered_at(program(kPatched), patched);
-    return theirs != nullptr && theirs == relocation_.counterpart(*pointer.vtable);
+    if (const elf::Symbol* counterpart = relocation_.counterpart(*pointer.vtable))
+      return counterpart == vtable_entered_at(program(kPatched), patched);
   }
   if (!reshaped_.empty() && reshaped_.contains(program(kOriginal).file().symbol_at(original)))
     return translate(original, target) == patched;
