@@ -31,8 +31,10 @@ SECTIONS {
     /* Abseil seeds its hashes with this constant's address, so every build has it in one place. */
     *libabsl_hash.a:*(.data.rel.ro .data.rel.ro.*)
     *(.data.rel.local.DW.ref.* .data.DW.ref.* .tm_clone_table)
-    /* But the default std::pmr resource is the game's to choose. */
-    EXCLUDE_FILE(*libstdc++.a:memory_resource.o) *libstdc++.a:*(.data .data.* .bss .bss.*)
+    /* But the default std::pmr resource is the game's to choose, and its allocators' free lists
+       hold the world's memory. */
+    EXCLUDE_FILE(*libstdc++.a:memory_resource.o *libstdc++.a:pool_allocator.o
+                 *libstdc++.a:bitmap_allocator.o) *libstdc++.a:*(.data .data.* .bss .bss.*)
     *libgcc*.a:*(.data .data.* .bss .bss.*)
     *libtickrec_ingame.a:*(.data .data.* .bss .bss.*)
     *crtbegin*.o(.data .data.* .bss .bss.*)

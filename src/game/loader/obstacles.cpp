@@ -25,6 +25,9 @@ constexpr const char* kThread =
     "scope";
 constexpr const char* kLoadedLibrary =
     "the game loads a library with dlopen, which a re-run cannot. Link it statically";
+constexpr const char* kOwnStream =
+    "the game leaves a stream from fopencookie open, which a re-run would lack. Close it in the "
+    "same step, or open it in an OutsideWorld scope";
 constexpr const char* kStrayThreadLocals =
     "the game has thread_local variables that stay outside its world. Compile them through "
     "tickrec-cc, with no tls_model attribute";
@@ -118,6 +121,8 @@ Obstacles::Obstacles(const elf::File& library, const Definition& game, ingame::L
     const uint64_t address = ByteReader(places->data).fixed<ingame::PlacesHeader>().unrecorded;
     if (address != 0 && !is_allowed("rdtsc", game)) report(unrecorded_instruction(address));
   }
+  watches_streams_ = library.symbol_named(ingame::Leftovers::kStreamsSymbol) != nullptr &&
+                     !is_allowed("fopencookie", game);
   watches_system_calls_ =
       library.symbol_named(ingame::kRecorderSymbol) != nullptr && !is_allowed("syscall", game);
 }
@@ -152,6 +157,7 @@ void Obstacles::look() {
   }
   if (leftovers_->threads > 0) return report(kThread);
   if (leftovers_->libraries > 0) return report(kLoadedLibrary);
+  if (watches_streams_ && leftovers_->streams > 0) return report(kOwnStream);
   if (watches_system_calls_ && leftovers_->system_call >= 0)
     return report(unrecorded_call(fmt::format("syscall {}", leftovers_->system_call.load())));
   if (!watched_.empty() && leftovers_->watched_import != 0)

@@ -203,6 +203,7 @@ ALIAS(__readlink_chk, readlink);
 ALIAS(__readlinkat_chk, readlinkat);
 ALIAS(__gethostname_chk, gethostname);
 ALIAS(statvfs64, statvfs);
+ALIAS(__sysconf, sysconf);  // Behind PTHREAD_STACK_MIN and CLK_TCK.
 
 }  // extern "C"
 }  // namespace tickrec::ingame

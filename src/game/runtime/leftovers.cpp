@@ -4,6 +4,10 @@
 #include <pthread.h>
 #include <threads.h>
 
+#include <algorithm>
+#include <array>
+#include <cstdio>
+
 #include "game/runtime/process.hpp"
 
 extern "C" {
@@ -14,6 +18,7 @@ decltype(pthread_join) __real_pthread_join;
 decltype(thrd_create) __real_thrd_create;
 decltype(thrd_join) __real_thrd_join;
 decltype(dlopen) __real_dlopen;
+decltype(fopencookie) __real_fopencookie;
 }
 
 namespace tickrec::ingame {
@@ -38,7 +43,19 @@ bool allocates(const char* format) {
   return false;
 }
 
+// One that finds no place is never counted as closed.
+std::array<const void*, FileHandle::kCount> open_streams;
+
 }  // namespace
+
+void note_closed_stream(const void* stream) {
+  if (!is_in_call() || exported_tickrec_leftovers.streams == 0) return;
+  take_turn();
+  auto* const place = std::ranges::find(open_streams, stream);
+  if (place == open_streams.end()) return;
+  *place = nullptr;
+  --exported_tickrec_leftovers.streams;
+}
 
 extern "C" {
 
@@ -68,6 +85,15 @@ int __wrap_thrd_create(thrd_t* thread, thrd_start_t work, void* argument) {
 
 int __wrap_thrd_join(thrd_t thread, int* result) {
   return count_threads(__real_thrd_join(thread, result), -1);
+}
+
+FILE* __wrap_fopencookie(void* cookie, const char* mode, cookie_io_functions_t functions) {
+  FILE* const stream = __real_fopencookie(cookie, mode, functions);
+  if (stream == nullptr || !allocates_in_world()) return stream;
+  ++exported_tickrec_leftovers.streams;
+  if (auto* const place = std::ranges::find(open_streams, nullptr); place != open_streams.end())
+    *place = stream;
+  return stream;
 }
 
 void* __wrap_dlopen(const char* path, int flags) {

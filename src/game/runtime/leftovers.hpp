@@ -17,7 +17,13 @@ struct Leftovers {
   // The number of its first raw system call that cannot be recorded. Only in a build that has stubs
   // (instructions.hpp).
   std::atomic<int64_t> system_call = -1;
+  // Those from fopencookie() that it has not closed. Only in a build that has this symbol.
+  static constexpr const char* kStreamsSymbol = "__wrap_fopencookie";
+  int64_t streams = 0;
 };
+
+// For the runtime: one of libc's own.
+void note_closed_stream(const void* stream);
 
 // Gives the path of a file that the world takes to be just as it left it, because it shares its
 // pages or has locked a part. Otherwise null. The loader calls it directly, between calls.

@@ -14,6 +14,7 @@
 #include <utility>
 
 #include "game/runtime/console.hpp"
+#include "game/runtime/leftovers.hpp"
 #include "game/runtime/open_files.hpp"
 
 REAL(fopen);
@@ -30,6 +31,8 @@ REAL(fsetpos);
 REAL(ftello);
 REAL(fgetpos);
 REAL(ferror);
+REAL(fopencookie);
+REAL(__fpending);
 
 extern "C" {
 size_t __real___fread_chk(void* to, size_t room, size_t size, size_t count, FILE* stream);
@@ -162,7 +165,7 @@ void attach(int slot) {
   const int games_errno = errno;
   const char* const both = (file.handle.flags & O_APPEND) != 0 ? "a+" : "r+";
   const char* const mode = !file.can_write() ? "r" : file.can_read() ? both : "w";
-  FILE* const stream = fopencookie(&file, mode, kFileFunctions);
+  FILE* const stream = __real_fopencookie(&file, mode, kFileFunctions);
   if (stream == nullptr) fail_call("the machine has no memory for a stream");
   _IO_un_link(stream);  // From the list of all streams, which any thread's fflush(NULL) writes out.
   // What was read ahead from a device could not be given back.
@@ -181,7 +184,7 @@ void detach(int slot) {
   if (stream != input && process.may_change_world) {
     const int games_errno = errno;
     OpenFile& file = file_in(slot);
-    if (__fpending(stream) > 0) std::fflush(stream);
+    if (__real___fpending(stream) > 0) std::fflush(stream);
     const bool has_backup = (stream->_flags & kHasPushedBack) != 0;
     keep_pushed_back(
         file, has_backup ? std::string_view(stream->_IO_read_ptr, stream->_IO_read_end) : "");
@@ -250,7 +253,7 @@ FILE* refuse(int reason) {
 }  // namespace
 
 void tickrec_prepare_streams() {
-  std::ranges::fill(tickrec_streams, fopencookie(nullptr, "r", {}));
+  std::ranges::fill(tickrec_streams, __real_fopencookie(nullptr, "r", {}));
   tickrec_streams[1] = __real_stdout;
   tickrec_streams[2] = __real_stderr;
 }
@@ -265,7 +268,7 @@ void flush_files() {
   if (!is_playing_here()) return;
   take_turn();
   for (int slot = 0; slot < FileHandle::kCount; ++slot) {
-    if (stream_in(slot) != input && __fpending(stand_in_for(slot)) > 0)
+    if (stream_in(slot) != input && __real___fpending(stand_in_for(slot)) > 0)
       std::fflush(stand_in_for(slot));
   }
 }
@@ -289,7 +292,7 @@ FILE* __wrap_fdopen(int descriptor, const char* mode) {
 // The standard streams are the server's too, so they stay open.
 int __wrap_fclose(FILE* stream) {
   const int slot = slot_of(stream);
-  if (slot == FileHandle::kCount) return __real_fclose(stream);
+  if (slot == FileHandle::kCount) return note_closed_stream(stream), __real_fclose(stream);
   if (slot < 0 || !is_playing_here()) return 0;
   take_turn();
   run_aside(detach, slot);
@@ -381,6 +384,10 @@ ALIAS(fgetpos64, fgetpos);
 
 int __wrap_ferror(FILE* stream) { return hides_state(stream) ? 0 : __real_ferror(stream); }
 ALIAS(ferror_unlocked, ferror);
+
+size_t __wrap___fpending(FILE* stream) {
+  return hides_state(stream) ? 0 : __real___fpending(stream);
+}
 
 // libc's would allocate the line outside the world.
 ssize_t __wrap_getdelim(char** line, size_t* room, int delimiter, FILE* stream) {

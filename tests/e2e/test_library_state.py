@@ -1,0 +1,49 @@
+"""What libc and libstdc++ keep from step to step is in the world, or F8 says that it is not."""
+import pytest
+
+from workshop import Workshop, edited, serve, world
+
+HEADERS = ["climits", "cstdio", "ext/bitmap_allocator.h", "ext/pool_allocator.h", "list", "mutex",
+           "pthread.h", "shared_mutex", "stdio_ext.h", "tickrec/jobs.hpp"]
+HOLD = "if (n % 50 == 10) mutex.lock(); if (n % 50 == 20) mutex.unlock();"
+QUEUE = "queue.push_back(n); if (queue.size() > 9) queue.pop_front();"
+
+
+@pytest.fixture
+def shop(tmp_path):
+    return Workshop(tmp_path)
+
+
+@pytest.mark.parametrize("members, step", [
+    ("std::mutex mutex;", HOLD + "if (n % 50 == 15 && mutex.try_lock()) abort();"),
+    ("std::shared_mutex mutex;", HOLD + "if (n % 50 == 15 && mutex.try_lock_shared()) abort();"),
+    ("std::recursive_mutex mutex; int count = 0;", HOLD + """
+        tickrec::parallel_for(8, [&](size_t) { std::lock_guard again(mutex); ++count; });"""),
+    ("pthread_mutex_t mutex = PTHREAD_ERRORCHECK_MUTEX_INITIALIZER_NP;", """
+        if (n % 50 == 10 && pthread_mutex_lock(&mutex) != 0) abort();
+        if (n % 50 == 15 && pthread_mutex_lock(&mutex) != EDEADLK) abort();
+        if (n % 50 == 20 && pthread_mutex_unlock(&mutex) != 0) abort();"""),
+    ("std::list<int, __gnu_cxx::__pool_alloc<int>> queue;", QUEUE),
+    ("std::list<int, __gnu_cxx::bitmap_allocator<int>> queue;",
+     "queue.resize(n % 70 < 35 ? 2000 : 0);"),
+    ("size_t waiting = 0;", 'putchar(\' \'), waiting = __fpending(stdout);'),
+    ("long bytes = 0;", "bytes += __sysconf(_SC_AVPHYS_PAGES);")],
+    ids=["mutex", "shared", "recursive", "checked", "pool", "bitmap", "fpending", "sysconf"])
+def test_a_mark_reruns(shop, members, step):
+    file = shop.play(shop.build(world(members, step, headers=HEADERS)), 300, lead=50)
+    for first in (250, 270):  # The second restores a world that holds its lock.
+        assert shop.json("rerun", file, "--from", first)["verdict"] == "identical"
+
+
+def test_a_stream_of_the_games_own_must_be_closed_in_its_step(shop):
+    source = world("FILE* console = nullptr; size_t bytes = 0;", """
+        const auto take = [](void* self, const char*, size_t size) {
+          return static_cast<World*>(self)->bytes += size, ssize_t(size);
+        };
+        if (!console) console = fopencookie(this, "w", {.write = take});
+        fprintf(console, "step %lu", n), fflush(console); /* close */""", headers=HEADERS)
+    kept, closed = shop.build_all(source,
+                                  edited(source, "/* close */", "fclose(console), console = 0;"))
+    assert shop.json("rerun", shop.play(closed, 100, lead=50))["verdict"] == "identical"
+    done = serve(kept, shop.new_folder(), 100, (), 50, shop.env, code=None)
+    assert "cannot be re-run" in done.stderr and "fopencookie" in done.stderr
