@@ -64,3 +64,27 @@ def test_a_play_meets_the_games_own_guard(shop, take, drop):
     file = shop.play(game, 2040, actions, lead=900)
     proof = shop.prove(file, half, *shop.check("expect(w.lost == 0)"))["proof"]
     assert proof["verdict"] != "proved"
+
+
+@pytest.mark.parametrize("habit", [
+    """mkdir("stage", 0700), make("stage/world"), rename("stage", numbered.c_str());""",
+    "make(numbered);",
+    """make("job"), std::filesystem::remove(std::filesystem::absolute("job"));""",
+    """mkdir("a", 0700), mkdir("b", 0700);
+       const int logs[] = {open("a/log", O_CREAT | O_WRONLY, 0600),
+                           open("b/log", O_CREAT | O_WRONLY, 0600)};
+       for (int log : logs) if (flock(log, LOCK_EX) != 0) abort();
+       for (int log : logs) close(log);"""],
+    ids=["renamed_folder", "numbered", "whole_path", "namesake_locks"])
+def test_a_play_meets_no_guard_that_is_not_there(shop, habit):
+    source = world("int hp = 100;", f"""
+        const std::string numbered = "save-" + std::to_string(n);
+        if (n % 50 == 0) {{ {habit} }}
+        if (n == 280) hp -= 200;
+        if (hp < 0) abort();""", """
+        void make(std::string path) {
+          if (close(open(path.c_str(), O_CREAT | O_EXCL | O_WRONLY, 0600)) != 0) abort();
+        }""", ["fcntl.h", "filesystem", "sys/file.h", "sys/stat.h", "unistd.h"])
+    game, fix = shop.build_all(source, edited(source, "hp -= 200", "hp = 0"))
+    proof = shop.prove(shop.play(game, 300, lead=150, crashes=True), fix)
+    assert proof["verdict"] == "proved", proof

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <filesystem>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
+#include <vector>
 
 namespace tickrec::game {
 
@@ -11,36 +14,42 @@ namespace tickrec::game {
 // what it has done, for as long as its process lives.
 class OwnFiles {
  public:
-  void note(std::string_view path, bool exists) {
-    names_[name_of(path)] = {std::string(path), exists};
-  }
-  // Nothing if the game has not made or removed it, or has since used a namesake.
-  std::optional<bool> exists(std::string_view path) const {
-    const auto found = names_.find(name_of(path));
-    if (found == names_.end() || found->second.first != path) return std::nullopt;
-    return found->second.second;
-  }
+  // A file of that name may be left from before these steps. With no name, any may be.
+  void doubt(std::string_view name) { doubted_names_.emplace(name); }
+  void note_working_folder(std::string_view path) { folder_ = whole(path); }
+  // From now on namesakes in two folders may be one file.
+  void note_link() { has_links_ = true; }
 
-  void note_lock(int slot, std::string_view path) { locked_names_[slot] = name_of(path); }
-  void note_release(int slot) { locked_names_.erase(slot); }
+  void note(std::string_view path, bool exists);
+  // Also of all that lies below it.
+  void note_rename(std::string_view path, std::string_view new_path);
+  // Nothing if that is in doubt.
+  std::optional<bool> exists(std::string_view path) const;
+
+  void note_lock(int slot, std::string_view path) { locked_[slot] = whole(path); }
+  void note_release(int slot) { locked_.erase(slot); }
   void note_duplicate(int slot, int original) {
-    if (locked_names_.contains(original)) locked_names_[slot] = locked_names_[original];
+    if (locked_.contains(original)) locked_[slot] = locked_[original];
   }
   // Whether another of the game's descriptors may hold a lock on it.
-  bool may_be_locked(int slot, std::string_view path) const {
-    for (const auto& [holder, name] : locked_names_) {
-      if (holder != slot && name == name_of(path)) return true;
-    }
-    return false;
-  }
+  bool may_be_locked(int slot, std::string_view path) const;
 
  private:
-  static std::string name_of(std::string_view path) {
-    return std::string(path.substr(path.rfind('/') + 1));
-  }
+  using Path = std::filesystem::path;
+  struct File {
+    Path path;
+    bool exists;
+  };
 
-  std::map<std::string, std::pair<std::string, bool>> names_;  // With the whole path.
-  std::map<int, std::string> locked_names_;                    // By slot.
+  // Absolute, or from the first working folder, whose own path is not known.
+  Path whole(std::string_view path) const;
+  void note_whole(const Path& path, bool exists);
+
+  Path folder_;
+  bool has_links_ = false;
+  std::set<std::string> doubted_names_;
+  std::map<std::string, std::vector<File>> files_;  // By name, the latest last.
+  std::map<int, Path> locked_;                      // By slot.
 };
 
 }  // namespace tickrec::game

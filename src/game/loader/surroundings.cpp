@@ -215,8 +215,13 @@ void Surroundings::begin_recorded(Bytes readings) {
 void Surroundings::doubt_unknown_files() { unknown_files_ = std::make_unique<UnknownFiles>(); }
 
 void Surroundings::assume(Bytes usual_readings) {
-  for (const Reading& reading : unpack_readings(usual_.emplace(std::move(usual_readings))))
-    usual_by_path_[reading.path].push_back(reading);
+  for (const Reading& reading : unpack_readings(usual_.emplace(std::move(usual_readings)))) {
+    if (reading.kind == ReadingKind::kWritten) {
+      own_files_.doubt(reading.path);
+    } else {
+      usual_by_path_[reading.path].push_back(reading);
+    }
+  }
 }
 
 // Runs of bytes must not overlap, so they all come from one step.
@@ -321,6 +326,7 @@ void Surroundings::look_for_link(const char* path) {
                                  (!is_live_ && answers_.contains({ReadingKind::kLink, path, 0, 0}));
   if (!is_link) return;
   changes_->note_link(path);
+  own_files_.note_link();
   if (!acts()) return;
   if (folder != 0) note_newer_feature();
   keep({.kind = ReadingKind::kLink, .path = path, .version = folder});
@@ -737,8 +743,8 @@ int64_t Surroundings::change(ReadingKind kind, const char* path, const std::stri
   const int64_t error = find({kind, subject, version, number}, act, otherwise).error;
   if (error != 0) return error;
   changes_->note_change(path, fmt::format("{} {}", static_cast<int>(kind), version));
-  if (usual_ && kind != ReadingKind::kChangeMode)
-    own_files_.note(path, kind != ReadingKind::kRemove && kind != ReadingKind::kRename);
+  if (usual_ && kind != ReadingKind::kChangeMode && kind != ReadingKind::kRename)
+    own_files_.note(path, kind != ReadingKind::kRemove);
   if (unknown_files_ && (kind == ReadingKind::kRemove || kind == ReadingKind::kRename))
     unknown_files_->forget_folder(path);
   return 0;
@@ -752,7 +758,7 @@ int64_t Surroundings::rename(const char* path, const char* new_path) {
   const int64_t error = change(ReadingKind::kRename, path, paths, 0,
                                [&] { return machine_->rename(path, new_path); });
   if (error < 0) return error;
-  if (usual_) own_files_.note(new_path, true);
+  if (usual_) own_files_.note_rename(path, new_path);
   changes_->note_change(
       new_path, fmt::format("{} {}{}", static_cast<int>(ReadingKind::kRename), version, path));
   return 0;
@@ -774,6 +780,7 @@ int64_t Surroundings::change_folder(const char* path) {
                         }).error;
   if (error < 0) return error;
   changes_->note_working_folder(path);
+  if (usual_) own_files_.note_working_folder(path);
   progress_.seen_paths.clear();
   return 0;
 }

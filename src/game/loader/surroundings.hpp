@@ -57,7 +57,7 @@ class Surroundings {
   // For a patch. Once it has written to a path that the room did not use, no file can be read.
   void doubt_unknown_files();
   // For steps that no room has played. What a step's own readings lack is taken from these, and any
-  // change to a file, or lock, is taken to work.
+  // change to a file, or lock, is taken to work. A kWritten among them is for OwnFiles::doubt().
   void assume(Bytes usual_readings);
   // These vary what rdtsc and its kin give a re-run: see ingame::ResultsStart.
   void invent_other_results() { invents_other_results_ = true; }

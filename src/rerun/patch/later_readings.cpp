@@ -1,5 +1,7 @@
 #include "rerun/patch/later_readings.hpp"
 
+#include <fcntl.h>
+
 #include <algorithm>
 #include <map>
 #include <set>
@@ -56,12 +58,30 @@ std::vector<Reading> last_readings(const std::deque<StepRecord>& recorded,
   return kept;
 }
 
+// Of the files that may have been there before these steps, though the game wants them new. If it
+// has met one such, there may be others, and the name is empty.
+std::set<BytesView> names_from_before(const std::deque<StepRecord>& recorded) {
+  std::set<BytesView> names, made;
+  for (const StepRecord& record : recorded) {
+    for (const Reading& reading : unpack_readings(record.readings)) {
+      const bool wants_new = reading.kind == ReadingKind::kOpen && (reading.number & O_EXCL) != 0;
+      if (wants_new && reading.error == EEXIST) return {""};
+      if (wants_new && reading.error == 0) made.insert(name_of(reading.path));
+      if (reading.kind == ReadingKind::kWritten && !made.contains(reading.path))
+        names.insert(reading.path);
+    }
+  }
+  return names;
+}
+
 }  // namespace
 
 Bytes usual_readings(const std::deque<StepRecord>& recorded) {
   Bytes packed;
   for (const Reading& reading : last_readings(recorded, looks_at_a_file, kMostUsualBytes))
     append_reading(packed, reading);
+  for (const BytesView name : names_from_before(recorded))
+    append_reading(packed, {.kind = ReadingKind::kWritten, .path = name});
   return packed;
 }
 
