@@ -13,7 +13,8 @@ struct Opening {
   StateHash hash;  // That the world must have.
   Bytes library;
   LogCursor log_cursor;
-  std::unique_ptr<Pager> pager;  // If some of the world is still absent.
+  std::unique_ptr<Pager> pager;    // If some of the world is still absent.
+  bool room_met_obstacle = false;  // It said that it cannot be re-run, and may be wrong.
 };
 
 enum class Restoring : uint8_t {

@@ -57,6 +57,7 @@ Replay::Replay(const format::SessionInfo& session, Snapshot snapshot, Step last,
       ordered_(step_),
       first_values_(std::move(snapshot.first_values)),
       written_constants_(std::move(snapshot.written_constants)) {
+  opening_.room_met_obstacle = snapshot.room_met_obstacle;
   TICKREC_ASSERT(options.wait_at_first_step || overwrites_.empty());
   WatchedWorld& world = player_->world();
   world.leave_file(snapshot.world.file->view().size());
@@ -76,6 +77,7 @@ Replay::Replay(const format::SessionInfo& session, NewRoom room, Step last,
       patched_player_(patched != nullptr ? start_patched(*patched) : nullptr),
       opening_{Step(0), {}, std::move(room.library), std::move(room.log_cursor)},
       program_(std::move(room.program)) {
+  opening_.room_met_obstacle = room.room_met_obstacle;
   player_->load(opening_.library);
   create(false);
 }
@@ -213,9 +215,15 @@ Snapshot Replay::snapshot(Step step) const {
   TICKREC_ASSERT(step == step_ || step + 1 == step_);
   const bool undoes = step < shown_.step;
   const Shown at = undoes ? shown_before_ : shown();
-  Snapshot snapshot{
-      at.step,       at.hash,           {}, opening_.library, opening_.log_cursor, program_,
-      first_values_, written_constants_};
+  Snapshot snapshot{at.step,
+                    at.hash,
+                    {},
+                    opening_.library,
+                    opening_.log_cursor,
+                    program_,
+                    first_values_,
+                    written_constants_,
+                    room_met_obstacle()};
   if (last_mimicked_ && last_mimicked_->first == at.step) {
     snapshot.world = last_mimicked_->second;
     return snapshot;

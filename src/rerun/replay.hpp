@@ -44,6 +44,7 @@ struct Snapshot {
   std::shared_ptr<const types::Program> program;  // Of the library, if it has been read already.
   types::FirstValues first_values;  // Of the new fields of the patch that took over from it.
   WrittenConstants written_constants;
+  bool room_met_obstacle = false;
 };
 
 // A room that a build is to open with the session's config.
@@ -52,6 +53,7 @@ struct NewRoom {
   Bytes library;
   LogCursor log_cursor;  // From step 0.
   std::shared_ptr<const types::Program> program;
+  bool room_met_obstacle = false;
 };
 
 // One build moving forwards through a recording. The game runs ahead in its own process while the
@@ -119,6 +121,7 @@ class Replay {
   StateHash hash_from_scratch();
   const format::SessionInfo& session() const { return session_; }
   Recording* recording() const { return recording_; }  // Null unless it started from one.
+  bool room_met_obstacle() const { return opening_.room_met_obstacle; }
   Player& player() const { return *player_; }
   const LogCursor& log_cursor() const { return opening_.log_cursor; }
   const Bytes& library() const { return opening_.library; }

@@ -161,7 +161,7 @@ class TrialRun {
     report_.checkpoint_step = original_.replay->checkpoint_step();
     took_short_cut_ = mimics || original_.replay->is_paged() || original_.replay->is_segmented();
     if (!trial_.patched) return;
-    if (!is_handed_over()) control_from_0_.emplace(recording_, original_.replay->library(), trial_);
+    if (!is_handed_over()) control_from_0_.emplace(recording_, *original_.replay, trial_);
     patched_.replay.emplace(*original_.replay, *trial_.patched).go_on();
     // Read the schemas now, while the game is catching up.
     original_.replay->program();

@@ -1,8 +1,8 @@
 """A patch's call that no room records is noticed, whatever else the game calls or imports."""
 import pytest
 
-from harness import INCONCLUSIVE, SOURCE
-from workshop import Workshop, edited, world
+from harness import DIFFERS, INCONCLUSIVE, SOURCE
+from workshop import Workshop, edited, serve, world
 
 OLDER = SOURCE / "tests/fixtures/games-e554561"
 GAME = world("int hp = 100;", "if (n == 80) { getpgrp(); /* more */ }", headers=["unistd.h"])
@@ -38,3 +38,26 @@ def test_in_a_session_that_does_not_say_what_its_room_allowed(shop, first):
     rerun = ["rerun", OLDER / "caller.tickrec", "--from", first, "--build"]
     assert "calls pipe" in shop.json(*rerun, patch, code=INCONCLUSIVE)["reason"]
     assert shop.json(*rerun, harmless)["verdict"] == "identical"
+
+
+@pytest.mark.parametrize("when", ["n == 1", "n % 10 == 0", "made"])
+def test_the_originals_own_call_is_not_put_down_to_the_patch(shop, when):
+    source = world("int hp = 100; bool made = " + ("getpgrp() < -1;" if when == "made" else "0;"),
+                   f"if ({when}) getpgrp(); if (n == 80) {{ hp -= 1; }} if (n == 999) {{ {PIPE} }}",
+                   headers=["unistd.h"])
+    original, patch, caller = shop.build_all(source, edited(source, "hp -= 1", "hp -= 2"),
+                                             edited(source, "999", "80"))
+    said = serve(original, folder := shop.new_folder(), 100, (), 50, shop.env, code=None).stderr
+    assert "cannot be re-run" in said
+    rerun = ["rerun", shop.marked_file_in(folder), "--build"]
+    assert shop.json(*rerun, original)["verdict"] == "identical"
+    assert shop.json(*rerun, patch, code=DIFFERS)["first_difference"]["step"] == 80
+    assert "calls pipe" in shop.json(*rerun, caller, code=INCONCLUSIVE)["reason"]
+
+
+def test_nor_if_the_patch_is_also_tried_from_step_0(shop):
+    source = world("int hp = 100;", "getpgrp(); if (n == 280) hp -= 200; if (hp < 0) abort();",
+                   headers=["unistd.h"])
+    original, fix = shop.build_all(source, edited(source, "hp -= 200", "hp = 0"))
+    file = shop.play(original, 300, lead=50, crashes=True)
+    assert shop.prove(file, fix)["verdict"] == "proved"

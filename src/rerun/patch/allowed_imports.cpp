@@ -67,10 +67,10 @@ std::shared_ptr<const Imports> imports_allowed_by(const Replay& original,
   if (const char* const users = std::getenv("TICKREC_ALLOW_IMPORTS")) add_list(*names, users);
   const elf::File& file = original.program().file();
   const std::vector<Reading> readings = unpack_readings(original.session().set_up_readings());
-  if (const auto rooms = std::ranges::find(readings, ReadingKind::kAllowedImports, &Reading::kind);
-      rooms != readings.end()) {
-    add_list(*names, rooms->answer);
-  } else if (original.recording() == nullptr && original.step() != Step(0)) {
+  const auto rooms = std::ranges::find(readings, ReadingKind::kAllowedImports, &Reading::kind);
+  if (rooms != readings.end()) add_list(*names, rooms->answer);
+  if (rooms != readings.end() && !original.room_met_obstacle()) return names;
+  if (original.recording() == nullptr && original.step() != Step(0)) {
     // It is of a snapshot, and the replay that this was taken from has judged the calls.
     for (const elf::Import& import : file.imports()) names->emplace(import.name);
   } else if (share_a_watched_import(file, patched, *names)) {

@@ -83,10 +83,11 @@ std::optional<Departure> ControlRun::try_with(const Bytes& library, Step last) c
   return first_departure(original, library, trial_.ignored_paths);
 }
 
-ControlFromStep0::ControlFromStep0(Recording& recording, Bytes original, const Trial& trial)
+ControlFromStep0::ControlFromStep0(Recording& recording, const Replay& original, const Trial& trial)
     : recording_(recording),
       session_(recording.session()),
-      original_(std::move(original)),
+      original_(original.library()),
+      room_met_obstacle_(original.room_met_obstacle()),
       trial_(trial),
       last_needed_(trial.steps.last) {
   const Step last = trial.steps.last;
@@ -131,8 +132,10 @@ ControlFromStep0::Attempt ControlFromStep0::first_attempt(LogCursor log_cursor, 
 
 std::optional<Departure> ControlFromStep0::try_with(const Bytes& moved, LogCursor log_cursor,
                                                     Step last) {
-  Replay replay(session_, NewRoom{session_.seed(), original_, std::move(log_cursor)}, last,
-                {.player = trial_.player.silent(), .watch = true}, &moved);
+  Replay replay(
+      session_,
+      NewRoom{session_.seed(), original_, std::move(log_cursor), nullptr, room_met_obstacle_}, last,
+      {.player = trial_.player.silent(), .watch = true}, &moved);
   if (replay.record().hash && *replay.record().hash != StateHash{replay.answer().hash()})
     fail(Cause::kRefused, "it makes another world");
   return first_departure(replay, moved, trial_.ignored_paths, [this](Step step) {

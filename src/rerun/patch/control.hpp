@@ -42,7 +42,7 @@ class ControlRun {
 // starts at once if there are cores to spare.
 class ControlFromStep0 {
  public:
-  ControlFromStep0(Recording& recording, Bytes original, const Trial& trial);
+  ControlFromStep0(Recording& recording, const Replay& original, const Trial& trial);
   ~ControlFromStep0() { last_needed_ = Step(0); }
 
   // Once, for a patch that first departed in `last`.
@@ -61,6 +61,7 @@ class ControlFromStep0 {
   Recording& recording_;
   const format::SessionInfo session_;
   const Bytes original_;
+  const bool room_met_obstacle_;
   const Trial& trial_;
   std::atomic<Step> last_needed_;
   Step last_played_;

@@ -15,7 +15,8 @@ std::optional<Departure> departure_with(const PlayerOptions& player, Recording& 
   std::optional<Replay> original(std::in_place, recording, steps, options, &*trial.patched);
   if (steps.first == Step(0)) {  // Its set-up is to have those results too.
     NewRoom room{recording.session().seed(), original->library(),
-                 LogCursor(recording, recording.plan(steps))};
+                 LogCursor(recording, recording.plan(steps)), nullptr,
+                 original->room_met_obstacle()};
     original.emplace(recording.session(), std::move(room), last, options, &*trial.patched);
   }
   original->catch_up();

@@ -132,7 +132,8 @@ std::optional<Doubt> rehearse_hand_over(Recording& recording, const Snapshot& ha
   }
   const ReplayOptions options = options_for(trial);
   const auto open_room = [&](Step last) {
-    NewRoom room{session.seed(), handed_over.library, *log, handed_over.program};
+    NewRoom room{session.seed(), handed_over.library, *log, handed_over.program,
+                 handed_over.room_met_obstacle};
     return std::make_unique<Replay>(session, std::move(room), last, options, &*trial.patched);
   };
   const std::unique_ptr<Replay> whole = open_room(end);

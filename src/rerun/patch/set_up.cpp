@@ -119,8 +119,9 @@ SetUpTest::NewRooms SetUpTest::open_new_rooms(LogCursor log_cursor, Step last) c
   std::optional<Replay> original, patched;
   try {
     original.emplace(session_,
-                     NewRoom{session_.seed(), handed_over_.library, std::move(log_cursor)}, last,
-                     options_for(trial_), &*trial_.patched);
+                     NewRoom{session_.seed(), handed_over_.library, std::move(log_cursor), nullptr,
+                             handed_over_.room_met_obstacle},
+                     last, options_for(trial_), &*trial_.patched);
     patched.emplace(*original, *trial_.patched).go_on();
     patched->take_over(*original);
   } catch (const Error& error) {
@@ -270,7 +271,7 @@ std::optional<Departure> SetUpTest::try_earlier_steps(const NewRooms& rooms, Rep
   auto log = read_first_steps(recording_, last);
   if (!log) return std::nullopt;
   NewRoom room{session_.seed(), handed_over_.library, LogCursor(*std::move(log)),
-               handed_over_.program};
+               handed_over_.program, handed_over_.room_met_obstacle};
   Replay original(session_, std::move(room), last, options_for(trial_), &*trial_.patched);
   auto departure = first_departure(original, *trial_.patched, trial_.ignored_paths, [&](Step step) {
     if (trial_.progress) trial_.progress(step, {Step(0), last});
