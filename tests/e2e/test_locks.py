@@ -88,3 +88,16 @@ def test_a_play_meets_no_guard_that_is_not_there(shop, habit):
     game, fix = shop.build_all(source, edited(source, "hp -= 200", "hp = 0"))
     proof = shop.prove(shop.play(game, 300, lead=150, crashes=True), fix)
     assert proof["verdict"] == "proved", proof
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/plays-meet-guards-that-are-not-there.md")
+def test_a_play_may_list_a_folder_that_it_has_changed(shop):
+    source = world("int hp = 100;", """
+        if (n % 50 == 0) {
+          mkdir("work", 0700), close(open("work/part", O_CREAT | O_WRONLY, 0600));
+          std::filesystem::remove_all("work");
+        }
+        if (n == 280) hp -= 200;
+        if (hp < 0) abort();""", headers=["fcntl.h", "filesystem", "sys/stat.h", "unistd.h"])
+    game, fix = shop.build_all(source, edited(source, "hp -= 200", "hp = 0"))
+    assert shop.prove(shop.play(game, 300, lead=150, crashes=True), fix)["verdict"] == "proved"

@@ -150,3 +150,19 @@ def test_no_room_takes_over_a_world_that_trusts_its_database(shop, journal, lock
     serve("--serve", 0)
     assert ("locked or shared" in serve("--take-over", 0 if is_safe else 2).stderr) != is_safe
     assert payments_by("game") == (170 if is_safe else 50)
+
+
+@pytest.mark.parametrize("start", [
+    'sqlite3_exec(db, "pragma locking_mode = exclusive; select * from rows", 0, 0, 0);',
+    'sqlite3_prepare_v2(db, "select * from rows", -1, &cursor, 0), sqlite3_step(cursor);'],
+    ids=["exclusive", "cursor"])
+def test_nor_one_that_has_only_read_it_so_far(shop, start):
+    with closing(sqlite3.connect("game.db")) as db:
+        db.executescript("""pragma journal_mode = delete;
+                            create table rows(a); insert into rows values (1), (2)""")
+    game = shop.build(world("sqlite3* db = nullptr; sqlite3_stmt* cursor = nullptr;",
+                            f'if (n == 1) {{ sqlite3_open("game.db", &db); {start} }}',
+                            headers=["sqlite3.h"]), options=["-lsqlite3"])
+    done = shop.tickrec("rerun", shop.play(game, 50, lead=20), "--take-over", "--trust", "--",
+                        BIN / "duel-server", game, "", shop.new_folder(), 120, code=2)
+    assert "locked or shared" in done.stderr

@@ -43,6 +43,15 @@ int64_t ask_for_lock(Request request, OpenFile& file, int operation, LockedRange
   return ask_about(request, file, operation, range);
 }
 
+// A lock from the first byte is taken for a pid file's.
+void note_locked_part(OpenFile& file, const LockedRange& range) {
+  const bool is_part = range.length != 0 && range.start != 0;
+  file.has_part_to_itself = range.type == F_WRLCK && is_part;
+  uint8_t& count = file.parts_locked_to_read;
+  if (range.type == F_RDLCK && is_part && file.can_write() && count < UINT8_MAX) ++count;
+  if (range.type == F_UNLCK && count > 0) count = is_part ? count - 1 : 0;
+}
+
 int64_t lock_range(OpenFile& file, int command, struct flock& given) {
   const bool is_from_here = given.l_whence == SEEK_CUR;  // The machine's descriptor is not there.
   LockedRange range{.type = given.l_type,
@@ -53,7 +62,7 @@ int64_t lock_range(OpenFile& file, int command, struct flock& given) {
   const int64_t result = ask_for_lock(Request::kLockRange, file, command, &range);
   if (result < 0) return result;
   if (command != F_GETLK && command != F_OFD_GETLK) {
-    file.has_part_to_itself = given.l_type == F_WRLCK && given.l_len != 0 && range.start != 0;
+    note_locked_part(file, range);
     update_duplicates(file);
     return result;
   }

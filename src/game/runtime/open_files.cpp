@@ -152,6 +152,7 @@ void update_duplicates(const OpenFile& file) {
     other.is_at_end = file.is_at_end;
     other.has_locked = file.has_locked;
     other.has_part_to_itself = file.has_part_to_itself;
+    other.parts_locked_to_read = file.parts_locked_to_read;
     other.handle.flags = file.handle.flags;
   });
 }

@@ -31,8 +31,9 @@ struct OpenFile {
   // Not of a stream: its last change of locks took a part of the file to write, as a database's
   // does.
   bool has_part_to_itself : 1;
-  int stream_flags;  // End of file and error, as glibc has them.
-  int pushed_back;   // One more than the character, or 0.
+  uint8_t parts_locked_to_read;  // Nor is this. It counts locks, less those that were dropped.
+  int stream_flags;              // End of file and error, as glibc has them.
+  int pushed_back;               // One more than the character, or 0.
 
   char path[kPathBytes];
 

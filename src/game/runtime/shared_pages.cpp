@@ -154,7 +154,8 @@ void read_shared_pages(const char* path) {
 extern "C" [[gnu::retain, gnu::used]] const char* tickrec_file_in_use() {
   if (const SharedPage* const page = first_page()) return file_in(page->slot).path;
   for (int slot = 0; slot < FileHandle::kCount; ++slot) {
-    if (file_in(slot).has_part_to_itself) return file_in(slot).path;
+    const OpenFile& file = file_in(slot);
+    if (file.has_part_to_itself || file.parts_locked_to_read > 0) return file.path;
   }
   return nullptr;
 }
