@@ -33,6 +33,23 @@ Each row is a set's first run on that commit. "Near miss" is a patch that was me
 At 2918ab4 and with the truth corrected, sets 1 and 2 have 200 and 199 right and none wrong, and none of their 1,000 unrelated pairs
 is proved. Those are second runs.
 
+## All six sets, at 697f6ca6
+
+On the default sessions, with no flags. Every set was known by then. Each cell is right, wrong and no answer.
+
+| Set | `rerun` | Real fixes | Near misses | Unrelated | All |
+|---|--:|--:|--:|--:|--:|
+| 1 | 200, 0, 0 | 26, 0, 1 | 7, 0, 3 | 457, 0, 43 | 690, 0, 47 |
+| 2 | 199, 0, 1 | 22, 0, 3 | 5, 0, 6 | 439, 0, 61 | 665, 0, 71 |
+| 3 | 198, 0, 2 | 23, 0, 1 | 3, 0, 9 | 432, 0, 68 | 656, 0, 80 |
+| 4 | 193, 0, 7 | 8, 0, 0 | 0, 0, 2 | 412, 0, 47 | 613, 0, 56 |
+| 5 | 200, 0, 0 | 25, 0, 0 | 6, 0, 5 | 450, 0, 50 | 681, 0, 55 |
+| 6 | 17, 0, 0 | 0, 0, 2 | 0, 0, 15 | 47, 0, 1 | 64, 0, 18 |
+| All | 1,007, 0, 10 | 104, 0, 7 | 21, 0, 40 | 2,237, 0, 270 | 3,369, 0, 327 |
+
+Of the right re-runs, 24 name debatable state. The 90 everyday cases have 88 right, none wrong and 2 with no answer.
+The run before this one found [a lost answer](bugs/renamed-class-no-verdict.md). `--late` and `--afresh` were not run.
+
 ## What was wrong
 
 **One false proof, in set 1.** `tavern-half-patience-back` makes guests less patient, so fame seldom nears the limit that the bug
