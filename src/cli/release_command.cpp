@@ -46,7 +46,13 @@ ReleaseMatching::Reply release(Context& context, Names marks,
     request.mutable_marks()->Add(marks.begin(), marks.end());
     *request.mutable_filter() = *filter;
     request.set_nonce(context.host().random());
-    return context.ask(request);
+    protocol::Gateways::Failures failures;
+    ReleaseMatching::Reply reply = context.run(context.gateways().call_in_turn(request, failures));
+    if (failures.empty() || reply.released_size() == request.marks_size()) return reply;
+    fail(Cause::kUnavailable,
+         "{} of {} marks were released. A gateway that failed may have released the others; see "
+         "'tickrec marks --state released', then try again. It said: {}",
+         reply.released_size(), marks.size(), *failures.begin());
   }
   ReleaseMarks request;
   request.mutable_marks()->Add(marks.begin(), marks.end());

@@ -179,6 +179,42 @@ TEST_F(Membership, LateWordThatADrainIsDoneDoesNotOverruleItsUndo) {
   EXPECT_TRUE(takes_marks("a"));
 }
 
+TEST_F(Membership, AnEditSurvivesAZoneThoughTheHolderInTheOtherIsRestarting) {
+  for (const char* name : {"g", "h", "i", "j"}) start_recorder(name, "north");
+  put_in_zone("north", {"a", "b", "c", "d"});
+  put_in_zone("south", {"e", "f"});
+  std::vector<std::string> marks;
+  while (marks.size() < 8) marks.push_back(save_mark({"a", "b", "e"}));
+  universe.run_for(kSettle);
+  stop({"e"});
+  for (const std::string& mark : marks) {
+    auto edit = about<protocol::EditMark>(mark);
+    (*edit.mutable_facts())["owner"] = "ana";
+    ASSERT_TRUE(ask(edit));
+  }
+  stop({"east", "west"});
+  for (const char* name : {"a", "b", "c", "d", "g", "h", "i", "j"}) {
+    stop({name});
+    universe.storage(name) = {};
+    start_recorder(name, "north");
+  }
+  start_recorder("e", "south");
+  start_gateways();
+  universe.run_for(kGrace);
+  for (const std::string& mark : marks)
+    EXPECT_TRUE(ask(about<protocol::DescribeMark>(mark))->summary().facts().contains("owner"));
+}
+
+TEST_F(Membership, AnEditGoesOnAsTheOtherZoneDies) {
+  put_in_zone("north", {"a", "b", "c", "d"});
+  put_in_zone("south", {"e", "f"});
+  auto edit = about<protocol::EditMark>(save_mark({"a", "b", "e"}));
+  (*edit.mutable_facts())["owner"] = "ana";
+  universe.run_for(kSettle);
+  for (const char* name : {"e", "f"}) running.at(name).pause();
+  EXPECT_TRUE(ask(edit));
+}
+
 TEST_F(Membership, ADrainMovesWhatClientsSentThoughTheLogHasItsCopies) {
   protocol::Store extras = store_history({"a", "b", "c", "d"});
   extras.clear_pieces();

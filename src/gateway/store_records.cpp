@@ -30,6 +30,7 @@ class RecordWriter {
         index_(index),
         until_(until),
         deadline_(host.loop.now() + kRequestTime - 2s),
+        one_zone_from_(host.loop.now() + kSilence),
         calls_(host.loop) {
     for (const format::Tombstone& tombstone : records.tombstones()) {
       const MarkId id(tombstone.mark());
@@ -49,6 +50,7 @@ class RecordWriter {
       const os::Time round_end = host_.loop.now() + kPatience;
       if (calls_.pending() == 0) co_await os::sleep_until(host_.loop, round_end);
       co_await take_answers(round_end);
+      std::erase_if(entries_, [this](const auto& entry) { return is_stored(entry.second); });
       // Others stand in for a recorder that failed, but it may only be restarting.
       if (host_.loop.now() < round_end) continue;
       for (const Batch& batch : std::exchange(failed_, {})) send(batch);
@@ -98,6 +100,25 @@ class RecordWriter {
     return all_know ? index_.copies() : wide_copies_;
   }
 
+  bool is_stored(const Entry& entry) const {
+    const Spread lasting(entry.lasting);
+    return Spread(entry.synced).machines() >= copies_for(entry) &&
+           lasting.machines() >= index_.copies() && in_second_zone(lasting, {}, 0) == nullptr;
+  }
+
+  // Null if `spread` has two zones, or no other zone can be had. One that has not answered in the
+  // time that it takes to be missed is left to repair.
+  const Recorder* in_second_zone(const Spread& spread, const Spread& taken, size_t seed) const {
+    if (spread.zones() > 1 || index_.fleet().zones() < 2 || host_.loop.now() >= one_zone_from_)
+      return nullptr;
+    const std::vector<const Recorder*>& ring = index_.fleet().ring();
+    for (size_t offset = 0; offset < ring.size(); ++offset) {
+      const Recorder* recorder = ring[(seed % ring.size() + offset) % ring.size()];
+      if (!spread.has_zone(recorder->info) && !taken.has_machine(recorder->info)) return recorder;
+    }
+    return nullptr;
+  }
+
   // A drain can be undone, and a token revoked, however many recorders are being drained.
   static bool is_lasting(const MarkId& id, bool draining) { return !draining || id == kCluster; }
 
@@ -126,9 +147,11 @@ class RecordWriter {
       if (is_lasting(id, holder->draining)) expected.add(holder->info);
       taken.add(holder->info);
     }
-    while (expected.machines() < (with_spares ? 2 : 1) * index_.copies()) {
-      const Recorder* target = choose_target(index_, taken, {.seed = std::hash<MarkId>()(id)});
-      if (target == nullptr) target = any_other(taken);
+    for (const size_t seed = std::hash<MarkId>()(id);;) {
+      const bool is_short = expected.machines() < (with_spares ? 2 : 1) * index_.copies();
+      const Recorder* target = is_short ? choose_target(index_, taken, {.seed = seed})
+                                        : in_second_zone(expected, taken, seed);
+      if (target == nullptr && is_short) target = any_other(taken);
       if (target == nullptr) break;
       chosen.push_back(target);
       if (is_lasting(id, target->draining)) expected.add(target->info);
@@ -192,9 +215,7 @@ class RecordWriter {
       entry->second.synced.push_back(recorder);
       if (is_lasting(id, draining)) entry->second.lasting.push_back(recorder);
       entry->second.unaware_holders.erase(recorder.id());
-      if (Spread(entry->second.synced).machines() >= copies_for(entry->second) &&
-          Spread(entry->second.lasting).machines() >= index_.copies())
-        entries_.erase(entry);
+      if (is_stored(entry->second)) entries_.erase(entry);
     }
   }
 
@@ -202,6 +223,7 @@ class RecordWriter {
   const Index& index_;
   const os::Time until_;
   const os::Time deadline_;
+  const os::Time one_zone_from_;
   std::map<MarkId, Entry> entries_;  // Those that are not yet on enough machines.
   std::vector<Batch> failed_;
   std::string no_room_;  // In words, if a recorder has said so.

@@ -21,10 +21,15 @@ constexpr size_t kMostUpkeepWaiting = 20'000;
 constexpr uint64_t kMostUpkeepBytes = 256 * limits::kMiB;
 constexpr const char* kBehindWithUpkeep = "this server is behind with its upkeep";
 
-os::Task<Bytes> checked(os::Task<Bytes> call) {
-  Bytes frame = co_await call;
-  detail::open_reply(frame);
-  co_return frame;
+os::Task<Bytes> checked(os::Task<Bytes> call, Gateways::Failures& failures) {
+  try {
+    Bytes frame = co_await call;
+    detail::open_reply(frame);
+    co_return frame;
+  } catch (const Error& error) {
+    failures.insert(error.what());
+    throw;
+  }
 }
 
 Bytes encode_error(Cause cause, std::string_view text) {
@@ -71,21 +76,26 @@ BytesView detail::open_reply(BytesView frame) {
 Gateways::Gateways(os::Host& host, std::vector<os::Address> addresses)
     : host_(host), addresses_(std::move(addresses)), preferred_(host.random()) {}
 
-os::Task<Bytes> Gateways::ask(Bytes request, os::Duration timeout, os::Duration patience) {
+os::Task<Bytes> Gateways::ask(Bytes request, os::Duration timeout, os::Duration patience,
+                              Failures* failures) {
   if (addresses_.empty()) {
     fail(Cause::kUnavailable,
          "no gateway is known; start a cluster with 'tickrec up', or name one with --config");
   }
   const os::Time deadline = host_.loop.now() + timeout;
   const size_t first = preferred_ % addresses_.size();
+  Failures failed;
   const std::function<os::Task<Bytes>(size_t)> ask_one = [&](size_t turn) {
     return checked(host_.network.call(addresses_[(first + turn) % addresses_.size()], request,
-                                      deadline - host_.loop.now(), os::Lane::kUrgent));
+                                      deadline - host_.loop.now(), os::Lane::kUrgent),
+                   failed);
   };
   auto [turn, outcome] =
       co_await ask_any(host_.loop, addresses_.size(), ask_one, patience, budget_);
+  // One may say that nothing was changed, and another that something may have been.
   if (!outcome && outcome.error().cause() == Cause::kUnavailable)
-    fail(Cause::kUnavailable, "no gateway could answer: {}", outcome.error().what());
+    fail(Cause::kUnavailable, "no gateway could answer: {}", fmt::join(failed, ". Another: "));
+  if (failures != nullptr) *failures = std::move(failed);
   preferred_ = first + turn;
   co_return std::move(*outcome);
 }

@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "format/records.hpp"
@@ -63,20 +64,29 @@ class Gateways {
   Gateways(os::Host& host, std::vector<os::Address> addresses);
 
   static constexpr os::Duration kPatience = std::chrono::milliseconds(250);
+  static constexpr os::Duration kTimeout = std::chrono::seconds(10);
+  using Failures = std::set<std::string>;
 
   // Throws kUnavailable if none can answer within `timeout`. Each has `patience` before the next
   // is asked too.
   template <typename Request>
-  os::Task<typename Request::Reply> call(const Request& request,
-                                         os::Duration timeout = std::chrono::seconds(10),
+  os::Task<typename Request::Reply> call(const Request& request, os::Duration timeout = kTimeout,
                                          os::Duration patience = kPatience) {
     return detail::decode_reply<typename Request::Reply>(
-        ask(detail::encode_request(request, timeout), timeout, patience));
+        ask(detail::encode_request(request, timeout), timeout, patience, nullptr));
+  }
+  // For a change that two gateways may decide differently: the next is asked only if one fails.
+  // `failures` gets their reasons. A gateway that failed may have made the change all the same.
+  template <typename Request>
+  os::Task<typename Request::Reply> call_in_turn(const Request& request, Failures& failures) {
+    return detail::decode_reply<typename Request::Reply>(
+        ask(detail::encode_request(request, kTimeout), kTimeout, 2 * kTimeout, &failures));
   }
   const std::vector<os::Address>& addresses() const { return addresses_; }
 
  private:
-  os::Task<Bytes> ask(Bytes request, os::Duration timeout, os::Duration patience);
+  os::Task<Bytes> ask(Bytes request, os::Duration timeout, os::Duration patience,
+                      Failures* failures);
 
   os::Host& host_;
   std::vector<os::Address> addresses_;

@@ -5,10 +5,13 @@ import threading
 
 
 class Forwarder:
-    """Joins each caller of a listening socket to the socket that dial() gives."""
+    """Joins each caller of a listening socket to the socket that dial() gives.
 
-    def __init__(self, listener, dial):
-        self.listener, self.dial = listener, dial
+    watch() sees each piece before it is passed on, and may hold it up.
+    """
+
+    def __init__(self, listener, dial, watch=lambda data: None):
+        self.listener, self.dial, self.watch = listener, dial, watch
         threading.Thread(target=self.serve, daemon=True).start()
 
     def serve(self):
@@ -27,6 +30,7 @@ class Forwarder:
                     for end in select.select(other_end, [], [])[0]:
                         if not (data := end.recv(2**16)):
                             return
+                        self.watch(data)
                         other_end[end].sendall(data)
         except OSError:
             return

@@ -3,12 +3,16 @@ import json
 import os
 import pty
 import signal
+import socket
 import subprocess
+import time
 
 import pytest
 
+from forwarding import Forwarder
 from harness import BIN, COULD_NOT_RUN, PATIENCE_S, REFUSED, wait_until
 from recordings import Recorded
+from wire import endpoint
 
 
 def wait_for_silence(cluster, count):
@@ -33,6 +37,27 @@ def test_a_mark_that_is_reopened_while_the_release_asks_is_kept(make_cluster):
     assert b"Releasing 2 marks" in asked
     assert (done["released"], done["changed"]) == ([fixed], [reopened])
     cluster.tickrec("rerun", reopened)
+
+
+def test_a_slow_release_by_filter_is_not_put_to_a_second_gateway(make_cluster):
+    """That one might answer first that it has kept a mark which the first then releases."""
+    cluster = make_cluster(recorders=3, gateways=1)
+    [mark] = Recorded(cluster, 100, steps=200).marks
+    requests = []
+
+    def hold_up(data):
+        if b"ReleaseMatching" in data:
+            requests.append(data)
+            time.sleep(1)
+
+    gateway = endpoint(cluster.gateways[0].listen)
+    ports = [Forwarder(socket.create_server(("127.0.0.1", 0)),
+                       lambda: socket.create_connection(gateway), hold_up) for _ in range(2)]
+    addresses = ",".join("%s:%d" % port.listener.getsockname() for port in ports)
+    done = cluster.json("release", "--all", "--yes", "--gateways", addresses)
+    for port in ports:
+        port.close()
+    assert (done["released"], len(requests)) == ([mark], 1)
 
 
 def test_marks_are_released_again_once_the_keys_owner_gives_most_machines_up(make_cluster):
