@@ -7,7 +7,7 @@ Kind: hang. State: fixed.
 
 **Cause.** Any new address with any change of settings counted as a possible backup.
 
-**Fix.** Only one whose gateways are all new does. Others take a new id, as before. A folder of e554561 has not stored its gateways, so one that is moved and upgraded at once still counts.
+**Fix.** Only one whose gateways are all new does. Others take a new id, as before. A folder of e554561 has not stored its gateways, so one that is moved and upgraded at once still counted, until [the next fix](old-site-stops-restored-cluster.md).
 
 **Cost.** None.
 

@@ -433,6 +433,21 @@ TEST_P(Drill, IsNotARecorderThatHasMovedThoughItsOldMachineStartsAgain) {
   EXPECT_TRUE(takes_marks("moved"));
 }
 
+TEST_P(Drill, IsNotARestoredRecorderWhoseOldMachineIsGivenTheNewGateway) {
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
+  universe.run_for(10s);
+  stop({"b"});
+  universe.storage("moved") = universe.storage("b").copy();
+  start_with("moved", "west", "c");
+  universe.run_for(10s);
+  stop({"moved"});
+  start_with("b", "west", "c");
+  universe.run_for(5s);
+  start_with("moved", "west", "c");
+  universe.run_for(30s);
+  EXPECT_TRUE(takes_marks("moved"));
+}
+
 TEST_P(Drill, OpensItsMarksAndNeverCallsTheLiveCluster) {
   for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
   universe.run_for(10s);

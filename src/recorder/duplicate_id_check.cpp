@@ -1,5 +1,7 @@
 #include "recorder/duplicate_id_check.hpp"
 
+#include <algorithm>
+
 #include "base/log.hpp"
 #include "protocol/rpc.hpp"
 
@@ -13,20 +15,23 @@ constexpr os::Duration kTimeout = 1s;
 
 }  // namespace
 
-void DuplicateIdCheck::start(const os::Address& address, const os::Address& was_at) {
-  if (!address.empty() && tasks_.size() == 0) tasks_.spawn(check(address, was_at));
+void DuplicateIdCheck::start(const os::Address& address, const Move& move) {
+  if (!address.empty() && tasks_.size() == 0) tasks_.spawn(check(address, move));
 }
 
-os::Task<> DuplicateIdCheck::check(os::Address address, os::Address was_at) {
+os::Task<> DuplicateIdCheck::check(os::Address address, Move move) {
   auto other = co_await os::attempt(protocol::call(host_, address, protocol::Ping(), kTimeout));
   if (!other || other->recorder().id() != self_.id()) co_return;
   // An address that this recorder once had may still lead to it.
   if (other->recorder().address() == self_.address()) co_return;
-  if (other->recorder().address() == was_at) {
+  const bool is_of_other_cluster =
+      !other->gateways().empty() &&
+      std::ranges::find_first_of(move.gateways, other->gateways()) == move.gateways.end();
+  if (other->recorder().address() == move.was_at && is_of_other_cluster) {
     fail(Cause::kRefused,
          "this folder is a backup of the live recorder at {}, and has met that one's cluster, "
          "whose marks it would take. Try it with credentials of its own, from 'tickrec init'",
-         was_at);
+         move.was_at);
   }
   // Uptimes are measured apart by up to the timeout, so the addresses settle a close call.
   const os::Duration older_by = std::chrono::milliseconds(other->uptime_ms()) - uptime();

@@ -18,15 +18,20 @@ class DuplicateIdCheck {
         started_(host.loop.now()),
         tasks_(host.loop) {}
 
+  struct Move {
+    os::Address was_at;
+    std::vector<os::Address> gateways;  // Those that it has now.
+  };
+
   // Takes a new id if a recorder at `address`, which may be empty, has had this one for longer.
-  // But if that one is at `was_at`, this is a backup that has met its cluster, and the process
-  // ends.
-  void start(const os::Address& address, const os::Address& was_at);
+  // But if that one is at `was_at` and has other gateways, this is a backup that has met its
+  // cluster, and the process ends.
+  void start(const os::Address& address, const Move& move);
   // Never 0, which is what an older recorder gives.
   os::Duration uptime() const { return host_.loop.now() - started_ + std::chrono::milliseconds(1); }
 
  private:
-  os::Task<> check(os::Address address, os::Address was_at);
+  os::Task<> check(os::Address address, Move move);
 
   os::Host& host_;
   Identity& identity_;

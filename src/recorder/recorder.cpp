@@ -159,7 +159,7 @@ class Recorder::Service {
   }
 
   void check_namesake(const os::Address& address) {
-    duplicate_id_check_.start(address, store_->neighbours.was_at());
+    duplicate_id_check_.start(address, {store_->neighbours.was_at(), options_.gateways});
   }
   void check_former_address(const os::Address& address) {
     if (address == store_->neighbours.was_at()) check_namesake(address);
@@ -235,6 +235,7 @@ class Recorder::Service {
     protocol::Ping::Reply reply;
     reply.set_uptime_ms(duplicate_id_check_.uptime() / 1ms);
     reply.set_disk_stalled(store_->volume.health().is_stalled());
+    reply.mutable_gateways()->Assign(options_.gateways.begin(), options_.gateways.end());
     co_return reply;
   }
 

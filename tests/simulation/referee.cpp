@@ -95,7 +95,9 @@ const SeenHold* Referee::on_acknowledged(const FakeRoom& room, const format::Hol
           format::to_range(claim.asked()), claim.shortened());
 
   for (auto& [id, seen] : holds) {
-    const bool named = claim.id().empty() || claim.id() == id.view();
+    // An answer has no hold's id. An earlier attempt at the same steps gave another reason.
+    const bool named =
+        claim.id().empty() ? claim.shortened() == seen.hold.shortened() : claim.id() == id.view();
     if (!named || seen.hold.mark().id() != mark.view() || seen.hold.purpose() != claim.purpose())
       continue;
     if (seen.withdrawn || !spread_enough(seen.confirmed) || !can_rerun(seen.hold, steps)) continue;
