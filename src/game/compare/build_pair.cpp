@@ -161,7 +161,7 @@ BuildPair::BuildPair(const Program& original, const Program& patched, MockChange
     : programs_{&original, &patched},
       types_(types_of(original, patched)),
       relocation_(original, patched),
-      lambdas_(original, patched),
+      lambdas_(*this),
       renumbered_enums_(find_renumbered_enums(types_)),
       matches_(std::move(mocked), renumbered_enums_, find_reshaped_structs(types_)) {
   match_records();
@@ -436,7 +436,37 @@ bool BuildPair::are_alike(uint64_t original, uint64_t patched, const WorldView& 
   }
   if (!reshaped_.empty() && reshaped_.contains(program(kOriginal).file().symbol_at(original)))
     return translate(original, target) == patched;
-  return relocation_.are_alike(original, patched, patched_world);
+  return relocation_.are_alike(original, patched, patched_world) &&
+         (original != patched || !is_replaced(original, patched_world));
+}
+
+// A function or a constant that only gets another name keeps its address and its contents.
+bool BuildPair::is_replaced(uint64_t address, const WorldView& patched_world) {
+  const auto [known, is_new] = replaced_.try_emplace(address, false);
+  bool& answer = known->second;
+  if (!is_new || address >= ingame::kRuntimeAddress || relocation_.translate(address))
+    return answer;
+  const auto symbols = for_both([&](Side side) { return program(side).file().symbol_at(address); });
+  const elf::Symbol* ours = symbols[kOriginal];
+  const bool is_code = ours != nullptr && ours->kind == elf::Symbol::Kind::kFunction;
+  if (ours == nullptr || relocation_.counterpart(*ours) != nullptr ||
+      (is_code && address != ours->address))
+    return false;
+  if (symbols[kPatched] == nullptr || ours->source == elf::kGatesSymbol) return answer = true;
+  const auto bytes = for_both([&](Side side) {
+    return program(side).file().from(symbols[side]->address).substr(0, symbols[side]->size);
+  });
+  if (bytes[kOriginal] != bytes[kPatched])
+    return answer = !is_code || !have_same_body(*this, *ours, *symbols[kPatched]);
+  for (size_t at = 0; !is_code && at + sizeof address <= bytes[kOriginal].size();
+       at += sizeof address) {
+    const auto word = ByteReader(bytes[kOriginal].substr(at)).fixed<uint64_t>();
+    const elf::Symbol* target = program(kOriginal).file().symbol_at(word);
+    // A class's type_info has its name.
+    if (target != nullptr && target->name.starts_with("_ZT")) continue;
+    if (!are_alike(word, word, patched_world)) return answer = true;
+  }
+  return false;
 }
 
 }  // namespace tickrec::types

@@ -89,6 +89,8 @@ class BuildPair {
   };
 
   const VtablePointer& vtable_pointer(uint64_t address);
+  // Whether the patch lacks what the original has at this address, and has something else there.
+  bool is_replaced(uint64_t address, const WorldView& patched_world);
   void match_records();
   void match_closures();
   void match_globals();
@@ -105,6 +107,7 @@ class BuildPair {
   std::map<uint64_t, Type> opaque_types_;
   std::vector<Change> changes_;
   std::map<const elf::Symbol*, const Change*> changes_behind_;
+  std::map<uint64_t, bool> replaced_;
   std::map<std::string_view, bool> changed_coroutines_;
   std::vector<Global> globals_;
   Both<std::vector<const elf::Symbol*>> lone_globals_;

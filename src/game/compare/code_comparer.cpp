@@ -54,10 +54,16 @@ class CodeComparer {
   // With what its `followed` ranges call.
   bool is_unchanged(const elf::Symbol& function, const CodeRanges& followed) {
     const elf::Symbol* patched = builds_.relocation().counterpart(function);
-    if (patched == nullptr) return false;
-    const elf::Segment code{.address = function.address,
-                            .data = bytes_of(kOriginal, function.address, function.size)};
-    Bytes theirs(bytes_of(kPatched, patched->address, patched->size));
+    return patched != nullptr && is_same(function, *patched, followed);
+  }
+
+  bool is_same(const elf::Symbol& function, const elf::Symbol& patched,
+               const CodeRanges& followed) {
+    // An operand is found by the four bytes before it, and the first instruction may have fewer.
+    const Bytes no_operations(2, '\x90');
+    const Bytes ours = no_operations + Bytes(bytes_of(kOriginal, function.address, function.size));
+    const elf::Segment code{.address = function.address - no_operations.size(), .data = ours};
+    Bytes theirs = no_operations + Bytes(bytes_of(kPatched, patched.address, patched.size));
     if (theirs.size() != code.data.size()) return false;
     bool agrees = true;
     const auto compare = [&](const elf::Operand& operand, bool is_branch) {
@@ -67,9 +73,9 @@ class CodeComparer {
       const uint64_t at = operand.offset.data() - code.data.data();
       const int64_t further = int64_t{ByteReader(BytesView(theirs).substr(at)).fixed<int32_t>()} -
                               ByteReader(operand.offset).fixed<int32_t>();
-      const uint64_t target = operand.target + (patched->address - function.address) + further;
+      const uint64_t target = operand.target + (patched.address - function.address) + further;
       const bool is_followed = std::ranges::any_of(followed, [&](const auto& range) {
-        return function.address + at - range.first < range.second - range.first;
+        return code.address + at - range.first < range.second - range.first;
       });
       if (is_same_target({operand.target, target}, is_branch, operand.is_lea, is_followed)) {
         operand.offset.copy(&theirs[at], kOffsetBytes);
@@ -148,6 +154,11 @@ bool is_function_unchanged(BuildPair& builds, uint64_t address) {
   const elf::Symbol* function = builds.program(kOriginal).file().symbol_at(address);
   return function != nullptr && CodeComparer(builds, {}, Reach::kOwnCode)
                                     .is_unchanged({{address, function->address + function->size}});
+}
+
+bool have_same_body(BuildPair& builds, const elf::Symbol& original, const elf::Symbol& patched) {
+  const std::set<const elf::Symbol*> none;
+  return CodeComparer(builds, none, Reach::kEverything).is_same(original, patched, {});
 }
 
 bool is_body_unchanged(BuildPair& builds, const elf::Symbol& function) {

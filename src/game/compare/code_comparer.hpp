@@ -15,6 +15,8 @@ bool is_code_unchanged(BuildPair& builds, const CodeRanges& ranges,
                        const std::set<const elf::Symbol*>& replaced);
 // With the game's own functions that it calls, but not the data that they read.
 bool is_function_unchanged(BuildPair& builds, uint64_t address);
+// Of any two functions, with the constants that they read, but without what they call.
+bool have_same_body(BuildPair& builds, const elf::Symbol& original, const elf::Symbol& patched);
 // Without what it calls or reads.
 bool is_body_unchanged(BuildPair& builds, const elf::Symbol& function);
 

@@ -9,6 +9,8 @@
 
 namespace tickrec::types {
 
+class BuildPair;
+
 // The name without its lambdas' numbers: gcc writes "{lambda(int)#2}", and clang also "$_2".
 // Empty if it has none.
 std::string family_name(const elf::Symbol& symbol);
@@ -17,8 +19,7 @@ std::string family_name(const elf::Symbol& symbol);
 // lambdas, a name may mean another one.
 class Lambdas {
  public:
-  Lambdas(const Program& original, const Program& patched)
-      : original_(original), patched_(patched) {}
+  explicit Lambdas(BuildPair& builds) : builds_(builds) {}
 
   // Whether this symbol of the original is a lambda's, and its namesake may not be the same one's.
   bool may_be_renumbered(const elf::Symbol& symbol);
@@ -29,13 +30,15 @@ class Lambdas {
   using Families = std::map<std::string, Family>;
 
   static Families families_of(const Program& program);
+  bool is_swapped(const elf::Symbol& symbol, const std::string& family) const;
+  bool is_of_swapped_lambda(const elf::Symbol& symbol);
   int likeness(const elf::Symbol& original, const elf::Symbol& patched) const;
 
-  const Program& original_;
-  const Program& patched_;
+  BuildPair& builds_;
   std::optional<Families> original_families_;
   std::optional<Families> patched_families_;
   std::set<const elf::Symbol*> cleared_;
+  std::optional<std::vector<std::string>> swapped_;  // The names of those lambdas.
 };
 
 }  // namespace tickrec::types

@@ -54,10 +54,36 @@ std::optional<uint64_t> find_text(const elf::File& file, std::string_view litera
   return ending;
 }
 
+// Empty unless the address is in a wide text.
+BytesView rest_of_wide_literal(const Program& program, uint64_t address) {
+  const std::optional<Program::WideText> text = program.wide_literal_around(address);
+  return text ? text->bytes.substr(address - text->start) : BytesView();
+}
+
+std::optional<uint64_t> find_wide_literal(const Program& original, const elf::File& patched,
+                                          uint64_t address) {
+  const std::optional<Program::WideText> text = original.wide_literal_around(address);
+  const elf::Section* constants = patched.section(".rodata");
+  if (!text || constants == nullptr) return std::nullopt;
+  for (const uint64_t start : {text->start, address}) {
+    const BytesView wanted = text->bytes.substr(start - text->start);
+    if (patched.from(start).starts_with(wanted)) return address;
+    const BytesView all = constants->data;
+    for (size_t at = all.find(wanted); at != BytesView::npos; at = all.find(wanted, at + 1)) {
+      const uint64_t found = constants->address + at;
+      if (found % text->width == 0 && patched.symbol_at(found) == nullptr)
+        return found + (address - start);
+    }
+  }
+  return std::nullopt;
+}
+
 // A pointer into a text, or to its end, keeps its place in the whole of it. If that is gone, the
 // rest may be a literal of its own, which the linker had merged into the longer one.
 std::vector<uint64_t> find_literal(const Program& original, const elf::File& patched,
                                    uint64_t address) {
+  if (const std::optional<uint64_t> found = find_wide_literal(original, patched, address))
+    return {*found};
   const elf::Section& constants = *original.file().section(".rodata");
   const BytesView before = constants.data.substr(0, address - constants.address);
   for (const uint64_t start : {constants.address + (before.rfind('\0') + 1), address}) {
@@ -232,6 +258,15 @@ std::optional<uint64_t> Relocation::translate(uint64_t address) {
 
 bool Relocation::are_alike(uint64_t original, uint64_t patched, const WorldView& patched_world) {
   if (!original_.holds(original)) return original == patched;
+  // Narrow texts of one letter may read as a wide one too. Only a pointer's type can clear those.
+  if (!original_.literal_at(original).value_or("").empty() &&
+      !patched_.file().from(patched).empty()) {
+    const BytesView ours = rest_of_wide_literal(original_, original);
+    const BytesView theirs = rest_of_wide_literal(patched_, patched);
+    if (!patched_.file().from(patched).starts_with(ours) ||
+        !original_.file().from(original).starts_with(theirs))
+      return false;
+  }
   if (std::ranges::count(candidates(original), patched) > 0) return true;
   const std::optional<std::string_view> literal = original_.literal_at(original);
   if (!literal) return original == patched && candidates(original).empty();

@@ -216,6 +216,12 @@ std::string Walk::text_of(Side side, const Type& type, uint64_t address) {
 
 std::string Walk::text_of_pointer(Side side, uint64_t pointer, const Type* target) {
   if (pointer == 0) return "null";
+  const auto wide = worlds[side].program().wide_literal_around(pointer);
+  if (wide && target != nullptr && target->size == wide->width) {
+    std::string letters(wide->bytes.substr(pointer - wide->start));
+    std::erase(letters, '\0');
+    return fmt::format("\"{:.200}\"", printable(letters));
+  }
   const bool is_text =
       (target != nullptr && target->is_character) || worlds[side].program().literal_at(pointer);
   if (const auto text = is_text ? worlds[side].text_at(pointer) : std::nullopt)

@@ -26,6 +26,33 @@ std::optional<std::string_view> Program::literal_at(uint64_t address) const {
   return rest.substr(0, rest.find('\0'));
 }
 
+std::optional<Program::WideText> Program::wide_literal_around(uint64_t address) const {
+  constexpr uint32_t kLargestCodePoint = 0x10ffff;
+  if (!literal_at(address)) return std::nullopt;
+  const elf::Section& constants = *file_.section(".rodata");
+  for (const uint64_t width : {4, 2}) {
+    if (address % width != 0) continue;
+    // Any two bytes of a narrow text would pass for a larger character.
+    const uint32_t largest = width == 4 ? kLargestCodePoint : UINT8_MAX;
+    const auto character_at = [&](uint64_t place) {
+      uint32_t character = 0;
+      if (place - constants.address > constants.data.size() - width ||
+          file_.symbol_at(place) != nullptr)
+        return UINT32_MAX;
+      std::memcpy(&character, &constants.data[place - constants.address], width);
+      return character;
+    };
+    const auto is_letter = [&](uint64_t place) { return character_at(place) - 1 < largest; };
+    uint64_t start = address, end = address;
+    while (is_letter(start - width)) start -= width;
+    while (is_letter(end)) end += width;
+    if (end - start >= 2 * width && character_at(end) == 0)
+      return WideText{start, constants.data.substr(start - constants.address, end + width - start),
+                      width};
+  }
+  return std::nullopt;
+}
+
 std::span<const elf::Symbol> Program::globals() const {
   const std::vector<elf::Symbol>& symbols = file_.symbols();
   return {std::ranges::lower_bound(symbols, ingame::kGlobalsAddress, {}, &elf::Symbol::address),

@@ -33,6 +33,13 @@ class Program {
   }
   // The string literal at `address`: a constant that no symbol names.
   std::optional<std::string_view> literal_at(uint64_t address) const;
+  // Such a constant may be a text of wider characters, if its bytes read as one of at least two.
+  struct WideText {
+    uint64_t start;   // It may be before the address that was asked about.
+    BytesView bytes;  // With the last character, which is zero.
+    uint64_t width;
+  };
+  std::optional<WideText> wide_literal_around(uint64_t address) const;
   // The globals that lie in the world.
   std::span<const elf::Symbol> globals() const;
   // The game's own globals and constants whose types are known, by path_of().

@@ -42,6 +42,17 @@ std::string name_of_member(const Type& record, Dwarf_Die member) {
   return "_" + arguments.substr(0, arguments.find_first_not_of("0123456789"));
 }
 
+// The same for a record's definitions in all source files.
+std::string outline_of(Dwarf_Die record) {
+  std::string outline = fmt::to_string(number_of(record, DW_AT_byte_size));
+  for (const Dwarf_Die member : children_of(record, DW_TAG_member)) {
+    if (!has(member, DW_AT_declaration) && !has(member, DW_AT_artificial))
+      outline +=
+          fmt::format(" {}@{}", name_of(member), number_of(member, DW_AT_data_member_location));
+  }
+  return outline;
+}
+
 bool has_own_destructor(Dwarf_Die method) {
   return name_of(method).starts_with('~') && !has(method, DW_AT_artificial) &&
          !has(method, DW_AT_defaulted);
@@ -74,10 +85,18 @@ void TypeReader::finish() {
   }
 }
 
-Dwarf_Die TypeReader::definition_of(Dwarf_Die type) const {
+// Source files may each have a struct of one name. Nothing then says which a declaration means.
+Dwarf_Die TypeReader::definition_of(Dwarf_Die type) {
   if (!has(type, DW_AT_declaration)) return type;
-  const auto found = index_.definitions.find(index_.qualified_name(type));
-  return found != index_.definitions.end() ? found->second : type;
+  const auto [known, is_new] = definitions_.try_emplace(index_.qualified_name(type));
+  if (const auto [first, last] = index_.definitions.equal_range(known->first);
+      is_new && first != last) {
+    const std::string outline = outline_of(first->second);
+    if (std::all_of(std::next(first), last,
+                    [&](const auto& other) { return outline_of(other.second) == outline; }))
+      known->second = first->second;
+  }
+  return known->second.value_or(type);
 }
 
 const Type& TypeReader::read(Dwarf_Die type) {

@@ -21,7 +21,7 @@ class TypeReader {
   void finish();
 
  private:
-  Dwarf_Die definition_of(Dwarf_Die type) const;
+  Dwarf_Die definition_of(Dwarf_Die type);
   void fill(Type& type, Dwarf_Die entry);
   void fill_number(Type& type, Dwarf_Die entry);
   void fill_enum(Type& type, Dwarf_Die entry);
@@ -41,6 +41,7 @@ class TypeReader {
   const bool knows_lua_;
   std::deque<Type>& types_;
   std::unordered_map<Dwarf_Off, const Type*> by_entry_;
+  std::unordered_map<std::string_view, std::optional<Dwarf_Die>> definitions_;  // By name.
   std::map<std::string, const Type*> by_declaration_;  // Each source file repeats its headers'.
   std::vector<std::function<void()>> unfinished_;
   int depth_ = 0;

@@ -1,0 +1,78 @@
+"""Things that share a name, an address or a first letter are not taken for each other."""
+import pytest
+
+from workshop import Workshop, edited, world
+
+
+@pytest.fixture
+def shop(tmp_path):
+    return Workshop(tmp_path)
+
+
+def departs_in_step_80(report):
+    if report["verdict"] == "inconclusive":
+        return "step 80" in report["reason"]
+    return report["verdict"] == "differs" and report["first_difference"]["step"] == 80
+
+
+def test_an_opaque_struct_is_not_read_as_its_namesake(shop, tmp_path):
+    game = world("state* door = open_door();", "blow(); turn(door, n);",
+                 "struct state; state* open_door(); void turn(state*, int); void blow();")
+    air = tmp_path / "air.cpp"
+    air.write_text("struct state { char kind; int wind; } air; void blow() { ++air.wind; }")
+    builds = []
+    for angle in (90, 45):
+        door = tmp_path / "door.cpp"
+        door.write_text(f"""struct state {{ short id, angle; int uses; }};
+            state* open_door() {{ return (state*)__builtin_calloc(1, sizeof(state)); }}
+            void turn(state* door, int n) {{ if (n == 80) door->angle = {angle}; }}""")
+        builds.append(shop.build(game, options=[air, door]))
+    report = shop.json("rerun", shop.play(builds[0], 100, lead=50), "--build", builds[1], code=None)
+    assert departs_in_step_80(report), report
+
+
+@pytest.mark.parametrize("member, old, new", [
+    ("int (*kept)(int)", "patrol", "flee"), ("Loot* kept", "new Gold", "new Junk"),
+    ("const int* kept", "kSlow", "kFast")], ids=["function", "class", "table"])
+def test_what_takes_the_place_of_an_unlinked_symbol_is_not_that(shop, member, old, new):
+    game = world(f"{member} = nullptr;", f"if (n == 80) kept = {old};", """
+        static int patrol(int x) { return x + 1; }
+        static int flee(int x) { return x - 9; }
+        static const int kSlow[] = {1, 2}, kFast[] = {3, 4};
+        struct Loot { virtual int worth() = 0; };
+        struct Gold : Loot { int worth() { return 100; } };
+        struct Junk : Loot { int worth() { return 1; } };""")
+    report = shop.try_patch(game, f"= {old}", f"= {new}")
+    assert departs_in_step_80(report), report
+
+
+@pytest.mark.parametrize("letter, start", [
+    ("wchar_t", 'L"'), ("char16_t", 'u"'), pytest.param("char", '"a\\0', marks=pytest.mark.xfail(
+        strict=True, reason="a narrow literal is taken to end at its first zero"))])
+def test_a_literal_is_compared_whole(shop, letter, start):
+    game = world(f"const {letter}* goal = nullptr;", f'goal = {start}hunt";')
+    report = shop.try_patch(game, "goal = " + start, f'goal = n >= 80 ? {start}hide" : {start}')
+    assert departs_in_step_80(report), report
+
+
+def test_a_hand_over_finds_a_wide_literal_whole(shop):
+    game = world("const wchar_t* goal = nullptr; int total = 0;", """/* log */
+        if (n == 10) goal = L"hunt";
+        if (goal) total += goal[1];
+        if (n == 80) total += 1;""", "", ["cstdio"])
+    report = shop.try_patch(game, "/* log */", 'if (total < 0) printf("%p", L"help");',
+                            "+= 1", "+= 2")
+    assert report["first_difference"]["step"] == 80 and report["first_step"] > 0, report
+
+
+@pytest.mark.parametrize("options", [[], ["-O0"]], ids=["inlined", "called"])
+def test_swapped_lambdas_of_one_size_are_not_taken_for_each_other(shop, options):
+    one, other = "auto open = [] { ++opened; };", "auto close = [] { ++closed; };"
+    game = world("std::vector<void (*)()> calls; int score = 0;", one + other + """
+        if (n == 10) calls = {open, open, close};
+        for (auto call : calls) call();
+        if (n == 80) score += 1;""", "int opened, closed;", ["vector"])
+    patch = edited(game, one + other, other + one, "+= 1", "+= 2")
+    original, patched = shop.build_all(game, patch, options=options)
+    report = shop.json("rerun", shop.play(original, 100, lead=50), "--build", patched, code=None)
+    assert departs_in_step_80(report) or "reorders lambdas" in (report["reason"] or ""), report
