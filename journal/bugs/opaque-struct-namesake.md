@@ -7,8 +7,9 @@ Kind: verdict. State: fixed.
 
 **Cause.** A declaration was completed by the first definition of its name.
 
-**Fix.** If the definitions differ in size or members, the declaration has no known type, as one of a library without debug information has none.
+**Fix.** If the definitions differ in size or members, the functions that the declaring file calls with such a pointer say which is meant.
+If none does, it has no known type, as one of a library without debug information has none.
 
-**Cost.** Such a struct is compared as bytes, so a difference in it is mostly `inconclusive`, and `inspect` and checks do not see its fields. Renaming one of the structs ends that.
+**Cost.** In that case the struct is compared as bytes, so a difference in it is mostly `inconclusive`, and `inspect` and checks do not see its fields. Renaming one of the structs ends that.
 
 **Test.** `tests/e2e/test_lookalikes.py::test_an_opaque_struct_is_not_read_as_its_namesake`, seen to fail without the fix.

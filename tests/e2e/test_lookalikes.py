@@ -15,20 +15,22 @@ def departs_in_step_80(report):
     return report["verdict"] == "differs" and report["first_difference"]["step"] == 80
 
 
-def test_an_opaque_struct_is_not_read_as_its_namesake(shop, tmp_path):
-    game = world("state* door = open_door();", "blow(); turn(door, n);",
-                 "struct state; state* open_door(); void turn(state*, int); void blow();")
+@pytest.mark.parametrize("handle", ["state*", "void*"])
+def test_an_opaque_struct_is_not_read_as_its_namesake(shop, tmp_path, handle):
+    game = world("state* door = (state*)open_door();", "blow(); turn(door, n);",
+                 f"struct state; {handle} open_door(); void turn({handle}, int); void blow();")
     air = tmp_path / "air.cpp"
     air.write_text("struct state { char kind; int wind; } air; void blow() { ++air.wind; }")
     builds = []
     for angle in (90, 45):
         door = tmp_path / "door.cpp"
         door.write_text(f"""struct state {{ short id, angle; int uses; }};
-            state* open_door() {{ return (state*)__builtin_calloc(1, sizeof(state)); }}
-            void turn(state* door, int n) {{ if (n == 80) door->angle = {angle}; }}""")
+            {handle} open_door() {{ return (state*)__builtin_calloc(1, sizeof(state)); }}
+            void turn({handle} it, int n) {{ if (n == 80) ((state*)it)->angle = {angle}; }}""")
         builds.append(shop.build(game, options=[air, door]))
     report = shop.json("rerun", shop.play(builds[0], 100, lead=50), "--build", builds[1], code=None)
     assert departs_in_step_80(report), report
+    assert handle == "void*" or report["first_difference"]["fields"][0]["path"] == "door.angle"
 
 
 @pytest.mark.parametrize("member, old, new", [

@@ -130,7 +130,10 @@ void Walk::differs(uint64_t address, const Texts& texts, Weight weight) {
   if (is_ignored()) return;
   if (standing_ == Standing::kConstant && is_patchs_constant(address, texts)) return;
   if (standing_ == Standing::kForeign)
-    return is_unsettled("it may be padding, in code that has no debug information", texts);
+    return is_unsettled(
+        "it may be padding, in code that has no debug information, or in one of several structs "
+        "of one name",
+        texts);
   if (standing_ == Standing::kDoubtful)
     return is_unsettled(doubt_ != nullptr ? doubt_ : "nothing shows that it is state", texts);
   is_part_equal_ = false;

@@ -53,6 +53,40 @@ std::string outline_of(Dwarf_Die record) {
   return outline;
 }
 
+// What its result and each of its parameters point to, if anything.
+std::vector<std::optional<Dwarf_Die>> targets_in_signature(Dwarf_Die function) {
+  std::vector<Dwarf_Die> parts = children_of(function, DW_TAG_formal_parameter);
+  parts.insert(parts.begin(), function);
+  std::vector<std::optional<Dwarf_Die>> targets;
+  for (const Dwarf_Die part : parts) {
+    const std::optional<Dwarf_Die> type = plain_type_of(part);
+    targets.push_back(type && tag_of(*type) == DW_TAG_pointer_type ? plain_type_of(*type)
+                                                                   : std::nullopt);
+  }
+  return targets;
+}
+
+// By the definitions of the functions that its source file declares with a pointer to it.
+std::optional<Dwarf_Die> definition_in_signatures(const DebugIndex& index, Dwarf_Die declaration) {
+  Dwarf_Die unit;
+  if (dwarf_diecu(&declaration, &unit, nullptr, nullptr) == nullptr) return std::nullopt;
+  std::map<std::string, Dwarf_Die> found;  // By outline.
+  for (const Dwarf_Die declared : children_of(unit, DW_TAG_subprogram)) {
+    const auto ours = targets_in_signature(declared);
+    for (size_t i = 0; has(declared, DW_AT_declaration) && i < ours.size(); ++i) {
+      if (!ours[i] || offset_of(*ours[i]) != offset_of(declaration)) continue;
+      for (const auto& [address, defined] : index.functions) {
+        if (name_of(defined) != name_of(declared)) continue;
+        const auto theirs = targets_in_signature(defined);
+        if (theirs.size() == ours.size() && theirs[i] && !has(*theirs[i], DW_AT_declaration) &&
+            name_of(*theirs[i]) == name_of(declaration))
+          found.emplace(outline_of(*theirs[i]), *theirs[i]);
+      }
+    }
+  }
+  return found.size() == 1 ? std::optional(found.begin()->second) : std::nullopt;
+}
+
 bool has_own_destructor(Dwarf_Die method) {
   return name_of(method).starts_with('~') && !has(method, DW_AT_artificial) &&
          !has(method, DW_AT_defaulted);
@@ -85,7 +119,7 @@ void TypeReader::finish() {
   }
 }
 
-// Source files may each have a struct of one name. Nothing then says which a declaration means.
+// Source files may each have a struct of one name. Only a function can then say which is meant.
 Dwarf_Die TypeReader::definition_of(Dwarf_Die type) {
   if (!has(type, DW_AT_declaration)) return type;
   const auto [known, is_new] = definitions_.try_emplace(index_.qualified_name(type));
@@ -96,7 +130,11 @@ Dwarf_Die TypeReader::definition_of(Dwarf_Die type) {
                     [&](const auto& other) { return outline_of(other.second) == outline; }))
       known->second = first->second;
   }
-  return known->second.value_or(type);
+  if (known->second || !index_.definitions.contains(known->first))
+    return known->second.value_or(type);
+  const auto [meant, is_unknown] = namesakes_.try_emplace(offset_of(type));
+  if (is_unknown) meant->second = definition_in_signatures(index_, type).value_or(type);
+  return meant->second;
 }
 
 const Type& TypeReader::read(Dwarf_Die type) {

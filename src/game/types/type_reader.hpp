@@ -42,7 +42,8 @@ class TypeReader {
   std::deque<Type>& types_;
   std::unordered_map<Dwarf_Off, const Type*> by_entry_;
   std::unordered_map<std::string_view, std::optional<Dwarf_Die>> definitions_;  // By name.
-  std::map<std::string, const Type*> by_declaration_;  // Each source file repeats its headers'.
+  std::unordered_map<Dwarf_Off, Dwarf_Die> namesakes_;  // By declaration, if those differ.
+  std::map<std::string, const Type*> by_declaration_;   // Each source file repeats its headers'.
   std::vector<std::function<void()>> unfinished_;
   int depth_ = 0;
 };
