@@ -33,7 +33,7 @@ Each row is a set's first run on that commit. "Near miss" is a patch that was me
 At 2918ab4 and with the truth corrected, sets 1 and 2 have 200 and 199 right and none wrong, and none of their 1,000 unrelated pairs
 is proved. Those are second runs.
 
-## All six sets, at 697f6ca6
+## All six sets, at f4c7d8ce
 
 On the default sessions, with no flags. Every set was known by then. Each cell is right, wrong and no answer.
 
@@ -48,7 +48,7 @@ On the default sessions, with no flags. Every set was known by then. Each cell i
 | All | 1,007, 0, 10 | 104, 0, 7 | 21, 0, 40 | 2,237, 0, 270 | 3,369, 0, 327 |
 
 Of the right re-runs, 24 name debatable state. The 90 everyday cases have 88 right, none wrong and 2 with no answer.
-The run before this one found [a lost answer](bugs/renamed-class-no-verdict.md). `--late` and `--afresh` were not run.
+An earlier run found [a lost answer](bugs/renamed-class-no-verdict.md). `--late` and `--afresh` were not run.
 
 ## What was wrong
 
