@@ -35,6 +35,11 @@ SECTIONS {
        hold the world's memory. */
     EXCLUDE_FILE(*libstdc++.a:memory_resource.o *libstdc++.a:pool_allocator.o
                  *libstdc++.a:bitmap_allocator.o) *libstdc++.a:*(.data .data.* .bss .bss.*)
+    /* What __builtin_cpu_supports() goes by. The world has a copy: see carried_state.cpp. */
+    . = ALIGN(16);
+    HIDDEN(tickrec_processor_model_begin = .);
+    *libgcc*.a:cpuinfo.o(.bss .bss.*)
+    HIDDEN(tickrec_processor_model_end = .);
     *libgcc*.a:*(.data .data.* .bss .bss.*)
     *libtickrec_ingame.a:*(.data .data.* .bss .bss.*)
     *crtbegin*.o(.data .data.* .bss .bss.*)

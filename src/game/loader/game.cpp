@@ -147,6 +147,12 @@ void Game::resume() {
 }
 
 void Game::require_no_file_in_use() const {
+  if (const char* const removed = library_->removed_file()) {
+    fail(Cause::kRefused,
+         "no room can take this world over: the game keeps {} open after removing it, as tmpfile() "
+         "does, so only the recorded room had its bytes. --serve is safe",
+         printable(removed));
+  }
   const char* const path = library_->file_in_use();
   if (path == nullptr) return;
   fail(Cause::kRefused,

@@ -158,6 +158,8 @@ Library::Library(const std::filesystem::path& path, const elf::File& file, Marks
     surroundings_.get_unfinished_results_from(reinterpret_cast<PackResults*>(pack->address));
   if (const elf::Symbol* const function = file.symbol_named(kFileInUseSymbol))
     file_in_use_ = reinterpret_cast<FileInUse*>(function->address);
+  if (const elf::Symbol* const function = file.symbol_named(kRemovedFileSymbol))
+    removed_file_ = reinterpret_cast<FileInUse*>(function->address);
   if (definition_.owns_its_memory) surroundings_.keep_held_files();
   if (definition_.grows) surroundings_.note_new_feature();
   const bool swaps_thread_locals =

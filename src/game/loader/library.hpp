@@ -51,6 +51,7 @@ class Library {
   // The call's step and input are in ingame::exchange() already. Throws kRefused if the game fails.
   uint64_t call(ingame::Call call, uint64_t first = 0, uint64_t second = 0, uint64_t third = 0);
   const char* file_in_use() const { return file_in_use_ != nullptr ? file_in_use_() : nullptr; }
+  const char* removed_file() const { return removed_file_ != nullptr ? removed_file_() : nullptr; }
 
  private:
   Library(const std::filesystem::path& path, const elf::File& file, Marks marks);
@@ -66,6 +67,7 @@ class Library {
   void (*enter_)(uint64_t stack_top) = nullptr;
   Bytes initial_globals_;
   ingame::FileInUse* file_in_use_ = nullptr;
+  ingame::FileInUse* removed_file_ = nullptr;
 };
 
 }  // namespace tickrec::game

@@ -32,6 +32,8 @@ constexpr uint64_t kLongRunBytes = 16 << 10;
 
 // To FileChanges, this is a file in which the game lists what it does to locks.
 constexpr const char* kLocks = "its locks";
+// The numbers of a kLock reading from here on are about duplicates: see duplicate().
+constexpr uint64_t kFirstDuplicate = 2;
 
 constexpr auto kStateFact = static_cast<uint64_t>(ingame::Fact::kState);
 
@@ -145,6 +147,7 @@ void Surroundings::begin_live(ClockTimes now) {
     append_reading(packed_, {.kind = ReadingKind::kObstacle, .answer = obstacle_});
   if (log_.append) log_.append(packed_);
   if (held_files_) log_held_files();
+  held_facts_.for_each([this](const Reading& fact) { log(fact); });
 }
 
 void Surroundings::log_held_files() {
@@ -423,7 +426,10 @@ uint64_t Surroundings::version_of(const char* path, const FileHandle* file) cons
   const auto opened = progress_.opened_versions.find(file->slot);
   if (opened != progress_.opened_versions.end() && opened->second == version) return version;
   constexpr uint64_t kApart = 2;  // A file's making adds 1 to its version.
-  return version + kApart * ((held_files_ ? held_files_->live_slot_of(*file) : file->slot) + 1);
+  const auto successors = progress_.successors.find(file->slot);
+  const uint64_t earlier = successors != progress_.successors.end() ? successors->second : 0;
+  const int32_t slot = held_files_ ? held_files_->live_slot_of(*file) : file->slot;
+  return version + kApart * (earlier * FileHandle::kCount + slot + 1);
 }
 
 bool Surroundings::may_lack_folder(const char* path) {
@@ -687,6 +693,8 @@ int64_t Surroundings::tell(ingame::Fact fact, const char* subject, void* to, uin
     return pass_on(-result.error, result.bytes);
   }
   const Answer& answer = look_up(ReadingKind::kFact, subject, static_cast<uint64_t>(fact), ask);
+  if (held_files_ && is_live_ && !names_a_file(Request::kFact, static_cast<uint64_t>(fact)))
+    held_facts_.note(subject, fact, static_cast<int32_t>(-answer.error), answer.bytes);
   return pass_on(answer.error, answer.bytes);
 }
 
@@ -807,6 +815,7 @@ int64_t Surroundings::set(const char* variable, const char* value, bool replaces
           [&] { return set_variable(variable, value, replaces); }, IfUnrecorded::kSucceed)
           .error;
   if (error < 0) return error;
+  held_facts_.forget(variable);
   changes_->note_write(variable, replaces ? 0 : 1,
                        value != nullptr ? fmt::format("={};", value) : ";");
   return 0;
@@ -907,6 +916,27 @@ int64_t Surroundings::take_slot(const char* path, const FileHandle& file, unsign
   return error;
 }
 
+// The slot may have had another file of that path in this step, whose answers are not this one's.
+// An older room went on giving those, so the log says where it is to be asked again.
+void Surroundings::duplicate(const char* path, const FileHandle& file, int32_t original_slot) {
+  if (acts()) machine_->duplicate(path, file, original_slot);
+  progress_.opened_versions.erase(file.slot);
+  own_files_.note_duplicate(file.slot, original_slot);
+  const uint64_t version = version_of(path, &file);
+  const auto has_answers = [&](ReadingKind kind) {
+    const auto first = answers_.lower_bound({kind, path, version, 0});
+    return first != answers_.end() && first->first.kind == kind && first->first.path == path &&
+           first->first.version == version;
+  };
+  const Question asks_again{ReadingKind::kLock, path, version,
+                            kFirstDuplicate + progress_.duplicates[file.slot]++};
+  if (acts() && (has_answers(ReadingKind::kBytes) || has_answers(ReadingKind::kStatus))) {
+    note_newer_feature();
+    keep({asks_again.kind, path, asks_again.number, version});
+  }
+  if (answers_.contains(asks_again)) ++progress_.successors[file.slot];
+}
+
 void Surroundings::follow(const char* path, const FileHandle& file) {
   if (acts()) machine_->follow(path, file);
   if (held_files_) held_files_->note_rename(path, file);
@@ -1002,9 +1032,7 @@ int64_t Surroundings::answer_in_turn(Request request, const char* path, uint64_t
       changes_->note_write(path, UINT64_MAX, std::to_string(number));
       return 0;
     case Request::kDuplicate:
-      if (acts()) machine_->duplicate(path, *file, static_cast<int32_t>(number));
-      progress_.opened_versions.erase(file->slot);
-      own_files_.note_duplicate(file->slot, static_cast<int>(number));
+      duplicate(path, *file, static_cast<int32_t>(number));
       return 0;
     case Request::kLock:
     case Request::kLockRange:

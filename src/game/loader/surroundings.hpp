@@ -10,6 +10,7 @@
 
 #include "base/error.hpp"
 #include "base/readings.hpp"
+#include "game/loader/held_facts.hpp"
 #include "game/loader/held_files.hpp"
 #include "game/loader/own_files.hpp"
 #include "game/runtime/exchange.hpp"
@@ -136,6 +137,8 @@ class Surroundings {
     std::map<int, Listing> listings;          // By slot.
     std::map<int, uint64_t> opened_versions;  // The same, of those that this step opened.
     std::set<std::string> found_folders;
+    std::map<int, uint64_t> duplicates;  // By slot: how many it has been given.
+    std::map<int, uint64_t> successors;  // How many of those followed a file that had answers.
   };
 
   // What a re-run does if the log has no answer.
@@ -148,6 +151,7 @@ class Surroundings {
                         const auto& ask_machine);
   uint64_t version_of(const char* path, const ingame::FileHandle* file) const;
   int64_t take_slot(const char* path, const ingame::FileHandle& file, unsigned permissions);
+  void duplicate(const char* path, const ingame::FileHandle& file, int32_t original_slot);
   void follow(const char* path, const ingame::FileHandle& file);
   void free_slot(const ingame::FileHandle& file, bool may_hold_lock);
   int64_t open(const char* path, const ingame::FileHandle& file, unsigned permissions);
@@ -217,6 +221,7 @@ class Surroundings {
   const std::unique_ptr<MachineFiles> machine_;
   std::unique_ptr<FileChanges> changes_;
   std::optional<HeldFiles> held_files_;
+  HeldFacts held_facts_;  // Only with those.
   std::unique_ptr<UnknownFiles> unknown_files_;
   Log log_;
   uint64_t logged_bytes_ = 0;  // Only its differences within a step have a meaning.

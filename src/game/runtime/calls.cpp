@@ -153,6 +153,7 @@ void save() {
 }
 
 void create(const Exchange& call) {
+  ask_for_processor_model();
   start_world();
   WorldHeader& world = world_header();
   void* created = game.create(call.arguments[0], call.input, call.input_bytes);
@@ -167,8 +168,12 @@ void create(const Exchange& call) {
 
 void resume() {
   if (!owns_its_memory()) return;
-  const WorldHeader& world = world_header();
+  WorldHeader& world = world_header();
+  // The live room did not load here, so what this does to the clocks and to rand() must not last.
+  static WorldHeader before;
+  std::memcpy(&before, &world, sizeof world);
   replace_own_state(game.load(reinterpret_cast<const void*>(world.root), world.saved_bytes));
+  std::memcpy(&world, &before, sizeof world);
 }
 
 // The constructors get a region of their own, so that the inherited heap goes on to give the same

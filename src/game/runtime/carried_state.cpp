@@ -50,6 +50,10 @@ extern uint64_t _ZN10__cxxabiv119__terminate_handlerE, _ZN10__cxxabiv120__unexpe
 // locale::id::_S_refcount and locale::_S_classic, if the game has locales.
 [[gnu::weak, gnu::visibility("hidden")]] extern int _ZNSt6locale2id11_S_refcountE;
 [[gnu::weak, gnu::visibility("hidden")]] extern LocaleParts* _ZNSt6locale10_S_classicE;
+// libgcc's, if the game asks what the processor supports. Its answers lie between the other two.
+[[gnu::weak, gnu::visibility("hidden")]] int __cpu_indicator_init();
+[[gnu::weak, gnu::visibility("hidden")]] extern char tickrec_processor_model_begin[],
+    tickrec_processor_model_end[];
 }
 
 namespace {
@@ -137,6 +141,17 @@ void wipe_input() {
   std::memset(call.input, 0, std::min(bytes, Exchange::kInputBytes));
 }
 
+size_t processor_model_bytes() {
+  return std::min<size_t>(tickrec_processor_model_end - tickrec_processor_model_begin,
+                          sizeof WorldHeader::processor_model);
+}
+
+void take_processor_model() {
+  const auto& model = world_header().processor_model;
+  if (std::ranges::any_of(model, [](uint32_t word) { return word != 0; }))
+    std::memcpy(tickrec_processor_model_begin, model, processor_model_bytes());
+}
+
 // These two run aside, since they take other paths in a restored process.
 
 void take_state(int) {
@@ -144,6 +159,7 @@ void take_state(int) {
   // A patch's constructors start as the original's did.
   const uint64_t modes = exchange().call == Call::kAdopt ? 0 : world_header().float_modes;
   set_float_modes(modes != 0 ? modes : first_float_modes);
+  take_processor_model();
   if (owns_its_memory()) return;
   if (exchange().call == Call::kResume) restore_process_settings();
   CxxState state = tickrec_cxx_state;
@@ -154,6 +170,7 @@ void take_state(int) {
   set_state(state);
   pin_classic_facets();
   take_console_pointers_from_world();
+  take_standard_files_from_world();
 }
 
 // What has not changed is not written, or every step would have that page to hash.
@@ -173,6 +190,7 @@ void put_state(int) {
   }
   if (tickrec_cxx_state != state) tickrec_cxx_state = state;
   put_console_pointers_in_world();
+  put_standard_files_in_world();
 }
 
 }  // namespace
@@ -183,6 +201,16 @@ void (*log_instruction_results)() = nullptr;
 void remember_first_state() {
   first_state = state_now();
   first_float_modes = float_modes();
+}
+
+// libgcc has asked as the library was loaded, where cpuid is not recorded.
+void ask_for_processor_model() {
+  int (*volatile const ask)() = __cpu_indicator_init;  // A direct call could not reach null.
+  if (ask == nullptr) return;
+  std::memset(tickrec_processor_model_begin, 0, processor_model_bytes());
+  ask();
+  std::memcpy(world_header().processor_model, tickrec_processor_model_begin,
+              processor_model_bytes());
 }
 
 void note_start_of_scope() {

@@ -64,7 +64,12 @@ int64_t steady_ns() {
   WorldHeader& world = world_header();
   if (age + world.clock_lead_ns < world.clock_latest_ns)
     world.clock_lead_ns = world.clock_latest_ns - age;
-  return static_cast<int64_t>(world.clock_latest_ns = age + world.clock_lead_ns);
+  const uint64_t now = age + world.clock_lead_ns;
+  // A restored engine that owns its memory may look where the room did not, as for a static. The
+  // room's age never goes back, so only a wait has to leave a trace.
+  if (!owns_its_memory() || process.clock_readings > kMostStillReadings)
+    world.clock_latest_ns = now;
+  return static_cast<int64_t>(now);
 }
 
 int64_t ns_by(clockid_t clock) {

@@ -18,6 +18,9 @@ void remember_first_console_pointers();
 void take_console_pointers_from_world();
 void carry_console_formats();
 void put_console_pointers_in_world();
+// Likewise, for what the game has assigned to stdin, stdout and stderr.
+void take_standard_files_from_world();
+void put_standard_files_in_world();
 // For carried_state.hpp.
 void note_console_before_scope();
 void note_console_after_scope();

@@ -29,5 +29,7 @@ void note_closed_stream(const void* stream);
 // pages or has locked a part. Otherwise null. The loader calls it directly, between calls.
 using FileInUse = const char*();
 constexpr const char* kFileInUseSymbol = "tickrec_file_in_use";
+// The same for a file that the game has removed and can still read, which no other process can.
+constexpr const char* kRemovedFileSymbol = "tickrec_removed_file";
 
 }  // namespace tickrec::ingame

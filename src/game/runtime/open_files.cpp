@@ -139,6 +139,7 @@ int64_t duplicate_file(OpenFile& file, int slot) {
   copy.handle = {slot, file.handle.flags};
   copy.duplicates = file.duplicates | bit_of(file);
   copy.kind = file.kind;
+  copy.is_removed = file.is_removed;
   std::strcpy(copy.path, file.path);
   for_each_duplicate(copy, [&](OpenFile& other) { other.duplicates |= bit_of(copy); });
   update_duplicates(file);

@@ -31,7 +31,8 @@ struct OpenFile {
   // Not of a stream: its last change of locks took a part of the file to write, as a database's
   // does.
   bool has_part_to_itself : 1;
-  uint8_t parts_locked_to_read;  // Nor is this. It counts locks, less those that were dropped.
+  bool is_removed : 1;           // Nor are these two. The game has unlinked it, as tmpfile() does.
+  uint8_t parts_locked_to_read;  // It counts locks, less those that were dropped.
   int stream_flags;              // End of file and error, as glibc has them.
   int pushed_back;               // One more than the character, or 0.
 

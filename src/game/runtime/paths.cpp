@@ -97,6 +97,16 @@ uint64_t open_files_at(const char* path) {
   return slots;
 }
 
+int64_t remove_path(const char* path, int flags) {
+  const int64_t result = ask_about(Request::kRemove, path, flags);
+  for (int slot = 0; result == 0 && slot < FileHandle::kCount; ++slot) {
+    OpenFile& file = file_in(slot);
+    if (file.kind == OpenFile::Kind::kFile && std::strcmp(file.path, path) == 0)
+      file.is_removed = true;
+  }
+  return result;
+}
+
 // What is written to them must count as a change to the file of that name.
 void rename_open_files(uint64_t slots, const char* path) {
   for (; slots != 0 && std::strlen(path) < OpenFile::kPathBytes; slots &= slots - 1) {
@@ -139,6 +149,13 @@ int change_folder(const char* path) {
 
 extern "C" {
 
+[[gnu::retain, gnu::used]] const char* tickrec_removed_file() {
+  for (int slot = 0; slot < FileHandle::kCount; ++slot) {
+    if (const OpenFile& file = file_in(slot); file.is_removed && file.can_read()) return file.path;
+  }
+  return nullptr;
+}
+
 int __wrap_faccessat(int folder, const char* path, int access, int flags) {
   if (!must_be_reproducible()) return __real_faccessat(folder, path, access, flags);
   return to_int(with_whole_path(folder, path,
@@ -151,8 +168,9 @@ int __wrap_mkdirat(int folder, const char* path, unsigned permissions) {
 }
 
 int __wrap_unlinkat(int folder, const char* path, int flags) {
-  return must_be_reproducible() ? change_at(folder, path, Request::kRemove, flags)
-                                : __real_unlinkat(folder, path, flags);
+  if (!must_be_reproducible()) return __real_unlinkat(folder, path, flags);
+  return to_int(
+      with_whole_path(folder, path, [&](const char* whole) { return remove_path(whole, flags); }));
 }
 
 int __wrap_fchmodat(int folder, const char* path, unsigned permissions, int flags) {

@@ -54,6 +54,9 @@ IN_WORLD(pushed_back) PushedBack tickrec_more_pushed_back[tickrec::ingame::FileH
 FILE* __wrap_stdin = &tickrec_stream_stand_ins[0].file;
 FILE* __wrap_stdout = &tickrec_stream_stand_ins[1].file;
 FILE* __wrap_stderr = &tickrec_stream_stand_ins[2].file;
+// For each of those three, one more than the number of the stand-in that it has been pointed at.
+// Zero while it has its own, or one of libc's streams. A patch takes it over by its name and size.
+IN_WORLD(standard_files) uint8_t tickrec_standard_files[3];
 }
 
 namespace tickrec::ingame {
@@ -61,6 +64,7 @@ namespace {
 
 constexpr int kStandardStreams = 3;
 static_assert(STREAM_COUNT == kStandardStreams + FileHandle::kCount);
+constexpr FILE** kStandardFiles[] = {&__wrap_stdin, &__wrap_stdout, &__wrap_stderr};
 constexpr int kKeptFlags = _IO_EOF_SEEN | _IO_ERR_SEEN;
 constexpr int kHasPushedBack = 0x100;  // glibc's _IO_IN_BACKUP.
 constexpr unsigned kNewFilePermissions = 0666;
@@ -263,6 +267,23 @@ bool is_console(const FILE* stream) {
 }
 
 bool is_stand_in(const FILE* stream) { return slot_of(stream) < FileHandle::kCount; }
+
+void take_standard_files_from_world() {
+  for (int which = 0; which < kStandardStreams; ++which) {
+    FILE*& now = *kStandardFiles[which];
+    if (const int kept = tickrec_standard_files[which]; kept != 0 || is_stand_in(now))
+      now = &tickrec_stream_stand_ins[kept != 0 ? kept - 1 : which].file;
+  }
+}
+
+void put_standard_files_in_world() {
+  for (int which = 0; which < kStandardStreams; ++which) {
+    const FILE* const now = *kStandardFiles[which];
+    const int number = slot_of(now) + kStandardStreams;
+    const auto kept = static_cast<uint8_t>(is_stand_in(now) && number != which ? number + 1 : 0);
+    if (tickrec_standard_files[which] != kept) tickrec_standard_files[which] = kept;
+  }
+}
 
 void flush_files() {
   if (!is_playing_here()) return;

@@ -12,7 +12,7 @@ namespace {
 constexpr std::array kNewerState{"tickrec_cxx_state",     "tickrec_console_pointers",
                                  "tickrec_global_locale", "tickrec_stream_indices",
                                  "tickrec_last_entries",  "tickrec_more_pushed_back",
-                                 "tickrec_shared_pages"};
+                                 "tickrec_shared_pages",  "tickrec_standard_files"};
 
 bool is_in_use(const types::WorldView& world, const char* name) {
   const elf::Symbol* const global = world.program().file().symbol_named(name);

@@ -1,0 +1,132 @@
+"""A restored process has not done what the live one did, and must play the same all the same."""
+import pytest
+
+from harness import BIN, OK
+from workshop import Workshop, edited, engine, world
+
+OWN_MEMORY = ["--tickrec-own-memory"]
+NOW = "std::chrono::steady_clock::now().time_since_epoch().count()"
+HEADERS = ["chrono", "cstdio", "cstdlib", "fcntl.h", "thread", "unistd.h"]
+INCLUDES = "".join(f"#include <{name}>\n" for name in HEADERS)
+ASKS_AGAIN = pytest.mark.xfail(strict=True, reason="journal/bugs/own-memory-lazy-static.md")
+
+
+@pytest.fixture
+def shop(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    return Workshop(tmp_path)
+
+
+def expect_exact_rerun(shop, file, *flags):
+    assert shop.json("rerun", file, *flags)["verdict"] == "identical"
+
+
+def take_over(shop, game, file, steps, code=OK):
+    return shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server", game,
+                        "", shop.new_folder(), steps, code=code)
+
+
+@pytest.mark.parametrize("call", [NOW, "rand()", "srand(5)"], ids=["clock", "rand", "srand"])
+def test_an_engines_load_may_use_the_clock_and_rand(shop, call):
+    source = edited(engine("", f"drops = {{rand(), {NOW} > 0}};", INCLUDES),
+                    "return loaded;", f"{call}; return loaded;")
+    expect_exact_rerun(shop, shop.play(shop.build(source, options=OWN_MEMORY), 300, lead=50))
+
+
+@pytest.mark.parametrize("question", [
+    'atoi(getenv("LEVEL"))', 'getenv("UNSET") == nullptr', "std::thread::hardware_concurrency()",
+    "getpid()", f"{NOW} > 0", pytest.param('access("rules", F_OK)', marks=ASKS_AGAIN),
+    pytest.param("(arc4random(), 1)", marks=ASKS_AGAIN)],
+    ids=["variable", "unset", "cores", "id", "clock", "file", "random"])
+def test_an_engines_static_may_ask_the_machine(shop, question):
+    source = engine("", f"static const int answer = {question}; drops = {{answer}};", INCLUDES)
+    shop.env["LEVEL"] = "3"
+    file = shop.play(shop.build(source, options=OWN_MEMORY), 300, lead=50)
+    shop.env["LEVEL"] = "4"
+    expect_exact_rerun(shop, file)
+
+
+def test_an_engine_that_asks_in_each_step_has_that_steps_answer(shop):
+    source = engine("", """
+        if (tickrec::OutsideWorld outside; true) setenv("LEVEL", std::to_string(n).c_str(), 1);
+        drops = {atoi(getenv("LEVEL"))};
+        if (drops[0] != n) abort();""", INCLUDES + "#include <string>\n")
+    expect_exact_rerun(shop, shop.play(shop.build(source, options=OWN_MEMORY), 300, lead=50))
+
+
+def test_an_engines_clock_does_not_go_back_after_a_wait_or_a_take_over(shop):
+    game = shop.build(engine("", f"""
+        const auto ms = [] {{ return static_cast<int>({NOW} / 1000000); }};
+        if (!drops.empty() && ms() < drops[0]) abort();
+        for (const int end = ms() + 500; n == 100 && ms() < end;) {{}}
+        drops = {{ms()}};
+        if (n == 303) puts("played on"), fflush(stdout);""", INCLUDES), options=OWN_MEMORY)
+    file = shop.play(game, 300, lead=50)
+    expect_exact_rerun(shop, file)
+    assert "played on" in take_over(shop, game, file, 305).stdout
+
+
+@pytest.mark.parametrize("step", [
+    'if (n == 1) stderr = fopen("log", "w"); sum += fprintf(stderr, "%lu", n) + fileno(stderr);',
+    'if (n == 1) stdin = fopen("commands", "r"); sum += getchar();',
+    'if (n == 1) stdout = fopen("log", "w"); if (n == 290) stdout = stderr; sum += fileno(stdout);'
+], ids=["stderr", "stdin", "stdout"])
+def test_a_game_may_assign_to_the_standard_streams(shop, step):
+    (shop.folder / "commands").write_text("abc" * 200)
+    source = world("long sum = 0;", step, headers=HEADERS)
+    game, patch = shop.build_all(source, edited(source, "if (n == 1)", "if (n < 2)"))
+    file = shop.play(game, 300, lead=50)
+    expect_exact_rerun(shop, file)
+    expect_exact_rerun(shop, file, "--build", patch)
+
+
+@pytest.mark.parametrize("make, options", [(world, []), (engine, OWN_MEMORY)])
+def test_what_the_processor_supports_is_the_worlds_and_not_the_processes(shop, make, options):
+    """The scope makes libgcc's answers in the live process those of another processor."""
+    source = make("std::vector<int> drops;" if make is world else "", """
+        drops = {__builtin_cpu_supports("sse2") != 0};
+        if (n == 1 && !drops[0]) abort();
+        if (tickrec::OutsideWorld outside; n == 1) libgccs_model[3] = 0;""",
+                  INCLUDES + """#include <vector>
+        extern volatile unsigned libgccs_model[4] asm("__cpu_model");""")
+    expect_exact_rerun(shop, shop.play(shop.build(source, options=options), 300, lead=50))
+
+
+@pytest.mark.parametrize("opening, is_refused", [
+    ("file = tmpfile()", True),
+    ('file = tmpfile(); FILE* first = file; file = fdopen(dup(fileno(file)), "w+"); fclose(first)',
+     True),
+    ('fclose(tmpfile()); file = fopen("named", "w+")', False),
+    ('fopen("log", "w"); unlink("log"); file = fopen("named", "w+")', False)],
+    ids=["open", "duplicate", "closed", "only_written"])
+def test_no_room_takes_over_a_world_whose_file_has_no_name(shop, opening, is_refused):
+    game = shop.build(world("FILE* file;", f"""
+        if (n == 1) {{ {opening}; fputs("treasure", file); }}
+        char word[9] = {{}};
+        rewind(file), fread(word, 1, 8, file);
+        if (n == 303) printf("found %s\\n", word), fflush(stdout);""", headers=HEADERS))
+    file = shop.play(game, 300, lead=50)
+    expect_exact_rerun(shop, file)
+    done = take_over(shop, game, file, 305, code=2 if is_refused else OK)
+    assert "open after removing it" in done.stderr if is_refused else "treasure" in done.stdout
+
+
+def test_a_duplicate_has_not_the_bytes_of_the_file_that_it_replaces(shop):
+    game = shop.build(world("""
+        int current, files[2];
+        static int save(const char* text) {
+          FILE* out = fopen("new", "w");
+          fputs(text, out), fclose(out), rename("new", "rules");
+          return open("rules", O_RDONLY);
+        }
+        void expect(char wanted) {
+          char found = 0;
+          if (pread(current, &found, 1, 0) != 1 || found != wanted) abort();
+        }""", """
+        if (n == 1) current = dup(files[0] = save("a"));
+        if (n == 2) files[1] = save("b");
+        if (n < 3) return;
+        dup2(files[0], current), expect('a');
+        dup2(files[1], current), expect('b');
+        close(current), current = dup(files[0]), expect('a');""", headers=HEADERS))
+    expect_exact_rerun(shop, shop.play(game, 300, lead=50))
