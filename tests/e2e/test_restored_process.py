@@ -6,7 +6,7 @@ from workshop import Workshop, edited, engine, world
 
 OWN_MEMORY = ["--tickrec-own-memory"]
 NOW = "std::chrono::steady_clock::now().time_since_epoch().count()"
-HEADERS = ["chrono", "cstdio", "cstdlib", "fcntl.h", "thread", "unistd.h"]
+HEADERS = ["chrono", "cstdio", "cstdlib", "fcntl.h", "sys/random.h", "thread", "unistd.h"]
 INCLUDES = "".join(f"#include <{name}>\n" for name in HEADERS)
 ASKS_AGAIN = pytest.mark.xfail(strict=True, reason="journal/bugs/own-memory-lazy-static.md")
 
@@ -26,7 +26,9 @@ def take_over(shop, game, file, steps, code=OK):
                         "", shop.new_folder(), steps, code=code)
 
 
-@pytest.mark.parametrize("call", [NOW, "rand()", "srand(5)"], ids=["clock", "rand", "srand"])
+@pytest.mark.parametrize("call", [
+    NOW, "rand()", "srand(5)", "if (int salt; getrandom(&salt, 4, 0) != 4) abort()"],
+    ids=["clock", "rand", "srand", "entropy"])
 def test_an_engines_load_may_use_the_clock_and_rand(shop, call):
     source = edited(engine("", f"drops = {{rand(), {NOW} > 0}};", INCLUDES),
                     "return loaded;", f"{call}; return loaded;")

@@ -13,7 +13,9 @@ namespace tickrec::ingame {
 extern "C" {
 
 ssize_t __wrap_getrandom(void* to, size_t size, unsigned flags) {
-  if (!must_be_reproducible()) return __real_getrandom(to, size, flags);
+  // No room has logged an engine's load(), and nothing that it saves may depend on this.
+  if (!must_be_reproducible() || exchange().call == Call::kResume)
+    return __real_getrandom(to, size, flags);
   if (!process.may_change_world) return or_errno(-EAGAIN);
   return or_errno(ask_loader(Request::kReadDevice, "/dev/urandom", 0, to, size));
 }
