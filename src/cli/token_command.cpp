@@ -39,9 +39,11 @@ struct Token {
            "it: copy it back from a server, and write the new one elsewhere",
            printable(cluster.file.native()));
     }
-    const protocol::Membership member{cluster.gateways, cluster.recorders,
-                                      authority.issue(context.host(), name, its_role, token_life),
-                                      cluster.copies, added_settings(its_role, cluster)};
+    const protocol::Membership member{
+        with_added(its_role, "gateways", &protocol::Settings::gateways, cluster),
+        with_added(its_role, "recorders", &protocol::Settings::recorders, cluster),
+        authority.issue(context.host(), name, its_role, token_life), cluster.copies,
+        added_settings(its_role, cluster)};
     const protocol::Caller caller = protocol::read_token(member.credentials.token);
     const std::string text = protocol::settings_text(member);
     if (context.json()) {
@@ -56,6 +58,32 @@ struct Token {
     return Exit::kOk;
   }
 
+  std::vector<protocol::SettingLine> old_settings(protocol::Role of) const {
+    const auto file =
+        std::filesystem::path(folder) / fmt::format("{}.toml", protocol::role_name(of));
+    if (protocol::kPeople.has(of) || !exists(file)) return {};
+    return protocol::read_settings_file(file);
+  }
+
+  // An old list that shares no address with the cluster's is from before a move.
+  std::vector<os::Address> with_added(protocol::Role of, const std::string& key,
+                                      std::vector<os::Address> protocol::Settings::* list,
+                                      const protocol::Settings& cluster) const {
+    std::vector<os::Address> addresses = cluster.*list;
+    const auto is_listed = [&](const os::Address& address) {
+      return std::ranges::count(addresses, address) > 0;
+    };
+    for (const protocol::SettingLine& line : old_settings(of)) {
+      if (line.key != key) continue;
+      const std::vector<os::Address> old = protocol::restore_settings({{key, line.value}}).*list;
+      if (std::ranges::none_of(old, is_listed)) continue;
+      for (const os::Address& address : old) {
+        if (!is_listed(address)) addresses.push_back(address);
+      }
+    }
+    return addresses;
+  }
+
   // What an operator has added to the file that the new one will replace.
   std::map<std::string, std::string> added_settings(protocol::Role of,
                                                     const protocol::Settings& cluster) const {
@@ -63,11 +91,8 @@ struct Token {
     if (!cluster.gateways.empty()) written_anew.emplace_back("gateways");
     if (!cluster.recorders.empty()) written_anew.emplace_back("recorders");
     if (cluster.copies != protocol::Settings().copies) written_anew.emplace_back("copies");
-    const auto file =
-        std::filesystem::path(folder) / fmt::format("{}.toml", protocol::role_name(of));
     std::map<std::string, std::string> added;
-    if (protocol::kPeople.has(of) || !exists(file)) return added;
-    for (const protocol::SettingLine& line : protocol::read_settings_file(file)) {
+    for (const protocol::SettingLine& line : old_settings(of)) {
       if (std::ranges::count(written_anew, line.key) == 0) added[line.key] = line.value;
     }
     return added;

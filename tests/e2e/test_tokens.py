@@ -41,6 +41,22 @@ def test_a_servers_new_file_has_the_settings_of_the_old_one(tmp_path):
     assert "emptied" in tickrec(*renew, code=COULD_NOT_RUN).stderr
 
 
+def test_a_rooms_new_file_has_the_addresses_that_were_added_to_the_old_one(tmp_path):
+    def tickrec(*arguments):
+        return run(BIN / "tickrec", *arguments, env=clean_environment(tmp_path))
+
+    def renewed():
+        new = tomllib.loads(tickrec("token", "room", "--role", "room", "--dir", tmp_path).stdout)
+        return new["gateways"], new["recorders"]
+    tickrec("init", tmp_path, "--gateways", "gw1:7400", "--recorders", "rec1:7410")
+    room, server = tmp_path / "room.toml", tmp_path / "server.toml"
+    room.write_text(room.read_text().replace("'gw1:7400'", "'gw1:7400', 'gw2:7400'")
+                    .replace("'rec1:7410'", "'rec1:7410', 'rec2:7410'"))
+    assert renewed() == (["gw1:7400", "gw2:7400"], ["rec1:7410", "rec2:7410"])
+    server.write_text(server.read_text().replace("gw1:", "moved:"))
+    assert renewed()[0] == ["moved:7400"]
+
+
 @pytest.mark.xfail(strict=True, reason="rooms whose tokens have one name are one writer")
 def test_a_rooms_token_does_not_open_the_session_of_another_room(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
