@@ -132,8 +132,9 @@ os::Task<> MarkJob::acknowledge() {
 bool MarkJob::must_put_off(const Result& result) const {
   const bool may_pass =
       result.answer == Result::Answer::kDenied || result.answer == Result::Answer::kShareFull;
-  const bool nobody_hears =
-      record_.mark().origin() == format::MarkInfo::CRASH || !session_.room.hears_answers();
+  const bool nobody_hears = record_.mark().origin() == format::MarkInfo::CRASH ||
+                            record_.mark().origin() == format::MarkInfo::HANG ||
+                            !session_.room.hears_answers();
   return may_pass && nobody_hears && !session_.options.unsent.empty();
 }
 

@@ -14,6 +14,8 @@ namespace {
 using Phase = shared_memory::RoomState::Phase;
 
 constexpr std::string_view kLastFailureKey = "last failure";
+// A room that plays on after a hang would otherwise fill its spool with what came since.
+constexpr os::Duration kPutOffStepsKeptFor = std::chrono::hours(6);
 
 }  // namespace
 
@@ -44,8 +46,12 @@ bool Marker::is_awaited() const {
   return std::ranges::any_of(jobs_, [](const auto& entry) { return entry.second.is_awaited(); });
 }
 
+bool Marker::has_outplayed_put_off() const {
+  return !session_.ended && session_.now() >= first_put_off_ + kPutOffStepsKeptFor;
+}
+
 Wants Marker::wants() const {
-  Wants wants = wanted_by_put_off_;
+  Wants wants = has_outplayed_put_off() ? Wants() : wanted_by_put_off_;
   for (const auto& [id, job] : jobs_) job.add_wants(wants);
   return wants;
 }
@@ -115,6 +121,10 @@ void Marker::start(SpooledMark record) {
 os::Task<> Marker::run(MarkId id) {
   co_await jobs_.at(id).run();
   if (const auto& refusal = jobs_.at(id).put_off_by()) {
+    if (put_off_.empty() || has_outplayed_put_off()) {
+      first_put_off_ = session_.now();
+      wanted_by_put_off_ = {};
+    }
     put_off_.push_back(*refusal);
     jobs_.at(id).add_wants(wanted_by_put_off_);
   } else {

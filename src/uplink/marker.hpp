@@ -28,6 +28,7 @@ class Marker {
   Wants wants() const;
 
  private:
+  bool has_outplayed_put_off() const;
   void press(const shared_memory::Press& press);
   void mark_failure(const shared_memory::RoomState& state);
   SpooledMark record_for(const Bytes& salt, Step step, uint64_t lead_steps) const;
@@ -38,6 +39,7 @@ class Marker {
   LiveSession& session_;
   std::map<MarkId, MarkJob> jobs_;
   std::vector<shared_memory::Answer> put_off_;
+  os::Time first_put_off_{};
   Wants wanted_by_put_off_;  // The copy on the disk is made again from the spool.
   uint64_t completed_ = 0;
   PressRates press_rates_;

@@ -182,6 +182,25 @@ TEST_F(Unsent, ACrashThatFindsTheSharesFullIsSavedOnceThereIsRoom) {
   expect_the_crash_saved();
 }
 
+TEST_F(Unsent, AHangThatFindsTheSharesFullIsSavedOnceThereIsRoom) {
+  recorder_options.mark_share = 1e-5;
+  start_all(3);
+  play(5s);
+  room.get_stuck();
+  room.end(Phase::kHung);
+  universe.run_for(60s);
+  EXPECT_FALSE(end(Phase::kExited, 0));
+  uplink_process().run(uplink->keep_unsent());
+  kill_uplink();
+  ASSERT_THAT(files(), ElementsAre(EndsWith(".marks")));
+
+  recorder_options.mark_share = 0.5;
+  for (const os::Address& address : options.recorders) start_recorder(address);
+  EXPECT_TRUE(send_all());
+  EXPECT_EQ(holds(Hold::WINDOW).back().hold.mark().origin(), format::MarkInfo::HANG);
+  expect_held(holds(Hold::WINDOW).back());
+}
+
 TEST_F(Unsent, ARefusedPressKeepsItsStepsWhileTheRestIsSent) {
   recorder_options.mark_share = 1e-5;
   options.unsent_bytes = 10'000'000;
