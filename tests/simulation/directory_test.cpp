@@ -290,6 +290,26 @@ TEST_P(InAnyFleet, AReleaseIsToldHoweverManyHoldersMissedIt) {
   }
 }
 
+TEST_F(WithoutGateways, DISABLED_ALargeFleetTellsOfAReleaseAfterThoseWhoKnewHaveRestarted) {
+  start({.recorder_machines = 18});
+  std::vector<Saved> marks;
+  for (int i = 0; i < 30; ++i) marks.push_back(save(0));
+  universe.run_for(5s);
+  for (const os::Address& holder : marks[0].holders) universe.wires.isolate(machine_of(holder));
+  universe.run_for(6s);
+  for (const Saved& mark : marks) release(mark.id);
+  universe.run_for(2s);
+  gateway().process.reset();
+  universe.wires.heal();
+  for (size_t i = 3; i < addresses.size(); ++i) {
+    studio->start(studio->node_at(addresses[i]));
+    universe.run_for(1s);
+  }
+  universe.run_for(25s);
+  for (const Saved& mark : marks)
+    EXPECT_THAT(refusal(mark.id.hex()), HasSubstr("released by desk"));
+}
+
 TEST_P(InAnyFleet, ADrainedRecorderIsForgottenAndASilentOneIsNot) {
   studio->node_at(addresses[0]).process.reset();
   universe.run_for(5min);
