@@ -6,14 +6,17 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 - [A backup that was tried beside its cluster still joined it, in four ways](drill-joins-live-cluster.md): **partly fixed**
 - [A release by age takes a young mark if every clock that dated it was slow](every-calendar-slow.md): **partly fixed**
+- [A hang's mark was dropped on a full share](hang-mark-dropped-on-full-share.md): **partly fixed**
 - [A release by filter that broke off could take a mark that was reopened afterwards](interrupted-release-takes-reopened.md): **partly fixed**
 - [A mark held no screenshot if its room and uplink were killed in the 10 s after it](killed-pod-mark-keeps-no-screenshots.md): **partly fixed**
 - [Nothing was repaired while every gateway was down, and rot could stay unseen for 35 hours](no-repair-without-a-gateway.md): **partly fixed**
 - [Pending presses and the crash mark went when a room was killed with its uplink](room-and-uplink-killed.md): **partly fixed**
 - [A release by age took a young mark whose room and holders still had slow clocks](slow-holders-age-a-mark.md): **partly fixed**
+- [A room that took a world over overwrote the live room's files](take-over-enters-live-folder.md): **partly fixed**
 - [A release by filter took a mark whose last disk was only not mounted](absent-disk-lets-filter-release.md)
 - [A descriptor that appends had the wrong position, and could overwrite its file](append-offsets.md)
 - [If a mark's holders stalled for 2.6 s, two changes that exclude each other both won](blip-voids-claims.md)
+- [Two edits with one `was` both won if their gateways reached different holders](claims-at-different-holders.md)
 - [A recorder that starts with descriptor 2 closed logs into its own data](closed-stderr-recorder.md)
 - [Three recorders in containers on one machine acknowledged a mark as three machines](containers-count-as-machines.md)
 - [A crash got no mark when the shares had no room for it, though its id was logged](crash-mark-refused.md)
@@ -27,6 +30,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A recorder that was safe to stop counted as the third copy of an edit or a release](drained-recorder-takes-edits.md)
 - [A recorder that is "safe to stop" takes new marks whenever it hears no gateway](drained-recorder-takes-marks.md)
 - [A recorder that was drained while it was off took marks if it was started with no gateway up](drained-while-off-takes-marks.md)
+- [An edit was acknowledged in one zone, and lost with it](edit-in-one-zone.md)
 - [Three recorders on one machine acknowledged a press if `machine` was empty](empty-machine-counts-thrice.md)
 - [`unsent = ""` silently turned keeping off](empty-unsent-loses-crash.md)
 - [An export that followed an edit left it out](export-lacks-last-edit.md)
@@ -55,6 +59,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A power cut made a whole folder recording unreadable, saved marks too](power-cut-spoils-folder.md)
 - [One read error set a sound unsent session aside for good, and `--send-unsent` then exited 0](read-error-strands-crash-mark.md)
 - [A crash in an outage lost its mark if the home was read-only or the disk was full](read-only-home.md)
+- [A mark that had waited for room was released by age as soon as it was saved](refused-mark-born-old.md)
 - [`release --machine X` ignored the option, and released every machine's marks](release-ignores-machine.md)
 - [An edit was acknowledged while another gateway released its mark by the old status](reopened-during-release.md)
 - [A backup that is started beside its cluster joins it, and takes live marks with it](restore-drill-takes-marks.md)
@@ -71,6 +76,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A game corrupted a database that another process also wrote](stale-read-under-lock.md)
 - [A release that waited on stalled disks took a mark that was reopened meanwhile](stalled-disk-release-takes-reopened.md)
 - [One recorder's crash just after F8 left the mark with none of its screenshots](stored-screenshot-lost.md)
+- [A room that took a world over lost rows of a database that it had only read](take-over-after-read-lock-loses-rows.md)
 - [A room that took a world over lost an SQLite database's commits, or corrupted it](take-over-loses-wal-commits.md)
 - [`release --text verified` took every mark that a worker had verified](text-matches-proof.md)
 - [Two slow clocks made a release by age take a new mark](two-slow-clocks-release.md)
@@ -86,11 +92,14 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A game that breaks the rules on outside state is told "saved", and its mark never re-runs](known-2-state-outside.md): **open**
 - [A write that capture misses gives a wrong live hash, and goes unnoticed if it is soon overwritten](missed-write-goes-unnoticed.md): **open**
 - [A mark never re-ran if the world kept what rdtsc, cpuid or a raw syscall gave](known-1-unrecorded-instructions.md): **partly fixed**
+- [A restored engine's static asked what its step had not](own-memory-lazy-static.md): **partly fixed**
 - [An engine that owns its memory never re-ran if it kept a file open](own-memory-open-file.md): **partly fixed**
 - [One more rdtsc than the room ran shifted the readings that the world keeps](rdtsc-saved-but-diverges.md): **partly fixed**
 - [An action that `on_hash` added was applied and not logged, or dropped; and a throw from it doubled a step's inputs](add-from-on-hash.md)
+- [What a game assigned to `stderr` was outside its world](assigned-stderr-is-outside.md)
 - [A library that was rebuilt while its room opened was stored in place of the one that ran](build-replaced-while-opening.md)
 - [In a server with descriptor 2 closed, a warning overwrote the room's shared memory](closed-stderr-spoils-link.md)
+- [`__builtin_cpu_supports` was not recorded](cpu-supports-not-recorded.md)
 - [An uplink's crash could lose the checkpoint that follows a gap, which lengthened the gap](crash-loses-base-after-gap.md)
 - [No uplink could start on a folder recording whose first entry was cut](cut-first-entry-stops-folder.md)
 - [There was no mark for `exit` in a job](exit-in-job-has-no-mark.md)
@@ -104,9 +113,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [No uplink could start again for a folder whose name is not UTF-8](latin1-folder-crash-loop.md)
 - [A level load, or an unpaced room, made gaps with no fault](level-load-makes-gap.md)
 - [A name that was a link only in the second working folder of a step never re-ran](link-after-chdir.md)
+- [A mark did not re-run if the game held a mutex from one step to the next](lock-held-across-steps.md)
 - [With -mcmodel=medium, large globals lay outside the world](medium-code-model.md)
 - [A mark never re-ran if a catch block was open as a step ended](open-catch-block.md)
 - [A file logger in an OutsideWorld scope ended every re-run](outside-log-file.md)
+- [An engine's `load` changed the restored world](own-memory-load-reads-clock.md)
 - [A FILE* printed with %p gave the process's own address](printed-file-pointer.md)
 - [A room could start no uplink once `tickrec` was replaced, or out of its user's reach](replaced-program-stops-room.md)
 - [An uplink that restarted during a level load made a gap](restarted-uplink-sheds-backlog.md)
@@ -120,6 +131,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A function's static that a job made first gave another world on other threads](static-in-job.md)
 - [A mark never re-ran if the game set up a locale, a handler or a standard stream](std-locale-state.md)
 - [A tick thread that had an ended thread's id got no signal stack, and no bound on added time](tick-thread-after-loader-diverges.md)
+- [A mark did not re-run after calls that a room trusted](trusted-imports-keep-outside-state.md)
 - [No uplink could start again after the server changed its folder or its user](uplink-restart-after-chdir.md)
 - [A hang's mark stopped re-running once it was widened backwards](widened-slow-step-fails.md)
 - [Widening took a good mark's guarantee away, for good](widening-voids-guarantee.md)
@@ -127,18 +139,23 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [A patch that tests a new field of a dead value for one number can be proved](made-up-field-of-a-dead-value.md): **open**
 - [What a union's other member left behind is a difference](union-stale-bytes.md): **open**
 - [A change in a block that only an offset leads to could be missed](block-behind-an-offset.md): **partly fixed**
 - [A patch that only puts a bug off, or makes it far rarer, is proved](bug-put-off.md): **partly fixed**
 - [A mark whose copies were all destroyed was no longer listed once the gateways restarted](lists-that-mislead.md): **partly fixed**
-- ["No difference" for a script's patch that calls os.execute](lua-patch-calls-system.md): **partly fixed**
 - [A game that orders by address made a scratch allocation a difference](ordered-by-address.md): **partly fixed**
+- [A proof's plays met files and locks that were not there](plays-meet-guards-that-are-not-there.md): **partly fixed**
 - [A script's state that is set by an index passed for a constant](reload-resets-by-index.md): **partly fixed**
 - [A number whose meaning a patch changes was a difference](renumbered-define.md): **partly fixed**
+- [A wide literal was known by its first letter](wide-literal-known-by-first-letter.md): **partly fixed**
+- [An aliasing shared_ptr undid --ignore](alias-undoes-ignore.md)
 - [A re-run's view ignored the parameters of the other views](api-ignores-parameters.md)
 - [The API's `inspect` showed another step than the command's](api-inspects-another-step.md)
 - [An array behind a plain pointer had elements that do not exist](array-has-phantom-elements.md)
+- [A check compared an atomic duration by its count](atomic-duration-by-count.md)
 - [`batch` passed over a linked folder, and passed](batch-skips-linked-folder.md)
+- [A patch's unrecordable call hid behind one that its room allowed](call-hides-behind-allowed-import.md)
 - ["No difference" was said of a patch that changes steps before the window](change-before-the-window.md)
 - [Checks misread atomics, durations, an enum's other names and Lua's objects](check-atomic-is-always-true.md)
 - [In a check, a reference to a `bool` was always true](check-bool-reference-is-true.md)
@@ -146,6 +163,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An alias in one enum made two names equal in every enum and text](check-enum-alias-leaks.md)
 - [Checks passed on broken worlds when an id was 2^63 or more](check-large-id-as-key.md)
 - [A check could not tell a script's handles apart, or use them as keys](check-lua-handles.md)
+- [A check misread inherited keys and rare numbers](check-misreads-more-values.md)
 - [Checks misread texts and pointers](check-misreads-text-and-pointers.md)
 - [Checks lost hashes that wrap round, signed ids, and what pointers used to do](check-numerals-do-not-wrap.md)
 - [Checks passed on broken worlds when they used the world's objects as keys, or compared or unpacked them](check-object-as-key.md)
@@ -153,22 +171,27 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [The web page said "identical" where the command said "Differs"](compare-says-identical.md)
 - [A hand-over reset a const global that play had written](const-global-loses-mutable-state.md)
 - [Comparators, deleters, where a span points and the rounding mode were not compared](container-state-not-compared.md)
+- [An edited C++ coroutine was handed its old frame](coroutine-frame-handed-over.md)
 - [A suspended coroutine's varargs and temporaries were not compared](coroutine-values-not-compared.md)
 - [rdtsc went backwards after a step with very many readings](counter-goes-back.md)
 - [A crash that only the hand-over made go away was proved fixed](crash-fixed-by-the-hand-over.md)
 - [A patch that crashes one step later was proved to fix a crash](crash-one-step-later.md)
 - [The other plays left out custom kinds, leavers and the order of arrival](custom-kinds-not-nudged.md)
 - [Plays had a player act after the game's own way to leave](custom-leave-then-inputs.md)
+- [A patch that swapped two fields was proved to fix a read of a dead value](dead-values-lost-in-a-hand-over.md)
 - [The doctor called a game unsafe for using another file's thread_local](doctor-extern-thread-local.md)
 - [The doctor called a diverging mark's game safe](doctor-like-says-safe.md)
 - [A crash in `draw` was blamed on a step](draw-crash-blamed-on-step.md)
 - [A check compared durations of different units by their counts](durations-compare-by-count.md)
+- [A check took a pointer into an array for a list of one](each-sees-one-element.md)
 - [`build=` with no value answered `identical` for the recorded build](empty-build-parameter.md)
 - [An option with an empty value took the next option for its value](empty-value-swallows-next-option.md)
 - [Adding an enumerator was a difference, if a value had a second name](enum-range-marker.md)
 - [A look-up left out a widening when one machine was down and two were late](export-lacks-widening.md)
 - [A re-run or export right after a widening lacked it](export-outruns-widening.md)
+- [A dead Lua coroutine passed for one that had yet to start](finished-coroutine-not-seen.md)
 - [`rerun FILE` opened an earlier mark, and could hide a crash](folder-opens-earlier-mark.md)
+- [A pointer to a header hid the fields in its padding](header-pointer-hides-bytes.md)
 - [`history` missed changes](history-misses-changes.md)
 - [`inspect`, `history` and `each` left out virtual bases, and all but the first element of some heap arrays](history-misses-hidden-parts.md)
 - [`history` missed changes of heap bytes, and of an array that two fields point to](history-misses-pointed-to.md)
@@ -180,7 +203,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A patch that raises `heap_bytes` was said to crash](larger-heap-still-crashes.md)
 - [In a split, one side undid a drain while the other called the recorder safe to stop](larger-side-says-safe.md)
 - [The action that crashed was taken for a leave, and left out of the long plays](last-action-taken-for-leave.md)
+- [A waiting `drain` could overrule an undo that had been acknowledged](late-done-overrules-undo.md)
 - [On a perfect network, a slow client's messages were called late](late-message-in-order.md)
+- [A later call of the patch's hid its first difference](later-call-hides-difference.md)
 - [A true fix failed in a room whose step number had leapt over the end of a timer](leap-fails-a-true-fix.md)
 - [A true fix was inconclusive because "the game depends on where its code lies"](literal-write-blames-addresses.md)
 - [Half a fix was proved, since a lock file was always free in other plays](lock-file-always-free-in-plays.md)
@@ -188,13 +213,20 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Plays that ended at a file were taken for passes](long-plays-cut-short.md)
 - [A script's patch that only made garbage was a difference](lua-garbage-differs.md)
 - [New state was handed over without its past](lua-key-by-helper.md)
+- [Lua keys that look alike were paired by their addresses](lua-keys-paired-by-address.md)
+- ["No difference" for a script's patch that calls os.execute](lua-patch-calls-system.md)
 - [The values of a map were read at the wrong place if they were packed or held a SIMD vector](map-of-simd-or-packed.md)
 - [A mapped file kept a patch that changes a small struct from taking over](mapped-file-blocks-hand-over.md)
+- [Statics and anonymous unions were paired by their order or a bare name](namesake-statics-and-unions.md)
+- [A patch that dropped a shared_ptr's deleter got no verdict](new-deleter-no-verdict.md)
 - [A new field or global was handed the value of a removed one](new-field-takes-removed-ones-value.md)
+- [A patch that added a string field changed what a stale index read](new-string-field-cures-a-stale-index.md)
 - [The web page showed one step's or path's values as another's](old-values-shown-as-current.md)
 - [A patch that e554561 built was said to differ on a newer build's mark](older-patch-differs.md)
 - [With `--step`, "No difference" was said though earlier steps were untried](one-step-skips-earlier-ones.md)
+- [An opaque struct was read as its namesake in another file](opaque-struct-namesake.md)
 - [With an option before the command, an empty option still swallowed the next](option-before-command-swallows.md)
+- [Every patch was inconclusive if the game itself made an unrecordable call](own-call-blamed-on-patch.md)
 - [A saved state of another length was no difference, if the patch changed any type](own-memory-longer-state.md)
 - [The web page showed four kinds of value wrongly](page-shows-wrong-values.md)
 - [The API called a patched world verified](patched-world-called-verified.md)
@@ -204,12 +236,17 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A true fix was said to fail, in plays that no room could have](plays-that-cannot-happen.md)
 - [A press from the playable client was saved in the room's next session](press-lands-in-the-next-session.md)
 - [A patch that crashes, or whose check errs, in other plays was proved](proved-though-it-crashes.md)
+- [`release` said that it had kept a mark which it had released](release-says-kept.md)
 - [A reload that reset a script's state was put down to the patch](reload-resets-script-state.md)
 - [A script's state still passed for a constant that the patch edits](reload-state-passes-for-constant.md)
+- [A patch that only renamed a class got no verdict](renamed-class-no-verdict.md)
+- [Swapped lambdas of one size were taken for each other](reordered-callbacks-swap.md)
+- [A function or a class that took an unlinked one's address passed for it](replacement-at-same-address.md)
 - [`clients` called inputs lost that the room had applied](resent-input-lost.md)
 - [`prove` forgot a failure that it had seen](retry-forgets-a-failure.md)
 - [`clients` took equal inputs for one that was sent again](same-input-repeated.md)
 - [A widening that added nothing took "verified" away for good](same-window-never-verified.md)
+- [The vtable pointer of a second base kept its old offset](second-vtable-pointer.md)
 - [Moved fields in a `make_shared<T[]>` array were a difference](shared-array-differs.md)
 - [Whether two Lua closures share an upvalue was not compared](shared-upvalue-not-compared.md)
 - [What a shortened array lost was not compared](shortened-array-not-compared.md)
@@ -217,6 +254,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Only the first element of a small heap array was compared, or handed over](small-array-not-compared.md)
 - [A hand-over left a small subclass or a comparator in its old layout](small-subclass-hand-over.md)
 - [A small subclass with no vtable was not compared](small-subclass-not-compared.md)
+- [A span into a constant made all of it state](span-makes-constant-state.md)
 - [With no debug information, moved fields were a difference](split-dwarf-differs.md)
 - [In a split, a gateway gave a mark without its widening, and no warning](split-hides-widening.md)
 - [A build differed from itself, in a session that was taken over at step 0](take-over-at-step-0-differs.md)
@@ -224,12 +262,16 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`--take-over` gave the server step 0's world, and named the marked step](take-over-serves-step-0.md)
 - [Globals whose symbols start with `__` or `_ZG` were never compared](unnamed-globals-not-compared.md)
 - [A verdict rested on a call that failed only in the sandbox](unrecordable-patch-gets-verdict.md)
+- [A subclass that no block held stopped a hand-over](unused-subclass-blocks-hand-over.md)
+- [A hand-over took one of a variant's alternatives for another](variant-alternatives-by-name.md)
+- [A patch of a Lua expression that waits got no verdict](waiting-expression-no-verdict.md)
 - [Equal texts differed by their capacity, or by what follows their end](wide-string-capacity.md)
 - [Memory was handed over in its old shape](widened-byte-array.md)
 - [A widened mark stayed "verified" over steps that nobody had checked](widened-stays-verified.md)
 
 ## Access
 
+- [A released mark re-runs in a large fleet after restarts](large-fleet-released-reruns.md): **open**
 - [Rooms whose tokens have one name can write each other's sessions, and fill the share](rooms-share-a-token.md): **open**
 - [An expired token released a mark through a slow clock, and a fast clock locked a good token out](expired-token.md): **partly fixed**
 - [A released mark re-ran from a holder that had missed its release, and a held one was refused](released-reruns.md): **partly fixed**
@@ -280,6 +322,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A recorder that had really moved stopped as a backup when its old machine was started](moved-recorder-stops.md)
 - [A host whose first address is silent is never reached](name-with-dead-address.md)
 - [A drain that no command waited for hides marks later](old-drain-hides-marks.md)
+- [A restored or upgraded cluster stopped as a backup when its old machines came back](old-site-stops-restored-cluster.md)
 - [Two drains at once could leave too few machines for F8](parallel-drains-stop-f8.md)
 - [realloc(p, 0) kept its block, until the room ended](realloc-to-zero-leaks.md)
 - [F8 stops for good once a zone is drained or renamed](retired-zone-stops-f8.md)
@@ -304,8 +347,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A heavy step goes unhashed if the room has no idle time after it](heavy-steps-go-unhashed.md): **open**
 - [A step that reads over 48 MiB cannot be marked, and a room's later crashes get no mark](large-read-is-a-gap.md): **open**
 - [Many patches get no verdict on a mark after 20 minutes](no-verdict-on-late-marks.md): **open**
-- [A proof's long plays repeat a game's own way to join](own-join-is-repeated.md): **open**
+- [A game's own way to join is still repeated if the failing step has one](own-join-in-the-failing-step.md): **open**
+- [A game's own way to leave is still repeated if only a later repeat fails](own-leave-fails-later.md): **open**
 - [Searches stayed slow after a fleet's faults had ended](searches-slow-after-overload.md): **open**
+- [A sender with former addresses keeps a crash's mark on the disk](stale-sender-keeps-crash-mark.md): **open**
 - [What a client drops is listed nowhere if it never reaches the uplink again](unreached-client-drops-unlisted.md): **open**
 - [Pages of the manual contradicted each other, and some tests passed without running](manual-contradictions.md): **partly fixed**
 - [Write marks could add over 2 ms to a step by design](marks-pass-two-ms-by-design.md): **partly fixed**
@@ -321,8 +366,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Three tests of capture had been loosened](capture-tests-were-loosened.md)
 - [A silent or late recorder's screenshots were taken not to exist](clients-silent-recorder.md)
 - [A mark made by command said that nothing was dropped](command-mark-hides-drops.md)
+- [A constant that views a variable was taken for written](const-view-counts-as-written.md)
+- [The original's constructors had less scratch than the patch's](constructor-scratch-blocks-hand-over.md)
 - [A game's constructors acted on the disk twice](constructors-run-twice.md)
 - [`down` from another container kills unrelated processes](down-kills-a-stranger.md)
+- [A duplicate was given the bytes of the file that it replaced](dup-gets-closed-files-bytes.md)
 - [An ended room's uplink kept the port that the next room's clients were sent to](ended-uplink-keeps-forwarded-port.md)
 - [An F8's screenshot was dropped before a routine one](f8-screenshot-dropped-first.md)
 - [A routine screenshot of the same step was shown in place of the F8's own](f8-screenshot-hidden.md)
@@ -340,14 +388,19 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A game's mapped file turned to zeros](mapped-file-zeros.md)
 - [A press from another thread, during the step that met an obstacle, was shortened with no reason](mid-step-press-has-no-reason.md)
 - [A note that was not UTF-8 lost good letters too](note-loses-letters.md)
+- [A proof's long plays repeated a game's own way to join](own-join-is-repeated.md)
+- [A proof's fifth long play repeated a game's own way to leave](own-leave-repeated.md)
 - [The package lacked the seccomp profile that its manual names](package-lacks-seccomp-profile.md)
 - [The web page could not open an element of a Lua list, and dropped `::` from a command](page-breaks-paths.md)
+- [The web page threw on a report with no patched part](page-dies-on-unrecordable-patch.md)
 - [On the web page, unsent edits looked saved, keys acted on another mark, and small things were untrue](page-untruths.md)
 - [Pages skipped a mark that was released between two of them](paging-skips-released.md)
 - [With no home that could be written, crash marks had no limit](read-only-home-crash-flood.md)
+- [The simulation's referee reported the withdrawal of an acknowledged hold that was none](referee-credits-wrong-hold.md)
 - [A ticket that was given again could be the next to expire](reissued-ticket-expires.md)
 - [On a disk that something else had filled, a release no longer made room for a press](release-frees-no-share.md)
 - [A renewed room.toml lost a `recorders` line that had been added to it](renewed-room-token-drops-recorders.md)
+- [A renewed room.toml lost the addresses that were added to it](renewed-room-token-loses-addresses.md)
 - [A renewed token's file lacked the cluster's settings](renewed-token-drops-settings.md)
 - [A press that was sent again was refused, though its mark was held](repeated-press-refused.md)
 - [A new build's sample was lost with its worker](sample-lost-with-worker.md)
@@ -357,6 +410,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`--short-without` said that nothing would be short, given an address or a mistyped name](short-without-address.md)
 - [A slow F8's screenshot was left out of its mark](slow-f8-screenshot-not-held.md)
 - [A game got wrong answers about its files](stale-file-answers.md)
+- [A room that took over had an empty `tmpfile()`](take-over-empties-tmpfile.md)
 - [`status` is quiet while every F8 is refused](uneven-shares-no-warning.md)
 - [`status` was quiet while no recorder could be called](unreachable-recorders-no-warning.md)
 - [`up` erases edits to its settings, and overwrites a studio's](up-discards-settings.md)
