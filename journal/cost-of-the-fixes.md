@@ -3,21 +3,24 @@
 Each [bug's file](bugs/README.md) names its own cost. This is their sum on the main job.
 
 `tickrec-load run bench/workloads/reference.toml --report-tick`, with `duration_s = 100`, ran on a 32-core AMD EPYC virtual machine that ran nothing else.
-e554561 and 035c426 took turns, three runs each, and each used its own driver. Every gate held in all six. The fixes after 035c426 are not in these figures.
+e554561 and 1c52729d took turns, three runs each, and each used its own driver. All six exited 0, and every re-run was exact. The fixes after 1c52729d are not in these figures.
 
-| | e554561 | 035c426 |
+| | e554561 | 1c52729d |
 |---|--:|--:|
-| F8-to-rerun, p99 of 176 ordinary presses, ms | 1,020; 978; 959 | 967; 964; 999 |
-| Its median | 727; 744; 735 | 736; 736; 740 |
-| The worst of 19 in the first 10 s | 3,810; 1,300; 1,220 | 1,710; 1,450; 1,340 |
-| Acknowledgement, p99, ms | 132; 23; 21 | 20; 23; 93 |
-| Patched re-run, warm, p99, ms | 881; 873; 853 | 857; 863; 862 |
-| Unmarked moment restored, p99, ms | 2,000; 2,210; 2,280 | 2,150; 2,010; 2,060 |
-| Processor time added to a step, p99.9, µs | 171; 205; 194 | 208; 171; 202 |
-| Recording CPU of a room, % | 0.75; 0.89; 0.88 | 0.88; 0.77; 0.86 |
-| Recording memory of a room, MB | 47.9; 48.0; 48.2 | 48.5; 48.3; 47.8 |
+| F8-to-rerun, p99 of 176 ordinary presses, ms | 1,030; 955; 1,140 | 1,040; 1,070; 1,190 |
+| Its median | 736; 740; 746 | 753; 741; 758 |
+| The worst of 19 in the first 10 s | 3,420; 2,000; 1,630 | 1,810; 1,810; 1,540 |
+| Acknowledgement, p99, ms | 23; 40; 22 | 25; 135; 23 |
+| Patched re-run, p99, ms | 875; 843; 867 | 907; 882; 900 |
+| Unmarked moment restored, p99, ms | 2,220; 1,830; 1,910 | 2,070; 1,920; 2,110 |
+| Processor time added to a step, p99.9, µs | 199; 196; 202 | 220; 221; 213 |
+| Its median | 43; 40; 44 | 68; 63; 45 |
+| Steps with over 2 ms added, of about 380,000 | 4; 0; 0 | 0; 0; 2 |
+| Recording CPU of a room, % | 0.9; 0.8; 0.9 | 1.0; 0.9; 0.9 |
+| Recording memory of a room, MB | 47.9; 47.8; 48.7 | 48.4; 48.7; 48.0 |
 
-No difference is larger than that between the runs of one commit. Both miss the target of 900 ms in these short runs.
+In every run a patched re-run is slower, by about 4%, and so is a step, by about 20 µs at p99.9. The other ranges overlap. Both commits miss the target of 900 ms in these short runs.
+An earlier timing of 035c426 showed no such cost: 857 to 863 ms against 853 to 881, and 171 to 208 µs against 171 to 205.
 
 Two costs lie outside this workload. Built games are larger, with their macros and more of the runtime: the export of a young synthetic room grew
 from 872 to 986 kB. An import test's share of 1 MB no longer held it, and is now 2 MB, which still does not hold its wider window.

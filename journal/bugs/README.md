@@ -139,7 +139,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [Half a fix is proved if the game's guard is a folder or a link](folder-guard-always-free.md): **open**
 - [A patch that tests a new field of a dead value for one number can be proved](made-up-field-of-a-dead-value.md): **open**
+- [A patch that only adds a destructor is said to crash](new-destructor-crashes-hand-over.md): **open**
+- [A pointer keeps its address when a patch changes what it is declared to lead to](retyped-pointer-keeps-address.md): **open**
+- [A hang that SIGTERM ends loses its instructions' results, and is blamed on something outside the game](stopped-hang-loses-its-readings.md): **open**
 - [What a union's other member left behind is a difference](union-stale-bytes.md): **open**
 - [A change in a block that only an offset leads to could be missed](block-behind-an-offset.md): **partly fixed**
 - [A patch that only puts a bug off, or makes it far rarer, is proved](bug-put-off.md): **partly fixed**
@@ -293,6 +297,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Hangs and crashes
 
+- [`drain --undo` is refused when it alone would let F8 go on](undo-refused-keeps-f8-down.md): **open**
 - [Some stalls in fleet runs were never explained](unexplained-stalls.md): **open**
 - [A press waits for slow recorders while others are idle](slow-holders-stall-f8.md): **partly fixed**
 - [The API gave a re-run up after two minutes, and said to try again](api-gives-up-at-two-minutes.md)

@@ -11,4 +11,4 @@ Kind: loss. State: partly fixed.
 
 **Cost.** The uplink keeps the steps since the hang, within its buffers, for up to six hours of play. The limit keeps the spool from running out of slots, and has no test.
 
-**Test.** `Unsent.AHangThatFindsTheSharesFullIsSavedOnceThereIsRoom`, which failed without the fix.
+**Test.** `Unsent.AHangThatFindsTheSharesFullIsSavedOnceThereIsRoom`, which failed without the fix. `Unsent.DISABLED_ARefusedHangIsSavedBeforeItsRoomEnds` is expected to fail.

@@ -113,6 +113,17 @@ TEST_F(Membership, TheSmallerSideOfASplitUndoesNoDrain) {
   EXPECT_FALSE(takes_marks("a"));
 }
 
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(Membership, DISABLED_ADrainIsUndoneWhenOnlyThatLeavesThreeMachines) {
+  ASSERT_TRUE(drain("a"));
+  stop({"d", "e", "f"});
+  universe.run_for(10s);
+  Drain undo;
+  undo.set_recorder("a:1");
+  undo.set_change(Drain::STOP);
+  EXPECT_TRUE(ask(undo));
+}
+
 TEST_F(Membership, ARecorderThatWasDrainedWhileOffHearsOfItWithNoGateway) {
   stop({"a"});
   universe.run_for(10s);

@@ -201,6 +201,20 @@ TEST_F(Unsent, AHangThatFindsTheSharesFullIsSavedOnceThereIsRoom) {
   expect_held(holds(Hold::WINDOW).back());
 }
 
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(Unsent, DISABLED_ARefusedHangIsSavedBeforeItsRoomEnds) {
+  recorder_options.mark_share = 1e-5;
+  start_all(3);
+  play(5s);
+  room.get_stuck();
+  room.end(Phase::kHung);
+  universe.run_for(60s);
+  recorder_options.mark_share = 0.5;
+  for (const os::Address& address : options.recorders) start_recorder(address);
+  universe.run_for(10min);
+  EXPECT_FALSE(holds(Hold::WINDOW).empty());
+}
+
 TEST_F(Unsent, ARefusedPressKeepsItsStepsWhileTheRestIsSent) {
   recorder_options.mark_share = 1e-5;
   options.unsent_bytes = 10'000'000;

@@ -1,11 +1,12 @@
 """Instructions that ask the processor or the kernel directly, as rdtsc does."""
 import os
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from duel import Desk
-from harness import BIN, BUILD, CHECK_FAILED, SOURCE, run
+from harness import BIN, BUILD, CHECK_FAILED, SOURCE, run, wait_until
 from workshop import Workshop, world
 
 
@@ -141,6 +142,27 @@ def test_the_step_that_a_room_dies_in_has_its_readings(tmp_path, monkeypatch, en
     game = shop.build(world("", FATAL + ending, headers=["fstream", "x86intrin.h"]))
     stop = shop.json("rerun", shop.play(game, 100, crashes=True))["original"]["stop"]
     assert (stop["kind"], stop["step"]) == ("crashed", 60)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/stopped-hang-loses-its-readings.md")
+def test_the_step_that_a_room_is_stopped_in_has_its_readings(tmp_path):
+    shop = Workshop(tmp_path)
+    game = shop.build(world("", FATAL + """
+        { tickrec::OutsideWorld outside; std::ofstream("stuck"); }
+        for (volatile int spin = 0;;) spin = 0;""", headers=["fstream", "x86intrin.h"]))
+    folder = shop.new_folder()
+    with subprocess.Popen([BIN / "acting-server", game, folder, "100", "50"], env=shop.env,
+                          cwd=folder, stdin=subprocess.DEVNULL) as server:
+        try:
+            wait_until((folder / "stuck").exists, "the step is stuck")
+            child, = Path(f"/proc/{server.pid}/task/{server.pid}/children").read_text().split()
+            uplink = Path(f"/proc/{child}/stat")
+        finally:
+            server.terminate()
+    wait_until(lambda: not uplink.exists() or ") Z" in uplink.read_text(), "the file is whole")
+    file, = folder.glob("*.tickrec")
+    report = shop.json("rerun", file, "--step-timeout", "1s", code=None)
+    assert (report["original"]["stop"] or {}).get("kind") == "hung", report
 
 
 def test_a_step_that_goes_on_after_a_backtrace_has_its_readings_once(tmp_path):

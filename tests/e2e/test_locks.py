@@ -49,12 +49,15 @@ SAVER = world("int lost = 0, guard = -1; uint64_t began = 0;", """
     bool lock(int& guard) {
       const int file = open("guard", O_CREAT | O_WRONLY, 0600);
       return flock(file, LOCK_EX | LOCK_NB) == 0 ? (guard = file, true) : (close(file), false);
-    }""", ["fcntl.h", "sys/file.h", "unistd.h"])
+    }""", ["fcntl.h", "sys/file.h", "sys/stat.h", "unistd.h"])
 
 
 @pytest.mark.parametrize("take, drop", [
     ('close(open("guard", O_CREAT | O_EXCL | O_WRONLY, 0600)) == 0', 'unlink("guard")'),
-    ("lock(guard)", "close(guard)")], ids=["new_file", "flock"])
+    ("lock(guard)", "close(guard)"),
+    pytest.param('mkdir("guard", 0700) == 0', 'rmdir("guard")', marks=pytest.mark.xfail(
+        strict=True, reason="journal/bugs/folder-guard-always-free.md"))],
+    ids=["new_file", "flock", "folder"])
 def test_a_play_meets_the_games_own_guard(shop, take, drop):
     source = edited(SAVER, "TAKE", take, "DROP", drop)
     game, half = shop.build_all(source, edited(source, "if (action.kind == 256) save();", ""))
