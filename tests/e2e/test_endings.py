@@ -3,12 +3,15 @@ import os
 import select
 import signal
 import socket
+import subprocess
 from pathlib import Path
 
 import pytest
 
 from duel import build
 from harness import BIN, PATIENCE_S, run, wait_until
+from obedient import room_environment
+from workshop import Workshop, world
 
 
 class Server:
@@ -141,6 +144,26 @@ def test_a_stop_that_ends_a_stuck_step_is_marked(shared_cluster):
     assert server.program.stop() == -signal.SIGTERM
     wait_until(lambda: any(mark.get("signal") == signal.SIGTERM
                            for mark in marks_of(shared_cluster, server)), "the stop is marked")
+
+
+def test_a_hangs_mark_waits_for_a_thread_that_is_slow_to_give_its_backtrace(cluster, tmp_path):
+    """The blocked signal stands for a thread that gets no core for a second."""
+    game = Workshop(tmp_path).build(world("", """
+        if (n < 5) return;
+        tickrec::OutsideWorld outside;
+        const auto end = std::chrono::steady_clock::now() + std::chrono::seconds(11);
+        sigset_t urgent;
+        sigemptyset(&urgent), sigaddset(&urgent, SIGURG), sigprocmask(SIG_BLOCK, &urgent, nullptr);
+        while (std::chrono::steady_clock::now() < end) {}
+        sigprocmask(SIG_UNBLOCK, &urgent, nullptr);
+        for (volatile int spin = 0;;) spin = 0;""", headers=["chrono", "csignal"]))
+    with subprocess.Popen([BIN / "acting-server", game, "", "10", "5"],
+                          env=room_environment(cluster), stdin=subprocess.DEVNULL) as server:
+        try:
+            mark, = wait_until(lambda: cluster.json("marks")["marks"], "the hang is marked")
+        finally:
+            server.kill()
+    assert "game.so+" in cluster.json("show", mark["id"]).get("backtrace", "")
 
 
 def test_a_server_that_passes_on_sigterm_lives(shared_cluster):

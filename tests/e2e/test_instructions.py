@@ -144,25 +144,49 @@ def test_the_step_that_a_room_dies_in_has_its_readings(tmp_path, monkeypatch, en
     assert (stop["kind"], stop["step"]) == ("crashed", 60)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/stopped-hang-loses-its-readings.md")
-def test_the_step_that_a_room_is_stopped_in_has_its_readings(tmp_path):
+def end_a_stuck_room(tmp_path, before, end):
+    """`before` is what the live step does last, in a scope. Its re-run must hang too."""
     shop = Workshop(tmp_path)
-    game = shop.build(world("", FATAL + """
-        { tickrec::OutsideWorld outside; std::ofstream("stuck"); }
-        for (volatile int spin = 0;;) spin = 0;""", headers=["fstream", "x86intrin.h"]))
+    game = shop.build(world("", FATAL + f"""
+        if (tickrec::OutsideWorld outside; getenv("LIVE")) {{ {before}; std::ofstream("stuck"); }}
+        for (volatile int spin = 0;;) spin = 0;
+        """, headers=["csignal", "fstream", "thread", "unistd.h", "x86intrin.h"]))
     folder = shop.new_folder()
-    with subprocess.Popen([BIN / "acting-server", game, folder, "100", "50"], env=shop.env,
-                          cwd=folder, stdin=subprocess.DEVNULL) as server:
+    with subprocess.Popen([BIN / "acting-server", game, folder, "100", "50"],
+                          env={**shop.env, "LIVE": "1"}, cwd=folder,
+                          stdin=subprocess.DEVNULL) as server:
         try:
             wait_until((folder / "stuck").exists, "the step is stuck")
             child, = Path(f"/proc/{server.pid}/task/{server.pid}/children").read_text().split()
             uplink = Path(f"/proc/{child}/stat")
         finally:
-            server.terminate()
+            end(server)
     wait_until(lambda: not uplink.exists() or ") Z" in uplink.read_text(), "the file is whole")
     file, = folder.glob("*.tickrec")
     report = shop.json("rerun", file, "--step-timeout", "1s", code=None)
     assert (report["original"]["stop"] or {}).get("kind") == "hung", report
+
+
+def test_the_step_that_a_room_is_stopped_in_has_its_readings(tmp_path):
+    end_a_stuck_room(tmp_path, "", subprocess.Popen.terminate)
+
+
+@pytest.mark.parametrize("ending", ["raise(SIGTERM)", "abort()", "quick_exit(1)"])
+def test_so_has_a_waiting_step_that_a_watchdogs_thread_ends(tmp_path, ending):
+    end_a_stuck_room(tmp_path, f"""std::thread([] {{
+        std::ofstream("stuck").close();
+        while (access("enough", F_OK) != 0) usleep(1000);
+        sleep(2), {ending};
+    }}).join()""", lambda server: Path(f"/proc/{server.pid}/cwd/enough").touch())
+
+
+def test_so_has_a_spinning_step_that_is_killed_before_it_counts_as_hung(tmp_path):
+    end_a_stuck_room(tmp_path, """
+        sigset_t urgent, pending;
+        sigemptyset(&urgent), sigaddset(&urgent, SIGURG), sigprocmask(SIG_BLOCK, &urgent, nullptr);
+        const time_t end = time(nullptr) + 9;
+        do sigpending(&pending); while (!sigismember(&pending, SIGURG) && time(nullptr) < end);
+        sigprocmask(SIG_UNBLOCK, &urgent, nullptr)""", subprocess.Popen.kill)
 
 
 def test_a_step_that_goes_on_after_a_backtrace_has_its_readings_once(tmp_path):

@@ -18,13 +18,14 @@
 namespace tickrec::room {
 namespace {
 
+using shared_memory::kStuckAfter;
+
 constexpr std::array kFatalSignals{SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGSYS, SIGTRAP};
 constexpr std::array kStopSignals{SIGTERM, SIGINT, SIGHUP};
 // guarded_backtrace(), the handler, and what the kernel or libc calls that from.
 constexpr int kOwnFrames = 3;
-// Thirty times a usual step. A stop that meets one this old may be a watchdog's answer to it.
-constexpr capture::Duration kStuckAfter = std::chrono::seconds(1);
 constexpr int kHashPatienceMs = 200;
+constexpr int kResultsPatienceMs = 1000;
 
 std::atomic<shared_memory::Shared*> report_to;
 std::atomic<int> own_lifeline = -1;
@@ -32,6 +33,7 @@ std::array<struct sigaction, NSIG> earlier_actions;
 LastFault last_fault;
 // Then faults may be routine, and none may hold up the server.
 std::atomic<bool> has_recovered = false;
+std::atomic<uint64_t> times_results_logged = 0;
 
 // The thread that is in guarded_backtrace(), and its way out.
 std::atomic<pid_t> unwinding_thread = 0;
@@ -137,22 +139,51 @@ void repeat_fault_in_original_code(void* context) {
   if (is_in_step && game::MarkedCode::remove()) next = original;
 }
 
+using Handler = void (*)(int, siginfo_t*, void*);
+
+Handler handler_of(int signal) {
+  struct sigaction current{};
+  sigaction(signal, nullptr, &current);
+  return current.sa_sigaction;
+}
+
+void on_signal(int signal, siginfo_t* info, void* context);
+
+// Only a thread that plays the step may, so a watchdog's asks the tick thread.
+void log_unfinished_results(const shared_memory::Shared& shared) {
+  if (is_playing_step(shared)) {
+    game::Game::log_unfinished_results();
+    ++times_results_logged;
+  } else if (is_stepping(shared, kStuckAfter) &&
+             handler_of(shared_memory::kBacktraceSignal) == on_signal) {
+    const uint64_t before = times_results_logged;
+    if (tgkill(shared.room_pid, shared.tick_thread, shared_memory::kBacktraceSignal) != 0) return;
+    for (int waited_ms = 0; waited_ms < kResultsPatienceMs && times_results_logged == before &&
+                            is_stepping(shared, kStuckAfter);
+         ++waited_ms) {
+      poll(nullptr, 0, 1);
+    }
+  }
+}
+
 void on_signal(int signal, siginfo_t* info, void* context) {
   if (signal == SIGSEGV && unwinding_thread == gettid())
     siglongjmp(unwinding_ended, 1);  // NOLINT(cert-err52-cpp)
   const int saved = errno;
   const bool is_fatal = signal != shared_memory::kBacktraceSignal;
   shared_memory::Shared* const shared = own_link();
-  if (shared != nullptr && is_playing_step(*shared)) game::Game::log_unfinished_results();
   if (shared != nullptr && is_fatal) {
     last_fault.note(next_instruction(context), __builtin_return_address(0));
     shared->signal = signal;
+    log_unfinished_results(*shared);
     const bool is_at_no_code = signal == SIGSEGV && info->si_code > 0 &&
                                reinterpret_cast<greg_t>(info->si_addr) == next_instruction(context);
     note_backtrace(*shared, context, is_at_no_code);
     if (!has_recovered) await_last_hash(*shared);
-  } else if (shared != nullptr && shared->signal == 0 && is_stepping(*shared)) {
-    note_backtrace(*shared, context);
+  } else if (shared != nullptr && is_playing_step(*shared)) {
+    log_unfinished_results(*shared);
+    if (shared->signal == 0 && is_stepping(*shared, shared_memory::kHangAfter))
+      note_backtrace(*shared, context);
   }
   errno = saved;
   if (!is_fatal) return;
@@ -165,14 +196,6 @@ void on_signal(int signal, siginfo_t* info, void* context) {
     repeat_fault_in_original_code(context);
     last_fault.note(next_instruction(context), __builtin_return_address(0));
   }
-}
-
-using Handler = void (*)(int, siginfo_t*, void*);
-
-Handler handler_of(int signal) {
-  struct sigaction current{};
-  sigaction(signal, nullptr, &current);
-  return current.sa_sigaction;
 }
 
 void take_signal(int signal, Handler handler) {
@@ -196,6 +219,7 @@ void on_stop(int signal, siginfo_t* /*info*/, void* context) {
   if (handler_of(signal) != on_stop) return;
   if (shared_memory::Shared* const shared = own_link()) {
     forget_recovered_fault(*shared);
+    log_unfinished_results(*shared);
     if (is_stepping(*shared, kStuckAfter)) {
       shared->signal = signal;
       if (gettid() == shared->tick_thread) note_backtrace(*shared, context);
@@ -228,7 +252,7 @@ void note_exit() {
   if (shared == nullptr) return;
   forget_recovered_fault(*shared);
   const bool by_the_step = is_called_by_step(*shared);
-  if (by_the_step) game::Game::log_unfinished_results();
+  log_unfinished_results(*shared);
   if (by_the_step && shared->signal == 0 && shared->leaving != shared_memory::Leaving::kExit)
     note_backtrace(*shared);
   const bool blames_step = by_the_step || is_stepping(*shared, kStuckAfter);

@@ -81,8 +81,12 @@ struct Shared {
   }
 };
 
-// The uplink sends this to a tick thread that seems hung, which answers with its backtrace. Unless
-// it has a handler, a process ignores it.
+// Thirty times a usual step. An ending that meets one this old may be a watchdog's answer to it.
+constexpr capture::Duration kStuckAfter = std::chrono::seconds(1);
+constexpr capture::Duration kHangAfter = std::chrono::seconds(10);
+
+// A tick thread that is sent this logs what its step's instructions have given so far. If the step
+// has hung, it leaves its backtrace too. Unless it has a handler, a process ignores it.
 constexpr int kBacktraceSignal = SIGURG;
 
 // None ever blocks.

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include <fstream>
+
 #include "base/priority.hpp"
 #include "os/offload.hpp"
 #include "sdk/shared_memory/checkpointer.hpp"
@@ -15,8 +17,9 @@ using Phase = RoomState::Phase;
 
 // Uploads also give way to a recorder, which may be answering a press.
 constexpr int kUplinkNiceness = kNicenessBesideSteps + 3;
-constexpr capture::Duration kHangAfter = 10s;
 constexpr capture::Duration kBacktracePatience = 200ms;
+// For a thread that may only be waiting for a core.
+constexpr capture::Duration kLongBacktracePatience = 3s;
 // A backlog is read in parts, between which the uplink sends, frees and answers.
 constexpr size_t kMostStepsAtOnce = 2048;
 constexpr uint64_t kMostBytesAtOnce = 4 * limits::kMiB;
@@ -198,12 +201,31 @@ class Feed final : public SharedFeed {
     if (const Phase ended = ending(); ended != Phase::kRunning) return ended;
     const capture::Clock::time_point since = shared_.stepping_since;
     const capture::Clock::time_point now = capture::Clock::now();
-    if (since == capture::Clock::time_point() || now - since < kHangAfter) return Phase::kRunning;
-    if (asked_for_backtrace_ < since) {
-      asked_for_backtrace_ = now;
-      tgkill(shared_.room_pid, shared_.tick_thread, kBacktraceSignal);
+    if (since == capture::Clock::time_point() || now - since < kStuckAfter) return Phase::kRunning;
+    if (now - since < kHangAfter) {
+      // A watchdog may kill it at any time now. One that waits is left alone, or its call may fail.
+      if (signalled_ < since && is_tick_thread_running()) signal_tick_thread(now);
+      return Phase::kRunning;
     }
-    return now - asked_for_backtrace_ < kBacktracePatience ? Phase::kRunning : Phase::kHung;
+    if (signalled_ < since + kHangAfter) signal_tick_thread(now);
+    const bool may_answer = now - signalled_ < kBacktracePatience ||
+                            (now - signalled_ < kLongBacktracePatience &&
+                             shared_.backtrace.size == 0 && is_tick_thread_running());
+    return may_answer ? Phase::kRunning : Phase::kHung;
+  }
+
+  void signal_tick_thread(capture::Clock::time_point now) {
+    signalled_ = now;
+    tgkill(shared_.room_pid, shared_.tick_thread, kBacktraceSignal);
+  }
+
+  // Or ready to.
+  bool is_tick_thread_running() const {
+    std::string line;
+    std::getline(std::ifstream(fmt::format("/proc/{}/task/{}/stat", shared_.room_pid,
+                                           shared_.tick_thread.load())),
+                 line);
+    return line.substr(line.rfind(')') + 1).starts_with(" R");
   }
 
   os::Loop& loop_;
@@ -214,7 +236,7 @@ class Feed final : public SharedFeed {
   SessionStart start_;
   StepReader steps_;
   std::unordered_set<uint64_t> known_presses_;
-  capture::Clock::time_point asked_for_backtrace_;
+  capture::Clock::time_point signalled_;
   Checkpointer checkpointer_;
 };
 
