@@ -1,5 +1,5 @@
 # A hang's mark was dropped on a full share
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
 
 **Found by** a model tester.
 
@@ -7,8 +7,8 @@ Kind: loss. State: partly fixed.
 
 **Cause.** `MarkJob::must_put_off` took only a crash's mark for one whose refusal nobody hears.
 
-**Fix.** A hang's mark is put off too, and goes to the unsent folder when its room ends. It is not tried again, or copied to disk, while the room plays on.
+**Fix.** A hang's mark is put off too. At first it was tried again, and copied to the disk, only when its room had ended, so it went with a room and uplink that were killed together. Now it is copied at once, and tried every two minutes while the room lives.
 
 **Cost.** The uplink keeps the steps since the hang, within its buffers, for up to six hours of play. The limit keeps the spool from running out of slots, and has no test.
 
-**Test.** `Unsent.AHangThatFindsTheSharesFullIsSavedOnceThereIsRoom`, which failed without the fix. `Unsent.DISABLED_ARefusedHangIsSavedBeforeItsRoomEnds` is expected to fail.
+**Test.** `Unsent.AHangThatFindsTheSharesFullIsSavedOnceThereIsRoom`, `ARefusedHangIsSavedBeforeItsRoomEnds` and `ARefusedHangOutlivesItsRoomAndUplinkTogether`. Each was seen to fail without its part of the fix.

@@ -159,18 +159,29 @@ class UnsentWatch {
     const std::optional<ProcessEnd> end = sender_ ? sender_->poll() : ProcessEnd();
     if (!end || end->code != 0) return;
     for (const os::Path& path : folder_.sessions()) {
-      if (folder_.claim(path) != nullptr) return start_sender(path.parent_path());
+      if (folder_.claim(path) != nullptr || has_sender(path.parent_path()))
+        return start_sender(path.parent_path());
     }
   } catch (const Error& error) {
     log::debug("unsent sessions not looked for", "error", error.what());
   }
 
  private:
-  // The sender inherits a lock, so there is one for each token: one whose token has expired does
-  // not keep out the next.
+  // It may be one that gets nowhere, and has the session only for the moment.
+  bool has_sender(const os::Path& folder) const {
+    return std::ranges::any_of(context_.host().disk.list(folder), [&](const std::string& name) {
+      return name.ends_with(".lock") && folder_.claim(folder / name) == nullptr;
+    });
+  }
+
+  // The sender inherits a lock, so there is one for each token and list of addresses: one whose
+  // token has expired, or whose cluster has moved, does not keep out the next.
   void start_sender(const os::Path& folder) {
     const protocol::Settings& settings = context_.settings();
-    const os::Path path = folder / (short_digest(settings.credentials.token) + ".lock");
+    const std::string name = short_digest(fmt::format("{} {} {}", settings.credentials.token,
+                                                      fmt::join(settings.gateways, ","),
+                                                      fmt::join(settings.recorders, ",")));
+    const os::Path path = folder / (name + ".lock");
     const Fd lock(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "open " + path.string());
     if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) return;
     ProcessOptions options{

@@ -21,13 +21,33 @@ constexpr os::Duration kPutOffStepsKeptFor = std::chrono::hours(6);
 
 Marker::Marker(MarkContext& context)
     : context_(context), session_(context.session), tasks_(session_.loop()) {
-  for (const Bytes& key : session_.spool.keys(Attempts::kSpoolPrefix))
-    start(format::parse<SpooledMark>(session_.spool.get(key).value(), "a spooled mark"));
+  for (const Bytes& key : session_.spool.keys(Attempts::kSpoolPrefix)) resume(key);
+}
+
+void Marker::resume(BytesView spool_key) {
+  start(format::parse<SpooledMark>(session_.spool.get(spool_key).value(), "a spooled mark"));
 }
 
 void Marker::poll(const shared_memory::RoomState& state) {
   for (const shared_memory::Press& waiting : session_.room.read_presses()) press(waiting);
   if (state.phase == Phase::kCrashed || state.phase == Phase::kHung) mark_failure(state);
+  // Afterwards that is up to the sender of the unsent folder.
+  if (!session_.ended) try_put_off_again();
+}
+
+void Marker::try_put_off_again() {
+  for (const auto& [id, mark] : put_off_) {
+    if (session_.now() >= mark.next_try && !jobs_.contains(id))
+      resume(Bytes(Attempts::kSpoolPrefix) + id.bytes());
+  }
+}
+
+std::vector<shared_memory::Answer> Marker::put_off() const {
+  std::vector<shared_memory::Answer> refusals;
+  for (const auto& [id, mark] : put_off_) {
+    if (!jobs_.contains(id)) refusals.push_back(mark.refusal);
+  }
+  return refusals;
 }
 
 bool Marker::all_answered() const {
@@ -39,6 +59,9 @@ std::set<MarkId> Marker::waiting_for(os::Duration time) const {
   for (const auto& [id, job] : jobs_) {
     if (job.has_waited(time)) waiting.insert(id);
   }
+  for (const auto& [id, mark] : put_off_) {
+    if (!jobs_.contains(id)) waiting.insert(id);
+  }
   return waiting;
 }
 
@@ -46,12 +69,13 @@ bool Marker::is_awaited() const {
   return std::ranges::any_of(jobs_, [](const auto& entry) { return entry.second.is_awaited(); });
 }
 
-bool Marker::has_outplayed_put_off() const {
-  return !session_.ended && session_.now() >= first_put_off_ + kPutOffStepsKeptFor;
-}
-
 Wants Marker::wants() const {
-  Wants wants = has_outplayed_put_off() ? Wants() : wanted_by_put_off_;
+  Wants wants;
+  for (const auto& [id, mark] : put_off_) {
+    if (!session_.ended && session_.now() >= mark.since + kPutOffStepsKeptFor) continue;
+    wants.from = std::min(wants.from, mark.wants.from);
+    wants.shortcuts.insert(mark.wants.shortcuts.begin(), mark.wants.shortcuts.end());
+  }
   for (const auto& [id, job] : jobs_) job.add_wants(wants);
   return wants;
 }
@@ -121,13 +145,12 @@ void Marker::start(SpooledMark record) {
 os::Task<> Marker::run(MarkId id) {
   co_await jobs_.at(id).run();
   if (const auto& refusal = jobs_.at(id).put_off_by()) {
-    if (put_off_.empty() || has_outplayed_put_off()) {
-      first_put_off_ = session_.now();
-      wanted_by_put_off_ = {};
-    }
-    put_off_.push_back(*refusal);
-    jobs_.at(id).add_wants(wanted_by_put_off_);
+    PutOff& mark = put_off_.try_emplace(id, PutOff{.since = session_.now()}).first->second;
+    mark.next_try = session_.now() + kPauseAfterRefusal;
+    mark.refusal = *refusal;
+    jobs_.at(id).add_wants(mark.wants);
   } else {
+    put_off_.erase(id);
     ++completed_;
   }
   jobs_.erase(id);

@@ -117,6 +117,7 @@ os::Task<Placement> RecorderPool::ask(std::vector<RecorderInfo> known, os::Durat
     placed =
         co_await os::attempt(gateways_->call(request, kPatiencesForGateways * patience, patience));
   denial_.reset();
+  was_answered_ = was_answered_ || placed || placed.error().cause() == Cause::kDenied;
   if (placed) {
     if (!gateways_) placed->clear_recorders();  // It keeps to those that its settings name.
     learn(*placed);

@@ -27,6 +27,7 @@ class RecorderPool {
   os::Task<protocol::Place::Reply> more_for_hold(std::vector<RecorderInfo> known);
   // Why the gateways turned the token away, if they did when they were last asked.
   const std::optional<Error>& denial() const { return denial_; }
+  bool was_answered() const { return was_answered_; }
   // All the cluster's, as far as any server has said.
   const protocol::KnownZones& zones() const { return zones_; }
 
@@ -62,6 +63,7 @@ class RecorderPool {
   std::map<os::Address, os::Time> troubled_until_;
   protocol::KnownZones zones_;
   std::optional<Error> denial_;  // If that was the gateways' latest answer.
+  bool was_answered_ = false;
   bool ready_ = false;
   bool hurried_ = false;
   os::Signal changed_;

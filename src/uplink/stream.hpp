@@ -33,6 +33,7 @@ class Stream {
   bool drained() const;
   // It failed or was slow, and has not caught up since.
   bool troubled() const { return troubled_; }
+  bool was_answered() const { return boot_ != 0; }
   bool failing() const { return failing_; }
   // When the delivery in progress should be done. `tolerance` multiplies the time allowed.
   os::Time due(int tolerance) const;

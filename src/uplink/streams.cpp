@@ -68,6 +68,10 @@ bool Streams::drained() const {
   return machines_that(&Stream::drained).size() >= session_.options.copies;
 }
 
+bool Streams::was_answered() const {
+  return progress() > 0 || std::ranges::any_of(streams_, &Stream::was_answered);
+}
+
 std::vector<os::Address> Streams::current() const {
   std::vector<os::Address> addresses;
   for (const Stream& stream : streams_) {

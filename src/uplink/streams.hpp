@@ -20,6 +20,8 @@ class Streams {
   bool flowing() const;
   uint64_t progress() const { return object_sender_.progress(); }
   bool drained() const;
+  // Whether a recorder has ever taken anything.
+  bool was_answered() const;
   // Whether `copies` machines have had a base, so that a hold will normally have little to send.
   bool established() const { return established_; }
 

@@ -38,7 +38,7 @@ bool UnsentKeeper::has_only_copy() const {
 }
 
 bool UnsentKeeper::is_needed() const {
-  if (!session_.ended) return !marker_.all_answered();
+  if (!session_.ended) return has_unsaved_marks();
   if (session_.is_copy_of_live_room()) return false;  // It would replace its room's later copies.
   // Each later try would save the completed marks again.
   if (!marker_.put_off().empty())
@@ -102,7 +102,7 @@ os::Task<> UnsentKeeper::keep_while_marks_wait() {
   std::set<MarkId> copied;
   bool may_have_copy = session_.room.stats().uplink_restarts > 0;
   for (os::Time rested = session_.now(); !session_.ended;) {
-    if (marker_.all_answered() && std::exchange(may_have_copy, false)) remove();
+    if (!has_unsaved_marks() && std::exchange(may_have_copy, false)) remove();
     const os::Time now = session_.now();
     if (now >= rested && !std::ranges::includes(copied, marker_.waiting_for(kGraceOfPress))) {
       std::set<MarkId> copying = marker_.waiting_for(0s);

@@ -25,6 +25,7 @@ class UnsentKeeper {
   os::Task<> keep_while_marks_wait();
   os::Task<bool> copy();
   bool is_enabled() const { return !session_.options.unsent.empty(); }
+  bool has_unsaved_marks() const { return !marker_.all_answered() || !marker_.put_off().empty(); }
   bool is_needed() const;
 
   MarkContext& context_;

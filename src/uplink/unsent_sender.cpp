@@ -18,8 +18,8 @@ using namespace std::chrono_literals;
 // Then the next has its turn. Each turn may leave a spare hold on recorders that did answer.
 constexpr os::Duration kTurn = 5min;
 constexpr os::Duration kRoundPause = 1s;
-// Only a person ends a refusal, by releasing marks or renewing a token.
-constexpr os::Duration kPauseAfterRefusal = 2min;
+// Longer than a round, so that a sender with newer addresses gets the file.
+constexpr os::Duration kPauseAfterTurn = 3 * kRoundPause;
 
 format::PackedBuild no_build() { fail(Cause::kDamaged, "it has no build"); }
 
@@ -32,6 +32,10 @@ os::Task<bool> send(os::Host& host, const UplinkOptions& options, os::File& file
   const bool saved = co_await uplink.finished();
   co_await uplink.keep_unsent();
   if (!saved && !uplink.refusal().empty()) throw Error(Cause::kRefused, uplink.refusal());
+  if (!saved && !uplink.was_answered()) {
+    log::warning("no server of the cluster answers, so an unsent session waits", "gateways",
+                 fmt::to_string(fmt::join(options.gateways, ",")));
+  }
   co_return saved;
 }
 
@@ -65,8 +69,11 @@ os::Task<std::vector<Error>> send_unsent(os::Host& host, UplinkOptions options,
       const std::shared_ptr<os::File> file = folder.claim(path);
       if (!file) continue;
       auto saved = co_await os::attempt(send(host, options, *file, new_spool()));
+      if (saved && !*saved) {
+        next_try[session_of(path)] = host.loop.now() + kPauseAfterTurn;
+        continue;
+      }
       if (saved) {
-        if (!*saved) continue;
         log::info("an unsent session was sent", "file", path.string());
         host.disk.remove(path);
         continue;

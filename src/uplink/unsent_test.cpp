@@ -201,8 +201,7 @@ TEST_F(Unsent, AHangThatFindsTheSharesFullIsSavedOnceThereIsRoom) {
   expect_held(holds(Hold::WINDOW).back());
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
-TEST_F(Unsent, DISABLED_ARefusedHangIsSavedBeforeItsRoomEnds) {
+TEST_F(Unsent, ARefusedHangIsSavedBeforeItsRoomEnds) {
   recorder_options.mark_share = 1e-5;
   start_all(3);
   play(5s);
@@ -212,7 +211,25 @@ TEST_F(Unsent, DISABLED_ARefusedHangIsSavedBeforeItsRoomEnds) {
   recorder_options.mark_share = 0.5;
   for (const os::Address& address : options.recorders) start_recorder(address);
   universe.run_for(10min);
-  EXPECT_FALSE(holds(Hold::WINDOW).empty());
+  ASSERT_EQ(holds(Hold::WINDOW).size(), 1);
+  expect_held(holds(Hold::WINDOW).back());
+  EXPECT_THAT(files(), IsEmpty());
+}
+
+TEST_F(Unsent, ARefusedHangOutlivesItsRoomAndUplinkTogether) {
+  recorder_options.mark_share = 1e-5;
+  start_all(3);
+  play(5s);
+  room.get_stuck();
+  room.end(Phase::kHung);
+  universe.run_for(5min);
+  kill_uplink();
+  recorder_options.mark_share = 0.5;
+  for (const os::Address& address : options.recorders) start_recorder(address);
+  EXPECT_TRUE(send_all());
+  ASSERT_EQ(holds(Hold::WINDOW).size(), 1);
+  EXPECT_EQ(holds(Hold::WINDOW).back().hold.mark().origin(), format::MarkInfo::HANG);
+  expect_held(holds(Hold::WINDOW).back());
 }
 
 TEST_F(Unsent, ARefusedPressKeepsItsStepsWhileTheRestIsSent) {

@@ -25,6 +25,8 @@ constexpr os::Duration kPollInterval = 250ms;
 constexpr os::Duration kBacklogPollInterval = 1ms;
 constexpr os::Duration kTrimInterval = 1s;
 constexpr os::Duration kEndingPollInterval = 5ms;
+// A sender that hears nothing for this long may have the addresses of a cluster that has moved.
+constexpr os::Duration kSendersPatience = 15s;
 // A session's description goes with every message about it.
 constexpr size_t kReadingBytesInSession = 1024;
 constexpr std::string_view kSessionKey = "session";
@@ -127,7 +129,8 @@ class Uplink::Parts {
     co_await room_ended();
     session_.closing = true;
     history_.grew().notify();
-    os::Time deadline = session_.now() + session_.options.linger;
+    const os::Time start = session_.now();
+    os::Time deadline = start + session_.options.linger;
     for (os::Duration pause = kEndingPollInterval; session_.now() < deadline;) {
       if (unsent_.has_only_copy()) deadline = session_.now() + session_.options.linger;
       // The last report counts every screenshot, so it waits for them.
@@ -139,6 +142,8 @@ class Uplink::Parts {
         co_return true;
       }
       if (is_idle && !refusal().empty() && (is_drained || was_denied())) break;
+      const bool is_sender = session_.options.is_from_unsent_file;
+      if (is_sender && !was_answered() && session_.now() >= start + kSendersPatience) break;
       co_await os::sleep(session_.loop(), pause);
       pause = std::min(kPollInterval, pause + kEndingPollInterval);
     }
@@ -158,6 +163,7 @@ class Uplink::Parts {
     const bool is_denied = unsent_.has_copy_of_end() && pool_.denial();
     return is_denied ? pool_.denial()->what() : "";
   }
+  bool was_answered() const { return pool_.was_answered() || streams_.was_answered(); }
   ClientSink& clients() { return clients_; }
 
  private:
@@ -246,6 +252,7 @@ os::Task<> Uplink::room_ended() { return parts_->room_ended(); }
 os::Task<bool> Uplink::finished() { return parts_->finished(); }
 os::Task<> Uplink::keep_unsent() { return parts_->keep_unsent(); }
 std::string Uplink::refusal() const { return parts_->refusal(); }
+bool Uplink::was_answered() const { return parts_->was_answered(); }
 ClientSink& Uplink::clients() { return parts_->clients(); }
 
 }  // namespace tickrec::uplink

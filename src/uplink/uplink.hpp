@@ -31,13 +31,16 @@ class Uplink {
   os::Task<> room_ended();
   // Call it once no more can come from clients. It ends when the room has, and everything is saved
   // (true), or else once `linger` has passed or only refused marks are left. A mark that the unsent
-  // folder cannot take keeps this waiting.
+  // folder cannot take keeps this waiting. A session from that folder gives up soon if nobody
+  // answers.
   os::Task<bool> finished();
   // Before stopping: copies the session to the unsent folder, unless it is saved or there.
   os::Task<> keep_unsent();
   // Why a mark was refused after its room had gone, or the token of a session that is on the disk.
   // Empty if neither was.
   std::string refusal() const;
+  // Whether any gateway or recorder has answered it yet.
+  bool was_answered() const;
 
   ClientSink& clients();
 

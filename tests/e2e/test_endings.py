@@ -93,7 +93,6 @@ def test_a_command_sends_what_is_unsent_where_no_room_runs(make_cluster):
     expect_the_crash_saved(cluster, server)
 
 
-@pytest.mark.xfail(strict=True, reason="a sender never reads its settings again")
 def test_a_sender_with_former_addresses_keeps_no_crash_from_the_next_room(make_cluster):
     cluster = make_cluster(recorders=3)
     server = crash_in_an_outage(cluster)
@@ -102,18 +101,15 @@ def test_a_sender_with_former_addresses_keeps_no_crash_from_the_next_room(make_c
     with socket.socket() as former:
         former.bind(("127.0.0.1", 0))
         address = "%s:%d" % former.getsockname()
-        sender = cluster.spawn("tickrec", "uplink", "--send-unsent", "--keep-trying",
-                               "--gateways", address, "--recorders", address)
+        cluster.spawn("scripted-server", build("original"), "play", 1, "wait",
+                      TICKREC_GATEWAYS=address, TICKREC_RECORDERS=address)
         locks = Path("/proc/locks")
         claim = f":{unsent(cluster)[0].stat().st_ino} "
-        wait_until(lambda: claim in locks.read_text(), "the sender has claimed the file")
+        wait_until(lambda: claim in locks.read_text(), "that room's sender has claimed the file")
         cluster.recorders = [cluster.add("recorder") for _ in range(3)]
         end_the_outage(cluster)
-        Server(cluster, "original", "play", 1, "wait")
-        try:
-            wait_until(lambda: marks_of(cluster, server), "the crash is marked", 30)
-        finally:
-            sender.kill()
+        Server(cluster, "original", "play", 1)
+        expect_the_crash_saved(cluster, server)
 
 
 def test_an_uplink_that_crashes_after_its_room_starts_again(make_cluster):
