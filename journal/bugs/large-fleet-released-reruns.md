@@ -1,14 +1,14 @@
-# A released mark re-runs in a large fleet after restarts
-Kind: access. State: open.
+# A released mark re-ran in a large fleet after restarts
+Kind: access. State: fixed.
 
 **Found by** a model tester.
 
 **How it showed.** Among 18 recorders the holders were cut off during a release, the gateway stopped, the network healed and the others were restarted in turn. 17 of 30 released marks re-ran; none did among 16.
 
-**Cause.** By the tester's reading, the registry keeps doubts only in memory, and `keep_repeating` repeats only `HAS`. `find` takes the first registrar with three holders, and `is_vouched_for` then skips the survey.
+**Cause.** Three holders that had not restarted were enough to open a mark. That they had missed a release was known only to the registrars, which keep it in memory.
 
-**Fix.** None was tried, for lack of time. Recorders could repeat their tombstones to the registrars, as they do their holds.
+**Fix.** A holder says whether a gateway has vouched for it within its last heartbeat and 2 s. If none has been, and the mark is over 15 s old, the look-up makes a survey, which reads the tombstones on disk. Silence in that survey refuses nothing. To repeat tombstones to the registrars would have left up to ten minutes after each restart, and missed archived ones.
 
-**Cost.** None.
+**Cost.** While no gateway is heard, each look-up of an older mark asks every recorder, as in a small fleet, and waits up to 0.8 s for silent ones. Holders of e554561 never ask for it.
 
-**Test.** `WithoutGateways.DISABLED_ALargeFleetTellsOfAReleaseAfterThoseWhoKnewHaveRestarted`, expected to fail.
+**Test.** `WithoutGateways.ALargeFleetTellsOfAReleaseAfterThoseWhoKnewHaveRestarted` and `AnOldReleaseIsToldThoughItsHoldersHaveHeardNoGatewaySince`, seen to fail without the fix.

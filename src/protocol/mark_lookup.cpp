@@ -46,7 +46,7 @@ class MarkLookup {
       const os::Time now = host_.loop.now();
       LocateMark::Reply reply = gather();
       os::Time wake = os::kNever;
-      if (!reply.holds().empty() && may_open()) {
+      if (!reply.holds().empty() && may_open() && !is_survey_due()) {
         wake = first_answer_ + time_for_stragglers();
         if (pending_ == 0 || now >= wake) co_return reply;
       } else if (silent_) {
@@ -128,6 +128,13 @@ class MarkLookup {
     const unsigned copies = seeds_.copies();
     const bool most_will_do = is_new() && asked_.size() >= copies;
     return !doubted_ && witnesses_.size() >= (most_will_do ? copies / 2 + 1 : copies);
+  }
+
+  // The registrars keep word of a release only in memory. That covers the seconds in which a mark
+  // is new, or its holders have yet to miss their gateways.
+  bool is_survey_due() const {
+    return caller_ == Locating::kCommand && !silent_ && !is_new() &&
+           std::ranges::all_of(answers_, &ListHolds::Reply::unattended);
   }
 
   // A witness has kept every tombstone that it was sent, and among `copies` holders so has one. So

@@ -349,6 +349,7 @@ class Recorder::Service {
       co_await store_->verify(store_->holds.of_mark(mark));
       protocol::ListHolds::Reply reply =
           list_holds(*store_, mark, host_.loop.now(), reporters_->vouched_at());
+      reply.set_unattended(reporters_->unattended());
       if (reply.settled() || (request.arriving_will_do() && reply.has_arriving()) ||
           format::find_shortcut_hold(reply.holds()) != nullptr || host_.loop.now() >= deadline)
         co_return reply;

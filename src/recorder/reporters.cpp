@@ -3,9 +3,13 @@
 #include <algorithm>
 
 #include "base/log.hpp"
+#include "protocol/heartbeat.hpp"
 
 namespace tickrec::recorder {
 namespace {
+
+// A gateway that takes longer over an inventory is down, cut off or behind.
+constexpr os::Duration kReplyTime = std::chrono::seconds(2);
 
 // An older gateway is known only by the name that it gives itself.
 std::string identity_of(const os::Address& called, const protocol::Inventory::Reply& reply) {
@@ -64,7 +68,10 @@ bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Rep
     log::info("caught up on releases", "gateway", gateway);
   }
   if (whole && reply.in_touch()) in_touch_at_ = host_.loop.now();
-  if (whole && reply.caught_up() && reply.vouched()) vouched_at_ = host_.loop.now();
+  if (whole && reply.caught_up() && reply.vouched()) {
+    vouched_at_ = host_.loop.now();
+    vouched_until_ = vouched_at_ + protocol::heartbeat_of(reply) + kReplyTime;
+  }
   store_.neighbours.offer(reply.neighbours());
   on_reply_(reply);
   const auto change = known_.hear(gateway, reply.gateways(), host_.loop.now());

@@ -27,6 +27,8 @@ class Reporters : Reporter::Owner {
   os::Time in_touch_at() const { return in_touch_at_; }
   // When a gateway last said that none of its marks may have been released unheard.
   os::Time vouched_at() const { return vouched_at_; }
+  // The next word of that kind is overdue.
+  bool unattended() const { return host_.loop.now() >= vouched_until_; }
   // By the word of a gateway that is too old to send the fact of it.
   bool draining() const { return !draining_.empty(); }
   // Every gateway has been tried, and the last inventory to each got no reply.
@@ -56,6 +58,7 @@ class Reporters : Reporter::Owner {
   bool caught_up_;
   os::Time in_touch_at_ = os::Time::min();
   os::Time vouched_at_ = os::Time::min();
+  os::Time vouched_until_ = os::Time::min();
   std::map<os::Address, Reporter> reporters_;
 };
 

@@ -13,8 +13,6 @@ from harness import BIN, run
     ("gateway_test", "Operations.DISABLED_AMarkIsNotOldOnceItsSlowHoldersHaveBeenReplaced"),
     ("gateway_test", "Membership.DISABLED_ADrillsGatewayWithTheLiveSettingsReleasesNoLiveMark"),
     ("gateway_test", "Membership.DISABLED_ADrainIsUndoneWhenOnlyThatLeavesThreeMachines"),
-    ("simulation_test",
-     "WithoutGateways.DISABLED_ALargeFleetTellsOfAReleaseAfterThoseWhoKnewHaveRestarted"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
 ])

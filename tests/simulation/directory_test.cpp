@@ -7,6 +7,7 @@
 #include "base/log.hpp"
 #include "gateway/fake_inventories.hpp"
 #include "protocol/hold_maker.hpp"
+#include "protocol/recent_tombstones.hpp"
 #include "simulation/studio.hpp"
 
 namespace tickrec::simulation {
@@ -290,7 +291,7 @@ TEST_P(InAnyFleet, AReleaseIsToldHoweverManyHoldersMissedIt) {
   }
 }
 
-TEST_F(WithoutGateways, DISABLED_ALargeFleetTellsOfAReleaseAfterThoseWhoKnewHaveRestarted) {
+TEST_F(WithoutGateways, ALargeFleetTellsOfAReleaseAfterThoseWhoKnewHaveRestarted) {
   start({.recorder_machines = 18});
   std::vector<Saved> marks;
   for (int i = 0; i < 30; ++i) marks.push_back(save(0));
@@ -308,6 +309,30 @@ TEST_F(WithoutGateways, DISABLED_ALargeFleetTellsOfAReleaseAfterThoseWhoKnewHave
   universe.run_for(25s);
   for (const Saved& mark : marks)
     EXPECT_THAT(refusal(mark.id.hex()), HasSubstr("released by desk"));
+}
+
+TEST_F(WithoutGateways, AnOldReleaseIsToldThoughItsHoldersHaveHeardNoGatewaySince) {
+  start({.recorder_machines = 18});
+  const Saved mark = save(0);
+  const Saved kept = save(0);
+  universe.run_for(20s);
+  for (const os::Address& holder : mark.holders) universe.wires.isolate(machine_of(holder));
+  release(mark.id);
+  gateway().process.reset();
+  universe.run_for(2 * protocol::kTombstoneRecency);
+  for (size_t i = 3; i < addresses.size(); ++i) studio->start(studio->node_at(addresses[i]));
+  universe.wires.heal();
+  universe.run_for(protocol::kTombstoneRecency);
+  EXPECT_THAT(refusal(mark.id.hex()), HasSubstr("released by desk"));
+  EXPECT_TRUE(locate(kept.id.hex()));
+}
+
+TEST_F(WithoutGateways, AnOldMarkNeedsNoSurveyWhileAGatewayHearsItsHolders) {
+  start({.recorder_machines = 30});
+  const Saved mark = save(0);
+  for (int second = 0; second < 60; ++second, universe.run_for(1s))
+    EXPECT_TRUE(locate(mark.id.hex()));
+  EXPECT_EQ(surveys(), 0U);
 }
 
 TEST_P(InAnyFleet, ADrainedRecorderIsForgottenAndASilentOneIsNot) {
