@@ -207,11 +207,14 @@ os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {
     fail(Cause::kUnavailable, "nothing was changed: this gateway's news is late; try again");
   if (!reports.has_heard(id)) co_await reports.wait_for_stragglers();
   const FreshReports::Sides sides = reports.sides();
-  // The larger side of a split would go on calling it safe to stop.
-  if (request.change() == Drain::STOP && !reports.is_complete() && sides.here <= sides.away) {
+  // In a split, one side must not undo the drain while the other calls the recorder safe to stop.
+  // So the first takes half the machines, and the second more, with the recorder's own counted.
+  const FreshReports::Sides with_it = reports.sides(id);
+  if (request.change() == Drain::STOP && !reports.is_complete() && with_it.here < with_it.away) {
     fail(Cause::kUnavailable,
-         "nothing was changed: {} of {} machines cannot be heard; see 'tickrec status'", sides.away,
-         sides.here + sides.away);
+         "nothing was changed: {} of {} machines cannot be heard; see 'tickrec status'. Give up "
+         "those that are dead with --lost, or start another recorder on an empty folder",
+         with_it.away, with_it.here + with_it.away);
   }
   const bool was_at_work = index_.drain_state(id).empty();
   if (const std::optional<std::string> state = drain_state_after(id, request.change())) {
@@ -220,7 +223,8 @@ os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {
   }
   Drain::Reply progress = drain_progress(id);
   // The other side of a split may have begun this drain, or undone it.
-  if (!reports.has_heard(id) && sides.here <= sides.away) {
+  const bool others_could_undo = with_it.away >= std::max<size_t>(with_it.here, index_.copies());
+  if (!reports.has_heard(id) && (sides.here <= sides.away || others_could_undo)) {
     if (!progress.draining() && request.change() == Drain::NONE)
       fail(Cause::kUnavailable,
            "this gateway hears neither that recorder nor most others; see 'tickrec status'");

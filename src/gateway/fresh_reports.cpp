@@ -90,16 +90,17 @@ void FreshReports::require_recent() const {
     fail(Cause::kUnavailable, "nothing was changed: this gateway was held up; try again");
 }
 
-FreshReports::Sides FreshReports::sides() const {
+FreshReports::Sides FreshReports::sides(std::optional<RecorderId> also) const {
   std::set<std::string_view> all;
   std::set<std::string_view> here;
   for (const auto& [id, recorder] : index_.fleet().all()) {
-    if (recorder.retired) continue;
+    if (recorder.retired && id != also) continue;
     all.insert(recorder.info.machine());
     if (asked_.contains(id) ? heard_.contains(id) : recorder.up())
       here.insert(recorder.info.machine());
   }
-  return {here.size(), all.size() - here.size()};
+  const bool is_forgotten = also && index_.fleet().find(*also) == nullptr;
+  return {here.size(), all.size() - here.size() + (is_forgotten ? 1 : 0)};
 }
 
 size_t FreshReports::holders_heard(const Mark& mark) const {

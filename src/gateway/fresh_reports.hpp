@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <set>
 
 #include "gateway/index.hpp"
@@ -35,12 +36,12 @@ class FreshReports {
   bool has_most_that_are_up() const;
   bool has_heard(const RecorderId& id) const { return heard_.contains(id); }
   // How many machines are within reach, and how many are missed. Those not asked count as they
-  // seem.
+  // seem. Retired ones are left out, but for `also`.
   struct Sides {
     size_t here;
     size_t away;
   };
-  Sides sides() const;
+  Sides sides(std::optional<RecorderId> also = {}) const;
   // How many machines that have the mark were heard.
   size_t holders_heard(const Mark& mark) const;
   // Whether a recorder that has it is unheard, and has not been given up.

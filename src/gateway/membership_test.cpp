@@ -35,6 +35,14 @@ struct Membership : SmallCluster {
   void stop(std::initializer_list<const char*> names) {
     for (const char* name : names) running.erase(name);
   }
+  void split(std::initializer_list<const char*> these, std::initializer_list<const char*> those) {
+    for (const char* one : these) {
+      for (const char* other : those) {
+        universe.wires.cut(one, other);
+        universe.wires.cut(other, one);
+      }
+    }
+  }
   void start_gateways() {
     for (const char* name : {"east", "west"}) start_gateway(name);
     universe.run_for(10s);
@@ -113,10 +121,34 @@ TEST_F(Membership, TheSmallerSideOfASplitUndoesNoDrain) {
   EXPECT_FALSE(takes_marks("a"));
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
-TEST_F(Membership, DISABLED_ADrainIsUndoneWhenOnlyThatLeavesThreeMachines) {
+TEST_F(Membership, ADrainIsUndoneWhenOnlyThatLeavesThreeMachines) {
   ASSERT_TRUE(drain("a"));
   stop({"d", "e", "f"});
+  universe.run_for(10s);
+  Drain undo;
+  undo.set_recorder("a:1");
+  undo.set_change(Drain::STOP);
+  EXPECT_TRUE(ask(undo));
+  universe.run_for(3s);
+  EXPECT_TRUE(takes_marks("a"));
+}
+
+TEST_F(Membership, TheHalfOfASplitThatCannotHearAnUndoCallsNothingSafeToStop) {
+  ASSERT_TRUE(drain("a"));
+  Drain request;
+  request.set_recorder(to_hex(change("a", Drain::NONE).recorder().id()));
+  universe.run_for(5s);
+  split({"a", "b", "c", "west"}, {"d", "e", "f", "east"});
+  universe.run_for(10s);
+  change("a", Drain::STOP);
+  EXPECT_FALSE(ask(request, "east")->safe_to_stop());
+}
+
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(Membership, DISABLED_ADrainIsUndoneThoughMostMachinesAreDead) {
+  start_seventh_recorder();
+  ASSERT_TRUE(drain("a"));
+  stop({"d", "e", "f", "g"});
   universe.run_for(10s);
   Drain undo;
   undo.set_recorder("a:1");

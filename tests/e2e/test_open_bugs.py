@@ -12,7 +12,7 @@ from harness import BIN, run
     ("gateway_test", "InterruptedRelease.DISABLED_StopsThemThoughTheOtherHoldersHaveRestarted"),
     ("gateway_test", "Operations.DISABLED_AMarkIsNotOldOnceItsSlowHoldersHaveBeenReplaced"),
     ("gateway_test", "Membership.DISABLED_ADrillsGatewayWithTheLiveSettingsReleasesNoLiveMark"),
-    ("gateway_test", "Membership.DISABLED_ADrainIsUndoneWhenOnlyThatLeavesThreeMachines"),
+    ("gateway_test", "Membership.DISABLED_ADrainIsUndoneThoughMostMachinesAreDead"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
 ])
