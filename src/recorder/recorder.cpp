@@ -382,6 +382,7 @@ class Recorder::Service {
     require_working_disk();
     const std::vector<HoldId> ids = to_ids<HoldId>(request.holds());
     co_await store_->verify(ids);
+    require_open();  // Its drain may be called safe on the strength of the copy that is to go.
     protocol::ConfirmHolds::Reply reply;
     reply.set_nonce(request.nonce());
     reply.set_confirmed(std::ranges::all_of(ids, [this](const HoldId& id) {

@@ -1,3 +1,4 @@
+#include "protocol/cluster_facts.hpp"
 #include "recorder/testing.hpp"
 
 namespace tickrec::recorder::testing {
@@ -146,6 +147,24 @@ TEST_F(Repairing, KeepsACopyUnlessThreeMachinesHaveCompleteOnes) {
   EXPECT_TRUE(has(*m[0], request));
   universe.run_for(1s);
   EXPECT_FALSE(view_of(*m[0]).holds.at(request.hold().id()).leaving());
+}
+
+// The gateway that gave the order had not yet heard of the drain.
+TEST_F(Repairing, KeepsACopyIfAKeeperIsBeingDrained) {
+  const std::vector<Machine*> m = holders({"", "", "", ""});
+  protocol::Append drain;
+  format::Fact& fact = *drain.add_facts();
+  fact.set_id(Bytes(16, 'd'));
+  fact.set_mark(protocol::kCluster.bytes());
+  fact.set_key(protocol::kDrainingKey + to_hex(m[3]->info().id()));
+  fact.set_value(protocol::kDraining);
+  fact.set_counter(1);
+  ask(*m[3], drain);
+  m[3]->restart();
+  ASSERT_TRUE(has(*m[3], request));
+  EXPECT_EQ(refusal(*m[0], drop_order({m[1], m[2], m[3]})), Cause::kUnavailable);
+  EXPECT_TRUE(has(*m[0], request));
+  EXPECT_EQ(refusal(*m[3], drop_order({m[0], m[1], m[2]})), std::nullopt);
 }
 
 TEST_F(Repairing, KeepsACopyThatIsTheOnlyOneInItsZone) {
