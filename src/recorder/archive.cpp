@@ -52,6 +52,9 @@ os::Task<> Archive::add(std::vector<TombstoneRow> rows) {
 
 os::Task<> Archive::tidy() {
   co_await remove_unwanted();
+  for (const TombstoneFile& file : files_) {
+    if (file.file->is_removed()) damaged_.insert(file.id);
+  }
   std::vector<TombstoneFile> inputs = files_to_merge();
   if (inputs.empty()) co_return;
   co_await write(inputs, {});

@@ -22,7 +22,8 @@ class Archive {
 
   // They are synced when it ends. `rows` are in order. Throws kDiskFull or kSystem.
   os::Task<> add(std::vector<TombstoneRow> rows);
-  // Merges files that are of about one size, and writes damaged ones again. Throws as add().
+  // Merges files that are of about one size, and writes damaged or deleted ones again. Throws as
+  // add().
   os::Task<> tidy();
   // Reads some pages from the device, after those of the call before. Returns how many bytes that
   // was, and 0 once at the end of each pass.

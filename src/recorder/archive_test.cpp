@@ -152,6 +152,17 @@ TEST_F(Archiving, ItWorksOnAFullDiskAndWithinTheBudget) {
   EXPECT_EQ(list(5000).size(), released.size());
 }
 
+TEST_F(Archiving, AFileThatIsDeletedIsWrittenAgain) {
+  release_new(100);
+  age();
+  std::erase_if(machine.storage.names,
+                [](const auto& file) { return file.first.extension() == ".tombstones"; });
+  age();
+  EXPECT_EQ(files(), 1U);
+  machine.lose_power();
+  expect_all_there();
+}
+
 TEST_F(Archiving, DamageCostsOnePageAndIsNeverTakenForAbsence) {
   release_new(5000);
   age();

@@ -112,6 +112,40 @@ TEST_F(DiskFaults, AFileThatVanishesIsDamageLikeAnyOther) {
   EXPECT_TRUE(eventually([&] { return holds_on(machine, request).damaged_size() == 1; }));
 }
 
+struct OpenFileIsDeleted : DiskFaults, ::testing::WithParamInterface<const char*> {
+  OpenFileIsDeleted() {
+    ask(machine, release_of(released));
+    universe.run_for(2s);
+    const auto is_of_lane = [](const auto& file) { return file.first.extension() == GetParam(); };
+    EXPECT_GT(std::erase_if(machine.storage.names, is_of_lane), 0U);
+    std::erase_if(machine.storage.durable_names, is_of_lane);
+  }
+
+  const Keep held = held_on(machine);
+  const Keep released = new_keep();
+};
+INSTANTIATE_TEST_SUITE_P(Of, OpenFileIsDeleted, ::testing::Values(".log", ".holds", ".ledger"));
+
+TEST_P(OpenFileIsDeleted, AndWhatItHadIsWrittenAgain) {
+  universe.run_for(3s);
+  machine.lose_power();
+  EXPECT_TRUE(has(machine, held));
+  EXPECT_EQ(keep(machine, released), Keep::Reply::ENDED);
+}
+
+TEST_P(OpenFileIsDeleted, AndNothingIsConfirmedFromIt) {
+  const Keep later = new_keep();
+  const Keep released_later = new_keep();
+  ASSERT_TRUE(eventually([&] { return !refusal(machine, release_of(released_later)); }));
+  ASSERT_TRUE(eventually([&] {
+    auto outcome = client.run(os::attempt(object_sender.deliver(machine.address(), later)));
+    return outcome && outcome->answer() == Keep::Reply::HELD;
+  }));
+  machine.lose_power();
+  EXPECT_TRUE(has(machine, later));
+  EXPECT_EQ(keep(machine, released_later), Keep::Reply::ENDED);
+}
+
 TEST_F(DiskFaults, ABadSectorInAnyFileCostsARestartOnlyWhatLiesThere) {
   const Keep first = held_on(machine);
   flood(machine, kMB / 2);

@@ -222,6 +222,7 @@ os::Task<> Segment::flush() {
       if (synced_ >= sync_wanted_) break;
       const uint32_t written = size_;
       co_await file_->sync();
+      require_name();
       synced_ = written;
       flushed_.notify();
     }
@@ -249,6 +250,19 @@ void Segment::finish() {
     recount();
   }
   file_.reset();
+}
+
+void Segment::require_name() const {
+  if (file_->is_removed()) fail(Cause::kSystem, "{} was deleted", path().string());
+}
+
+void Segment::check_name() {
+  if (!file_ || failed_ || flushing_) return;
+  try {
+    require_name();
+  } catch (const Error& error) {
+    fail_sync(error);
+  }
 }
 
 void Segment::fail_sync(const Error& error) {

@@ -124,6 +124,9 @@ class Segment : public std::enable_shared_from_this<Segment> {
   void start_sync();
   // Throws kSystem if a sync failed. The file is then never trusted with a write again.
   os::Task<> wait_synced(uint32_t end);
+  // A file that is deleted while it is open counts as one whose sync failed. It stays open, so what
+  // was synced can be moved out.
+  void check_name();
   // Gives up an object that failed its checksum. A record is written again from memory.
   void note_damage(const Place& place);
 
@@ -156,6 +159,7 @@ class Segment : public std::enable_shared_from_this<Segment> {
   void load_entries(BytesView bytes, const Visitor& visit);
   os::Task<> flush();
   void finish();
+  void require_name() const;
   void fail_sync(const Error& error);
 
   Folder& folder_;

@@ -336,6 +336,7 @@ os::Task<> Store::look_after() {
       log::debug("the reserve for releases is running low", "why", error.what());
     }
     co_await os::sleep(loop_, kChorePeriod);
+    volume.check_names();
     volume.start_sync();
     history.expire();
     holds.expire();

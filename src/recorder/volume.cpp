@@ -173,6 +173,13 @@ os::Task<> Volume::sync_all() {
   return sync(std::move(ends));
 }
 
+void Volume::check_names() {
+  for (const auto& segment : heads_) {
+    if (segment) segment->check_name();
+  }
+  for (const auto& segment : ledger_) segment->check_name();
+}
+
 os::Task<> Volume::remove(std::vector<std::shared_ptr<Segment>> empty) {
   for (const auto& segment : empty) {
     segment->remove();

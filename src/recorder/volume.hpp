@@ -71,6 +71,8 @@ class Volume {
   os::Task<> sync(std::vector<Place> places);
   void start_sync();
   os::Task<> sync_all();
+  // Has those that are open check_name().
+  void check_names();
   // Nothing may live in them.
   os::Task<> remove(std::vector<std::shared_ptr<Segment>> empty);
 

@@ -1,4 +1,6 @@
 // os::Disk on top of a Storage.
+#include <algorithm>
+
 #include "os/signal.hpp"
 #include "sim/storage.hpp"
 
@@ -64,6 +66,10 @@ class File : public os::File {
   bool try_lock() override {
     if (inode_->locked_by == nullptr) inode_->locked_by = this;
     return inode_->locked_by == this;
+  }
+  bool is_removed() override {
+    return std::ranges::none_of(device_.storage.names,
+                                [this](const auto& name) { return name.second == inode_; });
   }
 
  private:
