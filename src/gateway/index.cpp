@@ -321,7 +321,8 @@ void Index::forget_departed() {
     const bool timed_out = silence >= kForget && !is_of_second_zone &&
                            (left.machines() < copies_ || knows_marks_of(recorder));
     const bool replaced = answering.contains(recorder.info.address());
-    if ((replaced || recorder.retired || timed_out) && !is_last_hope(recorder))
+    if ((replaced || recorder.retired || timed_out) &&
+        (drain_state(id) == protocol::kLost || !is_last_hope(recorder)))
       departed.push_back(id);
   }
   for (const RecorderId& id : departed) {

@@ -112,6 +112,27 @@ TEST_F(Operations, AnHourOfSilenceDoesNotShowThatThreeMachinesHaveNoMark) {
   EXPECT_EQ(looking_up(mark), Cause::kNotFound);
 }
 
+TEST_F(Operations, AMarkIsLostOnceAllItsHoldersAreGivenUpAndComesBackWithOne) {
+  start_seventh_recorder();
+  const std::string mark = save_mark({"a", "b", "c"});
+  const auto state = [&] { return ask(about<protocol::DescribeMark>(mark))->summary().state(); };
+  universe.run_for(kSettle);
+  for (const char* name : {"a", "b", "c"}) running.erase(name);
+  for (const char* name : {"a", "b", "c"}) {
+    universe.run_for(kGrace);
+    EXPECT_EQ(state(), protocol::MarkSummary::UNREACHABLE);
+    ASSERT_TRUE(drain(name, Drain::LOST).lost());
+  }
+  universe.run_for(1min);
+  EXPECT_EQ(state(), protocol::MarkSummary::LOST);
+  EXPECT_EQ(looking_up(mark), Cause::kDamaged);
+  EXPECT_EQ(looking_up(Bytes(2 * MarkId::kSize, '1')), Cause::kNotFound);
+
+  start_recorder("b");
+  universe.run_for(1min);
+  EXPECT_EQ(state(), protocol::MarkSummary::HELD);
+}
+
 TEST_F(Operations, OneDeadRecorderIsDrainedAndStaysSoForANewGateway) {
   save_mark({"a", "b", "c"});
   universe.run_for(kSettle);
