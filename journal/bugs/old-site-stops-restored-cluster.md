@@ -9,6 +9,6 @@ Kind: hang. State: fixed.
 
 **Fix.** A recorder's answer to a ping names the gateways of its settings. A namesake that shares one is in this cluster, and one of the two takes a new id, as in e554561. So does a namesake that is too old to say.
 
-**Cost.** A backup that is tried with the live credentials beside recorders of e554561 no longer stops by itself. An old machine whose settings spell every gateway otherwise is still taken for another cluster.
+**Cost.** A backup that is tried with the live credentials beside recorders of e554561 no longer stops by itself. An old machine that spelt every gateway otherwise needed [another fix](gateway-spelling-stops-recorder.md).
 
 **Test.** `Drill.IsNotARestoredRecorderWhoseOldMachineIsGivenTheNewGateway`, seen to fail without the fix.

@@ -491,6 +491,24 @@ TEST_P(Drill, IsNotARestoredRecorderWhoseOldMachineIsGivenTheNewGateway) {
   EXPECT_TRUE(takes_marks("moved"));
 }
 
+TEST_P(Drill, IsNotARestoredRecorderWhoseOldMachineSpellsTheNewGatewayOtherwise) {
+  universe.wires.receivers["10.0.0.2:1"] = universe.wires.receivers.at("west:1");
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
+  universe.run_for(10s);
+  stop({"b"});
+  universe.storage("moved") = universe.storage("b").copy();
+  start_with("moved", "west", "c");
+  universe.run_for(10s);
+  stop({"moved"});
+  start_with("b", "10.0.0.2", "c");
+  universe.run_for(5s);
+  start_with("moved", "west", "c");
+  universe.run_for(30s);
+  ASSERT_TRUE(takes_marks("moved"));
+  EXPECT_NE(ask(protocol::Ping(), "moved")->recorder().id(),
+            ask(protocol::Ping(), "b")->recorder().id());
+}
+
 TEST_P(Drill, OpensItsMarksAndNeverCallsTheLiveCluster) {
   for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
   universe.run_for(10s);

@@ -20,7 +20,8 @@ class DuplicateIdCheck {
 
   struct Move {
     os::Address was_at;
-    std::vector<os::Address> gateways;  // Those that it has now.
+    std::vector<os::Address> gateways;        // Those that it has now.
+    std::vector<std::string> gateways_heard;  // As in Ping.Reply.
   };
 
   // Takes a new id if a recorder at `address`, which may be empty, has had this one for longer.

@@ -159,7 +159,8 @@ class Recorder::Service {
   }
 
   void check_namesake(const os::Address& address) {
-    duplicate_id_check_.start(address, {store_->neighbours.was_at(), options_.gateways});
+    duplicate_id_check_.start(address, {store_->neighbours.was_at(), options_.gateways,
+                                        reporters_->heard_at(options_.gateways)});
   }
   void check_former_address(const os::Address& address) {
     if (address == store_->neighbours.was_at()) check_namesake(address);
@@ -236,6 +237,8 @@ class Recorder::Service {
     reply.set_uptime_ms(duplicate_id_check_.uptime() / 1ms);
     reply.set_disk_stalled(store_->volume.health().is_stalled());
     reply.mutable_gateways()->Assign(options_.gateways.begin(), options_.gateways.end());
+    for (std::string& heard : reporters_->heard_at(options_.gateways))
+      reply.add_gateways_heard(std::move(heard));
     co_return reply;
   }
 

@@ -30,6 +30,16 @@ void Reporters::add(const os::Address& gateway) {
   if (known_.configure(gateway)) start(gateway);
 }
 
+std::vector<std::string> Reporters::heard_at(const std::vector<os::Address>& gateways) const {
+  std::vector<std::string> identities;
+  for (const os::Address& gateway : gateways) {
+    const auto aside = set_aside_.find(gateway);
+    const auto lead = leads_to_.find(aside == set_aside_.end() ? gateway : aside->second);
+    if (lead != leads_to_.end()) identities.push_back(lead->second);
+  }
+  return identities;
+}
+
 void Reporters::start(const os::Address& gateway) {
   gateways_.push_back(gateway);
   report_to(gateway);

@@ -20,6 +20,8 @@ class Reporters : Reporter::Owner {
   // The gateway names the others, and they are added too, until they are gone.
   void add(const os::Address& gateway);
   const std::vector<os::Address>& gateways() const { return gateways_; }
+  // For each of these addresses that answers, a name that all of that gateway's addresses share.
+  std::vector<std::string> heard_at(const std::vector<os::Address>& gateways) const;
 
   // A gateway has the full listing, and has sent the releases that were missed (rule 15).
   bool caught_up() const { return caught_up_; }
