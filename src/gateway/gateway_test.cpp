@@ -301,9 +301,25 @@ TEST_F(GatewayTest, AListThatWithholdsMarksSaysThatRecordersAreSilent) {
 
 TEST_F(GatewayTest, AClusterThatHasShrunkToTwoMachinesStillShowsItsMarks) {
   const std::string mark = save_mark({"a", "b", "c"});
+  for (const char* name : {"f", "e", "d", "c"}) {
+    running.erase(name);
+    universe.run_for(kForget + kGrace);
+  }
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  EXPECT_TRUE(ask(about<LocateMark>(mark)));
+}
+
+// They may be the larger side of a split, and have released it.
+TEST_F(GatewayTest, FourMachinesOfSixThatGoAtOnceAreStillMissedAfterAnHour) {
+  const std::string mark = save_mark({"a", "b", "c"});
   for (const char* name : {"c", "d", "e", "f"}) running.erase(name);
   universe.run_for(kForget + kGrace);
+  EXPECT_TRUE(ask(about<LocateMark>(mark)));
   for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  EXPECT_THAT(ask(about<LocateMark>(mark)).error().what(),
+              ::testing::HasSubstr("can be re-run meanwhile"));
+  start_recorder("f");
+  universe.run_for(kGrace);
   EXPECT_TRUE(ask(about<LocateMark>(mark)));
 }
 

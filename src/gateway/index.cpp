@@ -297,18 +297,20 @@ void Index::set_presence(Recorder& recorder, Presence presence) {
 
 // A silent recorder is not coming back if it was retired, if another now has its address (its disk
 // was replaced), or after a long time. If it comes back all the same, it lists everything again.
-// Time alone never ends the doubt about marks that only it may have (rule 15), unless so few
-// machines are left that nothing is denied anyway, and that no operator's word can be stored.
+// Time alone never ends the doubt about marks that only it may have (rule 15). Nor does it turn the
+// smaller side of a split into a whole cluster.
 void Index::forget_departed() {
   if (fleet_.silent() == 0) return;
   std::set<std::string_view> answering;
   std::set<std::string_view> zones_up;
-  Spread left;
+  std::set<std::string_view> machines;
+  std::set<std::string_view> machines_up;
   for (const auto& [id, recorder] : fleet_.all()) {
+    if (!recorder.is_given_up()) machines.insert(recorder.info.machine());
     if (!recorder.up()) continue;
     answering.insert(recorder.info.address());
     if (!recorder.draining && !recorder.info.zone().empty()) zones_up.insert(recorder.info.zone());
-    if (left.machines() < copies_) left.add(recorder.info);
+    machines_up.insert(recorder.info.machine());
   }
   std::vector<RecorderId> departed;
   for (const auto& [id, recorder] : fleet_.all()) {
@@ -319,7 +321,7 @@ void Index::forget_departed() {
                                    fleet_.named_zones() > 1 && !recorder.info.zone().empty() &&
                                    !zones_up.contains(recorder.info.zone());
     const bool timed_out = silence >= kForget && !is_of_second_zone &&
-                           (left.machines() < copies_ || knows_marks_of(recorder));
+                           2 * machines_up.size() > machines.size() && knows_marks_of(recorder);
     const bool replaced = answering.contains(recorder.info.address());
     if ((replaced || recorder.retired || timed_out) &&
         (drain_state(id) == protocol::kLost || !is_last_hope(recorder)))

@@ -156,6 +156,28 @@ TEST_F(Membership, DISABLED_ADrainIsUndoneThoughMostMachinesAreDead) {
   EXPECT_TRUE(ask(undo));
 }
 
+TEST_F(Membership, TheSmallerSideOfALongSplitDoesNotTakeItselfForTheCluster) {
+  ASSERT_TRUE(drain("a"));
+  Drain request;
+  request.set_recorder(to_hex(change("a", Drain::NONE).recorder().id()));
+  universe.run_for(5s);
+  split({"e", "f", "g", "west"}, {"a", "b", "c", "d", "east"});
+  universe.run_for(kForget + kGrace);
+  const std::string mark = save_mark({"b", "c", "d"});
+  EXPECT_GT(ask(protocol::SearchMarks())->silent_recorders(), 0U);
+  EXPECT_FALSE(ask(request)->safe_to_stop());
+
+  sim::Process& added = restart("g");
+  const recorder::RecorderOptions options{.listen = "g:1",
+                                          .machine = "g",
+                                          .gateways = {"west:1"},
+                                          .data = "/data",
+                                          .budget_bytes = kBudgetBytes};
+  added.start<recorder::Recorder>(added.host(), options, added.gatekeeper());
+  universe.run_for(1min);
+  EXPECT_EQ(ask(about<protocol::LocateMark>(mark)).error().cause(), Cause::kUnavailable);
+}
+
 TEST_F(Membership, ARecorderThatWasDrainedWhileOffHearsOfItWithNoGateway) {
   stop({"a"});
   universe.run_for(10s);
