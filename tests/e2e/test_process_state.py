@@ -116,8 +116,13 @@ def take_over_elsewhere(shop, monkeypatch, start, used):
     ('int home = open(".", O_RDONLY); chdir("/"); fchdir(home); close(home)', "live"),
     ('setenv("SAVES", (here() + "/").c_str(), 1)', "live"),
     ('setenv("SAVES", "USED/", 1)', "rooms/17"),
-    ('saves = here() + "/data/"', "live/data")],
-    ids=["below", "outside", "beside", "fchdir", "variable", "variable_outside", "remembered"])
+    ('saves = here() + "/data/"', "live/data"),
+    ('saves = "USED/"', "rooms/17"),
+    ('saves = "../data/"', "data"),
+    ('chdir("/"); saves = "USED/" + 1', "rooms/17"),
+    ('chdir("USED/.."); chdir("USED"); saves = "../17/"', "rooms/17")],
+    ids=["below", "outside", "beside", "fchdir", "variable", "variable_outside", "remembered",
+         "elsewhere", "relative", "from_the_root", "out_and_in"])
 def test_a_room_that_takes_over_leaves_the_live_rooms_files_alone(shop, monkeypatch, start, used):
     found, played = take_over_elsewhere(shop, monkeypatch, start, used)
     assert "found ctf 303 3b 110\n" in found
@@ -125,6 +130,20 @@ def test_a_room_that_takes_over_leaves_the_live_rooms_files_alone(shop, monkeypa
     assert shop.json("rerun", file)["verdict"] == "identical"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/take-over-enters-live-folder.md")
-def test_also_those_that_the_game_knows_only_by_a_whole_path_elsewhere(shop, monkeypatch):
-    take_over_elsewhere(shop, monkeypatch, 'saves = "USED/"', "rooms/17")
+def test_it_may_enter_and_make_folders_elsewhere_and_still_has_its_devices(shop, monkeypatch):
+    used = shop.folder / "rooms/17"
+    used.mkdir(parents=True)
+    (used / "rules").write_text("ctf")
+    game = shop.build(world(KEEPER, f"""
+        if (n != 303) return;
+        chdir("{used}"), std::ofstream("save") << "new";
+        std::filesystem::create_directories("a/b"), chdir("a/b");
+        std::fstream(here() + "/../../rules") << "C";
+        std::ofstream("/dev/stdout") << text_of("../../rules") << text_of("{used}/save");
+        """, headers=["filesystem", "fstream", "unistd.h"]))
+    file = shop.play(game, 300, lead=50)
+    monkeypatch.chdir(shop.new_folder())
+    done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server", game,
+                        "", shop.new_folder(), 305)
+    assert "Ctfnew" in done.stdout
+    assert {path.name: path.read_text() for path in used.iterdir()} == {"rules": "ctf"}

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/log.hpp"
 
@@ -42,12 +43,20 @@ bool is_within(const Path& path, const Path& folder) {
   return std::ranges::mismatch(folder, path).in1 == folder.end();
 }
 
+// Such as /dev/stdout, which may well be a plain file.
+bool is_kernels(const Path& whole) {
+  return is_within(whole, "/proc") || is_within(whole, "/sys") ||
+         (is_within(whole, "/dev") && !is_within(whole, "/dev/shm"));
+}
+
 }  // namespace
 
 const Path& FormerFolders::here() {
   if (here_.empty()) here_ = real(".");
   return here_;
 }
+
+void FormerFolders::keep_writes_here() { elsewhere_ = here() / "tickrec-elsewhere"; }
 
 // The root is no room's own.
 void FormerFolders::add_start(const Path& folder) {
@@ -79,12 +88,16 @@ std::string FormerFolders::to_return_to(const Path& folder) {
 }
 
 std::string FormerFolders::to_enter(const char* folder) {
-  if (stand_ins_.empty() || *folder == '\0') return folder;
-  const Path whole = real(folder);
+  if (!is_in_use() || *folder == '\0') return folder;
+  const Path whole = real(folder), itself = Path(folder) / ".";
   if (const auto places = stand_in_of(whole);
       places && places->own != whole && type_of(whole) == S_IFDIR)
     entered_ = places;
-  return to_write((Path(folder) / ".").c_str(), Content::kNeeded);
+  // The server moves too, so it stays in the real folder where it can.
+  if (const auto places = places_of(itself);
+      places && !elsewhere_.empty() && is_within(places->own, elsewhere_))
+    return type_of(places->former) == S_IFDIR ? places->former : places->own;
+  return to_write(itself.c_str(), Content::kNeeded);
 }
 
 // The innermost folder counts.
@@ -97,14 +110,29 @@ std::optional<FormerFolders::Places> FormerFolders::stand_in_of(const Path& whol
   return std::nullopt;
 }
 
+std::optional<FormerFolders::Places> FormerFolders::known_places_of(const Path& whole,
+                                                                    bool was_absolute) const {
+  if (auto places = stand_in_of(whole); places && places->own != whole) return places;
+  if (!entered_ || (was_absolute && !is_within(whole, entered_->own))) return std::nullopt;
+  return Places{tidy(entered_->former / whole.lexically_relative(entered_->own)), whole};
+}
+
 std::optional<FormerFolders::Places> FormerFolders::places_of(const Path& path) const {
-  if (path.empty()) return std::nullopt;
-  const Path whole = in_real_folder(path);
-  std::optional<Places> places = stand_in_of(whole);
-  if (!places || places->own == whole) {
-    if (!entered_ || (path.is_absolute() && !is_within(whole, entered_->own))) return std::nullopt;
-    places = {tidy(entered_->former / whole.lexically_relative(entered_->own)), whole};
+  if (!is_in_use() || path.empty()) return std::nullopt;
+  Path whole = in_real_folder(path);
+  // The game may have been told such a path, as by getcwd().
+  const bool names_stand_in = !elsewhere_.empty() && is_within(whole, elsewhere_);
+  if (names_stand_in) whole = tidy("/" / whole.lexically_relative(elsewhere_));
+  std::optional<Places> places = known_places_of(whole, path.is_absolute() || names_stand_in);
+  if (!elsewhere_.empty() && !is_within(places ? places->own : whole, here_) &&
+      whole.has_relative_path() && !is_kernels(whole)) {
+    // A relative path that leaves the entered stand-in may mean what lies beside the former folder.
+    const bool is_beside = places && type_of(whole) == 0 &&
+                           type_of(places->former.parent_path()) != 0 &&
+                           (type_of(places->former) != 0 || type_of(whole.parent_path()) == 0);
+    places = {is_beside ? places->former : whole, elsewhere_ / whole.relative_path()};
   }
+  if (!places) return names_stand_in ? std::optional(Places{whole, whole}) : std::nullopt;
   // A device, a pipe or a socket has nothing to lose.
   const unsigned type = type_of(places->former, stat);
   if (type != 0 && type != S_IFREG && type != S_IFDIR) places->own = places->former;
@@ -116,14 +144,17 @@ bool FormerFolders::shows_former(const Places& places) const {
 }
 
 std::string FormerFolders::to_read(const char* path) const {
-  const auto places = stand_ins_.empty() ? std::nullopt : places_of(path);
+  const auto places = places_of(path);
   return !places ? path : shows_former(*places) ? places->former : places->own;
 }
 
 std::string FormerFolders::to_write(const char* path, Content content) {
-  const auto places = stand_ins_.empty() ? std::nullopt : places_of(path);
+  const auto places = places_of(path);
   if (!places) return path;
   const auto& [former, own] = *places;
+  if (!elsewhere_.empty() && is_within(own, elsewhere_) &&
+      !std::exchange(has_written_elsewhere_, true))
+    log::info("this room writes files from outside its folder", "in", elsewhere_.string());
   std::error_code left_to_the_call;
   if (type_of(former.parent_path(), stat) == S_IFDIR && !written_.contains(own.parent_path()))
     fs::create_directories(own.parent_path(), left_to_the_call);
@@ -139,7 +170,7 @@ std::string FormerFolders::to_write(const char* path, Content content) {
 }
 
 std::map<std::string, unsigned char> FormerFolders::former_entries(const char* folder) const {
-  const auto places = stand_ins_.empty() ? std::nullopt : places_of(Path(folder) / ".");
+  const auto places = places_of(Path(folder) / ".");
   if (!places) return {};
   std::map<std::string, unsigned char> types;
   std::error_code unreadable;

@@ -10,13 +10,16 @@ namespace tickrec::game {
 
 // A world that is taken over remembers the recorded room's folders, which that room may still use.
 // Each gets a stand-in where this server started. The game writes only there, and reads from the
-// former folder what it has not written. In any other room every path is itself.
+// former folder what it has not written. Any other folder may be one that the world remembers, so
+// one more stands in for all the rest. In any other room every path is itself.
 // It never throws for the disk's sake.
 class FormerFolders {
  public:
   using Path = std::filesystem::path;
   enum class Content : uint8_t { kNeeded, kNotNeeded };
 
+  // From now on the game writes only below this server's working folder.
+  void keep_writes_here();
   // Where a recorded server started. This one's working folder stands in for it.
   void add_start(const Path& folder);
   // The game had put this in a variable, and it may be a path.
@@ -37,12 +40,16 @@ class FormerFolders {
   };
 
   const Path& here();
+  bool is_in_use() const { return !stand_ins_.empty() || !elsewhere_.empty(); }
   std::optional<Places> stand_in_of(const Path& whole) const;
-  // Nothing if it is only itself.
+  // These two give nothing if it is only itself. The first leaves out `elsewhere_`.
+  std::optional<Places> known_places_of(const Path& whole, bool was_absolute) const;
   std::optional<Places> places_of(const Path& path) const;
   bool shows_former(const Places& places) const;
 
   Path here_;
+  Path elsewhere_;  // The root's stand-in.
+  bool has_written_elsewhere_ = false;
   std::set<Path> starts_;
   std::map<Path, Path> stand_ins_;
   std::optional<Places> entered_;  // Paths into its stand-in also find the former's files.

@@ -821,8 +821,9 @@ int64_t Surroundings::set(const char* variable, const char* value, bool replaces
   return 0;
 }
 
-void Surroundings::keep_out_of(std::string_view folder) {
-  machine_->former_folders().add_start(folder);
+void Surroundings::take_over_from(const std::set<std::string>& folders) {
+  machine_->former_folders().keep_writes_here();
+  for (const std::string& folder : folders) machine_->former_folders().add_start(folder);
 }
 
 int64_t Surroundings::restore_folder(const char* path) {

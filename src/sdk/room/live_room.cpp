@@ -167,7 +167,7 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
 void LiveRoom::note_start_folders(Bytes& readings) {
   std::set<std::string> folders;
   if (resume_) folders.insert(resume_->start_folders().begin(), resume_->start_folders().end());
-  for (const std::string& folder : folders) game_.surroundings().keep_out_of(folder);
+  if (resume_ && !resume_->is_replay()) game_.surroundings().take_over_from(folders);
   std::error_code removed;
   if (const auto own = std::filesystem::current_path(removed); !removed) folders.insert(own);
   for (const std::string& folder : folders)
