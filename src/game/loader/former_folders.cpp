@@ -20,6 +20,12 @@ unsigned type_of(const Path& path, int (*ask)(const char*, struct stat*) = lstat
   return ask(path.c_str(), &found) == 0 ? found.st_mode & S_IFMT : 0;
 }
 
+std::optional<FormerFolders::Identity> identity_at(const Path& path) {
+  struct stat found{};
+  if (stat(path.c_str(), &found) != 0) return std::nullopt;
+  return std::pair(found.st_dev, found.st_ino);
+}
+
 Path tidy(const Path& path) {
   const Path normal = path.lexically_normal();
   return normal.has_filename() ? normal : normal.parent_path();
@@ -61,7 +67,9 @@ void FormerFolders::keep_writes_here() { elsewhere_ = here() / "tickrec-elsewher
 // The root is no room's own.
 void FormerFolders::add_start(const Path& folder) {
   starts_.insert(folder);
-  if (folder.has_relative_path()) stand_ins_[folder] = here();
+  if (!folder.has_relative_path()) return;
+  stand_ins_[folder] = here();
+  if (folder != here()) start_ = {folder, here()};
 }
 
 void FormerFolders::add_value(const Path& value) {
@@ -79,7 +87,8 @@ std::string FormerFolders::to_return_to(const Path& folder) {
     return start != here() && tidy(folder).string().starts_with("..") &&
            real(start / folder) == whole;
   };
-  if (folder.is_relative() && std::ranges::none_of(starts_, leads_there_too)) return folder;
+  if (folder.is_relative() && std::ranges::none_of(starts_, leads_there_too))
+    return to_enter(folder.c_str());
   if (whole.has_relative_path() && !stand_in_of(whole)) stand_ins_[whole] = here();
   std::string own = to_enter(whole.c_str());
   if (own != whole)
@@ -113,8 +122,11 @@ std::optional<FormerFolders::Places> FormerFolders::stand_in_of(const Path& whol
 std::optional<FormerFolders::Places> FormerFolders::known_places_of(const Path& whole,
                                                                     bool was_absolute) const {
   if (auto places = stand_in_of(whole); places && places->own != whole) return places;
-  if (!entered_ || (was_absolute && !is_within(whole, entered_->own))) return std::nullopt;
-  return Places{tidy(entered_->former / whole.lexically_relative(entered_->own)), whole};
+  for (const std::optional<Places>& base : {entered_, start_}) {
+    if (base && (!was_absolute || is_within(whole, base->own)))
+      return Places{tidy(base->former / whole.lexically_relative(base->own)), whole};
+  }
+  return std::nullopt;
 }
 
 std::optional<FormerFolders::Places> FormerFolders::places_of(const Path& path) const {
@@ -139,8 +151,43 @@ std::optional<FormerFolders::Places> FormerFolders::places_of(const Path& path) 
   return places;
 }
 
+void FormerFolders::note_gone(const char* path) {
+  if (const auto places = places_of(path); places && type_of(places->former) != 0)
+    gone_.insert(places->own);
+}
+
+bool FormerFolders::is_gone(const Path& own) const {
+  for (Path path = own; !gone_.empty() && path.has_relative_path(); path = path.parent_path()) {
+    if (gone_.contains(path)) return true;
+  }
+  return false;
+}
+
 bool FormerFolders::shows_former(const Places& places) const {
-  return type_of(places.own) == 0 && !written_.contains(places.own) && type_of(places.former) != 0;
+  return type_of(places.own) == 0 && !is_gone(places.own) && type_of(places.former) != 0;
+}
+
+FormerFolders::Identity FormerFolders::identity_of(Identity own) const {
+  const auto found = originals_.find(own);
+  return found != originals_.end() ? found->second : own;
+}
+
+void FormerFolders::copy(const Places& places, Content content) {
+  const auto& [former, own] = places;
+  if (former == own || former == here_ || is_gone(own)) return;
+  std::error_code left_to_the_call;
+  if (shows_former(places) && type_of(former, stat) == S_IFDIR) {
+    fs::create_directory(own, left_to_the_call);
+  } else if (shows_former(places)) {
+    fs::copy_file(former, own, left_to_the_call);
+  }
+  // An earlier room that took over may have made the copy.
+  if (const auto original = identity_at(former), copy = identity_at(own); original && copy)
+    originals_[*copy] = *original;
+  if (content != Content::kAllBelow || type_of(former) != S_IFDIR) return;
+  for (fs::directory_iterator entry(former, left_to_the_call), end; entry != end;
+       entry.increment(left_to_the_call))
+    copy({entry->path(), own / entry->path().filename()}, content);
 }
 
 std::string FormerFolders::to_read(const char* path) const {
@@ -156,16 +203,9 @@ std::string FormerFolders::to_write(const char* path, Content content) {
       !std::exchange(has_written_elsewhere_, true))
     log::info("this room writes files from outside its folder", "in", elsewhere_.string());
   std::error_code left_to_the_call;
-  if (type_of(former.parent_path(), stat) == S_IFDIR && !written_.contains(own.parent_path()))
+  if (type_of(former.parent_path(), stat) == S_IFDIR && !is_gone(own.parent_path()))
     fs::create_directories(own.parent_path(), left_to_the_call);
-  if (content == Content::kNeeded && shows_former(*places)) {
-    if (type_of(former, stat) == S_IFDIR) {
-      fs::create_directory(own, left_to_the_call);
-    } else {
-      fs::copy_file(former, own, left_to_the_call);
-    }
-  }
-  if (type_of(former) != 0) written_.insert(own);
+  if (content != Content::kNotNeeded) copy(*places, content);
   return own;
 }
 

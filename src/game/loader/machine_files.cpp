@@ -44,9 +44,7 @@ bool MachineFiles::is_link(const char* path) const {
 
 MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
                                         unsigned permissions) {
-  const bool is_log = (file.flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
-  const bool starts_empty =
-      (file.flags & O_CREAT) != 0 && (is_log || (file.flags & (O_TRUNC | O_EXCL)) != 0);
+  const bool starts_empty = (file.flags & (O_CREAT | O_TRUNC | O_EXCL)) == (O_CREAT | O_TRUNC);
   const std::string place = (file.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY
                                 ? former_.to_read(path)
                                 : former_.to_write(path, starts_empty ? kNotNeeded : kNeeded);
@@ -149,12 +147,18 @@ MachineFiles::Result MachineFiles::make_folder(const char* path, unsigned permis
 }
 
 MachineFiles::Result MachineFiles::remove(const char* path, int flags) {
-  return outcome(unlinkat(AT_FDCWD, former_.to_write(path, kNeeded).c_str(), flags));
+  if ((flags & AT_REMOVEDIR) != 0 && !former_.former_entries(path).empty()) return {ENOTEMPTY};
+  Result result = outcome(unlinkat(AT_FDCWD, former_.to_write(path, kNeeded).c_str(), flags));
+  if (result.error == 0) former_.note_gone(path);
+  return result;
 }
 
 MachineFiles::Result MachineFiles::rename(const char* path, const char* new_path) {
-  const std::string from = former_.to_write(path, kNeeded);
-  return outcome(::rename(from.c_str(), former_.to_write(new_path, kNotNeeded).c_str()));
+  if (!former_.former_entries(new_path).empty()) return {ENOTEMPTY};
+  const std::string from = former_.to_write(path, kAllBelow);
+  Result result = outcome(::rename(from.c_str(), former_.to_write(new_path, kNotNeeded).c_str()));
+  if (result.error == 0) former_.note_gone(path), former_.note_gone(new_path);
+  return result;
 }
 
 MachineFiles::Result MachineFiles::make_link(const char* path, const char* target, bool is_hard) {
@@ -230,10 +234,11 @@ MachineFiles::Result MachineFiles::status(const char* path, const Handle* file,
                                           : fstatat(AT_FDCWD, former_.to_read(path).c_str(), &found,
                                                     follows_links ? 0 : AT_SYMLINK_NOFOLLOW));
   if (result.error != 0) return result;
+  const auto [device, inode] = former_.identity_of({found.st_dev, found.st_ino});
   ByteWriter(result.bytes)
       .fixed(ingame::FileStatus{found.st_mode, static_cast<uint64_t>(found.st_size),
-                                found.st_mtim.tv_sec * kSecondNs + found.st_mtim.tv_nsec,
-                                found.st_dev, found.st_ino, found.st_nlink});
+                                found.st_mtim.tv_sec * kSecondNs + found.st_mtim.tv_nsec, device,
+                                inode, found.st_nlink});
   return result;
 }
 

@@ -821,7 +821,7 @@ int64_t Surroundings::set(const char* variable, const char* value, bool replaces
   return 0;
 }
 
-void Surroundings::take_over_from(const std::set<std::string>& folders) {
+void Surroundings::take_over_from(const std::vector<std::string>& folders) {
   machine_->former_folders().keep_writes_here();
   for (const std::string& folder : folders) machine_->former_folders().add_start(folder);
 }

@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <climits>
+#include <cstring>
 
 #include "game/runtime/open_files.hpp"
 
@@ -52,6 +53,16 @@ void note_locked_part(OpenFile& file, const LockedRange& range) {
   if (range.type == F_UNLCK && count > 0) count = is_part ? count - 1 : 0;
 }
 
+// Such a lock is the process's, so any descriptor of the file drops it.
+void note_all_unlocked(const OpenFile& file) {
+  for (int slot = 0; slot < FileHandle::kCount; ++slot) {
+    OpenFile& other = file_in(slot);
+    if (!other.has_locked || std::strcmp(other.path, file.path) != 0) continue;
+    other.has_part_to_itself = false;
+    other.parts_locked_to_read = 0;
+  }
+}
+
 int64_t lock_range(OpenFile& file, int command, struct flock& given) {
   const bool is_from_here = given.l_whence == SEEK_CUR;  // The machine's descriptor is not there.
   LockedRange range{.type = given.l_type,
@@ -63,6 +74,9 @@ int64_t lock_range(OpenFile& file, int command, struct flock& given) {
   if (result < 0) return result;
   if (command != F_GETLK && command != F_OFD_GETLK) {
     note_locked_part(file, range);
+    if (range.type == F_UNLCK && range.whence == SEEK_SET && range.start == 0 &&
+        range.length == 0 && (command == F_SETLK || command == F_SETLKW))
+      note_all_unlocked(file);
     update_duplicates(file);
     return result;
   }

@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <xxhash.h>
 
-#include <set>
-
 #include "base/log.hpp"
 #include "base/mark_id.hpp"
 #include "base/text.hpp"
@@ -165,11 +163,14 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
 
 // The world may remember any of them, so a room that takes over from this one keeps out of all.
 void LiveRoom::note_start_folders(Bytes& readings) {
-  std::set<std::string> folders;
-  if (resume_) folders.insert(resume_->start_folders().begin(), resume_->start_folders().end());
+  std::vector<std::string> folders;
+  if (resume_) folders = resume_->start_folders();
   if (resume_ && !resume_->is_replay()) game_.surroundings().take_over_from(folders);
   std::error_code removed;
-  if (const auto own = std::filesystem::current_path(removed); !removed) folders.insert(own);
+  if (const auto own = std::filesystem::current_path(removed); !removed) {
+    std::erase(folders, own.string());
+    folders.push_back(own);
+  }
   for (const std::string& folder : folders)
     append_reading(readings, {.kind = ReadingKind::kStartFolder, .answer = folder});
 }

@@ -1,0 +1,89 @@
+"""A room that takes over in a folder of its own finds the game's files as they were."""
+from pathlib import Path
+
+import pytest
+
+from harness import BIN
+from workshop import Workshop, world
+
+HELPERS = """
+    namespace fs = std::filesystem;
+    std::string all(std::string path) {
+      std::ifstream in(path);
+      return in ? std::string(std::istreambuf_iterator<char>(in), {}) : "none";
+    }
+    void put(std::string path) {
+      fs::create_directories(fs::absolute(path).parent_path());
+      std::ofstream(path) << "gold";
+    }
+    void say(const auto&... parts) { ((std::cout << "found ") << ... << parts) << std::endl; }"""
+HEADERS = ["fcntl.h", "filesystem", "fstream", "iostream", "sqlite3.h", "sys/stat.h", "unistd.h"]
+
+
+@pytest.fixture
+def shop(tmp_path):
+    shop = Workshop(tmp_path)
+    shop.env["TICKREC_ALLOW_IMPORTS"] = "fchown"
+    return shop
+
+
+def files_in(folder):
+    return {path: path.is_file() and path.read_bytes() for path in Path(folder).rglob("*")}
+
+
+def found_after_taking_over(shop, monkeypatch, home, first, later, times=1):
+    game = shop.build(world(f"std::string home = {home}; FILE* file; sqlite3 *db, *other;",
+                            f"if (n == 1) {{ {first}; }} if (n == 60) {{ {later}; }}",
+                            HELPERS, HEADERS), options=["-lsqlite3"])
+    monkeypatch.chdir(live := shop.new_folder())
+    file = shop.play(game, 50, lead=20)
+    before = files_in(live)
+    monkeypatch.chdir(shop.new_folder())
+    for _ in range(times):
+        done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server",
+                            game, "", played := shop.new_folder(), 65)
+    assert files_in(live) == before
+    assert shop.json("rerun", *played.glob("*.tickrec"))["verdict"] == "identical"
+    return done.stdout.split("found ")[1].splitlines()[0]
+
+
+@pytest.mark.parametrize("home", ["fs::current_path()", '"."'], ids=["whole", "relative"])
+@pytest.mark.parametrize("first, later, wanted", [
+    ('put(home + "/log")',
+     'std::ofstream(home + "/log", std::ios::app) << "!"; say(all(home + "/log"))', "gold!"),
+    ('put(home + "/saves/a/b")', """fs::rename(home + "/saves", home + "/old");
+        mkdir((home + "/saves").c_str(), 0700);
+        say(all(home + "/old/a/b"), all(home + "/saves/a/b"), fs::is_empty(home + "/saves"))""",
+     "goldnone1"),
+    ('put(home + "/saves/a/b")', """const int refused = rmdir((home + "/saves").c_str());
+        const int count = fs::remove_all(home + "/saves");
+        say(refused, count, fs::exists(home + "/saves"))""", "-130"),
+    ('put(home + "/slot")', """const int made = open((home + "/slot").c_str(),
+        O_CREAT | O_EXCL | O_WRONLY, 0600); say(made, all(home + "/slot"))""", "-1gold"),
+    ('file = fopen((home + "/pack").c_str(), "w+"); fputs("gold", file)',
+     "char text[9] = {}; rewind(file), fread(text, 1, 8, file), say(text)", "gold"),
+    ('put(home + "/maps/one"), chdir("maps")', 'put("two"), say(all("one"), all("two"))',
+     "goldgold")],
+    ids=["append", "rename", "remove", "exclusive", "open", "entered"])
+def test_its_copies_are_whole(shop, monkeypatch, home, first, later, wanted):
+    assert found_after_taking_over(shop, monkeypatch, home, first, later) == wanted
+
+
+OPEN = """sqlite3_open("game.db", &db);
+          sqlite3_exec(db, "create table rows(a); insert into rows values (1), (2)", 0, 0, 0);"""
+INSERT = 'sqlite3_exec(db, "insert into rows values (3)", 0, 0, 0), say(sqlite3_errmsg(db))'
+
+
+@pytest.mark.parametrize("times", [1, 2])
+def test_an_open_database_can_be_written(shop, monkeypatch, times):
+    assert found_after_taking_over(shop, monkeypatch, '""', OPEN, INSERT, times) == "not an error"
+
+
+def test_a_lock_that_another_descriptor_dropped_is_no_reason_to_refuse(shop, monkeypatch):
+    overlap = """sqlite3_open("game.db", &other);
+        sqlite3_stmt *one, *two;
+        sqlite3_prepare_v2(db, "select * from rows", -1, &one, 0);
+        sqlite3_prepare_v2(other, "select * from rows", -1, &two, 0);
+        sqlite3_step(one), sqlite3_step(two), sqlite3_finalize(one), sqlite3_finalize(two)"""
+    assert found_after_taking_over(shop, monkeypatch, '""', OPEN + overlap,
+                                   INSERT) == "not an error"
