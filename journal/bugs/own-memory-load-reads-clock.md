@@ -7,7 +7,7 @@ Kind: re-run. State: fixed.
 
 **Cause.** The steady clock's lead and the state of `rand()` are in the world's header, and `load` could write them. The live room never loads.
 
-**Fix.** The header is put back as `load` returns. Random bytes in `load` are the machine's own, since no log has them. `chdir` there still stops a re-run, which names it: the manual gives `load` no disk.
+**Fix.** The header is put back as `load` returns. Random bytes in `load` are the machine's own, since no log has them.
 
 **Cost.** `srand` in `load` has no effect on later steps, in a room that takes over too.
 

@@ -35,6 +35,28 @@ def test_an_engines_load_may_use_the_clock_and_rand(shop, call):
     expect_exact_rerun(shop, shop.play(shop.build(source, options=OWN_MEMORY), 300, lead=50))
 
 
+def test_an_engines_load_may_enter_its_folder_again(shop):
+    (shop.folder / "data").mkdir()
+    (shop.folder / "data/rules").touch()
+    enter = 'if (chdir("data") != 0) abort();'
+    source = edited(engine("", f"""if (n == 1) {enter}
+        if (access("rules", F_OK) != 0) abort();""", INCLUDES),
+                    "return loaded;", f"{enter} return loaded;")
+    game = shop.build(source, options=OWN_MEMORY)
+    file = shop.play(game, 300, lead=50)
+    expect_exact_rerun(shop, file)
+    take_over(shop, game, file, 305)
+
+
+@pytest.mark.parametrize("edit, verdict", [("rand();", "differs"), ("drand48();", "differs"),
+                                           ("drops.reserve(9);", "identical")])
+def test_an_engines_patch_that_draws_one_more_number_differs(shop, edit, verdict):
+    source = engine("", "if (n == 1) drops = {rand(), drand48() > 0}; /*edit*/", INCLUDES)
+    report = shop.try_patch(source, "/*edit*/", f"if (n == 70) {edit}", options=OWN_MEMORY)
+    assert report["verdict"] == verdict
+    assert verdict == "identical" or report["first_difference"]["step"] == 70
+
+
 @pytest.mark.parametrize("question", [
     'atoi(getenv("LEVEL"))', 'getenv("UNSET") == nullptr', "std::thread::hardware_concurrency()",
     "getpid()", f"{NOW} > 0", pytest.param('access("rules", F_OK)', marks=ASKS_AGAIN),

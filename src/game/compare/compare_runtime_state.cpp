@@ -1,5 +1,8 @@
 // Compares what the runtime keeps for the game, where later steps depend on it.
+#include <xxhash.h>
+
 #include <algorithm>
+#include <array>
 
 #include "base/text.hpp"
 #include "game/compare/walk.hpp"
@@ -23,6 +26,26 @@ void compare_float_modes(Walk& walk) {
   walk.differs(address, [&] {
     return for_both([&](Side side) {
       return modes[side] == 0 ? "as at the start" : fmt::format("{:#x}", modes[side]);
+    });
+  });
+}
+
+// An engine that owns its memory has it in the header. Any other game has it among its globals.
+void compare_rand(Walk& walk) {
+  using State = std::array<char, sizeof(ingame::RandState)>;
+  const auto uses_it = [&](Side side) {
+    const Program& program = walk.builds.program(side);
+    return program.definition().owns_its_memory && program.file().symbol_named("libc_rand");
+  };
+  if (!std::ranges::all_of(kSides, uses_it)) return;
+  const uint64_t address = ingame::kWorldAddress + offsetof(ingame::WorldHeader, rand);
+  walk.graph.reads(address, sizeof(State));
+  const auto states = for_both([&](Side side) { return walk.worlds[side].read<State>(address); });
+  if (states[kOriginal] == states[kPatched]) return;
+  const Walk::Within within(walk, PathPart{"(state of rand)"});
+  walk.differs(address, [&] {
+    return for_both([&](Side side) {
+      return fmt::format("{:#x}", XXH32(states[side].data(), states[side].size(), 0));
     });
   });
 }
@@ -65,6 +88,7 @@ void compare_file_positions(Walk& walk) {
 
 void compare_runtime_state(Walk& walk) {
   compare_float_modes(walk);
+  compare_rand(walk);
   compare_file_positions(walk);
 }
 

@@ -26,6 +26,7 @@ bool WordComparison::are_alike(const Changes& changes) {
   if (!builds_.changes().empty() || heap != headers[kPatched].heap_begin ||
       headers[kOriginal].saved_bytes != headers[kPatched].saved_bytes ||
       headers[kOriginal].float_modes != headers[kPatched].float_modes ||
+      headers[kOriginal].rand != headers[kPatched].rand ||
       !builds_.are_alike(headers[kOriginal].root, headers[kPatched].root, worlds_[kPatched])) {
     return false;
   }

@@ -783,6 +783,9 @@ int64_t Surroundings::make_link(const char* path, const char* target, bool is_ha
 }
 
 int64_t Surroundings::change_folder(const char* path) {
+  // An engine's load() sets its process up again. No room has logged that, and a re-run never
+  // moves.
+  if (!is_live_ && ingame::exchange().call == ingame::Call::kResume) return 0;
   const int64_t error = look_up(ReadingKind::kChangeFolder, path, 0, [&] {
                           return machine_->change_folder(path);
                         }).error;

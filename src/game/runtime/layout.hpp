@@ -68,6 +68,8 @@ struct RandState {
   uint32_t next;
   uint16_t rand48[3];
   bool is_seeded;
+
+  bool operator==(const RandState&) const = default;
 };
 
 // What localtime() and asctime() point to.
