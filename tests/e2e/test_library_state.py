@@ -35,6 +35,23 @@ def test_a_mark_reruns(shop, members, step):
         assert shop.json("rerun", file, "--from", first)["verdict"] == "identical"
 
 
+@pytest.mark.parametrize("work", [
+    "std::list<int, __gnu_cxx::__pool_alloc<int>> lines(100);",
+    'if (n == 1 && getenv("LIVE")) stderr = stdout;',
+    'errno = getenv("LIVE") ? EIO : 0;',
+    'if (getenv("LIVE")) fopen("/no/log", "w");'], ids=["pool", "stderr", "errno", "failed_call"])
+def test_a_scope_leaves_it_alone(shop, work):
+    game = shop.build(world("std::list<int, __gnu_cxx::__pool_alloc<int>> queue; int sum = 0;", f"""
+        {QUEUE}
+        errno = EDOM;
+        {{ tickrec::OutsideWorld outside; {work} }}
+        sum += errno;""", headers=HEADERS))
+    shop.env["LIVE"] = "1"
+    file = shop.play(game, 100, lead=50)
+    for first in (0, 50):
+        assert shop.json("rerun", file, "--from", first)["verdict"] == "identical"
+
+
 def test_a_stream_of_the_games_own_must_be_closed_in_its_step(shop):
     source = world("FILE* console = nullptr; size_t bytes = 0;", """
         const auto take = [](void* self, const char*, size_t size) {

@@ -216,6 +216,7 @@ void ask_for_processor_model() {
 void note_start_of_scope() {
   handlers_before_scope = handlers_now();
   note_console_before_scope();
+  note_standard_files_before_scope();
 }
 
 void note_end_of_scope() {
@@ -229,6 +230,7 @@ void note_end_of_scope() {
   }
   if (after != now) set_handlers(after);
   note_console_after_scope();
+  note_standard_files_after_scope();
 }
 
 void take_state_from_world() { run_aside(take_state); }

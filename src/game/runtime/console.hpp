@@ -21,6 +21,9 @@ void put_console_pointers_in_world();
 // Likewise, for what the game has assigned to stdin, stdout and stderr.
 void take_standard_files_from_world();
 void put_standard_files_in_world();
+// If an OutsideWorld scope points one at another, that is the process's choice and not the world's.
+void note_standard_files_before_scope();
+void note_standard_files_after_scope();
 // For carried_state.hpp.
 void note_console_before_scope();
 void note_console_after_scope();

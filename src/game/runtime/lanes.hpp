@@ -13,6 +13,7 @@ struct alignas(1 << LANE_BITS) Lane {
   int* libc_error = nullptr;
   uint64_t host_stack = 0;  // Where tickrec_leave() returns to.
   int outside_depth = 0;
+  int error_before_scope = 0;
   std::array<void*, 2> exceptions{};  // In flight, as libstdc++'s __cxa_eh_globals.
 };
 static_assert(sizeof(Lane) == 1 << LANE_BITS && offsetof(Lane, error) == LANE_ERROR &&

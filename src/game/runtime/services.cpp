@@ -1,5 +1,6 @@
 // The functions that tickrec/game.h offers to a game.
 #include <algorithm>
+#include <cerrno>
 #include <cstdio>
 #include <cstring>
 
@@ -86,6 +87,7 @@ void tickrec_save(const void* data, size_t size) {
 
 // What these notes load may differ in a re-run, so they come where the traces are wiped.
 void tickrec_outside_begin() {
+  if (is_in_call() && lane().outside_depth == 0) lane().error_before_scope = errno;
   if (allocates_in_world() && !is_in_job()) note_start_of_scope();
   enter_scope();
 }
@@ -93,6 +95,7 @@ void tickrec_outside_begin() {
 void tickrec_outside_end() {
   leave_scope();
   if (allocates_in_world() && !is_in_job()) note_end_of_scope();
+  if (is_in_call() && lane().outside_depth == 0) errno = lane().error_before_scope;
   tickrec_wipe_traces();
 }
 

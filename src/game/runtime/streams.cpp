@@ -65,6 +65,9 @@ namespace {
 constexpr int kStandardStreams = 3;
 static_assert(STREAM_COUNT == kStandardStreams + FileHandle::kCount);
 constexpr FILE** kStandardFiles[] = {&__wrap_stdin, &__wrap_stdout, &__wrap_stderr};
+// The stand-in that each has unless the world says otherwise. A scope may choose another.
+int usual_stand_ins[] = {0, 1, 2};
+FILE* files_before_scope[kStandardStreams];
 constexpr int kKeptFlags = _IO_EOF_SEEN | _IO_ERR_SEEN;
 constexpr int kHasPushedBack = 0x100;  // glibc's _IO_IN_BACKUP.
 constexpr unsigned kNewFilePermissions = 0666;
@@ -272,7 +275,21 @@ void take_standard_files_from_world() {
   for (int which = 0; which < kStandardStreams; ++which) {
     FILE*& now = *kStandardFiles[which];
     if (const int kept = tickrec_standard_files[which]; kept != 0 || is_stand_in(now))
-      now = &tickrec_stream_stand_ins[kept != 0 ? kept - 1 : which].file;
+      now = &tickrec_stream_stand_ins[kept != 0 ? kept - 1 : usual_stand_ins[which]].file;
+  }
+}
+
+void note_standard_files_before_scope() {
+  for (int which = 0; which < kStandardStreams; ++which)
+    files_before_scope[which] = *kStandardFiles[which];
+}
+
+void note_standard_files_after_scope() {
+  for (int which = 0; which < kStandardStreams; ++which) {
+    const FILE* const now = *kStandardFiles[which];
+    if (now != files_before_scope[which] && is_stand_in(now) && slot_of(now) < 0 &&
+        files_before_scope[which] == &tickrec_stream_stand_ins[usual_stand_ins[which]].file)
+      usual_stand_ins[which] = slot_of(now) + kStandardStreams;
   }
 }
 
@@ -280,7 +297,8 @@ void put_standard_files_in_world() {
   for (int which = 0; which < kStandardStreams; ++which) {
     const FILE* const now = *kStandardFiles[which];
     const int number = slot_of(now) + kStandardStreams;
-    const auto kept = static_cast<uint8_t>(is_stand_in(now) && number != which ? number + 1 : 0);
+    const bool is_worlds = is_stand_in(now) && number != which && number != usual_stand_ins[which];
+    const auto kept = static_cast<uint8_t>(is_worlds ? number + 1 : 0);
     if (tickrec_standard_files[which] != kept) tickrec_standard_files[which] = kept;
   }
 }

@@ -1,0 +1,14 @@
+# Work in an `OutsideWorld` scope reached the world through libc and libstdc++
+Kind: re-run. State: fixed.
+
+**Found by** a model tester, and `errno` by reading.
+
+**How it showed.** F8 said saved, and the mark did not re-run, if a scope used `__pool_alloc`, set `stderr = stdout` in the live room alone, or left an `errno` that the game read afterwards.
+
+**Cause.** The pool's free lists and the standard streams' pointers had been moved into the world, and a scope used the same ones. A scope and the step share one `errno`.
+
+**Fix.** Scopes and other threads have a second set of free lists. A scope that points one standard stream at another changes the process's choice, as it does for `std::cout`. The outermost scope gives `errno` back as it found it.
+
+**Cost.** A game cannot read a scope's `errno` after that scope.
+
+**Test.** `tests/e2e/test_library_state.py::test_a_scope_leaves_it_alone`, seen to fail without the fix.
