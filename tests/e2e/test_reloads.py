@@ -103,3 +103,42 @@ def test_a_table_that_functions_only_read_can_be_tuned(shop):
     original, patch = shop.build_scripts(script, edited(script, "true, weight", "false, weight"))
     report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=DIFFERS)
     assert report["first_difference"]["step"] == 36900
+
+
+MOODS = """
+function calm(boss) boss.idle = boss.idle + 1 end
+function angry(boss) boss.swings = boss.swings + 1 end
+boss = boss or { think = calm, idle = 0, swings = 0, id = 1, seen = {} }
+%s"""
+
+
+def first_difference_with_a_kept_function(shop, top, step):
+    script = RULES % (MOODS % top, f"if n == 100 then boss.think = angry end boss:think() {step}")
+    original, patch = shop.build_scripts(script, edited(script, "HIT = 5", "HIT = 7"))
+    report = shop.json("rerun", shop.play(original, 900), "--build", patch, code=DIFFERS)
+    return report["first_step"], report["first_difference"]["step"]
+
+
+@pytest.mark.parametrize("top, step", [
+    ("", "if boss.think == angry then state.x = n end"),
+    ("", "if rawequal(boss.think, angry) then state.x = n end"),
+    ("local function same(a, b) return a == b end",
+     "if same(boss.think, angry) then state.x = n end"),
+    ("local speeds = { [calm] = 1, [angry] = 2 }", "state.x = speeds[boss.think] or 0"),
+    ("local function see(f) boss.seen[f] = (boss.seen[f] or 0) + 1 end", "see(angry)")])
+def test_a_kept_function_stays_equal_to_its_namesake(shop, top, step):
+    assert first_difference_with_a_kept_function(shop, top, step) == (0, 800)
+
+
+@pytest.mark.parametrize("top, step", [
+    ("", "if boss.id == state.x then state.x = 0 end"),
+    ("local function meet(a, b) return a ~= b and a.id end", "meet(boss, state)")])
+def test_a_kept_function_that_is_only_called_needs_no_replay(shop, top, step):
+    assert first_difference_with_a_kept_function(shop, top, step) == (600, 800)
+
+
+@pytest.mark.xfail(strict=True, reason="a function is not followed into a helper")
+def test_a_kept_function_stays_one_key_in_a_helper(shop):
+    assert first_difference_with_a_kept_function(
+        shop, "local function see(f) boss.seen[f] = (boss.seen[f] or 0) + 1 end",
+        "if n == 700 then see(boss.think) see(angry) end")[1] == 800

@@ -293,6 +293,7 @@ void LuaComparer::compare_entry(Both<Value> tables, uint64_t print, const Both<l
       walk_.explains())
     new_.note_set_key(part.name);
   const Holder slot{tables[kOriginal], Value{Sort::kInteger, print}};
+  if (walk_.is_first && key == pair[kPatched].key) stale_.note_key(key);
   if (has_ours && has_theirs && key.sort > Sort::kString)
     compare_slot(slot, {pair[kOriginal].key, pair[kPatched].key});
   if (key.sort == Sort::kString) note_name(part.name, pair[kOriginal].value);
@@ -399,9 +400,11 @@ void LuaComparer::compare_userdata(Both<Value> userdata) {
 void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& variables,
                                     const std::set<std::string>* assigned) {
   for (const lua::Variable& patched : variables[kPatched]) {
-    if (walk_.is_first &&
-        std::ranges::count(variables[kOriginal], patched.name, &lua::Variable::name) == 0)
-      new_.note(patched);
+    if (!walk_.is_first ||
+        std::ranges::count(variables[kOriginal], patched.name, &lua::Variable::name) > 0)
+      continue;
+    new_.note(patched);
+    stale_.note_new(patched.value);
   }
   for (auto original = variables[kOriginal].begin(); original != variables[kOriginal].end();
        ++original) {
@@ -497,6 +500,7 @@ void LuaComparer::report(const Holder& slot, Both<Value> values) {
                     for_both([&](Side side) { return print_of(side, values[side]); }));
   walk_.is_redefined(texts);
   if (values[kOriginal].sort == Sort::kNil) new_.note({walk_.path(), values[kPatched]});
+  if (is_code) stale_.note_new(values[kPatched]);
   if (is_new || is_code) return;
   Definition& definition =
       definitions_.emplace_back(Definition{{Finding::Weight::kDiffers, walk_.path(), texts()}});

@@ -26,7 +26,7 @@ class LuaComparer {
   // What has differed from the start, and has now been written.
   std::vector<Finding> written_definitions() const;
   // After the first walk of a world that was handed over.
-  std::optional<std::string> stale_closure() const { return stale_.find(); }
+  std::optional<std::string> stale_closure() const { return stale_.find(function_names_); }
   const Redefinitions& redefinitions() const { return redefinitions_; }
   std::set<std::string> new_variables() { return new_.find(); }
   // After a later walk of such a world.
@@ -96,7 +96,7 @@ class LuaComparer {
   bool is_last_ = false;
   bool has_put_off_values_ = false;
   std::set<lua::Value> old_functions_;
-  std::map<lua::Value, std::set<std::string>> function_names_;
+  StaleClosures::Names function_names_;
 };
 
 }  // namespace tickrec::types

@@ -5,11 +5,14 @@
 #include <algorithm>
 
 #include "base/text.hpp"
+#include "game/types/lua_assignments.hpp"
 
 namespace tickrec::types {
 
 void StaleClosures::note(lua::Value original, lua::Value patched) {
+  patched_functions_.insert(patched);
   if (original == patched) return kept_.push_back(original);
+  replaced_.insert(original);
   old_code_.merge(original_.code_hashes_within(original));
   new_code_.merge(patched_.code_hashes_within(patched));
   // A table or a function that was made again is compared with its old self, wherever that is kept.
@@ -18,13 +21,45 @@ void StaleClosures::note(lua::Value original, lua::Value patched) {
   }
 }
 
-std::optional<std::string> StaleClosures::find() const {
+void StaleClosures::note_new(lua::Value patched) {
+  if (patched.sort != lua::Sort::kFunction || !patched_functions_.insert(patched).second) return;
+  for (const lua::Variable& variable : patched_.upvalues(patched)) note_new(variable.value);
+}
+
+void StaleClosures::note_key(lua::Value original) {
+  if (original.sort == lua::Sort::kFunction) keys_.insert(original);
+}
+
+std::set<std::string> StaleClosures::identified_names() const {
+  std::set<std::string> names;
+  std::set<uint64_t> traced;
+  for (const lua::Value function : patched_functions_) {
+    if (traced.insert(patched_.code_hash(function)).second)
+      names.merge(lua::assignments_of(patched_.prototype(function)).identified);
+  }
+  return names;
+}
+
+std::optional<std::string> StaleClosures::find(const Names& names) const {
   if (old_code_.empty()) return std::nullopt;
+  std::optional<std::set<std::string>> identified;
+  const auto is_identified = [&](lua::Value closure) {
+    if (!identified) identified = identified_names();
+    const auto known = names.find(closure);
+    return keys_.contains(closure) || identified->contains("") ||
+           (known != names.end() && std::ranges::any_of(known->second, [&](const auto& name) {
+              return identified->contains(name);
+            }));
+  };
   for (const lua::Value closure : kept_) {
     const auto name = [&] { return printable(std::get<std::string>(original_.scalar(closure))); };
     const uint64_t code = original_.code_hash(closure);
     if (old_code_.contains(code) && !new_code_.contains(code))
       return fmt::format("the world keeps the old script's {}, which the patch edits", name());
+    if (replaced_.contains(closure) && is_identified(closure)) {
+      return fmt::format(
+          "the world keeps the old script's {}, and may compare it with the reloaded one", name());
+    }
     for (const lua::Variable& variable : original_.upvalues(closure)) {
       if (!old_variables_.contains(variable.cell)) continue;
       return fmt::format("the world keeps the old script's {}, which has its own copy of '{}'",

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "game/types/lua_state.hpp"
@@ -7,7 +8,8 @@
 namespace tickrec::types {
 
 // Reloading a script replaces its functions, but not the closures that they have made, such as a
-// timer's callback or a coroutine's body. This finds one that would go on as the old script had it.
+// timer's callback or a coroutine's body. This finds one that would go on as the old script had it,
+// or that would no longer be equal to the function that has replaced it elsewhere.
 class StaleClosures {
  public:
   // The patched world was handed over, so an object that both have is at one address.
@@ -16,13 +18,22 @@ class StaleClosures {
 
   // For each place in which both worlds have a Lua function.
   void note(lua::Value original, lua::Value patched);
-  // As a clause, if there is one.
-  std::optional<std::string> find() const;
+  // For a value that only the patched world has.
+  void note_new(lua::Value patched);
+  void note_key(lua::Value original);
+  // As a clause, if there is one. `names` are those under which the original has its functions.
+  using Names = std::map<lua::Value, std::set<std::string>>;
+  std::optional<std::string> find(const Names& names) const;
 
  private:
+  std::set<std::string> identified_names() const;
+
   const lua::Reader original_;
   const lua::Reader patched_;
   std::vector<lua::Value> kept_;
+  std::set<lua::Value> replaced_;
+  std::set<lua::Value> keys_;
+  std::set<lua::Value> patched_functions_;
   // Of the functions that were replaced, and of those within them.
   std::set<uint64_t> old_code_;
   std::set<uint64_t> new_code_;

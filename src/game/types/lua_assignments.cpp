@@ -37,6 +37,7 @@ enum Opcode : uint8_t {
   kLength = 52,
   kConcatenate = 53,
   kJump = 56,
+  kEqual = 57,
   kLess = 58,
   kLessOrEqual = 59,
   kFirstOrderWithInteger = 62,
@@ -82,6 +83,8 @@ struct Origin {
   uint64_t slot = 0;                 // That it was read from.
   std::set<uint64_t> computed_from;  // Slots that would have raised an error if they were empty.
   TableRoute route;                  // For an iterator, that of its table.
+
+  std::string name() const { return route.depth == 0 ? route.name : ""; }
 };
 
 Origin simple(uint64_t sort, uint64_t number, bool is_shared = true) {
@@ -153,6 +156,7 @@ class Tracer {
         trace_control(next);
       }
     }
+    for (const auto& [one, other] : equality_tests_) note_equality_test(one, other);
   }
 
  private:
@@ -188,7 +192,20 @@ class Tracer {
     if (origin.text) found_.possible_keys.insert(*origin.text);
   }
 
+  void note_equality_test(const Origin& one, const Origin& other) {
+    if (no_functions_.contains(one.exact) || no_functions_.contains(other.exact)) return;
+    if (one.name().empty() && other.name().empty()) found_.identified.emplace();
+    note_identified(one);
+    note_identified(other);
+  }
+
+  Origin note_identified(Origin origin) {
+    if (!origin.name().empty()) found_.identified.insert(origin.name());
+    return origin;
+  }
+
   void store(const Origin& table, const Origin& key, const Origin& value) {
+    note_identified(key);
     if (table.route.is_known()) found_.writes.insert({table.route, key.text});
     if (value.is_nil) return;
     note_possible_key(key);
@@ -201,6 +218,7 @@ class Tracer {
   // For a value that must not be nil.
   Origin operand(size_t index) {
     Origin origin = get(index);
+    no_functions_.insert(origin.exact);
     if (origin.slot == 0) return origin;
     note_slot(origin.slot, origin.is_shared);
     origin.computed_from.insert(origin.slot);
@@ -230,7 +248,7 @@ class Tracer {
         at(a) = entry_of(checked(upvalues_, b), constant(c));
         return;
       case kGetComputed:
-        at(a) = entry_of(operand(b), get(c));
+        at(a) = entry_of(operand(b), note_identified(get(c)));
         return;
       case kGetIndex:
         at(a) = entry_of(operand(b), integer(c));
@@ -257,6 +275,7 @@ class Tracer {
         return;
       default:
         at(a) = simple(opcode, wide);
+        no_functions_.insert(at(a).exact);
     }
   }
 
@@ -273,12 +292,16 @@ class Tracer {
                        integer(0));
     } else if (opcode == kConcatenate) {
       for (size_t i = 1; i < b; ++i) at(a) = combined(opcode, operand(a), operand(a + i));
+    } else if (opcode == kEqual) {
+      equality_tests_.emplace_back(get(a), get(b));
     } else if (opcode == kLess || opcode == kLessOrEqual) {
       operand(a);
       operand(b);
     } else if (opcode >= kFirstOrderWithInteger) {
       operand(a);
     }
+    if (opcode <= kLastWithRegister || (opcode >= kNegate && opcode <= kConcatenate))
+      no_functions_.insert(at(a).exact);
   }
 
   // `count` includes the function. What it returns goes to the registers from `first` on.
@@ -286,6 +309,8 @@ class Tracer {
     const Origin callee = get(function);
     if (callee.exact == entry_of(upvalue_named("_ENV"), of_constant(std::string("rawset"))).exact)
       store(get(function + 1), get(function + 2), get(function + 3));
+    if (callee.route == TableRoute{"rawequal"})
+      equality_tests_.emplace_back(get(function + 1), get(function + 2));
     Origin result = callee;
     for (size_t i = 1; i < count; ++i) result = combined(kCall, result, get(function + i));
     // As table.remove() and ipairs() do, it may give a part of its first argument.
@@ -318,6 +343,7 @@ class Tracer {
       last_call_ = a;
     } else if (opcode == kStartCount) {
       at(a + kCountRegisters) = combined(opcode, get(a), get(a + 1));
+      no_functions_.insert(at(a + kCountRegisters).exact);
     } else if (opcode == kStartIteration) {
       // A generic loop seldom has more variables.
       trace_call(a, 2, a + kIterationRegisters, 4);
@@ -343,6 +369,8 @@ class Tracer {
   Assignments& found_;
   Registers registers_;
   std::map<size_t, std::vector<Registers>> jumps_;  // By where they go.
+  std::vector<std::pair<Origin, Origin>> equality_tests_;
+  std::set<uint64_t> no_functions_;  // What it computes, computes with or indexes.
   uint64_t tables_ = 0;
   size_t last_call_ = 0;
 };

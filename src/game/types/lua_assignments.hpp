@@ -50,6 +50,9 @@ struct Assignments {
   std::set<uint64_t> shared_slots;
   // The constant texts that it assigns to as keys, or has as values, which other code may use so.
   std::set<std::string> possible_keys;
+  // The names of what may be functions whose identity matters: it tests them for equality, or uses
+  // them as keys. An empty name stands for a test of two values that have none.
+  std::set<std::string> identified;
 };
 
 // Throws kDamaged.

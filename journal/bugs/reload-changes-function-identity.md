@@ -1,0 +1,14 @@
+# A patch that only adds a comment was proved, since a reload changed which function is which
+Kind: verdict. State: partly fixed.
+
+**Found by** a model tester.
+
+**How it showed.** A script keeps `boss.think = enraged`, and tests `boss.think == enraged`. After a reload that was false. A comment gave "Differs", and on a late mark "Proved". e554561 does the same.
+
+**Cause.** A reload makes every function again, while the state keeps the old closure. That was accepted if its code was unchanged, though one closure had become two.
+
+**Fix.** If a closure is kept in one place and replaced in another, the patch starts from step 0 when its identity may matter: it is a key, the script tests or indexes by one of its names, or it tests two values that have no names and that it never indexes or computes with. Writing the old closure back over the new one was considered, but that needs the collector's barriers and a rehash. A control that reloads the unchanged script would miss a test that the patch adds. What is left: a closure that a helper first makes a key after the hand-over, and comparisons in C. Doubting every computed key would stop nearly every script that keeps a function.
+
+**Cost.** Such a script is `inconclusive` on a late mark until `--from 0` is given, even if the unnamed values are never functions.
+
+**Test.** `test_a_kept_function_stays_equal_to_its_namesake` in tests/e2e/test_reloads.py, seen to fail without the fix. `test_a_kept_function_stays_one_key_in_a_helper` is expected to fail.
