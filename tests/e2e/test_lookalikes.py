@@ -78,3 +78,43 @@ def test_swapped_lambdas_of_one_size_are_not_taken_for_each_other(shop, options)
     original, patched = shop.build_all(game, patch, options=options)
     report = shop.json("rerun", shop.play(original, 100, lead=50), "--build", patched, code=None)
     assert departs_in_step_80(report) or "reorders lambdas" in (report["reason"] or ""), report
+
+
+ALIKE = """#include <map>
+#include <memory>
+#include <set>
+#include <unordered_set>
+#include <vector>
+struct Enemy { int health = 100; };"""
+TEMPORARY = """std::string line(20 + n * 37 % 200, 'x');
+               asm volatile("" ::"r"(line.data()) : "memory");"""
+
+
+def report_on_lookalikes(shop, table, step, old, new):
+    game = world(f"std::vector<std::shared_ptr<Enemy>> all; {table} alerted;",
+                 "/*a*/ if (n >= 60) { auto it = std::make_shared<Enemy>(); " + step + " }", ALIKE)
+    original, patch = shop.build(game), shop.build(edited(game, old, new))
+    return shop.json("rerun", shop.play(original, 100, lead=50), "--build", patch, code=None)
+
+
+@pytest.mark.parametrize("table, addition", [
+    ("std::unordered_set<Enemy*>", "alerted.insert(it.get());"),
+    ("std::set<std::shared_ptr<Enemy>>", "alerted.insert(it);"),
+    ("std::map<std::weak_ptr<Enemy>, int, std::owner_less<>>", "alerted[it] = n;")])
+def test_keys_that_look_alike_are_paired_as_their_owners_are(shop, table, addition):
+    report = report_on_lookalikes(shop, table, "all.push_back(it); " + addition, "/*a*/", TEMPORARY)
+    assert report["verdict"] == "identical", report
+
+
+@pytest.mark.parametrize("step, old, new", [
+    ("all.push_back(it); if (n == 80) alerted[&*all[0]] = alerted[&*all[1]] = 1;", "[1]", "[2]"),
+    ("all.push_back(it); alerted[it.get()] = n == 80 ? 1 : 0;", "? 1", "? 2")])
+def test_a_change_among_keys_that_look_alike_is_seen(shop, step, old, new):
+    report = report_on_lookalikes(shop, "std::map<Enemy*, int>", step, old, new)
+    assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 80), report
+
+
+def test_keys_that_nothing_tells_apart_make_no_false_difference(shop):
+    report = report_on_lookalikes(shop, "std::map<std::shared_ptr<Enemy>, int>", "alerted[it] = n;",
+                                  "/*a*/", TEMPORARY)
+    assert report["verdict"] in ("identical", "inconclusive"), report

@@ -56,6 +56,20 @@ class ContainerComparer {
     compare_in_order();
   }
 
+  void compare_lookalikes() {
+    read_keys();
+    Prints all = prints();
+    const std::set<uint64_t> shared = shared_prints(all);
+    for (const Side side : kSides) {
+      for (uint64_t i = 0; i < elements_[side].count; ++i) {
+        const auto known = shared.contains(all[side][i]) ? identity(side, i) : std::nullopt;
+        if (known) all[side][i] = *known;
+      }
+    }
+    if (is_ordered_by_address() && is_reordered(all)) walk_.note_reordered_table();
+    pair_by(all, have_keys_in_one_order() ? std::set<uint64_t>() : shared_prints(all));
+  }
+
  private:
   // Where a span points is state too, as is the rest of what it points into.
   bool is_view() const {
@@ -146,15 +160,53 @@ class ContainerComparer {
     return fingerprint_of(walk_.worlds[side], key(), side, elements_[side].address(index));
   }
 
-  // Whether both have the same keys, in different orders.
-  bool is_reordered() const {
-    Both<std::vector<uint64_t>> prints;
+  // What tells each key from the others, as far as anything does.
+  using Prints = Both<std::vector<uint64_t>>;
+
+  Prints prints() const {
+    Prints all;
     for (const Side side : kSides) {
-      for (uint64_t i = 0; i < elements_[side].count; ++i) prints[side].push_back(print(side, i));
+      for (uint64_t i = 0; i < elements_[side].count; ++i) all[side].push_back(print(side, i));
     }
+    return all;
+  }
+
+  // Whether both have the same keys, in different orders.
+  static bool is_reordered(Prints prints) {
     if (prints[kOriginal] == prints[kPatched]) return false;
     for (std::vector<uint64_t>& list : prints) std::ranges::sort(list);
     return prints[kOriginal] == prints[kPatched];
+  }
+
+  // The prints that several keys of one table have, though they lead to different values.
+  std::set<uint64_t> shared_prints(const Prints& prints) const {
+    std::set<uint64_t> shared;
+    for (const Side side : kSides) {
+      std::map<uint64_t, uint64_t> targets;
+      for (uint64_t i = 0; i < elements_[side].count; ++i) {
+        if (targets.try_emplace(prints[side][i], target(side, i)).first->second != target(side, i))
+          shared.insert(prints[side][i]);
+      }
+    }
+    return shared;
+  }
+
+  bool has_pointers_to_others() const {
+    const Type& type = key().original();
+    return type.is_pointer() && type.kind != Kind::kOwner && type.element != nullptr &&
+           !type.element->is_character;
+  }
+
+  uint64_t target(Side side, uint64_t index) const {
+    return pointer_at(walk_.worlds[side], *key().types[side], elements_[side].address(index));
+  }
+
+  // Where the original has what this key points to, if another route has paired that.
+  std::optional<uint64_t> identity(Side side, uint64_t index) const {
+    const uint64_t address = target(side, index);
+    const Part* part = firm_part_at(walk_, side, address);
+    if (part == nullptr || part->match == nullptr) return std::nullopt;
+    return mix(part->at[kOriginal], (address - part->at[side]) / part->match->size(side));
   }
 
   bool have_keys_in_one_order() const {
@@ -169,28 +221,44 @@ class ContainerComparer {
     return true;
   }
 
-  // Elements whose keys have no equal in the other table are paired as they come, and so differ.
-  void compare_by_key() {
+  void read_keys() {
     for (const Side side : kSides) {
       for (const uint64_t element : elements_[side].scattered)
         walk_.graph.reads(element, key().size(side));
     }
+  }
+
+  void compare_by_key() {
+    read_keys();
     const bool are_in_one_order = have_keys_in_one_order();
     // Equal addresses may have gone to other objects. That shows as a difference, and then here.
-    if (is_ordered_by_address() && (!are_in_one_order || walk_.explains()) && is_reordered())
-      walk_.note_reordered_table();
-    if (are_in_one_order) return compare_in_order();
+    if (are_in_one_order && !(walk_.explains() && key().original().is_pointer()))
+      return compare_in_order();
+    const Prints all = prints();
+    // Later, when other routes have shown which of them is which.
+    if (has_pointers_to_others() && !shared_prints(all).empty())
+      return walk_.leads_to({.form = Form::kLookalikes, .match = &match_, .at = at_},
+                            Stage::kWithinBlock, true);
+    if (is_ordered_by_address() && is_reordered(all)) walk_.note_reordered_table();
+    are_in_one_order ? compare_in_order() : pair_by(all, {});
+  }
+
+  // Elements whose keys have no equal in the other table are paired as they come, and so differ.
+  void pair_by(const Prints& prints, const std::set<uint64_t>& guessed) {
     std::multimap<uint64_t, uint64_t> unpaired;
     for (uint64_t i = 0; i < elements_[kPatched].count; ++i)
-      unpaired.emplace(print(kPatched, i), i);
+      unpaired.emplace(prints[kPatched][i], i);
     std::vector<uint64_t> left_over;
     for (uint64_t i = 0; i < elements_[kOriginal].count; ++i) {
-      const uint64_t wanted = print(kOriginal, i);
+      const uint64_t wanted = prints[kOriginal][i];
       const auto other = unpaired.lower_bound(wanted);
       if (other == unpaired.end() || other->first != wanted) {
         left_over.push_back(i);
         continue;
       }
+      const Walk::Within guess(walk_, guessed.contains(wanted)
+                                          ? "nothing shows which of that table's keys is which"
+                                          : nullptr);
       add({i, other->second}, 1);
       unpaired.erase(other);
     }
@@ -206,6 +274,16 @@ class ContainerComparer {
 };
 
 }  // namespace
+
+void compare_lookalikes(Walk& walk, const Part& part) {
+  auto elements = for_both([&](Side side) {
+    return read_elements(walk, side, *part.match->types[side], part.at[side]);
+  });
+  if (!elements[kOriginal] || !elements[kPatched]) return;  // Its holder tells of that.
+  ContainerComparer(walk, *part.match, part.at,
+                    {std::move(*elements[kOriginal]), std::move(*elements[kPatched])})
+      .compare_lookalikes();
+}
 
 void compare_container(Walk& walk, const Match& match, Both<uint64_t> at) {
   const Both<uint64_t> sizes{match.size(kOriginal), match.size(kPatched)};

@@ -151,6 +151,9 @@ class WorldComparer {
         case Part::Form::kShared:
           compare_shared_object(walk_, part);
           break;
+        case Part::Form::kLookalikes:
+          compare_lookalikes(walk_, part);
+          break;
         case Part::Form::kBytes:
           compare_bytes(walk_, part);
           break;

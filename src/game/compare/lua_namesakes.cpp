@@ -17,19 +17,6 @@ constexpr uint64_t kMostDigestedBytes = 512;
 
 }  // namespace
 
-const Part* firm_part_at(const Walk& walk, Side side, uint64_t address) {
-  const Part* found = nullptr;
-  walk.graph.for_each_claim(side, address, 1, [&](PartGraph::Id id) {
-    const Part& part = walk.graph.part(id);
-    const bool is_there = part.form == Part::Form::kLua
-                              ? part.at[side] == address
-                              : part.form == Part::Form::kValues && !part.match->is_of_bytes() &&
-                                    (address - part.at[side]) % part.match->size(side) == 0;
-    if (is_there && part.standing != Standing::kDoubtful) found = &part;
-  });
-  return found;
-}
-
 std::vector<NamesakePairer::Pair> NamesakePairer::pair(Both<std::span<const KeyedEntry>> namesakes,
                                                        bool is_weak) {
   Entries left;

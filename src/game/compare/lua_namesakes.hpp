@@ -20,9 +20,6 @@ inline bool are_namesakes(Both<std::span<const KeyedEntry>> entries) {
   return entries[kOriginal].size() > 1 || entries[kPatched].size() > 1;
 }
 
-// The part that has paired the Lua object or the value at this address beyond doubt, or null.
-const Part* firm_part_at(const Walk& walk, Side side, uint64_t address);
-
 // Pairs such entries by what the walk has paired already, and by what the rest lead to.
 class NamesakePairer {
  public:

@@ -29,6 +29,7 @@ struct Part {
     kSlice,         // The same, as a piece of other values.
     kTarget,        // Of a pointer, whose match this has.
     kShared,        // The object that a shared_ptr was made for, if it points to less.
+    kLookalikes,    // A table whose keys point to values that look alike.
     kBytes,         // `count` of them, of no known type.
     kLua,           // An object, whose lua::Sort is `count`.
     kLuaNamesakes,  // The entries of a table whose keys are objects that look alike.

@@ -239,4 +239,17 @@ std::string Walk::text_of_word(Side side, uint64_t word) {
   return word >> 32 == 0 ? fmt::to_string(word) : fmt::format("{:#x}", word);
 }
 
+const Part* firm_part_at(const Walk& walk, Side side, uint64_t address) {
+  const Part* found = nullptr;
+  walk.graph.for_each_claim(side, address, 1, [&](PartGraph::Id id) {
+    const Part& part = walk.graph.part(id);
+    const bool is_there = part.form == Part::Form::kLua
+                              ? part.at[side] == address
+                              : part.form == Part::Form::kValues && !part.match->is_of_bytes() &&
+                                    (address - part.at[side]) % part.match->size(side) == 0;
+    if (is_there && part.standing != Standing::kDoubtful) found = &part;
+  });
+  return found;
+}
+
 }  // namespace tickrec::types

@@ -121,12 +121,16 @@ class Walk {
   bool may_be_by_enum_ = false;
 };
 
+// The part that has paired the Lua object or the value at this address beyond doubt, or null.
+const Part* firm_part_at(const Walk& walk, Side side, uint64_t address);
+
 // Each compares one part, or one value within it. They call one another.
 void compare_roots(Walk& walk);
 void compare_runtime_state(Walk& walk);
 void compare_run(Walk& walk, const Part& part);
 void compare_value(Walk& walk, const Match& match, Both<uint64_t> at);
 void compare_container(Walk& walk, const Match& match, Both<uint64_t> at);
+void compare_lookalikes(Walk& walk, const Part& part);
 // Of an array at `first` in the original, which the patch may have shortened.
 void compare_lost_elements(Walk& walk, const Match& array, uint64_t first);
 // `pointer` may be null, for a word of no known type. `address` is where the original keeps it.
