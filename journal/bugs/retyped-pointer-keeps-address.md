@@ -1,14 +1,18 @@
-# A pointer keeps its address when a patch changes what it is declared to lead to
-Kind: verdict. State: open.
+# A pointer kept its address when a patch changed what it is declared to lead to
+Kind: verdict. State: fixed.
 
 **Found by** a model tester.
 
 **How it showed.** `Body*` became the `Unit*` that holds it, or a class its second base. The sound patch was said to differ or crash just after the hand-over.
+From step 0 it was said to differ too, in the pointer itself.
 
-**Cause.** `Matches::match` takes any two pointers for the same bytes, and the transplant goes by the original's target alone.
+**Cause.** `Matches::match` takes any two pointers for the same bytes, and the transplant goes by the original's target alone. More widely, nothing tested a
+hand-over that rested on no listed guess.
 
-**Fix.** Not tried yet. One mechanism might cover this and its kin: play from step 0 before any difference is reported, and distrust the hand-over if the two plays disagree.
+**Fix.** Every difference or crash after a hand-over is now [tested in a world of the patch's own](difference-that-the-hand-over-made.md). On a late mark that
+sees only a room's first minute, so a hand-over is also refused if the world has such a pointer. A struct that is only renamed, or a first base, still takes over.
+From step 0 the two pointers are compared as ones to the larger struct, if that has the smaller just once.
 
-**Cost.** None.
+**Cost.** On a late mark such a patch is `inconclusive` until `--from 0` is given.
 
-**Test.** `tests/e2e/test_counterparts.py::test_a_pointer_that_is_declared_to_lead_elsewhere_does_not_keep_its_address`, expected to fail.
+**Test.** `tests/e2e/test_holders.py`, the cases `member_to_owner`, `class_to_second_base` and `row_of_a_constant`, seen to fail without the fix.

@@ -259,22 +259,3 @@ def test_an_edited_expression_that_waits_differs_when_it_goes_on(shop, body, edi
 def test_an_edited_expression_that_still_waits_at_the_end_is_not_passed(shop):
     report = try_script(shop, WAITS % "hurt(10, wait(90))", "hurt(10", "hurt(11")
     assert report["verdict"] == "inconclusive" and "still waits" in report["reason"], report
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/retyped-pointer-keeps-address.md")
-def test_a_pointer_that_is_declared_to_lead_elsewhere_does_not_keep_its_address(shop):
-    report = try_patch(
-        shop, "struct Body { float x = 0; }; struct Unit { int hp = 0; Body body; };",
-        "Unit unit; Body* target = nullptr;",
-        "if (n == 10) target = &unit.body; if (target) target->x += 1;",
-        "Body* target", "Unit* target", "&unit.body", "&unit", "target->x", "target->body.x")
-    assert report["verdict"] == "inconclusive" or outcome(report)[:2] == ("differs", 80), report
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/new-destructor-crashes-hand-over.md")
-def test_an_array_whose_elements_gain_a_destructor_is_not_handed_over_as_it_is(shop):
-    report = try_patch(
-        shop, "struct Cell { int hits = 0; /* more */ };", "Cell* cells = nullptr;",
-        "if (n % 50 == 10) delete[] cells, cells = new Cell[40]; if (cells) ++cells[3].hits;",
-        "/* more */", '~Cell() { if (hits < 0) puts("odd"); }')
-    assert report["verdict"] == "inconclusive" or outcome(report)[:2] == ("differs", 80), report

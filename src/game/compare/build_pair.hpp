@@ -3,6 +3,7 @@
 #include "game/compare/lambdas.hpp"
 #include "game/compare/relocation.hpp"
 #include "game/compare/renumbered_names.hpp"
+#include "game/compare/retyped_pointers.hpp"
 #include "game/types/matches.hpp"
 
 namespace tickrec::types {
@@ -32,6 +33,7 @@ class BuildPair {
   const Catalogue& types(Side side) const { return *types_[side]; }
   Relocation& relocation() { return relocation_; }
   Lambdas& lambdas() { return lambdas_; }
+  RetypedPointers& retyped_pointers() { return retyped_pointers_; }
 
   const Match& match(const Type& original, const Type& patched) {
     return matches_.of(original, patched);
@@ -102,6 +104,7 @@ class BuildPair {
   Both<const Catalogue*> types_;
   Relocation relocation_;
   Lambdas lambdas_;
+  RetypedPointers retyped_pointers_{*this};
   std::vector<Both<const Type*>> renumbered_enums_;
   Matches matches_;
   std::map<uint64_t, Type> opaque_types_;

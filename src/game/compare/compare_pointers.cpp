@@ -393,6 +393,7 @@ class TargetComparer {
     // An arena would pass for a longer array, whose elements a patch has not really changed.
     const bool may_be_in_arena = is_span() && match_ != nullptr && !match_->same_bytes;
     if (may_be_in_arena && is_all_in_span(blocks)) return add_value();
+    if (compare_as_counted_in_one_world(blocks)) return;
     if (match_ != nullptr && !is_whole_object_ && !may_be_in_arena && compare_contents(blocks))
       return;
     const bool is_foreign = target_type(pointer_, kOriginal) != nullptr &&
@@ -415,6 +416,21 @@ class TargetComparer {
     }
     if (at_ != starts || is_span()) return compare_storage(walk_, starts, sizes);
     compare_tails(blocks);
+  }
+
+  // `new T[n]` puts n before the array only in a build whose T has a destructor.
+  bool compare_as_counted_in_one_world(Both<Block> blocks) {
+    if (match_ == nullptr || is_whole_object_ || !pointer_->has_retyped_element) return false;
+    const Side plain = is_trivial(match_->original()) ? kOriginal : kPatched;
+    const Side counted = plain == kOriginal ? kPatched : kOriginal;
+    const std::optional<Run> run =
+        walk_.worlds[counted].array_after_count(*match_->types[counted], at_[counted]);
+    if (!run || at_[plain] != blocks[plain].payload ||
+        !blocks[plain].is_for(run->count * match_->size(plain)))
+      return false;
+    compare_arrays(*match_, at_,
+                   for_both([&](Side side) { return blocks[side].end() - at_[side]; }), true);
+    return true;
   }
 
   bool starts_equal_texts(Both<uint64_t> sizes) {
@@ -556,6 +572,16 @@ void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<u
   const auto is_in_world = [&](Side side) {
     return values[side] >= ingame::kGlobalsAddress && walk.worlds[side].has(values[side]);
   };
+  const auto is_address = [&](Side side) {
+    return is_in_world(side) || walk.builds.program(side).holds(values[side]);
+  };
+  if (pointer != nullptr && pointer->has_retyped_element && is_address(kOriginal) &&
+      is_address(kPatched)) {
+    if (const auto& widened = walk.builds.retyped_pointers().widened(*pointer)) {
+      pointer = widened->pointer;
+      for (const Side side : kSides) values[side] -= widened->offsets[side];
+    }
+  }
   if (is_in_world(kOriginal) && is_in_world(kPatched)) {
     const bool is_owner = pointer != nullptr && pointer->original().is_smart_pointer();
     // An ignored value takes with it only what it alone holds.
@@ -582,9 +608,6 @@ void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<u
   }
   const auto is_sentinel = [&](Side side) {
     return values[side] + kLargestSentinel < 2 * kLargestSentinel;
-  };
-  const auto is_address = [&](Side side) {
-    return is_in_world(side) || walk.builds.program(side).holds(values[side]);
   };
   if (is_address(kOriginal) && is_address(kPatched))
     return compare_constant_pointers(walk, pointer, address, values);

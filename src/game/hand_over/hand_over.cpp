@@ -6,6 +6,7 @@
 #include "base/text.hpp"
 #include "game/compare/guessed_globals.hpp"
 #include "game/hand_over/conversion.hpp"
+#include "game/hand_over/holders.hpp"
 #include "game/hand_over/new_state.hpp"
 #include "game/hand_over/refusal.hpp"
 #include "game/hand_over/renames.hpp"
@@ -48,6 +49,7 @@ struct Survey {
   const Census& checked_census(BuildPair& builds, bool trusts_untyped) {
     if (!builds.changes().empty()) census.follow_untyped();
     if (!trusts_untyped) guesses = check_untyped_memory(builds, world, census);
+    check_holders(builds, world, census);
     return census;
   }
 

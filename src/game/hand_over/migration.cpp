@@ -86,9 +86,6 @@ void Migration::plan(const Region& region) {
     refuse(region, "the patch changes its type, and it is kept in a global of another");
   const bool is_in_function =
       holder_kind(region) == Kind::kFunction && region.address == region.holder_address;
-  if (holder_kind(region) == Kind::kFunction &&
-      is_kept_in_function(match.original()) != is_kept_in_function(match.patched()))
-    refuse(region, "the patch changes what its lambda captures");
   if (holder_kind(region) == Kind::kDeque || holder_kind(region) == Kind::kFlatTable) {
     if (!containers_.contains(region.holder_address))
       refuse(region, "the patch changes its container");

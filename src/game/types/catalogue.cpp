@@ -6,6 +6,7 @@
 
 #include "game/runtime/layout.hpp"
 #include "game/types/descriptions.hpp"
+#include "game/types/elements.hpp"
 #include "game/types/number.hpp"
 #include "game/types/thread_locals.hpp"
 #include "game/types/type_reader.hpp"
@@ -162,7 +163,10 @@ void Catalogue::read_symbols(const elf::File& library, const DebugIndex& index,
     } else if (const auto code = index.functions.find(symbol.address);
                code != index.functions.end()) {
       const auto callable = index.callables.find(offset_of(origin_of(code->second)));
-      if (callable != index.callables.end()) behind = reader.read_type_of(callable->second);
+      if (callable == index.callables.end()) continue;
+      const auto& [parameter, is_kept] = callable->second;
+      behind = reader.read_type_of(parameter);
+      if (is_kept) kept_in_function_[behind] = *is_kept;
     }
     if (behind != nullptr) behind_symbols_[key_of(symbol)] = behind;
   }
@@ -237,6 +241,12 @@ const Type* Catalogue::class_of(const elf::Symbol& vtable) const {
 const Type* Catalogue::class_counted_by(const elf::Symbol& vtable) const {
   const auto found = counted_classes_.find(key_of(vtable));
   return found != counted_classes_.end() ? found->second : nullptr;
+}
+
+bool Catalogue::is_kept_in_function(const Type& callable) const {
+  if (callable.size > kCallableBytes || callable.alignment > sizeof(void*)) return false;
+  const auto found = kept_in_function_.find(&callable);
+  return found != kept_in_function_.end() ? found->second : is_trivial(callable);
 }
 
 const Type* Catalogue::callable_of(const elf::Symbol& function) const {

@@ -44,6 +44,8 @@ class Catalogue {
   // What a std::function holds, if this is its invoker or its manager. A shared_ptr's deleter, if
   // this calls that.
   const Type* callable_of(const elf::Symbol& function) const;
+  // Whether a std::function has such a callable in itself, and not on the heap.
+  bool is_kept_in_function(const Type& callable) const;
 
   // The game's own structs, classes, unions and enums. Several source files may use one name.
   const TypesByName& records() const { return records_; }
@@ -68,6 +70,7 @@ class Catalogue {
   std::map<SymbolKey, Global> globals_;
   std::map<SymbolKey, const Type*> behind_symbols_;  // Vtables, invokers and managers.
   std::map<SymbolKey, const Type*> counted_classes_;
+  std::map<const Type*, bool> kept_in_function_;
   TypesByName records_;
   std::vector<const Type*> unnamed_enums_;
   TypesByName closures_;

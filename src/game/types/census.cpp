@@ -116,6 +116,8 @@ void Census::visit(const Region& region, const Match& match, uint64_t address) {
   } else if (type.is_pointer()) {
     add_shared_object({&region, &match, address});
     const uint64_t target = pointer_at(world_, type, address);
+    if (target != 0 && match.has_retyped_element)
+      retyped_pointers_.push_back({&region, &match, address});
     if (!world_.has(target)) return;
     const bool says_little = is_untyped(match.element) || type.element->is_number();
     pointers_[type.is_smart_pointer()      ? 0
@@ -180,7 +182,9 @@ void Census::visit_container(const Region& region, const Match& match, uint64_t 
   if (kind == Kind::kDeque || kind == Kind::kFlatTable)
     packed_containers_.push_back({&region, &match, address});
   if (kind == Kind::kSpan || kind == Kind::kStringView) {
-    if (elements.count > 0) pointers_[2].push_back({&region, &match, address});
+    if (elements.count == 0) return;
+    pointers_[2].push_back({&region, &match, address});
+    if (match.has_retyped_element) retyped_pointers_.push_back({&region, &match, address});
     return;
   }
   if (kind == Kind::kString) {

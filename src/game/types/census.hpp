@@ -60,6 +60,8 @@ class Census {
   // Arrays of bytes, unions and the like, within typed values.
   const std::vector<Leaf>& storage() const { return storage_; }
   const std::vector<Leaf>& member_pointers() const { return member_pointers_; }
+  // Pointers and spans that lead somewhere, and whose Match `has_retyped_element`.
+  const std::vector<Leaf>& retyped_pointers() const { return retyped_pointers_; }
   // Deques and flat tables, whose elements share blocks in ways that depend on their size.
   const std::vector<Leaf>& packed_containers() const { return packed_containers_; }
   // Slots of pools that have an object of another class than the pool's.
@@ -104,6 +106,7 @@ class Census {
   std::array<std::deque<Pointer>, 4> pointers_;  // Those that say most about their targets first.
   std::vector<Leaf> storage_;
   std::vector<Leaf> member_pointers_;
+  std::vector<Leaf> retyped_pointers_;
   std::vector<Leaf> packed_containers_;
   std::vector<Leaf> strays_;
   std::map<uint64_t, const Match*> pools_;  // By address.

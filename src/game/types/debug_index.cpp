@@ -11,6 +11,16 @@ Elf* open_image(Bytes& image) {
   return version != EV_NONE ? elf_memory(image.data(), image.size()) : nullptr;
 }
 
+// The compiler's own word on where a std::function keeps this manager's callable.
+std::optional<bool> stores_locally(Dwarf_Die manager) {
+  std::optional<bool> found;
+  for_each_child(manager, [&](Dwarf_Die member) {
+    if (name_of(member) == "__stored_locally" && has(member, DW_AT_const_value))
+      found = number_of(member, DW_AT_const_value) != 0;
+  });
+  return found;
+}
+
 }  // namespace
 
 DebugIndex::DebugIndex(const elf::File& library)
@@ -114,9 +124,9 @@ void DebugIndex::add_standard_part(Dwarf_Die entry) {
     standard_parts[name].push_back(entry);
 }
 
-void DebugIndex::add_callable(Dwarf_Die holder, Dwarf_Die parameter) {
+void DebugIndex::add_callable(Dwarf_Die holder, const Callable& callable) {
   for (const Dwarf_Die method : children_of(holder, DW_TAG_subprogram)) {
-    callables[offset_of(method)] = parameter;
+    callables[offset_of(method)] = callable;
     if (const Dwarf_Addr address = address_of(method)) functions[address] = method;
   }
 }
@@ -129,14 +139,14 @@ void DebugIndex::add_standard_library(Dwarf_Die scope) {
     if (!is_record(tag_of(type))) return;
     if (name_of(type).starts_with("_Sp_counted_deleter<")) {
       const std::vector<Dwarf_Die> parameters = children_of(type, DW_TAG_template_type_parameter);
-      if (parameters.size() > 1) add_callable(type, parameters[1]);
+      if (parameters.size() > 1) add_callable(type, {parameters[1]});
     }
     if (!name_of(type).starts_with("_Function_handler<")) return;
     for (const Dwarf_Die base : children_of(type, DW_TAG_inheritance)) {
       const std::optional<Dwarf_Die> manager = plain_type_of(base);
       if (!manager) continue;
       for (const Dwarf_Die parameter : children_of(*manager, DW_TAG_template_type_parameter))
-        add_callable(type, parameter);
+        add_callable(type, {parameter, stores_locally(*manager)});
     }
   });
   // If nothing follows, libdw leaves the end of the unit in `next`, or null.

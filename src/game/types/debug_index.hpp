@@ -21,6 +21,10 @@ class DebugIndex {
     Dwarf_Die entry;
     std::string function;  // The outermost that it is written in.
   };
+  struct Callable {
+    Dwarf_Die parameter;
+    std::optional<bool> is_kept_in_function;
+  };
 
   explicit DebugIndex(const elf::File& library);
 
@@ -40,7 +44,7 @@ class DebugIndex {
   std::map<uint64_t, Dwarf_Die> thread_locals;  // By offset.
   // The callable that a std::function holds, by the declaration of its invoker or its manager, and
   // a shared_ptr's deleter, by that of any method of its counts.
-  std::unordered_map<Dwarf_Off, Dwarf_Die> callables;
+  std::unordered_map<Dwarf_Off, Callable> callables;
   // The standard library's pairs, and its containers' nodes, by the name of their template.
   std::map<std::string_view, std::vector<Dwarf_Die>> standard_parts;
 
@@ -56,7 +60,7 @@ class DebugIndex {
   void add_record(Dwarf_Die record, const Scope& scope);
   void add_name(Dwarf_Die record, std::string name);
   void add_standard_library(Dwarf_Die scope);
-  void add_callable(Dwarf_Die holder, Dwarf_Die parameter);
+  void add_callable(Dwarf_Die holder, const Callable& callable);
   void add_standard_part(Dwarf_Die entry);
 
   Bytes image_;  // libelf writes to it when it unpacks compressed sections.

@@ -201,8 +201,4 @@ const Field* alternative_of(const WorldView& world, const Type& variant, uint64_
   return index < variant.fields.size() ? &variant.fields[index] : nullptr;
 }
 
-bool is_kept_in_function(const Type& callable) {
-  return callable.size <= kCallableBytes && callable.alignment <= 8 && is_trivial(callable);
-}
-
 }  // namespace tickrec::types

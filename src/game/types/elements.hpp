@@ -60,6 +60,5 @@ const Field* alternative_of(const WorldView& world, const Type& variant, uint64_
 constexpr uint64_t kCallableBytes = 16;
 constexpr uint64_t kManagerOffset = 16;
 constexpr uint64_t kInvokerOffset = 24;
-bool is_kept_in_function(const Type& callable);
 
 }  // namespace tickrec::types

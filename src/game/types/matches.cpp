@@ -33,6 +33,11 @@ bool keeps_its_numbers(const Type& original, const Type& patched) {
   });
 }
 
+bool is_retyped(const Type& original, const Type& patched) {
+  return original.kind == Kind::kStruct && patched.kind == Kind::kStruct && &original != &patched &&
+         (original.name != patched.name || is_trivial(original) != is_trivial(patched));
+}
+
 void take_in(Match& parent, const Match& embedded) {
   parent.same_bytes = parent.same_bytes && embedded.same_bytes;
   parent.is_plain = parent.is_plain && embedded.is_plain;
@@ -208,6 +213,7 @@ const Match& Matches::of(const Type& original, const Type& patched) {
     Match& holder = *lacking_element_.back();
     lacking_element_.pop_back();
     holder.element = &match(*holder.original().element, *holder.patched().element);
+    holder.has_retyped_element = is_retyped(holder.element->original(), holder.element->patched());
   }
   return made;
 }

@@ -37,6 +37,8 @@ struct Match {
   bool is_plain = true;       // It has nothing but numbers, and storage.
   bool has_new_fields = false;
   bool must_move = false;  // A hand-over has to give its values other places.
+  // Its `element` is of structs with two names, or of which only one is trivial.
+  bool has_retyped_element = false;
 
   const Type& original() const { return *types[kOriginal]; }
   const Type& patched() const { return *types[kPatched]; }

@@ -82,6 +82,13 @@ std::string_view node_template_of(Kind kind) {
                                       : "";
 }
 
+// Its traits are its last argument. Earlier ones may name other tables.
+bool keeps_hashes(std::string_view table) {
+  constexpr std::string_view kTraits = "_Hashtable_traits<";
+  const size_t at = table.rfind(kTraits);
+  return at != std::string_view::npos && table.substr(at + kTraits.size()).starts_with("true");
+}
+
 // A hash table starts with its hasher. A tree has its comparator just before its header.
 void place_ordering(Type& table, const Type& ordering) {
   constexpr uint64_t kTreeHeaderBytes = 40;
@@ -155,6 +162,8 @@ bool TypeReader::fill_standard(Type& type, Dwarf_Die entry) {
     type.alignment = type.element->alignment;
     return type.element->size > 0 && type.element->size < type.size;
   }
+  if (const std::optional<Dwarf_Die> table = type_of_member(entry, "_M_h"))
+    type.keeps_hashes = keeps_hashes(name_of(*table));
   if (type.is_table() && parameters.size() > element_parameters) {
     const std::optional<Dwarf_Die> ordering = plain_type_of(parameters[element_parameters]);
     if (ordering) type.ordering = name_of(*ordering).substr(0, name_of(*ordering).find('<'));

@@ -105,11 +105,12 @@ struct Type {
   bool is_character = false;    // A plain char.
   bool is_polymorphic = false;  // It starts with a pointer to a vtable.
   bool is_partial = false;      // Its padding may be members that its description leaves out.
-  bool has_destructor = false;  // Or a copy constructor, of the game's own.
+  bool has_destructor = false;  // Of the game's own.
   bool is_reference = false;
   bool points_to_const = false;
   bool points_to_array = false;  // A smart pointer that is declared so.
   bool is_pool = false;          // An array that the game declares as raw memory: see Matches.
+  bool keeps_hashes = false;     // A hash table whose nodes end in their keys' hashes.
   std::string ordering;          // The comparator of a map or a set, or a hash table's hasher.
   uint64_t own_ordering = 0;     // Its entry of debug information, if it runs the game's code.
   Field ordering_state;          // That comparator or hasher, if it has members.

@@ -124,7 +124,7 @@ std::optional<Run> TypedWorld::callable_in(uint64_t function) {
       known->second = types_.callable_of(*symbol);
     const Type* type = known->second;
     if (type == nullptr || read(function + kManagerOffset) == 0) continue;
-    const uint64_t address = is_kept_in_function(*type) ? function : read(function);
+    const uint64_t address = types_.is_kept_in_function(*type) ? function : read(function);
     if (has(address, type->size)) return Run{type, address};
   }
   return std::nullopt;
@@ -219,6 +219,11 @@ std::optional<Run> TypedWorld::counted_array(const Type& pointer, uint64_t addre
         count <= (counts - first) / element.size && counts < blocks_.at(first)->end())
       return Run{&element, first, count};
   }
+  return array_after_count(element, first);
+}
+
+std::optional<Run> TypedWorld::array_after_count(const Type& element, uint64_t first) {
+  constexpr uint64_t kWord = sizeof(uint64_t);
   if (is_trivial(element)) return std::nullopt;
   const uint64_t header = std::max(kWord, element.alignment);
   const std::optional<Block> block = blocks_.at(first - header);

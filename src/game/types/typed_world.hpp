@@ -54,6 +54,8 @@ class TypedWorld : public WorldView {
   // The array that a pointer starts, if its length is kept: before it by `new T[n]` of a type that
   // has a destructor, or after it by make_shared.
   std::optional<Run> counted_array(const Type& pointer, uint64_t address);
+  // The first of those two.
+  std::optional<Run> array_after_count(const Type& element, uint64_t first);
   // Whether a struct that has such a member there would fill its block.
   bool may_be_a_member(const Type& type, uint64_t address);
   // Those of a value, however deep, each once. None if it has not been constructed.

@@ -1,0 +1,148 @@
+"""A patch that leaves values as they are, and changes how they are held, is not blamed for that."""
+import pytest
+
+from workshop import Workshop, world
+
+COMPILERS = ["g++", "clang++-19"]
+LATE = 36_100  # Past the 20 minutes that are played from step 0 unasked.
+
+
+@pytest.fixture(scope="module")
+def shop(tmp_path_factory):
+    return Workshop(tmp_path_factory.mktemp("shop"))
+
+
+def try_patch(shop, before, members, step, *edits, steps=100, **options):
+    """Besides its `edits`, the patch changes the score 20 steps before the end."""
+    game = world(members + " int score = 0;", f"{step} if (n == {steps - 20}) score += 5;", before,
+                 ["cstdio", "functional", "memory", "span", "unordered_map", "vector"])
+    return shop.try_patch(game, *edits, "score += 5", "score += 7", steps=steps, **options)
+
+
+def outcome(report):
+    """The verdict, its step, and whether the patch took the world over."""
+    return (report["verdict"], (report["first_difference"] or {}).get("step"),
+            report["from_step_0"] is None)
+
+
+CELL = "struct Cell { int hits = 0; /* more */ };"
+DESTRUCTOR = '~Cell() { if (hits < 0) puts("odd"); }'
+COUNTER = """struct Counter {
+    int count = 0;
+    Counter() = default;
+    int operator()() { return ++count; }
+    /* more */ };"""
+HASHER = "struct Hasher { size_t operator()(int key) const noexcept { return key * 31u; } };"
+RENEW = "if (n % 50 == 10) delete[] cells, cells = new Cell[40]; if (cells) ++cells[3].hits;"
+
+# The words that the reason must have, and then the arguments of try_patch.
+CHANGED = {
+    "member_to_owner": (
+        "target is declared to lead to Body",
+        "struct Body { float x = 0; }; struct Unit { int hp = 0; Body body; };",
+        "Unit unit; Body* target = nullptr;",
+        "if (n == 10) target = &unit.body; if (target) target->x += 1;",
+        "Body* target", "Unit* target", "&unit.body", "&unit", "target->x", "target->body.x"),
+    "class_to_second_base": (
+        "target is declared to lead to Unit",
+        "struct A { int a = 0; }; struct B { int b = 0; }; struct Unit : A, B {};",
+        "Unit unit; Unit* target = nullptr;",
+        "if (n == 10) target = &unit; if (target && n % 50 == 15) ++target->b;"
+        "if (n % 50 == 16) unit.b = 0;",
+        "Unit* target", "B* target"),
+    "row_of_a_constant": (
+        "target is declared to lead to Body",
+        "struct Body { int x; }; struct Unit { int hp; Body body; };"
+        "const Unit kUnits[] = {{1, {2}}, {3, {4}}, {5, {6}}};",
+        "const Body* target = nullptr; int sum = 0;",
+        "if (n == 10 || n == 11) target = &kUnits[n % 2].body; if (target) sum += target->x;",
+        "Body* target", "Unit* target", "2].body", "2]", "target->x", "target->body.x"),
+    "array_gains_a_destructor": (
+        "Cell has a destructor in only one build", CELL, "Cell* cells = nullptr;", RENEW,
+        "/* more */", DESTRUCTOR),
+    "array_loses_its_destructor": (
+        "Cell has a destructor in only one build", CELL.replace("/* more */", DESTRUCTOR),
+        "Cell* cells = nullptr;", RENEW, DESTRUCTOR, ""),
+    "owned_array_of_one": (
+        "Cell has a destructor in only one build", CELL, "std::unique_ptr<Cell[]> cells;",
+        "if (n % 50 == 10) cells.reset(new Cell[1]); if (cells) ++cells[0].hits;",
+        "/* more */", DESTRUCTOR),
+    "callable_gains_a_copy_constructor": (
+        "how its callable is copied", COUNTER, "std::function<int()> next; int sum = 0;",
+        "if (n == 10) next = Counter(); if (next) sum += next();",
+        "/* more */", "Counter(const Counter& other) : count(other.count) {}"),
+    "hasher_loses_its_noexcept": (
+        "keeps a hash with each key", HASHER, "std::unordered_map<int, int, Hasher> hits;",
+        "if (n >= 10) ++hits[n % 23];", " noexcept", ""),
+}
+
+
+@pytest.mark.parametrize("case", CHANGED)
+def test_it_plays_from_step_0(shop, case):
+    report = try_patch(shop, *CHANGED[case][1:])
+    assert outcome(report) == ("differs", 80, False), report
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+@pytest.mark.parametrize("case", CHANGED)
+def test_a_late_mark_is_inconclusive_and_says_why(shop, case, compiler):
+    reason, *game = CHANGED[case]
+    report = try_patch(shop, *game, steps=LATE, compiler=compiler)
+    assert report["verdict"] == "inconclusive" and reason in str(report), report
+
+
+@pytest.mark.parametrize("case, old, new", [
+    ("member_to_owner", "target->body.x += 1", "target->body.x += n == 70 ? 2 : 1"),
+    ("row_of_a_constant", "if (target) sum", "if (n == 70) ++target; if (target) sum"),
+    ("array_gains_a_destructor", "++cells[3].hits", "++cells[3].hits, cells[39].hits += n == 70"),
+    ("array_loses_its_destructor", "++cells[3].hits", "++cells[3].hits, cells[39].hits += n == 70"),
+])
+def test_a_real_change_beside_it_is_seen(shop, case, old, new):
+    report = try_patch(shop, *CHANGED[case][1:], old, new)
+    assert outcome(report) == ("differs", 70, False), report
+
+
+HARMLESS = {
+    "renamed_struct": (
+        "struct Body { float x = 0; };", "Body body; Body* target = &body;", "target->x += 1;",
+        "Body", "Shape"),
+    "class_to_first_base": (
+        "struct A { int a = 0; }; struct Unit : A { int b = 0; };",
+        "Unit unit; Unit* target = &unit;", "++target->a;", "Unit* target", "A* target"),
+    "destructor_of_single_values": (
+        CELL, "Cell* one = new Cell; std::vector<Cell> cells{40}; Cell* first = cells.data();",
+        "if (n % 50 == 10) delete one, one = new Cell; ++one->hits; ++first->hits;",
+        "/* more */", DESTRUCTOR),
+}
+
+
+@pytest.mark.parametrize("case", HARMLESS)
+def test_what_keeps_its_place_is_still_handed_over(shop, case):
+    report = try_patch(shop, *HARMLESS[case], steps=LATE)
+    assert outcome(report) == ("differs", LATE - 20, True), report
+
+
+@pytest.mark.parametrize("compiler", COMPILERS)
+def test_a_small_callable_that_is_kept_on_the_heap_is_compared_there(shop, compiler):
+    """Its copy constructor is all that puts it there."""
+    game = world("std::function<int()> next = Counter();", "if (n == 80) next();",
+                 COUNTER.replace("/* more */", "Counter(const Counter& c) : count(c.count) {}"),
+                 ["functional"])
+    report = shop.try_patch(game, "next();", "next(), next();", compiler=compiler)
+    assert outcome(report) == ("differs", 80, True), report
+    assert report["first_difference"]["fields"][0]["path"].endswith("count"), report
+
+
+@pytest.mark.parametrize("steps", [100, LATE])
+@pytest.mark.parametrize("otherwise", ["__builtin_trap();", "return;"], ids=["crash", "difference"])
+def test_what_a_world_of_the_patchs_own_does_not_show_is_not_reported(shop, otherwise, steps):
+    """No type shows this: the patch relies on room that its own earlier step has reserved."""
+    report = try_patch(
+        shop, "", "std::vector<int> hits;",
+        "/* first */ if (n > 50 && n % 7 == 0) hits = {int(n)};", "/* first */",
+        f"if (n == 5) hits.reserve(64); if (n > 5 && hits.capacity() < 64) {otherwise}",
+        steps=steps)
+    if steps == LATE:
+        assert report["verdict"] == "inconclusive" and "needs a world of its own" in str(report)
+    else:
+        assert outcome(report) == ("differs", 80, False), report
