@@ -148,6 +148,9 @@ std::optional<Doubt> rehearse_hand_over(Recording& recording, const Snapshot& ha
   for (const std::string& guess : guesses) {
     if (!of_global) of_global = doubt_about_global(guess);
   }
+  const bool is_guessed = !guesses.empty() || !handed_over.first_values.empty();
+  if (!is_guessed && own && (own->is_unsettled || own->may_be_timing || reached == Step(0)))
+    return std::nullopt;
   if (own && own->is_unsettled) {
     return Doubt{fmt::format("the patch {}, and in a new room it {}.",
                              of_global.value_or("changes types"), own->what)};
@@ -169,9 +172,18 @@ std::optional<Doubt> rehearse_hand_over(Recording& recording, const Snapshot& ha
   start.first_values = handed_over.first_values;
   Replay second_half(session, std::move(start), agreed, options, &*trial.patched);
   std::set<std::string> tested;
-  const std::optional<Departure> departure =
-      first_departure(second_half, *trial.patched, trial.ignored_paths, {}, &tested);
+  bool has_played = false;
+  const std::optional<Departure> departure = first_departure(
+      second_half, *trial.patched, trial.ignored_paths, [&](Step) { return has_played = true; },
+      &tested);
   if (!departure) return doubt_about_untested(guesses, tested);
+  if (!is_guessed) {
+    if (!has_played || departure->is_unsettled || departure->may_be_timing) return std::nullopt;
+    return Doubt{fmt::format(
+        "the patch needs a world of its own. In a new room it plays as the original does, but if "
+        "it takes that room over it {}.",
+        departure->what)};
+  }
   return Doubt{fmt::format(
       "the patch {}. In a new room it plays as the original does, but if it takes that room over "
       "it "

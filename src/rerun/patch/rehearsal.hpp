@@ -1,5 +1,5 @@
-// A patch that adds a field is rehearsed in a room of its own, which shows what the field starts at
-// and whether the original's world can do without what it would have held by now.
+// A patch is rehearsed in a room of its own, which shows what a new field starts at, and whether
+// the original's world can stand in for the one that the patch would have made by now.
 #pragma once
 
 #include "rerun/trial.hpp"
@@ -14,8 +14,8 @@ types::FirstValues learn_first_values(const Replay& original, const Replay& patc
                                       std::deque<StepRecord> steps, std::set<std::string> wanted,
                                       const PlayerOptions& player);
 
-// Tests a hand-over that rests on first values or on `guesses`, after which the patch first
-// `departs` in that step, or never.
+// Tests a hand-over after which the patch first `departs` in that step, or never. If it rests on
+// first values or on `guesses` it must be shown right, and otherwise only not be shown wrong.
 //
 // If the session can be played from step 0, and the builds then agree as far as the window, the
 // patch must depart in the same step. Otherwise a new room is handed over half way through steps in

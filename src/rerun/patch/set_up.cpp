@@ -73,6 +73,13 @@ std::optional<Doubt> doubt_about_reload(const types::Redefinitions& reloaded,
   return std::nullopt;
 }
 
+// For a departure that a world of the patch's own would have to show too. A proof plays such a
+// world itself, and with `afresh` the user has asked for another past than that world has.
+bool blames_the_patch(const Report& report, const Trial& trial) {
+  if (trial.player.afresh || (trial.prove && !report.patched->stop)) return false;
+  return !report.original.stop || report.original.stop->step > report.first_departure();
+}
+
 // For a session whose first steps are gone. Nobody joins.
 std::deque<StepRecord> idle_steps(Recording& recording, Step last) {
   std::deque<StepRecord> idle;
@@ -193,7 +200,8 @@ void SetUpTest::vouch_for(Report& report, const std::set<std::string>& guesses,
   } else if (const auto earlier = departs ? std::nullopt : try_earlier_steps(rooms, report)) {
     report.doubt = doubt_of(fmt::format("nothing in {}, but it does change the room's start: it {}",
                                         report.steps, earlier->what));
-  } else if (departs ? !guesses.empty() || !handed_over_.first_values.empty()
+  } else if (departs ? !guesses.empty() || !handed_over_.first_values.empty() ||
+                           blames_the_patch(report, trial_)
                      : !guesses.empty() && report.untried) {
     report.doubt = rehearse_hand_over(recording_, handed_over_, trial_, guesses, departs);
   }
