@@ -11,6 +11,8 @@ namespace {
 
 using protocol::Role;
 
+constexpr std::array kRoles{Role::kServer, Role::kRoom, Role::kOperator};
+
 struct Init {
   std::string folder;
   std::string life = fmt::format("{}d", protocol::kMachineTokenLife.count());
@@ -20,23 +22,31 @@ struct Init {
     arguments.optional("--expires", life, "How long the tokens last (default: 730d)");
   }
 
+  std::filesystem::path file_of(Role role) const {
+    return std::filesystem::path(folder) / fmt::format("{}.toml", protocol::role_name(role));
+  }
+
   Exit run(Context& context) const {
     if (!protocol::is_given(context.flags(), "gateways")) {
       fail(Cause::kInvalid, "say where the gateways will be, as in --gateways gw1:7400,gw2:7400");
     }
     const protocol::Settings& settings = context.settings();
     const auto token_life = parse_long_duration(life);
+    for (const Role role : kRoles) {
+      if (!exists(file_of(role)) || protocol::Authority::exists_in(folder)) continue;
+      fail(Cause::kRefused, "{} is there already, and would be overwritten; choose another folder",
+           printable(file_of(role).native()));
+    }
     const auto authority = protocol::Authority::create(folder);
     Json files;
-    for (const Role role : {Role::kServer, Role::kRoom, Role::kOperator}) {
+    for (const Role role : kRoles) {
       const std::string name(protocol::role_name(role));
       protocol::Membership member{settings.gateways};
       if (protocol::is_given(context.flags(), "copies")) member.copies = settings.copies;
       if (protocol::is_given(context.flags(), "recorders")) member.recorders = settings.recorders;
       member.credentials = authority.issue(context.host(), name, role, token_life);
-      const auto file = std::filesystem::path(folder) / (name + ".toml");
-      write_file(file, protocol::settings_text(member), 0600);
-      files[name] = file;
+      write_file(file_of(role), protocol::settings_text(member), 0600);
+      files[name] = file_of(role);
     }
     if (context.json()) {
       Context::print(files);

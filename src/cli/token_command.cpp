@@ -78,7 +78,10 @@ struct Token {
       const std::vector<os::Address> old = protocol::restore_settings({{key, line.value}}).*list;
       if (std::ranges::none_of(old, is_listed)) continue;
       for (const os::Address& address : old) {
-        if (!is_listed(address)) addresses.push_back(address);
+        if (is_listed(address)) continue;
+        addresses.push_back(address);
+        fmt::print(stderr, "Kept {0}, which only {1}.toml lists. If it is retired, take it out.\n",
+                   printable(address), protocol::role_name(of));
       }
     }
     return addresses;

@@ -4,7 +4,7 @@ import tomllib
 
 import pytest
 
-from harness import BIN, COULD_NOT_RUN, clean_environment, run, wait_until
+from harness import BIN, COULD_NOT_RUN, REFUSED, clean_environment, run, wait_until
 from recordings import Recorded
 from test_access import connect, issue
 from wire import ANSWERED, DENIED
@@ -55,6 +55,16 @@ def test_a_rooms_new_file_has_the_addresses_that_were_added_to_the_old_one(tmp_p
     assert renewed() == (["gw1:7400", "gw2:7400"], ["rec1:7410", "rec2:7410"])
     server.write_text(server.read_text().replace("gw1:", "moved:"))
     assert renewed()[0] == ["moved:7400"]
+    assert "Kept rec2:7410" in tickrec("token", "room", "--role", "room", "--dir", tmp_path).stderr
+
+
+def test_init_leaves_the_settings_of_a_cluster_whose_key_is_kept_elsewhere(tmp_path):
+    init = (BIN / "tickrec", "init", tmp_path, "--gateways", "gw1:7400")
+    run(*init, env=clean_environment(tmp_path))
+    (tmp_path / "authority.key").unlink()
+    before = {path: path.read_bytes() for path in tmp_path.glob("*.*") if path.is_file()}
+    assert "overwritten" in run(*init, env=clean_environment(tmp_path), code=REFUSED).stderr
+    assert {path: path.read_bytes() for path in before} == before
 
 
 @pytest.mark.xfail(strict=True, reason="rooms whose tokens have one name are one writer")

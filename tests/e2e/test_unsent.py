@@ -151,6 +151,7 @@ def test_it_fails_at_once_for_plain_history_whose_token_is_refused(revoked):
     server.await_uplinks_end()
     assert unsent(revoked, "*.history")
     assert "revoked" in send_unsent(server, REFUSED).stderr
+    assert unsent(revoked, "*.history")
     give_rooms_a_token(revoked, "room")
     send_unsent(server)
     assert not unsent(revoked, "*.history")
