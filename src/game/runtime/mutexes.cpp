@@ -55,19 +55,40 @@ int with_real_owner(auto* lock, Call call) {
   return pending.result;
 }
 
+// libc never looks at the owner of a plain mutex that is held, so the usual calls need no detour.
+template <int (*call)(pthread_mutex_t*), bool takes_it>
+int with_any_owner(pthread_mutex_t* lock) {
+  if (!is_in_world(lock) || !is_in_call()) return call(lock);
+  take_turn();
+  if (lock->__data.__kind != PTHREAD_MUTEX_NORMAL)
+    return with_real_owner(lock, [=] { return call(lock); });
+  const int result = call(lock);
+  if (takes_it && result == 0) owner_of(lock) = kPlayer;
+  return result;
+}
+
 }  // namespace
+
+extern "C" int __wrap_pthread_mutex_lock(pthread_mutex_t* lock) {
+  return with_any_owner<__real_pthread_mutex_lock, true>(lock);
+}
+
+extern "C" int __wrap_pthread_mutex_trylock(pthread_mutex_t* lock) {
+  return with_any_owner<__real_pthread_mutex_trylock, true>(lock);
+}
+
+extern "C" int __wrap_pthread_mutex_unlock(pthread_mutex_t* lock) {
+  return with_any_owner<__real_pthread_mutex_unlock, false>(lock);
+}
 
 #define KEEP_OWNER(name, parameters, ...)                                     \
   extern "C" int __wrap_##name parameters {                                   \
     return with_real_owner(lock, [=] { return __real_##name(__VA_ARGS__); }); \
   }
 
-KEEP_OWNER(pthread_mutex_lock, (pthread_mutex_t * lock), lock)
-KEEP_OWNER(pthread_mutex_trylock, (pthread_mutex_t * lock), lock)
 KEEP_OWNER(pthread_mutex_timedlock, (pthread_mutex_t * lock, const timespec* end), lock, end)
 KEEP_OWNER(pthread_mutex_clocklock, (pthread_mutex_t * lock, clockid_t clock, const timespec* end),
            lock, clock, end)
-KEEP_OWNER(pthread_mutex_unlock, (pthread_mutex_t * lock), lock)
 KEEP_OWNER(pthread_cond_wait, (pthread_cond_t * event, pthread_mutex_t* lock), event, lock)
 KEEP_OWNER(pthread_cond_timedwait,
            (pthread_cond_t * event, pthread_mutex_t* lock, const timespec* end), event, lock, end)
