@@ -55,9 +55,9 @@ SAVER = world("int lost = 0, guard = -1; uint64_t began = 0;", """
 @pytest.mark.parametrize("take, drop", [
     ('close(open("guard", O_CREAT | O_EXCL | O_WRONLY, 0600)) == 0', 'unlink("guard")'),
     ("lock(guard)", "close(guard)"),
-    pytest.param('mkdir("guard", 0700) == 0', 'rmdir("guard")', marks=pytest.mark.xfail(
-        strict=True, reason="journal/bugs/folder-guard-always-free.md"))],
-    ids=["new_file", "flock", "folder"])
+    ('mkdir("guard", 0700) == 0', 'rmdir("guard")'),
+    ('symlink("me", "guard") == 0', 'unlink("guard")')],
+    ids=["new_file", "flock", "folder", "link"])
 def test_a_play_meets_the_games_own_guard(shop, take, drop):
     source = edited(SAVER, "TAKE", take, "DROP", drop)
     game, half = shop.build_all(source, edited(source, "if (action.kind == 256) save();", ""))
@@ -93,7 +93,6 @@ def test_a_play_meets_no_guard_that_is_not_there(shop, habit):
     assert proof["verdict"] == "proved", proof
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/plays-meet-guards-that-are-not-there.md")
 def test_a_play_may_list_a_folder_that_it_has_changed(shop):
     source = world("int hp = 100;", """
         if (n % 50 == 0) {

@@ -310,13 +310,15 @@ def test_a_games_own_way_to_leave_ends_a_players_inputs(shop, fire):
 @pytest.mark.parametrize("save, limit, words", [
     ('rename("save.tmp", "save")', "> 100", "for longer"),
     ('rename("save.tmp", "save")', "< 0", "It passes there"),
-    ('fclose(fopen("save.tmp", "r"))', "> 100", "cannot be followed")])
+    ('fclose(fopen("save.tmp", "r"))', "> 100", "for longer"),
+    ('symlink("save.tmp", "last"), fclose(fopen("last", "r"))', "> 100", "cannot be followed")])
 def test_long_plays_go_on_past_an_autosave_or_prove_nothing(shop, monkeypatch, save, limit, words):
     monkeypatch.chdir(shop.folder)
     game = world("int used = 0; bool is_full = false;", f"""
         if (FILE* file = n % 300 == 250 ? fopen("save.tmp", "w") : nullptr)
           fprintf(file, "%d", int(n)), fclose(file), {save};
-        for (const auto& action : actions) is_full = ++used > 20;""", headers=["cstdio"])
+        for (const auto& action : actions) is_full = ++used > 20;
+        """, headers=["cstdio", "unistd.h"])
     proof = proof_of(shop, game, ("> 20", limit), 1000,
                      [(step, INPUT, 1, "build") for step in range(710, 950, 10)], "--from", 700,
                      *shop.check("expect(not w.is_full)"))

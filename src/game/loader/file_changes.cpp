@@ -162,16 +162,27 @@ bool FileChanges::has_departed(std::string_view path) const {
                              [&](std::string_view part) { return departed_.contains(part); });
 }
 
+bool FileChanges::is_untouched(uint64_t version) {
+  constexpr uint64_t kMostAdded = kVersionsInTurn * kMostTurns;
+  return version < kMostAdded || version - XXH64("", 0, 0) < kMostAdded;
+}
+
+bool FileChanges::is_only_named(uint64_t digest) { return digest == XXH64("", 0, 0); }
+
+std::vector<std::string> FileChanges::names_behind(std::string_view path, bool is_listed) {
+  std::vector<std::string> names = is_listed ? listings_of(path) : std::vector<std::string>();
+  names.emplace_back(kLinks);
+  if (is_relative(path)) names.emplace_back(kWorkingFolder);
+  for (const std::string_view part : parts_of(path)) names.emplace_back(part);
+  return names;
+}
+
 uint64_t FileChanges::steps_since_first_change(std::string_view path, bool is_listed) const {
   uint64_t first = step_;
-  const auto consider = [&](std::string_view name) {
+  for (const std::string& name : names_behind(path, is_listed)) {
     const auto found = first_changes_.find(short_hash(name));
     if (found != first_changes_.end()) first = std::min(first, found->second);
-  };
-  consider(kLinks);
-  if (is_relative(path)) consider(kWorkingFolder);
-  std::ranges::for_each(parts_of(path), consider);
-  if (is_listed) std::ranges::for_each(listings_of(path), consider);
+  }
   if (is_link(path)) {
     for (const auto& [hash, step] : first_changes_) first = std::min(first, step);
   }

@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "base/bytes.hpp"
 
@@ -58,6 +59,13 @@ class FileChanges {
 
   // How many steps ago the file, or the folder's names, may first have been changed. 0 if never.
   uint64_t steps_since_first_change(std::string_view path, bool is_listed) const;
+
+  // Whether a step had done nothing to a path of that version, but perhaps to make sure that it is
+  // there. The second is the same of a step's digest.
+  static bool is_untouched(uint64_t version);
+  static bool is_only_named(uint64_t digest);
+  // Those of a step's digests that may concern the path.
+  static std::vector<std::string> names_behind(std::string_view path, bool is_listed);
 
   // Ends a step, and returns what it did.
   Digests take();

@@ -143,6 +143,7 @@ void Game::resume() {
   if (world_header().magic != WorldHeader::kMagic) {
     fail(Cause::kDamaged, "the restored bytes are not a world");
   }
+  surroundings().note_restored_world();
   library_->call(Call::kResume);
 }
 

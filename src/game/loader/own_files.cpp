@@ -62,6 +62,14 @@ std::optional<bool> OwnFiles::exists(std::string_view path) const {
   return false;
 }
 
+std::optional<bool> OwnFiles::has_left_there(std::string_view path) const {
+  const Path wanted = whole(path);
+  const auto namesakes = files_.find(wanted.filename());
+  const auto is_it = [&](const File& file) { return is_same(file.path, wanted); };
+  return namesakes != files_.end() && std::ranges::any_of(namesakes->second, is_it) ? exists(path)
+                                                                                    : std::nullopt;
+}
+
 bool OwnFiles::may_be_locked(int slot, std::string_view path) const {
   const Path wanted = whole(path);
   return std::ranges::any_of(locked_, [&](const auto& lock) {

@@ -25,6 +25,8 @@ class OwnFiles {
   void note_rename(std::string_view path, std::string_view new_path);
   // Nothing if that is in doubt.
   std::optional<bool> exists(std::string_view path) const;
+  // The same, but only if the game has made or removed it.
+  std::optional<bool> has_left_there(std::string_view path) const;
 
   void note_lock(int slot, std::string_view path) { locked_[slot] = whole(path); }
   void note_release(int slot) { locked_.erase(slot); }

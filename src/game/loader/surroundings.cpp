@@ -8,12 +8,12 @@
 #include <algorithm>
 
 #include "base/text.hpp"
-#include "game/loader/cards.hpp"
 #include "game/loader/changed_answers.hpp"
 #include "game/loader/file_changes.hpp"
-#include "game/loader/import_writes.hpp"
+#include "game/loader/known_files.hpp"
 #include "game/loader/machine_facts.hpp"
 #include "game/loader/machine_files.hpp"
+#include "game/loader/requests.hpp"
 #include "game/loader/unknown_files.hpp"
 
 namespace tickrec::game {
@@ -53,12 +53,6 @@ class LogInUse {
   std::atomic_flag& flag_;
 };
 
-int64_t give(BytesView bytes, void* to, uint64_t size) {
-  size = std::min<uint64_t>(size, bytes.size());
-  if (cards::map_table()) mark_in_world(reinterpret_cast<uint64_t>(to), size);
-  return static_cast<int64_t>(bytes.copy(static_cast<char*>(to), size));
-}
-
 BytesView from(BytesView bytes, uint64_t offset) {
   return bytes.substr(std::min<uint64_t>(offset, bytes.size()));
 }
@@ -67,11 +61,6 @@ BytesView from(BytesView bytes, uint64_t offset) {
 BytesView entry_at(BytesView entries, uint64_t offset) {
   const BytesView rest = from(entries, offset);
   return rest.substr(0, rest.find('\0', 1));
-}
-
-// A write that appends has none.
-std::optional<uint64_t> place_in(const FileHandle& file, uint64_t offset) {
-  return (file.flags & O_APPEND) != 0 ? std::nullopt : std::optional(offset);
 }
 
 bool names_a_file(Request request, uint64_t number) {
@@ -218,13 +207,21 @@ void Surroundings::begin_recorded(Bytes readings) {
 void Surroundings::doubt_unknown_files() { unknown_files_ = std::make_unique<UnknownFiles>(); }
 
 void Surroundings::assume(Bytes usual_readings) {
+  FirstFiles first;
   for (const Reading& reading : unpack_readings(usual_.emplace(std::move(usual_readings)))) {
     if (reading.kind == ReadingKind::kWritten) {
       own_files_.doubt(reading.path);
+    } else if (reading.kind == ReadingKind::kReadBack) {
+      first.add(reading);
     } else {
       usual_by_path_[reading.path].push_back(reading);
     }
   }
+  known_files_ = std::make_unique<KnownFiles>(std::move(first));
+}
+
+void Surroundings::note_restored_world() {
+  if (known_files_) known_files_->start_as_recorded();
 }
 
 // Runs of bytes must not overlap, so they all come from one step.
@@ -330,6 +327,7 @@ void Surroundings::look_for_link(const char* path) {
   if (!is_link) return;
   changes_->note_link(path);
   own_files_.note_link();
+  if (known_files_) known_files_->note_link();
   if (!acts()) return;
   if (folder != 0) note_newer_feature();
   keep({.kind = ReadingKind::kLink, .path = path, .version = folder});
@@ -594,6 +592,15 @@ const Surroundings::Answer& Surroundings::listing_for(const char* path, const Fi
     listing.entries = &find(
         {ReadingKind::kFolder, path, listing.version, 0},
         [&] { return machine_->list(path, folder); }, IfUnrecorded::kStop);
+    if (!known_files_) return *listing.entries;
+    if (listing.entries->error == 0) {
+      known_files_->learn(
+          {.kind = ReadingKind::kFolder, .path = path, .answer = listing.entries->bytes});
+    } else if (auto known = known_files_->list(path); known && unrecorded_) {
+      unrecorded_.reset();
+      listing.known.bytes = listing.known.kept = std::move(known->bytes);
+      listing.entries = &listing.known;
+    }
   }
   return *listing.entries;
 }
@@ -748,8 +755,19 @@ int64_t Surroundings::change(ReadingKind kind, const char* path, const std::stri
   }
   const auto otherwise =
       kind == ReadingKind::kMakeFolder || usual_ ? IfUnrecorded::kSucceed : IfUnrecorded::kStop;
-  const int64_t error = find({kind, subject, version, number}, act, otherwise).error;
+  const Question question{kind, subject, version, number};
+  const bool is_recorded = answers_.contains(question) && !changes_->has_departed(path);
+  const std::optional<int> foreseen =
+      usual_ && !is_recorded ? foreseen_error(question, path) : std::nullopt;
+  const int64_t error = foreseen ? -*foreseen : find(question, act, otherwise).error;
+  if (usual_ && is_recorded && kind != ReadingKind::kRename)
+    known_files_->learn({kind, path, number, 0, static_cast<int32_t>(-error)});
   if (error != 0) return error;
+  if (usual_ && kind == ReadingKind::kMakeFolder) {
+    const bool is_free =
+        known_files_->first().makes_new_folders && own_files_.exists(path) == false;
+    known_files_->note_folder(path, number, is_recorded || foreseen || has_just_drawn_ || is_free);
+  }
   changes_->note_change(path, fmt::format("{} {}", static_cast<int>(kind), version));
   if (usual_ && kind != ReadingKind::kChangeMode && kind != ReadingKind::kRename)
     own_files_.note(path, kind != ReadingKind::kRemove);
@@ -914,10 +932,15 @@ int64_t Surroundings::take_slot(const char* path, const FileHandle& file, unsign
   progress_.listings[file.slot].path.clear();
   if (is_given_back(path, file)) return 0;
   const int64_t error = open(path, file, permissions);
-  if (error == 0 && held_files_) held_files_->note_open(path, file);
-  if (error == 0 && (file.flags & O_TRUNC) != 0) changes_->note_write(path, UINT64_MAX, {});
   progress_.opened_versions[file.slot] = changes_->version_of(path);
+  if (error == 0) note_opened(path, file);
   return error;
+}
+
+void Surroundings::note_opened(const char* path, const FileHandle& file) {
+  if (held_files_) held_files_->note_open(path, file);
+  if ((file.flags & O_TRUNC) != 0) changes_->note_write(path, UINT64_MAX, {});
+  progress_.opened_versions[file.slot] = changes_->version_of(path);
 }
 
 // The slot may have had another file of that path in this step, whose answers are not this one's.
@@ -964,8 +987,22 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
   }
   if (request != Request::kRepeat) note_new_feature();
   if (usual_ && path != nullptr) add_usual_answers(path);
-  int64_t result = answer_in_turn(request, path, number, data, size, file);
+  int64_t result = answer_in_any_turn(request, path, number, data, size, file);
   has_just_drawn_ = request == Request::kReadDevice && file == nullptr;
+  if (!known_files_) return result;
+  if (result == ingame::kUnrecorded) {
+    result = answer_from_known_files(request, path, number, data, size, file);
+    if (result != ingame::kUnrecorded) unrecorded_.reset();
+  } else {
+    learn(request, path, number, data, size, file, result);
+  }
+  if (result == 0) note_done(request, path, number, data, size, file);
+  return result;
+}
+
+int64_t Surroundings::answer_in_any_turn(Request request, const char* path, uint64_t number,
+                                         void* data, uint64_t size, const FileHandle* file) {
+  int64_t result = answer_in_turn(request, path, number, data, size, file);
   if (result != ingame::kUnrecorded || !only_looks(request, file)) return result;
   // A patch may look on the other side of a lock. Nothing need have changed at that lock.
   const uint64_t now = changes_->others_turns();

@@ -19,6 +19,7 @@
 namespace tickrec::game {
 
 class FileChanges;
+class KnownFiles;
 class MachineFiles;
 class UnknownFiles;
 
@@ -58,7 +59,8 @@ class Surroundings {
   // For a patch. Once it has written to a path that the room did not use, no file can be read.
   void doubt_unknown_files();
   // For steps that no room has played. What a step's own readings lack is taken from these, and any
-  // change to a file, or lock, is taken to work. A kWritten among them is for OwnFiles::doubt().
+  // change to a file, or lock, is taken to work. A kWritten among them is for OwnFiles::doubt(),
+  // and FirstFiles may be among them too.
   void assume(Bytes usual_readings);
   // These vary what rdtsc and its kin give a re-run: see ingame::ResultsStart.
   void invent_other_results() { invents_other_results_ = true; }
@@ -77,6 +79,7 @@ class Surroundings {
   // What it last gave ingame::kUnrecorded for.
   std::optional<std::string> take_unrecorded() { return std::exchange(unrecorded_, std::nullopt); }
   void end_step();
+  void note_restored_world();
   // From here on the log says that a tickrec which knows no readings must not re-run the game.
   void note_new_feature();
   // For an engine that owns its memory.
@@ -126,6 +129,7 @@ class Surroundings {
     uint64_t version = 0;
     std::string path;
     const Answer* entries = nullptr;
+    Answer known;  // If the log has none.
   };
   // What the step has done so far, and by which its questions go.
   struct Progress {
@@ -151,6 +155,7 @@ class Surroundings {
                         const auto& ask_machine);
   uint64_t version_of(const char* path, const ingame::FileHandle* file) const;
   int64_t take_slot(const char* path, const ingame::FileHandle& file, unsigned permissions);
+  void note_opened(const char* path, const ingame::FileHandle& file);
   void duplicate(const char* path, const ingame::FileHandle& file, int32_t original_slot);
   void follow(const char* path, const ingame::FileHandle& file);
   void free_slot(const ingame::FileHandle& file, bool may_hold_lock);
@@ -203,11 +208,21 @@ class Surroundings {
   int64_t restore_variable(const char* variable, const char* value, bool replaces);
   int64_t log_state(const char* subject, BytesView state);
   int64_t recall_state(const char* subject, void* to, uint64_t size) const;
+  int64_t answer_in_any_turn(ingame::Request request, const char* path, uint64_t number, void* data,
+                             uint64_t size, const ingame::FileHandle* file);
   int64_t answer_in_turn(ingame::Request request, const char* path, uint64_t number, void* data,
                          uint64_t size, const ingame::FileHandle* file);
   std::vector<uint64_t> other_turns_of(const char* path) const;
   int64_t answer_about_process(ingame::Request request, const char* path, uint64_t number,
                                void* data, uint64_t size);
+  // These four are for steps that no room has played.
+  std::optional<int> foreseen_error(const Question& change, const char* path);
+  int64_t answer_from_known_files(ingame::Request request, const char* path, uint64_t number,
+                                  void* data, uint64_t size, const ingame::FileHandle* file);
+  void learn(ingame::Request request, const char* path, uint64_t number, const void* data,
+             uint64_t size, const ingame::FileHandle* file, int64_t result);
+  void note_done(ingame::Request request, const char* path, uint64_t number, const void* data,
+                 uint64_t size, const ingame::FileHandle* file);
   void take_back_unfinished_results();
   void begin_results(ingame::ResultsStart& start) const;
   void note_if_unknown(ingame::Request request, const char* path, const ingame::FileHandle& file);
@@ -237,7 +252,8 @@ class Surroundings {
   std::optional<ClockTimes> clock_;
   Bytes recorded_;
   std::optional<Bytes> usual_;
-  OwnFiles own_files_;           // Only with those.
+  OwnFiles own_files_;  // These two only with those.
+  std::unique_ptr<KnownFiles> known_files_;
   bool has_just_drawn_ = false;  // Its last request was for random bytes, as mkstemp() makes.
   std::map<BytesView, std::vector<Reading>> usual_by_path_;
   std::set<BytesView> usual_paths_in_step_;

@@ -6,6 +6,8 @@
 #include <map>
 #include <set>
 
+#include "game/loader/first_files.hpp"
+
 namespace tickrec::rerun {
 namespace {
 
@@ -82,6 +84,10 @@ Bytes usual_readings(const std::deque<StepRecord>& recorded) {
     append_reading(packed, reading);
   for (const BytesView name : names_from_before(recorded))
     append_reading(packed, {.kind = ReadingKind::kWritten, .path = name});
+  std::vector<BytesView> steps;
+  // The plays start after the first.
+  for (size_t at = 1; at < recorded.size(); ++at) steps.emplace_back(recorded[at].readings);
+  game::FirstFiles::of(steps).append_to(packed);
   return packed;
 }
 

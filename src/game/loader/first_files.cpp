@@ -1,0 +1,193 @@
+#include "game/loader/first_files.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+#include <map>
+#include <ranges>
+
+#include "game/loader/file_changes.hpp"
+#include "game/runtime/exchange.hpp"
+
+namespace tickrec::game {
+namespace {
+
+using enum ReadingKind;
+using Names = std::set<BytesView>;
+
+// They go to each play's process in one message, with the usual readings.
+constexpr size_t kMostLookBytes = 4 << 20;
+
+enum Part : uint8_t { kLooks, kChangedByOthers, kRemovedByOthers, kLinks, kNewFolders };
+
+std::vector<BytesView> parts_of(BytesView path) {
+  std::vector<BytesView> parts;
+  for (const auto part : std::views::split(path, '/')) {
+    if (!part.empty()) parts.emplace_back(part.begin(), part.end());
+  }
+  return parts;
+}
+
+BytesView name_of(BytesView path) {
+  while (path.ends_with('/')) path.remove_suffix(1);
+  return path.substr(path.rfind('/') + 1);
+}
+
+bool makes(const Reading& reading) {
+  return reading.error == 0 && (reading.kind == kMakeFolder ||
+                                (reading.kind == kOpen && (reading.number & O_CREAT) != 0));
+}
+
+// Its path may be two, or its answer another reading.
+bool is_opaque(const Reading& reading) {
+  return reading.kind == kRename || reading.kind == kMakeLink || reading.kind == kChanged;
+}
+
+// Finds the files that changed while the game left them alone.
+class OthersFinder {
+ public:
+  explicit OthersFinder(FirstFiles& files) : files_(files) {}
+
+  void note_step(std::span<const Reading> readings) {
+    // A step logs only the first time that it makes a file.
+    Names made;
+    for (const Reading& reading : readings) {
+      if (makes(reading)) made.insert(name_of(reading.path));
+      if (is_opaque(reading))
+        std::ranges::copy(parts_of(reading.path), std::inserter(made, made.end()));
+    }
+    for (const Reading& reading : readings) note(reading, made);
+    for (const BytesView name : made)
+      std::erase_if(is_there_[name], [](const auto& file) { return !file.second; });
+    for (const Reading& reading : readings) {
+      if (reading.kind == kWritten) sizes_and_times_.erase(reading.path);
+    }
+  }
+
+ private:
+  void note(const Reading& reading, const Names& made) {
+    const BytesView name = name_of(reading.path);
+    if (reading.kind == kChangeFolder) is_there_.clear(), sizes_and_times_.clear();
+    if (is_opaque(reading)) {
+      for (const BytesView part : parts_of(reading.path)) is_there_.erase(part);
+    }
+    if (reading.kind == kStatus && FileChanges::is_untouched(reading.version)) note_status(reading);
+    const std::optional<bool> was = was_there(reading);
+    if (!was && !makes(reading)) return;
+    std::map<BytesView, bool>& namesakes = is_there_[name];
+    if (const auto known = namesakes.find(reading.path);
+        was && known != namesakes.end() && known->second != *was) {
+      if (!*was) files_.removed_by_others.emplace(name);
+      if (!*was || !made.contains(name)) files_.changed_by_others.emplace(name);
+    }
+    const bool removes = reading.kind == kRemove && reading.error == 0;
+    if (removes) namesakes.clear();
+    namesakes[reading.path] = makes(reading) || (was == true && !removes);
+  }
+
+  void note_status(const Reading& reading) {
+    ingame::FileStatus status{};
+    reading.answer.copy(reinterpret_cast<char*>(&status), sizeof status);
+    if (!S_ISREG(status.mode)) return;
+    const std::pair now(status.size, status.modified_unix_ns);
+    const BytesView name = name_of(reading.path);
+    if (sizes_and_times_[name].try_emplace(reading.path, now).first->second != now)
+      files_.changed_by_others.emplace(name);
+  }
+
+  template <typename Value>
+  using ByNameAndPath = std::map<BytesView, std::map<BytesView, Value>>;
+
+  FirstFiles& files_;
+  ByNameAndPath<bool> is_there_;
+  ByNameAndPath<std::pair<uint64_t, int64_t>> sizes_and_times_;
+};
+
+// `changed` has what FileChanges calls the files that earlier steps changed.
+bool is_first_look(const Reading& reading, const Names& changed) {
+  const auto is_changed = [&](BytesView name) { return changed.contains(name); };
+  return (reading.kind == kBytes || was_there(reading).has_value()) &&
+         FileChanges::is_untouched(reading.version) &&
+         std::ranges::none_of(FileChanges::names_behind(reading.path, reading.kind == kFolder),
+                              is_changed);
+}
+
+Bytes first_looks(std::span<const BytesView> steps, const Names& ever_changed) {
+  Bytes looks;
+  Names changed;
+  std::set<std::tuple<ReadingKind, BytesView, uint64_t, size_t>> seen;
+  for (const BytesView step : steps) {
+    const std::vector<Reading> readings = unpack_readings(step);
+    for (const Reading& reading : readings) {
+      if ((reading.kind == kFolder || ever_changed.contains(name_of(reading.path))) &&
+          looks.size() + reading.answer.size() < kMostLookBytes &&
+          is_first_look(reading, changed) &&
+          seen.emplace(reading.kind, reading.path, reading.number, reading.answer.size()).second)
+        append_reading(looks, reading);
+    }
+    for (const Reading& reading : readings) {
+      if (reading.kind == kWritten && !FileChanges::is_only_named(reading.version))
+        changed.insert(reading.path);
+    }
+  }
+  return looks;
+}
+
+}  // namespace
+
+std::optional<bool> was_there(const Reading& reading) {
+  const bool may_make = reading.kind == kOpen && (reading.number & O_CREAT) != 0;
+  if (reading.kind == kMakeFolder || (may_make && (reading.number & O_EXCL) != 0))
+    return reading.error == 0 || reading.error == EEXIST ? std::optional(reading.error != 0)
+                                                         : std::nullopt;
+  constexpr ReadingKind kNeedIt[] = {kOpen, kStatus, kAccess, kFolder, kRemove};
+  if (may_make || std::ranges::count(kNeedIt, reading.kind) == 0) return std::nullopt;
+  return reading.error == 0 || reading.error == ENOENT ? std::optional(reading.error == 0)
+                                                       : std::nullopt;
+}
+
+FirstFiles FirstFiles::of(std::span<const BytesView> steps) {
+  FirstFiles files;
+  OthersFinder others(files);
+  Names changed;
+  for (const BytesView step : steps) {
+    const std::vector<Reading> readings = unpack_readings(step);
+    others.note_step(readings);
+    for (const Reading& reading : readings) {
+      if (reading.kind == kWritten) changed.insert(reading.path);
+      if (reading.kind == kLink) files.has_links = true;
+      if (reading.kind == kMakeFolder) changed.insert(name_of(reading.path));
+      if (reading.kind == kMakeFolder && reading.error == 0) files.makes_new_folders = true;
+    }
+  }
+  files.looks = first_looks(steps, changed);
+  return files;
+}
+
+bool FirstFiles::may_be_removed_by_others(BytesView path) const {
+  return removed_by_others.contains(name_of(path));
+}
+
+void FirstFiles::append_to(Bytes& packed) const {
+  const auto append = [&](Part part, BytesView answer = {}) {
+    append_reading(packed, {.kind = kReadBack, .number = part, .answer = answer});
+  };
+  append(kLooks, looks);
+  for (const std::string& name : changed_by_others) append(kChangedByOthers, name);
+  for (const std::string& name : removed_by_others) append(kRemovedByOthers, name);
+  if (has_links) append(kLinks);
+  if (makes_new_folders) append(kNewFolders);
+}
+
+void FirstFiles::add(const Reading& packed) {
+  if (packed.number == kLooks) looks = packed.answer;
+  if (packed.number == kChangedByOthers) changed_by_others.emplace(packed.answer);
+  if (packed.number == kRemovedByOthers) removed_by_others.emplace(packed.answer);
+  has_links |= packed.number == kLinks;
+  makes_new_folders |= packed.number == kNewFolders;
+}
+
+}  // namespace tickrec::game

@@ -1,0 +1,108 @@
+"""In a proof's other plays, a game reads back what it has written."""
+import pytest
+
+from workshop import INPUT, JOIN, Workshop, edited, world
+
+HELPERS = """
+    namespace fs = std::filesystem;
+    void need(bool holds) { if (!holds) abort(); }
+    std::string all(fs::path path) {
+      std::ifstream in(path);
+      return {std::istreambuf_iterator<char>(in), {}};
+    }
+    long ask(sqlite3* db, const char* sql) {
+      long number = 0;
+      need(!sqlite3_exec(db, sql, [](void* to, int, char** values, char**) {
+        return *static_cast<long*>(to) = atol(values[0]), 0;
+      }, &number, nullptr));
+      return number;
+    }"""
+HEADERS = ["fcntl.h", "filesystem", "fstream", "sqlite3.h", "sys/stat.h", "unistd.h"]
+OPEN = """sqlite3_open("game.db", &db), ask(db, "pragma synchronous = off;"
+          "pragma journal_mode = {}; create table if not exists rows(a)")"""
+ADD = """ask(db, "insert into rows values (printf('%.300c', 'x'))");
+         need(ask(db, "select max(rowid) from rows") == saves);"""
+HABITS = {
+    "remove_all": """fs::create_directories("work/deep"), std::ofstream("work/deep/part") << n;
+        need(fs::file_size("work/deep/part") == std::to_string(n).size());
+        need(fs::remove_all("work") == 3 && !fs::exists("work"));""",
+    "numbered": """const fs::path work = "work-" + std::to_string(saves);
+        fs::create_directory(work), std::ofstream(work / "part") << n;
+        need(fs::remove_all(work) == 2);""",
+    "counter": """need(atoi(all("count").c_str()) == saves - 1);
+        std::ofstream("new") << saves, fs::rename("new", "count");""",
+    "ledger": """need(all("ledger") == std::string(saves - 1, 'x'));
+        std::ofstream("ledger", std::ios::app) << "x";""",
+    "oldest": """fs::create_directory("saves");
+        std::vector<fs::path> kept{fs::directory_iterator("saves"), {}};
+        need(kept.size() == std::min(saves - 1, 3));
+        if (kept.size() == 3) need(fs::remove(*std::min_element(kept.begin(), kept.end())));
+        std::ofstream("saves/" + std::to_string(10000 + saves)) << n;""",
+    "sqlite": f"if (!db) {OPEN.format('delete')}; {ADD}",
+    "sqlite_reopened": f"{OPEN.format('delete')}; {ADD} sqlite3_close(db);",
+    "sqlite_wal": f"if (!db) {OPEN.format('wal')}; {ADD}",
+}
+
+
+@pytest.fixture
+def shop(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    shop = Workshop(tmp_path)
+    shop.env["TICKREC_ALLOW_IMPORTS"] = "fchown"
+    return shop
+
+
+def proof_of_fix(shop, habit, *edits, each_step=""):
+    """The game saves at times that its player chooses, and crashes for another reason."""
+    source = world("int hp = 100, saves = 0; sqlite3* db = nullptr;", f"""
+        for (auto& action : actions) if (action.kind == {INPUT}) {{ ++saves; {habit} }}
+        {each_step}
+        if (n == 1280) hp -= 200;
+        if (hp < 0) abort();""", HELPERS, ["algorithm", *HEADERS, "vector"])
+    game, fix = shop.build_all(source, edited(source, "hp -= 200", "hp = 0", *edits),
+                               options=["-lsqlite3"])
+    actions = [(1, JOIN, 1, "j"), *((step, INPUT, 1, "save") for step in range(5, 1280, 40))]
+    return shop.prove(shop.play(game, 1300, actions, crashes=True), fix)
+
+
+@pytest.mark.parametrize("habit", HABITS)
+def test_a_true_fix_is_proved(shop, habit):
+    proof = proof_of_fix(shop, HABITS[habit])
+    assert proof["verdict"] == "proved", proof["proof"]
+
+
+def test_a_fix_that_fails_on_what_it_has_written_is_not(shop):
+    proof = proof_of_fix(shop, HABITS["counter"], "++saves;",
+                         '++saves; need(saves < 60 || all("count") != "64");')
+    assert proof["verdict"] != "proved" and "goes on for longer" in proof["proof"]["explanation"]
+
+
+def test_a_folder_that_others_remove_is_no_guard(shop):
+    proof = proof_of_fix(shop, """need(mkdir("outbox", 0700) == 0);
+                                  tickrec::OutsideWorld outside;
+                                  rmdir("outbox");""")
+    assert proof["verdict"] == "proved", proof["proof"]
+
+
+TEMPORARY = """char work[] = "work-XXXXXX";
+               std::ofstream(mkdtemp(work) + std::string("/part")) << n;
+               need(fs::remove_all(work) == 2);"""
+
+
+def test_a_temporary_folder_starts_empty(shop):
+    proof = proof_of_fix(shop, "", each_step=f"if (n % 50 == 0) {{ {TEMPORARY} }}")
+    assert proof["verdict"] == "proved", proof["proof"]
+
+
+def test_a_folder_guards_nothing_once_it_is_removed(shop):
+    proof = proof_of_fix(shop, """need(mkdir("guard", 0700) == 0 && mkdir("guard", 0700) != 0);
+                                  need(unlink("guard") != 0 && rmdir("guard") == 0);""")
+    assert proof["verdict"] == "proved", proof["proof"]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/plays-meet-guards-that-are-not-there.md")
+@pytest.mark.parametrize("habit", [
+    """std::ofstream("log", std::ios::app) << "x"; need(fs::file_size("log") == saves);""",
+    TEMPORARY], ids=["unseen", "dice"])
+def test_a_play_may_want_what_the_recording_cannot_tell(shop, habit):
+    assert proof_of_fix(shop, habit)["verdict"] == "proved"
