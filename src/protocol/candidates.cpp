@@ -16,6 +16,14 @@ void Candidates::learn(const RecorderInfo& info) {
   if (std::ranges::none_of(candidates_, same)) candidates_.push_back({info});
 }
 
+void Candidates::correct(const os::Address& address, const RecorderInfo& info) {
+  for (Candidate& candidate : candidates_) {
+    if (candidate.info.address() != address || candidate.state != State::kUntried) continue;
+    candidate.info = info;
+    candidate.info.set_address(address);
+  }
+}
+
 Spread Candidates::spread(std::initializer_list<State> states) const {
   Spread covered;
   for (const Candidate& candidate : candidates_) {

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "os/loop.hpp"
+#include "os/network.hpp"
 #include "protocol/known_zones.hpp"
 #include "protocol/spread.hpp"
 
@@ -30,6 +31,8 @@ class Candidates {
 
   // Adds it last, unless its address is known. References to the others stay valid.
   void learn(const RecorderInfo& info);
+  // Takes what an untried one says of itself.
+  void correct(const os::Address& address, const RecorderInfo& info);
   void learn_of_zone(const std::string& zone) { zones_.names.insert(zone); }
   void learn_zones(const Place::Reply& placement) { zones_.learn(placement); }
   const std::deque<Candidate>& all() const { return candidates_; }

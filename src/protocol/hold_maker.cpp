@@ -19,6 +19,8 @@ constexpr os::Duration kFirstRetry = 1s;
 constexpr os::Duration kLongestRetry = 2s;
 // Before saying "full", for recorders that may have room and be restarting.
 constexpr os::Duration kRestartWait = 3s;
+// Time for a new connection.
+constexpr os::Duration kZonesWait = 500ms;
 // Shares that are emptier than this are never called full.
 constexpr uint64_t kFullPercent = 80;
 // A flooder is told of its own limit, unless the shares are so full that nobody has room.
@@ -93,8 +95,31 @@ class Attempt {
     }
     if (!found && found.error().cause() == Cause::kDenied) denial_ = found.error().what();
     if (candidates_.all().size() == known.size()) order_.more = nullptr;
+    if (lacks_only_a_zone() && !std::exchange(has_asked_for_zones_, true)) co_await ask_for_zones();
     searching_ = false;
     changed_.notify();
+  }
+
+  bool lacks_only_a_zone() {
+    const Spread covered = candidates_.spread({State::kHeld, State::kAsked});
+    return covered.machines() >= order_.copies && !candidates_.is_enough(covered) &&
+           candidates_.best_addition(covered) == nullptr;
+  }
+
+  // A recorder may have been given another zone since it was listed, and no placement tells of one
+  // that is known already.
+  os::Task<> ask_for_zones() {
+    os::Group<os::Address, Ping::Reply> pings(host_.loop);
+    for (const Candidate& candidate : candidates_.all()) {
+      const os::Address& address = candidate.info.address();
+      if (candidate.state == State::kUntried)
+        pings.add(address, call(host_, address, Ping(), kZonesWait));
+    }
+    while (lacks_only_a_zone()) {
+      auto pong = co_await pings.next();
+      if (!pong) break;
+      if (pong->outcome) candidates_.correct(pong->key, pong->outcome->recorder());
+    }
   }
 
   // A recorder that fails is replaced, but asked again too: it may be back, with the objects,
@@ -279,6 +304,7 @@ class Attempt {
   os::Time first_heard_ = os::kNever;  // From any recorder.
   Lateness lateness_;
   bool searching_ = false;
+  bool has_asked_for_zones_ = false;
   bool decided_ = false;
   bool settling_ = false;
   uint64_t all_held_bytes_ = 0;

@@ -24,7 +24,11 @@ struct ScriptedRecorder {
     info.set_machine(machine);
     info.set_zone(zone);
     server.on<Keep>(kAnyone, [this](Caller, Keep request) { return keep(std::move(request)); });
-    server.on<Ping>(kAnyone, [](const Caller&, const Ping&) { return Ping::Reply(); });
+    server.on<Ping>(kAnyone, [this](const Caller&, const Ping&) {
+      Ping::Reply reply;
+      *reply.mutable_recorder() = info;
+      return reply;
+    });
     server.on<Append>(kAnyone, [this](const Caller&, const Append& request) {
       tombstones.push_back(request.tombstones(0));
       return Append::Reply();
@@ -214,6 +218,16 @@ TEST_F(HoldMaker, FindsASecondZoneAmongBareAddresses) {
     candidate.clear_zone();
   }
   EXPECT_THAT(machines(make()), UnorderedElementsAre("east1", "east2", "east3", "west1"));
+}
+
+TEST_F(HoldMaker, FindsARecorderThatHasChangedItsZoneSinceItWasListed) {
+  for (const char* name : {"east1", "east2", "east3", "east4"}) add(name, "east");
+  add("moved", "east").info.set_zone("west");
+  order.zones = {"east", "west"};
+  order.more = [](std::vector<RecorderInfo>) -> os::Task<Place::Reply> {
+    co_return Place::Reply();
+  };
+  EXPECT_THAT(machines(make()), UnorderedElementsAre("east1", "east2", "east3", "moved"));
 }
 
 TEST_F(HoldMaker, PassesOverFullRecordersAndAsksForMore) {
