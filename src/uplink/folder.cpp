@@ -74,6 +74,10 @@ void Folder::open_by_name() {
   std::shared_ptr<os::File> file = host_.disk.open(path_, os::Disk::IfMissing::kCreate);
   sync_name(path_);
   file_ = std::move(file);
+  forget_contents();
+}
+
+void Folder::forget_contents() {
   archive_.reset();
   holds_.clear();
 }
@@ -98,6 +102,8 @@ typename Request::Reply Folder::take_objects(
     const google::protobuf::RepeatedPtrField<format::Piece>& pieces) {
   require_sound_disk();
   if (file_->is_removed()) open_by_name();
+  // Someone has emptied it, or put an earlier copy in its place.
+  if (archive_ && file_->size() < archive_->size()) forget_contents();
   if (!archive_) resume(session);
   // A write that failed may have left part of an entry behind. Cutting a file that needs none
   // would have ext4 record its size ahead of its data.

@@ -27,6 +27,7 @@ class Folder : os::Network {
   std::unique_ptr<os::Listener> listen(const os::Address& address, os::Service& service) override;
 
   void open_by_name();
+  void forget_contents();
   format::Archive read() const;
   void resume(const format::SessionInfo& session);
   template <typename Request>

@@ -76,6 +76,21 @@ def test_an_uplink_keeps_the_marks_of_a_file_whose_start_is_damaged(serve, offse
     assert server.json("rerun", server.file, "--mark", saved)["verdict"] == "identical"
 
 
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_a_press_is_not_saved_to_what_a_shortened_file_has_lost(serve, has_backup):
+    server = serve()
+    server.do("play", 10)
+    server.save()
+    backup = server.file.read_bytes() if has_backup else b""
+    server.do("play", 10)
+    server.save()
+    server.file.write_bytes(backup)
+    server.do("play", 10)
+    server.save()
+    server.finish()
+    server.expect_identical()
+
+
 def test_a_press_is_not_saved_to_a_file_that_was_removed(serve):
     server = serve()
     server.do("play", 10)
