@@ -94,3 +94,16 @@ def test_containers_on_one_kernel_are_one_machine(lan):
     found = wait_until(status, "all have reported")
     assert len({recorder["machine"] for recorder in found["recorders"]}) == 1
     assert found["warnings"]
+
+
+def test_status_warns_if_the_settings_name_only_retired_recorders(make_cluster):
+    cluster = make_cluster(recorders=4, gateways=1)
+    retired, other = cluster.recorders[:2]
+    cluster.tickrec("drain", retired.name)
+    retired.stop()
+
+    def is_warned(*named):
+        status = cluster.json("status", "--recorders", ",".join(one.listen for one in named))
+        return any("'recorders'" in warning for warning in status["warnings"])
+    assert is_warned(retired)
+    wait_until(lambda: not is_warned(retired, other), "one that answers is enough")
