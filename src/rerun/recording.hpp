@@ -29,7 +29,9 @@ class Recording {
   virtual std::vector<format::Fact> facts() const { return facts_; }
 
   // Whether someone has chosen to leave the session's first steps out of it.
-  virtual bool is_an_excerpt() const { return session_.imported(); }
+  virtual bool is_an_excerpt() const {
+    return mark() != nullptr && mark()->origin() == format::MarkInfo::IMPORT;
+  }
 
   // The mark's steps, hashed or not (rule 9).
   StepRange window() const;
