@@ -63,8 +63,18 @@ def found_after_taking_over(shop, monkeypatch, home, first, later, times=1):
     ('file = fopen((home + "/pack").c_str(), "w+"); fputs("gold", file)',
      "char text[9] = {}; rewind(file), fread(text, 1, 8, file), say(text)", "gold"),
     ('put(home + "/maps/one"), chdir("maps")', 'put("two"), say(all("one"), all("two"))',
-     "goldgold")],
-    ids=["append", "rename", "remove", "exclusive", "open", "entered"])
+     "goldgold"),
+    ('put(home + "/save")', """fs::create_symlink(fs::absolute(home + "/save"), home + "/last");
+        std::ofstream(home + "/last") << "lead!";
+        say(all(home + "/save"), fs::file_size(home + "/last"))""", "lead!5"),
+    ('put(home + "/save"), fs::create_symlink("save", home + "/last")',
+     'std::fstream(home + "/last") << "b"; say(all(home + "/save"), all(home + "/last"))',
+     "boldbold"),
+    ('put(home + "/save"), file = fopen((home + "/save").c_str(), "r")', """char text[9] = {};
+        pread(fileno(file), text, 8, 0), std::fstream(home + "/save") << "b";
+        pread(fileno(file), text, 8, 0), say(text)""", "bold")],
+    ids=["append", "rename", "remove", "exclusive", "open", "entered", "new_link", "old_link",
+         "reader"])
 def test_its_copies_are_whole(shop, monkeypatch, home, first, later, wanted):
     assert found_after_taking_over(shop, monkeypatch, home, first, later) == wanted
 

@@ -190,6 +190,19 @@ void FormerFolders::copy(const Places& places, Content content) {
     copy({entry->path(), own / entry->path().filename()}, content);
 }
 
+std::string FormerFolders::followed(const char* path) const {
+  constexpr int kMostLinks = 40;  // As for the kernel.
+  if (!is_in_use()) return path;
+  Path next = path;
+  for (int links = 0; links < kMostLinks && !is_kernels(in_real_folder(next)); ++links) {
+    std::error_code is_no_link;
+    const Path target = fs::read_symlink(to_read(next.c_str()), is_no_link);
+    if (is_no_link) break;
+    next = next.parent_path() / target;
+  }
+  return next;
+}
+
 std::string FormerFolders::to_read(const char* path) const {
   const auto places = places_of(path);
   return !places ? path : shows_former(*places) ? places->former : places->own;

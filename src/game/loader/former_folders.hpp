@@ -31,6 +31,8 @@ class FormerFolders {
   std::string to_return_to(const Path& folder);
   std::string to_enter(const char* folder);
 
+  // Where the path leads, if its last part is a link. That may be into a former folder.
+  std::string followed(const char* path) const;
   std::string to_read(const char* path) const;
   std::string to_write(const char* path, Content content);
   // The game has removed it, or moved it or another in its place. Nothing former shows there now.

@@ -45,13 +45,24 @@ bool MachineFiles::is_link(const char* path) const {
 MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
                                         unsigned permissions) {
   const bool starts_empty = (file.flags & (O_CREAT | O_TRUNC | O_EXCL)) == (O_CREAT | O_TRUNC);
-  const std::string place = (file.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY
-                                ? former_.to_read(path)
-                                : former_.to_write(path, starts_empty ? kNotNeeded : kNeeded);
+  const bool follows_links = (file.flags & (O_NOFOLLOW | O_EXCL)) == 0;
+  const std::string target = follows_links ? former_.followed(path) : path;
+  const std::string before = former_.to_read(target.c_str());
+  const std::string place =
+      (file.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY
+          ? before
+          : former_.to_write(target.c_str(), starts_empty ? kNotNeeded : kNeeded);
   const auto fd = static_cast<int>(
       TEMP_FAILURE_RETRY(::open(place.c_str(), file.flags | O_CLOEXEC, permissions)));
   Result result = outcome(fd);
   opened_.at(file.slot) = {path, file.flags, Fd(fd)};
+  // Those that read the original go on with its copy.
+  for (Opened& other : opened_) {
+    if (fd >= 0 && place != before && &other != &opened_.at(file.slot) &&
+        leads_to(before, other.fd))
+      other.fd =
+          Fd(::open(place.c_str(), (other.flags & ~(O_TRUNC | O_EXCL)) | O_CLOEXEC, permissions));
+  }
   return result;
 }
 
@@ -134,12 +145,14 @@ std::optional<std::string> MachineFiles::new_path_of(const char* path, const Han
 
 MachineFiles::Result MachineFiles::change_mode(const char* path, const Handle* file,
                                                unsigned permissions) {
-  return outcome(file != nullptr ? fchmod(descriptor(path, *file), permissions)
-                                 : chmod(former_.to_write(path, kNeeded).c_str(), permissions));
+  return outcome(
+      file != nullptr
+          ? fchmod(descriptor(path, *file), permissions)
+          : chmod(former_.to_write(former_.followed(path).c_str(), kNeeded).c_str(), permissions));
 }
 
 MachineFiles::Result MachineFiles::access(const char* path, int wanted) const {
-  return outcome(::access(former_.to_read(path).c_str(), wanted));
+  return outcome(::access(former_.to_read(former_.followed(path).c_str()).c_str(), wanted));
 }
 
 MachineFiles::Result MachineFiles::make_folder(const char* path, unsigned permissions) {
@@ -229,9 +242,12 @@ MachineFiles::Result MachineFiles::list(const char* path, const Handle& folder) 
 MachineFiles::Result MachineFiles::status(const char* path, const Handle* file,
                                           bool follows_links) {
   constexpr int64_t kSecondNs = 1'000'000'000;
+  const auto place = [&] {
+    return former_.to_read(follows_links ? former_.followed(path).c_str() : path);
+  };
   struct stat found{};
   Result result = outcome(file != nullptr ? fstat(descriptor(path, *file), &found)
-                                          : fstatat(AT_FDCWD, former_.to_read(path).c_str(), &found,
+                                          : fstatat(AT_FDCWD, place().c_str(), &found,
                                                     follows_links ? 0 : AT_SYMLINK_NOFOLLOW));
   if (result.error != 0) return result;
   const auto [device, inode] = former_.identity_of({found.st_dev, found.st_ino});
