@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <map>
+#include <set>
 #include <span>
 
 #include "base/error.hpp"
@@ -179,10 +180,12 @@ class Tracer {
 
   std::map<uint64_t, Instruction> trace() && {
     while (!certain_.empty() || !likely_.empty()) {
-      std::vector<uint64_t>& starts = !certain_.empty() ? certain_ : likely_;
-      const uint64_t start = starts.back();
+      const bool is_certain = !certain_.empty();
+      std::vector<uint64_t>& starts = is_certain ? certain_ : likely_;
+      const std::vector<Instruction> run = run_from(starts.back());
       starts.pop_back();
-      for (const Instruction& instruction : run_from(start)) {
+      if (!is_certain && holds_an_operand(run)) continue;
+      for (const Instruction& instruction : run) {
         found_.emplace(instruction.address, instruction);
         note_ways_from(instruction);
       }
@@ -197,6 +200,13 @@ class Tracer {
       certain_.push_back(instruction.target);
     if (instruction.flow == Flow::kCall && found_.contains(instruction.address))
       likely_.push_back(instruction.end());
+    if (known_.contains(instruction.operand_target)) operands_.insert(instruction.operand_target);
+  }
+
+  bool holds_an_operand(const std::vector<Instruction>& run) const {
+    if (run.empty()) return false;
+    const auto next = operands_.lower_bound(run.front().address);
+    return next != operands_.end() && *next < run.back().end();
   }
 
   bool is_free(uint64_t address, uint64_t bytes) const {
@@ -229,6 +239,7 @@ class Tracer {
   const Code& known_;
   Decoder decoder_;
   std::vector<uint64_t> certain_, likely_;
+  std::set<uint64_t> operands_;  // What code reads in the code's segment, or points to there.
   std::map<uint64_t, Instruction> found_;
 };
 

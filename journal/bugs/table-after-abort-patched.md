@@ -1,0 +1,14 @@
+# Constants after a call that does not return were patched as code
+Kind: promise. State: fixed.
+
+**Found by** a model tester of the fix for assembly with no size, which caused it.
+
+**How it showed.** Assembly ended in `call abort`, and its table followed, with bytes that spell `rdtsc`. The live game read other values than a plain program.
+
+**Cause.** What follows a call was taken for code if it decoded.
+
+**Fix.** Not if an instruction reads it, or takes its address.
+
+**Cost.** An `rdtsc` just after a call, in assembly with no size that also takes that address, is not recorded.
+
+**Test.** The case `before_table` of `tests/e2e/test_instructions.py::test_an_instruction_in_assembly_with_no_size_is_given_again`, seen to fail without the fix.
