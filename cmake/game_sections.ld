@@ -35,7 +35,7 @@ SECTIONS {
        hold the world's memory. */
     EXCLUDE_FILE(*libstdc++.a:memory_resource.o *libstdc++.a:pool_allocator.o
                  *libstdc++.a:bitmap_allocator.o) *libstdc++.a:*(.data .data.* .bss .bss.*)
-    /* What __builtin_cpu_supports() goes by. The world has a copy: see carried_state.cpp. */
+    /* What __builtin_cpu_supports() goes by. The world has a copy: see processor_model.cpp. */
     . = ALIGN(16);
     HIDDEN(tickrec_processor_model_begin = .);
     *libgcc*.a:cpuinfo.o(.bss .bss.*)

@@ -116,6 +116,22 @@ def test_what_the_processor_supports_is_the_worlds_and_not_the_processes(shop, m
     expect_exact_rerun(shop, shop.play(shop.build(source, options=options), 300, lead=50))
 
 
+@pytest.mark.parametrize("make, options", [(world, []), (engine, OWN_MEMORY)])
+def test_so_is_the_choice_among_a_functions_versions(shop, make, options):
+    """The first step makes the world that of a processor with no SSE3."""
+    source = make("std::vector<int> drops;" if make is world else "", """
+        drops = {width()};
+        if (drops[0] != (n == 1 ? 8 : 4)) abort();
+        for (auto* word = (unsigned*)0x2a5e80000000; n == 1; ++word) {
+          if (memcmp(word, libgccs_model, 16) == 0) { word[3] &= ~(1 << 5); break; }
+        }""", INCLUDES + """#include <cstring>
+        #include <vector>
+        extern unsigned libgccs_model[4] asm("__cpu_model");
+        __attribute__((target("default"))) int width() { return 4; }
+        __attribute__((target("sse3"))) int width() { return 8; }""")
+    expect_exact_rerun(shop, shop.play(shop.build(source, options=options), 300, lead=50))
+
+
 @pytest.mark.parametrize("opening, is_refused", [
     ("file = tmpfile()", True),
     ('file = tmpfile(); FILE* first = file; file = fdopen(dup(fileno(file)), "w+"); fclose(first)',

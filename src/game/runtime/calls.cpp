@@ -10,6 +10,7 @@
 #include "game/runtime/console.hpp"
 #include "game/runtime/open_files.hpp"
 #include "game/runtime/process.hpp"
+#include "game/runtime/processor_model.hpp"
 #include "game/runtime/shared_pages.hpp"
 #include "game/runtime/thread_locals.hpp"
 

@@ -11,6 +11,7 @@
 #include "game/runtime/instructions.hpp"
 #include "game/runtime/process.hpp"
 #include "game/runtime/process_settings.hpp"
+#include "game/runtime/processor_model.hpp"
 #include "game/runtime/shared_pages.hpp"
 
 namespace tickrec::ingame {
@@ -50,10 +51,6 @@ extern uint64_t _ZN10__cxxabiv119__terminate_handlerE, _ZN10__cxxabiv120__unexpe
 // locale::id::_S_refcount and locale::_S_classic, if the game has locales.
 [[gnu::weak, gnu::visibility("hidden")]] extern int _ZNSt6locale2id11_S_refcountE;
 [[gnu::weak, gnu::visibility("hidden")]] extern LocaleParts* _ZNSt6locale10_S_classicE;
-// libgcc's, if the game asks what the processor supports. Its answers lie between the other two.
-[[gnu::weak, gnu::visibility("hidden")]] int __cpu_indicator_init();
-[[gnu::weak, gnu::visibility("hidden")]] extern char tickrec_processor_model_begin[],
-    tickrec_processor_model_end[];
 }
 
 namespace {
@@ -141,17 +138,6 @@ void wipe_input() {
   std::memset(call.input, 0, std::min(bytes, Exchange::kInputBytes));
 }
 
-size_t processor_model_bytes() {
-  return std::min<size_t>(tickrec_processor_model_end - tickrec_processor_model_begin,
-                          sizeof WorldHeader::processor_model);
-}
-
-void take_processor_model() {
-  const auto& model = world_header().processor_model;
-  if (std::ranges::any_of(model, [](uint32_t word) { return word != 0; }))
-    std::memcpy(tickrec_processor_model_begin, model, processor_model_bytes());
-}
-
 // These two run aside, since they take other paths in a restored process.
 
 void take_state(int) {
@@ -201,16 +187,7 @@ void (*log_instruction_results)() = nullptr;
 void remember_first_state() {
   first_state = state_now();
   first_float_modes = float_modes();
-}
-
-// libgcc has asked as the library was loaded, where cpuid is not recorded.
-void ask_for_processor_model() {
-  int (*volatile const ask)() = __cpu_indicator_init;  // A direct call could not reach null.
-  if (ask == nullptr) return;
-  std::memset(tickrec_processor_model_begin, 0, processor_model_bytes());
-  ask();
-  std::memcpy(world_header().processor_model, tickrec_processor_model_begin,
-              processor_model_bytes());
+  remember_machines_processor();
 }
 
 void note_start_of_scope() {

@@ -6,8 +6,6 @@ namespace tickrec::ingame {
 
 // Once the library is loaded. A world that says nothing else has this state.
 void remember_first_state();
-// As a world is created. Each later call has the same answers, on whichever processor it runs.
-void ask_for_processor_model();
 // As a call that plays starts, and as it ends.
 void take_state_from_world();
 void put_state_in_world();

@@ -115,6 +115,14 @@ void close_gate(const Elf64_Rela& relocation) {
   word = reinterpret_cast<uint64_t>(tickrec_gates[index]);
 }
 
+void for_each_relocation(const auto& visit) {
+  for (const auto& [table, size] : {std::pair(DT_RELA, DT_RELASZ), {DT_JMPREL, DT_PLTRELSZ}}) {
+    for (const Elf64_Rela& relocation :
+         std::span(at<Elf64_Rela>(dynamic_entry(table)), dynamic_entry(size) / sizeof(Elf64_Rela)))
+      visit(relocation);
+  }
+}
+
 }  // namespace
 
 void meet_loader(uint64_t answer_request) { tickrec_loader.function = answer_request; }
@@ -138,14 +146,26 @@ const char* close_gates() {
   if (!find_this_library()) return "it is not at the address for which it was linked";
   if (!map_stack_and_thread_locals()) return "something is mapped where its imports' stack goes";
   protect_relocated_pages(PROT_READ | PROT_WRITE);
-  for (const auto& [table, size] : {std::pair(DT_RELA, DT_RELASZ), {DT_JMPREL, DT_PLTRELSZ}}) {
-    for (const Elf64_Rela& relocation : std::span(at<Elf64_Rela>(dynamic_entry(table)),
-                                                  dynamic_entry(size) / sizeof(Elf64_Rela))) {
-      if (ELF64_R_SYM(relocation.r_info) != 0) close_gate(relocation);
-    }
-  }
+  for_each_relocation([](const Elf64_Rela& relocation) {
+    if (ELF64_R_SYM(relocation.r_info) != 0) close_gate(relocation);
+  });
   protect_relocated_pages(PROT_READ);
   return nullptr;
+}
+
+void resolve_functions_again() {
+  for_each_relocation([](const Elf64_Rela& relocation) {
+    if (ELF64_R_TYPE(relocation.r_info) != R_X86_64_IRELATIVE ||
+        is_in_world(at(relocation.r_offset)))
+      return;
+    ++lane().outside_depth;  // They first ran before there was a world.
+    const uint64_t function = reinterpret_cast<uint64_t (*)()>(relocation.r_addend)();
+    --lane().outside_depth;
+    if (*at<uint64_t>(relocation.r_offset) == function) return;
+    protect_relocated_pages(PROT_READ | PROT_WRITE);
+    *at<uint64_t>(relocation.r_offset) = function;
+    protect_relocated_pages(PROT_READ);
+  });
 }
 
 }  // namespace tickrec::ingame

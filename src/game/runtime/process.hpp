@@ -71,6 +71,8 @@ void run_aside(void (*work)(int), int argument = 0);
 
 // Puts a gate in the way of each import. Returns why it could not, or null.
 const char* close_gates();
+// Calls the resolvers of the game's functions that have a version for each kind of processor.
+void resolve_functions_again();
 void prepare_stand_ins();
 // In a call, and so in the C locale. The world may keep what strerror() gives.
 void fill_error_texts();

@@ -1,0 +1,14 @@
+// __builtin_cpu_supports(), and functions with a version for each kind of processor, go by the
+// processor that created the world.
+#pragma once
+
+namespace tickrec::ingame {
+
+// Once in each process.
+void remember_machines_processor();
+// As a world is created.
+void ask_for_processor_model();
+// As each call starts. It must run aside.
+void take_processor_model();
+
+}  // namespace tickrec::ingame
