@@ -52,6 +52,49 @@ def test_a_scope_leaves_it_alone(shop, work):
         assert shop.json("rerun", file, "--from", first)["verdict"] == "identical"
 
 
+@pytest.mark.parametrize("call", [
+    "localtime_r(&now, &parts)", "mktime(&parts)", 'strftime(text, 9, "%Z", &parts)',
+    'perror("map")', "now = 1L << 62, localtime(&now)", "now = 1L << 62, gmtime_r(&now, &parts)"],
+    ids=["localtime", "mktime", "strftime", "perror", "too_late", "too_late_r"])
+def test_a_logger_leaves_nothing_of_the_machine(shop, call):
+    game = shop.build(world("int error = 0; time_t now = 0; tm parts{}; char text[9];",
+                            f"if (n == 70) errno = ENOENT, {call}, error = errno;",
+                            headers=["cerrno", "cstdio", "ctime"]))
+    assert shop.json("rerun", shop.play(game, 100, lead=50))["verdict"] == "identical"
+
+
+IGNORE = 'if (tickrec::OutsideWorld outside; n == 1 && getenv("LIVE")) signal(SIGTRAP, SIG_IGN);'
+
+
+@pytest.mark.parametrize("trap", [
+    "raise(SIGTRAP);", "{ tickrec::OutsideWorld outside; raise(SIGTRAP); }"],
+    ids=["plain", "scope"])
+def test_a_signal_that_the_room_outlived_does_not_end_its_rerun(shop, trap):
+    game = shop.build(world("", f"{IGNORE} if (n == 70) {trap}", headers=["csignal", "cstdlib"]))
+    shop.env["LIVE"] = "1"
+    assert shop.json("rerun", shop.play(game, 100, lead=50))["verdict"] == "identical"
+    del shop.env["LIVE"]
+    stop = shop.json("rerun", shop.play(game, 100, crashes=True))["original"]["stop"]
+    assert (stop["kind"], stop["step"]) == ("crashed", 70)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/outlived-signal-ends-rerun.md")
+def test_nor_does_a_breakpoint_that_the_server_handles(shop):
+    handle = edited(IGNORE, "SIG_IGN", "[](int) {}")
+    game = shop.build(world("", f'{handle} if (n == 70) asm("int3");',
+                            headers=["csignal", "cstdlib"]))
+    shop.env["LIVE"] = "1"
+    assert shop.json("rerun", shop.play(game, 100, lead=50), code=None)["verdict"] == "identical"
+
+
+def test_a_zeroed_global_may_be_aligned_to_more_than_a_page(shop):
+    source = world("", "arena[n] += 1 + *size + ++count;",
+                   "alignas(65536) char arena[1 << 20]; int count = 5, *size = &count;")
+    report = shop.try_patch(source, "+= 1 +", "+= 1 + (n == 70) +")
+    assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 70)
+    assert shop.json("doctor", shop.build(source), "--steps", 100)["findings"] == []
+
+
 def test_a_stream_of_the_games_own_must_be_closed_in_its_step(shop):
     source = world("FILE* console = nullptr; size_t bytes = 0;", """
         const auto take = [](void* self, const char*, size_t size) {

@@ -1,5 +1,7 @@
 #include "game/loader/definition.hpp"
 
+#include <algorithm>
+
 #include "base/error.hpp"
 #include "game/runtime/layout.hpp"
 
@@ -50,16 +52,22 @@ Definition::Definition(const elf::File& file) {
   keeps_thread_locals =
       !owns_its_memory && file.symbol_named(ingame::kThreadLocalsSymbol) != nullptr;
 
+  // Zeros that are aligned to more than a page get a segment of their own.
   const elf::Segment& last = file.segments().back();
-  const bool has_globals_in_world = last.address == ingame::kGlobalsAddress;
+  const auto first =
+      std::ranges::find(file.segments(), ingame::kGlobalsAddress, &elf::Segment::address);
+  const bool has_globals_in_world = first != file.segments().end();
   if (has_globals_in_world == owns_its_memory) {
     fail(Cause::kInvalid,
          "a game has save and load callbacks if, and only if, it is built with OWN_MEMORY. In C++ "
          "they are `void save() const` and `static World* load(std::string_view)`, both public");
   }
   if (!has_globals_in_world) return;
-  globals_bytes = last.memory_bytes;
-  initialised_globals_bytes = last.data.size();
+  if (!std::all_of(first + 1, file.segments().end(),
+                   [](const elf::Segment& later) { return later.data.empty(); }))
+    fail(Cause::kInvalid, "the game's large initialised globals are aligned to more than a page");
+  globals_bytes = last.address + last.memory_bytes - first->address;
+  initialised_globals_bytes = first->data.size();
   if (initialised_globals_bytes > globals_bytes ||
       globals_bytes > (ingame::kWorldLimitAddress - ingame::kGlobalsAddress) / 2) {
     fail(Cause::kInvalid, "the game's globals take {} bytes, over half of the largest world",

@@ -43,7 +43,7 @@ constexpr std::string_view kReproducible =
     "pthread_rwlock_@(init|destroy|?(try)@(rd|wr)lock|unlock) sched_yield "
     "pthread_spin_@(init|destroy|lock|trylock|unlock) "
     "pthread_cond_@(init|destroy|signal|broadcast) "
-    // These end the process.
+    // These end the process, or the runtime logs that they did not.
     "abort raise ?(quick_)exit Exit assert_fail stack_chk_fail cxa_pure_virtual "
     // The compiler's and libstdc++'s plumbing.
     "tls_get_addr cxa_finalize cxa_thread_atexit_impl gmon_start__ ITM_?(de)registerTMCloneTable "

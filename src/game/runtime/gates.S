@@ -100,11 +100,13 @@
   mov %eax, (%r10)
   movq %xmm8, %rax
   call *(%r11)
+  testw $KEEPS_ERRNO, TRAITS
+  jnz 1f
   mov LANE, %r10
   mov LANE_LIBC_ERROR(%r10), %rcx
   mov (%rcx), %ecx
   mov %ecx, LANE_ERROR(%r10)
-
+1:
   mov TRAITS, %ecx
   xor %esi, %esi
   test $NO_RAX, %cl

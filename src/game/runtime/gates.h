@@ -42,7 +42,8 @@
 #define PURE 128      // It touches nothing but its arguments, so a job need not wait for its turn.
 #define WATCHED 256   // No room records what it gives, so each call is noted. The loader sets this.
 #define SCANS 512     // With WATCHED. Only a call whose format has it allocate is noted.
-#define NO_STREAMS 1024  // A FILE* among its arguments is only a value to print.
+#define NO_STREAMS 1024   // A FILE* among its arguments is only a value to print.
+#define KEEPS_ERRNO 2048  // What it leaves there says nothing, and is up to the machine.
 
 // The size of each stand-in for a stream. There are the standard three, and one for each file.
 #define STREAM_BITS 8

@@ -163,12 +163,20 @@ const char* __wrap___xpg_basename(char* path) {
   return path == nullptr || *path == '\0' ? "." : __real___xpg_basename(path);
 }
 
+// A process's first call of either reads the machine's time zone, which may leave an errno. One
+// that fails has written too.
 tm* __wrap_gmtime_r(const time_t* time, tm* parts) {
-  return __real_gmtime_r(time, parts) != nullptr ? without_traces(parts) : nullptr;
+  const int games_errno = errno;
+  const bool fits = __real_gmtime_r(time, parts) != nullptr;
+  errno = fits ? games_errno : EOVERFLOW;
+  without_traces(parts);
+  return fits ? parts : nullptr;
 }
 
 time_t __wrap_timegm(tm* parts) {
+  const int games_errno = std::exchange(errno, 0);
   const time_t time = __real_timegm(parts);
+  if (errno != EOVERFLOW) errno = games_errno;
   without_traces(parts);
   return time;
 }
