@@ -3,7 +3,9 @@
 #include <algorithm>
 #include <cstdint>
 
+#include "base/error.hpp"
 #include "base/limits.hpp"
+#include "base/text.hpp"
 
 namespace tickrec::recorder {
 
@@ -12,7 +14,13 @@ namespace tickrec::recorder {
 // refuses marks last.
 class Budget {
  public:
-  static constexpr uint64_t kSmallestBytes = 1'000'000;
+  // Throws kInvalid if no recorder can work with so little.
+  static void check(uint64_t bytes) {
+    constexpr uint64_t kSmallestBytes = 1'000'000;
+    if (bytes >= kSmallestBytes) return;
+    fail(Cause::kInvalid, "a budget of {} is too small; the least is {}", format_size(bytes),
+         format_size(kSmallestBytes));
+  }
 
   explicit Budget(uint64_t bytes) : bytes_(bytes) {}
 

@@ -51,10 +51,7 @@ bool is_bulky(const Request& request) {
 
 RecorderOptions checked(RecorderOptions options) {
   if (options.data.empty()) fail(Cause::kInvalid, "a recorder needs a folder; give it with --data");
-  if (options.budget_bytes < Budget::kSmallestBytes) {
-    fail(Cause::kInvalid, "a budget of {} is too small; the least is {}",
-         format_size(options.budget_bytes), format_size(Budget::kSmallestBytes));
-  }
+  Budget::check(options.budget_bytes);
   return options;
 }
 

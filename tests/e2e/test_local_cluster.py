@@ -126,3 +126,16 @@ def test_a_folder_and_its_copy_keep_their_own_ports(desk, tmp_path):
         assert gateways(copy) == its != own
     finally:
         desk.tickrec("down", "--dir", copy)
+
+
+def test_a_refused_budget_is_not_remembered(desk):
+    assert "too small" in desk.up("--budget", "1kB", code=None).stderr
+    desk.up()
+
+
+def test_it_leaves_the_settings_of_init_though_the_operators_were_moved(desk):
+    desk.tickrec("init", desk.folder, "--gateways", "gw1:7400")
+    (desk.folder / "operator.toml").unlink()
+    before = (desk.folder / "server.toml").read_text()
+    desk.up(code=REFUSED)
+    assert (desk.folder / "server.toml").read_text() == before

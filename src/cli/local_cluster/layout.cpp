@@ -12,6 +12,7 @@
 #include "base/text.hpp"
 #include "protocol/authority.hpp"
 #include "protocol/settings_file.hpp"
+#include "recorder/budget.hpp"
 
 namespace tickrec::local_cluster {
 namespace {
@@ -124,7 +125,9 @@ std::vector<os::Address> Layout::addresses(std::string_view role) const {
 }
 
 void Layout::write_settings(os::Host& host, Flags flags) const {
-  if (exists(folder_ / "operator.toml") && !exists(user_settings())) {
+  const bool has_others = exists(folder_ / "operator.toml") ||
+                          (exists(server_settings()) && !exists(folder_ / name_of("recorder", 1)));
+  if (has_others && !exists(user_settings())) {
     fail(Cause::kRefused,
          "{} has the settings that 'tickrec init' made for another cluster; choose another --dir",
          printable(folder_.native()));
@@ -141,6 +144,7 @@ void Layout::write_settings(os::Host& host, Flags flags) const {
     if (user.mark_share != last.mark_share) settings.mark_share = user.mark_share;
     if (user.copies != last.copies) settings.copies = user.copies;
   }
+  recorder::Budget::check(settings.budget_bytes);
   const Flags storage{{"budget", std::to_string(settings.budget_bytes)},
                       {"mark_share", fmt::to_string(settings.mark_share)}};
   if (const size_t size = addresses("recorder").size(); size < settings.copies) {
@@ -161,8 +165,8 @@ void Layout::write_settings(os::Host& host, Flags flags) const {
     write_file(file, protocol::settings_text(member), 0600);
   };
   const char* const user = std::getenv("USER");
-  write(server_settings(), "server", protocol::Role::kServer);
   write(user_settings(), user != nullptr ? user : "operator", protocol::Role::kOperator);
+  write(server_settings(), "server", protocol::Role::kServer);
   write_file(last_start(), protocol::settings_text({.copies = settings.copies, .more = storage}),
              0600);
 }
