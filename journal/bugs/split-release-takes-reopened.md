@@ -7,7 +7,7 @@ Kind: loss. State: fixed.
 
 **Cause.** Three heard holders passed for all of them, but repair had made two of those, and they knew nothing of the edit.
 
-**Fix.** While three machines are missed, a filter on edits or text takes no mark that has a silent holder. The tester's script now stops sooner, since [the small side refuses the edit](split-was-both-win.md).
+**Fix.** While three machines are missed, a filter on edits or text takes no mark that has a silent holder, and [now none at all](filter-takes-edited-mark.md). The tester's script now stops sooner, since [the small side refuses the edit](split-was-both-win.md).
 
 **Cost.** In a fleet with three machines down, such a release keeps those machines' marks until they are back or given up.
 

@@ -33,6 +33,31 @@ struct Changes : testing::SmallCluster {
     for (const char* name : {"east", "a", "d", "e"}) cut_from(name, {"west", "b", "c", "f", "g"});
     universe.run_for(2 * kGrace);
   }
+  // West never hears that a, b and c had it, nor what else they have.
+  template <typename Work>
+  std::string mark_that_moves_into_wests_hearing(Work meanwhile) {
+    start_seventh_recorder();
+    cut_from("west", {"a", "b", "c"});
+    universe.run_for(2 * kGrace);
+    const Keep keep = keep_of_new_mark();
+    for (const char* name : {"a", "b", "c"}) EXPECT_TRUE(ask(keep, name));
+    const std::string mark = to_hex(keep.hold().mark().id());
+    meanwhile(mark);
+    sim::Process server(universe, "east");
+    CopyHolds order;
+    order.add_holds(keep.hold().id());
+    for (const char* name : {"d", "e", "f"}) {
+      *order.mutable_to() = ask(Ping(), name)->recorder();
+      server.run(call(server.host(), "a:1", order, 10s));
+    }
+    universe.run_for(2 * kGrace);
+    return mark;
+  }
+  std::string mark_whose_owner_west_has_missed() {
+    return mark_that_moves_into_wests_hearing([this](const std::string& mark) {
+      EXPECT_TRUE(ask(setting(mark, "owner", "ana"), "east"));
+    });
+  }
   static EditMark setting(const std::string& mark, const char* key, const char* value) {
     auto edit = about<EditMark>(mark);
     (*edit.mutable_facts())[key] = value;
@@ -221,15 +246,45 @@ TEST_F(Changes, SilenceAloneReleasesNoMarkAsShortOrUnreachable) {
 
 TEST_F(Changes, AReleaseByFilterGoesOnWithThreeStrangersOrTwoHoldersSilent) {
   for (const char* name : {"g", "h"}) start_recorder(name);
+  MarkFilter by_age;
+  by_age.set_older_than_ms(1000);
   for (const std::vector<std::string>& silent :
        {std::vector<std::string>{"d", "e", "f"}, std::vector<std::string>{"a", "b"}}) {
     const std::string mark = settled_mark();
     ASSERT_TRUE(ask(setting(mark, "status", "fixed")));
     for (const std::string& name : silent) running.erase(name);
-    EXPECT_EQ(release_if(mark, fixed()).released_size(), 1);
+    // Three could have all copies of an edit.
+    EXPECT_EQ(release_if(mark, silent.size() < 3 ? fixed() : by_age).released_size(), 1);
     for (const std::string& name : silent) start_recorder(name);
     universe.run_for(kSettle);
   }
+}
+
+TEST_F(Changes, AReleaseByEditsKeepsAMarkThatHasMovedAwayFromThem) {
+  const std::string mark = mark_whose_owner_west_has_missed();
+  MarkFilter unowned;
+  (*unowned.mutable_facts())["owner"] = "";
+  EXPECT_EQ(release_if(mark, unowned).unconfirmed_size(), 1);
+}
+
+TEST_F(Changes, AReleaseByEditsGoesOnOnceOneOfThreeDeadMachinesIsGivenUp) {
+  start_seventh_recorder();
+  const std::string mark = save_mark({"b", "c", "d"});
+  ASSERT_TRUE(ask(setting(mark, "status", "fixed")));
+  for (const char* name : {"a", "e", "f"}) running.erase(name);
+  universe.run_for(kGrace);
+  EXPECT_EQ(release_if(mark, fixed()).unconfirmed_size(), 1);
+  ASSERT_TRUE(drain("west", Drain::LOST).lost());
+  EXPECT_EQ(release_if(mark, fixed()).released_size(), 1);
+}
+
+TEST_F(Changes, AMarkOfASlowRoomIsNotOldOnceItHasMovedAwayFromThoseWhoDatedIt) {
+  user.calendar_error = -kError;
+  const std::string mark = mark_that_moves_into_wests_hearing(
+      [this](const std::string&) { universe.run_for(4 * kGrace); });
+  MarkFilter filter;
+  filter.set_older_than_ms(std::chrono::milliseconds(kMonth).count());
+  EXPECT_EQ(release_if(mark, filter).changed_size(), 1);
 }
 
 TEST_F(Changes, SlowCalendarsOnAllItsHoldersDoNotAgeAMark) {

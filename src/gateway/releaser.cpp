@@ -41,10 +41,8 @@ bool asks_about_edits(const MarkFilter& filter) {
 bool is_sure_match(const Mark& mark, const MarkFilter& filter, const FreshReports& reports,
                    unsigned copies) {
   const size_t heard = reports.holders_heard(mark);
-  // An edit may be on a silent holder and two stand-ins, however many holders repair has added.
-  const bool may_miss_an_edit =
-      heard < copies || (reports.has_unheard_holder(mark) && asks_about_edits(filter));
-  if (may_miss_an_edit && !reports.is_complete()) return false;
+  // Edits stay where they were stored when a mark moves, so its holders cannot speak for them.
+  if ((heard < copies || asks_about_edits(filter)) && !reports.is_complete()) return false;
   // A note of its loss does not say who had it, so a disk that this gateway never met may.
   if (mark.is_known_only_by_note) return false;
   return !reports.has_unheard_holder(mark) || (heard > 0 && !asks_for_missing_copies(filter));

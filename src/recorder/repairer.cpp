@@ -1,6 +1,7 @@
 #include "recorder/repairer.hpp"
 
 #include "base/log.hpp"
+#include "protocol/calendar_note.hpp"
 #include "protocol/fetcher.hpp"
 #include "protocol/findings.hpp"
 #include "protocol/gateway.pb.h"
@@ -36,6 +37,16 @@ std::vector<ObjectId> unshared_objects(const Copy& copy) {
     if (object->held_pins == 1) ids.push_back(object->id);
   }
   return ids;
+}
+
+// They go ahead of a window, so that a gateway which hears only its new holders knows its age.
+protocol::Append calendar_notes_of(const Copy& copy, const Ledger& ledger) {
+  protocol::Append notes;
+  if (copy.purpose != format::Hold::WINDOW) return notes;
+  for (format::Fact& fact : ledger.facts_of(copy.mark)) {
+    if (fact.key() == protocol::kCalendarNoteKey) *notes.add_facts() = std::move(fact);
+  }
+  return notes;
 }
 
 std::vector<ObjectId> missing_in(const Keep::Reply& reply) {
@@ -131,9 +142,11 @@ os::Task<> Repairer::copy_hold(HoldId id, os::Address to, uint32_t up_to_percent
   *request.mutable_hold() = copy->hold();
   request.set_repair(true);
   request.set_up_to_percent(up_to_percent);
+  const protocol::Append notes = calendar_notes_of(*copy, store_.ledger);
   // What no other hold here needs is likely to be missing, so it need not be asked about.
   const std::vector<ObjectId> own = unshared_objects(*copy);
   if (is_light(own)) co_await attach(own, request);
+  if (!notes.facts().empty()) co_await protocol::call(host_, to, notes, kPeerTimeout);
   Keep::Reply reply = co_await protocol::call(host_, to, request, kPeerTimeout);
   request.clear_objects();
   if (!is_light(missing_in(reply)))
