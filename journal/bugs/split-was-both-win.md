@@ -7,7 +7,7 @@ Kind: loss. State: fixed.
 
 **Cause.** Claims pass over silent holders, and one heard holder was enough.
 
-**Fix.** While three machines are missed and one is a holder, an edit needs half the machines, and one with `was` over half. A majority of the holders would not do, since repair gives each side one.
+**Fix.** While three machines are missed and one is a holder, an edit needs half the machines, and one with `was` over half, which [was not enough](was-misses-unheard-edit.md). A majority of the holders would not do, since repair gives each side one.
 
 **Cost.** The smaller side of a split cannot edit marks that both sides have.
 

@@ -12,12 +12,17 @@ class AgreedClock {
 
   // 0 while too few machines are heard for a wrong one to be outvoted.
   int64_t unix_ms();
+  // To within seconds, where that is only to within minutes. It is this gateway's own time while
+  // too few machines are heard.
+  int64_t close_unix_ms();
 
  private:
   const Fleet& fleet_;
   const os::Loop& clock_;
   std::optional<int64_t> agreed_unix_ms_;
   os::Time worked_out_;
+  int64_t own_lag_ms_ = 0;
+  os::Time lag_worked_out_ = os::Time::min();
 };
 
 }  // namespace tickrec::gateway

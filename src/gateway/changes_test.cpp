@@ -371,14 +371,44 @@ TEST_F(Changes, AnEditThatAPausedGatewayStoresLateDoesNotOverruleALaterOne) {
   }
 }
 
+TEST_F(Changes, AnEditThatExpectsNoOwnerDoesNotReplaceOneThatItsGatewayMissed) {
+  EditMark edit = setting(mark_whose_owner_west_has_missed(), "owner", "bo");
+  (*edit.mutable_was())["owner"] = "";
+  EXPECT_EQ(ask(edit).error().cause(), Cause::kUnavailable);
+  universe.wires.heal();
+  universe.run_for(kGrace);
+  EXPECT_THAT(ask(edit).error().what(), HasSubstr("has set the owner to 'ana'"));
+}
+
+TEST_F(Changes, OfTwoEditsOfAMarkWhoseOnlyCopyIsSilentOneWins) {
+  const std::string mark = save_mark({"a"});
+  universe.run_for(kSettle);
+  running.erase("a");
+  universe.run_for(2 * kSilence);
+  EXPECT_EQ(winners_of_race(mark), 1);
+}
+
+TEST_F(Changes, ALaterEditWinsOverOneThatItsGatewayMissedThoughACalendarIsWrong) {
+  running.at("east").calendar_error = 90s;
+  running.at("west").calendar_error = -90s;
+  const std::string mark = mark_whose_owner_west_has_missed();
+  ASSERT_TRUE(ask(setting(mark, "owner", "bo")));
+  universe.wires.heal();
+  universe.run_for(kGrace);
+  EXPECT_EQ(ask(about<DescribeMark>(mark))->summary().facts().at("owner"), "bo");
+}
+
 TEST_F(Changes, InASplitOnlyTheLargerSideEditsAMarkThatBothHave) {
   start_seventh_recorder();
   const std::string mark = settled_mark();
   split();
   EditMark edit = setting(mark, "owner", "ana");
-  (*edit.mutable_was())["owner"] = "";
   EXPECT_THAT(ask(edit, "east").error().what(), HasSubstr("4 of 7 machines cannot be heard"));
   EXPECT_TRUE(ask(edit, "west"));
+  // The smaller side may have all three copies of an earlier edit.
+  (*edit.mutable_was())["owner"] = "";
+  for (const char* gateway : {"east", "west"})
+    EXPECT_EQ(ask(edit, gateway).error().cause(), Cause::kUnavailable);
 }
 
 TEST_F(Changes, AReleaseByEditsKeepsAMarkThatWasReopenedOnMachinesThatAreNowAway) {

@@ -73,12 +73,11 @@ void require_enough_without(const Index& index, const RecorderId& id) {
 }
 
 // In a split, each side may have a holder and enough machines to store an edit that the other
-// cannot see. So the smaller side makes none, and only a larger one can tell that a value is
-// unchanged.
-void require_one_side(const FreshReports& reports, const Mark& mark, const EditMark& edit) {
+// cannot see. So the smaller side makes none.
+void require_one_side(const FreshReports& reports, const Mark& mark) {
   if (reports.is_complete() || !reports.has_unheard_holder(mark)) return;
   const FreshReports::Sides sides = reports.sides();
-  if (sides.here > sides.away || (sides.here == sides.away && edit.was().empty())) return;
+  if (sides.here >= sides.away) return;
   fail(Cause::kUnavailable,
        "nothing was changed: {} of {} machines cannot be heard, and mark {} may be being edited "
        "there; "
@@ -119,8 +118,8 @@ format::Fact Editor::new_fact(const MarkId& mark, const std::string& key, const 
   fact.set_mark(mark.bytes());
   fact.set_key(key);
   fact.set_value(value);
-  // The time orders it after an edit that only silent recorders have, unless calendars disagree.
-  fact.set_counter(std::max<uint64_t>(highest + 1, std::max<int64_t>(host_.loop.unix_ms(), 0)));
+  // The time orders it after an edit that only silent recorders have.
+  fact.set_counter(std::max<uint64_t>(highest + 1, std::max<int64_t>(clock_.close_unix_ms(), 0)));
   fact.set_by(by);
   fact.set_unix_ms(host_.loop.unix_ms());
   return fact;
@@ -143,6 +142,8 @@ os::Task<> Editor::store_edit(std::string by, MarkRef mark, const EditMark& requ
   FreshReports reports(host_, index_);
   const MarkLocks::Claim& claim = locks_.claim_on(mark->id);
   co_await reports.ask_about(mark);
+  // Edits stay where they were stored when a mark moves, so its holders cannot speak for them.
+  if (!request.was().empty()) co_await reports.ask_all();
   if (claim.may_be_released) {
     co_await reports.ask_all();
     co_await reports.wait_for_stragglers();
@@ -164,8 +165,14 @@ os::Task<> Editor::store_edit(std::string by, MarkRef mark, const EditMark& requ
          "stored it; see 'tickrec status'",
          mark->id);
   }
-  require_one_side(reports, *mark, request);
-  if (claim.granted && !claim.is_sole && !request.was().empty()) {
+  require_one_side(reports, *mark);
+  if (!request.was().empty() && !reports.is_complete()) {
+    fail(Cause::kUnavailable,
+         "nothing was changed: {} machines or more cannot be heard, and may have an edit of mark "
+         "{} that 'was' would miss; see 'tickrec status'",
+         index_.copies(), mark->id);
+  }
+  if (!claim.is_sole && !request.was().empty()) {
     fail(Cause::kUnavailable,
          "nothing was changed: a holder of mark {} and half the machines do not answer, so another "
          "gateway may be editing it; see 'tickrec status'",

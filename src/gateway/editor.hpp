@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "gateway/agreed_clock.hpp"
 #include "gateway/history_repairer.hpp"
 #include "gateway/locator.hpp"
 #include "gateway/mark_locks.hpp"
@@ -15,13 +16,14 @@ namespace tickrec::gateway {
 class Editor {
  public:
   Editor(os::Host& host, Index& index, Locator& locator, MarkLocks& locks,
-         const HistoryRepairer& history, const TombstoneSweeper& tombstones)
+         const HistoryRepairer& history, const TombstoneSweeper& tombstones, AgreedClock& clock)
       : host_(host),
         index_(index),
         locator_(locator),
         locks_(locks),
         history_(history),
-        tombstones_(tombstones) {}
+        tombstones_(tombstones),
+        clock_(clock) {}
 
   os::Task<protocol::EditMark::Reply> edit(std::string by, protocol::EditMark request);
   os::Task<protocol::Drain::Reply> drain(std::string by, protocol::Drain request);
@@ -46,6 +48,7 @@ class Editor {
   MarkLocks& locks_;
   const HistoryRepairer& history_;
   const TombstoneSweeper& tombstones_;
+  AgreedClock& clock_;
 };
 
 }  // namespace tickrec::gateway

@@ -43,7 +43,8 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
       tombstone_sweeper_(host, index_, readiness_),
       locator_(host, index_, readiness_),
       repairer_(host, index_, readiness_),
-      editor_(host, index_, locator_, locks_, repairer_.history(), tombstone_sweeper_),
+      editor_(host, index_, locator_, locks_, repairer_.history(), tombstone_sweeper_,
+              agreed_clock_),
       workers_(host.loop, index_),
       rate_limit_(host.loop, kRequestsPerSecond, kRequestsInBurst),
       server_(host, gatekeeper, options.listen) {

@@ -60,7 +60,8 @@ class MarkLocks::Claims {
     for (const MarkRef& mark : marks_) {
       Claim& claim = locks_.locked_.at(mark->id);
       claim.is_sole = is_granted_by_all_holders(*mark);
-      if (claim.granted && !claim.is_sole) doubtful.add_marks(mark->id.bytes());
+      const bool is_needed = claim.granted || purpose_ == Purpose::kEdit;
+      if (is_needed && !claim.is_sole) doubtful.add_marks(mark->id.bytes());
     }
     if (doubtful.marks().empty()) co_return true;
     co_return co_await take_at_most_machines(std::move(doubtful));
