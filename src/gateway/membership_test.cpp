@@ -368,6 +368,22 @@ TEST_F(TwoZones, OneThatIsSilentStaysUntilItIsGivenUp) {
   expect_zones({"north"});
 }
 
+TEST_F(TwoZones, ADrainWaitsForTheZonesOtherRecorderThoughItIsDown) {
+  stop({"f"});
+  universe.run_for(2 * kGrace);
+  EXPECT_TRUE(drain("a"));
+  EXPECT_FALSE(drain("e"));
+  put_in_zone("south", {"f"});
+  EXPECT_TRUE(drain("e"));
+}
+
+TEST_F(TwoZones, ADrainGoesOnOnceTheZonesOtherRecorderIsGivenUp) {
+  stop({"f"});
+  universe.run_for(2 * kGrace);
+  change("f", Drain::LOST);
+  EXPECT_TRUE(drain("e"));
+}
+
 TEST_F(TwoZones, OneThatIsPutBackIsNeededAgainByARoomThatHadDroppedIt) {
   for (const char* name : {"e", "f"}) ASSERT_TRUE(drain(name));
   universe.run_for(10s);

@@ -55,6 +55,13 @@ bool is_spread_enough(const Index& index, const Replicated& stored, uint64_t byt
          });
 }
 
+// Repair aims at the zones that can be reached, but silence does not give a second zone up.
+bool is_only_second_zone(const Index& index, const Replicated& stored, const Recorder& draining) {
+  const Spread spread = stored.standing();
+  return index.copies() > 1 && index.fleet().named_zones() > 1 && spread.zones() < 2 &&
+         !spread.has_zone(draining.info);
+}
+
 class Planner {
  public:
   Planner(const Index& index, const Mark& mark, os::Time now, unsigned attempt)
@@ -258,7 +265,8 @@ bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& dr
   bool safe = true;
   const auto check = [&](const Replicated& stored, uint64_t bytes = 0) {
     const bool needed_here = stored.copy_on(draining) != nullptr;
-    safe = safe && (!needed_here || is_spread_enough(index, stored, bytes));
+    safe = safe && (!needed_here || (is_spread_enough(index, stored, bytes) &&
+                                     !is_only_second_zone(index, stored, draining)));
   };
   for (const KnownHold& hold : mark.holds) {
     if (!hold.ended) check(hold, hold.bytes);
