@@ -42,7 +42,8 @@ bool can_move(const Index& index, const KnownHold& hold, const Recorder& from, c
   for (const Copy& copy : hold.copies) {
     if (copy.stands() && copy.recorder != &from) others.add(copy.recorder->info);
   }
-  return Goal{index.copies(), hold.standing().zones()}.helped_by(to.info, others);
+  const Goal goal{index.copies(), hold.standing().zones()};
+  return (from.usage.overfull() ? goal.in_two_zones() : goal).helped_by(to.info, others);
 }
 
 class Balancer {

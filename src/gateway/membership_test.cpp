@@ -345,6 +345,33 @@ TEST_F(Membership, ADrainDoesNotWaitForAnEmptyThirdZoneThatIsSmallerThanAMark) {
   EXPECT_TRUE(drain("a"));
 }
 
+struct LoweredBudget : Membership {
+  // F is then restarted with a quarter of the room that its marks take.
+  void overfill(const char* zone_of_d_and_e) {
+    put_in_zone("north", {"a", "b", "c"});
+    put_in_zone(zone_of_d_and_e, {"d", "e"});
+    put_in_zone("attic", {"f"});
+    for (int i = 0; i < 40; ++i) marks.push_back(save_mark({"a", "d", "f"}, 200'000));
+    universe.run_for(kGrace);
+    start_recorder("f", "attic", kLoweredBytes);
+    universe.run_for(3min);
+  }
+
+  static constexpr uint64_t kLoweredBytes = 2'000'000;
+  std::vector<std::string> marks;
+};
+
+TEST_F(LoweredBudget, MovesMarksOffTheOnlyRecorderOfAThirdZone) {
+  overfill("south");
+  EXPECT_LE(universe.storage("f").used_bytes(), kLoweredBytes);
+  for (const std::string& mark : marks) EXPECT_EQ(holders_of(mark).size(), 3U);
+}
+
+TEST_F(LoweredBudget, LeavesNoMarkInOneZone) {
+  overfill("north");
+  for (const std::string& mark : marks) EXPECT_THAT(holders_of(mark), Contains("f"));
+}
+
 struct TwoZones : Membership {
   TwoZones() {
     put_in_zone("north", {"a", "b", "c", "d"});

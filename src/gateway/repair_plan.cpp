@@ -195,10 +195,15 @@ class Planner {
 
   // Across as many zones as they can be, even one that takes no new data just now.
   std::vector<const Recorder*> keepers_of(const KnownHold& hold) const {
+    const auto is_overfull = [](const Recorder* recorder) { return recorder->usage.overfull(); };
     std::vector<const Recorder*> candidates;
+    Spread without_overfull;
     for (const Copy& copy : hold.copies) {
-      if (copy.stands()) candidates.push_back(copy.recorder);
+      if (!copy.stands()) continue;
+      candidates.push_back(copy.recorder);
+      if (!is_overfull(copy.recorder)) without_overfull.add(copy.recorder->info);
     }
+    if (Goal{goal_.machines, 2}.met_by(without_overfull)) std::erase_if(candidates, is_overfull);
     std::ranges::sort(candidates, {}, [&](const Recorder* recorder) {
       // Room for a large window is made on one recorder at a time, in the balancer's order.
       const size_t urgency = recorder->crowded() && !recorder->nearly_full()
@@ -230,7 +235,9 @@ class Planner {
       for (const Copy& copy : hold.copies) {
         const Recorder* spare = copy.recorder;
         if (!spare->up() || std::ranges::count(keepers, spare) > 0) continue;
-        if (kept.zones() < goal_.machines && !kept.has_zone(spare->info)) continue;  // Rule 14.
+        const Goal all_zones{goal_.machines, goal_.machines};
+        const size_t zones = (spare->usage.overfull() ? all_zones.in_two_zones() : all_zones).zones;
+        if (kept.zones() < zones && !kept.has_zone(spare->info)) continue;  // Rule 14.
         // Without the pause, a gateway that cannot hear a holder would replace it for ever.
         const bool is_relief =
             (spare->crowded() && !std::ranges::all_of(keepers, &Recorder::crowded)) ||

@@ -248,7 +248,8 @@ os::Task<> Repairer::require_keepers(const protocol::DropSpares& order, uint64_t
   }
   protocol::Spread after;
   for (const protocol::RecorderInfo& keeper : confirmed) after.add(keeper);
-  const size_t zones = std::min<size_t>(before.zones(), copies_);
+  size_t zones = std::min<size_t>(before.zones(), copies_);
+  if (store_.is_overfull()) zones = std::min<size_t>(zones, 2);
   if (after.machines() >= copies_ && after.zones() >= zones) co_return;
   fail(Cause::kUnavailable,
        "the copy on {} stays: of {} keepers, {} machines in {} zones confirmed, and it takes {} in "

@@ -43,7 +43,10 @@ class Store {
   os::Task<> review();
 
   uint64_t share_bytes() const;
-  // As in Usage.
+  // These two are as in Usage.
+  bool is_overfull() const {
+    return holds.held_bytes() > Budget(volume.budget_bytes()).repair_share();
+  }
   uint64_t largest_window_bytes() const { return largest_window_.get(); }
 
   Changes changes;
