@@ -103,3 +103,33 @@ def test_a_play_may_list_a_folder_that_it_has_changed(shop):
         if (hp < 0) abort();""", headers=["fcntl.h", "filesystem", "sys/stat.h", "unistd.h"])
     game, fix = shop.build_all(source, edited(source, "hp -= 200", "hp = 0"))
     assert shop.prove(shop.play(game, 300, lead=150, crashes=True), fix)["verdict"] == "proved"
+
+
+NEW_FILE = 'close(open("first-run", O_CREAT | O_EXCL | O_WRONLY, 0600)) == 0'
+
+
+def proof_with_old_guard(shop, take, between, is_free, steps=2100):
+    """The game takes a guard long before the window, and tries again just after the bug."""
+    source = world("int hp = 100;", f"""
+        if (n == 1 && !({take})) abort();
+        if (n == 2) {{ {between}; }}
+        if (n == {steps} + 200 && ({take}) != {int(is_free)}) abort();
+        if (n == {steps}) hp -= 200;
+        if (hp < 0) abort();""", headers=["cstdio", "fcntl.h", "sys/stat.h", "unistd.h"])
+    game, fix = shop.build_all(source, edited(source, "hp -= 200", "hp = 0"))
+    return shop.prove(shop.play(game, steps + 10, crashes=True), fix)["verdict"]
+
+
+@pytest.mark.parametrize("take, between, is_free, is_proved", [
+    (NEW_FILE, "", False, True), (NEW_FILE, "", True, False),
+    (NEW_FILE, 'unlink("first-run")', True, True),
+    (NEW_FILE, 'rename("first-run", "old")', True, True),
+    ('mkdir("first-run", 0700) == 0', "", False, True)],
+    ids=["there", "in_the_way", "removed", "renamed", "folder"])
+def test_a_play_knows_what_was_made_before_the_window(shop, take, between, is_free, is_proved):
+    assert (proof_with_old_guard(shop, take, between, is_free) == "proved") == is_proved
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/plays-forget-older-files.md")
+def test_also_if_that_was_over_20_minutes_before(shop):
+    assert proof_with_old_guard(shop, NEW_FILE, "", False, steps=38000) == "proved"

@@ -149,7 +149,41 @@ std::optional<bool> was_there(const Reading& reading) {
                                                        : std::nullopt;
 }
 
-FirstFiles FirstFiles::of(std::span<const BytesView> steps) {
+void MadeFiles::note_step(BytesView readings) {
+  for (const Reading& reading : unpack_readings(readings)) {
+    ++count_;
+    if (reading.kind == kChangeFolder) made_.clear();
+    if (is_opaque(reading)) {
+      for (const BytesView part : parts_of(reading.path)) unsettled_[std::string(part)] = count_;
+    }
+    const bool was_missing = was_there(reading) == false;
+    if (const auto made = was_missing ? made_.find(std::string(reading.path)) : made_.end();
+        made != made_.end() && is_there(made->first, made->second))
+      removed_by_others_.emplace(name_of(reading.path));
+    if (makes(reading)) {
+      made_[std::string(reading.path)] = count_;
+    } else if (reading.kind == kRemove && reading.error == 0) {
+      unsettled_[std::string(name_of(reading.path))] = count_;
+    }
+  }
+}
+
+bool MadeFiles::is_there(const std::string& path, uint64_t made_at) const {
+  return std::ranges::none_of(parts_of(path), [&](BytesView part) {
+    const auto last = unsettled_.find(part);
+    return (last != unsettled_.end() && last->second > made_at) ||
+           removed_by_others_.contains(part);
+  });
+}
+
+void MadeFiles::append_to(Bytes& looks) const {
+  for (const auto& [path, made_at] : made_) {
+    if (looks.size() < 2 * kMostLookBytes && is_there(path, made_at))
+      append_reading(looks, {.kind = kAccess, .path = path});
+  }
+}
+
+FirstFiles FirstFiles::of(std::span<const BytesView> steps, const MadeFiles& earlier) {
   FirstFiles files;
   OthersFinder others(files);
   Names changed;
@@ -164,6 +198,7 @@ FirstFiles FirstFiles::of(std::span<const BytesView> steps) {
     }
   }
   files.looks = first_looks(steps, changed);
+  earlier.append_to(files.looks);
   return files;
 }
 

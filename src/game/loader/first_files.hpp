@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 #include <span>
 #include <string>
@@ -8,11 +9,28 @@
 
 namespace tickrec::game {
 
+// The files that a game has made, and not touched by name since. It is given each step in turn.
+class MadeFiles {
+ public:
+  void note_step(BytesView readings);
+  // As readings which find them there.
+  void append_to(Bytes& looks) const;
+
+ private:
+  bool is_there(const std::string& path, uint64_t made_at) const;
+
+  uint64_t count_ = 0;  // Of the readings so far, by which the next two tell the time.
+  std::map<std::string, uint64_t> made_;  // By path.
+  std::map<std::string, uint64_t, std::less<>>
+      unsettled_;  // By name: when it was moved or removed.
+  std::set<std::string, std::less<>> removed_by_others_;
+};
+
 // What recorded steps show of the disk before them, and of who else uses it. Steps that no room has
 // played start from this. Names are the last parts of paths.
 struct FirstFiles {
-  // Each of `steps` is one step's readings.
-  static FirstFiles of(std::span<const BytesView> steps);
+  // Each of `steps` is one step's readings. `earlier` is of the steps before them.
+  static FirstFiles of(std::span<const BytesView> steps, const MadeFiles& earlier);
 
   // As readings of the kind kReadBack, for Surroundings::assume().
   void append_to(Bytes& packed) const;

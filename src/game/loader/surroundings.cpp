@@ -457,7 +457,9 @@ int64_t Surroundings::open(const char* path, const FileHandle& file, unsigned pe
   bool may_succeed = !is_exclusive;
   if (is_exclusive && usual_ && (!answers_.contains(question) || changes_->has_departed(path))) {
     const std::optional<bool> exists = own_files_.exists(path);
-    if (exists == true) return -EEXIST;
+    const bool is_older = exists == false && !own_files_.has_left_there(path).has_value() &&
+                          known_files_->exists(path) == true;
+    if (exists == true || is_older) return -EEXIST;
     may_succeed = exists || has_just_drawn_;
     if (may_succeed) answers_.erase(question);
   }

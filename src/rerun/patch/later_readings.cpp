@@ -7,6 +7,8 @@
 #include <set>
 
 #include "game/loader/first_files.hpp"
+#include "rerun/interruption.hpp"
+#include "rerun/log_cursor.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -15,6 +17,8 @@ namespace {
 constexpr size_t kMostUsualBytes = 16 << 20;
 // Each of a long play's 30,000 steps has its own.
 constexpr size_t kMostRandomBytes = 4096;
+// Every proof reads this much more of the log.
+constexpr uint64_t kEarlierSeconds = 1200;
 
 int64_t age_us_of(const StepRecord& record) {
   const std::vector<Reading> readings = unpack_readings(record.readings);
@@ -76,9 +80,30 @@ std::set<BytesView> names_from_before(const std::deque<StepRecord>& recorded) {
   return names;
 }
 
+// Up to and with step `last`, as far back as the log is kept.
+game::MadeFiles files_made(Recording& recording, Step last) {
+  game::MadeFiles files;
+  try {
+    const StepRange kept = recording.runnable_end_of(
+        {last - kEarlierSeconds * recording.session().steps_per_second(), last});
+    LogCursor log(recording, recording.plan(kept));
+    if (kept.first == Step(0)) files.note_step(log.set_up_readings());
+    for (Step step = kept.first; step <= last; ++step) {
+      files.note_step(log.at(step).readings);
+      log.forget_before(step);
+    }
+  } catch (const Interrupted&) {
+    throw;
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kUnavailable && error.cause() != Cause::kDamaged) throw;
+    return {};
+  }
+  return files;
+}
+
 }  // namespace
 
-Bytes usual_readings(const std::deque<StepRecord>& recorded) {
+Bytes usual_readings(const std::deque<StepRecord>& recorded, Recording& recording) {
   Bytes packed;
   for (const Reading& reading : last_readings(recorded, looks_at_a_file, kMostUsualBytes))
     append_reading(packed, reading);
@@ -87,7 +112,7 @@ Bytes usual_readings(const std::deque<StepRecord>& recorded) {
   std::vector<BytesView> steps;
   // The plays start after the first.
   for (size_t at = 1; at < recorded.size(); ++at) steps.emplace_back(recorded[at].readings);
-  game::FirstFiles::of(steps).append_to(packed);
+  game::FirstFiles::of(steps, files_made(recording, recorded.front().step)).append_to(packed);
   return packed;
 }
 

@@ -5,12 +5,14 @@
 
 #include "base/readings.hpp"
 #include "base/step_record.hpp"
+#include "rerun/recording.hpp"
 
 // What a game could read in steps that its room did not play.
 namespace tickrec::rerun {
 
 // Of each file, as it was last seen. One that the game has changed since is not known.
-Bytes usual_readings(const std::deque<StepRecord>& recorded);
+// `recording` is asked what the game made before `recorded`.
+Bytes usual_readings(const std::deque<StepRecord>& recorded, Recording& recording);
 
 // For the steps after the recording. The clock runs on, and there are new random bytes.
 class LaterReadings {

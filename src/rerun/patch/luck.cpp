@@ -107,7 +107,7 @@ class Plays {
     builds_ = {copy_of(original), copy_of(patched)};
     window_ = {LogCursor(original.log_cursor()).take({first, last}),
                last - first + kTailSeconds * second};
-    player_.usual_readings = std::make_shared<Bytes>(usual_readings(window_.records));
+    player_.usual_readings = std::make_shared<Bytes>(usual_readings(window_.records, recording));
     player_.allowed_imports = patched.player().options().allowed_imports;
     const uint64_t fitting =
         std::max<uint64_t>(kMemoryForPlays / builds_.patched.world->view().size(), 1);

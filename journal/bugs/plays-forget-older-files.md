@@ -1,0 +1,16 @@
+# A proof's plays took a file from before the window not to be there
+Kind: verdict. State: partly fixed.
+
+**Found by** a model tester of [the fix](plays-meet-guards-that-are-not-there.md) that caused it.
+
+**How it showed.** A game made a file that must be new in step 1, and tried again after the bug. In the plays that worked. So a true fix was said to crash, and a patch that does crash there was proved.
+
+**Cause.** A name that the window never used was taken to be free.
+
+**Fix.** A proof reads the 20 minutes of log before its plays, and they start with the files and folders that the game made and left there. To end a play at every unknown name was not done, since no fix could then be proved for a game that makes a new file after the bug.
+
+Still open: a file that is older, or whose step is no longer kept, or that got its name by a rename, or was made before a `chdir`, or by another program.
+
+**Cost.** Each proof reads up to 20 minutes more of the log.
+
+**Test.** `tests/e2e/test_locks.py::test_a_play_knows_what_was_made_before_the_window`, seen to fail without the fix in its cases `there`, `in_the_way` and `folder`. The test after it is expected to fail.
