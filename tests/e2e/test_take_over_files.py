@@ -97,3 +97,17 @@ def test_a_lock_that_another_descriptor_dropped_is_no_reason_to_refuse(shop, mon
         sqlite3_step(one), sqlite3_step(two), sqlite3_finalize(one), sqlite3_finalize(two)"""
     assert found_after_taking_over(shop, monkeypatch, '""', OPEN + overlap,
                                    INSERT) == "not an error"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/take-over-copies-are-not-whole.md")
+def test_an_open_database_may_have_been_copied_to_another_machine(shop, monkeypatch):
+    game = shop.build(world("sqlite3* db;", f"if (n == 1) {{ {OPEN} }} if (n == 60) {INSERT};",
+                            HELPERS, HEADERS), options=["-lsqlite3"])
+    monkeypatch.chdir(live := shop.new_folder())
+    file = shop.play(game, 50, lead=20)
+    monkeypatch.chdir(shop.new_folder())
+    Path("game.db").write_bytes((live / "game.db").read_bytes())
+    (live / "game.db").unlink()
+    done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server", game,
+                        "", shop.new_folder(), 65)
+    assert "found not an error" in done.stdout
