@@ -137,7 +137,6 @@ def test_a_kept_function_that_is_only_called_needs_no_replay(shop, top, step):
     assert first_difference_with_a_kept_function(shop, top, step) == (600, 800)
 
 
-@pytest.mark.xfail(strict=True, reason="a function is not followed into a helper")
 def test_a_kept_function_stays_one_key_in_a_helper(shop):
     assert first_difference_with_a_kept_function(
         shop, "local function see(f) boss.seen[f] = (boss.seen[f] or 0) + 1 end",

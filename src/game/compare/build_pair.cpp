@@ -10,6 +10,7 @@
 #include "game/types/fingerprint.hpp"
 #include "game/types/heap_blocks.hpp"
 #include "game/types/number.hpp"
+#include "game/types/typed_world.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -370,8 +371,7 @@ bool BuildPair::may_be_taken_for(const Match& element, uint64_t block_bytes) con
   const Type& type = element.original();
   if (type.kind != Kind::kStruct || type.fields.empty()) return false;
   // A header that ends in `items[1]`, and has the other items after it.
-  const Type& last = *type.fields.back().type;
-  if (!element.same_bytes && last.kind == Kind::kArray && last.length() == 1) return true;
+  if (!element.same_bytes && last_array_of_one(type) != nullptr) return true;
   // A larger struct that starts as this one does, such as one kind of entity.
   return std::ranges::any_of(changes_, [&](const Change& change) {
     const Type& other = change.match->original();

@@ -99,6 +99,9 @@ class ByteComparer {
     walk_.graph.for_each_claim(side, address, 1, [&](PartGraph::Id id) {
       const Part& values = walk_.graph.part(id);
       if (values.form != Form::kValues || is_holder(id)) return;
+      // Such an array starts in what would be its struct's padding.
+      const Field* open_end = values.count == 1 ? open_end_of(*values.match->types[side]) : nullptr;
+      if (open_end != nullptr && address - values.at[side] >= open_end->offset) return;
       const auto place =
           values.match->same_bytes
               ? values.match->place_of((address - values.at[side]) % values.match->size(side))

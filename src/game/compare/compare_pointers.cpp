@@ -229,6 +229,10 @@ class TargetComparer {
       known.agrees = known.agrees || at_[kPatched] - part.at[kPatched] == offset;
       return;
     }
+    if (is_end_of_array_in(part)) {
+      known.typed = id;
+      return;
+    }
     const Match& match = *part.match;
     const uint64_t index = offset / match.size(kOriginal);
     const uint64_t start = part.at[kPatched] + index * match.size(kPatched);
@@ -257,6 +261,18 @@ class TargetComparer {
     known.agrees = known.agrees || agrees;
     if (agrees && (match_ == nullptr ? !is_storage : place->is_wanted)) known.typed = id;
     if (!agrees && !is_storage) known.rival = id;
+  }
+
+  // Whether both are just past one of its arrays. In a longer array, a cursor may be short of that.
+  bool is_end_of_array_in(const Part& part) const {
+    const Type* element = target_type(pointer_, kOriginal);
+    const uint64_t offset = at_[kOriginal] - part.at[kOriginal];
+    if (element == nullptr || is_whole_object_ || is_span() || offset == 0) return false;
+    const uint64_t index = (offset - 1) / part.match->size(kOriginal);
+    const std::optional<Match::End> end =
+        part.match->end_of_array_at(offset - index * part.match->size(kOriginal), *element);
+    const uint64_t patched = at_[kPatched] - part.at[kPatched] - index * part.match->size(kPatched);
+    return end && (patched == end->of_array || patched == end->after_as_many);
   }
 
   uint64_t heap_begin() const {
@@ -394,7 +410,10 @@ class TargetComparer {
     const bool may_be_in_arena = is_span() && match_ != nullptr && !match_->same_bytes;
     if (may_be_in_arena && is_all_in_span(blocks)) return add_value();
     if (compare_as_counted_in_one_world(blocks)) return;
-    if (match_ != nullptr && !is_whole_object_ && !may_be_in_arena && compare_contents(blocks))
+    const bool is_header = match_ != nullptr && at_ == starts && !is_span() &&
+                           open_end_of(match_->original()) != nullptr;
+    if (match_ != nullptr && !is_whole_object_ && !may_be_in_arena && !is_header &&
+        compare_contents(blocks))
       return;
     const bool is_foreign = target_type(pointer_, kOriginal) != nullptr &&
                             target_type(pointer_, kOriginal)->kind >= Kind::kForeign;
@@ -446,14 +465,16 @@ class TargetComparer {
 
   // What follows a struct in its block: a flexible array, or the rest of a larger struct.
   void compare_tails(Both<Block> blocks) {
+    const Field* flexible = open_end_of(match_->original());
+    const bool is_open = flexible != nullptr && !match_->members.empty() &&
+                         match_->members.back().fields[kOriginal] == flexible;
     const auto tails = for_both([&](Side side) {
-      return blocks[side].payload +
-             std::min(end_of_fields(*match_->types[side]), blocks[side].size);
+      const uint64_t start = is_open ? match_->members.back().fields[side]->offset
+                                     : end_of_fields(*match_->types[side]);
+      return blocks[side].payload + std::min(start, blocks[side].size);
     });
     const auto sizes = for_both([&](Side side) { return blocks[side].end() - tails[side]; });
-    const Field* flexible = flexible_array_of(match_->original());
-    if (flexible != nullptr && !match_->members.empty() &&
-        match_->members.back().fields[kOriginal] == flexible) {
+    if (is_open) {
       const Walk::Within field(walk_, PathPart{flexible->name});
       const Match* element = match_->members.back().match->element;
       if (element == nullptr || element->original().is_byte())
@@ -521,6 +542,11 @@ class TargetComparer {
                                           : walk_.standing());
     std::optional<Walk::Within> whole;
     if (indexes[kOriginal] > 0) whole.emplace(walk_, PathPart{"(its array)"});
+    if ((is_array || last_array_of_one(element.original()) != nullptr) &&
+        !pointer_->original().points_to_array && !is_span()) {
+      lead_to_padding(walk_, element, {blocks[kOriginal].payload, blocks[kPatched].payload},
+                      std::min(runs[kOriginal]->count, runs[kPatched]->count));
+    }
     if (is_array || &element != match_ || runs[kOriginal]->count == 1) {
       compare_arrays(element, {blocks[kOriginal].payload, blocks[kPatched].payload},
                      {blocks[kOriginal].size, blocks[kPatched].size}, is_array);

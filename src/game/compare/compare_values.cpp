@@ -154,7 +154,23 @@ bool may_be_left_over(const Match& slot, const Match::Member& member) {
          (offset < sizeof(uint64_t) && !slot.keeps_first_word());
 }
 
+// Its other members say only how its deque is cut into blocks. So does the place of an end.
+bool compare_as_deque_iterator(Walk& walk, const Match& match, Both<uint64_t> at) {
+  if (!match.original().name.starts_with("_Deque_iterator<") || match.members.empty()) return false;
+  const Match::Member& current = match.members.front();
+  const Match* element = current.match->element;
+  if (current.fields[kOriginal]->name != "_M_cur" || element == nullptr) return false;
+  const Walk::Within field(walk, PathPart{current.fields[kOriginal]->name});
+  const Walk::Within resized(walk,
+                             element->size(kOriginal) != element->size(kPatched)
+                                 ? "it may be the end of a deque whose elements the patch resizes"
+                                 : nullptr);
+  compare_value(walk, *current.match, member_at(current, at));
+  return true;
+}
+
 void compare_struct(Walk& walk, const Match& match, Both<uint64_t> at, bool is_slot = false) {
+  if (compare_as_deque_iterator(walk, match, at)) return;
   const bool hides_change = hides_changed_type(walk, match, at[kOriginal]);
   const bool is_file_buffer = match.original().name.starts_with("basic_filebuf<");
   for (const Match::Member& member : match.members) {

@@ -157,6 +157,9 @@ class WorldComparer {
         case Part::Form::kBytes:
           compare_bytes(walk_, part);
           break;
+        case Part::Form::kPadding:
+          compare_inferred_padding(walk_, part);
+          break;
         case Part::Form::kLua:
         case Part::Form::kLuaNamesakes:
         case Part::Form::kUpvalue:

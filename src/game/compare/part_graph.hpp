@@ -31,6 +31,7 @@ struct Part {
     kShared,        // The object that a shared_ptr was made for, if it points to less.
     kLookalikes,    // A table whose keys point to values that look alike.
     kBytes,         // `count` of them, of no known type.
+    kPadding,       // Of `count` values, which are only inferred to be there.
     kLua,           // An object, whose lua::Sort is `count`.
     kLuaNamesakes,  // The entries of a table whose keys are objects that look alike.
     kUpvalue,       // Where a closure keeps one. `count` is 1 if it assigns to it, or else 0.

@@ -144,6 +144,9 @@ void compare_target(Walk& walk, const Part& part);
 // Leaves them for later, unless they are plainly equal.
 void compare_storage(Walk& walk, Both<uint64_t> at, Both<uint64_t> sizes);
 void compare_bytes(Walk& walk, const Part& part);
+// Of values that may instead be one header, and the bytes that follow it.
+void lead_to_padding(Walk& walk, const Match& element, Both<uint64_t> first, uint64_t count);
+void compare_inferred_padding(Walk& walk, const Part& part);
 // If both words could be addresses, compares them as such and returns true.
 bool compare_as_addresses(Walk& walk, uint64_t address, Both<uint64_t> words);
 // Whether it has no control characters.

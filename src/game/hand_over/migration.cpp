@@ -188,8 +188,16 @@ std::optional<uint64_t> Migration::translate(uint64_t address, const Type* targe
   const uint64_t start =
       move.to_first + (address - region.address) / region.stride() * region.match->size(kPatched);
   const uint64_t offset = (address - region.address) % region.stride();
+  const Type* wanted = target != &Census::kVoid ? target : nullptr;
+  const auto place = region.match->place_of(offset, wanted);
+  const bool is_at_a_value = address < region.end() && place && place->is_wanted;
+  if (wanted != nullptr && address > region.address && !is_at_a_value) {
+    // It may be just past an array, which then ends in the element before if this one starts here.
+    const uint64_t holder = offset > 0 ? start : start - region.match->size(kPatched);
+    const auto end = region.match->end_of_array_at(offset > 0 ? offset : region.stride(), *wanted);
+    if (end && end->of_array == end->after_as_many) return holder + end->of_array;
+  }
   if (address == region.end()) return start;
-  const auto place = region.match->place_of(offset, target != &Census::kVoid ? target : nullptr);
   if (!place) return offset == 0 ? std::optional(start) : std::nullopt;
   // It could mean the struct or its first field.
   if (target == nullptr && offset == 0 && place->patched_offset != 0) return std::nullopt;

@@ -205,6 +205,30 @@ std::optional<Match::Place> Match::place_of(uint64_t offset, const Type* wanted)
   return Place{this, offset, !type.is_partial};
 }
 
+std::optional<Match::End> Match::end_of_array_at(uint64_t offset, const Type& wanted) const {
+  if (!is_compatible || offset == 0 || offset > size(kOriginal)) return std::nullopt;
+  const auto within = [&](const Match& part, uint64_t from, uint64_t to) {
+    const std::optional<End> end = part.end_of_array_at(offset - from, wanted);
+    return end ? std::optional(End{to + end->of_array, to + end->after_as_many}) : std::nullopt;
+  };
+  const Type& type = original();
+  if (type.kind == Kind::kArray || type.kind == Kind::kText) {
+    if (offset == type.size && is_same_type(*type.element, wanted))
+      return End{size(kPatched), type.length() * patched().element->size};
+    if (type.is_storage()) return std::nullopt;
+    const uint64_t index = (offset - 1) / type.element->size;
+    const std::optional<uint64_t> moved = new_index(index);
+    if (!moved) return std::nullopt;
+    return within(*element, index * element->size(kOriginal), *moved * element->size(kPatched));
+  }
+  if (type.kind != Kind::kStruct) return std::nullopt;
+  for (const auto& [fields, match, is_renamed] : members) {
+    if (const auto end = within(*match, fields[kOriginal]->offset, fields[kPatched]->offset))
+      return end;
+  }
+  return std::nullopt;
+}
+
 const Match& Matches::of(const Type& original, const Type& patched) {
   const Match& made = match(original, patched);
   // Afterwards, because an element that is not embedded may lead back to a type still being

@@ -24,6 +24,11 @@ struct Match {
     bool is_padding = false;
     bool is_wanted = false;
   };
+  // Two offsets in the patch's value, which are one unless an array's length has changed.
+  struct End {
+    uint64_t of_array;
+    uint64_t after_as_many;  // Elements as the original's array has.
+  };
 
   Both<const Type*> types{};
   std::vector<Member> members;  // The fields, or a variant's alternatives, that both have.
@@ -58,6 +63,8 @@ struct Match {
   // Descends to the byte at `offset`, and stops early at a value of type `wanted` that starts
   // there. Nothing if the patch has no such part.
   std::optional<Place> place_of(uint64_t offset, const Type* wanted = nullptr) const;
+  // If an array of `wanted` ends at that offset of the original's, at any depth.
+  std::optional<End> end_of_array_at(uint64_t offset, const Type& wanted) const;
 };
 
 // For a control: the structs that count as changed though they are not, each with its `must_move`.

@@ -69,6 +69,18 @@ const Field* flexible_array_of(const Type& type) {
   return is_array && last.size == 0 ? &type.fields.back() : nullptr;
 }
 
+const Field* last_array_of_one(const Type& type) {
+  if (type.kind != Kind::kStruct || type.fields.empty()) return nullptr;
+  const Type& last = *type.fields.back().type;
+  const bool is_array = last.kind == Kind::kArray || last.kind == Kind::kText;
+  return is_array && last.length() == 1 ? &type.fields.back() : nullptr;
+}
+
+const Field* open_end_of(const Type& type) {
+  const Field* one = last_array_of_one(type);
+  return one != nullptr && one->type->element->is_byte() ? one : flexible_array_of(type);
+}
+
 const Type* TypedWorld::root_type() {
   if (types_.root() != nullptr) return types_.root();
   const uint64_t root = header().root;

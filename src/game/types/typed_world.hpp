@@ -95,5 +95,9 @@ bool is_same_type(const Type& one, const Type& other);
 uint64_t end_of_fields(const Type& type);
 // The array of no fixed length that ends a struct, if one does.
 const Field* flexible_array_of(const Type& type);
+// The array of one element that ends a struct, as such an array was written before C99.
+const Field* last_array_of_one(const Type& type);
+// A flexible array, or the `char data[1]` that can hardly be anything else.
+const Field* open_end_of(const Type& type);
 
 }  // namespace tickrec::types

@@ -1,0 +1,85 @@
+"""What lies after a header is state, and what lies after an array's end is not its element."""
+import pytest
+
+from workshop import Workshop, world
+
+
+@pytest.fixture(scope="module")
+def shop(tmp_path_factory):
+    return Workshop(tmp_path_factory.mktemp("shop"))
+
+
+def outcome(report):
+    return report["verdict"], (report["first_difference"] or {}).get("step")
+
+
+def try_row(shop, header, more_bytes, store):
+    game = world(f"Row* row = (Row*)calloc(1, sizeof(Row) + {more_bytes});",
+                 f"char* volatile bytes = (char*)row; if (n == 80) {store} = 1;",
+                 f"struct Row {{ {header} }};", ["cstdlib"])
+    return shop.try_patch(game, f"{store} = 1", f"{store} = 2")
+
+
+@pytest.mark.parametrize("more_bytes, index", [(48, 3), (48, 8), (48, 20), (0, 3)])
+def test_the_bytes_after_a_header_that_ends_in_one_are_compared(shop, more_bytes, index):
+    report = try_row(shop, "size_t length; char cells[1];", more_bytes, f"bytes[8 + {index}]")
+    assert outcome(report) == ("differs", 80), report
+    assert report["first_difference"]["fields"][0]["path"].startswith("row.cells"), report
+
+
+def test_a_flexible_array_is_compared_in_its_headers_padding(shop):
+    report = try_row(shop, "size_t length; char kind; char cells[];", 48, "bytes[11]")
+    assert outcome(report) == ("differs", 80), report
+
+
+@pytest.mark.parametrize("header, more_bytes, offset", [
+    ("size_t length; int kind;", 48, 29), ("size_t length; int kind;", 160_000, 150_013),
+    ("size_t length; short cells[1];", 0, 12)])
+def test_what_may_be_padding_or_follow_a_header_settles_nothing(shop, header, more_bytes, offset):
+    report = try_row(shop, header, more_bytes, f"bytes[{offset}]")
+    assert report["verdict"] == "inconclusive", report
+    assert "step 80" in report["reason"] and "padding" in report["reason"], report
+
+
+SHOT = "struct Shot { long unused = 0; int damage = 1; short age = 2; double speed = 0.5; };"
+ROUND = "Shot& shot = *next++; if (next == end) next = ring; ++fired;"
+ENDS = {
+    "member": ("", "Shot ring[5]; Shot* next = ring; Shot* end = ring + 5; int fired = 0;", ROUND),
+    "last_member": ("", "int fired = 0; Shot* next = ring; Shot* end = ring + 5; Shot ring[5];",
+                    ROUND),
+    "global": ("Shot ring[5]; long fired = 0; double heat = 1.5;",
+               "Shot* next = ring; Shot* end = ring + 5;", ROUND + "heat += 1;"),
+    "deque": ("", "std::deque<Shot> all{400}; std::deque<Shot>::iterator next = all.begin();",
+              "Shot& shot = *next++;"),
+}
+
+
+def shooter(case):
+    before, members, step = ENDS[case]
+    return world(members, step + "shot.damage += n == 80 ? 2 : 1;", SHOT + before, ["deque"])
+
+
+@pytest.mark.parametrize("flags", [[], ["--from", "0"]], ids=["default", "from_0"])
+@pytest.mark.parametrize("old, new", [
+    ("long unused = 0;", ""),
+    ("long unused = 0; int damage = 1; short age = 2;",
+     "short age = 2; int damage = 1; long unused = 0;")],
+    ids=["removed", "reordered"])
+@pytest.mark.parametrize("case", ENDS)
+def test_an_end_is_not_followed(shop, case, old, new, flags):
+    report = shop.try_patch(shooter(case), old, new, "80 ? 2", "80 ? 3", flags=flags)
+    assert outcome(report) == ("differs", 80), report
+
+
+@pytest.mark.parametrize("case, change", [("member", "--end"), ("global", "--end"),
+                                          ("deque", "++next")])
+def test_a_moved_end_or_iterator_differs(shop, case, change):
+    report = shop.try_patch(shooter(case), "shot.damage +=",
+                            f"if (n == 70) {change}; shot.damage +=")
+    assert outcome(report) == ("differs", 70), report
+
+
+def test_a_hand_over_keeps_an_end_with_its_array(shop):
+    report = shop.try_patch(shooter("member"), "Shot ring[5]; Shot* next = ring;",
+                            "Shot* next = ring; Shot ring[5];", "80 ? 2", "80 ? 3")
+    assert outcome(report) == ("differs", 80) and report["from_step_0"] is None, report
