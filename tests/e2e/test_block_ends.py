@@ -83,3 +83,10 @@ def test_a_hand_over_keeps_an_end_with_its_array(shop):
     report = shop.try_patch(shooter("member"), "Shot ring[5]; Shot* next = ring;",
                             "Shot* next = ring; Shot ring[5];", "80 ? 2", "80 ? 3")
     assert outcome(report) == ("differs", 80) and report["from_step_0"] is None, report
+
+
+def test_a_cursor_in_a_constant_table_is_not_a_text(shop):
+    game = world("const char* next = kScript; int opened = 0;",
+                 "opened += *next++; if (n == 80) next += 0;",
+                 "extern const char kScript[300]; const char kScript[300] = {1};")
+    assert outcome(shop.try_patch(game, "next += 0", "next += 1")) == ("differs", 80)

@@ -40,6 +40,27 @@ Walk::Texts texts_of(Walk& walk, const Match* pointer, const Both<uint64_t>& val
   };
 }
 
+// A table of characters has a known end, so what follows a zero in it counts too. That says nothing
+// if the patch edits the table.
+bool are_in_unlike_tables(BuildPair& builds, Both<const elf::Symbol*> tables,
+                          Both<uint64_t> values) {
+  const auto is_table = [&](Side side) {
+    return tables[side] != nullptr && tables[side]->kind == elf::Symbol::Kind::kObject &&
+           tables[side]->address < ingame::kGlobalsAddress;
+  };
+  if (!is_table(kOriginal) || !is_table(kPatched) || builds.relocation().is_new(*tables[kPatched]))
+    return false;
+  const auto rest = [&](Side side, const elf::Symbol& table, uint64_t from) {
+    return builds.program(side).file().from(from).substr(0, table.address + table.size - from);
+  };
+  const elf::Symbol& ours = *tables[kOriginal];
+  const elf::Symbol* kept = builds.relocation().counterpart(ours);
+  return kept != nullptr &&
+         rest(kOriginal, ours, ours.address) == rest(kPatched, *kept, kept->address) &&
+         rest(kOriginal, ours, values[kOriginal]) !=
+             rest(kPatched, *tables[kPatched], values[kPatched]);
+}
+
 // At least one of them is to code or to a constant.
 void compare_constant_pointers(Walk& walk, const Match* pointer, uint64_t address,
                                Both<uint64_t> values) {
@@ -49,7 +70,7 @@ void compare_constant_pointers(Walk& walk, const Match* pointer, uint64_t addres
   const Walk::Texts texts = texts_of(walk, pointer, values);
   const auto symbols =
       for_both([&](Side side) { return builds.program(side).file().symbol_at(values[side]); });
-  if (target != nullptr && target->is_character) {
+  if (target != nullptr && target->is_character && !are_in_unlike_tables(builds, symbols, values)) {
     const auto text = for_both([&](Side side) { return walk.worlds[side].text_at(values[side]); });
     for (const Side side : kSides)
       walk.graph.reads(values[side], text[side].value_or("").size() + 1);
