@@ -237,6 +237,7 @@ bool Census::is_same_as_either(const Match& subclass, const Region& base) {
     return member.match->same_bytes && !member.is_renamed &&
            (ours->offset == theirs->offset || std::min(ours->offset, theirs->offset) >= end);
   };
+  ends_of_bases_[block.payload] = base.address + end;
   return !subclass.has_new_fields && !subclass.patched().is_partial &&
          subclass.size(kPatched) <= block.size &&
          subclass.patched().alignment <= alignof(std::max_align_t) &&
@@ -262,6 +263,13 @@ void Census::follow(const Pointer& pointer) {
   const Elements viewed = is_view ? elements_of(world_, *holder, pointer.address) : Elements();
   target.address = is_view ? viewed.first : world_.read(pointer.address);
   if (!world_.has(target.address)) return;
+  if (const auto next = ends_of_bases_.upper_bound(target.address);
+      next != ends_of_bases_.begin()) {
+    const auto& [payload, end] = *std::prev(next);
+    const Block block = *world_.blocks().at(payload);
+    if (target.address >= end && target.address < block.end())
+      return add_untyped_block(block, pointer);
+  }
   const Match* declared = pointer.match != nullptr ? pointer.match->element : nullptr;
   target.match = is_untyped(declared) ? nullptr : declared;
   bool is_whole = holder != nullptr && holder->kind != Kind::kPointer;
@@ -316,10 +324,15 @@ void Census::follow(const Pointer& pointer) {
   if (target.match != nullptr && is_whole && !may_be_more &&
       block->size <= target.end() - target.address + 2 * Block::kMostSpareBytes)
     return;
-  if (!untyped_blocks_.insert(block->payload).second) return;
-  add({.address = block->payload,
-       .count = block->size,
-       .capacity = block->size,
+  add_untyped_block(*block, pointer);
+}
+
+void Census::add_untyped_block(const Block& block, const Pointer& pointer) {
+  if (!untyped_blocks_.insert(block.payload).second) return;
+  const Match* declared = pointer.match != nullptr ? pointer.match->element : nullptr;
+  add({.address = block.payload,
+       .count = block.size,
+       .capacity = block.size,
        .from = pointer.region,
        .holder = pointer.match,
        .holder_address = pointer.address,

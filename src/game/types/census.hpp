@@ -95,6 +95,7 @@ class Census {
   bool is_same_as_either(const Match& subclass, const Region& base);
   bool may_be_changed_subclass(const Region& value);
   void follow(const Pointer& pointer);
+  void add_untyped_block(const Block& block, const Pointer& pointer);
   void scan(const Region& region, uint64_t address, uint64_t size);
   Leaf descend(const Region& region, uint64_t address, const Type* target, std::string* path) const;
 
@@ -112,6 +113,9 @@ class Census {
   std::map<uint64_t, const Match*> pools_;  // By address.
   std::map<uint64_t, Leaf> texts_;          // The strings that have blocks, by those.
   std::unordered_set<uint64_t> untyped_blocks_;
+  // Where a base's fields end, by each block that is_same_as_either(). A pointer past them would
+  // have to move with its member.
+  std::map<uint64_t, uint64_t> ends_of_bases_;
   bool follows_untyped_ = false;
 };
 
