@@ -238,6 +238,7 @@ class Child {
     for (const std::string& place : outcome.guesses) answer_.add_guesses(place);
     for (const uint32_t page : hand_over_->pointing_pages()) answer_.add_pointing_pages(page);
     reload_assets();
+    for (const std::string& asset : order.also_reloaded()) game_->reload(asset);
     find_changes();
     hasher_->change_tracking(tracking());
   }

@@ -30,8 +30,9 @@ struct ReplayOptions {
   // On demand only if nothing is watched. Any call may then throw Pager::Failed, and a game that
   // gives an absent chunk to the system, or handles SIGSEGV itself, may diverge.
   Restoring restoring = Restoring::kWhole;
-  std::optional<Control> control;  // If the patched build is a control's.
-  int64_t made_up_number = 0;      // See HandOver::make_up().
+  std::optional<Control> control;          // If the patched build is a control's.
+  int64_t made_up_number = 0;              // See HandOver::make_up().
+  std::vector<std::string> also_reloaded;  // Assets, though the patch does not change them.
 };
 
 // A build's world at one step, from which it can be played again.

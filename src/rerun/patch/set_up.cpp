@@ -5,6 +5,7 @@
 #include "game/hand_over/settings.hpp"
 #include "rerun/patch/assets.hpp"
 #include "rerun/patch/rehearsal.hpp"
+#include "rerun/patch/reload_control.hpp"
 #include "sdk/capture/threads.hpp"
 
 namespace tickrec::rerun {
@@ -142,6 +143,9 @@ SetUpTest::NewRooms SetUpTest::open_new_rooms(LogCursor log_cursor, Step last) c
     if (types::is_guard(global) && types::is_as_linked(original->world(), global))
       rooms.unbuilt_statics.push_back(global.address);
   }
+  for (const ChangedAsset& asset : changed_assets(original->program(), patched->program())) {
+    if (!asset.is_new) rooms.edited_assets.push_back(asset.name);
+  }
   SideBySide both(*original, *patched, trial_.ignored_paths);
   const types::Differences found = both.compare();
   rooms.redefinitions = both.redefined_constants();
@@ -190,9 +194,15 @@ void SetUpTest::vouch_for(Report& report, const std::set<std::string>& guesses,
   if (!report.doubt) report.doubt = doubt_about_reload(reloaded, rooms.redefinitions);
   if (!report.doubt && rooms.has_larger_heap && report.patched && report.patched->stop)
     report.doubt = doubt_of("the size of its heap, which the recorded world keeps");
+  const std::optional<Step> departs = report.first_departure();
+  if (!report.doubt && departs && !rooms.edited_assets.empty()) {
+    const bool relies_on_all = trial_.check || trial_.shown || report.original.stop;
+    report.doubt =
+        try_reload_alone(session_, handed_over_, relies_on_all ? report.steps.last : *departs,
+                         rooms.edited_assets, trial_);
+  }
   if (report.doubt) return;
 
-  const std::optional<Step> departs = report.first_departure();
   const Step agreed = departs ? *departs - 1 : report.steps.last;
   if (const auto departure = departure_with_statics_rebuilt(rooms.unbuilt_statics, agreed)) {
     report.doubt =

@@ -32,6 +32,7 @@ class SetUpTest {
     std::vector<uint64_t> unbuilt_statics;  // The addresses of their guards, in the original.
     std::optional<Departure> departure;     // In their first steps.
     types::Redefinitions redefinitions;
+    std::vector<std::string> edited_assets;
     bool has_larger_heap = false;  // The patch's, and it is of a fixed size.
   };
 
