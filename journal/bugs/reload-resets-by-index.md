@@ -11,7 +11,8 @@ since written over and back. That gave a false "Differs", or a false proof.
 
 **Fix.** So does one to its table by an index or a computed key. Taking every table that is passed to a function for
 state would refuse the tuning of any table of kinds. So each function's writes to its parameters are followed to its callers, by the names
-that the world has for it, and so are writes to a table's elements, as in a `pairs` loop. It is open for an alias, such as a function's result
+that the world has for it, and so are writes to a table's elements, as in a loop by `pairs` or `next`. A second tester got false proofs through a
+local helper, a callback and `pcall`. So inner functions are followed too, and a function that is an argument is taken to get the other arguments and their elements. It is open for an alias, such as a function's result
 or a second key that holds the table. The world shows nothing: the value is as it started. Before 20 minutes a proof plays from step 0 too.
 
 **Cost.** Tuning a table that the script also writes by index starts from step 0.

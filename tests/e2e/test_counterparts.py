@@ -172,6 +172,15 @@ def test_a_subclass_that_no_block_needs_is_no_obstacle(shop):
     assert outcome(report) == ("differs", 80, True), report
 
 
+def test_a_pointer_to_a_member_of_such_a_subclass_is_an_obstacle(shop):
+    report = try_patch(
+        shop, "struct Base { long kind = 1; }; struct Gun : Base { int ammo = 0, heat = 0; };",
+        "Base* gun = new Gun; int* ammo = &((Gun*)gun)->ammo; int shots = 0;",
+        f"if (n == {LATE - 30}) *ammo = 5, shots = ((Gun*)gun)->ammo, *ammo = 0;",
+        "ammo = 0, heat = 0", "heat = 0, ammo = 0", steps=LATE)
+    assert report["verdict"] == "inconclusive" and "the patch changes Gun" in report["reason"]
+
+
 def try_script(shop, script, *edits, steps=100, flags=()):
     host = edited(LUA_HOST, "lua_settop(lua, 0);",
                   'luaL_requiref(lua, "coroutine", luaopen_coroutine, 1); lua_settop(lua, 0);')
@@ -254,6 +263,13 @@ end"""
 def test_an_edited_expression_that_waits_differs_when_it_goes_on(shop, body, edited_body):
     step, found = differences(try_script(shop, WAITS % body, body, edited_body))
     assert (step, found[0][0]) == (80, "lua.hp")
+
+
+def test_the_varargs_of_an_edited_function_differ_at_once(shop):
+    script = edited(WAITS % "wait(20) hurt(...)", "function()", "function(...)",
+                    "resume(task)", "resume(task, 10, 1)")
+    report = try_script(shop, script, "task, 10", "task, 11", "wait(20)", "wait(20) wait(0)")
+    assert differences(report)[0] == 60
 
 
 def test_an_edited_expression_that_still_waits_at_the_end_is_not_passed(shop):

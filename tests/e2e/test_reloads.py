@@ -81,6 +81,7 @@ def test_state_that_is_set_by_index_does_not_pass_for_a_constant(shop, assign):
 DOORS = """local Door = {} Door.__index = Door
     function Door:jam(to) self.stuck = to end
     local function jam_all(list, to) for _, door in pairs(list) do door:jam(to) end end
+    local function each(list, act) for _, one in pairs(list) do act(one) end end
     local doors = { front = setmetatable({ stuck = true }, Door) }
     local KINDS = { oak = setmetatable({ stuck = true, weight = 1 }, Door) }
     local function weigh(kind) return kind.stuck and kind.weight or 0 end"""
@@ -88,7 +89,11 @@ DOORS = """local Door = {} Door.__index = Door
 
 @pytest.mark.parametrize("assign", [
     "doors.front:jam(n > 100)", "jam_all(doors, n > 100)", "doors[next(doors)].stuck = n > 100",
-    "for _, door in pairs(doors) do door.stuck = n > 100 end"])
+    "for _, door in pairs(doors) do door.stuck = n > 100 end",
+    "for _, door in next, doors do door.stuck = n > 100 end",
+    "each(doors, function(door) door.stuck = n > 100 end)",
+    "local function set(door, to) door.stuck = to end set(doors.front, n > 100)",
+    "pcall(Door.jam, doors.front, n > 100)"])
 def test_state_that_a_method_or_a_loop_sets_does_not_pass_for_a_constant(shop, assign):
     script = RULES % (DOORS, f"if n == 100 or n == 36000 then {assign} end "
                              "state.x = doors.front.stuck and n > 36800 and n % 40 == 0 and 1 or 0")
@@ -103,6 +108,81 @@ def test_a_table_that_functions_only_read_can_be_tuned(shop):
     original, patch = shop.build_scripts(script, edited(script, "true, weight", "false, weight"))
     report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=DIFFERS)
     assert report["first_difference"]["step"] == 36900
+
+
+ORCS = """local DEFS = { enemies = { orc = { hp = 5 } } }
+    state.enemies = %s"""
+WOUND = "if n == 150 then for _, one in pairs(state.enemies) do one.hp = one.hp - %d end end "
+
+
+def test_a_table_that_only_has_a_written_ones_name_can_be_tuned(shop):
+    script = RULES % (ORCS % "state.enemies or { { hp = 9 } }",
+                      WOUND % 1 + "if n == 36900 then state.x = DEFS.enemies.orc.hp end")
+    original, patch = shop.build_scripts(script, edited(script, "hp = 5", "hp = 6"))
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=DIFFERS)
+    assert report["first_difference"]["step"] == 36900
+
+
+@pytest.mark.parametrize("first, step", [
+    ("DEFS.enemies", ""),
+    ("state.enemies or {}", "if n == 100 then state.enemies = DEFS.enemies end "
+                            "if n == 200 then state.enemies = {} end ")
+], ids=["at_the_top", "in_a_step"])
+def test_a_table_that_is_written_under_its_own_name_elsewhere_is_state(shop, first, step):
+    script = RULES % (ORCS % first,
+                      step + WOUND % 0 + "if n == 36900 then state.x = DEFS.enemies.orc.hp end")
+    original, patch = shop.build_scripts(script, edited(script, "hp = 5", "hp = 6"))
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=INCONCLUSIVE)
+    assert "enemies.orc.hp" in report["reason"]
+
+
+def test_an_order_that_a_reload_changes_proves_nothing(shop):
+    """The scratch table was once large, and is made again with room for nothing."""
+    script = RULES % ("local claims = {}", """
+        for i = 1, n == 36000 and 200 or 5 do claims[i * 37] = true end
+        local first
+        for id in pairs(claims) do first = first or id claims[id] = nil end
+        if n >= 36980 then state.x = first end""")
+    original, patch = shop.build_scripts(script, script + "\n-- Only a comment.")
+    file = shop.play(original, 37001)
+    report = shop.json("rerun", file, "--build", patch, code=INCONCLUSIVE)
+    assert "changes play by itself" in report["reason"]
+    proof = shop.prove(file, patch, *shop.check("expect(w.lua.state.x ~= 37)"))
+    assert proof["verdict"] == "inconclusive", proof
+
+
+def test_only_the_patch_need_be_safe_to_reload(shop):
+    patched = RULES % ("", "state.x = state.x + 1")
+    original, patch = shop.build_scripts(edited(patched, "state or ", ""),
+                                         edited(patched, "HIT = 5", "HIT = 7"))
+    report = shop.json("rerun", shop.play(original, 900), "--build", patch, code=DIFFERS)
+    assert (report["first_step"], report["first_difference"]["step"]) == (600, 800)
+
+
+HANDLERS = {"named": ("function door_hit(self) --[[door]] end function wall_hit(self) end",
+                      "door_hit", "wall_hit"),
+            "inner": ("function handlers() return function(self) --[[door]] end, "
+                      "function(self) end end", "(handlers())", None)}
+
+
+def try_handler(shop, top, kept):
+    script = RULES % (top, f"if n == 100 then state.hit = {kept} end "
+                           "if n == 36900 then state:hit() end "
+                           "if n == 36950 then state.x = HIT end")
+    original, patch = shop.build_scripts(
+        script, edited(script, "--[[door]]", "state.hp = 0", "state.x = HIT", "state.x = -1"))
+    return shop.json("rerun", shop.play(original, 37001), "--build", patch, code=None)
+
+
+@pytest.mark.parametrize("case", HANDLERS)
+def test_a_kept_function_is_stale_though_another_has_its_old_code(shop, case):
+    report = try_handler(shop, *HANDLERS[case][:2])
+    assert report["verdict"] == "inconclusive" and "which the patch edits" in report["reason"]
+
+
+def test_a_kept_function_is_not_stale_because_its_twin_is_edited(shop):
+    top, _, twin = HANDLERS["named"]
+    assert try_handler(shop, top, twin)["first_difference"]["step"] == 36950
 
 
 MOODS = """
@@ -141,3 +221,14 @@ def test_a_kept_function_stays_one_key_in_a_helper(shop):
     assert first_difference_with_a_kept_function(
         shop, "local function see(f) boss.seen[f] = (boss.seen[f] or 0) + 1 end",
         "if n == 700 then see(boss.think) see(angry) end")[1] == 800
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/reload-changes-function-identity.md")
+def test_a_kept_function_stays_one_key_in_a_helper_that_only_the_patch_calls(shop):
+    script = RULES % (MOODS % "function same(a, b) return ({ [a] = true })[b] end",
+                      "if n == 100 then boss.think = angry end --[[more]]")
+    original, patch = shop.build_scripts(script, edited(
+        script, "--[[more]]",
+        "if n == 36900 and not same(boss.think, angry) then state.hp = 1 end"))
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=None)
+    assert report["verdict"] != "differs"

@@ -150,13 +150,15 @@ void LuaComparer::compare_frames(const Both<std::vector<lua::Frame>>& frames) {
     }
     // Other code may keep other things in the same places. What those do shows when it goes on.
     const bool is_edited = original.function.sort == Sort::kFunction && !is_same_code;
+    const bool keeps_varargs = original.varargs.size() == patched.varargs.size();
+    if (keeps_varargs) compare_unnamed("(varargs)", {original.varargs, patched.varargs});
     if (is_edited && !is_last_) {
       has_put_off_values_ = true;
       continue;
     }
     const Walk::Within edited(
         walk_, is_edited ? "it still waits in a function that the patch edits" : nullptr);
-    compare_unnamed("(varargs)", {original.varargs, patched.varargs});
+    if (!keeps_varargs) compare_unnamed("(varargs)", {original.varargs, patched.varargs});
     compare_unnamed("(temporaries)", {original.temporaries, patched.temporaries});
   }
 }
@@ -428,6 +430,8 @@ void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& vari
 
 void LuaComparer::note_name(std::string_view name, Value original) {
   if (walk_.is_first && original.sort == Sort::kFunction) function_names_[original].emplace(name);
+  if (walk_.is_first && original.sort == Sort::kTable)
+    tables_by_name_[std::string(name)].insert(original);
 }
 
 bool LuaComparer::are_equal(Both<Value> values) {
@@ -496,8 +500,9 @@ void LuaComparer::report(const Holder& slot, Both<Value> values) {
   }
   redefined_[slot] = prints;
   const std::string path = walk_.path();
-  note_redefinition(std::hash<std::string>()(path),
-                    for_both([&](Side side) { return print_of(side, values[side]); }));
+  const uint64_t redefinition =
+      note_redefinition(std::hash<std::string>()(path),
+                        for_both([&](Side side) { return print_of(side, values[side]); }));
   walk_.is_redefined(texts);
   if (values[kOriginal].sort == Sort::kNil) new_.note({walk_.path(), values[kPatched]});
   if (is_code) stale_.note_new(values[kPatched]);
@@ -508,6 +513,7 @@ void LuaComparer::report(const Holder& slot, Both<Value> values) {
     const bool is_variable = holder.cell != 0 || is_globals(holder.table);
     const Holder whole = is_variable ? holder : Holder{holder.table};
     definition.holders.emplace_back(whole, contents_of(whole));
+    tables_on_paths_[redefinition].insert(holder.table.bits);
     const auto next = is_variable ? first_holders_.end() : first_holders_.find(holder.table.bits);
     if (next == first_holders_.end() || definition.holders.size() > first_holders_.size()) break;
     holder = next->second;
@@ -523,9 +529,24 @@ uint64_t LuaComparer::print_of(Side side, Value value) const {
              : mix(sort, fingerprint_of_key(side, value));
 }
 
-void LuaComparer::note_redefinition(uint64_t name, Both<uint64_t> prints) {
-  if (!walk_.is_ignored())
-    redefinitions_.try_emplace(mix(mix(name, prints[kOriginal]), prints[kPatched]), walk_.path());
+uint64_t LuaComparer::note_redefinition(uint64_t name, Both<uint64_t> prints) {
+  const uint64_t key = mix(mix(name, prints[kOriginal]), prints[kPatched]);
+  if (!walk_.is_ignored()) redefinitions_.try_emplace(key, walk_.path());
+  return key;
+}
+
+// Whether some table is called `owner`, and none of those has a table of that path as its `name`.
+bool LuaComparer::is_off_path(uint64_t redefinition, const std::string& owner,
+                              const std::string& name) const {
+  const auto owners = tables_by_name_.find(owner);
+  const auto path = tables_on_paths_.find(redefinition);
+  if (owners == tables_by_name_.end() || path == tables_on_paths_.end()) return false;
+  return std::ranges::none_of(owners->second, [&](Value table) {
+    return std::ranges::any_of(unwatched_.entries(table), [&](const lua::Entry& entry) {
+      return entry.key.sort == Sort::kString && unwatched_.text(entry.key) == name &&
+             entry.value.sort == Sort::kTable && path->second.contains(entry.value.bits);
+    });
+  });
 }
 
 Redefinitions LuaComparer::redefined_constants() const {
@@ -538,8 +559,11 @@ Redefinitions LuaComparer::redefined_constants() const {
   }
   const lua::WrittenPaths written(functions);
   Redefinitions constants = redefinitions_;
-  std::erase_if(constants,
-                [&](const auto& redefinition) { return written.has(redefinition.second); });
+  std::erase_if(constants, [&](const auto& redefinition) {
+    return written.has(redefinition.second, [&](const std::string& owner, const std::string& name) {
+      return is_off_path(redefinition.first, owner, name);
+    });
+  });
   return constants;
 }
 

@@ -74,7 +74,9 @@ class LuaComparer {
   std::optional<Standing> rival_of(Both<lua::Value> objects) const;
   uint64_t fingerprint_of_key(Side side, lua::Value key) const;
   uint64_t print_of(Side side, lua::Value value) const;
-  void note_redefinition(uint64_t name, Both<uint64_t> prints);
+  // Returns its key in `redefinitions_`.
+  uint64_t note_redefinition(uint64_t name, Both<uint64_t> prints);
+  bool is_off_path(uint64_t redefinition, const std::string& owner, const std::string& name) const;
   uint64_t contents_of(const Holder& holder) const;
   Both<std::string> texts_of(Both<lua::Value> values) const;
   bool is_globals(lua::Value table) const { return globals_.contains(table.bits); }
@@ -97,6 +99,8 @@ class LuaComparer {
   bool has_put_off_values_ = false;
   std::set<lua::Value> old_functions_;
   StaleClosures::Names function_names_;
+  std::map<std::string, std::set<lua::Value>, std::less<>> tables_by_name_;  // At the start.
+  std::map<uint64_t, std::set<uint64_t>> tables_on_paths_;  // By the key in `redefinitions_`.
 };
 
 }  // namespace tickrec::types

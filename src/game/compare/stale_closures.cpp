@@ -13,8 +13,10 @@ void StaleClosures::note(lua::Value original, lua::Value patched) {
   patched_functions_.insert(patched);
   if (original == patched) return kept_.push_back(original);
   replaced_.insert(original);
-  old_code_.merge(original_.code_hashes_within(original));
-  new_code_.merge(patched_.code_hashes_within(patched));
+  if (original_.code_hash(original) != patched_.code_hash(patched)) edited_.insert(original);
+  std::ranges::set_difference(original_.code_hashes_within(original),
+                              patched_.code_hashes_within(patched),
+                              std::inserter(lost_code_, lost_code_.end()));
   // A table or a function that was made again is compared with its old self, wherever that is kept.
   for (const lua::Variable& variable : original_.upvalues(original)) {
     if (variable.value.sort <= lua::Sort::kString) old_variables_.insert(variable.cell);
@@ -41,7 +43,7 @@ std::set<std::string> StaleClosures::identified_names() const {
 }
 
 std::optional<std::string> StaleClosures::find(const Names& names) const {
-  if (old_code_.empty()) return std::nullopt;
+  if (replaced_.empty()) return std::nullopt;
   std::optional<std::set<std::string>> identified;
   const auto is_identified = [&](lua::Value closure) {
     if (!identified) identified = identified_names();
@@ -53,8 +55,8 @@ std::optional<std::string> StaleClosures::find(const Names& names) const {
   };
   for (const lua::Value closure : kept_) {
     const auto name = [&] { return printable(std::get<std::string>(original_.scalar(closure))); };
-    const uint64_t code = original_.code_hash(closure);
-    if (old_code_.contains(code) && !new_code_.contains(code))
+    if (replaced_.contains(closure) ? edited_.contains(closure)
+                                    : lost_code_.contains(original_.code_hash(closure)))
       return fmt::format("the world keeps the old script's {}, which the patch edits", name());
     if (replaced_.contains(closure) && is_identified(closure)) {
       return fmt::format(

@@ -34,9 +34,10 @@ class StaleClosures {
   std::set<lua::Value> replaced_;
   std::set<lua::Value> keys_;
   std::set<lua::Value> patched_functions_;
-  // Of the functions that were replaced, and of those within them.
-  std::set<uint64_t> old_code_;
-  std::set<uint64_t> new_code_;
+  std::set<lua::Value> edited_;  // Those of `replaced_` whose successors have other code.
+  // What a replaced function had, itself or within it, more often than its successor has. Two
+  // functions may have the same code.
+  std::set<uint64_t> lost_code_;
   std::set<uint64_t> old_variables_;  // The cells of locals that the script has made again.
 };
 

@@ -83,8 +83,10 @@ struct Origin {
   uint64_t slot = 0;                 // That it was read from.
   std::set<uint64_t> computed_from;  // Slots that would have raised an error if they were empty.
   TableRoute route;                  // For an iterator, that of its table.
+  std::string inner;                 // Stands for the name of a function that this code makes.
 
   std::string name() const { return route.depth == 0 ? route.name : ""; }
+  std::string as_callee() const { return inner.empty() ? name() : inner; }
 };
 
 Origin simple(uint64_t sort, uint64_t number, bool is_shared = true) {
@@ -115,11 +117,13 @@ TableRoute element_of(TableRoute table) {
 }
 
 Origin entry_of(const Origin& table, const Origin& key) {
-  return {.exact = mix(table.exact, key.exact),
-          .rough = mix(table.rough, key.text ? key.exact : 0),
-          .is_shared = table.is_shared && key.is_shared,
-          .slot = slot_of(table, key),
-          .route = key.text ? TableRoute{*key.text} : element_of(table.route)};
+  const std::string owner = table.name() == "_ENV" ? "" : table.name();
+  return {
+      .exact = mix(table.exact, key.exact),
+      .rough = mix(table.rough, key.text ? key.exact : 0),
+      .is_shared = table.is_shared && key.is_shared,
+      .slot = slot_of(table, key),
+      .route = key.text ? TableRoute{.name = *key.text, .owner = owner} : element_of(table.route)};
 }
 
 Origin upvalue_named(const std::string& name) {
@@ -127,6 +131,9 @@ Origin upvalue_named(const std::string& name) {
   origin.route.name = name;
   return origin;
 }
+
+// No name in a script starts so.
+std::string name_of_inner(uint64_t place) { return '#' + std::to_string(place); }
 
 template <typename T>
 const T& checked(const std::vector<T>& all, size_t index) {
@@ -164,7 +171,8 @@ class Tracer {
 
   Origin parameter(size_t index) const {
     Origin origin = simple(place_, index, false);
-    if (place_ == kOutermost) origin.route.parameter = index;
+    origin.route.parameter = index;
+    if (place_ != kOutermost) origin.route.inner = name_of_inner(place_);
     return origin;
   }
   Origin& at(size_t index) {
@@ -207,6 +215,7 @@ class Tracer {
   void store(const Origin& table, const Origin& key, const Origin& value) {
     note_identified(key);
     if (table.route.is_known()) found_.writes.insert({table.route, key.text});
+    if (key.text == value.name()) found_.aliased.insert(*key.text);
     if (value.is_nil) return;
     note_possible_key(key);
     note_possible_key(value);
@@ -309,25 +318,34 @@ class Tracer {
     const Origin callee = get(function);
     if (callee.exact == entry_of(upvalue_named("_ENV"), of_constant(std::string("rawset"))).exact)
       store(get(function + 1), get(function + 2), get(function + 3));
-    if (callee.route == TableRoute{"rawequal"})
+    if (callee.name() == "rawequal")
       equality_tests_.emplace_back(get(function + 1), get(function + 2));
     Origin result = callee;
     for (size_t i = 1; i < count; ++i) result = combined(kCall, result, get(function + i));
     // As table.remove() and ipairs() do, it may give a part of its first argument.
     result.rough = mix(callee.rough, count > 1 ? get(function + 1).rough : 0);
-    const bool iterates =
-        callee.route == TableRoute{"pairs"} || callee.route == TableRoute{"ipairs"};
+    const bool iterates = callee.name() == "pairs" || callee.name() == "ipairs";
     const TableRoute iterated = iterates ? get(function + 1).route : TableRoute();
     for (size_t i = 0; i < results; ++i) at(first + i) = combined(kCall, result, integer(i));
     at(first).route = iterated;
   }
 
   void note_arguments(size_t function, size_t count) {
-    const TableRoute callee = get(function).route;
-    if (callee.name.empty() || callee.depth > 0) return;
+    const auto note = [&](const std::string& callee, size_t position, const TableRoute& table) {
+      if (!callee.empty() && table.is_known()) found_.arguments.insert({callee, position, table});
+    };
     for (size_t i = 1; i < count; ++i) {
       const TableRoute table = get(function + i).route;
-      if (table.is_known()) found_.arguments.insert({callee.name, i - 1, table});
+      note(get(function).as_callee(), i - 1, table);
+      // A callback gets the arguments after it, as from pcall, or a table's elements, with or
+      // without their keys.
+      for (size_t other = 1; other < count; ++other) {
+        if (other == i) continue;
+        const std::string callback = get(function + other).as_callee();
+        note(callback, other < i ? i - other - 1 : 0, table);
+        note(callback, 0, element_of(table));
+        note(callback, 1, element_of(table));
+      }
     }
   }
 
@@ -346,8 +364,9 @@ class Tracer {
       no_functions_.insert(at(a + kCountRegisters).exact);
     } else if (opcode == kStartIteration) {
       // A generic loop seldom has more variables.
+      const TableRoute table = get(get(a).name() == "next" ? a + 1 : a).route;
       trace_call(a, 2, a + kIterationRegisters, 4);
-      at(a + kIterationRegisters + 1).route = element_of(get(a).route);
+      at(a + kIterationRegisters + 1).route = element_of(table);
     } else if (opcode == kVarargs) {
       for (size_t i = 0; i + 1 < std::max<size_t>(c, 2); ++i)
         at(a + i) = simple(mix(place_, opcode), i, false);
@@ -355,6 +374,7 @@ class Tracer {
     } else if (opcode == kClosure) {
       const Prototype& inner = checked(function_.inner, wide);
       at(a) = simple(mix(place_, opcode), wide, false);
+      at(a).inner = name_of_inner(at(a).exact);
       std::vector<Origin> captured;
       for (const Prototype::Upvalue& upvalue : inner.upvalues)
         captured.push_back(upvalue.is_register ? get(upvalue.index)

@@ -12,7 +12,9 @@ namespace tickrec::types::lua {
 struct TableRoute {
   std::string name;
   std::optional<size_t> parameter;
-  size_t depth = 0;  // How many times it then takes some element.
+  size_t depth = 0;   // How many times it then takes some element.
+  std::string owner;  // The name of the table that has that key, if it has one.
+  std::string inner;  // The function whose parameter it is, unless that is the outermost.
 
   bool is_known() const { return !name.empty() || parameter; }
   auto operator<=>(const TableRoute&) const = default;
@@ -26,7 +28,7 @@ struct Write {
 };
 
 struct Argument {
-  std::string callee;
+  std::string callee;  // A name, or what stands for that of an inner function.
   size_t position = 0;
   TableRoute table;
 
@@ -40,8 +42,9 @@ struct Argument {
 // code is added.
 struct Assignments {
   std::set<std::string> upvalues;
-  std::set<Write> writes;        // A global is a key of "_ENV".
-  std::set<Argument> arguments;  // That it passes to functions with names.
+  std::set<Write> writes;         // A global is a key of "_ENV".
+  std::set<Argument> arguments;   // That it passes to functions, or that a callee may pass to them.
+  std::set<std::string> aliased;  // The keys to which it assigns a value of the same name.
   // The slots in which it may put a key that was not there, with the name if it spells that out.
   std::map<uint64_t, std::optional<std::string>> keys;
   // The slots that it assigns to, or computes with and so expects. A shared one is of a table that

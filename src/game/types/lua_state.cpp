@@ -223,13 +223,13 @@ uint64_t Reader::code_hash(Value function) const {
   return hash_prototype(world_.read(function.bits + Closure::kCode), 0, nullptr);
 }
 
-std::set<uint64_t> Reader::code_hashes_within(Value function) const {
-  std::set<uint64_t> all;
+std::multiset<uint64_t> Reader::code_hashes_within(Value function) const {
+  std::multiset<uint64_t> all;
   hash_prototype(world_.read(function.bits + Closure::kCode), 0, &all);
   return all;
 }
 
-uint64_t Reader::hash_prototype(uint64_t prototype, int depth, std::set<uint64_t>* all) const {
+uint64_t Reader::hash_prototype(uint64_t prototype, int depth, std::multiset<uint64_t>* all) const {
   if (depth == kDeepestFunctions) fail(Cause::kDamaged, "a Lua function is damaged");
   const auto count = [&](uint64_t offset) -> uint64_t {
     return world_.read<uint32_t>(prototype + offset);

@@ -102,7 +102,7 @@ class Reader {
   // Equal for functions that do the same, on whatever lines they are written.
   uint64_t code_hash(Value function) const;
   // Its own, and that of each function that it can make.
-  std::set<uint64_t> code_hashes_within(Value function) const;
+  std::multiset<uint64_t> code_hashes_within(Value function) const;
   Prototype prototype(Value function) const;
   // The address and the size of a userdata's bytes.
   std::pair<uint64_t, uint64_t> memory(Value userdata) const;
@@ -117,7 +117,7 @@ class Reader {
  private:
   BytesView watched(uint64_t address, uint64_t size) const;
   std::string name_at(uint64_t address, uint64_t otherwise) const;
-  uint64_t hash_prototype(uint64_t prototype, int depth, std::set<uint64_t>* all) const;
+  uint64_t hash_prototype(uint64_t prototype, int depth, std::multiset<uint64_t>* all) const;
   Prototype read_prototype(uint64_t prototype, int depth) const;
   std::vector<Variable> cells(uint64_t begin, uint64_t end) const;
   uint64_t start_of(uint64_t call) const;

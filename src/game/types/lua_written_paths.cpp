@@ -19,15 +19,18 @@ WritesByCallee writes_of_the_library() {
   return writes;
 }
 
-std::set<Write> writes_with_callees(const Assignments& caller, const WritesByCallee& callees) {
+std::set<Write> writes_with_callees(const Assignments& caller, const WritesByCallee& inners,
+                                    const WritesByCallee& named) {
   std::set<Write> writes = caller.writes;
   for (const auto& [name, position, table] : caller.arguments) {
+    const WritesByCallee& callees = inners.contains(name) ? inners : named;
     const auto callee = callees.find(name);
     if (callee == callees.end()) continue;
     for (const Write& write : callee->second) {
-      const size_t depth = table.depth + write.table.depth;
-      if (write.table.parameter == position && depth <= kDeepestElement)
-        writes.insert({{table.name, table.parameter, depth}, write.key});
+      TableRoute written = table;
+      written.depth += write.table.depth;
+      if (write.table.parameter == position && written.depth <= kDeepestElement)
+        writes.insert({written, write.key});
     }
   }
   return writes;
@@ -45,11 +48,16 @@ bool ends_with_name(std::string_view path, const std::string& name) {
 
 WrittenPaths::WrittenPaths(const std::vector<Function>& functions) {
   WritesByCallee callees = writes_of_the_library();
+  std::map<const Assignments*, WritesByCallee> inners;
   for (bool has_grown = true; std::exchange(has_grown, false);) {
     for (const auto& [names, assignments] : functions) {
+      WritesByCallee& own = inners[&assignments];
+      aliased_.insert(assignments.aliased.begin(), assignments.aliased.end());
       variables_.insert(assignments.upvalues.begin(), assignments.upvalues.end());
-      for (const Write& write : writes_with_callees(assignments, callees)) {
-        if (write.table.parameter) {
+      for (const Write& write : writes_with_callees(assignments, own, callees)) {
+        if (!write.table.inner.empty()) {
+          has_grown |= own[write.table.inner].insert(write).second;
+        } else if (write.table.parameter) {
           for (const std::string& name : names) has_grown |= callees[name].insert(write).second;
         } else if (write.table == TableRoute{"_ENV"} && write.key) {
           variables_.insert(*write.key);
@@ -61,14 +69,16 @@ WrittenPaths::WrittenPaths(const std::vector<Function>& functions) {
   }
 }
 
-bool WrittenPaths::has(std::string_view path) const {
+bool WrittenPaths::has(std::string_view path, const IsElsewhere& is_elsewhere) const {
   const auto is_variable = [&](const std::string& name) { return ends_with_name(path, name); };
   const auto is_written = [&](const Write& write) {
     if (write.key && !ends_with_name(path, *write.key)) return false;
     std::string_view table =
         write.key ? path.substr(0, path.size() - write.key->size() - 1) : without_last_part(path);
     for (size_t i = 0; i < write.table.depth; ++i) table = without_last_part(table);
-    return ends_with_name(table, write.table.name);
+    const auto& [name, parameter, depth, owner, inner] = write.table;
+    return ends_with_name(table, name) &&
+           (owner.empty() || aliased_.contains(name) || !is_elsewhere(owner, name));
   };
   return std::ranges::any_of(variables_, is_variable) || std::ranges::any_of(writes_, is_written);
 }
