@@ -18,13 +18,14 @@ struct Sighting {
   size_t order = 0;
 };
 using InputKey = std::pair<uint32_t, format::Digest>;
-using Sightings = std::multimap<InputKey, Sighting>;
+using Sightings = std::multimap<std::pair<InputKey, Step>, Sighting>;
 
 // A key that the room applies again and again is of that many inputs, as when a short sequence
 // number wraps round. Sendings of one of those lie much closer together than that.
 uint64_t silence_between_inputs(const Sightings& applied, InputKey key) {
   uint64_t steps = kLongestWaitToResend;
-  const auto [first, end] = applied.equal_range(key);
+  const auto first = applied.lower_bound({key, Step()});
+  const auto end = applied.upper_bound({key, Step(UINT64_MAX)});
   for (auto one = first; one != end && std::next(one) != end; ++one)
     steps = std::min(steps, (std::next(one)->second.step - one->second.step) / 2);
   return steps;
@@ -44,7 +45,7 @@ Sightings first_sendings(const Frames& frames, const Sightings& applied,
       auto& [first, last] = span->second;
       if (is_new || frame.shown < last || frame.shown - last >= silences.at(key)) {
         first = frame.shown;
-        sightings.emplace(key, Sighting{first, sightings.size()});
+        sightings.emplace(std::pair(key, first), Sighting{first, sightings.size()});
       }
       last = frame.shown;
       origins[{key, last}] = first;
@@ -53,13 +54,18 @@ Sightings first_sendings(const Frames& frames, const Sightings& applied,
   return sightings;
 }
 
-// A client that restarts may use a sequence number again, so the nearest is the one meant.
+// A client that restarts may use a sequence number again, so the nearest is the one meant. Of
+// several that are as near, it is the first.
 const Sighting* nearest(const Sightings& sightings, InputKey key, Step step) {
-  const auto [first, end] = sightings.equal_range(key);
-  const auto best = std::ranges::min_element(first, end, {}, [&](const auto& entry) {
-    return std::max(entry.second.step - step, step - entry.second.step);
-  });
-  return best == end ? nullptr : &best->second;
+  const auto next = sightings.lower_bound({key, step});
+  const Sighting* later =
+      next != sightings.end() && next->first.first == key ? &next->second : nullptr;
+  if (next == sightings.begin() || std::prev(next)->first.first != key) return later;
+  const Sighting* earlier = &sightings.lower_bound(std::prev(next)->first)->second;
+  return later != nullptr && std::pair(later->step - step, later->order) <
+                                 std::pair(step - earlier->step, earlier->order)
+             ? later
+             : earlier;
 }
 
 // The same input on the other side. Each must be the other's nearest.
@@ -75,12 +81,13 @@ class Journeys {
   Journeys(const Frames& frames, const std::map<Step, std::vector<format::SentInput>>& applied) {
     for (const auto& [step, inputs] : applied) {
       for (const format::SentInput& input : inputs)
-        applied_.emplace(InputKey(input.sequence, input.digest), Sighting{step, applied_.size()});
+        applied_.emplace(std::pair(InputKey(input.sequence, input.digest), step),
+                         Sighting{step, applied_.size()});
     }
     sent_ = first_sendings(frames, applied_, origins_);
     std::vector<uint64_t> delays;
-    for (const auto& [key, sent] : sent_) {
-      const Sighting* arrival = partner(key, sent, sent_, applied_);
+    for (const auto& [place, sent] : sent_) {
+      const Sighting* arrival = partner(place.first, sent, sent_, applied_);
       if (arrival == nullptr) continue;
       completed_.emplace_back(sent, *arrival);
       delays.push_back(arrival->step - sent.step);

@@ -155,6 +155,17 @@ TEST(Matcher, AnInputLostAfterARestartIsNotTakenForItsNamesake) {
   EXPECT_THAT(play.view(210).sent, ElementsAre(Input{11, Step(210), std::nullopt, Fate::kLost}));
 }
 
+// A search through all of them for each would take hours.
+TEST(Matcher, FollowsAStepFullOfOneInput) {
+  constexpr size_t kRepeats = 260'000;
+  Play play = Play{}.run();
+  for (size_t i = 1; i < kRepeats; ++i)
+    append_action(play.log[101].actions, {0, kClient, 101, "fire"});
+  const ClientView view = play.view(101);
+  EXPECT_EQ(std::ranges::count(view.applied, Input{101, Step(100), Step(101), Fate::kArrived}),
+            kRepeats);
+}
+
 TEST(Matcher, IsExactUnderRandomDelayAndLoss) {
   std::mt19937_64 random(1);
   std::vector<std::optional<uint64_t>> down(kSteps);
