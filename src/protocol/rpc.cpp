@@ -171,7 +171,9 @@ os::Task<Bytes> Server::answer(std::string token, Bytes request, os::Duration wa
     caller.require(route->second.roles, "call " + route->first);
     os::Task<Bytes> handling = route->second.handle(std::move(caller), message);
     Bytes().swap(request);
-    co_return co_await handling;
+    Bytes reply = co_await handling;
+    limits::check_bytes("the answer", reply.size(), limits::kMessageBytes);
+    co_return reply;
   } catch (const Error& error) {
     co_return encode_error(error.cause(), error.what());
   } catch (const std::exception& error) {

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/limits.hpp"
 #include "os/real_host.hpp"
 #include "os/scope.hpp"
 #include "os/signal.hpp"
@@ -33,6 +34,7 @@ struct Echo {
     ++handled;
     if (request.ids(0) == "absent") fail(Cause::kNotFound, "no such thing");
     if (request.ids(0) == "stall") co_await os::sleep_until(real.loop(), os::kNever);
+    if (request.ids(0) == "huge") request.mutable_ids(0)->resize(limits::kMessageBytes);
     Fetch::Reply reply;
     reply.mutable_objects()->Swap(request.mutable_ids());
     co_return reply;
@@ -58,6 +60,11 @@ TEST(Rpc, CarriesSmallAndLargeMessagesAndErrors) {
   EXPECT_EQ(echo.ask("x"), "x");
   EXPECT_TRUE(echo.ask(large) == large);
   EXPECT_THAT([&] { echo.ask("absent"); }, fails_with("no such thing"));
+}
+
+TEST(Rpc, SaysThatAnAnswerIsTooLarge) {
+  Echo echo(Role::kEngineer);
+  EXPECT_THAT([&] { echo.ask("huge"); }, fails_with("bytes; the limit is 67108864"));
 }
 
 TEST(Rpc, GoesOnAfterATimeout) {

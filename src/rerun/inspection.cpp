@@ -14,17 +14,21 @@ types::Value Sight::value(std::string_view path) const {
   return *value;
 }
 
-Json Sight::json(std::string_view path, uint64_t most_values) const {
-  return {
+Json Sight::json(std::string_view path, uint64_t most_values, uint64_t most_bytes) const {
+  Json seen{
       {"step", record.step.number()},
       {"verified", record.hash && !is_patched},
       {"path", path},
       {"value", value(path).json(most_values)},
       {"actions", actions_as_json(record.actions)},
-      {"messages", messages ? messages_as_json(*messages) : Json()},
+      {"messages", Json()},
+      {"more_messages", 0},
       {"unfinished", unfinished != nullptr ? Json{{"step", unfinished->step.number()},
                                                   {"actions", actions_as_json(unfinished->actions)}}
                                            : Json()}};
+  if (messages)
+    add_messages(seen, *messages, most_bytes - std::min(most_bytes, to_line(seen).size()));
+  return seen;
 }
 
 bool Follower::has_changed(const types::WorldView& world, const StepRecord& record) {

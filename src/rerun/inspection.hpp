@@ -18,8 +18,9 @@ struct Sight {
 
   // Throws kInvalid for a path that no step could have, and kNotFound if this step lacks it.
   types::Value value(std::string_view path) const;
-  // The value, and the step's actions and messages.
-  Json json(std::string_view path, uint64_t most_values) const;
+  // The value, and the step's actions and messages. It counts the last messages instead of listing
+  // them, if its text would be longer than `most_bytes`.
+  Json json(std::string_view path, uint64_t most_values, uint64_t most_bytes = UINT64_MAX) const;
 };
 
 // Notices when any part of one value changes from a step to the next.

@@ -72,12 +72,18 @@ Json actions_as_json(BytesView packed) {
   return list;
 }
 
-Json messages_as_json(BytesView packed) {
+void add_messages(Json& object, BytesView packed, uint64_t most_bytes) {
+  const std::vector<game::Message> messages = game::unpack_messages(packed);
   Json list = Json::array();
-  for (const game::Message& message : game::unpack_messages(packed)) {
-    list.push_back(with_data({{"client", message.client}}, message.data));
+  uint64_t bytes = 0;
+  for (const game::Message& message : messages) {
+    Json item = with_data({{"client", message.client}}, message.data);
+    bytes += to_line(item).size() + 1;
+    if (bytes > most_bytes) break;
+    list.push_back(std::move(item));
   }
-  return list;
+  object["more_messages"] = messages.size() - list.size();
+  object["messages"] = std::move(list);
 }
 
 std::optional<types::Difference> compare_messages(BytesView original, BytesView patched) {

@@ -15,7 +15,8 @@ std::string actions_as_text(BytesView packed);
 std::string messages_as_text(BytesView packed);
 // Each has `hex`, and `text` too if its bytes read as such.
 Json actions_as_json(BytesView packed);
-Json messages_as_json(BytesView packed);
+// Sets `messages` to the first of them, as many as `most_bytes` of JSON hold, and `more_messages`.
+void add_messages(Json& object, BytesView packed, uint64_t most_bytes);
 
 // The first message that is not the same in both.
 std::optional<types::Difference> compare_messages(BytesView original, BytesView patched);

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/json.hpp"
+#include "base/limits.hpp"
 #include "base/text.hpp"
 #include "game/loader/definition.hpp"
 #include "protocol/gateway.pb.h"
@@ -56,7 +57,8 @@ std::string inspect_view(const Query& query, Timeline& timeline, const Occasion&
   if (step == timeline.steps().last) sight.unfinished = timeline.unfinished();
   if (timeline.was_played(step)) sight.messages = answer.messages();
   return to_line(sight.json(text(query, "path"),
-                            std::min(number(query, "limit").value_or(1000), kMostValues)));
+                            std::min(number(query, "limit").value_or(1000), kMostValues),
+                            limits::kMessageBytes - limits::kMiB));
 }
 
 std::string history_view(const Query& query, Timeline& timeline, const Occasion& occasion) {

@@ -61,6 +61,16 @@ def test_a_patched_world_is_not_called_verified(shop, cluster):
     assert not changes[-1]["verified"]
 
 
+def test_a_step_is_inspected_though_its_messages_do_not_fit_in_the_answer(shop, cluster):
+    game = edited(COUNTER, "++steps;", """++steps;
+        for (int i = 0; n == 60 && i < 3000; ++i) tickrec::send_message(1, std::string(10000, 'a'));
+        """)
+    views, api = f"marks/{verified_mark(cluster, shop.build(game))}/rerun", Client(cluster)
+    seen = api.json("GET", f"{views}/inspect?path=hp&step=60")
+    assert seen["value"] == 90 and seen["messages"][-1]["text"] == "a" * 10000
+    assert len(seen["messages"]) == 3000 - seen["more_messages"] < 3000
+
+
 def test_the_marked_step_is_inspected_though_the_window_goes_on(shop, cluster):
     session = cluster.json("show", verified_mark(cluster, shop.build(COUNTER)))["session"]
     wait_until_kept(cluster, session, 100)

@@ -81,6 +81,8 @@ export interface Inspection {
   value: Value;
   actions: Action[];
   messages: Traffic[] | null;
+  /** How many the answer had no room for. An older worker does not say. */
+  more_messages?: number;
   /** The next step, if the game stopped in it. */
   unfinished: { step: number; actions: Action[] } | null;
 }

@@ -49,13 +49,16 @@ export function actionsPanel(scene: Scene, inspection: Watched<Inspection | unde
     const unfinished = inspection.value?.unfinished;
     const isUnfinished = unfinished?.step === scene.playhead.step.value;
     const now = isUnfinished ? { actions: unfinished.actions, messages: [] } : inspection.value;
-    const tally = (items?: unknown[] | null) => items && h("span", "tally", String(items.length));
+    const unlisted = isUnfinished ? 0 : (inspection.value?.more_messages ?? 0);
+    const tally = (items?: unknown[] | null, more = 0) =>
+      items && h("span", "tally", String(items.length + more));
     fill(actionsTab, "Actions in", tally(now?.actions));
-    fill(messagesTab, "Messages out", tally(now?.messages));
+    fill(messagesTab, "Messages out", tally(now?.messages, unlisted));
     actionsTab.classList.toggle("current", incoming.value);
     messagesTab.classList.toggle("current", !incoming.value);
     if (!now) return fill(body);
-    const hidden = ((incoming.value ? now.actions : now.messages)?.length ?? 0) - MOST_ROWS;
+    const count = incoming.value ? now.actions.length : (now.messages?.length ?? 0) + unlisted;
+    const hidden = count - MOST_ROWS;
     fill(
       body,
       (incoming.value ? actionTable : messageTable)(now, scene.client.value),
