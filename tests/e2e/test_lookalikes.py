@@ -1,7 +1,10 @@
 """Things that share a name, an address or a first letter are not taken for each other."""
 import pytest
 
+from harness import CHECK_FAILED
 from workshop import Workshop, edited, world
+
+CLANG = "clang++-19"
 
 
 @pytest.fixture
@@ -31,6 +34,29 @@ def test_an_opaque_struct_is_not_read_as_its_namesake(shop, tmp_path, handle):
     report = shop.json("rerun", shop.play(builds[0], 100, lead=50), "--build", builds[1], code=None)
     assert departs_in_step_80(report), report
     assert handle == "void*" or report["first_difference"]["fields"][0]["path"] == "door.angle"
+
+
+@pytest.mark.parametrize("scope, static, compiler", [
+    ("namespace", "", "g++"), ("namespace", "", CLANG), ("struct", "static", "g++")])
+def test_functions_of_a_scope_say_which_struct_is_meant(shop, tmp_path, scope, static, compiler):
+    def declared(name):
+        return f"""struct state; {scope} {name} {{
+            {static} state* open(); {static} void turn(state*, int); }};"""
+
+    door, air = tmp_path / "door.cpp", tmp_path / "air.cpp"
+    door.write_text(declared("doors") + """struct state { short id, angle; int uses; };
+        state* doors::open() { return new state(); }
+        void doors::turn(state* it, int n) { if (n == 80) it->angle = 90; }""")
+    air.write_text(declared("winds") + """struct state { char kind; int wind; } air;
+        state* winds::open() { return &air; }
+        void winds::turn(state* it, int n) { it->wind = n; }
+        void (*turn)(state*, int) = winds::turn;
+        void blow() { turn(winds::open(), 1); }""")
+    game = world("state* door = doors::open();", "blow(); doors::turn(door, n);",
+                 declared("doors") + "void blow();")
+    file = shop.play(shop.build(game, compiler=compiler, options=[air, door]), 100)
+    found = shop.json("find", file, *shop.check("expect(w.door.angle ~= 90)"), code=CHECK_FAILED)
+    assert found["step"] == 80
 
 
 @pytest.mark.parametrize("member, old, new", [

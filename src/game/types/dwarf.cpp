@@ -45,6 +45,12 @@ std::string_view name_of(Dwarf_Die die) {
   return name != nullptr ? name : "";
 }
 
+std::string_view linkage_name_of(Dwarf_Die die) {
+  Dwarf_Attribute found;
+  const char* name = dwarf_formstring(dwarf_attr_integrate(&die, DW_AT_linkage_name, &found));
+  return name != nullptr ? name : "";
+}
+
 uint64_t number_of(Dwarf_Die die, unsigned attribute) {
   Dwarf_Attribute found;
   Dwarf_Word number = 0;

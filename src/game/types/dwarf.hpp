@@ -16,6 +16,7 @@ constexpr int kDeepestNesting = 100;
 
 // Empty, or zero, if it has none.
 std::string_view name_of(Dwarf_Die die);
+std::string_view linkage_name_of(Dwarf_Die die);
 uint64_t number_of(Dwarf_Die die, unsigned attribute);
 bool has(Dwarf_Die die, unsigned attribute);
 int tag_of(Dwarf_Die die);

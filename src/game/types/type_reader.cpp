@@ -60,10 +60,29 @@ std::vector<std::optional<Dwarf_Die>> targets_in_signature(Dwarf_Die function) {
   std::vector<std::optional<Dwarf_Die>> targets;
   for (const Dwarf_Die part : parts) {
     const std::optional<Dwarf_Die> type = plain_type_of(part);
-    targets.push_back(type && tag_of(*type) == DW_TAG_pointer_type ? plain_type_of(*type)
-                                                                   : std::nullopt);
+    const bool leads_on =
+        type && (tag_of(*type) == DW_TAG_pointer_type || tag_of(*type) == DW_TAG_reference_type);
+    targets.push_back(leads_on ? plain_type_of(*type) : std::nullopt);
   }
   return targets;
+}
+
+// In its namespaces and classes too, but for the standard library's.
+void add_declared_functions(const DebugIndex& index, Dwarf_Die scope, std::vector<Dwarf_Die>& found,
+                            int depth = 0) {
+  if (depth == kDeepestNesting || index.is_standard(scope)) return;
+  for_each_child(scope, [&](Dwarf_Die child) {
+    const int tag = tag_of(child);
+    if (tag == DW_TAG_subprogram && has(child, DW_AT_declaration)) found.push_back(child);
+    if (tag == DW_TAG_namespace || is_record(tag))
+      add_declared_functions(index, child, found, depth + 1);
+  });
+}
+
+// Functions of other scopes may have its name. Those of C have no other.
+bool defines(Dwarf_Die defined, Dwarf_Die declared) {
+  return name_of(defined) == name_of(declared) &&
+         linkage_name_of(origin_of(defined)) == linkage_name_of(declared);
 }
 
 // By the definitions of the functions that its source file declares with a pointer to it.
@@ -71,12 +90,14 @@ std::optional<Dwarf_Die> definition_in_signatures(const DebugIndex& index, Dwarf
   Dwarf_Die unit;
   if (dwarf_diecu(&declaration, &unit, nullptr, nullptr) == nullptr) return std::nullopt;
   std::map<std::string, Dwarf_Die> found;  // By outline.
-  for (const Dwarf_Die declared : children_of(unit, DW_TAG_subprogram)) {
+  std::vector<Dwarf_Die> functions;
+  add_declared_functions(index, unit, functions);
+  for (const Dwarf_Die declared : functions) {
     const auto ours = targets_in_signature(declared);
-    for (size_t i = 0; has(declared, DW_AT_declaration) && i < ours.size(); ++i) {
+    for (size_t i = 0; i < ours.size(); ++i) {
       if (!ours[i] || offset_of(*ours[i]) != offset_of(declaration)) continue;
       for (const auto& [address, defined] : index.functions) {
-        if (name_of(defined) != name_of(declared)) continue;
+        if (!defines(defined, declared)) continue;
         const auto theirs = targets_in_signature(defined);
         if (theirs.size() == ours.size() && theirs[i] && !has(*theirs[i], DW_AT_declaration) &&
             name_of(*theirs[i]) == name_of(declaration))
