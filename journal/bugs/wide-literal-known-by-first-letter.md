@@ -10,7 +10,7 @@ Kind: verdict. State: partly fixed.
 **Fix.** Bytes that read as two or more wide characters and a zero one are compared and looked up whole. It is open for a narrow literal with a zero in it: the
 linker packs literals end to end, so nothing tells its rest from the next one. For that reason a 16-bit text counts only if its characters are below 256.
 
-**Cost.** One-letter narrow literals that lie side by side can pass for a wide one. An untyped pointer to one may then differ if its neighbours change.
+**Cost.** One-letter narrow literals that lie side by side can pass for a wide one. An untyped pointer to one is then [`inconclusive`](letter-differs-by-its-neighbours.md) if its neighbours change.
 
 **Test.** `test_a_literal_is_compared_whole` and `test_a_hand_over_finds_a_wide_literal_whole` in `tests/e2e/test_lookalikes.py`, seen to fail without the
 fix. The first one's `char` case is expected to fail.

@@ -83,6 +83,19 @@ def test_a_literal_is_compared_whole(shop, letter, start):
     assert departs_in_step_80(report), report
 
 
+@pytest.mark.parametrize("target, verdict", [
+    ("unsigned char", "identical"), ("void", "inconclusive")])
+def test_a_letter_does_not_differ_by_the_letters_beside_it(shop, target, verdict):
+    game = world(f"const {target}* grade = nullptr; const char* others[4] = {{}};", f"""
+        if (n == 99999) tickrec_fail("PAD");
+        if (n == 80) grade = (const {target}*)"A";
+        if (n == 99998) others[0] = "B", others[1] = "C", others[2] = "D", others[3] = "";""")
+    # One of these puts the letters at an even address, as a 16-bit text has.
+    reports = [shop.try_patch(edited(game, "PAD", pad), '"B"', '"E"', compiler=CLANG,
+                              options=["-O2"]) for pad in ("z", "xz")]
+    assert {report["verdict"] for report in reports} == {"identical", verdict}, reports
+
+
 def test_a_hand_over_finds_a_wide_literal_whole(shop):
     game = world("const wchar_t* goal = nullptr; int total = 0;", """/* log */
         if (n == 10) goal = L"hunt";

@@ -98,6 +98,13 @@ void compare_constant_pointers(Walk& walk, const Match* pointer, uint64_t addres
                       builds.relocation().counterpart(*symbols[kOriginal]) == symbols[kPatched];
   if (is_gone && (is_new || is_row))
     return walk.is_unsettled("what the original points to has no counterpart in the patch", texts);
+  if (builds.relocation().is_one_letter_in_both(values[kOriginal], values[kPatched])) {
+    if (target != nullptr && target->is_byte()) return;
+    if (target == nullptr || target->size != sizeof(char16_t))
+      return walk.is_unsettled(
+          "it points to a text of one letter, which is the same, or to a 16-bit text, which is not",
+          texts);
+  }
   walk.differs(address, texts);
 }
 

@@ -277,6 +277,16 @@ bool Relocation::are_alike(uint64_t original, uint64_t patched, const WorldView&
   }
 }
 
+bool Relocation::is_one_letter_in_both(uint64_t original, uint64_t patched) const {
+  const auto may_be_narrow = [](const Program& program, uint64_t address) {
+    const std::optional<Program::WideText> text = program.wide_literal_around(address);
+    return !text || text->width == sizeof(char16_t);
+  };
+  const std::optional<std::string_view> letter = original_.literal_at(original);
+  return letter && letter->size() == 1 && letter == patched_.literal_at(patched) &&
+         may_be_narrow(original_, original) && may_be_narrow(patched_, patched);
+}
+
 const std::vector<uint64_t>& Relocation::candidates(uint64_t address) {
   const auto [entry, is_new] = found_.try_emplace(address);
   if (is_new) entry->second = search(address);

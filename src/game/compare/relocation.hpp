@@ -36,6 +36,9 @@ class Relocation {
   // Whether a word of the original world and one of `patched_world` are equal, or point to the same
   // thing in their libraries.
   bool are_alike(uint64_t original, uint64_t patched, const WorldView& patched_world);
+  // For two that are not alike: whether only their reading as 16-bit texts tells them apart. Narrow
+  // texts of one letter that lie side by side have the very same bytes.
+  bool is_one_letter_in_both(uint64_t original, uint64_t patched) const;
 
  private:
   using ByStem = std::unordered_multimap<std::string_view, const elf::Symbol*>;
