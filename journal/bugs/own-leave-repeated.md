@@ -1,5 +1,5 @@
 # A proof's fifth long play repeated a game's own way to leave
-Kind: promise. State: fixed.
+Kind: promise. State: partly fixed.
 
 **Found by** a model tester. The fix of [the last action](last-action-taken-for-leave.md) caused it.
 
@@ -12,9 +12,10 @@ player's first repeat of one, the play is made again with that player's recorded
 that. So a pool that real leaves use up still runs out.
 
 Each simpler rule proves a false fix. Excusing every first repeat proves a pool that is one slot larger. Trusting the play with
-joins alone proves a larger limit that a join resets. What is left is [open](own-leave-fails-later.md).
+joins alone proves a larger limit that a join resets. This rule [proved one too](second-use-taken-for-second-leave.md), so it now holds only for a kind
+that the failing step lacks. The rest is [open](own-leave-fails-later.md).
 
 **Cost.** A proof that fails a late play, with actions of the game's own kinds, reads the kept log and makes those plays again.
 
-**Test.** `tests/e2e/test_other_plays.py::test_a_player_who_has_left_comes_back_before_leaving_again` and the test after it, seen to
-fail without the fix. `test_a_limit_that_a_join_resets_is_still_reached` keeps the false proofs out.
+**Test.** `tests/e2e/test_other_plays.py::test_a_second_leave_is_not_held_against_the_fix_of_another_bug`.
+`test_a_limit_that_a_join_resets_is_still_reached` keeps the false proofs out.

@@ -154,17 +154,25 @@ def stay(client, join, first, last):
             *[(step, INPUT, client, "move") for step in range(first + 1, last, 7)]]
 
 
+REPEATS_A_LEAVE = pytest.mark.xfail(strict=True,
+                                    reason="a long play may repeat a game's own way to leave")
+
+
 @pytest.mark.parametrize("join", [JOIN, CUSTOM])
 @pytest.mark.parametrize("joined", [1, 1600])
 @pytest.mark.parametrize("limit, verdict", [("< 0", "proved"), ("> 2", "inconclusive"),
                                             ("> 9", "inconclusive")])
-def test_a_player_who_has_left_comes_back_before_leaving_again(shop, join, joined, limit, verdict):
+def test_a_player_who_has_left_comes_back_before_leaving_again(request, shop, join, joined, limit,
+                                                               verdict):
+    if verdict == "proved" and (join, joined) != (CUSTOM, 1600):
+        request.applymarker(REPEATS_A_LEAVE)
     actions = sorted(stay(2, join, 1, 300) + stay(1, join, joined, 2000))
     proof = proof_of(shop, stays(join, "if (++slots > 1) abort()"), ("> 1", limit), 2100, actions,
                      crashes=True)
     assert proof["verdict"] == verdict, proof["explanation"]
 
 
+@REPEATS_A_LEAVE
 def test_so_does_an_idle_one_who_leaves_as_another_joins(shop):
     actions = [(1, CUSTOM, 1, "-"), (2, CUSTOM, 2, "-"), (3, CUSTOM, 3, "-"),
                (1700, CUSTOM, 4, "-"), (1700, CUSTOM + 1, 2, "-"), (1900, CUSTOM + 1, 1, "-")]
@@ -173,6 +181,7 @@ def test_so_does_an_idle_one_who_leaves_as_another_joins(shop):
     assert proof["verdict"] == "proved", proof["explanation"]
 
 
+@REPEATS_A_LEAVE
 def test_a_second_leave_that_fails_a_check_is_not_held_against_a_fix(shop):
     proof = proof_of(shop, stays(JOIN, "++players", ""), ("  ++players;", ""), 2100,
                      sorted(stay(1, JOIN, 1, 2000)),
@@ -180,7 +189,37 @@ def test_a_second_leave_that_fails_a_check_is_not_held_against_a_fix(shop):
     assert proof["verdict"] == "proved", proof["explanation"]
 
 
-@pytest.mark.parametrize("trades, limit", [([100, 2000], 2), ([2000], 4)])
+@pytest.mark.parametrize("second_leave", ["abort()", ""], ids=["crash", "check"])
+def test_a_second_leave_is_not_held_against_the_fix_of_another_bug(shop, second_leave):
+    game = edited(stays(JOIN, "", second_leave), "if (action.kind != ",
+                  'if (tickrec::data_of(action) == "bomb") abort(); if (action.kind != ')
+    actions = [(1, JOIN, 1, "-"), (2, JOIN, 2, "-"), (1900, CUSTOM + 1, 2, "-"),
+               (2000, INPUT, 1, "bomb")]
+    proof = proof_of(shop, game, ('"bomb") abort()', '"bomb") ++slots'), 2100, actions,
+                     *shop.check("expect(w.players == #w.present)"), crashes=True)
+    assert proof["verdict"] == "proved", proof["explanation"]
+
+
+POTIONS = world("std::map<uint32_t, int> potions; bool is_short = false;", f"""
+    for (const auto& action : actions) {{
+      if (action.kind == {JOIN}) potions[action.client] = 1;
+      if (action.kind == {CUSTOM} && --potions[action.client] < 1) is_short = true;
+    }}
+    /* more */""", headers=["cstdlib", "map"])
+
+
+@pytest.mark.parametrize("crashes", [True, False])
+@pytest.mark.parametrize("fix, verdict", [("< 0", "inconclusive"), ("< -1000", "proved")])
+def test_a_failure_at_the_second_use_of_a_players_last_action_stands(shop, crashes, fix, verdict):
+    game = edited(POTIONS, "/* more */", "if (is_short) abort();" if crashes else "")
+    actions = [(1, JOIN, 1, "-"), *[(step, INPUT, 1, "move") for step in range(5, 1990, 7)],
+               (2000, CUSTOM, 1, "drink")]
+    proof = proof_of(shop, game, ("< 1)", fix + ")"), 2100, actions,
+                     *([] if crashes else shop.check("expect(not w.is_short)")), crashes=crashes)
+    assert proof["verdict"] == verdict, proof["explanation"]
+
+
+@pytest.mark.parametrize("trades, limit", [([100, 2000], 2), ([2000], 4), ([2000], 1)])
 def test_a_limit_that_a_join_resets_is_still_reached(shop, trades, limit):
     game = world("int slots = 0;", f"""
         for (const auto& action : actions) {{
@@ -194,7 +233,7 @@ def test_a_limit_that_a_join_resets_is_still_reached(shop, trades, limit):
     assert proof["verdict"] == "inconclusive" and "for longer" in proof["reason"]
 
 
-@pytest.mark.xfail(strict=True, reason="a long play may repeat a game's own way to leave")
+@REPEATS_A_LEAVE
 def test_a_fix_is_proved_though_a_third_leave_would_crash(shop):
     game = stays(JOIN, "if (++slots > 0) abort()", "if (players < 0) abort()")
     proof = proof_of(shop, game, ("> 0", "< 0"), 2100,

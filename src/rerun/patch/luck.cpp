@@ -269,7 +269,9 @@ class Plays {
   }
 
   // No room has a player join or leave twice running. If the patch fails just where the play may
-  // first have done that, by a kind of the game's own, it is given one that does not.
+  // first have done that, by a kind of the game's own, it is given one that does not. But the
+  // original must fail at that repeat too, and the kind must not be one that sets the bug off: to
+  // fail at its second use is just what half a fix does.
   Result try_long_play(Contenders& lane, size_t number, Meanings meanings) const {
     Result result =
         try_patch(lane, long_play(number, meanings), Excuse::kStopInThatStep, window_.steps);
@@ -279,10 +281,11 @@ class Plays {
     for (const Action& repeat :
          own_stays_.first_repeats_in(result.play.records, result.patched.step)) {
       if (taken.is_join(repeat.kind) || taken.is_leave(repeat.kind)) continue;
-      if (own_stays_.is_leave(repeat.kind))
-        return try_with_comebacks(lane, number, std::move(meanings), repeat, result);
-      if (trigger_kinds().contains(repeat.kind) || !stops_if_repeated(lane.original, repeat))
+      const bool is_leave = own_stays_.is_leave(repeat.kind);
+      if (trigger_kinds().contains(repeat.kind) ||
+          !fails_if_repeated(lane.original, repeat, is_leave ? result.patched.kind : kStopped))
         continue;
+      if (is_leave) return try_with_comebacks(lane, number, std::move(meanings), repeat, result);
       taken.join_kinds.insert(repeat.kind);
       return try_long_play(lane, number, std::move(meanings));
     }
@@ -294,7 +297,6 @@ class Plays {
                             const Result& without) const {
     meanings.stays.join_kinds = own_stays_.join_kinds;
     meanings.stays.leave_kinds.insert(leave.kind);
-    meanings.repeated_kinds.erase(leave.kind);
     // It cannot if its join is not known. The last lap may end before one play's leave.
     if (count_of(leave, long_play(number, meanings)) + 1 < count_of(leave, without.play))
       return without;
@@ -303,12 +305,13 @@ class Plays {
   }
 
   // At once, and so before the bug.
-  bool stops_if_repeated(Contender& build, const Action& action) const {
+  bool fails_if_repeated(Contender& build, const Action& action, Ending::Kind how) const {
     const Play play{stutter(window_.records, action)};
     if (play.records.empty() || play.records.back().step == failure_) return false;
-    const Ending ending =
-        play_out(session_, player_, build, play, nullptr, [this] { keep_going(); });
-    return ending.kind == kStopped && ending.step == play.records.back().step;
+    const Ending ending = how == kStopped ? play_out(session_, player_, build, play, nullptr,
+                                                     [this] { keep_going(); })
+                                          : run(build, play);
+    return ending.kind == how && ending.step == play.records.back().step;
   }
 
   Play nudged(size_t number) const {
