@@ -115,6 +115,44 @@ def test_rare_numbers_read_as_what_they_are(find_by_pointers, condition):
     assert find_by_pointers(f"expect({condition})", CHECK_FAILED)["step"] == 70
 
 
+TEXTS = world("""
+    std::string name = "hello", *pointer = &name, &reference = name;
+    std::reference_wrapper<std::string> wrapper = name;
+    std::unique_ptr<std::string> owner = std::make_unique<std::string>(name);
+    std::vector<std::string> names{name, name, name};
+    std::string &first = names[0], &second = names[1], *row = new std::string[3]{name};
+    std::vector<std::reference_wrapper<std::string>> wrappers{names[0], names[1]};
+    std::vector<std::string> others = names;
+    std::string *chosen = &others[0], *next = &others[1];
+    char buffer[8] = "hello", (&letters)[8] = buffer;
+    const char *literal = "hello", *&alias = literal;""", """
+    if (n == 70) name = *owner = first = second = *row = *chosen = *next = literal = "hi";
+    if (n == 70) buffer[2] = 0;""", headers=["functional", "memory", "string", "vector"])
+
+
+@pytest.fixture(scope="module")
+def find_in_texts(tmp_path_factory):
+    shop = Workshop(tmp_path_factory.mktemp("shop"))
+    file = shop.play(shop.build(TEXTS), 100)
+    return lambda condition, code: shop.json("find", file, *shop.check(f"expect({condition})"),
+                                             code=code)
+
+
+@pytest.mark.parametrize("path", ["pointer", "reference", "wrapper", "owner", "first", "second",
+                                  "wrappers[0]", "wrappers[1]", "letters", "alias", "chosen[0]"])
+def test_a_pointer_to_a_text_has_its_length(find_in_texts, path):
+    assert find_in_texts(f"#w.{path} == 5", CHECK_FAILED)["step"] == 70
+
+
+def test_an_array_of_texts_has_their_count(find_in_texts):
+    assert find_in_texts("#w.row == 3 and #w.row[0] == 5", CHECK_FAILED)["step"] == 70
+
+
+@pytest.mark.parametrize("name", ["chosen", "next"])
+def test_a_pointer_into_a_list_of_texts_has_neither(find_in_texts, name):
+    assert "one text or several" in find_in_texts(f"#w.{name} > 2", COULD_NOT_RUN)["error"]
+
+
 @pytest.fixture(scope="module")
 def find_in_script(tmp_path_factory):
     shop = Workshop(tmp_path_factory.mktemp("shop"))

@@ -27,6 +27,8 @@ struct Part {
   std::optional<Value> pointer;   // To that class, if one has led to it. It may start an array.
   std::optional<Value> shown_as;  // The pointer by which it was last reached, if it was.
   lua_Integer step;
+  bool is_referred_to = false;    // A reference has led to it.
+  bool starts_own_array = false;  // Of texts, which a pointer that has led to it holds.
 
   const Value& as_list() const {
     return pointer && object.form() == Value::Form::kStruct ? *pointer : object;
@@ -50,7 +52,7 @@ struct PushScalar {
   void operator()(const std::string& text) const { lua_pushlstring(lua, text.data(), text.size()); }
 };
 
-void push_part(lua_State* lua, const Value& value, lua_Integer step) {
+void push_part(lua_State* lua, const Value& value, lua_Integer step, bool is_reference) {
   const bool is_pointer = value.form() == Value::Form::kPointer;
   // A pointer to a number stays one, since it may start an array.
   const Value target = object_of(value);
@@ -72,6 +74,10 @@ void push_part(lua_State* lua, const Value& value, lua_Integer step) {
   if (is_pointer && (!part.pointer || object.type().size == part.object.type().size))
     part.pointer = value;
   part.shown_as = is_pointer ? std::optional(value) : std::nullopt;
+  if (!is_pointer || !target.is_text()) return;
+  part.is_referred_to |= is_reference;
+  part.starts_own_array |= !is_reference && value.target().form() == Value::Form::kList &&
+                           (value.type().points_to_array || value.leads_first());
 }
 
 std::optional<Value> only_member_of(const Value& value) {
@@ -115,7 +121,8 @@ std::optional<bool> flag_behind(const Value& value) {
   return scalar->scalar() != types::Scalar(false);
 }
 
-void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer step) {
+void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer step,
+                bool is_reference = false) {
   if (!value) return lua_pushnil(lua);
   // Lua takes any object for true, so a flag cannot stay one. A duration stays, to keep its unit.
   if (const auto held = is_atomic(value->type()) ? only_member_of(*value) : std::nullopt)
@@ -123,13 +130,14 @@ void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer s
   if (const auto link =
           is_a_reference_wrapper(value->type()) ? only_member_of(*value) : std::nullopt) {
     const std::optional<bool> flag = flag_behind(*link);
-    return flag ? PushScalar{lua}(*flag) : push_value(lua, link, step);
+    return flag ? PushScalar{lua}(*flag) : push_value(lua, link, step, true);
   }
   if (value->type().is_reference && value->form() == Value::Form::kPointer &&
       value->type().element != nullptr && !value->type().element->is_pointer()) {
     if (const std::optional<bool> flag = flag_behind(*value)) return PushScalar{lua}(*flag);
   }
-  if (value->form() != Value::Form::kScalar) return push_part(lua, *value, step);
+  if (value->form() != Value::Form::kScalar)
+    return push_part(lua, *value, step, is_reference || value->type().is_reference);
   types::Scalar scalar = value->scalar();
   if (value->type().kind == types::Kind::kText) {
     std::string& text = std::get<std::string>(scalar);
@@ -220,8 +228,28 @@ int index_part(lua_State* lua) {
   return 1;
 }
 
+// Whether it stands for the one text that it points to, and not for a list of them.
+bool is_one_text(const Part& part) {
+  const Value& pointer = part.object;
+  if (pointer.form() != Value::Form::kPointer || !pointer.first_target().is_text()) return false;
+  if (part.is_referred_to != part.starts_own_array) return part.is_referred_to;
+  if (part.is_referred_to || pointer.may_lead_to_more() ||
+      pointer.target().form() == Value::Form::kList) {
+    fail(Cause::kInvalid,
+         "this points to one text or several: a plain pointer does not keep its length. Write "
+         "`#p[0]` for the length of the text");
+  }
+  return true;
+}
+
 int length_of_part(lua_State* lua) {
-  lua_pushinteger(lua, static_cast<lua_Integer>(length_of(list_argument(lua).as_list())));
+  const Part& part = list_argument(lua);
+  if (is_one_text(part)) {
+    push_value(lua, part.object.first_target(), part.step);
+    lua_len(lua, -1);
+  } else {
+    lua_pushinteger(lua, static_cast<lua_Integer>(length_of(part.as_list())));
+  }
   return 1;
 }
 
