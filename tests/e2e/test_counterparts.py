@@ -137,6 +137,49 @@ def test_statics_of_one_name_that_keep_their_places_cost_no_verdict(shop, steps)
     assert outcome(report) == ("differs", steps - 20, True), report
 
 
+SCORE = "template <int Team> int& points() { static int total; return total; }"
+
+
+@pytest.mark.parametrize("steps", [100, LATE])
+def test_a_templates_static_with_a_new_value_is_a_difference(shop, steps):
+    step = f"++points<2>(); points<1>() += n == {steps - 30} ? 3 : n == 9;"
+    report = try_patch(shop, SCORE, "", step, "? 3", "? 4", steps=steps)
+    assert outcome(report) == ("differs", steps - 30, True), report
+
+
+def test_but_not_if_a_new_instance_may_have_moved_the_others(shop):
+    report = try_patch(shop, COUNTED, "int a = 0, b = 0;", FIRST + SECOND, FIRST,
+                       "EVERY(500, ++a);" + FIRST)
+    assert report["verdict"] == "inconclusive", report
+
+
+def build_files(shop, files):
+    folder = shop.new_folder()
+    for name, text in files.items():
+        (folder / name).write_text(text)
+    return shop.build("", options=[folder / name for name in files])
+
+
+@pytest.mark.parametrize("steps", [100, LATE])
+def test_a_static_keeps_its_meaning_when_its_file_is_renamed(shop, steps):
+    game = world("", f"hp -= n == {steps - 20} ? 3 : n == 9;", "static int hp = 9;")
+    file = shop.play(build_files(shop, {"rules.cpp": game}), steps, lead=50)
+    patch = build_files(shop, {"rules_fixed.cpp": game.replace("? 3", "? 4")})
+    report = shop.json("rerun", file, "--build", patch, code=None)
+    assert outcome(report) == ("differs", steps - 20, True), report
+
+
+def test_a_static_of_its_name_in_another_file_is_still_in_doubt(shop):
+    game = world("int a = 0;", "spawn(a), heal(a);", "void spawn(int&), heal(int&);")
+    counting = "static int timer; void {}(int& a) {{ if ((timer += {}) < 0) a = 1; }}"
+    original = build_files(shop, {"main.cpp": game, "spawn.cpp": counting.format("spawn", 1),
+                                  "heal.cpp": "void heal(int&) {}"})
+    patch = build_files(shop, {"main.cpp": game, "spawn.cpp": "void spawn(int&) {}",
+                               "heal.cpp": counting.format("heal", 2)})
+    report = shop.json("rerun", shop.play(original, 100, lead=50), "--build", patch, code=None)
+    assert report["verdict"] == "inconclusive", report
+
+
 COUNT = "static int timer; if (++timer < 0) a = 0;"
 HELPERS = f"""void spawn(int& a) {{ {COUNT} ++a; }}
               void heal(int& b, uint64_t n) {{ /* new */ }}"""

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "game/compare/guessed_globals.hpp"
 #include "game/compare/walk.hpp"
 #include "game/types/elements.hpp"
 #include "game/types/number.hpp"
@@ -377,17 +378,23 @@ void compare_run(Walk& walk, const Part& part) {
 }
 
 void compare_roots(Walk& walk) {
+  const auto unequal = walk.explains()
+                           ? find_unequal_however_paired(
+                                 walk.builds, {&walk.worlds[kOriginal], &walk.worlds[kPatched]})
+                           : std::set<const elf::Symbol*>();
   for (const BuildPair::Global& global : walk.builds.globals()) {
     const elf::Symbol& symbol = *global.symbols[kOriginal];
     const bool is_typed = global.match->original().kind != Kind::kOpaque;
     if (is_tools_own(symbol)) continue;
+    const bool is_guessed = global.is_renamed && !unequal.contains(&symbol);
     const Standing standing = global.is_const && !walk.is_strict ? Standing::kConstant
-                              : global.is_renamed || !is_typed   ? Standing::kDoubtful
+                              : is_guessed || !is_typed          ? Standing::kDoubtful
                                                                  : Standing::kDeclared;
     const std::string name = walk.builds.program(kOriginal).path_of(symbol);
     const Walk::Within within(walk, PathPart{name});
-    const Walk::Within guessed(
-        walk, global.is_namesake ? "its name does not show that it is the same variable" : nullptr);
+    const Walk::Within guessed(walk, is_guessed && global.is_namesake
+                                         ? "its name does not show that it is the same variable"
+                                         : nullptr);
     walk.leads_to({Form::kValues,
                    standing,
                    global.match,

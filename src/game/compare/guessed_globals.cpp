@@ -4,8 +4,10 @@
 
 #include <algorithm>
 
+#include "base/error.hpp"
 #include "game/compare/code_comparer.hpp"
 #include "game/elf/operands.hpp"
+#include "game/types/fingerprint.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -25,6 +27,16 @@ std::string family_of(const BuildPair& builds, const elf::Symbol& global) {
   return fmt::format("{} {} {}", global.source, function.substr(0, function.find('<')), name);
 }
 
+// Not if its file has only been renamed: each build then lacks the other's.
+bool is_in_another_file(const BuildPair& builds, Both<const elf::Symbol*> symbols) {
+  const auto& [ours, theirs] = symbols;
+  const auto has = [&](Side side, std::string_view source) {
+    return std::ranges::count(builds.program(side).file().sources(), source) > 0;
+  };
+  return !ours->source.empty() && !theirs->source.empty() && ours->source != theirs->source &&
+         (has(kPatched, ours->source) || has(kOriginal, theirs->source));
+}
+
 // Not a template's argument, for which Relocation has its own rule.
 bool has_moved(const BuildPair& builds, Both<const elf::Symbol*> symbols) {
   const auto& [ours, theirs] = symbols;
@@ -36,7 +48,7 @@ bool has_moved(const BuildPair& builds, Both<const elf::Symbol*> symbols) {
   const bool is_cs_static = !is_function_static(*ours) && !is_function_static(*theirs);
   return (is_cs_static &&
           function_of(builds, kOriginal, *ours) != function_of(builds, kPatched, *theirs)) ||
-         (!ours->source.empty() && !theirs->source.empty() && ours->source != theirs->source) ||
+         is_in_another_file(builds, symbols) ||
          (without_int_arguments(ours->name) ? scopes[kOriginal] != scopes[kPatched]
                                             : path_name(*ours) != path_name(*theirs));
 }
@@ -86,6 +98,44 @@ std::vector<size_t> find_guessed_globals(BuildPair& builds) {
     if (used != users.end() && std::ranges::any_of(used->second, is_changed)) guessed.push_back(i);
   }
   return guessed;
+}
+
+std::set<const elf::Symbol*> find_unequal_however_paired(const BuildPair& builds,
+                                                         Both<const WorldView*> worlds) {
+  std::map<std::string, std::vector<const BuildPair::Global*>> templates;
+  for (const BuildPair::Global& global : builds.globals()) {
+    if (!global.is_namesake) continue;
+    if (const auto name = without_int_arguments(global.symbols[kOriginal]->name))
+      templates[*name].push_back(&global);
+  }
+  if (templates.empty()) return {};
+  for (const Side side : {kOriginal, kPatched}) {
+    for (const elf::Symbol* lone : builds.lone_globals(side))
+      templates.erase(without_int_arguments(lone->name).value_or(""));
+  }
+  std::set<const elf::Symbol*> unequal;
+  for (const auto& [name, instances] : templates) {
+    const auto is_in_doubt_anyway = [&](const BuildPair::Global* global) {
+      return has_moved(builds, global->symbols) || global->match != instances.front()->match;
+    };
+    if (std::ranges::any_of(instances, is_in_doubt_anyway)) continue;
+    const auto values_in = [&](Side side) {
+      std::multiset<uint64_t> values;
+      for (const BuildPair::Global* global : instances) {
+        values.insert(
+            fingerprint_of(*worlds[side], *global->match, side, global->symbols[side]->address));
+      }
+      return values;
+    };
+    try {
+      if (values_in(kOriginal) == values_in(kPatched)) continue;
+    } catch (const Error& error) {
+      if (error.cause() != Cause::kDamaged) throw;
+      continue;
+    }
+    for (const BuildPair::Global* global : instances) unequal.insert(global->symbols[kOriginal]);
+  }
+  return unequal;
 }
 
 }  // namespace tickrec::types

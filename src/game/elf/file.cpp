@@ -95,7 +95,7 @@ void File::read_symbols() {
   std::string_view source;
   for (const auto& symbol : table<Elf64_Sym>(symbols->data)) {
     const std::string_view name = string_in(names, symbol.st_name);
-    if (ELF64_ST_TYPE(symbol.st_info) == STT_FILE) source = name;
+    if (ELF64_ST_TYPE(symbol.st_info) == STT_FILE) source = sources_.emplace_back(name);
     if (name == kGatesSymbol) name_gates(symbol.st_value);
     const std::optional<Symbol::Kind> kind = kind_of(symbol);
     if (!kind) continue;

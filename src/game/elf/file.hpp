@@ -72,6 +72,8 @@ class File {
   const std::vector<Symbol>& symbols() const { return symbols_; }
   const Symbol* symbol_named(std::string_view name) const;
   const Symbol* symbol_at(uint64_t address) const;
+  // The files that it was compiled from, as Symbol::source names them.
+  const std::vector<std::string_view>& sources() const { return sources_; }
 
   std::vector<Import> imports() const;
   // The addresses of all the words that the dynamic loader fills in.
@@ -86,6 +88,7 @@ class File {
   std::vector<Segment> segments_;
   std::vector<Section> sections_;
   std::vector<Symbol> symbols_;
+  std::vector<std::string_view> sources_;
 };
 
 // A symbol's name as it was written in the source.
