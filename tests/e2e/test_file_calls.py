@@ -5,6 +5,7 @@ import pytest
 
 from habits import desk_in, expect_exact_rerun, expect_no_difference, game
 from harness import BIN, INCONCLUSIVE, run
+from workshop import Workshop, world
 
 
 @pytest.fixture
@@ -122,3 +123,16 @@ def test_a_patchs_new_file_is_not_guessed_to_open_in_an_unknown_folder(desk, fol
 @pytest.mark.parametrize("folder", ["", "a/", "made/"])
 def test_but_it_opens_in_a_known_one(desk, folder):
     expect_no_difference(desk, desk.record(folder, game("filer")), game("filer_logging"))
+
+
+def test_a_stream_that_appends_tells_where_it_was_put(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "log").write_text("abcdef")
+    shop = Workshop(tmp_path)
+    game = shop.build(world("FILE* log;", """
+        const auto expect = [&](long place) { if (ftell(log) != place) abort(); };
+        if (n == 1) log = fopen("log", "a"), expect(6), fseek(log, 2, SEEK_SET), expect(2);
+        if (n == 2) expect(2), fseek(log, 1, SEEK_CUR), expect(3), fputs("g", log), expect(7);
+        if (n == 3) expect(7), rewind(log), expect(0), fseek(log, 0, SEEK_END), expect(7);
+        """, headers=["cstdio", "cstdlib"]))
+    assert shop.json("rerun", shop.play(game, 10))["verdict"] == "identical"

@@ -60,6 +60,7 @@ int64_t move_to(OpenFile& file, int64_t offset) {
 
 void note_written(OpenFile& file, uint64_t size) {
   file.is_at_end = (file.handle.flags & O_APPEND) != 0;
+  file.was_put_back = false;
   if (!file.is_at_end) file.offset += static_cast<int64_t>(size);
   update_duplicates(file);
 }
@@ -236,7 +237,7 @@ int64_t seek_file(OpenFile& file, int64_t offset, int whence) {
   if (file.kind == Kind::kDevice || !process.may_change_world) return -ESPIPE;
   // A log's stream is at the file's end. So is that of an engine which may have opened it again.
   const bool is_log = (file.handle.flags & O_APPEND) != 0 && !file.can_read() &&
-                      (file.has_stream || owns_its_memory());
+                      ((file.has_stream && !file.was_put_back) || owns_its_memory());
   const bool is_at_end = file.is_at_end || is_log;
   int64_t base = whence == SEEK_CUR ? file.offset : 0;
   if (whence == SEEK_END || (whence == SEEK_CUR && is_at_end)) {
@@ -254,6 +255,8 @@ int64_t seek_file(OpenFile& file, int64_t offset, int whence) {
       place < 0) {
     return -EINVAL;
   }
+  if ((file.handle.flags & O_APPEND) != 0 && (whence != SEEK_CUR || offset != 0))
+    file.was_put_back = whence != SEEK_END || offset != 0;
   return move_to(file, place);
 }
 

@@ -33,6 +33,7 @@ struct OpenFile {
   bool has_part_to_itself : 1;
   bool is_removed : 1;           // Nor are these two. The game has unlinked it, as tmpfile() does.
   uint8_t parts_locked_to_read;  // It counts locks, less those that were dropped.
+  bool was_put_back;             // It has been given a place since it last wrote.
   int stream_flags;              // End of file and error, as glibc has them.
   int pushed_back;               // One more than the character, or 0.
 

@@ -170,8 +170,9 @@ void attach(int slot) {
   OpenFile& file = file_in(slot);
   if (!file.has_stream) return;
   const int games_errno = errno;
-  const char* const both = (file.handle.flags & O_APPEND) != 0 ? "a+" : "r+";
-  const char* const mode = !file.can_write() ? "r" : file.can_read() ? both : "w";
+  const bool appends = (file.handle.flags & O_APPEND) != 0;
+  const char* const writing = file.can_read() ? (appends ? "a+" : "r+") : (appends ? "a" : "w");
+  const char* const mode = file.can_write() ? writing : "r";
   FILE* const stream = __real_fopencookie(&file, mode, kFileFunctions);
   if (stream == nullptr) fail_call("the machine has no memory for a stream");
   _IO_un_link(stream);  // From the list of all streams, which any thread's fflush(NULL) writes out.
