@@ -1,7 +1,7 @@
 """A restored process has not done what the live one did, and must play the same all the same."""
 import pytest
 
-from harness import BIN, OK
+from harness import BIN, OK, run
 from workshop import Workshop, edited, engine, world
 
 OWN_MEMORY = ["--tickrec-own-memory"]
@@ -88,6 +88,21 @@ def test_an_engines_clock_does_not_go_back_after_a_wait_or_a_take_over(shop):
     file = shop.play(game, 300, lead=50)
     expect_exact_rerun(shop, file)
     assert "played on" in take_over(shop, game, file, 305).stdout
+
+
+def test_nor_in_a_room_that_is_opened_from_a_world_file(shop):
+    game = shop.build(engine("", f"""
+        if (tickrec::OutsideWorld outside; n == 20 && getenv("LIVE")) {{
+          const auto* header = reinterpret_cast<const uint64_t*>(0x2a5e80000000);
+          write(creat("world", 0600), header, header[2] - uint64_t(header));
+        }}
+        if (n == 10) sleep(2);
+        const int ms = {NOW} / 1000000;
+        if (!drops.empty() && ms < drops[0]) abort();
+        drops = {{ms}};""", INCLUDES), options=OWN_MEMORY)
+    shop.env["LIVE"] = "1"
+    expect_exact_rerun(shop, shop.play(game, 30, lead=10))
+    run(BIN / "acting-server", game, shop.new_folder(), 5, 5, "world", env=shop.env, input="")
 
 
 @pytest.mark.parametrize("step", [

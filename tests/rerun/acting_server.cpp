@@ -18,13 +18,16 @@ struct Action {
 }  // namespace
 
 int main(int argc, char** argv) try {
-  if (argc != 5) throw std::runtime_error("usage: acting-server GAME.so FOLDER STEPS LEAD_STEPS");
+  if (argc != 5 && argc != 6)
+    throw std::runtime_error("usage: acting-server GAME.so FOLDER STEPS LEAD_STEPS [WORLD_FILE]");
   std::multimap<uint64_t, Action> actions;
   uint64_t step = 0;
   for (Action action; std::cin >> step >> action.kind >> action.client >> action.text;)
     actions.emplace(step, action);
 
-  tickrec::Room room({.game = argv[1], .seed = 7, .folder = argv[2], .unpaced = true});
+  tickrec::Room::Options options{.game = argv[1], .seed = 7, .folder = argv[2], .unpaced = true};
+  if (argc == 6) options.world_file = argv[5];
+  tickrec::Room room(options);
   for (step = 1; step <= std::stoull(argv[3]); ++step) {
     for (auto [at, end] = actions.equal_range(step); at != end; ++at)
       room.add(at->second.kind, at->second.client, step, at->second.text);
