@@ -17,7 +17,8 @@ HELPERS = """
       std::ofstream(path) << "gold";
     }
     void say(const auto&... parts) { ((std::cout << "found ") << ... << parts) << std::endl; }"""
-HEADERS = ["fcntl.h", "filesystem", "fstream", "iostream", "sqlite3.h", "sys/stat.h", "unistd.h"]
+HEADERS = ["dirent.h", "fcntl.h", "filesystem", "fstream", "iostream", "sqlite3.h", "sys/file.h",
+           "sys/stat.h", "unistd.h"]
 
 
 @pytest.fixture
@@ -31,23 +32,38 @@ def files_in(folder):
     return {path: path.is_file() and path.read_bytes() for path in Path(folder).rglob("*")}
 
 
-def found_after_taking_over(shop, monkeypatch, home, first, later, times=1):
-    game = shop.build(world(f"std::string home = {home}; FILE* file; sqlite3 *db, *other;",
-                            f"if (n == 1) {{ {first}; }} if (n == 60) {{ {later}; }}",
-                            HELPERS, HEADERS), options=["-lsqlite3"])
-    monkeypatch.chdir(live := shop.new_folder())
+def found_after_taking_over(shop, monkeypatch, home, first, later, times=1, last=None):
+    """With `last`, another room takes over from the one that took over."""
+    game = shop.build(world(
+        f"std::string home = {home}; FILE* file; DIR* folder; sqlite3 *db, *other;"
+        "fs::file_time_type stamp;",
+        f"if (n == 1) {{ {first}; }} if (n == 60) {{ {later}; }} if (n == 70) {{ {last or ''}; }}",
+        HELPERS, HEADERS), options=["-lsqlite3"])
+    (live := shop.new_folder() / "server").mkdir()
+    monkeypatch.chdir(live)
     file = shop.play(game, 50, lead=20)
-    before = files_in(live)
+    before = files_in(live.parent)
     monkeypatch.chdir(shop.new_folder())
     for _ in range(times):
         done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server",
                             game, "", played := shop.new_folder(), 65)
-    assert files_in(live) == before
+    if last:
+        firsts = files_in(first_folder := Path.cwd())
+        monkeypatch.chdir(shop.new_folder())
+        done = shop.tickrec("rerun", *played.glob("*.tickrec"), "--step", 65, "--take-over",
+                            "--trust", "--", BIN / "duel-server", game, "", shop.new_folder(), 75)
+        assert files_in(first_folder) == firsts
+    assert files_in(live.parent) == before
     assert shop.json("rerun", *played.glob("*.tickrec"))["verdict"] == "identical"
     return done.stdout.split("found ")[1].splitlines()[0]
 
 
-@pytest.mark.parametrize("home", ["fs::current_path()", '"."'], ids=["whole", "relative"])
+ELSEWHERE = 'fs::current_path().parent_path() / "data"'
+HOMES = pytest.mark.parametrize("home", ["fs::current_path()", '"."', ELSEWHERE],
+                                ids=["whole", "relative", "elsewhere"])
+
+
+@HOMES
 @pytest.mark.parametrize("first, later, wanted", [
     ('put(home + "/log")',
      'std::ofstream(home + "/log", std::ios::app) << "!"; say(all(home + "/log"))', "gold!"),
@@ -60,9 +76,10 @@ def found_after_taking_over(shop, monkeypatch, home, first, later, times=1):
         say(refused, count, fs::exists(home + "/saves"))""", "-130"),
     ('put(home + "/slot")', """const int made = open((home + "/slot").c_str(),
         O_CREAT | O_EXCL | O_WRONLY, 0600); say(made, all(home + "/slot"))""", "-1gold"),
-    ('file = fopen((home + "/pack").c_str(), "w+"); fputs("gold", file)',
+    ('put(home + "/pack"), file = fopen((home + "/pack").c_str(), "w+"); fputs("gold", file)',
      "char text[9] = {}; rewind(file), fread(text, 1, 8, file), say(text)", "gold"),
-    ('put(home + "/maps/one"), chdir("maps")', 'put("two"), say(all("one"), all("two"))',
+    ('put(home + "/maps/one"), chdir((home + "/maps").c_str())',
+     'put("two"), say(all("one"), all("two"))',
      "goldgold"),
     ('put(home + "/save")', """fs::create_symlink(fs::absolute(home + "/save"), home + "/last");
         std::ofstream(home + "/last") << "lead!";
@@ -72,9 +89,25 @@ def found_after_taking_over(shop, monkeypatch, home, first, later, times=1):
      "boldbold"),
     ('put(home + "/save"), file = fopen((home + "/save").c_str(), "r")', """char text[9] = {};
         pread(fileno(file), text, 8, 0), std::fstream(home + "/save") << "b";
-        pread(fileno(file), text, 8, 0), say(text)""", "bold")],
+        pread(fileno(file), text, 8, 0), say(text)""", "bold"),
+    ('put(home + "/d/a"), folder = opendir((home + "/d").c_str())', """std::string names;
+        readdir(folder), put(home + "/d/b"), fs::remove(home + "/d/a"), rewinddir(folder);
+        while (dirent* entry = readdir(folder)) names += entry->d_name;
+        say(names)""", "...b"),
+    ('put(home + "/a/map"), symlink("a", (home + "/now").c_str()), put(home + "/b/map2"),'
+     'symlink("me", (home + "/guard").c_str())', """const std::string now = home + "/now";
+        const int failed = unlink(now.c_str()) + unlink((home + "/guard").c_str());
+        symlink("b", now.c_str()), say(failed, all(now + "/map"), all(now + "/map2"))""",
+     "0nonegold"),
+    ('put(home + "/save"), stamp = fs::last_write_time(home + "/save")',
+     'std::fstream(home + "/save").get(), say(stamp == fs::last_write_time(home + "/save"))', "1"),
+    ('put(home + "/save")', """flock(open((home + "/save").c_str(), O_RDONLY), LOCK_SH);
+        say(flock(open((home + "/save").c_str(), O_RDWR), LOCK_EX | LOCK_NB))""", "-1"),
+    ('put(home + "/d/save")', """const fs::path top = fs::absolute(home);
+        fs::current_path(top / "d"), fs::rename(top / "d", top / "e"), say(all("save"))""",
+     "gold")],
     ids=["append", "rename", "remove", "exclusive", "open", "entered", "new_link", "old_link",
-         "reader"])
+         "reader", "listing", "folder_link", "time", "lock", "moved"])
 def test_its_copies_are_whole(shop, monkeypatch, home, first, later, wanted):
     assert found_after_taking_over(shop, monkeypatch, home, first, later) == wanted
 
@@ -87,6 +120,21 @@ INSERT = 'sqlite3_exec(db, "insert into rows values (3)", 0, 0, 0), say(sqlite3_
 @pytest.mark.parametrize("times", [1, 2])
 def test_an_open_database_can_be_written(shop, monkeypatch, times):
     assert found_after_taking_over(shop, monkeypatch, '""', OPEN, INSERT, times) == "not an error"
+
+
+@HOMES
+def test_a_second_take_over_finds_the_files_as_the_first_left_them(shop, monkeypatch, home):
+    found = found_after_taking_over(
+        shop, monkeypatch, home,
+        'for (auto name : {"/d/kept", "/d/edited", "/d/removed"}) put(home + name);'
+        + OPEN.replace('"game.db"', '(home + "/game.db").c_str()'),
+        """std::fstream(home + "/d/edited") << "b", put(home + "/d/new");
+           fs::remove(home + "/d/removed"), sqlite3_exec(db, "delete from rows", 0, 0, 0)""",
+        last="""sqlite3_exec(db, "insert into rows values (3); delete from rows where a", 0, 0, 0);
+           say(all(home + "/d/kept"), all(home + "/d/edited"), all(home + "/d/new"),
+               all(home + "/d/removed"), std::distance(fs::directory_iterator(home + "/d"), {}),
+               sqlite3_changes(db), sqlite3_errmsg(db))""")
+    assert found == "goldboldgoldnone31not an error"
 
 
 def test_a_lock_that_another_descriptor_dropped_is_no_reason_to_refuse(shop, monkeypatch):

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <fstream>
 #include <utility>
 
 #include "base/log.hpp"
@@ -13,6 +14,12 @@ namespace {
 
 namespace fs = std::filesystem;
 using Path = fs::path;
+
+constexpr int kMostLinks = 40;  // As for the kernel.
+constexpr const char* kElsewhere = "tickrec-elsewhere";
+// In that folder, for a room that takes over from this one. A zero ends each path, which is
+// relative to where the server started.
+constexpr const char* kGoneList = ".tickrec-removed";
 
 // 0 if there is none.
 unsigned type_of(const Path& path, int (*ask)(const char*, struct stat*) = lstat) {
@@ -49,6 +56,23 @@ bool is_within(const Path& path, const Path& folder) {
   return std::ranges::mismatch(folder, path).in1 == folder.end();
 }
 
+// Such a path fails if it leads to anything else.
+bool is_of_folder(std::string_view path) { return path.ends_with('/') || path.ends_with("/."); }
+
+bool has_folder_of(const std::set<Path>& folders, Path path) {
+  for (; !folders.empty() && path.has_relative_path(); path = path.parent_path()) {
+    if (folders.contains(path)) return true;
+  }
+  return false;
+}
+
+void add_entries(const Path& folder, FormerFolders::Entries& entries) {
+  std::error_code unreadable;
+  for (fs::directory_iterator entry(folder, unreadable), end; entry != end;
+       entry.increment(unreadable))
+    entries[entry->path().filename()] = IFTODT(type_of(entry->path()));
+}
+
 // Such as /dev/stdout, which may well be a plain file.
 bool is_kernels(const Path& whole) {
   return is_within(whole, "/proc") || is_within(whole, "/sys") ||
@@ -62,14 +86,32 @@ const Path& FormerFolders::here() {
   return here_;
 }
 
-void FormerFolders::keep_writes_here() { elsewhere_ = here() / "tickrec-elsewhere"; }
+void FormerFolders::take_over_from(const std::vector<std::string>& starts) {
+  elsewhere_ = here() / kElsewhere;
+  bool goes_on_here = false;
+  for (const std::string& name : starts) {
+    const Path folder = name;
+    starts_.insert(folder);
+    if (!folder.has_relative_path()) continue;  // The root is no room's own.
+    stand_ins_[folder] = here_;
+    if (&name == &starts.front()) {
+      if (folder != here_) start_ = {folder, here_};
+    } else if (folder == here_) {
+      goes_on_here = true;
+    } else {
+      layers_.insert(layers_.begin(), {folder, read_gone(folder)});
+    }
+  }
+  std::error_code none;
+  if (goes_on_here) gone_ = read_gone(here_);
+  if (!goes_on_here) fs::remove(elsewhere_ / kGoneList, none);
+}
 
-// The root is no room's own.
-void FormerFolders::add_start(const Path& folder) {
-  starts_.insert(folder);
-  if (!folder.has_relative_path()) return;
-  stand_ins_[folder] = here();
-  if (folder != here()) start_ = {folder, here()};
+std::set<Path> FormerFolders::read_gone(const Path& folder) const {
+  std::set<Path> gone;
+  std::ifstream list(folder / kElsewhere / kGoneList);
+  for (std::string path; std::getline(list, path, '\0');) gone.insert(here_ / path);
+  return gone;
 }
 
 void FormerFolders::add_value(const Path& value) {
@@ -105,7 +147,8 @@ std::string FormerFolders::to_enter(const char* folder) {
   // The server moves too, so it stays in the real folder where it can.
   if (const auto places = places_of(itself);
       places && !elsewhere_.empty() && is_within(places->own, elsewhere_))
-    return type_of(places->former) == S_IFDIR ? places->former : places->own;
+    if (type_of(places->former) == S_IFDIR && !has_folder_of(gone_, places->own))
+      return places->former;
   return to_write(itself.c_str(), Content::kNeeded);
 }
 
@@ -129,13 +172,51 @@ std::optional<FormerFolders::Places> FormerFolders::known_places_of(const Path& 
   return std::nullopt;
 }
 
+Path FormerFolders::in_plain_folder(const Path& path, bool& was_absolute) const {
+  was_absolute = path.is_absolute();
+  Path whole = was_absolute ? "/" : real(".");
+  std::vector<Path> rest(path.begin(), path.end());
+  std::ranges::reverse(rest);
+  for (int links = 0; !rest.empty();) {
+    const Path part = std::move(rest.back());
+    rest.pop_back();
+    if (part.empty() || part == ".") continue;
+    const Path next = part == ".." ? whole.parent_path() : whole / part;
+    Path target;
+    if (std::error_code is_no_link; !rest.empty() && part != ".." && links < kMostLinks) {
+      const auto places = places_of_plain(next, was_absolute);
+      target = fs::read_symlink(places ? visible(*places) : next, is_no_link);
+    }
+    if (target.empty()) {
+      whole = next;
+      continue;
+    }
+    ++links;
+    was_absolute |= target.is_absolute();
+    const std::vector<Path> parts(target.begin(), target.end());
+    rest.insert(rest.end(), parts.rbegin(), parts.rend());
+  }
+  return whole;
+}
+
 std::optional<FormerFolders::Places> FormerFolders::places_of(const Path& path) const {
   if (!is_in_use() || path.empty()) return std::nullopt;
-  Path whole = in_real_folder(path);
+  bool was_absolute = false;
+  const Path whole = in_plain_folder(path, was_absolute);
+  if (is_kernels(whole)) return std::nullopt;
+  return places_of_plain(whole, was_absolute).value_or(Places{whole, whole});
+}
+
+std::optional<FormerFolders::Places> FormerFolders::places_of_plain(Path whole,
+                                                                    bool was_absolute) const {
   // The game may have been told such a path, as by getcwd().
+  for (const Layer& layer : layers_) {
+    if (is_within(whole, layer.folder / kElsewhere))
+      whole = tidy(here_ / whole.lexically_relative(layer.folder));
+  }
   const bool names_stand_in = !elsewhere_.empty() && is_within(whole, elsewhere_);
   if (names_stand_in) whole = tidy("/" / whole.lexically_relative(elsewhere_));
-  std::optional<Places> places = known_places_of(whole, path.is_absolute() || names_stand_in);
+  std::optional<Places> places = known_places_of(whole, was_absolute || names_stand_in);
   if (!elsewhere_.empty() && !is_within(places ? places->own : whole, here_) &&
       whole.has_relative_path() && !is_kernels(whole)) {
     // A relative path that leaves the entered stand-in may mean what lies beside the former folder.
@@ -152,19 +233,38 @@ std::optional<FormerFolders::Places> FormerFolders::places_of(const Path& path) 
 }
 
 void FormerFolders::note_gone(const char* path) {
-  if (const auto places = places_of(path); places && type_of(places->former) != 0)
-    gone_.insert(places->own);
+  const auto places = places_of(path);
+  if (!places || formers_of(*places).empty()) return;
+  gone_.insert(places->own);
+  if (elsewhere_.empty()) return;
+  std::error_code unwritable;
+  fs::create_directory(elsewhere_, unwritable);
+  std::ofstream(elsewhere_ / kGoneList, std::ios::app)
+      << places->own.lexically_relative(here_).native() << '\0';
 }
 
-bool FormerFolders::is_gone(const Path& own) const {
-  for (Path path = own; !gone_.empty() && path.has_relative_path(); path = path.parent_path()) {
-    if (gone_.contains(path)) return true;
+std::vector<Path> FormerFolders::formers_of(const Places& places) const {
+  std::vector<Path> formers;
+  if (!is_within(places.own, here_) || has_folder_of(gone_, places.own)) return formers;
+  const auto add = [&](const Path& former) {
+    if (former != places.own && type_of(former) != 0) formers.push_back(former);
+  };
+  const Path relative = places.own.lexically_relative(here_);
+  Path first = places.former;
+  for (const Layer& layer : layers_) {
+    const Path file = tidy(layer.folder / relative);
+    add(file);
+    if (has_folder_of(layer.gone, places.own)) return formers;
+    if (file == first) first = start_ ? tidy(start_->former / relative) : places.own;
   }
-  return false;
+  add(first);
+  return formers;
 }
 
-bool FormerFolders::shows_former(const Places& places) const {
-  return type_of(places.own) == 0 && !is_gone(places.own) && type_of(places.former) != 0;
+Path FormerFolders::visible(const Places& places) const {
+  if (type_of(places.own) != 0) return places.own;
+  const std::vector<Path> formers = formers_of(places);
+  return formers.empty() ? places.own : formers.front();
 }
 
 FormerFolders::Identity FormerFolders::identity_of(Identity own) const {
@@ -173,25 +273,35 @@ FormerFolders::Identity FormerFolders::identity_of(Identity own) const {
 }
 
 void FormerFolders::copy(const Places& places, Content content) {
-  const auto& [former, own] = places;
-  if (former == own || former == here_ || is_gone(own)) return;
+  const std::vector<Path> formers = formers_of(places);
+  if (formers.empty() || formers.front() == here_) return;
+  const Path &former = formers.front(), &own = places.own;
   std::error_code left_to_the_call;
-  if (shows_former(places) && type_of(former, stat) == S_IFDIR) {
+  if (type_of(own) != 0) {
+    // This room has it already, or an earlier one that took over here.
+  } else if (type_of(former) == S_IFDIR) {
     fs::create_directory(own, left_to_the_call);
-  } else if (shows_former(places)) {
-    fs::copy_file(former, own, left_to_the_call);
+  } else if (type_of(former) == S_IFLNK) {
+    fs::copy_symlink(former, own, left_to_the_call);
+  } else if (fs::copy_file(former, own, left_to_the_call)) {
+    fs::last_write_time(own, fs::last_write_time(former, left_to_the_call), left_to_the_call);
   }
-  // An earlier room that took over may have made the copy.
-  if (const auto original = identity_at(former), copy = identity_at(own); original && copy)
+  if (type_of(own) == S_IFLNK) return;
+  if (const auto original = identity_at(formers.back()), copy = identity_at(own); original && copy)
     originals_[*copy] = *original;
   if (content != Content::kAllBelow || type_of(former) != S_IFDIR) return;
-  for (fs::directory_iterator entry(former, left_to_the_call), end; entry != end;
-       entry.increment(left_to_the_call))
-    copy({entry->path(), own / entry->path().filename()}, content);
+  for (const auto& [name, type] : former_entries(places))
+    copy({places.former / name, own / name}, Content::kNeeded);
+  for (fs::directory_iterator entry(own, left_to_the_call), end; entry != end;
+       entry.increment(left_to_the_call)) {
+    if (type_of(entry->path()) == S_IFDIR)
+      copy({places.former / entry->path().filename(), entry->path()}, content);
+  }
+  // It is about to be moved, and the working folder must go with it.
+  if (real(".") == places.former) fs::current_path(own, left_to_the_call);
 }
 
 std::string FormerFolders::followed(const char* path) const {
-  constexpr int kMostLinks = 40;  // As for the kernel.
   if (!is_in_use()) return path;
   Path next = path;
   for (int links = 0; links < kMostLinks && !is_kernels(in_real_folder(next)); ++links) {
@@ -205,7 +315,7 @@ std::string FormerFolders::followed(const char* path) const {
 
 std::string FormerFolders::to_read(const char* path) const {
   const auto places = places_of(path);
-  return !places ? path : shows_former(*places) ? places->former : places->own;
+  return places ? visible(*places).native() + (is_of_folder(path) ? "/" : "") : path;
 }
 
 std::string FormerFolders::to_write(const char* path, Content content) {
@@ -216,24 +326,38 @@ std::string FormerFolders::to_write(const char* path, Content content) {
       !std::exchange(has_written_elsewhere_, true))
     log::info("this room writes files from outside its folder", "in", elsewhere_.string());
   std::error_code left_to_the_call;
-  if (type_of(former.parent_path(), stat) == S_IFDIR && !is_gone(own.parent_path()))
+  if (type_of(visible({former.parent_path(), own.parent_path()}), stat) == S_IFDIR)
     fs::create_directories(own.parent_path(), left_to_the_call);
   if (content != Content::kNotNeeded) copy(*places, content);
   return own;
 }
 
-std::map<std::string, unsigned char> FormerFolders::former_entries(const char* folder) const {
-  const auto places = places_of(Path(folder) / ".");
-  if (!places) return {};
-  std::map<std::string, unsigned char> types;
-  std::error_code unreadable;
-  for (fs::directory_iterator entry(places->former, unreadable), end; entry != end;
-       entry.increment(unreadable)) {
-    const Path name = entry->path().filename();
-    if (shows_former({entry->path(), places->own / name}))
-      types[name] = IFTODT(type_of(entry->path()));
+FormerFolders::Entries FormerFolders::former_entries(const Places& places) const {
+  Entries entries;
+  for (const Path& former : formers_of(places)) add_entries(former, entries);
+  if (places.own == here_) entries.erase(kElsewhere);
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    const Path own = places.own / entry->first;
+    const Path shown = visible({places.former / entry->first, own});
+    entry->second = IFTODT(type_of(shown));
+    entry = shown == own ? entries.erase(entry) : std::next(entry);
   }
-  return types;
+  return entries;
+}
+
+FormerFolders::Entries FormerFolders::former_entries(const char* folder) const {
+  const auto places = places_of(folder);
+  return places && type_of(visible(*places)) == S_IFDIR ? former_entries(*places) : Entries();
+}
+
+std::optional<FormerFolders::Entries> FormerFolders::all_entries(const char* folder) const {
+  const auto places = places_of(Path(folder) / ".");
+  if (!places || formers_of(*places).empty()) return std::nullopt;
+  Entries entries = former_entries(*places);
+  add_entries(places->own, entries);
+  if (places->own == here_) entries.erase(kElsewhere);
+  entries["."] = entries[".."] = DT_DIR;
+  return entries;
 }
 
 }  // namespace tickrec::game

@@ -5,6 +5,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 namespace tickrec::game {
 
@@ -19,11 +20,12 @@ class FormerFolders {
   // kAllBelow is as kNeeded, and of a folder's files too.
   enum class Content : uint8_t { kNeeded, kNotNeeded, kAllBelow };
   using Identity = std::pair<uint64_t, uint64_t>;  // A device and an inode.
+  using Entries = std::map<std::string, unsigned char>;
 
-  // From now on the game writes only below this server's working folder.
-  void keep_writes_here();
-  // Where a recorded server started, the latest last. This one's working folder stands in for it.
-  void add_start(const Path& folder);
+  // From now on the game writes only below this server's working folder, which stands in for those
+  // where the recorded servers started. Each of them but the first had taken over from the last.
+  void take_over_from(const std::vector<std::string>& starts);
+  bool is_in_use() const { return !stand_ins_.empty() || !elsewhere_.empty(); }
   // The game had put this in a variable, and it may be a path.
   void add_value(const Path& value);
   // These two give the folder to enter: for one that the game was in as it was recorded, and for
@@ -40,21 +42,34 @@ class FormerFolders {
   // A copy has its original's, which the world may remember.
   Identity identity_of(Identity own) const;
   // The former folder's entries that show in this one, with their types as readdir() has them.
-  std::map<std::string, unsigned char> former_entries(const char* folder) const;
+  Entries former_entries(const char* folder) const;
+  // Those and its own. Nothing if the folder is only itself.
+  std::optional<Entries> all_entries(const char* folder) const;
 
  private:
   struct Places {
     Path former, own;
   };
+  // The folder of an earlier room that took over. Its files lie as this room's do.
+  struct Layer {
+    Path folder;
+    std::set<Path> gone;  // By this room's paths.
+  };
 
   const Path& here();
-  bool is_in_use() const { return !stand_ins_.empty() || !elsewhere_.empty(); }
   std::optional<Places> stand_in_of(const Path& whole) const;
   // These two give nothing if it is only itself. The first leaves out `elsewhere_`.
   std::optional<Places> known_places_of(const Path& whole, bool was_absolute) const;
   std::optional<Places> places_of(const Path& path) const;
-  bool is_gone(const Path& own) const;
-  bool shows_former(const Places& places) const;
+  // As that, of a path whose folders are no links.
+  std::optional<Places> places_of_plain(Path whole, bool was_absolute) const;
+  // Follows the links among its folders, as the game sees them.
+  Path in_plain_folder(const Path& path, bool& was_absolute) const;
+  std::set<Path> read_gone(const Path& folder) const;
+  // The files that the own one hides or would hide, the latest first.
+  std::vector<Path> formers_of(const Places& places) const;
+  Path visible(const Places& places) const;
+  Entries former_entries(const Places& places) const;
   void copy(const Places& places, Content content);
 
   Path here_;
@@ -64,6 +79,7 @@ class FormerFolders {
   std::map<Path, Path> stand_ins_;
   // Paths into these stand-ins also find the former's files.
   std::optional<Places> entered_, start_;
+  std::vector<Layer> layers_;  // The latest first.
   std::set<Path> gone_;
   std::map<Identity, Identity> originals_;
 };

@@ -56,14 +56,29 @@ MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
       TEMP_FAILURE_RETRY(::open(place.c_str(), file.flags | O_CLOEXEC, permissions)));
   Result result = outcome(fd);
   opened_.at(file.slot) = {path, file.flags, Fd(fd)};
-  // Those that read the original go on with its copy.
-  for (Opened& other : opened_) {
-    if (fd >= 0 && place != before && &other != &opened_.at(file.slot) &&
-        leads_to(before, other.fd))
-      other.fd =
-          Fd(::open(place.c_str(), (other.flags & ~(O_TRUNC | O_EXCL)) | O_CLOEXEC, permissions));
-  }
+  if (fd >= 0) move_readers(before, place);
   return result;
+}
+
+void MachineFiles::move_readers(const std::string& original, const std::string& copy) {
+  if (copy == original) return;
+  for (Opened& opened : opened_) {
+    if ((opened.flags & (O_ACCMODE | O_CREAT)) == O_RDONLY && leads_to(original, opened.fd) &&
+        !leads_to(copy, opened.fd))
+      opened.fd = Fd(::open(copy.c_str(), opened.flags | O_CLOEXEC));
+  }
+}
+
+// A lock on the original would hold up the recorded room, and not this one's writers.
+int MachineFiles::descriptor_to_lock(const char* path, const Handle& file) {
+  descriptor(path, file);
+  if (former_.is_in_use()) {
+    const std::string target = former_.followed(path);
+    const std::string before = former_.to_read(target.c_str());
+    if (leads_to(before, opened_.at(file.slot).fd))
+      move_readers(before, former_.to_write(target.c_str(), kNeeded));
+  }
+  return opened_.at(file.slot).fd.get();
 }
 
 int MachineFiles::descriptor(const char* path, const Handle& file) {
@@ -185,7 +200,7 @@ MachineFiles::Result MachineFiles::change_folder(const char* path) {
 }
 
 MachineFiles::Result MachineFiles::lock(const char* path, const Handle& file, int operation) {
-  return outcome(TEMP_FAILURE_RETRY(flock(descriptor(path, file), operation)));
+  return outcome(TEMP_FAILURE_RETRY(flock(descriptor_to_lock(path, file), operation)));
 }
 
 MachineFiles::Result MachineFiles::lock_range(const char* path, const Handle& file, int command,
@@ -194,7 +209,8 @@ MachineFiles::Result MachineFiles::lock_range(const char* path, const Handle& fi
                     .l_whence = static_cast<int16_t>(range.whence),
                     .l_start = range.start,
                     .l_len = range.length};
-  Result result = outcome(TEMP_FAILURE_RETRY(fcntl(descriptor(path, file), command, &lock)));
+  Result result =
+      outcome(TEMP_FAILURE_RETRY(fcntl(descriptor_to_lock(path, file), command, &lock)));
   ByteWriter(result.bytes)
       .fixed(ingame::LockedRange{lock.l_type, lock.l_whence, lock.l_start, lock.l_len, lock.l_pid});
   return result;
@@ -232,8 +248,9 @@ MachineFiles::Result MachineFiles::list(const char* path, const Handle& folder) 
                                                    closedir);
   if (!stream) return {errno};
   again.release();
-  std::map<std::string, unsigned char> types = former_.former_entries(path);
+  FormerFolders::Entries types;
   while (const dirent* entry = readdir(stream.get())) types[entry->d_name] = entry->d_type;
+  if (auto all = former_.all_entries(path)) types = *std::move(all);
   Result result;
   for (const auto& [name, type] : types) result.bytes += static_cast<char>(type) + name + '\0';
   return result;

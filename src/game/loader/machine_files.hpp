@@ -73,6 +73,8 @@ class MachineFiles {
 
   // A room that took a world over has files open that this process has not.
   int descriptor(const char* path, const Handle& file);
+  int descriptor_to_lock(const char* path, const Handle& file);
+  void move_readers(const std::string& original, const std::string& copy);
 
   FormerFolders former_;
   std::array<Opened, Handle::kCount> opened_;

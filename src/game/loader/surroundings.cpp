@@ -845,8 +845,7 @@ int64_t Surroundings::set(const char* variable, const char* value, bool replaces
 }
 
 void Surroundings::take_over_from(const std::vector<std::string>& folders) {
-  machine_->former_folders().keep_writes_here();
-  for (const std::string& folder : folders) machine_->former_folders().add_start(folder);
+  machine_->former_folders().take_over_from(folders);
 }
 
 int64_t Surroundings::restore_folder(const char* path) {

@@ -165,12 +165,12 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
 void LiveRoom::note_start_folders(Bytes& readings) {
   std::vector<std::string> folders;
   if (resume_) folders = resume_->start_folders();
-  if (resume_ && !resume_->is_replay()) game_.surroundings().take_over_from(folders);
-  std::error_code removed;
-  if (const auto own = std::filesystem::current_path(removed); !removed) {
-    std::erase(folders, own.string());
-    folders.push_back(own);
+  if (resume_ && !resume_->is_replay()) {
+    if (folders.empty()) folders = {"/"};  // An older SDK does not say.
+    game_.surroundings().take_over_from(folders);
   }
+  std::error_code removed;
+  if (const auto own = std::filesystem::current_path(removed); !removed) folders.push_back(own);
   for (const std::string& folder : folders)
     append_reading(readings, {.kind = ReadingKind::kStartFolder, .answer = folder});
 }

@@ -1,0 +1,14 @@
+# A take-over of a taken-over session lost what the first had written
+Kind: loss. State: fixed.
+
+**Found by** a model tester of [the fix](take-over-enters-live-folder.md) that caused it.
+
+**How it showed.** The second room got the recorded room's files, not the first one's copies: an open database lacked a row, with no error. In a single take-over, a kept `DIR*` missed the game's changes, a link could not be removed, a copy had a new time, a shared lock did not stop the game's own writer, and a renamed working folder lost its files.
+
+**Cause.** A path had one former file, whichever rooms lay between. The rest came from descriptors that stayed on an original, and from links that the kernel followed among the originals.
+
+**Fix.** The folder of each earlier room that took over is a layer, and the latest that has a file shows it. A room lists what it removes in `tickrec-elsewhere/.tickrec-removed`, for the next. Each link in a path is followed through the layers. A folder is listed by its path, a copy keeps its time, and a file is copied before it is locked.
+
+**Cost.** A take-over needs the folders of the rooms before it. Each part of a path takes a few system calls.
+
+**Test.** `test_a_second_take_over_finds_the_files_as_the_first_left_them` and the last five cases of `test_its_copies_are_whole`, in `tests/e2e/test_take_over_files.py`. Each was seen to fail without the fix, for at least one kind of path.
