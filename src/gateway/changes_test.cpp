@@ -33,30 +33,25 @@ struct Changes : testing::SmallCluster {
     for (const char* name : {"east", "a", "d", "e"}) cut_from(name, {"west", "b", "c", "f", "g"});
     universe.run_for(2 * kGrace);
   }
-  // West never hears that a, b and c had it, nor what else they have.
-  template <typename Work>
-  std::string mark_that_moves_into_wests_hearing(Work meanwhile) {
+  // On a, b and c.
+  Keep save_out_of_wests_hearing() {
     start_seventh_recorder();
     cut_from("west", {"a", "b", "c"});
     universe.run_for(2 * kGrace);
-    const Keep keep = keep_of_new_mark();
+    Keep keep = keep_of_new_mark();
     for (const char* name : {"a", "b", "c"}) EXPECT_TRUE(ask(keep, name));
+    return keep;
+  }
+  // D, e and f get it as they would from a holder that has missed the edit.
+  std::string mark_whose_owner_west_has_missed() {
+    Keep keep = save_out_of_wests_hearing();
     const std::string mark = to_hex(keep.hold().mark().id());
-    meanwhile(mark);
+    EXPECT_TRUE(ask(setting(mark, "owner", "ana"), "east"));
+    keep.set_repair(true);
     sim::Process server(universe, "east");
-    CopyHolds order;
-    order.add_holds(keep.hold().id());
-    for (const char* name : {"d", "e", "f"}) {
-      *order.mutable_to() = ask(Ping(), name)->recorder();
-      server.run(call(server.host(), "a:1", order, 10s));
-    }
+    for (const char* to : {"d:1", "e:1", "f:1"}) server.run(call(server.host(), to, keep, 10s));
     universe.run_for(2 * kGrace);
     return mark;
-  }
-  std::string mark_whose_owner_west_has_missed() {
-    return mark_that_moves_into_wests_hearing([this](const std::string& mark) {
-      EXPECT_TRUE(ask(setting(mark, "owner", "ana"), "east"));
-    });
   }
   static EditMark setting(const std::string& mark, const char* key, const char* value) {
     auto edit = about<EditMark>(mark);
@@ -280,8 +275,17 @@ TEST_F(Changes, AReleaseByEditsGoesOnOnceOneOfThreeDeadMachinesIsGivenUp) {
 
 TEST_F(Changes, AMarkOfASlowRoomIsNotOldOnceItHasMovedAwayFromThoseWhoDatedIt) {
   user.calendar_error = -kError;
-  const std::string mark = mark_that_moves_into_wests_hearing(
-      [this](const std::string&) { universe.run_for(4 * kGrace); });
+  const format::Hold hold = save_out_of_wests_hearing().hold();
+  const std::string mark = to_hex(hold.mark().id());
+  universe.run_for(4 * kGrace);
+  sim::Process server(universe, "east");
+  CopyHolds order;
+  order.add_holds(hold.id());
+  for (const char* name : {"d", "e", "f"}) {
+    *order.mutable_to() = ask(Ping(), name)->recorder();
+    server.run(call(server.host(), "a:1", order, 10s));
+  }
+  universe.run_for(2 * kGrace);
   MarkFilter filter;
   filter.set_older_than_ms(std::chrono::milliseconds(kMonth).count());
   EXPECT_EQ(release_if(mark, filter).changed_size(), 1);

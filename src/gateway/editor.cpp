@@ -142,7 +142,7 @@ os::Task<> Editor::store_edit(std::string by, MarkRef mark, const EditMark& requ
   FreshReports reports(host_, index_);
   const MarkLocks::Claim& claim = locks_.claim_on(mark->id);
   co_await reports.ask_about(mark);
-  // Edits stay where they were stored when a mark moves, so its holders cannot speak for them.
+  // A holder may have missed an edit, and so may all who got their copies from it.
   if (!request.was().empty()) co_await reports.ask_all();
   if (claim.may_be_released) {
     co_await reports.ask_all();

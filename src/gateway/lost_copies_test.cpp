@@ -55,6 +55,45 @@ TEST_F(LostCopies, AreReplacedWithinAMinuteWithNoGatewayAndKeepTheirEdits) {
   EXPECT_EQ(ask(about<protocol::DescribeMark>(mark))->summary().facts().at("owner"), "ana");
 }
 
+TEST_F(LostCopies, TakeNoEditOfAMarkThatHasMoved) {
+  const protocol::Keep keep = keep_of_new_mark();
+  for (const char* holder : {"a", "b", "c"}) ASSERT_TRUE(ask(keep, holder));
+  const std::string mark = to_hex(keep.hold().mark().id());
+  universe.run_for(kSettle);
+  auto edit = about<protocol::EditMark>(mark);
+  (*edit.mutable_facts())["owner"] = "ana";
+  ASSERT_TRUE(ask(edit));
+  stop({"east", "west"});
+  sim::Process balancer(universe, "east");
+  for (const auto& [from, to] : {std::pair("a:1", "d"), {"b:1", "e"}, {"c:1", "f"}}) {
+    protocol::CopyHolds order;
+    order.add_holds(keep.hold().id());
+    *order.mutable_to() = ask(protocol::Ping(), to)->recorder();
+    balancer.run(protocol::call(balancer.host(), from, order, 10s));
+  }
+  wipe({"a", "b", "c"});
+  start_gateways();
+  EXPECT_TRUE(ask(about<protocol::DescribeMark>(mark))->summary().facts().contains("owner"));
+}
+
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(LostCopies, DISABLED_OfAReleaseAreReplacedWithNoGateway) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(kSettle);
+  sim::Storage backup = universe.storage("a").copy();
+  ASSERT_TRUE(release(mark));
+  stop({"east", "west"});
+  for (const char* name : {"a", "b", "c"}) {
+    wipe({name});
+    universe.run_for(2min);
+  }
+  stop({"a"});
+  universe.storage("a") = std::move(backup);
+  start_recorder("a");
+  start_gateways();
+  EXPECT_FALSE(ask(about<protocol::LocateMark>(mark)));
+}
+
 TEST_F(LostCopies, AreReplacedWhileTheGatewaysAreFrozenThoughTwoGoAtOnce) {
   const std::string mark = save_mark({"a", "b", "c"});
   for (const char* name : {"east", "west"}) running.at(name).pause();

@@ -41,7 +41,7 @@ bool asks_about_edits(const MarkFilter& filter) {
 bool is_sure_match(const Mark& mark, const MarkFilter& filter, const FreshReports& reports,
                    unsigned copies) {
   const size_t heard = reports.holders_heard(mark);
-  // Edits stay where they were stored when a mark moves, so its holders cannot speak for them.
+  // A holder may have missed an edit, and so may all who got their copies from it.
   if ((heard < copies || asks_about_edits(filter)) && !reports.is_complete()) return false;
   // A note of its loss does not say who had it, so a disk that this gateway never met may.
   if (mark.is_known_only_by_note) return false;

@@ -176,7 +176,7 @@ os::Task<> GatewaylessRepair::make_good(const LacksByMark& lacks) {
         placed = co_await directory_.answer(std::move(request));
       }
       std::vector<RecorderInfo> targets(placed->recorders().begin(), placed->recorders().end());
-      co_await add_copy(mark, *lack, std::move(targets));
+      co_await add_copy(*lack, std::move(targets));
     }
   }
 }
@@ -200,8 +200,7 @@ os::Task<bool> GatewaylessRepair::is_worth_copying(MarkId mark) {
   co_return is_worth_it;
 }
 
-os::Task<> GatewaylessRepair::add_copy(MarkId mark, const Lack& lack,
-                                       std::vector<RecorderInfo> targets) {
+os::Task<> GatewaylessRepair::add_copy(const Lack& lack, std::vector<RecorderInfo> targets) {
   const Spread spread(lack.holders);
   std::erase_if(targets, [&](const RecorderInfo& target) { return spread.has_machine(target); });
   std::ranges::stable_partition(
@@ -215,10 +214,6 @@ os::Task<> GatewaylessRepair::add_copy(MarkId mark, const Lack& lack,
     const auto copied = co_await os::attempt(repairer_.copy_holds(order));
     if (!copied) continue;
     partners_.insert(target.address());
-    protocol::Append edits;
-    for (format::Fact& fact : store_.ledger.facts_of(mark)) *edits.add_facts() = std::move(fact);
-    if (!edits.facts().empty())
-      co_await os::attempt(protocol::call(host_, target.address(), edits, kPeerTimeout));
     co_return;
   }
 }

@@ -36,7 +36,7 @@ class GatewaylessRepair {
   os::Task<> make_good(const LacksByMark& lacks);
   bool is_due(const Lack& lack, const MarkId& mark) const;
   os::Task<bool> is_worth_copying(MarkId mark);
-  os::Task<> add_copy(MarkId mark, const Lack& lack, std::vector<protocol::RecorderInfo> targets);
+  os::Task<> add_copy(const Lack& lack, std::vector<protocol::RecorderInfo> targets);
 
   os::Host& host_;
   Store& store_;

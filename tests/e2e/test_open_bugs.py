@@ -13,6 +13,7 @@ from harness import BIN, run
     ("gateway_test", "Operations.DISABLED_AMarkIsNotOldOnceItsSlowHoldersHaveBeenReplaced"),
     ("gateway_test", "Membership.DISABLED_ADrillsGatewayWithTheLiveSettingsReleasesNoLiveMark"),
     ("gateway_test", "Membership.DISABLED_ADrainIsUndoneThoughMostMachinesAreDead"),
+    ("gateway_test", "LostCopies.DISABLED_OfAReleaseAreReplacedWithNoGateway"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
 ])
