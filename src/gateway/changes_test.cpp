@@ -239,6 +239,13 @@ TEST_F(Changes, SilenceAloneReleasesNoMarkAsShortOrUnreachable) {
   EXPECT_EQ(release_if(mark, in_state(MarkSummary::UNREACHABLE)).released_size(), 1);
 }
 
+TEST_F(Changes, AMarkIsNotReleasedAsShortByAGatewayThatNeverHeardOfItsThirdCopy) {
+  cut_from("west", {"a"});
+  const std::string mark = settled_mark();
+  universe.run_for(kSilence);
+  EXPECT_EQ(release_if(mark, in_state(MarkSummary::SHORT)).unconfirmed_size(), 1);
+}
+
 TEST_F(Changes, AReleaseByFilterGoesOnWithThreeStrangersOrTwoHoldersSilent) {
   for (const char* name : {"g", "h"}) start_recorder(name);
   MarkFilter by_age;

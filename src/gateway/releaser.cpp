@@ -45,7 +45,9 @@ bool is_sure_match(const Mark& mark, const MarkFilter& filter, const FreshReport
   if ((heard < copies || asks_about_edits(filter)) && !reports.is_complete()) return false;
   // A note of its loss does not say who had it, so a disk that this gateway never met may.
   if (mark.is_known_only_by_note) return false;
-  return !reports.has_unheard_holder(mark) || (heard > 0 && !asks_for_missing_copies(filter));
+  // Any silent recorder may have been given a copy since it last reported.
+  if (asks_for_missing_copies(filter)) return reports.has_heard_all();
+  return heard > 0 || !reports.has_unheard_holder(mark);
 }
 
 }  // namespace
