@@ -10,7 +10,7 @@ os::Task<> DrainFinisher::run() {
   for (;;) {
     co_await os::sleep(host_.loop, kHeartbeat);
     if (!readiness_.trusts_view()) continue;
-    protocol::Append records;
+    protocol::Append records = editor_.forgettings();
     for (const auto& [id, recorder] : index_.fleet().all()) {
       if (recorder.up() && recorder.closed() && !recorder.retired &&
           editor_.drain_progress(id).safe_to_stop())
@@ -19,7 +19,8 @@ os::Task<> DrainFinisher::run() {
     if (records.facts().empty()) continue;
     const os::Outcome<> stored =
         co_await os::attempt(store_records(host_, index_, std::move(records)));
-    if (!stored) log::warning("could not store that a drain is done", "why", stored.error().what());
+    if (!stored)
+      log::warning("could not store that a recorder has left", "why", stored.error().what());
   }
 }
 

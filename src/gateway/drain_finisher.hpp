@@ -6,7 +6,8 @@
 namespace tickrec::gateway {
 
 // Stores that a drain is done, even if no command is waiting for it. Gateways that start after the
-// recorder has been stopped would otherwise wait for it, and withhold marks meanwhile.
+// recorder has been stopped would otherwise wait for it, and withhold marks meanwhile. For the same
+// reason it stores which recorders have been forgotten.
 class DrainFinisher {
  public:
   DrainFinisher(os::Host& host, Index& index, const Readiness& readiness, const Editor& editor)

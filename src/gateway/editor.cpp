@@ -202,6 +202,14 @@ os::Task<protocol::RevokeToken::Reply> Editor::revoke(std::string by, std::strin
   co_return co_await spread_revocation(host_, index_, std::move(token_id));
 }
 
+protocol::Append Editor::forgettings() const {
+  protocol::Append records;
+  for (const auto& [id, value] : index_.unstored_forgettings())
+    *records.add_facts() =
+        new_fact(kCluster, protocol::kForgottenKey + id.hex(), value, "", host_.random());
+  return records;
+}
+
 os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {
   const RecorderId id = find_recorder(index_, request.recorder());
   // Only "not yet" may come from the cache.

@@ -29,6 +29,8 @@ class Editor {
   os::Task<protocol::Drain::Reply> drain(std::string by, protocol::Drain request);
   protocol::Drain::Reply drain_progress(const RecorderId& id) const;
   os::Task<protocol::RevokeToken::Reply> revoke(std::string by, std::string token_id);
+  // A fact for each of Index::unstored_forgettings().
+  protocol::Append forgettings() const;
 
  private:
   os::Task<> store_edit(std::string by, MarkRef mark, const protocol::EditMark& request);

@@ -286,6 +286,7 @@ void Index::set_presence(Recorder& recorder, Presence presence) {
   const auto& address = recorder.info.address();
   if (presence == Presence::kUp) {
     recorder.up_since = loop_.now();
+    just_forgotten_.erase(recorder.id);
     log::info("recorder up", "recorder", recorder.id, "address", address);
   } else if (presence == Presence::kSilent) {
     log::warning("recorder silent", "recorder", recorder.id, "address", address);
@@ -323,20 +324,34 @@ void Index::forget_departed() {
     const bool timed_out = silence >= kForget && !is_of_second_zone &&
                            2 * machines_up.size() > machines.size() && knows_marks_of(recorder);
     const bool replaced = answering.contains(recorder.info.address());
-    if ((replaced || recorder.retired || timed_out) &&
+    if ((replaced || recorder.retired || timed_out || is_only_hearsay(recorder)) &&
         (drain_state(id) == protocol::kLost || !is_last_hope(recorder)))
       departed.push_back(id);
   }
   for (const RecorderId& id : departed) {
     Recorder& recorder = *fleet_.find(id);
     set_presence(recorder, Presence::kGone);
-    if (!recorder.closed()) ++losses_;
+    if (!recorder.closed() && !is_only_hearsay(recorder)) ++losses_;
+    if (!recorder.retired && !forgotten_.contains(id.hex())) just_forgotten_.insert(id);
     ++recorder.listing;
     drop_unlisted(recorder);
     fleet_.erase(id);
     log::info("recorder forgotten", "recorder", id);
   }
   settle();
+}
+
+bool Index::is_only_hearsay(const Recorder& recorder) const {
+  return recorder.listing == 0 && forgotten_.contains(recorder.id.hex());
+}
+
+std::map<RecorderId, std::string> Index::unstored_forgettings() const {
+  std::map<RecorderId, std::string> values;
+  for (const RecorderId& id : just_forgotten_) values[id] = "yes";
+  for (const auto& [id, recorder] : fleet_.all()) {
+    if (recorder.up() && !forgotten_.empty() && forgotten_.contains(id.hex())) values[id] = "";
+  }
+  return values;
 }
 
 bool Index::is_last_hope(const Recorder& recorder) const {
@@ -357,7 +372,16 @@ void Index::apply_cluster_facts() {
   const Mark& cluster = *marks_.find(kCluster);
   for (const KnownFact& fact : cluster.facts) {
     if (const auto token_id = protocol::token_revoked_by(fact.record)) revoke(*token_id);
+    if (!fact.record.key().starts_with(protocol::kForgottenKey)) continue;
+    std::string id = fact.record.key().substr(protocol::kForgottenKey.size());
+    if (fact.record.value().empty()) {
+      forgotten_.erase(id);
+    } else {
+      forgotten_.insert(std::move(id));
+    }
   }
+  std::erase_if(just_forgotten_,
+                [&](const RecorderId& id) { return forgotten_.contains(id.hex()); });
   for (auto& [id, recorder] : fleet_.all()) apply_drain_state(recorder);
 }
 

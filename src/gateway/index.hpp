@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <set>
 #include <string>
 
@@ -59,6 +60,8 @@ class Index {
   // The winning fact of its kDrainingKey, or null, and the value of that.
   const format::Fact* drain_fact(const RecorderId& id) const;
   std::string_view drain_state(const RecorderId& id) const;
+  // The values that kForgottenKey should be given, by recorder, and has not yet.
+  std::map<RecorderId, std::string> unstored_forgettings() const;
   // Whether a recorder may have a tombstone that the index does not. OldReleases and
   // TombstoneSweeper then read the recorders' disks, and say what they find.
   bool has_old_tombstones() const { return has_heard_of_archive_ || marks_.has_forgotten(); }
@@ -89,6 +92,7 @@ class Index {
   void forget_departed();
   bool is_lasting(const RecorderId& id, const format::Fact& stored_drain) const;
   void apply_drain_state(Recorder& recorder);
+  bool is_only_hearsay(const Recorder& recorder) const;
   bool is_last_hope(const Recorder& recorder) const;
   void apply_cluster_facts();
   void settle();
@@ -100,6 +104,8 @@ class Index {
   Marks marks_;
   Sessions sessions_;
   std::set<std::string> revoked_tokens_;
+  std::set<std::string> forgotten_;      // Ids in hex, by the cluster's facts.
+  std::set<RecorderId> just_forgotten_;  // By this gateway, until there is a fact of it.
   bool knows_releases_ = false;
   uint64_t losses_ = 0;  // Recorders that were forgotten without having been drained.
   bool has_heard_of_archive_ = false;

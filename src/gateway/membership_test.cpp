@@ -411,6 +411,38 @@ TEST_F(TwoZones, ADrainGoesOnOnceTheZonesOtherRecorderIsGivenUp) {
   EXPECT_TRUE(drain("e"));
 }
 
+TEST_F(TwoZones, OneThatWasRetiredIsNotBroughtBackByAnOldFolderThatNamesAReplacedDisk) {
+  sim::Storage backup = universe.storage("a").copy();
+  for (const char* name : {"e", "f"}) {
+    stop({name});
+    universe.storage(name) = {};
+    put_in_zone("south", {name});
+    universe.run_for(kGrace);
+  }
+  for (const char* name : {"e", "f"}) ASSERT_TRUE(drain(name));
+  stop({"e", "f", "a"});
+  start_gateways();
+  universe.storage("a") = std::move(backup);
+  put_in_zone("north", {"a"});
+  universe.run_for(30s);
+  expect_zones({"north"});
+  EXPECT_THAT(warnings(), IsEmpty());
+}
+
+TEST_F(Membership, ADiskThatWasForgottenAndCameBackIsMissedAgainByANewGateway) {
+  stop({"a"});
+  sim::Storage unmounted = std::exchange(universe.storage("a"), {});
+  start_recorder("a");
+  universe.run_for(kGrace);
+  stop({"a"});
+  universe.storage("a") = std::move(unmounted);
+  start_recorder("a");
+  universe.run_for(kGrace);
+  stop({"a"});
+  start_gateways();
+  EXPECT_THAT(warnings(), ElementsAre("1 of 6 recorders cannot be heard"));
+}
+
 TEST_F(TwoZones, OneThatIsPutBackIsNeededAgainByARoomThatHadDroppedIt) {
   for (const char* name : {"e", "f"}) ASSERT_TRUE(drain(name));
   universe.run_for(10s);

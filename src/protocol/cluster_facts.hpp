@@ -16,6 +16,9 @@ inline const std::string kDrainingKey = "draining/";  // Then a recorder's id.
 inline const std::string kDraining = "yes";
 inline const std::string kDrained = "done";
 inline const std::string kLost = "lost";
+// Then the id of a recorder that was replaced, or long silent. While it has a value, an old folder
+// that names that recorder does not bring it back.
+inline const std::string kForgottenKey = "forgotten/";
 
 inline bool wins_over(const format::Fact& fact, const format::Fact& other) {
   return std::pair(fact.counter(), BytesView(fact.id())) >
