@@ -489,6 +489,24 @@ TEST_F(Changes, AWideningIsAnsweredOnlyOnceAGatewayWhoseNewsIsLateHasIt) {
   EXPECT_EQ(ask(about<DescribeMark>(mark))->holds_size(), 2);
 }
 
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(Changes, DISABLED_AWideningIsNotShownBeforeItIsSaved) {
+  Keep keep = keep_of_new_mark();
+  for (const char* holder : {"a", "b", "c"}) ASSERT_TRUE(ask(keep, holder));
+  const auto last_step = [&] {
+    universe.run_for(kSettle);
+    return ask(about<DescribeMark>(to_hex(keep.hold().mark().id())))->summary().steps().last();
+  };
+  const uint64_t saved = last_step();
+  format::Hold& hold = *keep.mutable_hold();
+  hold.set_id(user.host().random.id<HoldId>().bytes());
+  hold.set_purpose(format::Hold::WIDENED);
+  hold.mutable_steps()->set_last(saved + 100);
+  hold.clear_window();
+  ASSERT_TRUE(ask(keep, "a"));
+  EXPECT_EQ(last_step(), saved);
+}
+
 TEST_F(Changes, OfTwoEditsThatWaitForStalledHoldersAtMostOneWins) {
   for (os::Duration stall = 1500ms; stall < 4s; stall += 100ms) {
     const std::string mark = settled_mark();
