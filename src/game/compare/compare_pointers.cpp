@@ -124,12 +124,14 @@ class TargetComparer {
   TargetComparer(Walk& walk, const Part& part)
       : walk_(walk),
         count_(part.count),
-        pointer_(part.match),
+        is_root_(part.match != nullptr && part.match->original().kind == Kind::kStruct),
+        pointer_(is_root_ ? nullptr : part.match),
         values_(part.at),
         at_(part.at),
-        match_(target_match(part.match)) {}
+        match_(is_root_ ? part.match : target_match(part.match)) {}
 
   void compare() {
+    if (is_root_) return compare_after_root();
     if (compare_as_lua() || !find_dynamic_type()) return;
     const Acquaintance known = look_up();
     for (const Id finder : known.finders) walk_.graph.leads_to(finder);
@@ -163,6 +165,22 @@ class TargetComparer {
 
  private:
   Walk::Texts texts() { return texts_of(walk_, pointer_, values_); }
+
+  // The root's own fields are a part already.
+  void compare_after_root() {
+    const auto blocks =
+        for_both([&](Side side) { return walk_.worlds[side].blocks().at(at_[side]); });
+    bool has_more = open_end_of(match_->original()) != nullptr;
+    for (const Side side : kSides) {
+      const std::optional<Block>& block = blocks[side];
+      if (!block || block->size < match_->size(side)) return;
+      walk_.graph.reads(block->header(), sizeof(ingame::Block));
+      if (block->is_for(match_->size(side)))
+        walk_.graph.reads(at_[side] + match_->size(side), block->size - match_->size(side));
+      has_more = has_more || walk_.worlds[side].holds_several(*block, *match_->types[side]);
+    }
+    if (has_more) compare_tails({*blocks[kOriginal], *blocks[kPatched]});
+  }
 
   bool compare_as_lua() {
     const Type* type = target_type(pointer_, kOriginal);
@@ -586,6 +604,7 @@ class TargetComparer {
 
   Walk& walk_;
   const uint64_t count_;  // Of the values that are known to be there.
+  const bool is_root_;
   const Match* const pointer_;
   const Both<uint64_t> values_;
   Both<uint64_t> at_;

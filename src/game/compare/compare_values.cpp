@@ -410,14 +410,17 @@ void compare_roots(Walk& walk) {
   const bool is_typed = types[kOriginal] != nullptr && types[kPatched] != nullptr &&
                         types[kOriginal]->kind != Kind::kOpaque;
   const Match* match = is_typed ? &walk.builds.match(*types[kOriginal], *types[kPatched]) : nullptr;
+  const bool owns_its_memory = walk.builds.program(kOriginal).definition().owns_its_memory;
   const auto holds_it = [&](Side side) {
     return walk.worlds[side].has(roots[side], match->size(side));
   };
   if (is_typed && roots[kOriginal] >= headers[kOriginal].heap_begin && holds_it(kOriginal) &&
       holds_it(kPatched)) {
     walk.leads_to({.form = Form::kValues, .match = match, .at = roots}, Stage::kOwned, true);
+    if (!owns_its_memory && match->is_compatible && match->original().kind == Kind::kStruct)
+      walk.leads_to({.form = Form::kTarget, .match = match, .at = roots}, Stage::kOwned);
   }
-  if (walk.builds.program(kOriginal).definition().owns_its_memory) {
+  if (owns_its_memory) {
     const auto typed = for_both([&](Side side) {
       return is_typed ? std::min(match->size(side), headers[side].saved_bytes) : 0;
     });

@@ -27,7 +27,7 @@ struct Part {
     kRoots,         // The globals, and the state that the game's callbacks get.
     kValues,        // `count` of them, side by side. Pointers are looked up among these.
     kSlice,         // The same, as a piece of other values.
-    kTarget,        // Of a pointer, whose match this has.
+    kTarget,        // Of a pointer, whose match this has. With the root's, what follows that.
     kShared,        // The object that a shared_ptr was made for, if it points to less.
     kLookalikes,    // A table whose keys point to values that look alike.
     kBytes,         // `count` of them, of no known type.

@@ -114,6 +114,7 @@ uint64_t Migration::header_bytes_of(const Region& region) {
   const uint64_t used =
       round_up(region.end(), trailer_bytes(region) > 0 ? 8 : 1) + trailer_bytes(region);
   if (!block || block->payload != region.address - header ||
+      flexible_array_of(region.match->original()) != nullptr ||
       !block->is_for(std::min(used, block->end()) - block->payload) ||
       (used < block->end() && !is_zeroes(original_.bytes(used, block->end() - used)))) {
     refuse(region, "the patch changes its size, and its block holds other things too");

@@ -45,14 +45,52 @@ uint64_t Region::header_bytes() const {
 
 Census::Census(TypedWorld& world, const std::vector<Start>& starts, Matcher matcher)
     : world_(world), matcher_(std::move(matcher)) {
+  const Region* root = nullptr;
   for (const auto& [match, address, global] : starts) {
     if (match != nullptr) {
+      const size_t index = regions_.size();
       add({.match = match, .address = address, .global = global});
+      if (global == nullptr && index < regions_.size()) root = &regions_[index];
     } else if (const std::optional<Block> block = world_.blocks().at(address)) {
       add({.address = address, .count = block->size, .capacity = block->size});
     }
   }
+  const std::optional<Block> block =
+      root != nullptr && !world_.program().definition().owns_its_memory
+          ? world_.blocks().at(root->address)
+          : std::nullopt;
+  const bool may_hold_more = block && root->end() <= block->end() && !add_array_of(*root, *block);
   drain();
+  // Last, since a pointer to the rest may say more of it.
+  if (may_hold_more && world_.holds_several(*block, root->match->original()) &&
+      untyped_blocks_.insert(block->payload).second)
+    add({.address = block->payload, .count = block->size, .capacity = block->size});
+}
+
+// The flexible array that ends the root. False if there is none, or it cannot stay where it is.
+bool Census::add_array_of(const Region& root, const Block& block) {
+  const Match& match = *root.match;
+  const Field* field = flexible_array_of(match.original());
+  if (field == nullptr || match.members.empty()) return false;
+  const auto& [fields, array, is_renamed] = match.members.back();
+  const auto is_after_root = [&](Side side) {
+    return match.members.back().fields[side]->offset == match.size(side);
+  };
+  if (fields[kOriginal] != field ||
+      (!match.same_bytes && (match.must_move || !std::ranges::all_of(kSides, is_after_root))))
+    return false;
+  Region elements{.address = root.address + field->offset,
+                  .from = &root,
+                  .holder = array,
+                  .holder_address = root.address + field->offset};
+  if (!is_untyped(array->element)) {
+    elements.match = array->element;
+    elements.first_index = 0;
+    elements.is_inferred = true;
+  }
+  elements.count = elements.capacity = (block.end() - elements.address) / elements.stride();
+  if (elements.count > 0) add(elements);
+  return true;
 }
 
 void Census::add(Region region) {

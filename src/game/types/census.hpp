@@ -86,6 +86,7 @@ class Census {
   };
 
   void add(Region region);
+  bool add_array_of(const Region& root, const Block& block);
   void drain();
   void visit_each(const Region& region, const Match& match, uint64_t first, uint64_t count);
   void visit(const Region& region, const Match& match, uint64_t address);

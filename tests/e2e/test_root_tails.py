@@ -1,0 +1,96 @@
+"""What follows a C game's root in its block is state too."""
+import pytest
+
+from workshop import Workshop, edited
+
+
+@pytest.fixture(scope="module")
+def shop(tmp_path_factory):
+    return Workshop(tmp_path_factory.mktemp("shop"))
+
+
+GAME = """
+#include <stddef.h>
+#include <stdlib.h>
+#include <tickrec/game.h>
+struct Rules { int bite; int heal; };
+Rules rules;
+struct Player { int health; int score; };
+struct World { uint64_t steps; uint64_t count; TAIL };
+HOLDER
+static void* create(uint64_t, const char*, size_t) {
+  World* world = (World*)calloc(1, sizeof(World) + COUNT * sizeof(Player));
+  world->count = COUNT;
+  return world;
+}
+static void step(void* state, uint64_t n, const tickrec_action*, size_t) {
+  World* world = (World*)state;
+  Player* player = PLAYERS + world->count - 1;
+  world->steps += 1 + player->health;
+  rules.bite++;
+  if (n == 20) player->health = 7;
+  if (n == 80) player->score = 1;
+}
+static const tickrec_type number = {TICKREC_TYPE_UINT, 8, 8};
+static const tickrec_member fields[] = {{"steps", offsetof(World, steps), &number},
+                                        {"count", offsetof(World, count), &number}};
+static const tickrec_type type = {TICKREC_TYPE_STRUCT, 8, sizeof(World), "World", 0, fields, 2};
+extern "C" const tickrec_game tickrec_game_definition = {
+    .interface_version = TICKREC_GAME_INTERFACE, .name = "arena", .steps_per_second = 30,
+    .create = create, .step = step, .schema = SCHEMA};
+"""
+FLEXIBLE = ("TAIL", "Player players[];", "HOLDER", "", "PLAYERS", "world->players")
+GAMES = {
+    "flexible": (*FLEXIBLE, "COUNT", "64", "SCHEMA", "&type"),
+    "undescribed": (*FLEXIBLE, "COUNT", "1", "SCHEMA", "0"),
+    "bytes": ("TAIL", "char rest[];", "HOLDER", "", "PLAYERS", "(Player*)world->rest",
+              "COUNT", "64", "SCHEMA", "&type"),
+    "first_member": ("TAIL", "", "HOLDER", "struct Arena { World world; Player players[COUNT]; };",
+                     "PLAYERS", "((Arena*)world)->players", "COUNT", "64", "SCHEMA", "&type"),
+}
+GAMES["short_first_member"] = tuple("1" if word == "64" else word for word in GAMES["first_member"])
+SWAP = ("int health; int score;", "int score; int health;")
+
+
+def try_patch(shop, case, *edits):
+    return shop.try_patch(edited(GAME, *GAMES[case]), *edits)
+
+
+def outcome(report):
+    return report["verdict"], (report["first_difference"] or {}).get("step")
+
+
+@pytest.mark.parametrize("case", GAMES)
+def test_what_follows_the_root_is_compared(shop, case):
+    report = try_patch(shop, case, "score = 1", "score = 2")
+    assert outcome(report) == ("differs", 80) and report["from_step_0"] is None, report
+    if case == "flexible":
+        assert report["first_difference"]["fields"][0]["path"] == "players[63].score", report
+
+
+@pytest.mark.parametrize("case", ["flexible", "undescribed"])
+def test_the_roots_array_is_handed_over_in_its_new_shape(shop, case):
+    report = try_patch(shop, case, *SWAP, "score = 1", "score = 2")
+    assert outcome(report) == ("differs", 80) and report["from_step_0"] is None, report
+
+
+@pytest.mark.parametrize("case", ["flexible", "undescribed"])
+@pytest.mark.parametrize("old, new", [
+    ("int health;", "long health;"), ("uint64_t count;", "uint64_t count; long spare[9];")],
+    ids=["element", "root"])
+def test_an_array_that_would_not_fit_is_not_handed_over(shop, case, old, new):
+    report = try_patch(shop, case, old, new, "score = 1", "score = 2")
+    assert outcome(report) == ("differs", 80) and report["from_step_0"], report
+
+
+@pytest.mark.parametrize("case", ["bytes", "first_member", "short_first_member"])
+def test_a_changed_type_in_an_untyped_tail_is_no_difference(shop, case):
+    report = try_patch(shop, case, *SWAP)
+    assert report["verdict"] in ("identical", "inconclusive"), report
+
+
+@pytest.mark.parametrize("case", ["flexible", "bytes"])
+def test_an_array_does_not_hinder_a_change_to_another_type(shop, case):
+    report = try_patch(shop, case, "int bite; int heal;", "int heal; int bite;",
+                       "rules.bite++", "rules.bite += 1 + (n == 70)")
+    assert outcome(report) == ("differs", 70) and report["from_step_0"] is None, report
