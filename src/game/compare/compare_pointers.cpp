@@ -145,6 +145,12 @@ class TargetComparer {
 
     const auto blocks =
         for_both([&](Side side) { return walk_.worlds[side].blocks().target_of(at_[side]); });
+    if (!is_in_values && has_another_tag(blocks)) {
+      if (blocks[kOriginal] && !known.is_in_storage &&
+          at_[kOriginal] - blocks[kOriginal]->payload < match_->original().alignment)
+        return walk_.differs(at_[kOriginal], texts());
+      walk_.is_unsettled("its low bits may be a tag, or its target may not be aligned", texts());
+    }
     if (!is_in_values) compare_padding(blocks[kOriginal], known);
     if (!blocks[kOriginal] || !blocks[kPatched]) return compare_outside_blocks(blocks, known);
     if (compare_as_view_of_constant({*blocks[kOriginal], *blocks[kPatched]})) return;
@@ -219,6 +225,19 @@ class TargetComparer {
     at_ = {objects[kOriginal]->address, objects[kPatched]->address};
     is_whole_object_ = true;
     return true;
+  }
+
+  // Whether they lead to one place, but for bits that their target's alignment leaves free.
+  bool has_another_tag(const Both<std::optional<Block>>& blocks) const {
+    const uint64_t unit = match_ != nullptr ? match_->original().alignment : 1;
+    if (unit <= 1 || unit != match_->patched().alignment ||
+        at_[kOriginal] % unit == at_[kPatched] % unit)
+      return false;
+    const auto places = for_both([&](Side side) { return at_[side] / unit * unit; });
+    if (!blocks[kOriginal] || !blocks[kPatched])
+      return walk_.builds.translate(places[kOriginal]) == places[kPatched];
+    return places[kOriginal] - blocks[kOriginal]->payload ==
+           places[kPatched] - blocks[kPatched]->payload;
   }
 
   // A plain pointer that has not changed may have outlived its target, whose memory each world has
