@@ -33,6 +33,14 @@ void compare_lost_elements(Walk& walk, const Match& array, uint64_t first) {
       lost, [&](uint64_t index) { return !is_zeroes(bytes_of(index)) && !is_spare(index); });
   const uint64_t index = used != lost.end() ? *used : lost.back();
   if (is_zeroes(bytes_of(index))) return;
+  const auto may_have_shrunk_it = [&](const BuildPair::Change& change) {
+    return change.match->size(kPatched) < change.match->size(kOriginal) &&
+           change.match->size(kOriginal) <= array.size(kOriginal);
+  };
+  const Walk::Within raw(
+      walk, element.is_byte() && std::ranges::any_of(walk.builds.changes(), may_have_shrunk_it)
+                ? "it has no known type, and the patch shrinks a type that it may hold"
+                : nullptr);
   const Walk::Within within(walk, PathPart{.index = static_cast<int64_t>(index)});
   walk.differs(address_of(index), [&] {
     return Both<std::string>{walk.text_of(kOriginal, element, address_of(index)),
