@@ -73,12 +73,16 @@ void compare_file_positions(Walk& walk) {
              (file.handle.flags & O_ACCMODE) == O_RDONLY;
     };
     if (!std::ranges::all_of(files, is_read) || paths[kOriginal] != paths[kPatched] ||
-        files[kOriginal].offset == files[kPatched].offset)
+        (files[kOriginal].offset == files[kPatched].offset &&
+         files[kOriginal].pushed_back == files[kPatched].pushed_back))
       continue;
     const Walk::Within within(walk, PathPart{"(open files)"});
     walk.is_unsettled("one may only have read further ahead", [&] {
       return for_both([&](Side side) {
-        return fmt::format("at byte {} of {}", files[side].offset, printable(paths[side]));
+        const int pushed_back = files[side].pushed_back;
+        return fmt::format(
+            "at byte {} of {}{}", files[side].offset, printable(paths[side]),
+            pushed_back != 0 ? fmt::format(" with the byte {} pushed back", pushed_back - 1) : "");
       });
     });
   }
