@@ -1,5 +1,5 @@
 # A tag in a typed pointer to zeros was not seen
-Kind: verdict. State: fixed.
+Kind: verdict. State: partly fixed.
 
 **Found by** a model tester.
 
@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A harmless patch is `inconclusive` if it moves an unaligned value in an arena by less than its alignment. A tag on zeros is still not seen if the two builds also put them at different places in an arena.
 
-**Test.** `tests/e2e/test_tagged_pointers.py`, seen to fail without the fix.
+**Test.** `tests/e2e/test_tagged_pointers.py`, seen to fail without the fix. Its last test is expected to fail.
