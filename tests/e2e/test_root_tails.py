@@ -94,3 +94,25 @@ def test_an_array_does_not_hinder_a_change_to_another_type(shop, case):
     report = try_patch(shop, case, "int bite; int heal;", "int heal; int bite;",
                        "rules.bite++", "rules.bite += 1 + (n == 70)")
     assert outcome(report) == ("differs", 70) and report["from_step_0"] is None, report
+
+
+@pytest.mark.parametrize("case", ["flexible", "first_member"])
+@pytest.mark.parametrize("old, new", [
+    ("static int fire",
+     'extern "C" [[gnu::retain, gnu::used]] int pad() { return rand(); } static int fire'),
+    ("int charge;", "long charge; long more[5];")], ids=["code", "type"])
+def test_pointers_after_the_root_go_by_their_targets(shop, case, old, new):
+    game = edited(
+        GAME, *GAMES[case], "struct Player {",
+        """struct Item { int charge; };
+        static int fire(Item* item) { return ++item->charge; }
+        struct Player { Item* item; int (*use)(Item*);""",
+        "if (n == 20) player->health = 7;",
+        """if (n == 20) player->item = new Item(), player->use = fire;
+        if (n > 20) player->health = player->use(player->item);""")
+    report = shop.try_patch(game, old, new, "score = 1", "score = 2")
+    # Nothing says what a pointer in untyped bytes leads to.
+    if case == "first_member" and "charge" in old:
+        assert report["verdict"] == "inconclusive", report
+    else:
+        assert outcome(report) == ("differs", 80), report
