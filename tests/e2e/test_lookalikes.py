@@ -157,3 +157,35 @@ def test_keys_that_nothing_tells_apart_make_no_false_difference(shop):
     report = report_on_lookalikes(shop, "std::map<std::shared_ptr<Enemy>, int>", "alerted[it] = n;",
                                   "/*a*/", TEMPORARY)
     assert report["verdict"] in ("identical", "inconclusive"), report
+
+
+QUEUED = ALIKE + """
+    struct Unit { int team = 0; Enemy body; };
+    const Enemy kKinds[3] = {};
+    struct ByHealth { bool operator()(Enemy* a, Enemy* b) const { return a->health < b->health; } };
+    struct Event {
+      int time, who;
+      bool operator<(const Event& other) const { return time < other.time; }
+    };"""
+
+
+@pytest.mark.parametrize("table, first, second", [
+    ("std::multiset<Enemy*, ByHealth>", "&units[0].body", "&units[1].body"),
+    ("std::multiset<Event>", "Event{5, 1}", "Event{5, 2}")])
+def test_the_order_of_a_queues_equal_keys_is_state(shop, table, first, second):
+    game = world(f"std::vector<Unit> units{{3}}; {table} queue;",
+                 f"if (n == 80) queue = {{{first}, {second}}};", QUEUED)
+    report = shop.try_patch(game, f"{first}, {second}", f"{second}, {first}")
+    assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 80), report
+
+
+@pytest.mark.parametrize("members, step, old, new", [
+    ("std::vector<Unit> units{3}; std::set<Enemy*> seen;",
+     "if (n == 80) seen = {&units[0].body, &units[1].body};", "[1]", "[2]"),
+    ("std::set<const Enemy*> seen;", "if (n == 80) seen = {&kKinds[0], &kKinds[1]};", "[1]", "[2]"),
+    ("std::map<std::shared_ptr<Enemy>, int> seen;",
+     "if (n >= 60 && n < 70) seen[std::make_shared<Enemy>()];"
+     "if (n == 80) for (auto& entry : seen) entry.second = 1;", "second = 1", "second = 2")], ids=["members", "constants", "values"])
+def test_a_difference_that_no_pairing_would_remove_is_named(shop, members, step, old, new):
+    report = shop.try_patch(world(members, "/*a*/" + step, QUEUED), old, new, "/*a*/", TEMPORARY)
+    assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 80), report

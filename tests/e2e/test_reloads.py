@@ -212,7 +212,8 @@ def test_a_kept_function_stays_equal_to_its_namesake(shop, top, step):
 
 @pytest.mark.parametrize("top, step", [
     ("", "if boss.id == state.x then state.x = 0 end"),
-    ("local function meet(a, b) return a ~= b and a.id end", "meet(boss, state)")])
+    ("local function meet(a, b) return a ~= b and a.id end", "meet(boss, state)"),
+    ("local function has(list, x) return list[1] == x end", "has({ 1 }, n)")])
 def test_a_kept_function_that_is_only_called_needs_no_replay(shop, top, step):
     assert first_difference_with_a_kept_function(shop, top, step) == (600, 800)
 

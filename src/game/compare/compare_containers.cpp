@@ -46,7 +46,7 @@ class ContainerComparer {
       walk_.constant_bytes.insert(addresses({0, 0}));
     if (type.is_string() || type.kind == Kind::kBits) return compare_contents();
     if (type.kind == Kind::kOptional) return compare_value(walk_, *match_.element, at_);
-    if (type.is_table()) return compare_by_key();
+    if (type.is_table() && !is_order_state()) return compare_by_key();
     const Walk::Within sequence(walk_, walk_.standing());
     walk_.note_length(elements_[kOriginal].count);
     walk_.note_constant_rows(*match_.element,
@@ -67,7 +67,17 @@ class ContainerComparer {
       }
     }
     if (is_ordered_by_address() && is_reordered(all)) walk_.note_reordered_table();
-    pair_by(all, have_keys_in_one_order() ? std::set<uint64_t>() : shared_prints(all));
+    if (have_keys_in_one_order()) return pair_by(all, {});
+    // If their values do not pair the rest either, they differ however they are paired.
+    const std::set<uint64_t> unknown = shared_prints(all);
+    for (const Side side : kSides) {
+      for (uint64_t i = 0; i < elements_[side].count; ++i) {
+        if (!unknown.contains(all[side][i])) continue;
+        all[side][i] =
+            fingerprint_of(walk_.worlds[side], *match_.element, side, elements_[side].address(i));
+      }
+    }
+    pair_by(all, shared_prints(all));
   }
 
  private:
@@ -201,12 +211,34 @@ class ContainerComparer {
     return pointer_at(walk_.worlds[side], *key().types[side], elements_[side].address(index));
   }
 
-  // Where the original has what this key points to, if another route has paired that.
+  // Where the patch has what this key points to, if that is a constant or another route has paired
+  // it.
   std::optional<uint64_t> identity(Side side, uint64_t index) const {
     const uint64_t address = target(side, index);
-    const Part* part = firm_part_at(walk_, side, address);
-    if (part == nullptr || part->match == nullptr) return std::nullopt;
-    return mix(part->at[kOriginal], (address - part->at[side]) / part->match->size(side));
+    if (walk_.builds.program(side).holds(address))
+      return side == kOriginal ? walk_.builds.translate(address) : address;
+    std::optional<uint64_t> found;
+    walk_.graph.for_each_claim(side, address, 1, [&](PartGraph::Id id) {
+      const Part& part = walk_.graph.part(id);
+      if (part.form != Form::kValues || part.match->is_of_bytes() ||
+          part.standing == Standing::kDoubtful)
+        return;
+      const uint64_t offset = address - part.at[side], size = part.match->size(side);
+      if (side == kPatched) {
+        found = address;
+      } else if (const auto place = part.match->place_of(offset % size, key().original().element)) {
+        found =
+            part.at[kPatched] + offset / size * part.match->size(kPatched) + place->patched_offset;
+      }
+    });
+    return found;
+  }
+
+  // Keys that the game's comparator takes for equal stay in the order in which they came.
+  bool is_order_state() const {
+    return match_.original().has_equal_keys && match_.original().own_ordering != 0 &&
+           match_.original().kind == Kind::kTree && !is_ordered_by_address() &&
+           match_.original().ordering != "owner_less";
   }
 
   bool have_keys_in_one_order() const {

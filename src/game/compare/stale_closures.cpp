@@ -34,11 +34,16 @@ void StaleClosures::note_key(lua::Value original) {
 
 std::set<std::string> StaleClosures::identified_names() const {
   std::set<std::string> names;
+  std::set<std::string> passed;
   std::set<uint64_t> traced;
   for (const lua::Value function : patched_functions_) {
-    if (traced.insert(patched_.code_hash(function)).second)
-      names.merge(lua::assignments_of(patched_.prototype(function)).identified);
+    if (!traced.insert(patched_.code_hash(function)).second) continue;
+    lua::Assignments found = lua::assignments_of(patched_.prototype(function));
+    names.merge(found.identified);
+    for (const lua::Argument& argument : found.arguments) passed.insert(argument.table.name);
   }
+  // A test of two values that have no names may be of any argument.
+  if (names.contains("")) names.merge(passed);
   return names;
 }
 
@@ -48,7 +53,7 @@ std::optional<std::string> StaleClosures::find(const Names& names) const {
   const auto is_identified = [&](lua::Value closure) {
     if (!identified) identified = identified_names();
     const auto known = names.find(closure);
-    return keys_.contains(closure) || identified->contains("") ||
+    return keys_.contains(closure) ||
            (known != names.end() && std::ranges::any_of(known->second, [&](const auto& name) {
               return identified->contains(name);
             }));

@@ -169,6 +169,7 @@ bool TypeReader::fill_standard(Type& type, Dwarf_Die entry) {
     if (ordering) type.ordering = name_of(*ordering).substr(0, name_of(*ordering).find('<'));
     if (ordering && !is_standard_ordering(index_, *ordering, *first))
       type.own_ordering = offset_of(*ordering);
+    type.has_equal_keys = standard->name.find("multi") != std::string_view::npos;
     if (ordering) place_ordering(type, read(*ordering));
   }
   const std::optional<Dwarf_Die> value =

@@ -113,6 +113,7 @@ struct Type {
   bool keeps_hashes = false;     // A hash table whose nodes end in their keys' hashes.
   std::string ordering;          // The comparator of a map or a set, or a hash table's hasher.
   uint64_t own_ordering = 0;     // Its entry of debug information, if it runs the game's code.
+  bool has_equal_keys = false;   // It is a multiset or a multimap.
   Field ordering_state;          // That comparator or hasher, if it has members.
   uint64_t place_in_node = 0;    // Of a container's element. Zero if it follows from its alignment.
   uint64_t construct = 0;        // The address of tickrec_type::construct.
