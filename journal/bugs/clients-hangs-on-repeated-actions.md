@@ -7,7 +7,7 @@ Kind: hang. State: fixed.
 
 **Cause.** For each action, the nearest of its kind was looked for among all of them.
 
-**Fix.** They are kept in the order of their steps, so the nearest is one of two neighbours.
+**Fix.** They are kept in the order of their steps, so the nearest is one of two neighbours. With 100,000 such actions, `clients` went from 51 s to 0.2 s.
 
 **Cost.** None.
 

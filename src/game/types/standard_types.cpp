@@ -116,6 +116,16 @@ bool TypeReader::is_known_abseil_table(Dwarf_Die entry) const {
 
 bool TypeReader::fill_standard(Type& type, Dwarf_Die entry) {
   const std::string_view name = name_of(entry).substr(0, name_of(entry).find('<'));
+  // What an atomic shared_ptr or weak_ptr holds. Its lock is a bit that is clear between steps.
+  if (name == "_Sp_atomic") {
+    // gcc leaves out its template's argument.
+    const std::vector<Dwarf_Die> methods = children_of(entry, DW_TAG_subprogram);
+    const auto load = std::ranges::find(methods, "load", name_of);
+    const std::optional<Dwarf_Die> pointer =
+        load != methods.end() ? plain_type_of(*load) : std::nullopt;
+    return pointer && !name_of(*pointer).starts_with(name) && !has(*pointer, DW_AT_declaration) &&
+           fill_standard(type, *pointer);
+  }
   const auto* const standard = std::ranges::find(kStandards, name, &Standard::name);
   if (standard == kStandards.end() || type.size < standard->smallest_bytes) return false;
   const Kind kind = standard->kind;

@@ -36,6 +36,8 @@ class Value {
   Form form() const;
   const Type& type() const { return *type_; }
   uint64_t address() const { return lua_ ? lua_->bits : address_; }
+  // Whether it is what a variant holds.
+  bool is_alternative() const { return alternatives_ != 0; }
 
   // For kScalar and kPointer.
   Scalar scalar() const;

@@ -2,6 +2,8 @@
 
 #include <initializer_list>
 
+#include "rerun/checks/lua_unsigned.hpp"
+
 namespace tickrec::rerun {
 namespace {
 
@@ -33,10 +35,11 @@ int compare_with_left(lua_State* lua) {
     return luaL_error(lua, "attempt to compare a boolean by its size");
   lua_rawgeti(lua, kNoted, top);
   bool is_equal = lua_compare(lua, 2, 3, LUA_OPEQ) != 0;
-  const bool are_other_texts =
-      !is_equal && lua_type(lua, 2) == LUA_TSTRING && lua_type(lua, 3) == LUA_TSTRING;
-  if (are_other_texts ||
-      (lua_type(lua, 2) == LUA_TUSERDATA) != (lua_type(lua, 3) == LUA_TUSERDATA)) {
+  const auto is_text_or_large = [&](int operand) {
+    return lua_type(lua, operand) == LUA_TSTRING || large_unsigned(lua, operand);
+  };
+  if (!is_equal && !lua_isnil(lua, 2) && !lua_isnil(lua, 3) &&
+      (lua_type(lua, 2) != lua_type(lua, 3) || is_text_or_large(2) || is_text_or_large(3))) {
     lua_pushvalue(lua, lua_upvalueindex(2));
     lua_insert(lua, 2);
     lua_call(lua, 2, 1);

@@ -11,8 +11,8 @@ namespace tickrec::rerun {
 constexpr const char* kEqualsOperator = ">tickrec_equals<";
 constexpr const char* kDiffersOperator = ">tickrec_differs<";
 
-// `are_equal` is given the two operands, if one of them is an object and the other is not, or if
-// they are different texts.
+// `are_equal` is given the two operands, if neither is nil, and Lua finds them unequal for being of
+// two types or different texts.
 void open_equality(lua_State* lua, lua_CFunction are_equal);
 
 }  // namespace tickrec::rerun

@@ -101,4 +101,16 @@ bool are_names_of_one_value(lua_State* lua, int one, int other) {
   return sharing != nullptr;
 }
 
+bool is_name_of(lua_State* lua, std::string_view name, int64_t number) {
+  bool is_found = false;
+  luaL_getsubtable(lua, LUA_REGISTRYINDEX, kEnums);
+  for (lua_pushnil(lua); lua_next(lua, -2) != 0; lua_pop(lua, 1)) {
+    const std::string* const first =
+        static_cast<const types::Type*>(lua_touserdata(lua, -2))->enumerator_name(number);
+    is_found = is_found || (first != nullptr && *first == name);
+  }
+  lua_pop(lua, 1);
+  return is_found;
+}
+
 }  // namespace tickrec::rerun

@@ -50,6 +50,10 @@ std::string adapted_source(std::string_view source) {
     const std::string_view token = source.substr(0, token_length(source));
     if (token == "==" || token == "~=") {
       adapted += token == "==" ? kEqualsOperator : kDiffersOperator;
+    } else if (token == "[") {
+      adapted.append(token).append(kKeyFunction).append("(");
+    } else if (token == "]") {
+      adapted += ")]";
     } else {
       adapted += as_large_numeral(token).value_or(std::string(token));
     }

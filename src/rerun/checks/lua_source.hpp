@@ -5,8 +5,11 @@
 
 namespace tickrec::rerun {
 
-// A check as it is compiled: with its large numerals as lua_unsigned.hpp has them, and its `==` and
-// `~=` as lua_equality.hpp does. Every line is where it was.
+// Lua asks no metamethod what an object is as a key, so `t[key]` is compiled as `t[THIS(key)]`.
+constexpr const char* kKeyFunction = "tickrec_key";
+
+// A check as it is compiled: with its large numerals as lua_unsigned.hpp has them, its `==` and
+// `~=` as lua_equality.hpp does, and its keys as above. Every line is where it was.
 std::string adapted_source(std::string_view source);
 
 }  // namespace tickrec::rerun

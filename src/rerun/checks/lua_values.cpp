@@ -1,13 +1,18 @@
 #include "rerun/checks/lua_values.hpp"
 
+#include <cstring>
+
 #include "base/error.hpp"
-#include "game/loader/game.hpp"
+#include "base/text.hpp"
 #include "rerun/checks/identity.hpp"
 #include "rerun/checks/lua_durations.hpp"
 #include "rerun/checks/lua_equality.hpp"
 #include "rerun/checks/lua_kept_keys.hpp"
 #include "rerun/checks/lua_names.hpp"
+#include "rerun/checks/lua_origins.hpp"
 #include "rerun/checks/lua_plumbing.hpp"
+#include "rerun/checks/lua_source.hpp"
+#include "rerun/checks/lua_step.hpp"
 #include "rerun/checks/lua_unsigned.hpp"
 
 namespace tickrec::rerun {
@@ -27,6 +32,8 @@ struct Part {
   std::optional<Value> pointer;   // To that class, if one has led to it. It may start an array.
   std::optional<Value> shown_as;  // The pointer by which it was last reached, if it was.
   lua_Integer step;
+  bool is_a_place = false;        // A pointer that is no reference has led to it.
+  bool is_a_value = false;        // It has been reached in another way.
   bool is_referred_to = false;    // A reference has led to it.
   bool starts_own_array = false;  // Of texts, which a pointer that has led to it holds.
 
@@ -74,6 +81,7 @@ void push_part(lua_State* lua, const Value& value, lua_Integer step, bool is_ref
   if (is_pointer && (!part.pointer || object.type().size == part.object.type().size))
     part.pointer = value;
   part.shown_as = is_pointer ? std::optional(value) : std::nullopt;
+  (is_pointer && !is_reference ? part.is_a_place : part.is_a_value) = true;
   if (!is_pointer || !target.is_text()) return;
   part.is_referred_to |= is_reference;
   part.starts_own_array |= !is_reference && value.target().form() == Value::Form::kList &&
@@ -94,7 +102,40 @@ bool is_a_reference_wrapper(const types::Type& type) {
   return type.name.starts_with("reference_wrapper<") || type.name.starts_with("atomic_ref<");
 }
 
-// The one member of a std::atomic, a duration or a time_point, however deep.
+// A class of the standard library's that is null when one of its members is.
+struct Nullable {
+  std::string_view name;
+  std::array<std::string_view, 3> route;  // To that member.
+  bool is_that_pointer = false;
+};
+
+constexpr auto kNullables = std::to_array<Nullable>({
+    {"unique_ptr", {"_M_t", "_M_t", "_0"}, true},  // With a deleter that takes room.
+    {"_Sp_atomic", {"_M_ptr"}},                    // In a game that never makes such a pointer.
+    {"exception_ptr", {"_M_exception_object"}},
+    {"coroutine_handle", {"_M_fr_ptr"}},
+    {"any", {"_M_manager"}},
+    {"move_only_function", {"_M_invoke"}},
+});
+
+// That member, if the value is null or is no more than it.
+std::optional<Value> pointer_standing_for(const Value& value) {
+  if (value.type().kind != types::Kind::kStruct) return std::nullopt;
+  const std::string_view name = value.type().name;
+  const auto* const nullable =
+      std::ranges::find(kNullables, name.substr(0, name.find('<')), &Nullable::name);
+  if (nullable == kNullables.end()) return std::nullopt;
+  std::optional<Value> member = value;
+  for (const std::string_view field : nullable->route) {
+    if (member && !field.empty()) member = member->field(field);
+  }
+  if (!member || nullable->is_that_pointer) return member;
+  return member->form() == Value::Form::kScalar && member->scalar() == types::Scalar()
+             ? member
+             : std::nullopt;
+}
+
+// The one member of a std::atomic, a duration or a time_point, however deep, or a path's text.
 Value unwrapped(Value value, std::string_view* unit) {
   while (is_atomic(value.type()) || value.type().name.starts_with("duration<") ||
          value.type().name.starts_with("time_point<")) {
@@ -103,7 +144,7 @@ Value unwrapped(Value value, std::string_view* unit) {
     if (unit != nullptr && unit->empty()) *unit = types::unit_of(value.type());
     value = *std::move(member);
   }
-  return value;
+  return value.type().name == "path" ? value.field("_M_pathname").value_or(value) : value;
 }
 
 // Sets `unit` if that is a duration's count.
@@ -127,6 +168,7 @@ void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer s
   // Lua takes any object for true, so a flag cannot stay one. A duration stays, to keep its unit.
   if (const auto held = is_atomic(value->type()) ? only_member_of(*value) : std::nullopt)
     return push_value(lua, held, step);
+  if (const auto pointer = pointer_standing_for(*value)) return push_value(lua, pointer, step);
   if (const auto link =
           is_a_reference_wrapper(value->type()) ? only_member_of(*value) : std::nullopt) {
     const std::optional<bool> flag = flag_behind(*link);
@@ -145,6 +187,7 @@ void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer s
   }
   if (auto* const name = std::get_if<std::string>(&scalar)) complete_name(lua, *value, *name);
   std::visit(PushScalar{lua}, scalar);
+  note_origin(lua, *value);
 }
 
 const Part& current_part(lua_State* lua, int argument) {
@@ -224,6 +267,16 @@ int index_part(lua_State* lua) {
   const std::optional<Value> field = part.object.field(name);
   // A misspelt field must not read as nil. This throws, and lists the fields that there are.
   if (!field) part.object.check_path(name);
+  if (!field && part.object.form() != Value::Form::kTable) {
+    if (std::strpbrk(name, ".[") != nullptr)
+      fail(Cause::kInvalid, "'{}' is a path, and not the name of a field", printable(name));
+    // A pointer to a void* passes for one to anything.
+    if (const auto end = scalar_behind(part.object); end && end->scalar() != types::Scalar()) {
+      push_value(lua, end, part.step);
+      lua_getfield(lua, -1, name);
+      return 1;
+    }
+  }
   push_value(lua, field, part.step);
   return 1;
 }
@@ -274,22 +327,59 @@ void follow_pointers(lua_State* lua, Operation operation) {
   reconcile_units(lua, units, operation);
 }
 
+// A script's table or a variant's struct may be a number or a text at other times.
+void refuse_struct_as_plain_value(lua_State* lua, int operand, int other) {
+  const auto* const part = static_cast<Part*>(luaL_testudata(lua, operand, kPartType));
+  if (part == nullptr || (lua_isstring(lua, other) == 0 && !large_unsigned(lua, other))) return;
+  const Value& object = part->object;
+  if (object.form() == Value::Form::kTable || object.is_alternative()) return;
+  fail(Cause::kInvalid,
+       "a struct or a list is no number or text; compare one of its fields, or a pointer with nil");
+}
+
 int equals_plain_value(lua_State* lua) {
   if (!lua_isnil(lua, 1) && !lua_isnil(lua, 2)) follow_pointers(lua, Operation::kComparison);
-  lua_pushboolean(
-      lua, static_cast<int>(lua_rawequal(lua, 1, 2) != 0 || equals_large_unsigned(lua, 1, 2) ||
-                            equals_large_unsigned(lua, 2, 1) || are_names_of_one_value(lua, 1, 2)));
+  const bool are_equal = lua_rawequal(lua, 1, 2) != 0 || equals_large_unsigned(lua, 1, 2) ||
+                         equals_large_unsigned(lua, 2, 1) || are_names_of_one_value(lua, 1, 2);
+  if (!are_equal) {
+    refuse_struct_as_plain_value(lua, 1, 2);
+    refuse_struct_as_plain_value(lua, 2, 1);
+    refuse_other_spelling(lua, 1, 2);
+  }
+  lua_pushboolean(lua, static_cast<int>(are_equal));
+  return 1;
+}
+
+[[noreturn]] void refuse_place_or_value() {
+  fail(Cause::kInvalid,
+       "the check has read this both by a pointer, which means its place, and as a value; write "
+       "`p[0]` or a duration's `.__r` for the value, or `tostring(p)` for the place");
+}
+
+// A table finds an object by its identity, which is not what a duration or a reference means.
+int as_key(lua_State* lua) {
+  lua_settop(lua, 1);
+  const auto* const part = static_cast<Part*>(luaL_testudata(lua, 1, kPartType));
+  if (part == nullptr || !part->is_a_value || !scalar_behind(part->object)) return 1;
+  if (part->is_a_place) refuse_place_or_value();
+  follow_pointers(lua, Operation::kCalculation);
   return 1;
 }
 
 int are_same_part(lua_State* lua) {
   const auto* const one = static_cast<Part*>(luaL_testudata(lua, 1, kPartType));
   const auto* const other = static_cast<Part*>(luaL_testudata(lua, 2, kPartType));
-  if (one != nullptr && one->object.form() == Value::Form::kStruct && scalar_behind(one->object))
+  if (one == nullptr || other == nullptr ||
+      (one->object.form() == Value::Form::kStruct && scalar_behind(one->object)))
     return equals_plain_value(lua);
-  lua_pushboolean(
-      lua, static_cast<int>(one != nullptr && other != nullptr &&
-                            are_one_object(object_of(one->object), object_of(other->object))));
+  const bool is_one_place = are_one_object(object_of(one->object), object_of(other->object));
+  if (is_one_place || !one->is_a_value || !other->is_a_value || !scalar_behind(one->object)) {
+    lua_pushboolean(lua, static_cast<int>(is_one_place));
+    return 1;
+  }
+  const bool may_mean_places = one->is_a_place || other->is_a_place;
+  equals_plain_value(lua);
+  if (may_mean_places && lua_toboolean(lua, -1) != 0) refuse_place_or_value();
   return 1;
 }
 
@@ -382,38 +472,6 @@ int pairs_of_part(lua_State* lua) {
   return 1;
 }
 
-// For what the string library lacks. Lua would give nil for `text[3]`, which equals no character.
-int index_text(lua_State* lua) {
-  if (lua_type(lua, 2) != LUA_TNUMBER) return 0;
-  fail(Cause::kInvalid,
-       "a text, as a char array is, has no indexes; write text:byte(index + 1). It ends at its "
-       "first zero");
-}
-
-void set_field(lua_State* lua, const char* name, uint64_t value) {
-  PushScalar{lua}(value);
-  lua_setfield(lua, -2, name);
-}
-
-// Sets a field to a list of actions or messages.
-template <typename Item>
-void set_list(lua_State* lua, const char* name, const std::vector<Item>& items) {
-  lua_createtable(lua, static_cast<int>(items.size()), 0);
-  lua_Integer index = 0;
-  for (const Item& item : items) {
-    lua_createtable(lua, 0, 4);
-    set_field(lua, "client", item.client);
-    if constexpr (std::is_same_v<Item, Action>) {
-      set_field(lua, "kind", item.kind);
-      set_field(lua, "sequence", item.sequence);
-    }
-    lua_pushlstring(lua, item.data.data(), item.data.size());
-    lua_setfield(lua, -2, "data");
-    lua_rawseti(lua, -2, ++index);
-  }
-  lua_setfield(lua, -2, name);
-}
-
 }  // namespace
 
 void open_world_library(lua_State* lua) {
@@ -432,16 +490,13 @@ void open_world_library(lua_State* lua) {
                                    {}};
   luaL_newmetatable(lua, kPartType);
   luaL_setfuncs(lua, kMethods, 0);
-  set_field(lua, "__metatable", 0);  // Keeps __gc out of a check's reach.
+  lua_pushinteger(lua, 0);
+  lua_setfield(lua, -2, "__metatable");  // Keeps __gc out of a check's reach.
   lua_pop(lua, 1);
-  lua_getglobal(lua, LUA_STRLIBNAME);
-  lua_newtable(lua);
-  lua_pushcfunction(lua, guarded<index_text>);
-  lua_setfield(lua, -2, "__index");
-  lua_setmetatable(lua, -2);
-  lua_pop(lua, 1);
+  open_texts(lua);
   open_unsigned_library(lua);
   open_equality(lua, guarded<equals_plain_value>);
+  lua_register(lua, kKeyFunction, guarded<as_key>);
   lua_register(lua, "each", guarded<each>);
   // Lua's own would skip element 0 without a word.
   lua_register(lua, "ipairs", guarded<each>);
@@ -476,12 +531,9 @@ void push_world_and_step(lua_State* lua, const Value& root, const Sight& sight) 
   lua_setfield(lua, LUA_REGISTRYINDEX, kCurrentStep);
   push_weak_table(lua);
   lua_setfield(lua, LUA_REGISTRYINDEX, kPartsOfThisStep);
+  forget_texts(lua);
   push_value(lua, root, step);
-
-  lua_createtable(lua, 0, 3);
-  set_field(lua, "number", step);
-  set_list(lua, "actions", unpack_actions(sight.record.actions));
-  set_list(lua, "messages", game::unpack_messages(sight.messages.value_or("")));
+  push_step(lua, sight);
 }
 
 }  // namespace tickrec::rerun

@@ -1,0 +1,132 @@
+#include "rerun/checks/lua_origins.hpp"
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "rerun/checks/lua_names.hpp"
+#include "rerun/checks/lua_values.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using types::Kind;
+
+// In the registry. The first has an Origin for some of this step's texts.
+constexpr const char* kTexts = "tickrec.texts";
+constexpr const char* kNumbersRead = "tickrec.numbers";
+constexpr size_t kShownBytes = 80;
+
+enum class Origin : uint8_t { kOther, kScript, kUnknownType };
+
+// Of the game's C or C++, in any step so far.
+struct NumbersRead {
+  bool any = false;
+  bool bytes = false;
+};
+
+NumbersRead& numbers_read(lua_State* lua) {
+  lua_getfield(lua, LUA_REGISTRYINDEX, kNumbersRead);
+  NumbersRead& read = *static_cast<NumbersRead*>(lua_touserdata(lua, -1));
+  lua_pop(lua, 1);
+  return read;
+}
+
+Origin origin_of(const types::Value& text) {
+  const types::Type& type = text.type();
+  if (type.kind == Kind::kLuaState) return text.is_text() ? Origin::kScript : Origin::kOther;
+  const bool leads_to_unknown =
+      type.is_pointer() && (type.element == nullptr || type.element->kind == Kind::kForeign);
+  return leads_to_unknown && !text.is_text() ? Origin::kUnknownType : Origin::kOther;
+}
+
+std::string_view text_at(lua_State* lua, int index) {
+  size_t size = 0;
+  const char* const text = luaL_tolstring(lua, index, &size);
+  return {text, size};
+}
+
+// Its upvalue is the string library.
+int index_text(lua_State* lua) {
+  const auto shown = [&](int index) {
+    return printable(text_at(lua, index).substr(0, kShownBytes));
+  };
+  lua_getfield(lua, LUA_REGISTRYINDEX, kTexts);
+  lua_pushvalue(lua, 1);
+  lua_rawget(lua, -2);
+  const auto origin = static_cast<Origin>(lua_tointeger(lua, -1));
+  if (origin == Origin::kUnknownType) {
+    fail(Cause::kInvalid,
+         "'{}' cannot be read, since the type of what this points to is not known: it is void, or "
+         "has no debug information, or is one of several structs of one name",
+         shown(2));
+  }
+  if (lua_type(lua, 2) == LUA_TNUMBER) {
+    fail(Cause::kInvalid,
+         "a text, as a char array is, has no indexes; write text:byte(index + 1). It ends at its "
+         "first zero");
+  }
+  lua_pushvalue(lua, 2);
+  if (lua_rawget(lua, lua_upvalueindex(1)) == LUA_TNIL && origin != Origin::kScript)
+    fail(Cause::kInvalid, "there is no field '{}': this reads as the text '{}'", shown(2),
+         shown(1));
+  return 1;
+}
+
+}  // namespace
+
+void open_texts(lua_State* lua) {
+  new (lua_newuserdatauv(lua, sizeof(NumbersRead), 0)) NumbersRead();
+  lua_setfield(lua, LUA_REGISTRYINDEX, kNumbersRead);
+  forget_texts(lua);
+  lua_pushliteral(lua, "");
+  lua_getmetatable(lua, -1);
+  lua_getglobal(lua, LUA_STRLIBNAME);
+  lua_pushcclosure(lua, guarded<index_text>, 1);
+  lua_setfield(lua, -2, "__index");
+  lua_pop(lua, 2);
+}
+
+void forget_texts(lua_State* lua) {
+  lua_newtable(lua);
+  lua_setfield(lua, LUA_REGISTRYINDEX, kTexts);
+}
+
+void note_origin(lua_State* lua, const types::Value& value) {
+  if (value.type().is_number()) {
+    NumbersRead& read = numbers_read(lua);
+    read.any = true;
+    read.bytes = read.bytes || value.type().is_byte();
+    return;
+  }
+  const Origin origin = lua_type(lua, -1) == LUA_TSTRING ? origin_of(value) : Origin::kOther;
+  if (origin == Origin::kOther) return;
+  lua_getfield(lua, LUA_REGISTRYINDEX, kTexts);
+  lua_pushvalue(lua, -2);
+  lua_pushinteger(lua, static_cast<lua_Integer>(origin));
+  lua_rawset(lua, -3);
+  lua_pop(lua, 1);
+}
+
+void refuse_other_spelling(lua_State* lua, int one, int other) {
+  if (lua_type(lua, one) != LUA_TNUMBER) std::swap(one, other);
+  int is_whole = 0;
+  const lua_Integer number = lua_tointegerx(lua, one, &is_whole);
+  if (lua_type(lua, one) != LUA_TNUMBER || is_whole == 0) return;
+  if (lua_isboolean(lua, other) && number == lua_toboolean(lua, other) && numbers_read(lua).any) {
+    fail(Cause::kInvalid,
+         "{} is compared with {}, which only C takes for equal; compare a bool with true or false, "
+         "and a number with a number, or use rawequal",
+         number, number != 0);
+  }
+  if (lua_type(lua, other) != LUA_TSTRING) return;
+  const std::string_view text = text_at(lua, other);
+  if (is_name_of(lua, text, number)) {
+    fail(Cause::kInvalid, "{} is compared with '{}': an enum reads as its name, so compare names",
+         number, printable(text));
+  }
+  if (text.size() == 1 && number == text.front() && numbers_read(lua).bytes) {
+    fail(Cause::kInvalid, "{} is compared with '{}': a char reads as a number; use string.byte",
+         number, printable(text));
+  }
+}
+
+}  // namespace tickrec::rerun

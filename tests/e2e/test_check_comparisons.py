@@ -1,0 +1,128 @@
+"""No field, comparison or key of a check is nil or false only because Lua has no such thing."""
+import pytest
+
+from harness import CHECK_FAILED, COULD_NOT_RUN, OK
+from workshop import LUA_HOST, Workshop, edited, world
+
+GAME = world("""
+    Door* door = (Door*)new int[4]{};
+    void *blob = door, **link = &blob;
+    Goal goal = Goal::Idle, &aim = goal;
+    bool is_dead = false;
+    int is_lost = 0, hp = 1, best = 1, &health = hp, &record = best, *held = &hp, *other = &best;
+    uint64_t id = 1, &owner = id;
+    char grade = 'a';
+    Unit unit, *target = &unit;
+    std::variant<int, Unit> slot = 5;
+    std::string name = "ana";
+    std::atomic<std::shared_ptr<Unit>> boss;
+    std::shared_ptr<Unit> pet = std::make_shared<Unit>();
+    std::atomic<std::weak_ptr<Unit>> seen{pet};
+    std::atomic<std::shared_ptr<Door>> unused;
+    std::unique_ptr<Unit, void (*)(Unit*)> loot{nullptr, [](Unit* it) { delete it; }};
+    std::exception_ptr error;
+    std::any extra;
+    std::move_only_function<void()> task;
+    std::coroutine_handle<> waiting;
+    std::filesystem::path level = "a/a", goal_level = "a/b";
+    std::chrono::seconds stunned{0};
+    std::chrono::milliseconds fuse{0};""", """
+    if (n != 70) return;
+    goal = Goal::Chase, is_dead = is_lost = 1, hp = 2, id = ~0ULL, grade = 'b', slot = Unit();
+    boss = std::make_shared<Unit>(), pet = nullptr, loot.reset(new Unit), extra = 1;
+    task = [] {}, waiting = waiting.from_address(blob);
+    error = std::make_exception_ptr(1), level = goal_level, stunned = std::chrono::seconds(2);""",
+             "struct Door; struct Unit { int hp = 9; }; enum class Goal { Idle, Chase };",
+             ["any", "atomic", "chrono", "coroutine", "exception", "filesystem", "functional",
+              "memory", "string", "variant"])
+
+
+@pytest.fixture(scope="module")
+def shop(tmp_path_factory):
+    return Workshop(tmp_path_factory.mktemp("shop"))
+
+
+@pytest.fixture(scope="module", params=["g++", "clang++-19"])
+def find(shop, request):
+    file = shop.play(shop.build(GAME, compiler=request.param, options=["-std=c++2b"]), 100)
+    return lambda condition, code: shop.json("find", file, *shop.check(f"expect({condition})"),
+                                             code=code)
+
+
+@pytest.mark.parametrize("condition, words", [
+    ("w.door.angle ~= 90", "is not known"), ("w.door.len ~= 90", "is not known"),
+    ("not w.blob.angle", "is not known"), ("not w.link.angle", "is not known"),
+    ("not w.name.size", "no field 'size'"), ("not w.goal.value", "no field 'value'"),
+    ('not w["unit.hp"]', "is a path")])
+def test_a_field_that_cannot_be_read_is_not_nil(find, condition, words):
+    assert words in find(condition, COULD_NOT_RUN)["error"]
+
+
+@pytest.mark.parametrize("condition, words", [
+    ("w.goal ~= 1", "compare names"), ("1 ~= w.aim", "compare names"),
+    ("w.is_dead ~= 1", "only C"), ("w.is_lost ~= true", "only C"),
+    ('w.grade ~= "b"', "string.byte"), ("w.unit ~= 9", "no number or text"),
+    ('"&unit" ~= w.target', "no number or text"),
+    ("w.held and w.health ~= w.record", "by a pointer"),
+    ("w.held and not ({})[w.health]", "by a pointer"),
+    ("not ({[2] = 1})[w.stunned] and w.fuse == 0", "more than one unit")])
+def test_a_comparison_that_cannot_be_made_is_an_error(find, condition, words):
+    assert words in find(condition, COULD_NOT_RUN)["error"]
+
+
+@pytest.mark.parametrize("condition", [
+    "w.boss == nil", "not w.boss or w.boss.hp ~= 9", "w.seen ~= nil", "not w.unused and not w.loot",
+    "not w.loot or w.loot.hp ~= 9", "w.error == nil", "not w.extra", 'w.level ~= "a/b"',
+    "w.task == nil", "w.waiting == nil",
+    "w.level ~= w.goal_level", "w.health == w.record", "w.owner ~= 0xffffffffffffffff",
+    "0xffffffffffffffff ~= w.owner", "not ({[2] = 1})[w.stunned]", "not ({Chase = 1})[w.aim]",
+    'not ({[ [[a/b]] ] = "]"})[w.level]', "not ({[w.health] = 1})[2]"])
+def test_a_wrapped_value_compares_as_what_it_holds(find, condition):
+    assert find(condition, CHECK_FAILED)["step"] == 70
+
+
+@pytest.mark.parametrize("condition", [
+    "w.door and w.door == w.blob and w.name:upper() == 'ANA' and not string.absent",
+    "w.goal ~= 7 and w.name ~= 1 and w.slot ~= 6 and w.unit ~= false and w.is_dead ~= 2",
+    "w.held ~= w.other and not ({[w.held] = 1})[w.other]"])
+def test_what_is_unequal_in_any_reading_is_no_error(find, condition):
+    find(condition, OK)
+
+
+def test_a_scripts_values_keep_the_scripts_meaning(shop):
+    host = edited(LUA_HOST, "lua_settop(lua, 0);",
+                  'lua_newuserdata(lua, 8), lua_setglobal(lua, "orc"), lua_settop(lua, 0);')
+    file = shop.play(shop.build(host, """
+        name, slot, squad, key = "ana", 0, {}, 97
+        function on_step(n) end"""), 20)
+    shop.tickrec("find", file, *shop.check("""local s = w.lua
+        expect(not s.name.hp and s.slot ~= false and s.squad ~= 0 and s.key ~= "a")"""))
+    found = shop.json("find", file, *shop.check("expect(not w.lua.orc.hp)"), code=COULD_NOT_RUN)
+    assert "no field 'hp'" in found["error"]
+
+
+def test_a_check_pays_only_for_messages_that_it_reads(shop):
+    game = world("int hp = 1;", """
+        for (int i = 0; i < (n == 10 ? 3000000 : n); ++i) tickrec::send_message(1, "a");
+        if (n == 15) hp = 0;""")
+    check = shop.check("""
+        if step.number == 5 then
+          local fields = 0
+          for _ in pairs(step) do fields = fields + 1 end
+          expect(fields == 3 and #step.messages == 5 and #last.messages == 4 and not last.absent)
+        end
+        last = step
+        expect(w.hp > 0)""")
+    assert shop.json("find", shop.play(shop.build(game), 20), *check,
+                     code=CHECK_FAILED)["step"] == 15
+
+
+@pytest.mark.parametrize("old, new, path", [
+    ("int hp = 9, ammo = 3;", "int ammo = 3, hp = 9;", None), ("hp -= 1", "hp -= 2", "hp")])
+def test_an_atomic_pointer_is_handed_over_and_compared_as_a_plain_one(shop, old, new, path):
+    report = shop.try_patch(world(
+        "std::atomic<std::shared_ptr<Unit>> boss{std::make_shared<Unit>()};",
+        "if (n == 80) boss.load()->hp -= 1;", "struct Unit { int hp = 9, ammo = 3; };",
+        ["atomic", "memory"]), old, new)
+    assert report["verdict"] == ("differs" if path else "identical"), report
+    assert not path or report["first_difference"]["fields"][0]["path"].endswith(path)
