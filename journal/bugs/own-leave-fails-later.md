@@ -3,7 +3,7 @@ Kind: promise. State: open.
 
 **Found by** a model tester.
 
-**How it showed.** A true fix of a leave's handler is inconclusive if the game fails when a player who has gone leaves again. The report says
+**How it showed.** A true fix of a leave's handler is inconclusive if the game fails when a player who has gone acts or leaves again. The report says
 that the action may be a leave.
 
 **Cause.** Nothing says that the action is a leave.

@@ -124,6 +124,11 @@ def test_the_action_that_crashes_is_not_taken_for_a_leave(shop):
     assert proof["verdict"] == "inconclusive" and "for longer" in proof["reason"]
 
 
+REPEATS_A_LEAVE = pytest.mark.xfail(strict=True,
+                                    reason="a long play may repeat a game's own way to leave")
+
+
+@REPEATS_A_LEAVE
 def test_a_crash_in_a_games_own_way_to_leave_can_be_proved_fixed(shop):
     game = world("std::map<uint32_t, int> shots; volatile int* guild = nullptr;", f"""
         for (const auto& action : actions) {{
@@ -152,10 +157,6 @@ def stays(join, on_leave, on_second_leave="abort()"):
 def stay(client, join, first, last):
     return [(first, join, client, "-"), (last, CUSTOM + 1, client, "-"),
             *[(step, INPUT, client, "move") for step in range(first + 1, last, 7)]]
-
-
-REPEATS_A_LEAVE = pytest.mark.xfail(strict=True,
-                                    reason="a long play may repeat a game's own way to leave")
 
 
 @pytest.mark.parametrize("join", [JOIN, CUSTOM])
@@ -217,6 +218,33 @@ def test_a_failure_at_the_second_use_of_a_players_last_action_stands(shop, crash
     proof = proof_of(shop, game, ("< 1)", fix + ")"), 2100, actions,
                      *([] if crashes else shop.check("expect(not w.is_short)")), crashes=crashes)
     assert proof["verdict"] == verdict, proof["explanation"]
+
+
+ONE_THROW = [(1, JOIN, 1, "-"), *[(step, INPUT, 1, "move") for step in range(5, 1990, 7)],
+             (2000, CUSTOM, 1, "throw")]
+
+
+@pytest.mark.parametrize("fuse", [1, 40])
+@pytest.mark.parametrize("limit, verdict", [("> 1", "inconclusive"), ("< 0", "proved")])
+def test_a_last_action_that_sets_the_bug_off_later_is_repeated_too(shop, fuse, limit, verdict):
+    game = world("int thrown = 0, fuse = 0;", f"""
+        if (fuse && !--fuse && ++thrown > 0) abort();
+        for (const auto& action : actions) if (action.kind == {CUSTOM}) fuse = {fuse};""",
+                 headers=["cstdlib"])
+    proof = proof_of(shop, game, ("> 0", limit), 2100, ONE_THROW, crashes=True)
+    assert proof["verdict"] == verdict, proof["explanation"]
+
+
+@pytest.mark.parametrize("crashes_at", [CUSTOM, INPUT], ids=["second_use", "next_input"])
+def test_a_new_crash_after_a_players_last_action_stands(shop, crashes_at):
+    game = world("int gold = 0; volatile int* chest = new int(5);", f"""
+        for (const auto& action : actions) {{
+          if (action.kind == {crashes_at}) *chest;
+          if (action.kind == {CUSTOM}) gold -= 5;
+        }}""")
+    proof = proof_of(shop, game, ("gold -= 5", "gold += 5, chest = nullptr"), 2100, ONE_THROW,
+                     *shop.check("expect(w.gold >= 0)"))
+    assert proof["verdict"] == "inconclusive" and "crashed in step" in proof["reason"]
 
 
 @pytest.mark.parametrize("trades, limit", [([100, 2000], 2), ([2000], 4), ([2000], 1)])

@@ -143,6 +143,19 @@ class Plays {
     return !own_stays_.join_kinds.empty() || !own_stays_.leave_kinds.empty();
   }
 
+  // The game's own kinds that set the bug off: those of the failing step, and what looks like an
+  // earlier leave, if the original does not fail there without it.
+  void learn_triggers() {
+    const size_t index = failure_ - window_.records.front().step;
+    if (index < window_.records.size()) trigger_kinds_ = own_kinds_in(window_.records[index]);
+    for (const uint16_t kind : guessed_leave_kinds(window_.records)) {
+      if (index == 0 || trigger_kinds_.contains(kind)) continue;
+      const Ending ending =
+          run(lanes_.front().original, {without_leaves(window_.records, index, kind)});
+      if (!shows_the_bug(ending) || ending.step != failure_) trigger_kinds_.insert(kind);
+    }
+  }
+
   std::vector<Result> round(size_t begun, bool counts_escapes) {
     done_ = (steps_.count() - 1) * (begun % kFewestPlays) / kFewestPlays;
     return in_lanes(kPlaysInRound, [&](Contenders& lane, size_t index) {
@@ -258,14 +271,8 @@ class Plays {
     return {nudge_in_laps(window_.records, earlier_joins_, kLaps * window_.steps, number, meanings),
             meanings.repeated_kinds.empty()
                 ? "when play goes on for longer"
-                : "when play goes on for longer and repeats the failing step's actions, even one "
-                  "that may be a player's way to leave"};
-  }
-
-  std::set<uint16_t> trigger_kinds() const {
-    const size_t index = failure_ - window_.records.front().step;
-    return index < window_.records.size() ? own_kinds_in(window_.records[index])
-                                          : std::set<uint16_t>();
+                : "when play goes on for longer and repeats the actions that set the bug off, even "
+                  "one that may be a player's way to leave"};
   }
 
   // No room has a player join or leave twice running. If the patch fails just where the play may
@@ -282,7 +289,7 @@ class Plays {
          own_stays_.first_repeats_in(result.play.records, result.patched.step)) {
       if (taken.is_join(repeat.kind) || taken.is_leave(repeat.kind)) continue;
       const bool is_leave = own_stays_.is_leave(repeat.kind);
-      if (trigger_kinds().contains(repeat.kind) ||
+      if (trigger_kinds_.contains(repeat.kind) ||
           !fails_if_repeated(lane.original, repeat, is_leave ? result.patched.kind : kStopped))
         continue;
       if (is_leave) return try_with_comebacks(lane, number, std::move(meanings), repeat, result);
@@ -340,18 +347,12 @@ class Plays {
   }
 
   // The other long plays leave out what may be a player's own way to leave, and the action that
-  // sets the bug off may look like that. If it is one, no room could have this play. So only a
-  // failure in a step with such an action counts.
+  // sets the bug off may look like that. If it is one, no room could have this play. Nothing shows
+  // that, so a failure stands.
   Result try_repeating_the_trigger(Contenders& lane) const {
-    const Step first = window_.records.front().step;
-    const std::set<uint16_t> kinds = trigger_kinds();
-    if (kinds.empty()) return {};
-    Result result = try_long_play(lane, kLongPlays, {.repeated_kinds = kinds});
-    if (!shows_the_bug(result.patched)) return {};
-    const bool has_trigger =
-        std::ranges::any_of(own_kinds_in(result.play.records.at(result.patched.step - first)),
-                            [&](uint16_t kind) { return kinds.contains(kind); });
-    return has_trigger ? result : Result();
+    if (trigger_kinds_.empty()) return {};
+    Result result = try_long_play(lane, kLongPlays, {.repeated_kinds = trigger_kinds_});
+    return result.patched.is_failure() ? result : Result();
   }
 
   // No room could leap so, and the world's timers all run out. So it counts only if both builds
@@ -412,6 +413,7 @@ class Plays {
   Contenders builds_;
   Script window_;
   Joins earlier_joins_;
+  std::set<uint16_t> trigger_kinds_;
   OwnStays own_stays_;              // Empty until they are learnt.
   std::optional<Script> new_room_;  // If the session's start is kept.
   std::vector<Contenders> lanes_;
@@ -456,6 +458,7 @@ OtherPlays play_rounds(Plays& plays, Step first, Search search) {
 }
 
 void play_last_round(Recording& recording, Plays& plays, Step first, OtherPlays& found) {
+  plays.learn_triggers();
   std::vector<Result> results = plays.last_round();
   if (std::ranges::any_of(results, &Ending::is_failure, &Result::patched) &&
       plays.learn_own_stays(recording))

@@ -372,6 +372,30 @@ void note_joins(const StepRecord& record, Joins& joins) {
   }
 }
 
+std::set<uint16_t> guessed_leave_kinds(const std::deque<StepRecord>& recorded) {
+  const Habits habits(recorded);
+  std::set<uint16_t> kinds;
+  for (size_t index = 1; index < recorded.size(); ++index) {
+    for (const Action& action : unpack_actions(recorded[index].actions)) {
+      if (is_of_own_kind(action) && habits.leaves(action)) kinds.insert(action.kind);
+    }
+  }
+  return kinds;
+}
+
+std::deque<StepRecord> without_leaves(const std::deque<StepRecord>& recorded, uint64_t steps,
+                                      uint16_t kind) {
+  const Habits habits(recorded);
+  return with_actions(recorded, steps, [&](size_t index) {
+    Bytes kept;
+    if (index >= recorded.size()) return kept;
+    for (const Action& action : unpack_actions(recorded[index].actions)) {
+      if (action.kind != kind || !habits.leaves(action)) append_action(kept, action);
+    }
+    return kept;
+  });
+}
+
 std::set<uint16_t> own_kinds_in(const StepRecord& record) {
   std::set<uint16_t> kinds;
   for (const Action& action : unpack_actions(record.actions)) {
