@@ -61,3 +61,45 @@ def test_nor_if_the_patch_is_also_tried_from_step_0(shop):
     original, fix = shop.build_all(source, edited(source, "hp -= 200", "hp = 0"))
     file = shop.play(original, 300, lead=50, crashes=True)
     assert shop.prove(file, fix)["verdict"] == "proved"
+
+
+def prove_sleeper(shop):
+    source = edited((OLDER / "sleeper.cpp").read_text(), "std::abort()", "health = 0")
+    return shop.prove(OLDER / "sleeper.tickrec",
+                      shop.build(source, options=["-O2", "-fvisibility=hidden"]))
+
+
+def test_a_proof_says_how_to_allow_a_call_that_ends_its_plays(shop):
+    proof = prove_sleeper(shop)
+    assert proof["verdict"] == "inconclusive"
+    assert "TICKREC_ALLOW_IMPORTS=getpgrp" in proof["advice"]
+    shop.env = {**shop.env, "TICKREC_ALLOW_IMPORTS": "getpgrp"}
+    assert prove_sleeper(shop)["verdict"] == "proved"
+
+
+@pytest.mark.xfail(strict=True, reason="a room of e554561 does not say what it allowed")
+def test_a_proof_allows_what_such_a_room_allowed_and_never_called(shop):
+    assert prove_sleeper(shop)["verdict"] == "proved"
+
+
+def prove_with_own_call(shop, when, *patch):
+    source = world("int hp = 100;",
+                   f"if ({when}) getpgrp(); if (n == 280) hp -= 200; if (hp < 0) abort();",
+                   headers=["unistd.h"])
+    original, fix = shop.build_all(source, edited(source, *patch))
+    return shop.prove(shop.play(original, 300, crashes=True), fix)
+
+
+USES_THE_RESULT = ("hp -= 200", "hp -= getpgrp() > 1 ? 200 : 0")
+
+
+@pytest.mark.parametrize("when", ["n == 10", "n % 100 == 0"])
+def test_a_proof_does_not_rest_on_a_new_use_of_the_originals_call(shop, when):
+    proof = prove_with_own_call(shop, when, *USES_THE_RESULT)
+    assert proof["verdict"] == "inconclusive" and "getpgrp in step 280" in proof["reason"]
+    assert prove_with_own_call(shop, when, "hp -= 200", "hp = 0")["verdict"] == "proved"
+
+
+@pytest.mark.xfail(strict=True, reason="a patch may use what the original calls in that step")
+def test_nor_on_one_in_a_step_in_which_the_original_makes_it(shop):
+    assert prove_with_own_call(shop, "true", *USES_THE_RESULT)["verdict"] != "proved"

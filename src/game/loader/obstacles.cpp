@@ -167,10 +167,7 @@ void Obstacles::look() {
 std::optional<std::string> Obstacles::take_called_import() {
   const uint64_t gate = leftovers_ != nullptr ? leftovers_->watched_import.exchange(0) : 0;
   const auto called = gate != 0 ? watched_.find(gate) : watched_.end();
-  if (called != watched_.end()) {
-    gates_[gate].traits &= ~WATCHED;
-    return called->second;
-  }
+  if (called != watched_.end()) return called->second;
   if (!watches_system_calls_ || leftovers_ == nullptr || leftovers_->system_call < 0)
     return std::nullopt;
   watches_system_calls_ = false;

@@ -37,7 +37,7 @@ class Obstacles {
   void look();
   // The first that was found, as a sentence that says what to do, or null. Any thread.
   const char* first() const { return first_; }
-  // For a re-run: the name of a watched import that the game has called. It is watched no more.
+  // For a re-run: the name of a watched import that the game has called since the last time.
   std::optional<std::string> take_called_import();
   // Only the first in each call into the game is noted, so one that is allowed must not be watched.
   void allow(std::string_view import);

@@ -59,17 +59,30 @@ void add_originals_calls(Imports& names, const Replay& original) {
   });
 }
 
+// Returns whether the room says what it allowed.
+bool add_named(Imports& names, const format::SessionInfo& session) {
+  if (const char* const users = std::getenv("TICKREC_ALLOW_IMPORTS")) add_list(names, users);
+  const std::vector<Reading> readings = unpack_readings(session.set_up_readings());
+  const auto rooms = std::ranges::find(readings, ReadingKind::kAllowedImports, &Reading::kind);
+  if (rooms != readings.end()) add_list(names, rooms->answer);
+  return rooms != readings.end();
+}
+
 }  // namespace
+
+Imports borrowed_among(const Imports& allowed, const format::SessionInfo& session) {
+  Imports named;
+  if (!add_named(named, session)) return {};
+  Imports borrowed = allowed;
+  for (const std::string& name : named) borrowed.erase(name);
+  return borrowed;
+}
 
 std::shared_ptr<const Imports> imports_allowed_by(const Replay& original,
                                                   const elf::File& patched) {
   auto names = std::make_shared<Imports>();
-  if (const char* const users = std::getenv("TICKREC_ALLOW_IMPORTS")) add_list(*names, users);
+  if (add_named(*names, original.session()) && !original.room_met_obstacle()) return names;
   const elf::File& file = original.program().file();
-  const std::vector<Reading> readings = unpack_readings(original.session().set_up_readings());
-  const auto rooms = std::ranges::find(readings, ReadingKind::kAllowedImports, &Reading::kind);
-  if (rooms != readings.end()) add_list(*names, rooms->answer);
-  if (rooms != readings.end() && !original.room_met_obstacle()) return names;
   if (original.recording() == nullptr && original.step() != Step(0)) {
     // It is of a snapshot, and the replay that this was taken from has judged the calls.
     for (const elf::Import& import : file.imports()) names->emplace(import.name);

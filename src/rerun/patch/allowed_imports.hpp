@@ -10,4 +10,8 @@ namespace tickrec::rerun {
 // say what it allowed.
 std::shared_ptr<const Imports> imports_allowed_by(const Replay& original, const elf::File& patched);
 
+// Those of `allowed` that are so only because the original calls them, though its room did not
+// allow that. None if the room is too old to say.
+Imports borrowed_among(const Imports& allowed, const format::SessionInfo& session);
+
 }  // namespace tickrec::rerun

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/limits.hpp"
+#include "rerun/patch/allowed_imports.hpp"
 #include "rerun/patch/later_readings.hpp"
 #include "rerun/patch/nudges.hpp"
 
@@ -222,6 +223,39 @@ class Plays {
       last = now;
     });
     return !has_turned;
+  }
+
+  // The original re-runs though such a call fails here, so it has no use for the result. A patch
+  // that makes the call in another of the recorded steps may have.
+  std::optional<Ending> find_new_use_of_a_call() const {
+    const Imports borrowed =
+        player_.allowed_imports ? borrowed_among(*player_.allowed_imports, session_) : Imports();
+    if (borrowed.empty()) return std::nullopt;
+    using Calls = std::set<std::pair<Step, std::string>>;
+    const auto play = [&](Contender build, Calls& calls) {
+      PlayerOptions player = player_;
+      player.allowed_imports = nullptr;
+      build.note_call = [&](Step step, const std::string& import) { calls.emplace(step, import); };
+      return play_out(session_, player, build,
+                      {delay(window_.records, window_.records.size() - 1, 0)}, nullptr,
+                      [this] { keep_going(); });
+    };
+    Calls originals, patchs;
+    const Ending end = play(builds_.original, originals);
+    play(builds_.patched, patchs);
+    for (const auto& [step, import] : patchs) {
+      // A step in which the original stops is taken to be like the one before it.
+      const Step like = end.kind == kFinished ? step : std::min(step, end.step - 1);
+      if (!borrowed.contains(import) || originals.contains({like, import})) continue;
+      return Ending{
+          .kind = kCutShort,
+          .step = step,
+          .how = fmt::format(
+              "calls {} in step {}, which a room cannot record, and the original is not seen to",
+              import, step),
+          .import = import};
+    }
+    return std::nullopt;
   }
 
   Result repeat(const Play& play) { return try_patch(lanes_.front(), play, Excuse::kNone); }
@@ -443,7 +477,7 @@ OtherPlays play_rounds(Plays& plays, Step first, Search search) {
         return found;
       }
       found.steps += patched.steps_passed;
-      if (patched.kind == kCutShort) ++found.cut_short;
+      if (patched.kind == kCutShort) ++found.cut_short, found.last_cut_short = patched;
       if (patched.kind != kFinished) continue;
       ++found.finished;
       if (patched.last_tested) ++found.count;
@@ -464,12 +498,12 @@ void play_last_round(Recording& recording, Plays& plays, Step first, OtherPlays&
       plays.learn_own_stays(recording))
     results = plays.last_round();
   if (const Ending& recorded = results.front().patched; recorded.kind == kCutShort)
-    found.cut_short_too_soon = recorded.how;
+    found.cut_short_too_soon = recorded;
   for (const Result& result : results) found.steps += result.patched.steps_passed;
   const auto long_plays = std::span(results).subspan(1, kLongPlays);
   if (std::ranges::all_of(long_plays,
                           [](const Result& one) { return one.patched.kind == kCutShort; })) {
-    found.cut_short_too_soon = long_plays.front().patched.how;
+    found.cut_short_too_soon = long_plays.front().patched;
   }
   const auto failed = std::ranges::find_if(results, &Ending::is_failure, &Result::patched);
   if (failed != results.end()) found.failure = {failed->patched, std::move(failed->play), first};
@@ -499,6 +533,8 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Re
     whole = std::async(std::launch::async, &Plays::play_from_step_0, &plays, *std::move(log));
   OtherPlays found = play_rounds(plays, first, search);
   if (!found.failure) play_last_round(recording, plays, first, found);
+  if (!found.failure && !found.cut_short_too_soon)
+    found.cut_short_too_soon = plays.find_new_use_of_a_call();
   if (!found.failure && found.bug_recurs() && !new_state.empty() && failure > first) {
     Result result =
         Plays(recording, trial, report, failure, failure - 1).try_with_counters_run_out(new_state);

@@ -22,9 +22,10 @@ struct OtherPlays {
   // These show nothing, since they wanted what the live room did not read. In any others, both
   // builds stopped.
   size_t cut_short = 0;
-  // If that is so just after the bug on the recorded inputs, or early in every long play. It
-  // completes "the patch ...".
-  std::optional<std::string> cut_short_too_soon;
+  Ending last_cut_short;
+  // If that is so just after the bug on the recorded inputs, or early in every long play. Or if
+  // the patch has a new use for a call that fails only here.
+  std::optional<Ending> cut_short_too_soon;
   std::optional<FailedPlay> failure;  // The patch's first, which ends the search.
   // Whether a patch that took the world over also passes the steps when it plays all before them.
   // Nothing if that was not tried, or could not be told. If not, there is a `failure`.

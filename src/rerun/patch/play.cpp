@@ -59,6 +59,9 @@ Ending play_steps(Replay& replay, const Contender& build, const Play& play, Chec
       ending.step = replay.step();
       if (ending.step.number() % kStepsBetweenReports == 0) keep_going();
       if (build.watch) build.watch(replay.world());
+      if (build.note_call && replay.was_played() && !replay.answer().unrecorded_call().empty())
+        build.note_call(ending.step,
+                        UnrecordableCall(printable(replay.answer().unrecorded_call())).import());
       if (check == nullptr) {
         ending.last_tested = ending.step;
       } else if (ending.step >= play.first_checked) {
@@ -72,8 +75,9 @@ Ending play_steps(Replay& replay, const Contender& build, const Play& play, Chec
       if (replay.at_end()) return ending;
     }
   } catch (const Unrecorded& unrecorded) {
-    return {kCutShort, ending.step + 1, unrecorded.what_it_does(), ending.last_tested,
-            ending.steps_passed};
+    const auto* const call = dynamic_cast<const UnrecordableCall*>(&unrecorded);
+    return {kCutShort,          ending.step + 1,     unrecorded.what_it_does(),
+            ending.last_tested, ending.steps_passed, call != nullptr ? call->import() : ""};
   } catch (const Stopped& stopped) {
     return {kStopped, stopped.stop().step, fmt::format("{} {}", stopped.stop().how, play.where)};
   }

@@ -21,6 +21,8 @@ struct Contender {
   Bytes messages;                                      // and what it sent in their first step.
   std::shared_ptr<const types::Program> program;       // It is for one thread, and slow to read.
   std::function<void(const types::WorldView&)> watch;  // If set, it is shown every step.
+  // If set, it is told of each step's first call that no room records, if any call is allowed.
+  std::function<void(Step, const std::string& import)> note_call;
 };
 
 struct Ending {
@@ -38,6 +40,7 @@ struct Ending {
   std::string how;                  // For the last four. Completes "the patch ...".
   std::optional<Step> last_tested;  // The last step that it passed. Nothing if no check applied.
   uint64_t steps_passed = 0;  // After its first. If it has a check, those in which that applied.
+  std::string import;         // If it is cut short for calling that.
 
   bool is_failure() const { return kind >= Kind::kStopped; }
 };

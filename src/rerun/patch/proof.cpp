@@ -92,8 +92,13 @@ Proof fails_otherwise(const Report& report, const Ending& ending) {
               : "Fix that case too. If it is another crash, describe this one with --check."};
 }
 
-constexpr const char* kRecordAllThatItReads =
-    "List the game's files under ASSETS, and take its dice from a generator in the world.";
+std::string advice_on(const Ending& cut_short) {
+  if (cut_short.import.empty())
+    return "List the game's files under ASSETS, and take its dice from a generator in the world.";
+  return fmt::format(
+      "If nothing of that call reaches the world, set TICKREC_ALLOW_IMPORTS={} for this command.",
+      cut_short.import);
+}
 
 Proof has_too_few_plays(const OtherPlays& plays) {
   if (const size_t stopped = plays.begun - plays.finished - plays.cut_short;
@@ -105,12 +110,15 @@ Proof has_too_few_plays(const OtherPlays& plays) {
                     stopped, plays.begun),
         "Fix that too."};
   }
+  const Ending& example = plays.last_cut_short;
   return {
       kInconclusive,
       fmt::format("the patch passes on the recorded inputs, but that may be luck: {} of {} "
-                  "other plays end early, at a file or random bytes that the room did not read.",
-                  plays.cut_short, plays.begun),
-      kRecordAllThatItReads};
+                  "other plays end early, {}.",
+                  plays.cut_short, plays.begun,
+                  example.import.empty() ? "at a file or random bytes that the room did not read"
+                                         : "as where it " + example.how),
+      advice_on(example)};
 }
 
 Proof may_have_steered(const Report& report, std::string_view why) {
@@ -164,8 +172,8 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
     report.proof = {kInconclusive,
                     fmt::format("the patch passes on the recorded inputs, but may fail later, and "
                                 "cannot be followed: it {}.",
-                                *plays.cut_short_too_soon),
-                    kRecordAllThatItReads};
+                                plays.cut_short_too_soon->how),
+                    advice_on(*plays.cut_short_too_soon)};
   } else if (is_direct && !new_state.empty() && !plays.bug_recurs()) {
     report.proof = may_cure_only_once(new_state.front());
   } else if (is_direct) {
