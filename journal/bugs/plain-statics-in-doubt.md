@@ -11,7 +11,8 @@ that changes what is added to the static of `score<1>`.
 **Fix.** A file is only renamed if each build lacks the other's. Machine code cannot tell `score<1>` from `every<__COUNTER__>`, and Clang keeps no
 macros. So the values decide: if both builds have the same instances, and no other pairing makes them equal, they differ whichever is which.
 
-**Cost.** Such a difference is still `inconclusive` if the values only change places, or lie in a container.
+**Cost.** Such a difference is still `inconclusive` if the values only change places, or lie in a container. On a late mark the hand-over of such
+statics is still a guess, which needs `--from 0` if a new room's first minute does not write them.
 
 **Test.** `tests/e2e/test_counterparts.py::test_a_static_keeps_its_meaning_when_its_file_is_renamed` and
 `test_a_templates_static_with_a_new_value_is_a_difference`, seen to fail without the fix. The test after each guards the other side.
