@@ -18,6 +18,8 @@ using namespace std::chrono_literals;
 // Then the next has its turn. Each turn may leave a spare hold on recorders that did answer.
 constexpr os::Duration kTurn = 5min;
 constexpr os::Duration kRoundPause = 1s;
+// Only a person ends a refusal, by releasing marks or renewing a token.
+constexpr os::Duration kPauseAfterRefusal = 2min;
 // Longer than a round, so that a sender with newer addresses gets the file.
 constexpr os::Duration kPauseAfterTurn = 3 * kRoundPause;
 

@@ -208,12 +208,39 @@ TEST_F(Unsent, ARefusedHangIsSavedBeforeItsRoomEnds) {
   room.get_stuck();
   room.end(Phase::kHung);
   universe.run_for(60s);
+  EXPECT_FALSE(send_all());
   recorder_options.mark_share = 0.5;
   for (const os::Address& address : options.recorders) start_recorder(address);
-  universe.run_for(10min);
+  EXPECT_TRUE(send_all());
   ASSERT_EQ(holds(Hold::WINDOW).size(), 1);
   expect_held(holds(Hold::WINDOW).back());
   EXPECT_THAT(files(), IsEmpty());
+  EXPECT_TRUE(end(Phase::kExited, 0));
+}
+
+TEST_F(Unsent, ARefusedHangsFileIsNeverReplacedAndHasNoOtherMark) {
+  recorder_options.mark_share = 1e-5;
+  start_all(3);
+  play(5s);
+  room.get_stuck();
+  room.end(Phase::kHung);
+  universe.run_for(60s);
+  const std::vector<std::string> before = files();
+  ASSERT_EQ(before.size(), 1);
+  universe.wires.isolate("room");
+  const MarkId refused = press_at(Step(40));
+  universe.run_for(3s);
+  universe.wires.heal();
+  EXPECT_EQ(answer_to(refused, 60s).reason, "share_full");
+  universe.run_for(3s);
+  kill_uplink();
+  EXPECT_EQ(files(), before);
+
+  recorder_options.mark_share = 0.5;
+  for (const os::Address& address : options.recorders) start_recorder(address);
+  EXPECT_TRUE(send_all());
+  ASSERT_EQ(holds(Hold::WINDOW).size(), 1);
+  EXPECT_EQ(holds(Hold::WINDOW)[0].hold.mark().origin(), format::MarkInfo::HANG);
 }
 
 TEST_F(Unsent, ARefusedHangOutlivesItsRoomAndUplinkTogether) {
