@@ -52,6 +52,14 @@ def test_a_scope_leaves_it_alone(shop, work):
         assert shop.json("rerun", file, "--from", first)["verdict"] == "identical"
 
 
+@pytest.mark.parametrize("later", ["stderr = stdout", "log = stderr"])
+def test_a_step_does_not_see_a_scopes_standard_streams(shop, later):
+    game = shop.build(world("FILE* log = nullptr;", f"""
+        if (tickrec::OutsideWorld outside; n == 2) stderr = stdout;
+        if (n == 60) {later};""", headers=HEADERS))
+    assert shop.json("rerun", shop.play(game, 100, lead=50))["verdict"] == "identical"
+
+
 @pytest.mark.parametrize("call", [
     "localtime_r(&now, &parts)", "mktime(&parts)", 'strftime(text, 9, "%Z", &parts)',
     'perror("map")', "now = 1L << 62, localtime(&now)", "now = 1L << 62, gmtime_r(&now, &parts)"],

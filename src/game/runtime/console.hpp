@@ -21,7 +21,7 @@ void put_console_pointers_in_world();
 // Likewise, for what the game has assigned to stdin, stdout and stderr.
 void take_standard_files_from_world();
 void put_standard_files_in_world();
-// If an OutsideWorld scope points one at another, that is the process's choice and not the world's.
+// If an OutsideWorld scope points one at another, that holds only in scopes.
 void note_standard_files_before_scope();
 void note_standard_files_after_scope();
 // For carried_state.hpp.

@@ -65,9 +65,9 @@ namespace {
 constexpr int kStandardStreams = 3;
 static_assert(STREAM_COUNT == kStandardStreams + FileHandle::kCount);
 constexpr FILE** kStandardFiles[] = {&__wrap_stdin, &__wrap_stdout, &__wrap_stderr};
-// The stand-in that each has unless the world says otherwise. A scope may choose another.
-int usual_stand_ins[] = {0, 1, 2};
-FILE* files_before_scope[kStandardStreams];
+// The stand-in that each has in a scope, unless the world has pointed it elsewhere.
+int scopes_stand_ins[] = {0, 1, 2};
+bool is_scopes[kStandardStreams];
 constexpr int kKeptFlags = _IO_EOF_SEEN | _IO_ERR_SEEN;
 constexpr int kHasPushedBack = 0x100;  // glibc's _IO_IN_BACKUP.
 constexpr unsigned kNewFilePermissions = 0666;
@@ -276,21 +276,24 @@ void take_standard_files_from_world() {
   for (int which = 0; which < kStandardStreams; ++which) {
     FILE*& now = *kStandardFiles[which];
     if (const int kept = tickrec_standard_files[which]; kept != 0 || is_stand_in(now))
-      now = &tickrec_stream_stand_ins[kept != 0 ? kept - 1 : usual_stand_ins[which]].file;
+      now = &tickrec_stream_stand_ins[kept != 0 ? kept - 1 : which].file;
   }
 }
 
 void note_standard_files_before_scope() {
-  for (int which = 0; which < kStandardStreams; ++which)
-    files_before_scope[which] = *kStandardFiles[which];
+  for (int which = 0; which < kStandardStreams; ++which) {
+    FILE*& now = *kStandardFiles[which];
+    is_scopes[which] = now == &tickrec_stream_stand_ins[which].file;
+    if (is_scopes[which]) now = &tickrec_stream_stand_ins[scopes_stand_ins[which]].file;
+  }
 }
 
 void note_standard_files_after_scope() {
   for (int which = 0; which < kStandardStreams; ++which) {
-    const FILE* const now = *kStandardFiles[which];
-    if (now != files_before_scope[which] && is_stand_in(now) && slot_of(now) < 0 &&
-        files_before_scope[which] == &tickrec_stream_stand_ins[usual_stand_ins[which]].file)
-      usual_stand_ins[which] = slot_of(now) + kStandardStreams;
+    FILE*& now = *kStandardFiles[which];
+    if (!is_scopes[which] || !is_stand_in(now) || slot_of(now) >= 0) continue;
+    scopes_stand_ins[which] = slot_of(now) + kStandardStreams;
+    now = &tickrec_stream_stand_ins[which].file;
   }
 }
 
@@ -298,8 +301,7 @@ void put_standard_files_in_world() {
   for (int which = 0; which < kStandardStreams; ++which) {
     const FILE* const now = *kStandardFiles[which];
     const int number = slot_of(now) + kStandardStreams;
-    const bool is_worlds = is_stand_in(now) && number != which && number != usual_stand_ins[which];
-    const auto kept = static_cast<uint8_t>(is_worlds ? number + 1 : 0);
+    const auto kept = static_cast<uint8_t>(is_stand_in(now) && number != which ? number + 1 : 0);
     if (tickrec_standard_files[which] != kept) tickrec_standard_files[which] = kept;
   }
 }
