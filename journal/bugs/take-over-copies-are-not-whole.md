@@ -11,6 +11,6 @@ Kind: promise. State: partly fixed.
 
 Still open: where the original is out of reach, as on another machine, a database that the engineer has copied has another inode, and SQLite refuses to write it. e554561 could not use such a copy either. The recorded inode would have to be found in the log, and passed to the server in its resume point. That was not tried.
 
-**Cost.** The first append to a large log copies it within the step.
+**Cost.** The first append to a large log copies it within the step: a model tester measured 955 ms for 500 MB. To copy it only when it is read would leave a false log for the engineer, and for the next room that takes over.
 
 **Test.** `tests/e2e/test_take_over_files.py`, seen to fail without the fix in all but two cases. Its last test is expected to fail.

@@ -1,7 +1,7 @@
 """In a proof's other plays, a game reads back what it has written."""
 import pytest
 
-from workshop import INPUT, JOIN, Workshop, edited, world
+from workshop import CUSTOM, INPUT, JOIN, Workshop, edited, world
 
 HELPERS = """
     namespace fs = std::filesystem;
@@ -38,6 +38,15 @@ HABITS = {
         need(kept.size() == std::min(saves - 1, 3));
         if (kept.size() == 3) need(fs::remove(*std::min_element(kept.begin(), kept.end())));
         std::ofstream("saves/" + std::to_string(10000 + saves)) << n;""",
+    "never_there": """mkdir("work", 0700), rename("crash.log", "work/crash.log");
+        need(rmdir("work") == 0);""",
+    "others_make": """const std::string name = "part" + std::to_string(saves % 30);
+        { tickrec::OutsideWorld outside; std::ofstream{name}; }
+        need(unlink(name.c_str()) == 0);""",
+    "others_empty": """const std::string work = "work" + std::to_string(saves), part = work + "/x";
+        mkdir(work.c_str(), 0700), std::ofstream{part};
+        { tickrec::OutsideWorld outside; unlink(part.c_str()); }
+        need(rmdir(work.c_str()) == 0);""",
     "sqlite": f"if (!db) {OPEN.format('delete')}; {ADD}",
     "sqlite_reopened": f"{OPEN.format('delete')}; {ADD} sqlite3_close(db);",
     "sqlite_wal": f"if (!db) {OPEN.format('wal')}; {ADD}",
@@ -54,7 +63,7 @@ def shop(tmp_path, monkeypatch):
 
 def proof_of_fix(shop, habit, *edits, each_step=""):
     """The game saves at times that its player chooses, and crashes for another reason."""
-    source = world("int hp = 100, saves = 0; sqlite3* db = nullptr;", f"""
+    source = world("int hp = 100, saves = 0; sqlite3* db = nullptr; bool mode = false;", f"""
         for (auto& action : actions) if (action.kind == {INPUT}) {{ ++saves; {habit} }}
         {each_step}
         if (n == 1280) hp -= 200;
@@ -82,6 +91,37 @@ def test_a_folder_that_others_remove_is_no_guard(shop):
                                   tickrec::OutsideWorld outside;
                                   rmdir("outbox");""")
     assert proof["verdict"] == "proved", proof["proof"]
+
+
+def test_a_file_is_not_given_what_the_room_wrote_only_later(shop):
+    proof = proof_of_fix(shop, """if (saves > 1) need(all("mode") == (mode ? "late" : "early"));""",
+                         each_step="""if (n == 1) std::ofstream("mode") << "early";
+                         if (n == 900) std::ofstream("mode") << "late", mode = true;""")
+    assert proof["verdict"] == "proved", proof["proof"]
+
+
+@pytest.mark.parametrize("take, give, fails", [
+    ('unlink("save")', 'std::ofstream("save") << n',
+     'rename("save", "old") != 0 || rename("old", "save") != 0'),
+    ('rmdir("saves")', 'mkdir("saves", 0700)', '!std::ofstream("saves/x") || unlink("saves/x")')],
+    ids=["rename", "create"])
+def test_a_change_fails_for_what_the_play_has_removed(shop, take, give, fails):
+    """An input takes it away for four steps. An action uses it, and so does a timer."""
+    source = world(f"int lost = 0; uint64_t began = 0; void use() {{ lost += {fails}; }}", f"""
+        if (n == 1 || (began != 0 && n == began + 4)) {give}, began = 0;
+        for (auto& action : actions) {{
+          if (action.kind == {INPUT} && began == 0) {take}, began = n;
+          if (action.kind == {CUSTOM}) use();
+        }}
+        if (n % 10 == 0) use();""", headers=["fstream", "sys/stat.h", "unistd.h"])
+    game, half, whole = shop.build_all(
+        source, edited(source, f"if (action.kind == {CUSTOM}) use();", ""),
+        edited(source, "void use() {", "void use() { if (began != 0) return;"))
+    file = shop.play(game, 700, [(1, JOIN, 1, "j"), (606, CUSTOM, 1, "load"),
+                                 *((step, INPUT, 1, "save") for step in range(25, 660, 20))])
+    check = shop.check("expect(w.lost == 0)")
+    assert shop.prove(file, half, *check)["proof"]["verdict"] != "proved"
+    assert shop.prove(file, whole, *check)["proof"]["verdict"] == "proved"
 
 
 TEMPORARY = """char work[] = "work-XXXXXX";

@@ -21,7 +21,14 @@ using Names = std::set<BytesView>;
 // They go to each play's process in one message, with the usual readings.
 constexpr size_t kMostLookBytes = 4 << 20;
 
-enum Part : uint8_t { kLooks, kChangedByOthers, kRemovedByOthers, kLinks, kNewFolders };
+enum Part : uint8_t {
+  kLooks,
+  kChangedByOthers,
+  kRemovedByOthers,
+  kLinks,
+  kNewFolders,
+  kLastChange
+};
 
 std::vector<BytesView> parts_of(BytesView path) {
   std::vector<BytesView> parts;
@@ -49,7 +56,8 @@ bool is_opaque(const Reading& reading) {
 // Finds the files that changed while the game left them alone.
 class OthersFinder {
  public:
-  explicit OthersFinder(FirstFiles& files) : files_(files) {}
+  OthersFinder(FirstFiles& files, const MadeFiles& earlier)
+      : files_(files), ever_made_(earlier.names().begin(), earlier.names().end()) {}
 
   void note_step(std::span<const Reading> readings) {
     // A step logs only the first time that it makes a file.
@@ -59,6 +67,7 @@ class OthersFinder {
       if (is_opaque(reading))
         std::ranges::copy(parts_of(reading.path), std::inserter(made, made.end()));
     }
+    ever_made_.insert(made.begin(), made.end());
     for (const Reading& reading : readings) note(reading, made);
     for (const BytesView name : made)
       std::erase_if(is_there_[name], [](const auto& file) { return !file.second; });
@@ -84,8 +93,17 @@ class OthersFinder {
       if (!*was || !made.contains(name)) files_.changed_by_others.emplace(name);
     }
     const bool removes = reading.kind == kRemove && reading.error == 0;
+    if (removes && !ever_made_.contains(name)) files_.changed_by_others.emplace(name);
+    if (removes && (reading.number & AT_REMOVEDIR) != 0) note_empty_folder(reading.path);
     if (removes) namesakes.clear();
     namesakes[reading.path] = makes(reading) || (was == true && !removes);
+  }
+
+  void note_empty_folder(BytesView folder) {
+    for (const auto& [name, namesakes] : is_there_) {
+      const auto file = namesakes.find(std::string(folder).append("/").append(name));
+      if (file != namesakes.end() && file->second) files_.changed_by_others.emplace(name);
+    }
   }
 
   void note_status(const Reading& reading) {
@@ -102,6 +120,7 @@ class OthersFinder {
   using ByNameAndPath = std::map<BytesView, std::map<BytesView, Value>>;
 
   FirstFiles& files_;
+  Names ever_made_;
   ByNameAndPath<bool> is_there_;
   ByNameAndPath<std::pair<uint64_t, int64_t>> sizes_and_times_;
 };
@@ -154,7 +173,8 @@ void MadeFiles::note_step(BytesView readings) {
     ++count_;
     if (reading.kind == kChangeFolder) made_.clear();
     if (is_opaque(reading)) {
-      for (const BytesView part : parts_of(reading.path)) unsettled_[std::string(part)] = count_;
+      for (const BytesView part : parts_of(reading.path))
+        unsettled_[*names_.emplace(part).first] = count_;
     }
     const bool was_missing = was_there(reading) == false;
     if (const auto made = was_missing ? made_.find(std::string(reading.path)) : made_.end();
@@ -162,6 +182,7 @@ void MadeFiles::note_step(BytesView readings) {
       removed_by_others_.emplace(name_of(reading.path));
     if (makes(reading)) {
       made_[std::string(reading.path)] = count_;
+      names_.emplace(name_of(reading.path));
     } else if (reading.kind == kRemove && reading.error == 0) {
       unsettled_[std::string(name_of(reading.path))] = count_;
     }
@@ -185,13 +206,17 @@ void MadeFiles::append_to(Bytes& looks) const {
 
 FirstFiles FirstFiles::of(std::span<const BytesView> steps, const MadeFiles& earlier) {
   FirstFiles files;
-  OthersFinder others(files);
+  OthersFinder others(files, earlier);
+  uint64_t count = 0;
   Names changed;
   for (const BytesView step : steps) {
     const std::vector<Reading> readings = unpack_readings(step);
     others.note_step(readings);
+    ++count;
     for (const Reading& reading : readings) {
       if (reading.kind == kWritten) changed.insert(reading.path);
+      if (reading.kind == kWritten && !FileChanges::is_only_named(reading.version))
+        files.last_changes[std::string(reading.path)] = count;
       if (reading.kind == kLink) files.has_links = true;
       if (reading.kind == kMakeFolder) changed.insert(name_of(reading.path));
       if (reading.kind == kMakeFolder && reading.error == 0) files.makes_new_folders = true;
@@ -206,6 +231,11 @@ bool FirstFiles::may_be_removed_by_others(BytesView path) const {
   return removed_by_others.contains(name_of(path));
 }
 
+bool FirstFiles::is_changed_after(BytesView path, uint64_t steps) const {
+  const auto last = last_changes.find(name_of(path));
+  return last != last_changes.end() && last->second > steps;
+}
+
 void FirstFiles::append_to(Bytes& packed) const {
   const auto append = [&](Part part, BytesView answer = {}) {
     append_reading(packed, {.kind = kReadBack, .number = part, .answer = answer});
@@ -213,6 +243,9 @@ void FirstFiles::append_to(Bytes& packed) const {
   append(kLooks, looks);
   for (const std::string& name : changed_by_others) append(kChangedByOthers, name);
   for (const std::string& name : removed_by_others) append(kRemovedByOthers, name);
+  for (const auto& [name, step] : last_changes)
+    append_reading(packed,
+                   {.kind = kReadBack, .number = kLastChange, .version = step, .answer = name});
   if (has_links) append(kLinks);
   if (makes_new_folders) append(kNewFolders);
 }
@@ -221,6 +254,7 @@ void FirstFiles::add(const Reading& packed) {
   if (packed.number == kLooks) looks = packed.answer;
   if (packed.number == kChangedByOthers) changed_by_others.emplace(packed.answer);
   if (packed.number == kRemovedByOthers) removed_by_others.emplace(packed.answer);
+  if (packed.number == kLastChange) last_changes.emplace(packed.answer, packed.version);
   has_links |= packed.number == kLinks;
   makes_new_folders |= packed.number == kNewFolders;
 }

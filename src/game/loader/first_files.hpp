@@ -15,6 +15,8 @@ class MadeFiles {
   void note_step(BytesView readings);
   // As readings which find them there.
   void append_to(Bytes& looks) const;
+  // Of all that it may have made, even if they are gone.
+  const std::set<std::string, std::less<>>& names() const { return names_; }
 
  private:
   bool is_there(const std::string& path, uint64_t made_at) const;
@@ -24,6 +26,7 @@ class MadeFiles {
   std::map<std::string, uint64_t, std::less<>>
       unsettled_;  // By name: when it was moved or removed.
   std::set<std::string, std::less<>> removed_by_others_;
+  std::set<std::string, std::less<>> names_;
 };
 
 // What recorded steps show of the disk before them, and of who else uses it. Steps that no room has
@@ -37,10 +40,13 @@ struct FirstFiles {
   void add(const Reading& packed);
 
   bool may_be_removed_by_others(BytesView path) const;
+  // Whether the room had yet to change it, once that many of the steps were over.
+  bool is_changed_after(BytesView path, uint64_t steps) const;
 
   Bytes looks;  // Readings of files that the steps went on to change, from before they did.
   std::set<std::string, std::less<>> changed_by_others;
   std::set<std::string, std::less<>> removed_by_others;
+  std::map<std::string, uint64_t, std::less<>> last_changes;  // By name. The first step is 1.
   bool has_links = false;
   bool makes_new_folders = false;  // Then one whose name they never met is taken to be new.
 };

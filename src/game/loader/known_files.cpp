@@ -238,13 +238,15 @@ void KnownFiles::note_removal(std::string_view path) {
   Place place = find(path);
   const auto none = std::make_shared<File>();
   none->exists = false;
+  // Whoever made it may make it again.
+  none->is_doubted = !place.file->exists && !first_.changed_by_others.empty();
   replace(place, none);
 }
 
 void KnownFiles::note_rename(std::string_view path, std::string_view new_path) {
   const Place from = find(path);
   from.file->is_doubted |=
-      from.file->exists == false || from.is_below_doubt || may_differ(from.name, from.root);
+      from.file->exists != true || from.is_below_doubt || may_differ(from.name, from.root);
   from.file->exists = from.file->is_new = true;
   note_removal(path);
   Place to = find(new_path);
@@ -257,6 +259,17 @@ void KnownFiles::note_rename(std::string_view path, std::string_view new_path) {
 std::optional<bool> KnownFiles::exists(std::string_view path) {
   const Place place = find(path);
   return is_known(place) ? place.file->exists : std::nullopt;
+}
+
+std::optional<bool> KnownFiles::has_folder_for(std::string_view path) {
+  return exists(std::string(path) + "/..");
+}
+
+std::optional<int> KnownFiles::error_of_rename(std::string_view path, std::string_view new_path) {
+  if (exists(path) == false || has_folder_for(new_path) == false) return ENOENT;
+  const bool replaces_folder =
+      exists(new_path) != false && S_ISDIR(find(new_path).file->status.mode);
+  return exists(path) == true && !replaces_folder ? std::optional(0) : std::nullopt;
 }
 
 std::optional<int> KnownFiles::error_of_open(std::string_view path, int flags) {

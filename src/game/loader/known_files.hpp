@@ -54,6 +54,8 @@ class KnownFiles {
 
   // ---- Each gives nothing if that is not known. An error is an errno, or 0. ----
   std::optional<bool> exists(std::string_view path);
+  std::optional<bool> has_folder_for(std::string_view path);
+  std::optional<int> error_of_rename(std::string_view path, std::string_view new_path);
   std::optional<int> error_of_open(std::string_view path, int flags);
   std::optional<int> error_of_access(std::string_view path, int wanted);
   std::optional<int> error_of_removal(std::string_view path, int flags);

@@ -222,10 +222,13 @@ void Surroundings::assume(Bytes usual_readings) {
 
 void Surroundings::note_restored_world() {
   if (known_files_) known_files_->start_as_recorded();
+  steps_since_restore_ = 0;
 }
 
 // Runs of bytes must not overlap, so they all come from one step.
 void Surroundings::add_usual_answers(const char* path) {
+  if (steps_since_restore_ && known_files_->first().is_changed_after(path, *steps_since_restore_))
+    return;
   const auto usual = usual_by_path_.find(path);
   if (usual == usual_by_path_.end() || !usual_paths_in_step_.insert(usual->first).second) return;
   const auto run = answers_.lower_bound({ReadingKind::kBytes, path, 0, 0});
@@ -239,6 +242,7 @@ void Surroundings::add_usual_answers(const char* path) {
 }
 
 void Surroundings::end_step() {
+  if (steps_since_restore_) ++*steps_since_restore_;
   settle_runs();
   if (held_files_) held_files_->end_step();
   const FileChanges::Digests changes = changes_->take();
@@ -455,8 +459,16 @@ int64_t Surroundings::open(const char* path, const FileHandle& file, unsigned pe
   const Question question{ReadingKind::kOpen, path, version, static_cast<uint64_t>(file.flags)};
   if (!answers_.contains(question) && may_lack_folder(path)) return ingame::kUnrecorded;
   bool may_succeed = !is_exclusive;
-  if (is_exclusive && usual_ && (!answers_.contains(question) || changes_->has_departed(path))) {
-    const std::optional<bool> exists = own_files_.exists(path);
+  const bool is_foreseen = usual_ && (!answers_.contains(question) || changes_->has_departed(path));
+  if (const auto has_folder = is_foreseen ? known_files_->has_folder_for(path) : std::nullopt) {
+    if (!*has_folder) return -ENOENT;
+    if (const auto rooms = answers_.find(question);
+        rooms != answers_.end() && rooms->second.error == -ENOENT)
+      answers_.erase(rooms);
+  }
+  if (is_exclusive && is_foreseen) {
+    const std::optional<bool> exists =
+        known_files_->exists(path) == false ? std::optional(false) : own_files_.exists(path);
     const bool is_older = exists == false && !own_files_.has_left_there(path).has_value() &&
                           known_files_->exists(path) == true;
     if (exists == true || is_older) return -EEXIST;
@@ -758,12 +770,14 @@ int64_t Surroundings::change(ReadingKind kind, const char* path, const std::stri
   const auto otherwise =
       kind == ReadingKind::kMakeFolder || usual_ ? IfUnrecorded::kSucceed : IfUnrecorded::kStop;
   const Question question{kind, subject, version, number};
-  const bool is_recorded = answers_.contains(question) && !changes_->has_departed(path);
+  const bool is_recorded = answers_.contains(question) &&
+                           !changes_->has_departed(kind == ReadingKind::kRename ? subject : path);
   const std::optional<int> foreseen =
       usual_ && !is_recorded ? foreseen_error(question, path) : std::nullopt;
   const int64_t error = foreseen ? -*foreseen : find(question, act, otherwise).error;
   if (usual_ && is_recorded && kind != ReadingKind::kRename)
     known_files_->learn({kind, path, number, 0, static_cast<int32_t>(-error)});
+  if (usual_ && kind == ReadingKind::kRemove && error == -ENOENT) own_files_.note(path, false);
   if (error != 0) return error;
   if (usual_ && kind == ReadingKind::kMakeFolder) {
     const bool is_free =

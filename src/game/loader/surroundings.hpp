@@ -254,6 +254,7 @@ class Surroundings {
   std::optional<Bytes> usual_;
   OwnFiles own_files_;  // These two only with those.
   std::unique_ptr<KnownFiles> known_files_;
+  std::optional<uint64_t> steps_since_restore_;
   bool has_just_drawn_ = false;  // Its last request was for random bytes, as mkstemp() makes.
   std::map<BytesView, std::vector<Reading>> usual_by_path_;
   std::set<BytesView> usual_paths_in_step_;

@@ -1,5 +1,6 @@
 // How a game's requests reach KnownFiles, in steps that no room has played.
 #include <cerrno>
+#include <cstring>
 
 #include "game/loader/known_files.hpp"
 #include "game/loader/requests.hpp"
@@ -14,8 +15,11 @@ using ingame::Request;
 std::optional<int> Surroundings::foreseen_error(const Question& change, const char* path) {
   if (change.kind == ReadingKind::kRemove)
     return known_files_->error_of_removal(path, static_cast<int>(change.number));
+  if (change.kind == ReadingKind::kRename)
+    return known_files_->error_of_rename(path, change.path.substr(std::strlen(path) + 1));
   if (change.kind != ReadingKind::kMakeFolder && change.kind != ReadingKind::kMakeLink)
     return std::nullopt;
+  if (known_files_->has_folder_for(path) == false) return ENOENT;
   if (known_files_->first().may_be_removed_by_others(path)) return std::nullopt;
   std::optional<bool> exists = known_files_->exists(path);
   if (!exists) exists = own_files_.has_left_there(path);
