@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `Operations.AMarkIsLostOnceAllItsHoldersAreGivenUpAndComesBackWithOne`, seen to fail without the fix.
+**Test.** `Operations.AMarkIsLostOnceAllItsHoldersAreGivenUpAndComesBackWithOne`, seen to fail without the fix. Two older tests released such a mark as `unreachable`, which it now is for only half a second. They wait, and release it as `lost`.

@@ -236,7 +236,8 @@ TEST_F(Changes, SilenceAloneReleasesNoMarkAsShortOrUnreachable) {
     request.set_change(Drain::LOST);
     ASSERT_TRUE(ask(request));
   }
-  EXPECT_EQ(release_if(mark, in_state(MarkSummary::UNREACHABLE)).released_size(), 1);
+  universe.run_for(kSettle);
+  EXPECT_EQ(release_if(mark, in_state(MarkSummary::LOST)).released_size(), 1);
 }
 
 TEST_F(Changes, AMarkIsNotReleasedAsShortByAGatewayThatNeverHeardOfItsThirdCopy) {

@@ -81,7 +81,8 @@ def test_marks_are_released_again_once_the_keys_owner_gives_most_machines_up(mak
     assert cluster.json(*by_state, code=REFUSED)["unconfirmed"] == [mark]
     for recorder in dead[1:]:
         cluster.tickrec(*give_up, recorder.name)  # Three are now a majority.
-    assert cluster.json(*by_state)["released"] == [mark]
+    wait_until(lambda: cluster.json("marks", "--state", "lost")["total"] == 1, "the mark is lost")
+    assert cluster.json("release", "--state", "lost", "--yes")["released"] == [mark]
     assert "on every recorder" in cluster.tickrec("revoke", other).stdout
 
 
