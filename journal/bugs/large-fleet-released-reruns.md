@@ -9,6 +9,6 @@ Kind: access. State: fixed.
 
 **Fix.** A holder says whether a gateway has vouched for it within its last heartbeat and 2 s. If none has been, and the mark is over 15 s old, the look-up makes a survey, which reads the tombstones on disk. Silence in that survey refuses nothing. To repeat tombstones to the registrars would have left up to ten minutes after each restart, and missed archived ones.
 
-**Cost.** While no gateway is heard, each look-up of an older mark asks every recorder, as in a small fleet, and waits up to 0.8 s for silent ones. Holders of e554561 never ask for it.
+**Cost.** While no gateway vouches for its holders, each look-up of an older mark asks every recorder, as in a small fleet. That includes a gateway which started with three machines down. A model tester measured 0.85 s for a re-run in place of 0.05 s with one of 20 recorders just paused, and 0.22 s once the others had noticed. Holders of e554561 never ask for it.
 
 **Test.** `WithoutGateways.ALargeFleetTellsOfAReleaseAfterThoseWhoKnewHaveRestarted` and `AnOldReleaseIsToldThoughItsHoldersHaveHeardNoGatewaySince`, seen to fail without the fix.

@@ -9,6 +9,6 @@ Kind: verdict. State: fixed.
 
 **Fix.** Time alone forgets a recorder only while more than half the machines are heard.
 
-**Cost.** A cluster that loses all but two machines at once no longer writes them off by itself. If every gateway then restarts, older marks wait until one is back, or until a third recorder is started and the dead are given up. Their steps can be re-run meanwhile.
+**Cost.** A cluster that loses all but two machines at once no longer writes them off by itself. If every gateway then restarts, older marks wait until one is back, or [the dead are given up](two-survivors-refuse-marks.md). Their steps can be re-run meanwhile.
 
 **Test.** `Membership.TheSmallerSideOfALongSplitDoesNotTakeItselfForTheCluster`, seen to fail without the fix. `GatewayTest.AClusterThatHasShrunkToTwoMachinesStillShowsItsMarks` demanded the fault: four of six went at once, which cannot be told from that split. They now go one by one there, and `FourMachinesOfSixThatGoAtOnceAreStillMissedAfterAnHour` has the old case.

@@ -193,7 +193,11 @@ os::Task<> Editor::set_cluster_fact(std::string key, std::string value, std::str
                                     uint64_t nonce) {
   protocol::Append records;
   *records.add_facts() = new_fact(kCluster, key, value, by, nonce != 0 ? nonce : host_.random());
-  co_await store_records(host_, index_, std::move(records));
+  // Only most machines, or the cluster's key, can have let this through.
+  const bool gives_up = key.starts_with(kDrainingKey) && value == protocol::kLost;
+  os::Task<> storing = gives_up ? store_on_what_is_left(host_, index_, std::move(records))
+                                : store_records(host_, index_, std::move(records));
+  co_await storing;
   log::info("cluster changed", "key", key, "value", value, "by", by);
 }
 

@@ -25,9 +25,11 @@ size_t machines_in(const Fleet& fleet) {
 
 class RecordWriter {
  public:
-  RecordWriter(os::Host& host, const Index& index, const Append& records, os::Time until)
+  RecordWriter(os::Host& host, const Index& index, const Append& records, os::Time until,
+               size_t copies)
       : host_(host),
         index_(index),
+        copies_(copies),
         until_(until),
         deadline_(host.loop.now() + kRequestTime - 2s),
         one_zone_from_(host.loop.now() + kSilence),
@@ -97,13 +99,13 @@ class RecordWriter {
   // Look-ups rely on this: see protocol::wide_copies().
   size_t copies_for(const Entry& entry) const {
     const bool all_know = entry.unaware_holders.empty() && !entry.has_unheard_holders;
-    return all_know ? index_.copies() : wide_copies_;
+    return all_know ? copies_ : wide_copies_;
   }
 
   bool is_stored(const Entry& entry) const {
     const Spread lasting(entry.lasting);
-    return Spread(entry.synced).machines() >= copies_for(entry) &&
-           lasting.machines() >= index_.copies() && in_second_zone(lasting, {}, 0) == nullptr;
+    return Spread(entry.synced).machines() >= copies_for(entry) && lasting.machines() >= copies_ &&
+           in_second_zone(lasting, {}, 0) == nullptr;
   }
 
   // Null if `spread` has two zones, or no other zone can be had. One that has not answered in the
@@ -221,6 +223,7 @@ class RecordWriter {
 
   os::Host& host_;
   const Index& index_;
+  const size_t copies_;
   const os::Time until_;
   const os::Time deadline_;
   const os::Time one_zone_from_;
@@ -232,26 +235,39 @@ class RecordWriter {
   os::Group<Batch, Append::Reply> calls_;
 };
 
-// One copy is enough to take effect for good, and a gateway that hears so few may not even know
-// that the caller's token is revoked.
-void require_enough_machines(const Index& index) {
+// Up to as many as a record needs.
+size_t machines_heard(const Index& index) {
   Spread heard;
   for (const auto& [id, recorder] : index.fleet().all()) {
     if (recorder.up()) heard.add(recorder.info);
-    if (heard.machines() >= index.copies()) return;
+    if (heard.machines() >= index.copies()) break;
   }
-  fail(Cause::kUnavailable,
-       "nothing was changed: it takes {} machines, and this gateway hears {}; see 'tickrec status'",
-       index.copies(), heard.machines());
+  return heard.machines();
+}
+
+os::Task<> store_on(size_t machines, os::Host& host, Index& index, Append records, os::Time until) {
+  // One copy is enough to take effect for good, and a gateway that hears so few may not even know
+  // that the caller's token is revoked.
+  if (records.ByteSizeLong() > 0 && machines_heard(index) < machines) {
+    fail(Cause::kUnavailable,
+         "nothing was changed: it takes {} machines, and this gateway hears {}; see 'tickrec "
+         "status'",
+         machines, machines_heard(index));
+  }
+  RecordWriter writer(host, index, records, until, machines);
+  co_await writer.run();
+  index.learn(records);
 }
 
 }  // namespace
 
 os::Task<> store_records(os::Host& host, Index& index, protocol::Append records, os::Time until) {
-  if (records.ByteSizeLong() > 0) require_enough_machines(index);
-  RecordWriter writer(host, index, records, until);
-  co_await writer.run();
-  index.learn(records);
+  return store_on(index.copies(), host, index, std::move(records), until);
+}
+
+os::Task<> store_on_what_is_left(os::Host& host, Index& index, protocol::Append records) {
+  return store_on(std::max<size_t>(machines_heard(index), 1), host, index, std::move(records),
+                  os::kNever);
 }
 
 }  // namespace tickrec::gateway

@@ -12,5 +12,8 @@ namespace tickrec::gateway {
 // `until`.
 os::Task<> store_records(os::Host& host, Index& index, protocol::Append records,
                          os::Time until = os::kNever);
+// The same, but if fewer machines are heard, all of those will do. It is for an operator's word
+// that the rest are gone.
+os::Task<> store_on_what_is_left(os::Host& host, Index& index, protocol::Append records);
 
 }  // namespace tickrec::gateway

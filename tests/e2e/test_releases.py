@@ -86,6 +86,31 @@ def test_marks_are_released_again_once_the_keys_owner_gives_most_machines_up(mak
     assert "on every recorder" in cluster.tickrec("revoke", other).stdout
 
 
+def test_two_survivors_show_their_marks_once_the_keys_owner_gives_the_rest_up(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    [mark] = Recorded(cluster, 100, steps=200).marks
+    cluster.recorders += [cluster.add("recorder").start() for _ in range(2)]
+    cluster.wait_ready()
+    survivors, dead = cluster.recorders[:2], cluster.recorders[2:]
+    for recorder in dead:
+        recorder.kill()
+    wait_for_silence(cluster, 3)
+    for recorder in dead:
+        cluster.tickrec("drain", "--lost", recorder.name, "--dir", cluster.folder)
+    servers = [*survivors, *cluster.gateways]
+    for server in servers:
+        server.kill()
+    for server in servers:
+        server.start()
+
+    def listed():
+        done = cluster.tickrec("marks", code=None)
+        return done.returncode == 0 and mark[:8] in done.stdout
+
+    wait_until(listed, "the mark is listed")
+    cluster.tickrec("rerun", mark)
+
+
 @pytest.mark.xfail(strict=True, reason="three holders that all missed a release vouch for the mark")
 def test_a_released_mark_does_not_rerun_though_all_its_holders_were_cut_off(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
