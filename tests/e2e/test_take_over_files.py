@@ -137,6 +137,22 @@ def test_a_second_take_over_finds_the_files_as_the_first_left_them(shop, monkeyp
     assert found == "goldboldgoldnone31not an error"
 
 
+@pytest.mark.parametrize("start", ["/proc", "/"], ids=["read_only", "root"])
+def test_a_server_may_start_where_it_cannot_keep_files(shop, monkeypatch, start):
+    save = shop.new_folder() / "save"
+    game = shop.build(world("", f"""
+        if (n == 1) put("{save}");
+        if (n == 60) std::fstream("{save}") << "b";
+        if (n == 60) say(all("{save}"), tmpfile() != nullptr);
+        """, HELPERS, HEADERS))
+    file = shop.play(game, 50, lead=20)
+    shop.env["TMPDIR"] = str(shop.new_folder())
+    monkeypatch.chdir(start)
+    done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server", game,
+                        "", shop.new_folder(), 65)
+    assert "found bold1" in done.stdout and save.read_text() == "gold"
+
+
 def test_a_lock_that_another_descriptor_dropped_is_no_reason_to_refuse(shop, monkeypatch):
     overlap = """sqlite3_open("game.db", &other);
         sqlite3_stmt *one, *two;

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <fstream>
 #include <utility>
 
@@ -56,6 +57,11 @@ bool is_within(const Path& path, const Path& folder) {
   return std::ranges::mismatch(folder, path).in1 == folder.end();
 }
 
+std::optional<Path> new_folder_in(const Path& folder) {
+  std::string name = folder / "tickrec-XXXXXX";
+  return mkdtemp(name.data()) != nullptr ? std::optional(Path(name)) : std::nullopt;
+}
+
 // Such a path fails if it leads to anything else.
 bool is_of_folder(std::string_view path) { return path.ends_with('/') || path.ends_with("/."); }
 
@@ -86,8 +92,17 @@ const Path& FormerFolders::here() {
   return here_;
 }
 
-void FormerFolders::take_over_from(const std::vector<std::string>& starts) {
-  elsewhere_ = here() / kElsewhere;
+const Path& FormerFolders::take_over_from(const std::vector<std::string>& starts) {
+  std::error_code none;
+  // Every room's files lie within the root.
+  const auto probe = here().has_relative_path() ? new_folder_in(here_) : std::nullopt;
+  if (probe) {
+    fs::remove(*probe, none);
+  } else if (const auto spare = new_folder_in(fs::temp_directory_path(none))) {
+    here_ = real(*spare);
+    log::info("this room cannot keep its files where it started", "in", here_.string());
+  }
+  elsewhere_ = here_ / kElsewhere;
   bool goes_on_here = false;
   for (const std::string& name : starts) {
     const Path folder = name;
@@ -102,9 +117,9 @@ void FormerFolders::take_over_from(const std::vector<std::string>& starts) {
       layers_.insert(layers_.begin(), {folder, read_gone(folder)});
     }
   }
-  std::error_code none;
   if (goes_on_here) gone_ = read_gone(here_);
   if (!goes_on_here) fs::remove(elsewhere_ / kGoneList, none);
+  return here_;
 }
 
 std::set<Path> FormerFolders::read_gone(const Path& folder) const {

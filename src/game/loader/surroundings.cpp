@@ -858,8 +858,8 @@ int64_t Surroundings::set(const char* variable, const char* value, bool replaces
   return 0;
 }
 
-void Surroundings::take_over_from(const std::vector<std::string>& folders) {
-  machine_->former_folders().take_over_from(folders);
+std::string Surroundings::take_over_from(const std::vector<std::string>& folders) {
+  return machine_->former_folders().take_over_from(folders);
 }
 
 int64_t Surroundings::restore_folder(const char* path) {

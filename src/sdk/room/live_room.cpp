@@ -167,10 +167,11 @@ void LiveRoom::note_start_folders(Bytes& readings) {
   if (resume_) folders = resume_->start_folders();
   if (resume_ && !resume_->is_replay()) {
     if (folders.empty()) folders = {"/"};  // An older SDK does not say.
-    game_.surroundings().take_over_from(folders);
+    folders.push_back(game_.surroundings().take_over_from(folders));
+  } else {
+    std::error_code removed;
+    if (const auto own = std::filesystem::current_path(removed); !removed) folders.push_back(own);
   }
-  std::error_code removed;
-  if (const auto own = std::filesystem::current_path(removed); !removed) folders.push_back(own);
   for (const std::string& folder : folders)
     append_reading(readings, {.kind = ReadingKind::kStartFolder, .answer = folder});
 }
