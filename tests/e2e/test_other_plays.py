@@ -201,6 +201,22 @@ def test_a_second_leave_is_not_held_against_the_fix_of_another_bug(shop, second_
     assert proof["verdict"] == "proved", proof["explanation"]
 
 
+@pytest.mark.parametrize("lingers, left", [(30, 1900), (0, 1999)])
+def test_nor_if_the_player_lingers_or_left_just_before_the_bug(shop, lingers, left):
+    game = world("std::map<uint32_t, uint64_t> gone_at; int bombs = 0;", f"""
+        for (const auto& action : actions) {{
+          if (action.kind == {JOIN}) gone_at[action.client] = 0;
+          if (action.kind == {CUSTOM}) gone_at.at(action.client) = n + {lingers};
+          if (tickrec::data_of(action) == "bomb") abort();
+        }}
+        std::erase_if(gone_at, [&](const auto& player) {{ return player.second == n; }});""",
+                 headers=["cstdlib", "map"])
+    actions = [(1, JOIN, 1, "-"), (2, JOIN, 2, "-"), (left, CUSTOM, 2, "-"),
+               (2000, INPUT, 1, "bomb")]
+    proof = proof_of(shop, game, ("abort()", "++bombs"), 2100, actions, crashes=True)
+    assert proof["verdict"] == "proved", proof["explanation"]
+
+
 POTIONS = world("std::map<uint32_t, int> potions; bool is_short = false;", f"""
     for (const auto& action : actions) {{
       if (action.kind == {JOIN}) potions[action.client] = 1;

@@ -324,7 +324,8 @@ class Plays {
       if (taken.is_join(repeat.kind) || taken.is_leave(repeat.kind)) continue;
       const bool is_leave = own_stays_.is_leave(repeat.kind);
       if (trigger_kinds_.contains(repeat.kind) ||
-          !fails_if_repeated(lane.original, repeat, is_leave ? result.patched.kind : kStopped))
+          !(is_leave ? fails_on_second_leave(lane.original, repeat, result.patched.kind)
+                     : fails_if_repeated(lane.original, repeat, kStopped, 1)))
         continue;
       if (is_leave) return try_with_comebacks(lane, number, std::move(meanings), repeat, result);
       taken.join_kinds.insert(repeat.kind);
@@ -345,9 +346,19 @@ class Plays {
     return with.patched.kind == kFinished ? with : without;
   }
 
-  // At once, and so before the bug.
-  bool fails_if_repeated(Contender& build, const Action& action, Ending::Kind how) const {
-    const Play play{stutter(window_.records, action)};
+  // A player who has left may linger, and a later repeat may come after the bug. So several are
+  // tried.
+  bool fails_on_second_leave(Contender& build, const Action& leave, Ending::Kind how) const {
+    for (uint64_t steps_later = 1; steps_later < 2 * window_.steps; steps_later *= 2) {
+      if (fails_if_repeated(build, leave, how, steps_later)) return true;
+    }
+    return false;
+  }
+
+  // In the step of the repeat, which is not that of the bug.
+  bool fails_if_repeated(Contender& build, const Action& action, Ending::Kind how,
+                         uint64_t steps_later) const {
+    const Play play{stutter(window_.records, action, steps_later)};
     if (play.records.empty() || play.records.back().step == failure_) return false;
     const Ending ending = how == kStopped ? play_out(session_, player_, build, play, nullptr,
                                                      [this] { keep_going(); })

@@ -350,7 +350,8 @@ std::deque<StepRecord> leap(std::deque<StepRecord> records, uint64_t steps,
   return records;
 }
 
-std::deque<StepRecord> stutter(const std::deque<StepRecord>& recorded, const Action& like) {
+std::deque<StepRecord> stutter(const std::deque<StepRecord>& recorded, const Action& like,
+                               uint64_t steps_later) {
   Sequences sequences(recorded);
   for (size_t index = 1; index < recorded.size(); ++index) {
     const std::vector<Action> actions = unpack_actions(recorded[index].actions);
@@ -359,8 +360,9 @@ std::deque<StepRecord> stutter(const std::deque<StepRecord>& recorded, const Act
       return action.client == like.client && action.kind == like.kind;
     });
     if (found == actions.end()) continue;
-    return with_actions(recorded, index + 1, [&](size_t at) {
-      return at <= index ? recorded[at].actions : sequences.pack({{*found}});
+    return with_actions(recorded, index + steps_later, [&](size_t at) {
+      if (at <= index) return recorded[at].actions;
+      return at == index + steps_later ? sequences.pack({{*found}}) : Bytes();
     });
   }
   return {};

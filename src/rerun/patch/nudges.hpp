@@ -25,9 +25,10 @@ std::deque<StepRecord> delay(const std::deque<StepRecord>& recorded, uint64_t st
 std::deque<StepRecord> leap(std::deque<StepRecord> records, uint64_t steps,
                             uint32_t steps_per_second);
 
-// The recorded actions as far as the first of that client and kind, and then a step with only that
-// again. Empty if there is none.
-std::deque<StepRecord> stutter(const std::deque<StepRecord>& recorded, const Action& like);
+// The recorded actions as far as the first of that client and kind, and then only that again, so
+// many steps later. Empty if there is none.
+std::deque<StepRecord> stutter(const std::deque<StepRecord>& recorded, const Action& like,
+                               uint64_t steps_later);
 
 void note_joins(const StepRecord& record, Joins& joins);
 
