@@ -7,10 +7,10 @@ Kind: verdict. State: partly fixed.
 
 **Cause.** A name that the window never used was taken to be free.
 
-**Fix.** A proof reads the 20 minutes of log before its plays, and they start with the files and folders that the game made and left there. To end a play at every unknown name was not done, since no fix could then be proved for a game that makes a new file after the bug.
+**Fix.** A proof reads the 20 minutes of log before its plays, and they start with the files and folders that the game made and left there. A play ends at such a file that must be new, unless something has shown since that it is there. To answer `EEXIST` was tried first, and proved a wrong patch where another program had taken the file away. To end a play at every unknown name was not done, since no fix could then be proved for a game that makes a new file after the bug.
 
-Still open: a file that is older, or whose step is no longer kept, or that got its name by a rename, or was made before a `chdir`, or by another program.
+Still open: a file that is older, or whose step is no longer kept, or that got its name by a rename, or was made before a `chdir`, or by another program. A folder that another program took away before the window is taken to be there.
 
 **Cost.** Each proof reads up to 20 minutes more of the log.
 
-**Test.** `tests/e2e/test_locks.py::test_a_play_knows_what_was_made_before_the_window`, seen to fail without the fix in its cases `there`, `in_the_way` and `folder`. The test after it is expected to fail.
+**Test.** `tests/e2e/test_locks.py::test_a_play_knows_what_was_made_before_the_window`. Without the fix, the games of `there` and `folder` were seen not to be proved, and that of `in_the_way` to be proved. The test after it is expected to fail.

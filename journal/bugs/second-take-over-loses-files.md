@@ -1,5 +1,5 @@
 # A take-over of a taken-over session lost what the first had written
-Kind: loss. State: fixed.
+Kind: loss. State: partly fixed.
 
 **Found by** a model tester of [the fix](take-over-enters-live-folder.md) that caused it.
 
@@ -7,8 +7,10 @@ Kind: loss. State: fixed.
 
 **Cause.** A path had one former file, whichever rooms lay between. The rest came from descriptors that stayed on an original, and from links that the kernel followed among the originals.
 
-**Fix.** The folder of each earlier room that took over is a layer, and the latest that has a file shows it. A room lists what it removes in `tickrec-elsewhere/.tickrec-removed`, for the next. Each link in a path is followed through the layers. A folder is listed by its path, a copy keeps its time, and a file is copied before it is locked.
+**Fix.** The folder of each earlier room that took over is a layer, and the latest that has a file shows it. A room lists what it removes in `tickrec-elsewhere/.tickrec-removed`, for the next. Each link in a path is followed through the layers. A folder is listed by its path, a copy keeps its time, and a file is copied before `flock` or `fchmod`. To copy it for a range's lock too made one `SELECT` copy a whole database. A room that returns to an earlier one's folder gets a new folder inside it.
+
+Still open, and not tried: two hard links get a copy each, and a reader stays on the original of a file that is renamed before it is changed.
 
 **Cost.** A take-over needs the folders of the rooms before it. Each part of a path takes a few system calls.
 
-**Test.** `test_a_second_take_over_finds_the_files_as_the_first_left_them` and the last five cases of `test_its_copies_are_whole`, in `tests/e2e/test_take_over_files.py`. Each was seen to fail without the fix, for at least one kind of path.
+**Test.** `test_a_second_take_over_finds_the_files_as_the_first_left_them` and the cases from `listing` to `moved` of `test_its_copies_are_whole`, in `tests/e2e/test_take_over_files.py`. Each was seen to fail without the fix, for at least one kind of path. `test_a_copy_is_the_same_file_by_every_name` is expected to fail.

@@ -7,7 +7,7 @@ Kind: promise. State: fixed.
 
 **Cause.** What follows a call was taken for code if it decoded.
 
-**Fix.** Not if an instruction reads it, or takes its address.
+**Fix.** Not if an instruction reads it, or takes the address of its start. One further in may be a label's.
 
 **Cost.** An `rdtsc` just after a call, in assembly with no size that also takes that address, is not recorded.
 

@@ -211,10 +211,11 @@ BY_POINTER = "[] { unsigned (*volatile pointer)() = stamp; return pointer(); }()
     ("stamp: rdtsc; ret", CALL),
     ("stamp: call 1f; jmp 2f; 1: xor %eax, %eax; ret; .byte 6; 2: lfence; rdtsc; ret", CALL),
     ("stamp: jmp 2f; 1: rdtsc; ret; 2: test %rsp, %rsp; jnz 1b; call abort@plt", CALL),
+    ("stamp: lea 2f(%rip), %rcx; call 1f; rdtsc; nop; nop; nop; 2: ret; 1: ret", CALL),
     (".type stamp, @function; stamp: lfence; rdtsc; ret", BY_POINTER),
     pytest.param("stamp: lfence; rdtsc; ret", BY_POINTER, marks=pytest.mark.xfail(
         strict=True, reason="nothing tells it from a table"))],
-    ids=["called", "cramped", "behind_data", "before_table", "typed", "untyped"])
+    ids=["called", "cramped", "behind_data", "before_table", "with_label", "typed", "untyped"])
 def test_an_instruction_in_assembly_with_no_size_is_given_again(tmp_path, code, call):
     shop = Workshop(tmp_path)
     before = f"""asm(".text; .byte 0xcc; .hidden stamp, table; {code};"

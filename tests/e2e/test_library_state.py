@@ -62,8 +62,9 @@ def test_a_step_does_not_see_a_scopes_standard_streams(shop, later):
 
 @pytest.mark.parametrize("call", [
     "localtime_r(&now, &parts)", "mktime(&parts)", 'strftime(text, 9, "%Z", &parts)',
-    'perror("map")', "now = 1L << 62, localtime(&now)", "now = 1L << 62, gmtime_r(&now, &parts)"],
-    ids=["localtime", "mktime", "strftime", "perror", "too_late", "too_late_r"])
+    'perror("map")', "now = 1L << 62, localtime(&now)", "now = 1L << 62, gmtime_r(&now, &parts)",
+    'strptime("5", "%s", &parts)'],
+    ids=["localtime", "mktime", "strftime", "perror", "too_late", "too_late_r", "strptime"])
 def test_a_logger_leaves_nothing_of_the_machine(shop, call):
     game = shop.build(world("int error = 0; time_t now = 0; tm parts{}; char text[9];",
                             f"if (n == 70) errno = ENOENT, {call}, error = errno;",
@@ -84,6 +85,13 @@ def test_a_signal_that_the_room_outlived_does_not_end_its_rerun(shop, trap):
     del shop.env["LIVE"]
     stop = shop.json("rerun", shop.play(game, 100, crashes=True))["original"]["stop"]
     assert (stop["kind"], stop["step"]) == ("crashed", 70)
+
+
+def test_but_the_games_own_handler_still_runs(shop):
+    game = shop.build(world("", """
+        if (tickrec::OutsideWorld outside; true) signal(SIGUSR1, [](int) { caught = 1; });
+        if (n == 70) raise(SIGUSR1);""", "volatile int caught;", ["csignal"]))
+    assert shop.json("rerun", shop.play(game, 100, lead=50))["verdict"] == "identical"
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/outlived-signal-ends-rerun.md")

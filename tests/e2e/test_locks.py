@@ -117,19 +117,24 @@ def proof_with_old_guard(shop, take, between, is_free, steps=2100):
         if (n == {steps}) hp -= 200;
         if (hp < 0) abort();""", headers=["cstdio", "fcntl.h", "sys/stat.h", "unistd.h"])
     game, fix = shop.build_all(source, edited(source, "hp -= 200", "hp = 0"))
-    return shop.prove(shop.play(game, steps + 10, crashes=True), fix)["verdict"]
+    proof = shop.prove(shop.play(game, steps + 10, crashes=True), fix)["proof"]
+    return "said to crash" if "but crashed" in proof["explanation"] else proof["verdict"]
 
 
-@pytest.mark.parametrize("take, between, is_free, is_proved", [
-    (NEW_FILE, "", False, True), (NEW_FILE, "", True, False),
-    (NEW_FILE, 'unlink("first-run")', True, True),
-    (NEW_FILE, 'rename("first-run", "old")', True, True),
-    ('mkdir("first-run", 0700) == 0', "", False, True)],
-    ids=["there", "in_the_way", "removed", "renamed", "folder"])
-def test_a_play_knows_what_was_made_before_the_window(shop, take, between, is_free, is_proved):
-    assert (proof_with_old_guard(shop, take, between, is_free) == "proved") == is_proved
+BY_OTHERS = 'tickrec::OutsideWorld outside; unlink("first-run")'
+
+
+@pytest.mark.parametrize("take, between, is_free, verdict", [
+    (NEW_FILE, "", False, "inconclusive"), (NEW_FILE, "", True, "inconclusive"),
+    (NEW_FILE, BY_OTHERS, False, "inconclusive"), (NEW_FILE, BY_OTHERS, True, "inconclusive"),
+    (NEW_FILE, 'unlink("first-run")', True, "proved"),
+    (NEW_FILE, 'rename("first-run", "old")', True, "proved"),
+    ('mkdir("first-run", 0700) == 0', "", False, "proved")],
+    ids=["there", "in_the_way", "missed", "taken", "removed", "renamed", "folder"])
+def test_a_play_knows_what_was_made_before_the_window(shop, take, between, is_free, verdict):
+    assert proof_with_old_guard(shop, take, between, is_free) == verdict
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/plays-forget-older-files.md")
 def test_also_if_that_was_over_20_minutes_before(shop):
-    assert proof_with_old_guard(shop, NEW_FILE, "", False, steps=38000) == "proved"
+    assert proof_with_old_guard(shop, NEW_FILE, "", False, steps=38000) != "said to crash"

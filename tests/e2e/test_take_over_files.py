@@ -29,7 +29,8 @@ def shop(tmp_path):
 
 
 def files_in(folder):
-    return {path: path.is_file() and path.read_bytes() for path in Path(folder).rglob("*")}
+    return {path: path.is_file() and (path.read_bytes(), path.stat().st_mode)
+            for path in Path(folder).rglob("*")}
 
 
 def found_after_taking_over(shop, monkeypatch, home, first, later, times=1, last=None):
@@ -105,9 +106,14 @@ HOMES = pytest.mark.parametrize("home", ["fs::current_path()", '"."', ELSEWHERE]
         say(flock(open((home + "/save").c_str(), O_RDWR), LOCK_EX | LOCK_NB))""", "-1"),
     ('put(home + "/d/save")', """const fs::path top = fs::absolute(home);
         fs::current_path(top / "d"), fs::rename(top / "d", top / "e"), say(all("save"))""",
-     "gold")],
+     "gold"),
+    ('put(home + "/save")', """const int first = open((home + "/save").c_str(), O_RDONLY);
+        const int second = dup(first);
+        flock(first, LOCK_EX), say(flock(second, LOCK_EX | LOCK_NB))""", "0"),
+    ('put(home + "/save")', """fchmod(open((home + "/save").c_str(), O_RDONLY), 0400);
+        say(int(fs::status(home + "/save").permissions()))""", "256")],
     ids=["append", "rename", "remove", "exclusive", "open", "entered", "new_link", "old_link",
-         "reader", "listing", "folder_link", "time", "lock", "moved"])
+         "reader", "listing", "folder_link", "time", "lock", "moved", "duplicate", "mode"])
 def test_its_copies_are_whole(shop, monkeypatch, home, first, later, wanted):
     assert found_after_taking_over(shop, monkeypatch, home, first, later) == wanted
 
@@ -151,6 +157,36 @@ def test_a_server_may_start_where_it_cannot_keep_files(shop, monkeypatch, start)
     done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server", game,
                         "", shop.new_folder(), 65)
     assert "found bold1" in done.stdout and save.read_text() == "gold"
+
+
+def test_a_database_that_is_only_read_is_not_copied(shop, monkeypatch):
+    read = """sqlite3_open_v2("game.db", &db, SQLITE_OPEN_READONLY, nullptr);
+              sqlite3_exec(db, "select * from rows", 0, 0, 0), say(sqlite3_errmsg(db))"""
+    found = found_after_taking_over(shop, monkeypatch, '""', OPEN + "sqlite3_close(db)", read)
+    assert found == "not an error" and not list(Path.cwd().rglob("game.db"))
+
+
+def test_a_take_over_may_return_to_an_earlier_ones_folder(shop, monkeypatch):
+    game = shop.build(world("", """if (n % 10 == 0) std::ofstream("save") << n;
+                                   if (n == 78) say(all("save"));""", HELPERS, HEADERS))
+    monkeypatch.chdir(shop.new_folder())
+    file, one, other = shop.play(game, 55, lead=20), shop.new_folder(), shop.new_folder()
+    for folder, step in ((one, 55), (other, 65), (one, 75)):
+        monkeypatch.chdir(folder)
+        done = shop.tickrec("rerun", file, "--step", step, "--take-over", "--trust", "--",
+                            BIN / "duel-server", game, "", played := shop.new_folder(), 10)
+        file, = played.glob("*.tickrec")
+    assert "found 70" in done.stdout
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/second-take-over-loses-files.md")
+@pytest.mark.parametrize("first, later", [
+    ('put("a"), fs::create_hard_link("a", "b")', 'std::fstream("a") << "b"; say(all("b"))'),
+    ('put("a"), file = fopen("a", "r")', """char text[9] = {};
+        pread(fileno(file), text, 8, 0), rename("a", "b"), std::fstream("b") << "b";
+        pread(fileno(file), text, 8, 0), say(text)""")], ids=["hard_link", "renamed"])
+def test_a_copy_is_the_same_file_by_every_name(shop, monkeypatch, first, later):
+    assert found_after_taking_over(shop, monkeypatch, '""', first, later) == "bold"
 
 
 def test_a_lock_that_another_descriptor_dropped_is_no_reason_to_refuse(shop, monkeypatch):

@@ -200,7 +200,7 @@ bool MadeFiles::is_there(const std::string& path, uint64_t made_at) const {
 void MadeFiles::append_to(Bytes& looks) const {
   for (const auto& [path, made_at] : made_) {
     if (looks.size() < 2 * kMostLookBytes && is_there(path, made_at))
-      append_reading(looks, {.kind = kAccess, .path = path});
+      append_reading(looks, {.kind = kAccess, .path = path, .version = kVersion});
   }
 }
 

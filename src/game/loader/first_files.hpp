@@ -13,7 +13,8 @@ namespace tickrec::game {
 class MadeFiles {
  public:
   void note_step(BytesView readings);
-  // As readings which find them there.
+  // As readings of that version, which find them there.
+  static constexpr uint64_t kVersion = UINT64_MAX;
   void append_to(Bytes& looks) const;
   // Of all that it may have made, even if they are gone.
   const std::set<std::string, std::less<>>& names() const { return names_; }

@@ -96,7 +96,13 @@ const Path& FormerFolders::take_over_from(const std::vector<std::string>& starts
   std::error_code none;
   // Every room's files lie within the root.
   const auto probe = here().has_relative_path() ? new_folder_in(here_) : std::nullopt;
-  if (probe) {
+  // A later room's files must hide those that an earlier one left here.
+  const bool has_older_files =
+      std::ranges::count(starts, here_.native()) > 0 && starts.back() != here_.native();
+  if (probe && has_older_files) {
+    here_ = *probe;
+    log::info("this room keeps its files apart from an earlier room's", "in", here_.string());
+  } else if (probe) {
     fs::remove(*probe, none);
   } else if (const auto spare = new_folder_in(fs::temp_directory_path(none))) {
     here_ = real(*spare);

@@ -110,6 +110,7 @@ void KnownFiles::learn(const Reading& reading, const Handle* file) {
     known.is_doubted |= !is_starting_;
     return;
   }
+  known.was_only_made = !known.exists && reading.version == MadeFiles::kVersion;
   known.exists = is_there;
   if (reading.error != 0) return;
   if (reading.kind == ReadingKind::kStatus) {

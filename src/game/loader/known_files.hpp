@@ -52,6 +52,9 @@ class KnownFiles {
   void note_removal(std::string_view path);
   void note_rename(std::string_view path, std::string_view new_path);
 
+  // The game made it some time ago, and nothing has shown since that it is still there.
+  bool was_only_made(std::string_view path) { return find(path).file->was_only_made; }
+
   // ---- Each gives nothing if that is not known. An error is an errno, or 0. ----
   std::optional<bool> exists(std::string_view path);
   std::optional<bool> has_folder_for(std::string_view path);
@@ -69,6 +72,7 @@ class KnownFiles {
   struct File {
     std::optional<bool> exists;
     bool is_doubted = false;
+    bool was_only_made = false;
     bool is_new = false;          // The game made it in these steps.
     ingame::FileStatus status{};  // Its mode and its inode are 0 until they are known.
     std::optional<uint64_t> size;

@@ -55,22 +55,28 @@ MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
   const auto fd = static_cast<int>(
       TEMP_FAILURE_RETRY(::open(place.c_str(), file.flags | O_CLOEXEC, permissions)));
   Result result = outcome(fd);
-  opened_.at(file.slot) = {path, file.flags, Fd(fd)};
+  opened_.at(file.slot) = {path, file.flags, Fd(fd), ++opened_count_};
   if (fd >= 0) move_readers(before, place);
   return result;
 }
 
 void MachineFiles::move_readers(const std::string& original, const std::string& copy) {
   if (copy == original) return;
+  std::map<uint64_t, int> moved;  // Duplicates stay duplicates.
   for (Opened& opened : opened_) {
-    if ((opened.flags & (O_ACCMODE | O_CREAT)) == O_RDONLY && leads_to(original, opened.fd) &&
-        !leads_to(copy, opened.fd))
-      opened.fd = Fd(::open(copy.c_str(), opened.flags | O_CLOEXEC));
+    if ((opened.flags & (O_ACCMODE | O_CREAT)) != O_RDONLY || !leads_to(original, opened.fd) ||
+        leads_to(copy, opened.fd))
+      continue;
+    const auto first = moved.find(opened.number);
+    opened.fd = Fd(first != moved.end() ? fcntl(first->second, F_DUPFD_CLOEXEC, 0)
+                                        : ::open(copy.c_str(), opened.flags | O_CLOEXEC));
+    moved.emplace(opened.number, opened.fd.get());
   }
 }
 
-// A lock on the original would hold up the recorded room, and not this one's writers.
-int MachineFiles::descriptor_to_lock(const char* path, const Handle& file) {
+// flock() on the original would hold up the recorded room, and not this one's writers. A lock on a
+// range needs no copy: a reader's is only to read, and never stops its own process.
+int MachineFiles::own_descriptor(const char* path, const Handle& file) {
   descriptor(path, file);
   if (former_.is_in_use()) {
     const std::string target = former_.followed(path);
@@ -95,7 +101,8 @@ int MachineFiles::descriptor(const char* path, const Handle& file) {
 
 void MachineFiles::duplicate(const char* path, const Handle& file, int32_t original_slot) {
   const int original = descriptor(path, {original_slot, file.flags});
-  opened_.at(file.slot) = {path, file.flags, Fd(fcntl(original, F_DUPFD_CLOEXEC, 0))};
+  opened_.at(file.slot) = {path, file.flags, Fd(fcntl(original, F_DUPFD_CLOEXEC, 0)),
+                           opened_.at(original_slot).number};
 }
 
 void MachineFiles::write(const char* path, const Handle& file, uint64_t offset, BytesView bytes) {
@@ -162,7 +169,7 @@ MachineFiles::Result MachineFiles::change_mode(const char* path, const Handle* f
                                                unsigned permissions) {
   return outcome(
       file != nullptr
-          ? fchmod(descriptor(path, *file), permissions)
+          ? fchmod(own_descriptor(path, *file), permissions)
           : chmod(former_.to_write(former_.followed(path).c_str(), kNeeded).c_str(), permissions));
 }
 
@@ -200,7 +207,7 @@ MachineFiles::Result MachineFiles::change_folder(const char* path) {
 }
 
 MachineFiles::Result MachineFiles::lock(const char* path, const Handle& file, int operation) {
-  return outcome(TEMP_FAILURE_RETRY(flock(descriptor_to_lock(path, file), operation)));
+  return outcome(TEMP_FAILURE_RETRY(flock(own_descriptor(path, file), operation)));
 }
 
 MachineFiles::Result MachineFiles::lock_range(const char* path, const Handle& file, int command,
@@ -209,8 +216,7 @@ MachineFiles::Result MachineFiles::lock_range(const char* path, const Handle& fi
                     .l_whence = static_cast<int16_t>(range.whence),
                     .l_start = range.start,
                     .l_len = range.length};
-  Result result =
-      outcome(TEMP_FAILURE_RETRY(fcntl(descriptor_to_lock(path, file), command, &lock)));
+  Result result = outcome(TEMP_FAILURE_RETRY(fcntl(descriptor(path, file), command, &lock)));
   ByteWriter(result.bytes)
       .fixed(ingame::LockedRange{lock.l_type, lock.l_whence, lock.l_start, lock.l_len, lock.l_pid});
   return result;

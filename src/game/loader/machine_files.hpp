@@ -68,16 +68,18 @@ class MachineFiles {
     std::string path;
     int32_t flags = 0;
     Fd fd;
+    uint64_t number = 0;  // A duplicate has its original's.
     int write_error = 0;
   };
 
   // A room that took a world over has files open that this process has not.
   int descriptor(const char* path, const Handle& file);
-  int descriptor_to_lock(const char* path, const Handle& file);
+  int own_descriptor(const char* path, const Handle& file);
   void move_readers(const std::string& original, const std::string& copy);
 
   FormerFolders former_;
   std::array<Opened, Handle::kCount> opened_;
+  uint64_t opened_count_ = 0;
   // The game has changed a file's. Duplicates share them, so no slot knows what they are now.
   bool sets_flags_ = false;
 };

@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <csignal>
 
 #include "base/text.hpp"
 #include "game/loader/changed_answers.hpp"
@@ -61,6 +62,13 @@ BytesView from(BytesView bytes, uint64_t offset) {
 BytesView entry_at(BytesView entries, uint64_t offset) {
   const BytesView rest = from(entries, offset);
   return rest.substr(0, rest.find('\0', 1));
+}
+
+bool is_handled_by_game(int signal) {
+  struct sigaction action{};
+  if (sigaction(signal, nullptr, &action) != 0) return false;
+  const auto handler = reinterpret_cast<uint64_t>(action.sa_handler);
+  return handler >= ingame::kLibraryAddress && handler < ingame::kWorldAddress;
 }
 
 bool names_a_file(Request request, uint64_t number) {
@@ -471,8 +479,8 @@ int64_t Surroundings::open(const char* path, const FileHandle& file, unsigned pe
         known_files_->exists(path) == false ? std::optional(false) : own_files_.exists(path);
     const bool is_older = exists == false && !own_files_.has_left_there(path).has_value() &&
                           known_files_->exists(path) == true;
-    if (exists == true || is_older) return -EEXIST;
-    may_succeed = exists || has_just_drawn_;
+    if (exists == true || (is_older && !known_files_->was_only_made(path))) return -EEXIST;
+    may_succeed = (exists && !is_older) || has_just_drawn_;
     if (may_succeed) answers_.erase(question);
   }
   const int64_t error =
@@ -1141,7 +1149,9 @@ int64_t Surroundings::answer_about_process(Request request, const char* path, ui
     case Request::kLogState:
       return log_state(path, BytesView(static_cast<const char*>(data), size));
     case Request::kRecallState:
-      return recall_state(path, data, size);
+      return number != 0 && is_handled_by_game(static_cast<int>(number))
+                 ? 0
+                 : recall_state(path, data, size);
     case Request::kBeginResults:
       begin_results(*static_cast<ingame::ResultsStart*>(data));
       return 0;

@@ -200,11 +200,13 @@ class Tracer {
       certain_.push_back(instruction.target);
     if (instruction.flow == Flow::kCall && found_.contains(instruction.address))
       likely_.push_back(instruction.end());
-    if (known_.contains(instruction.operand_target)) operands_.insert(instruction.operand_target);
+    if (known_.contains(instruction.operand_target))
+      (instruction.takes_address ? pointed_to_ : operands_).insert(instruction.operand_target);
   }
 
   bool holds_an_operand(const std::vector<Instruction>& run) const {
     if (run.empty()) return false;
+    if (pointed_to_.contains(run.front().address)) return true;
     const auto next = operands_.lower_bound(run.front().address);
     return next != operands_.end() && *next < run.back().end();
   }
@@ -239,7 +241,8 @@ class Tracer {
   const Code& known_;
   Decoder decoder_;
   std::vector<uint64_t> certain_, likely_;
-  std::set<uint64_t> operands_;  // What code reads in the code's segment, or points to there.
+  // What code reads in the code's segment, and what it only points to, which may be a label.
+  std::set<uint64_t> operands_, pointed_to_;
   std::map<uint64_t, Instruction> found_;
 };
 

@@ -58,6 +58,7 @@ enum class Request : uint32_t {
                   // if it replaces another.
   kLogState,      // `data` is for a re-run of this step to have. The path says what it is.
   kRecallState,   // Fills in what the live room logged so. If it logged none, it does nothing.
+                  // Nor does it if `number` is a signal for which the game has a handler.
   kSync,          // As fsync(). It fails too if a write to the file has.
   kFollow,        // The open file has been renamed to this path.
   kWhereIs,       // Gives the path of an open folder that another process has moved, or nothing.

@@ -1,5 +1,6 @@
 // Whether raise() returns is up to the server, which may ignore a signal or handle it. So a room
-// logs that it did, and its re-run then leaves that signal out.
+// logs that it did, and its re-run then leaves that signal out, unless the game itself handles it
+// there.
 #include <cerrno>
 #include <csignal>
 #include <cstdio>
@@ -20,7 +21,7 @@ extern "C" int __wrap_raise(int signal) {
         char subject[32] = {};
         std::snprintf(subject, sizeof subject, "its signal %d", number);
         char returns = 0;
-        ask_loader(Request::kRecallState, subject, 0, &returns, 1);
+        ask_loader(Request::kRecallState, subject, number, &returns, 1);
         const int games_errno = errno;
         result = returns != 0 ? 0 : __real_raise(number);
         if (result != 0) return;
