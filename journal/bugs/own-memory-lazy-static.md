@@ -7,8 +7,8 @@ Kind: re-run. State: partly fixed.
 
 **Cause.** Such an engine's statics are not restored, so it asks again in a step whose log has no answer. A look at the steady clock also wrote the hashed header.
 
-**Fix.** Each step's log starts with the first answers to the facts that name no file (`held_facts.hpp`). Once such an engine has looked at its steady clock, each step starts with a look, so that another leaves no trace. At first the header was written only after a wait, and the clock then went back in a room that was opened from a `world_file`. It is open for a static that reads a file and closes it, or draws random numbers: a log cannot repeat every file in every step, and a draw from `rand()` does change the world.
+**Fix.** Each step's log starts with the first answers to the facts that name no file (`held_facts.hpp`). Such an engine's steady clock writes the header only when it is waited for. It is open for a static that reads a file and closes it, or draws random numbers: a log cannot repeat every file in every step, and a draw from `rand()` does change the world.
 
 **Cost.** Up to 4 kB more in each step's log, before compression, for an engine that has asked for that much. Facts beyond that are not repeated.
 
-**Test.** `test_an_engines_static_may_ask_the_machine` in `tests/e2e/test_restored_process.py`, seen to fail without the fix. So was `test_nor_in_a_room_that_is_opened_from_a_world_file`. The first one's `file` and `random` cases are expected to fail.
+**Test.** `test_an_engines_static_may_ask_the_machine` in `tests/e2e/test_restored_process.py`, seen to fail without the fix. Its `file` and `random` cases are expected to fail.

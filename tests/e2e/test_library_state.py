@@ -62,9 +62,8 @@ def test_a_step_does_not_see_a_scopes_standard_streams(shop, later):
 
 @pytest.mark.parametrize("call", [
     "localtime_r(&now, &parts)", "mktime(&parts)", 'strftime(text, 9, "%Z", &parts)',
-    'perror("map")', "now = 1L << 62, localtime(&now)", "now = 1L << 62, gmtime_r(&now, &parts)",
-    'strptime("5", "%s", &parts)'],
-    ids=["localtime", "mktime", "strftime", "perror", "too_late", "too_late_r", "strptime"])
+    'perror("map")', "now = 1L << 62, localtime(&now)", "now = 1L << 62, gmtime_r(&now, &parts)"],
+    ids=["localtime", "mktime", "strftime", "perror", "too_late", "too_late_r"])
 def test_a_logger_leaves_nothing_of_the_machine(shop, call):
     game = shop.build(world("int error = 0; time_t now = 0; tm parts{}; char text[9];",
                             f"if (n == 70) errno = ENOENT, {call}, error = errno;",

@@ -213,7 +213,6 @@ void carry_out(Exchange& call) {
     case Call::kResume:
       return resume();
     case Call::kStep:
-      if (owns_its_memory()) advance_engines_clock();
       read_shared_pages();
       game.step(state(), call.step, call.actions, call.action_count);
       return save();

@@ -58,16 +58,19 @@ int64_t read_ns(int64_t ClockReading::* which) {
 }
 
 // It must not go back after a step that waited, or in a room that has taken a world over.
-int64_t steady_ns_at(int64_t age) {
+int64_t steady_ns() {
+  const int64_t age = kSteadyStartNs + read_ns(&ClockReading::age_us);
   if (!process.may_change_world) return age;
   WorldHeader& world = world_header();
   if (age + world.clock_lead_ns < world.clock_latest_ns)
     world.clock_lead_ns = world.clock_latest_ns - age;
-  world.clock_latest_ns = age + world.clock_lead_ns;
-  return static_cast<int64_t>(world.clock_latest_ns);
+  const uint64_t now = age + world.clock_lead_ns;
+  // A restored engine that owns its memory may look where the room did not, as for a static. The
+  // room's age never goes back, so only a wait has to leave a trace.
+  if (!owns_its_memory() || process.clock_readings > kMostStillReadings)
+    world.clock_latest_ns = now;
+  return static_cast<int64_t>(now);
 }
-
-int64_t steady_ns() { return steady_ns_at(kSteadyStartNs + read_ns(&ClockReading::age_us)); }
 
 int64_t ns_by(clockid_t clock) {
   if (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE || clock == CLOCK_TAI)
@@ -77,14 +80,6 @@ int64_t ns_by(clockid_t clock) {
 }
 
 }  // namespace
-
-// A restored engine may look where the room did not, as for a static. So once it has looked at all,
-// each of its steps starts with a look, and another leaves no further trace.
-void advance_engines_clock() {
-  if (world_header().clock_latest_ns == 0) return;
-  steady_ns();
-  process.clock_readings = 0;
-}
 
 TimeResults& time_results() {
   static TimeResults outside_world;

@@ -64,8 +64,7 @@ uint64_t traits_of(const char* name, const char* library_path) {
   if (!matches(library_path, {"*/lib[cm].so.6", "*/ld-linux-x86-64.so.2"})) return 0;
   while (*name == '_') ++name;
   uint64_t traits = traits_in_glibc(name);
-  if (matches(name,
-              {"perror", "strptime", "@(open|close|?(v)sys)log?(_chk)", "@(str|wcs)ftime?(_l)"}))
+  if (matches(name, {"perror", "@(open|close|?(v)sys)log?(_chk)", "@(str|wcs)ftime?(_l)"}))
     traits |= KEEPS_ERRNO;
   return is_pure(name, traits) ? traits | PURE : traits;
 }

@@ -58,8 +58,6 @@ void* allocate_in_world(uint64_t size, uint64_t alignment);
 void check_allocated(const void* payload);
 void release_in_world(void* payload);
 
-// As each step of a game that owns its memory starts.
-void advance_engines_clock();
 // Where localtime() and asctime() leave their results, which a world may keep.
 TimeResults& time_results();
 
