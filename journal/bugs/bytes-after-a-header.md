@@ -7,7 +7,7 @@ Kind: verdict. State: fixed.
 
 **Cause.** The block was taken for an array of `Row`, and what fell in the padding of those was skipped. A true flexible array lost its first bytes too, if they lay in its struct's padding.
 
-**Fix.** A last `char[1]` is a flexible array, and such an array is compared from its own start. Nothing tells `(char*)(header + 1)` from an array, so the padding of every
+**Fix.** A last `char[1]` of an unchanged struct is a flexible array, and such an array is compared from its own start. Nothing tells `(char*)(header + 1)` from an array, so the padding of every
 array that is only inferred is compared too, and a difference there is `inconclusive`.
 
 **Cost.** A harmless patch is `inconclusive` if it leaves other stale padding in an array behind a plain pointer.

@@ -7,7 +7,7 @@ Kind: verdict. State: fixed.
 
 **Cause.** Equal texts were equal pointers, before their symbols were looked at.
 
-**Fix.** In a named table that the patch leaves alone, all that follows the pointer counts, up to the table's end. A span or a `string_view` of a constant still goes by its elements.
+**Fix.** Two places in one array of `char`, which the patch leaves alone, differ. At first the rests of any two tables were compared, so that one text in two constants differed. A span or a `string_view` of a constant still goes by its elements.
 
 **Cost.** None.
 

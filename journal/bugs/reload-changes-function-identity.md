@@ -9,6 +9,9 @@ Kind: verdict. State: partly fixed.
 
 **Fix.** If a closure is kept in one place and replaced in another, the patch starts from step 0 when its identity may matter: it is a key, the script tests or indexes by one of its names, or it passes one of those names to a function, and somewhere tests two values that have no names. At first any such test was enough, and a model tester showed that a plain search helper then made every late patch `inconclusive`. Writing the old closure back over the new one was considered, but that needs the collector's barriers and a rehash. [A control that reloads the unchanged script](reload-changes-order.md) finds the original's other tests, but misses one that the patch adds. What is left, on a late mark: a closure that only the patch has a helper make a key, or has C code compare. Doubting every computed key would stop nearly every script that keeps a function.
 
+A test of two values that have no names counts for every kept function if it is in code that the patch edits, since no reload of the original tries that.
+In unedited code it is missed if only the patch is safe to reload.
+
 **Cost.** Such a script is `inconclusive` on a late mark until `--from 0` is given.
 
-**Test.** `test_a_kept_function_stays_equal_to_its_namesake` in tests/e2e/test_reloads.py, seen to fail without the fix. `test_a_kept_function_stays_one_key_in_a_helper_that_only_the_patch_calls` is expected to fail.
+**Test.** `test_a_kept_function_stays_equal_to_its_namesake` in tests/e2e/test_reloads.py, seen to fail without the fix. `test_a_kept_function_stays_one_key_in_a_helper_that_only_the_patch_calls` is expected to fail. So is `test_so_may_an_original_that_is_not_safe_to_reload`. The test before that one was seen to fail without its fix.

@@ -90,3 +90,42 @@ def test_a_cursor_in_a_constant_table_is_not_a_text(shop):
                  "opened += *next++; if (n == 80) next += 0;",
                  "extern const char kScript[300]; const char kScript[300] = {1};")
     assert outcome(shop.try_patch(game, "next += 0", "next += 1")) == ("differs", 80)
+
+
+LATE = 36_100  # Past the 20 minutes that are played from step 0 unasked.
+
+
+@pytest.mark.parametrize("second, target, verdict", [
+    ("char title[16] = {};", "title", "differs"),
+    ("std::variant<int, long> title;", "(char*)&title", "differs"),
+    ("long title = 0;", "(char*)&title", "inconclusive")], ids=["text", "variant", "number"])
+def test_a_pointer_to_the_next_member_is_not_taken_for_an_end(shop, second, target, verdict):
+    first = "alignas(8) char name[16] = {};"
+    game = world(f"{first} {second} long spare[4] = {{}}; char* shown = nullptr; int score = 0;",
+                 f"if (n == 5000) shown = {target}; if (n == {LATE - 30}) *shown = 1;"
+                 f"if (n == {LATE - 20}) score = 5;", headers=["variant"])
+    report = shop.try_patch(game, f"{first} {second}", f"{second} {first}", "score = 5",
+                            "score = 7", steps=LATE)
+    assert outcome(report) == (verdict, LATE - 20 if verdict == "differs" else None), report
+
+
+def test_another_object_after_an_array_is_not_the_same_end(shop):
+    game = world("Shot ring[4]; Shot boss; Shot pet; Shot* aim = nullptr;",
+                 "if (n == 80) aim = &boss;", SHOT)
+    report = shop.try_patch(game, "Shot boss; Shot pet;", "Shot pet; Shot boss;", "&boss", "&pet")
+    assert report["verdict"] in ("differs", "inconclusive"), report
+
+
+def test_an_array_of_structs_that_end_in_one_byte_is_no_header(shop):
+    game = world("Cell* cells = new Cell[8]; int score = 0;", "++cells[3].hp; score += n == 80;",
+                 "struct Cell { short hp = 1; short armour = 2; uint8_t flags[1] = {3}; };")
+    report = shop.try_patch(game, "short hp = 1; short armour = 2;",
+                            "short armour = 2; short hp = 1;", "n == 80", "n == 81")
+    assert outcome(report) == ("differs", 80), report
+
+
+def test_one_text_in_two_constants_is_no_difference(shop):
+    game = world("const char* mood = nullptr; const char* all[2] = {kIdle, kNames[0]};",
+                 "if (n == 80) mood = kNames[0];",
+                 'const char kIdle[] = "idle", kNames[2][8] = {"idle", "busy"};')
+    assert outcome(shop.try_patch(game, "mood = kNames[0]", "mood = kIdle")) == ("identical", None)

@@ -84,7 +84,7 @@ def test_a_literal_is_compared_whole(shop, letter, start):
 
 
 @pytest.mark.parametrize("target, verdict", [
-    ("unsigned char", "identical"), ("void", "inconclusive")])
+    ("unsigned char", "inconclusive"), ("void", "inconclusive")])
 def test_a_letter_does_not_differ_by_the_letters_beside_it(shop, target, verdict):
     game = world(f"const {target}* grade = nullptr; const char* others[4] = {{}};", f"""
         if (n == 99999) tickrec_fail("PAD");
@@ -185,7 +185,39 @@ def test_the_order_of_a_queues_equal_keys_is_state(shop, table, first, second):
     ("std::set<const Enemy*> seen;", "if (n == 80) seen = {&kKinds[0], &kKinds[1]};", "[1]", "[2]"),
     ("std::map<std::shared_ptr<Enemy>, int> seen;",
      "if (n >= 60 && n < 70) seen[std::make_shared<Enemy>()];"
-     "if (n == 80) for (auto& entry : seen) entry.second = 1;", "second = 1", "second = 2")], ids=["members", "constants", "values"])
+     "if (n == 80) for (auto& entry : seen) entry.second = 1;",
+     "second = 1", "second = 2")],
+    ids=["members", "constants", "values"])
 def test_a_difference_that_no_pairing_would_remove_is_named(shop, members, step, old, new):
     report = shop.try_patch(world(members, "/*a*/" + step, QUEUED), old, new, "/*a*/", TEMPORARY)
     assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 80), report
+
+
+def try_litter(shop, before, members, step, *edits, flags=()):
+    """The patch also allocates otherwise."""
+    game = world(members, f"/* litter */ if (n >= 60 && n < 90) {{ {step} }}",
+                 "struct Foe { int hp = 0; };" + before, ["map", "memory", "string", "vector"])
+    litter = "std::string line(20 + n * 37 % 200, 'x'); char* volatile kept = line.data();"
+    return shop.try_patch(game, "/* litter */", litter, *edits, flags=flags)
+
+
+def test_an_order_by_a_pointer_within_a_key_settles_nothing(shop):
+    report = try_litter(
+        shop, "struct Ref { Foe* foe; auto operator<=>(const Ref&) const = default; };",
+        "std::vector<std::shared_ptr<Foe>> all; std::multimap<Ref, int> seen;",
+        "all.push_back(std::make_shared<Foe>(int(n))); seen.emplace(Ref{&*all.back()}, n);")
+    assert report["verdict"] in ("identical", "inconclusive"), report
+
+
+def test_an_ignored_field_does_not_pair_lookalikes(shop):
+    report = try_litter(
+        shop, "struct Note { int born, debug; };", "std::map<std::shared_ptr<Foe>, Note> seen;",
+        "seen[std::make_shared<Foe>()] = {int(n), 1};", ", 1}", ", 2}",
+        flags=["--ignore", "seen[].second.debug"])
+    assert report["verdict"] in ("identical", "inconclusive"), report
+
+
+def test_a_wide_text_that_is_kept_as_bytes_is_not_its_first_letter(shop):
+    game = world("const uint8_t* order = nullptr;",
+                 'if (n == 80) order = (const uint8_t*)u"Attack";')
+    assert shop.try_patch(game, "Attack", "Abort!")["verdict"] in ("differs", "inconclusive")

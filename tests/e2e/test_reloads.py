@@ -233,3 +233,50 @@ def test_a_kept_function_stays_one_key_in_a_helper_that_only_the_patch_calls(sho
         "if n == 36900 and not same(boss.think, angry) then state.hp = 1 end"))
     report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=None)
     assert report["verdict"] != "differs"
+
+
+def test_state_that_is_written_through_a_moving_variable_is_no_constant(shop):
+    script = RULES % ("local ROOMS = { hall = { door = {} }, cellar = { door = { stuck = true } } }"
+                      " local room = ROOMS.hall", """
+        if n == 100 or n == 36000 then room = ROOMS.cellar end
+        if n == 101 or n == 36001 then room.door.stuck = n > 101 room = ROOMS.hall end
+        state.x = ROOMS.cellar.door.stuck and n > 36800 and n % 40 == 0 and 1 or 0""")
+    original, patch = shop.build_scripts(script, edited(script, "true }", "false }"))
+    proof = shop.prove(shop.play(original, 37001), patch, *shop.check("expect(w.lua.state.x == 0)"))
+    assert proof["verdict"] == "inconclusive", proof
+
+
+@pytest.mark.parametrize("call", [
+    "pcall(reset, state, DEFS)", "each({state}, reset, DEFS)",
+    pytest.param("each(DEFS, function(kind, one) one.hp = kind.hp end)", marks=pytest.mark.xfail(
+        strict=True, reason="journal/bugs/lua-writes-followed-too-far.md"))])
+def test_a_table_that_a_callback_only_reads_can_be_tuned(shop, call):
+    script = RULES % ("""local DEFS = { orc = { hp = 5 } }
+        local function reset(one, kinds) one.hp = kinds.orc.hp end
+        local function each(list, act, more)
+          for _, one in pairs(list) do act(one, more or state) end
+        end""", f"if n == 36900 then {call} end")
+    original, patch = shop.build_scripts(script, edited(script, "hp = 5", "hp = 6"))
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=DIFFERS)
+    assert report["first_difference"]["step"] == 36900
+
+
+STACK = """function calm() end
+    ALL = { calm }
+    boss = boss or { stack = { calm } }"""
+HAS_SNAPPED = "n == 36900 and boss.stack[#boss.stack] ~= ALL[1]"
+
+
+def test_a_patch_may_test_a_kept_function_against_an_entry(shop):
+    script = RULES % (STACK, "if n < 0 then state.x = 1 end")
+    original, patch = shop.build_scripts(script, edited(script, "n < 0", HAS_SNAPPED))
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=INCONCLUSIVE)
+    assert "may compare it with the reloaded one" in report["reason"]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/reload-changes-function-identity.md")
+def test_so_may_an_original_that_is_not_safe_to_reload(shop):
+    script = RULES % (STACK, f"if {HAS_SNAPPED} then state.x = 1 end")
+    original, patch = shop.build_scripts(edited(script, "boss or ", ""), script)
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=None)
+    assert report["verdict"] != "differs"

@@ -47,7 +47,10 @@ class ContainerComparer {
     if (type.is_string() || type.kind == Kind::kBits) return compare_contents();
     if (type.kind == Kind::kOptional) return compare_value(walk_, *match_.element, at_);
     if (type.is_table() && !is_order_state()) return compare_by_key();
-    const Walk::Within sequence(walk_, walk_.standing());
+    const Walk::Within sequence(walk_,
+                                type.is_table() && may_go_by_addresses_in_keys()
+                                    ? "its keys hold pointers, whose addresses may set its order"
+                                    : nullptr);
     walk_.note_length(elements_[kOriginal].count);
     walk_.note_constant_rows(*match_.element,
                              {elements_[kOriginal].count, elements_[kPatched].count},
@@ -70,6 +73,7 @@ class ContainerComparer {
     if (have_keys_in_one_order()) return pair_by(all, {});
     // If their values do not pair the rest either, they differ however they are paired.
     const std::set<uint64_t> unknown = shared_prints(all);
+    if (walk_.may_ignore_within()) return pair_by(all, unknown);  // A print has those fields too.
     for (const Side side : kSides) {
       for (uint64_t i = 0; i < elements_[side].count; ++i) {
         if (!unknown.contains(all[side][i])) continue;
@@ -239,6 +243,14 @@ class ContainerComparer {
     return match_.original().has_equal_keys && match_.original().own_ordering != 0 &&
            match_.original().kind == Kind::kTree && !is_ordered_by_address() &&
            match_.original().ordering != "owner_less";
+  }
+
+  // As a struct's defaulted comparison does.
+  bool may_go_by_addresses_in_keys() const {
+    const std::string& ordering = match_.original().ordering;
+    const auto is_pointer = [](const Field& field) { return field.type->is_pointer(); };
+    return (ordering == "less" || ordering == "greater") &&
+           std::ranges::any_of(key().original().fields, is_pointer) && !have_keys_in_one_order();
   }
 
   bool have_keys_in_one_order() const {

@@ -40,25 +40,17 @@ Walk::Texts texts_of(Walk& walk, const Match* pointer, const Both<uint64_t>& val
   };
 }
 
-// A table of characters has a known end, so what follows a zero in it counts too. That says nothing
-// if the patch edits the table.
-bool are_in_unlike_tables(BuildPair& builds, Both<const elf::Symbol*> tables,
-                          Both<uint64_t> values) {
-  const auto is_table = [&](Side side) {
-    return tables[side] != nullptr && tables[side]->kind == elf::Symbol::Kind::kObject &&
-           tables[side]->address < ingame::kGlobalsAddress;
-  };
-  if (!is_table(kOriginal) || !is_table(kPatched) || builds.relocation().is_new(*tables[kPatched]))
+// One array of characters is more than the text at a cursor, unless the patch edits it.
+bool are_in_one_table(BuildPair& builds, Both<const elf::Symbol*> tables) {
+  const Catalogue::Global* declared =
+      tables[kOriginal] != nullptr ? builds.types(kOriginal).global(*tables[kOriginal]) : nullptr;
+  if (declared == nullptr || declared->type->kind != Kind::kText || tables[kPatched] == nullptr ||
+      builds.relocation().counterpart(*tables[kOriginal]) != tables[kPatched])
     return false;
-  const auto rest = [&](Side side, const elf::Symbol& table, uint64_t from) {
-    return builds.program(side).file().from(from).substr(0, table.address + table.size - from);
-  };
-  const elf::Symbol& ours = *tables[kOriginal];
-  const elf::Symbol* kept = builds.relocation().counterpart(ours);
-  return kept != nullptr &&
-         rest(kOriginal, ours, ours.address) == rest(kPatched, *kept, kept->address) &&
-         rest(kOriginal, ours, values[kOriginal]) !=
-             rest(kPatched, *tables[kPatched], values[kPatched]);
+  const auto bytes = for_both([&](Side side) {
+    return builds.program(side).file().from(tables[side]->address).substr(0, tables[side]->size);
+  });
+  return bytes[kOriginal] == bytes[kPatched];
 }
 
 // At least one of them is to code or to a constant.
@@ -70,7 +62,7 @@ void compare_constant_pointers(Walk& walk, const Match* pointer, uint64_t addres
   const Walk::Texts texts = texts_of(walk, pointer, values);
   const auto symbols =
       for_both([&](Side side) { return builds.program(side).file().symbol_at(values[side]); });
-  if (target != nullptr && target->is_character && !are_in_unlike_tables(builds, symbols, values)) {
+  if (target != nullptr && target->is_character && !are_in_one_table(builds, symbols)) {
     const auto text = for_both([&](Side side) { return walk.worlds[side].text_at(values[side]); });
     for (const Side side : kSides)
       walk.graph.reads(values[side], text[side].value_or("").size() + 1);
@@ -99,7 +91,6 @@ void compare_constant_pointers(Walk& walk, const Match* pointer, uint64_t addres
   if (is_gone && (is_new || is_row))
     return walk.is_unsettled("what the original points to has no counterpart in the patch", texts);
   if (builds.relocation().is_one_letter_in_both(values[kOriginal], values[kPatched])) {
-    if (target != nullptr && target->is_byte()) return;
     if (target == nullptr || target->size != sizeof(char16_t))
       return walk.is_unsettled(
           "it points to a text of one letter, which is the same, or to a 16-bit text, which is not",
@@ -115,8 +106,10 @@ struct Acquaintance {
   bool is_in_storage = false;   // A pool or an arena, which hands its places out as it likes.
   bool is_owned = false;
   bool is_in_union = false;
-  std::vector<Id> finders;      // The other targets that have accounted for its block.
-  Id rival = PartGraph::kNone;  // A part that has one of them, and pairs it with something else.
+  Id ended = PartGraph::kNone;   // A part in which both are just past one array.
+  bool may_start_value = false;  // The original's may lead to what follows that instead.
+  std::vector<Id> finders;       // The other targets that have accounted for its block.
+  Id rival = PartGraph::kNone;   // A part that has one of them, and pairs it with something else.
 };
 
 class TargetComparer {
@@ -259,6 +252,7 @@ class TargetComparer {
           !is_storage_at(part, kPatched))
         known.rival = id;
     });
+    if (known.ended != PartGraph::kNone && !known.may_start_value) known.typed = known.ended;
     return known;
   }
 
@@ -294,10 +288,7 @@ class TargetComparer {
       known.agrees = known.agrees || at_[kPatched] - part.at[kPatched] == offset;
       return;
     }
-    if (is_end_of_array_in(part)) {
-      known.typed = id;
-      return;
-    }
+    if (is_end_of_array_in(part)) known.ended = id;
     const Match& match = *part.match;
     const uint64_t index = offset / match.size(kOriginal);
     const uint64_t start = part.at[kPatched] + index * match.size(kPatched);
@@ -311,6 +302,7 @@ class TargetComparer {
     }
     const uint64_t within = offset % match.size(kOriginal);
     auto place = match.place_of(within, match_ != nullptr ? &match_->original() : nullptr);
+    known.may_start_value = known.may_start_value || (place && place->may_be_wanted());
     // A whole object is no other's base, though it may be in a slot that was made for one.
     const bool is_in_slot = place && place->is_wanted && is_whole_object_ &&
                             !is_same_type(place->match->original(), match_->original());
@@ -475,8 +467,10 @@ class TargetComparer {
     const bool may_be_in_arena = is_span() && match_ != nullptr && !match_->same_bytes;
     if (may_be_in_arena && is_all_in_span(blocks)) return add_value();
     if (compare_as_counted_in_one_world(blocks)) return;
-    const bool is_header = match_ != nullptr && at_ == starts && !is_span() &&
-                           open_end_of(match_->original()) != nullptr;
+    // An array of structs may well end in one byte each, but hardly in a text of one character.
+    const Field* one = match_ != nullptr ? last_array_of_one(match_->original()) : nullptr;
+    const bool is_header = one != nullptr && one->type->kind == Kind::kText && match_->same_bytes &&
+                           at_ == starts && !is_span();
     if (match_ != nullptr && !is_whole_object_ && !may_be_in_arena && !is_header &&
         compare_contents(blocks))
       return;

@@ -11,6 +11,7 @@ namespace tickrec::types {
 
 void StaleClosures::note(lua::Value original, lua::Value patched) {
   patched_functions_.insert(patched);
+  unedited_code_.insert(original_.code_hash(original));
   if (original == patched) return kept_.push_back(original);
   replaced_.insert(original);
   if (original_.code_hash(original) != patched_.code_hash(patched)) edited_.insert(original);
@@ -36,14 +37,19 @@ std::set<std::string> StaleClosures::identified_names() const {
   std::set<std::string> names;
   std::set<std::string> passed;
   std::set<uint64_t> traced;
+  bool is_any = false;
   for (const lua::Value function : patched_functions_) {
     if (!traced.insert(patched_.code_hash(function)).second) continue;
     lua::Assignments found = lua::assignments_of(patched_.prototype(function));
+    is_any = is_any || (found.identified.contains("") &&
+                        !unedited_code_.contains(patched_.code_hash(function)));
     names.merge(found.identified);
     for (const lua::Argument& argument : found.arguments) passed.insert(argument.table.name);
   }
-  // A test of two values that have no names may be of any argument.
+  // A test of two values that have no names may be of any argument. In edited code, which no
+  // reload of the original tries, it may be of any function, and the empty name stays to say so.
   if (names.contains("")) names.merge(passed);
+  if (!is_any) names.erase("");
   return names;
 }
 
@@ -53,7 +59,7 @@ std::optional<std::string> StaleClosures::find(const Names& names) const {
   const auto is_identified = [&](lua::Value closure) {
     if (!identified) identified = identified_names();
     const auto known = names.find(closure);
-    return keys_.contains(closure) ||
+    return keys_.contains(closure) || identified->contains("") ||
            (known != names.end() && std::ranges::any_of(known->second, [&](const auto& name) {
               return identified->contains(name);
             }));

@@ -38,6 +38,7 @@ class StaleClosures {
   // What a replaced function had, itself or within it, more often than its successor has. Two
   // functions may have the same code.
   std::set<uint64_t> lost_code_;
+  std::set<uint64_t> unedited_code_;
   std::set<uint64_t> old_variables_;  // The cells of locals that the script has made again.
 };
 

@@ -59,6 +59,7 @@ class Walk {
   PartGraph::Id id() const { return id_; }
   Standing standing() const { return standing_; }
   bool is_ignored() const { return progress_.is_ignored; }
+  bool may_ignore_within() const { return progress_.candidates != 0; }
   void note_length(uint64_t length);
   // For a table whose rows are at addresses(row). If it is a constant that has gained or lost some
   // before its end, an index into it may now mean another row.

@@ -337,14 +337,19 @@ class Tracer {
     for (size_t i = 1; i < count; ++i) {
       const TableRoute table = get(function + i).route;
       note(get(function).as_callee(), i - 1, table);
-      // A callback gets the arguments after it, as from pcall, or a table's elements, with or
-      // without their keys.
+      if (get(function).name() == "pcall") {
+        if (i > 1) note(get(function + 1).as_callee(), i - 2, table);
+        continue;
+      }
+      // A callback gets a table or its element, and then any further arguments. With none of those,
+      // the element may come after its key.
       for (size_t other = 1; other < count; ++other) {
-        if (other == i) continue;
-        const std::string callback = get(function + other).as_callee();
-        note(callback, other < i ? i - other - 1 : 0, table);
+        const std::string callback = other != i ? get(function + other).as_callee() : "";
+        if (other < i) note(callback, i - other, table);
+        if (other < i && other > 1) continue;
+        note(callback, other < i ? i - 2 : 0, table);
         note(callback, 0, element_of(table));
-        note(callback, 1, element_of(table));
+        if (std::max(i, other) + 1 == count) note(callback, 1, element_of(table));
       }
     }
   }

@@ -71,14 +71,18 @@ WrittenPaths::WrittenPaths(const std::vector<Function>& functions) {
 
 bool WrittenPaths::has(std::string_view path, const IsElsewhere& is_elsewhere) const {
   const auto is_variable = [&](const std::string& name) { return ends_with_name(path, name); };
+  // It may then lead to other tables than it does in a new room.
+  const auto is_assigned = [&](const std::string& name) {
+    return variables_.contains(name) || std::ranges::count(writes_, name, &Write::key) > 0;
+  };
   const auto is_written = [&](const Write& write) {
     if (write.key && !ends_with_name(path, *write.key)) return false;
     std::string_view table =
         write.key ? path.substr(0, path.size() - write.key->size() - 1) : without_last_part(path);
     for (size_t i = 0; i < write.table.depth; ++i) table = without_last_part(table);
     const auto& [name, parameter, depth, owner, inner] = write.table;
-    return ends_with_name(table, name) &&
-           (owner.empty() || aliased_.contains(name) || !is_elsewhere(owner, name));
+    return ends_with_name(table, name) && (owner.empty() || aliased_.contains(name) ||
+                                           is_assigned(owner) || !is_elsewhere(owner, name));
   };
   return std::ranges::any_of(variables_, is_variable) || std::ranges::any_of(writes_, is_written);
 }

@@ -23,6 +23,12 @@ struct Match {
     uint64_t patched_offset;
     bool is_padding = false;
     bool is_wanted = false;
+
+    // Whether what was asked for is there, or may be: raw memory and variants do not say.
+    bool may_be_wanted() const {
+      return is_wanted || match->original().is_storage() ||
+             match->original().kind == Kind::kVariant;
+    }
   };
   // Two offsets in the patch's value, which are one unless an array's length has changed.
   struct End {

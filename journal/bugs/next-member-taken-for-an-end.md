@@ -1,0 +1,16 @@
+# A pointer to the member after an array was taken for that array's end
+Kind: verdict. State: fixed.
+
+**Found by** a model tester, as a regression from [the fix for end pointers](end-pointer-followed.md).
+
+**How it showed.** A patch that only swaps `char name[16]` and `char title[16]` was proved, since a pointer to `title` was handed over as `name + 16`. And `&boss`, just after `grunts[4]`, was equal to the patch's `&pet`.
+The same commit took `new Cell[8]` for one header if `Cell` ends in `uint8_t flags[1]`, so a swap of its fields was `inconclusive`.
+
+**Cause.** The hand-over looked for a value of the pointer's type there, which raw memory and variants do not show. The comparison did not look at all.
+
+**Fix.** A pointer is an end only if nothing that it could mean starts there. A pointer to bytes could mean any member, so the hand-over is refused if the two readings part.
+Only an unchanged struct that ends in `char[1]` is a header for sure. Any other is an array whose padding is compared.
+
+**Cost.** An end that is also the start of such a value goes with that value, as it did before. A `char*` to a member after an array of `char` can be `inconclusive` on a late mark.
+
+**Test.** The four tests from `test_a_pointer_to_the_next_member_is_not_taken_for_an_end` on, in `tests/e2e/test_block_ends.py`, seen to fail without the fixes. The last is of [a cursor](cursor-in-constant-table.md).
