@@ -251,6 +251,33 @@ def test_a_last_action_that_sets_the_bug_off_later_is_repeated_too(shop, fuse, l
     assert proof["verdict"] == verdict, proof["explanation"]
 
 
+def test_so_are_two_of_which_either_sets_it_off(shop):
+    game = world("int thrown = 0, fuse = 0;", f"""
+        if (fuse && !--fuse && ++thrown > 0) abort();
+        for (const auto& action : actions)
+          if (action.kind >= {CUSTOM} && !fuse) fuse = 60 - n % 30;""", headers=["cstdlib"])
+    actions = sorted([*ONE_THROW, (2, JOIN, 2, "-"), (2005, CUSTOM + 1, 2, "throw"),
+                      *[(step, INPUT, 2, "move") for step in range(9, 1980, 40)]])
+    proof = proof_of(shop, game, ("> 0", "> 1"), 2200, actions, crashes=True)
+    assert proof["verdict"] == "inconclusive" and "for longer" in proof["reason"]
+
+
+def test_a_leave_that_only_moves_the_dice_is_not_repeated(shop):
+    game = world("std::map<uint32_t, int> players; uint32_t dice = 1; bool is_armed = false;", f"""
+        for (const auto& action : actions) {{
+          if (action.kind == {JOIN}) players[action.client] = 0;
+          if (action.kind == {CUSTOM}) players.at(action.client), players.erase(action.client);
+          if (tickrec::data_of(action) == "arm") is_armed = true;
+        }}
+        for (auto& player : players) dice = dice * 1664525 + 1013904223;
+        if (is_armed && (dice >> 16) % 50 == 7) abort();""", headers=["cstdlib", "map"])
+    actions = [(1, JOIN, 1, "-"), (2, JOIN, 2, "-"), (1500, CUSTOM, 2, "-"),
+               *[(step, INPUT, 2, "move") for step in range(9, 1500, 40)], (2000, INPUT, 1, "arm")]
+    proof = proof_of(shop, game, ("abort()", "is_armed = false"), 2400, sorted(actions),
+                     lead=900, crashes=True)
+    assert proof["verdict"] == "proved", proof["explanation"]
+
+
 @pytest.mark.parametrize("crashes_at", [CUSTOM, INPUT], ids=["second_use", "next_input"])
 def test_a_new_crash_after_a_players_last_action_stands(shop, crashes_at):
     game = world("int gold = 0; volatile int* chest = new int(5);", f"""

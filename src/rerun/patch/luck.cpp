@@ -145,16 +145,18 @@ class Plays {
   }
 
   // The game's own kinds that set the bug off: those of the failing step, and what looks like an
-  // earlier leave, if the original does not fail there without it.
+  // earlier leave, if the bug does not come without it.
   void learn_triggers() {
     const size_t index = failure_ - window_.records.front().step;
     if (index < window_.records.size()) trigger_kinds_ = own_kinds_in(window_.records[index]);
+    if (index == 0) return;
+    std::set<uint16_t> others;
     for (const uint16_t kind : guessed_leave_kinds(window_.records)) {
-      if (index == 0 || trigger_kinds_.contains(kind)) continue;
-      const Ending ending =
-          run(lanes_.front().original, {without_leaves(window_.records, index, kind)});
-      if (!shows_the_bug(ending) || ending.step != failure_) trigger_kinds_.insert(kind);
+      if (!trigger_kinds_.contains(kind))
+        (bug_comes_without({kind}) ? others : trigger_kinds_).insert(kind);
     }
+    // Any one of several may be enough.
+    if (others.size() > 1 && !bug_comes_without(others)) trigger_kinds_.merge(others);
   }
 
   std::vector<Result> round(size_t begun, bool counts_escapes) {
@@ -307,6 +309,22 @@ class Plays {
                 ? "when play goes on for longer"
                 : "when play goes on for longer and repeats the actions that set the bug off, even "
                   "one that may be a player's way to leave"};
+  }
+
+  // A leave may only have moved the dice. A failure in another step is taken for the same bug if
+  // the patch gets past it.
+  bool bug_comes_without(const std::set<uint16_t>& leave_kinds) {
+    Contenders& lane = lanes_.front();
+    const auto comes_in = [&](const Play& play) {
+      const Ending ending = run(lane.original, play);
+      if (!shows_the_bug(ending)) return false;
+      if (ending.step == failure_) return true;
+      const Ending patched = run(lane.patched, play);
+      return patched.kind == kFinished || patched.step > ending.step;
+    };
+    const std::deque<StepRecord> records = without_leaves(window_.records, leave_kinds);
+    return comes_in({delay(records, window_.steps, 0)}) ||
+           comes_in({nudge_in_laps(records, earlier_joins_, kLaps * window_.steps, 0)});
   }
 
   // No room has a player join or leave twice running. If the patch fails just where the play may

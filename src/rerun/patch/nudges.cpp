@@ -385,14 +385,13 @@ std::set<uint16_t> guessed_leave_kinds(const std::deque<StepRecord>& recorded) {
   return kinds;
 }
 
-std::deque<StepRecord> without_leaves(const std::deque<StepRecord>& recorded, uint64_t steps,
-                                      uint16_t kind) {
+std::deque<StepRecord> without_leaves(const std::deque<StepRecord>& recorded,
+                                      const std::set<uint16_t>& kinds) {
   const Habits habits(recorded);
-  return with_actions(recorded, steps, [&](size_t index) {
+  return with_actions(recorded, recorded.size() - 1, [&](size_t index) {
     Bytes kept;
-    if (index >= recorded.size()) return kept;
     for (const Action& action : unpack_actions(recorded[index].actions)) {
-      if (action.kind != kind || !habits.leaves(action)) append_action(kept, action);
+      if (!kinds.contains(action.kind) || !habits.leaves(action)) append_action(kept, action);
     }
     return kept;
   });

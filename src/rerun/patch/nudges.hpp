@@ -48,9 +48,9 @@ std::deque<StepRecord> nudge_in_laps(const std::deque<StepRecord>& recorded, con
 // The kinds of the game's own that a play guesses to be some client's way to leave.
 std::set<uint16_t> guessed_leave_kinds(const std::deque<StepRecord>& recorded);
 
-// The recorded actions for `steps` steps, but for those of that kind that are guessed to be leaves.
-std::deque<StepRecord> without_leaves(const std::deque<StepRecord>& recorded, uint64_t steps,
-                                      uint16_t kind);
+// The recorded actions, but for those of these kinds that are guessed to be leaves.
+std::deque<StepRecord> without_leaves(const std::deque<StepRecord>& recorded,
+                                      const std::set<uint16_t>& kinds);
 
 // The kinds of the game's own that clients have in that step.
 std::set<uint16_t> own_kinds_in(const StepRecord& record);
