@@ -123,7 +123,9 @@ void refuse_other_spelling(lua_State* lua, int one, int other) {
     fail(Cause::kInvalid, "{} is compared with '{}': an enum reads as its name, so compare names",
          number, printable(text));
   }
-  if (text.size() == 1 && number == text.front() && numbers_read(lua).bytes) {
+  if (text.size() == 1 &&
+      (number == text.front() || number == static_cast<uint8_t>(text.front())) &&
+      numbers_read(lua).bytes) {
     fail(Cause::kInvalid, "{} is compared with '{}': a char reads as a number; use string.byte",
          number, printable(text));
   }

@@ -23,6 +23,8 @@ using types::Value;
 constexpr const char* kPartType = "tickrec.part";
 constexpr const char* kCurrentStep = "tickrec.step";
 constexpr const char* kPartsOfThisStep = "tickrec.parts";
+// The count of the duration that the last `[]` had for its key, if it had one.
+constexpr const char* kLastDurationKey = "tickrec.duration_key";
 constexpr int kMostPointersToAScalar = 4;  // They may form a ring.
 
 // A struct, a list or a table in the world, as Lua holds it. Lua keys a table by an object's
@@ -254,11 +256,23 @@ int type_of(lua_State* lua) {
   return 1;
 }
 
+// A map of C++ is a list too, in which the count would be taken for a position.
+void refuse_duration_as_index(lua_State* lua, int index) {
+  lua_rawgetp(lua, LUA_REGISTRYINDEX, kLastDurationKey);
+  if (lua_rawequal(lua, -1, index) != 0) {
+    fail(Cause::kInvalid,
+         "a duration is no index of the game's list or map; search a map with `each`, or write "
+         "`.__r` for a position");
+  }
+  lua_pop(lua, 1);
+}
+
 int index_part(lua_State* lua) {
   if (first_argument(lua).object.form() == Value::Form::kTable && is_unnamed_key(lua, 2))
     return look_up_unnamed_key(lua);
   if (const auto large = large_unsigned(lua, 2); large || lua_type(lua, 2) == LUA_TNUMBER) {
     const Part& list = list_argument(lua);
+    if (list.object.form() != Value::Form::kTable) refuse_duration_as_index(lua, 2);
     push_value(lua, list.as_list().element(large ? *large : luaL_checkinteger(lua, 2)), list.step);
     return 1;
   }
@@ -332,7 +346,9 @@ void refuse_struct_as_plain_value(lua_State* lua, int operand, int other) {
   const auto* const part = static_cast<Part*>(luaL_testudata(lua, operand, kPartType));
   if (part == nullptr || (lua_isstring(lua, other) == 0 && !large_unsigned(lua, other))) return;
   const Value& object = part->object;
-  if (object.form() == Value::Form::kTable || object.is_alternative()) return;
+  if (object.form() == Value::Form::kTable || object.is_alternative() ||
+      (part->shown_as && part->shown_as->is_alternative()))
+    return;
   fail(Cause::kInvalid,
        "a struct or a list is no number or text; compare one of its fields, or a pointer with nil");
 }
@@ -359,10 +375,16 @@ int equals_plain_value(lua_State* lua) {
 // A table finds an object by its identity, which is not what a duration or a reference means.
 int as_key(lua_State* lua) {
   lua_settop(lua, 1);
+  lua_pushnil(lua);
+  lua_rawsetp(lua, LUA_REGISTRYINDEX, kLastDurationKey);
   const auto* const part = static_cast<Part*>(luaL_testudata(lua, 1, kPartType));
-  if (part == nullptr || !part->is_a_value || !scalar_behind(part->object)) return 1;
+  std::string_view unit;
+  if (part == nullptr || !part->is_a_value || !scalar_behind(part->object, &unit)) return 1;
   if (part->is_a_place) refuse_place_or_value();
   follow_pointers(lua, Operation::kCalculation);
+  if (unit.empty()) return 1;
+  lua_pushvalue(lua, 1);
+  lua_rawsetp(lua, LUA_REGISTRYINDEX, kLastDurationKey);
   return 1;
 }
 

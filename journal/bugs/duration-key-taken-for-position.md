@@ -1,0 +1,16 @@
+# A duration was taken for a position in the game's map
+Kind: verdict. State: fixed.
+
+**Found by** a model tester. The fix that makes a duration a table's key by its value caused it.
+
+**How it showed.** `expect(w.due[w.now] == nil)` passed, though the `std::map` had that key. Also, `w.mask ~= "\200"` passed for a `uint8_t` of 200,
+and `w.target ~= 0` was an error while a variant held a pointer.
+
+**Cause.** Every key becomes its value before anything knows what it indexes, and a map reads as a list. The letter was compared as a signed `char`.
+The variant's exemption was looked for on the pointer's target.
+
+**Fix.** The last key is noted if it was a duration, and the game's lists refuse it. The letter is compared both ways, and the pointer is asked too.
+
+**Cost.** One more registry write for each `[]` in a check.
+
+**Test.** `tests/e2e/test_check_meanings.py::test_a_key_or_a_letter_of_another_type_is_no_pass` and the test after it, seen to fail without the fix.
