@@ -212,3 +212,21 @@ def test_a_key_or_a_letter_of_another_type_is_no_pass(find_in_timers, body, word
                                   "expect(w.target ~= 0)"])
 def test_a_count_is_an_index_and_a_variants_pointer_is_no_number(find_in_timers, body):
     assert find_in_timers(body, CHECK_FAILED)["step"] == 70
+
+
+@pytest.mark.xfail(strict=True, reason="a Lua table does not know the other spelling of a key")
+@pytest.mark.parametrize("body", ["expect(not ({[0] = true})[w.anim])",
+                                  "expect(not ({a = true})[w.grade])"])
+def test_an_enum_or_a_char_is_not_missed_as_a_key(tmp_path, body):
+    shop = Workshop(tmp_path)
+    game = world("enum Anim { Idle } anim = Idle; char grade = 'a';", "")
+    assert shop.tickrec("find", shop.play(shop.build(game), 100), *shop.check(body),
+                        code=None).returncode in (CHECK_FAILED, COULD_NOT_RUN)
+
+
+@pytest.mark.xfail(strict=True, reason="a check is compiled to call globals, and 1 may be true")
+@pytest.mark.parametrize("body", [
+    "local expect, hp = expect, w.hp local _ENV = {} expect(hp[1] > 0)",
+    "local x = w.hp[1] expect(x == true or x == 1)"])
+def test_plain_lua_is_no_error(find_in_timers, body):
+    assert find_in_timers(body, CHECK_FAILED)["step"] == 70

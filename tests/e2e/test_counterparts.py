@@ -153,6 +153,15 @@ def test_but_not_if_a_new_instance_may_have_moved_the_others(shop):
     assert report["verdict"] == "inconclusive", report
 
 
+@pytest.mark.xfail(strict=True, reason="a class template's number is taken to be the author's")
+def test_counted_static_members_that_change_places_are_no_difference(shop):
+    macro = """template <int> struct Tally { static inline long total = 0; };
+               #define TALLY(amount) Tally<__COUNTER__>::total += amount;"""
+    report = try_patch(shop, macro, "", "TALLY(1) TALLY(10)", "TALLY(1) TALLY(10)",
+                       "TALLY(10) TALLY(1)")
+    assert report["verdict"] == "inconclusive" or outcome(report)[1] == 80
+
+
 def build_files(shop, files):
     folder = shop.new_folder()
     for name, text in files.items():
