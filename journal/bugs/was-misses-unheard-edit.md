@@ -9,6 +9,6 @@ Kind: loss. State: fixed.
 
 **Fix.** `was` needs a fresh report from all but two machines, and a claim. To store an edit that misses a holder on most machines would not do, since marks move away from their edits. A gateway whose clock is 2 s or more from the median of the machines' numbers edits by that median.
 
-**Cost.** An edit with `was` asks every recorder to report, and is refused while three machines are down and not given up. The commands and the web page do not use it.
+**Cost.** An edit with `was` asks every recorder to report, and is refused while three machines are down and not given up. The commands do not use it. The web page does, and [asks before it goes on without](page-edits-stop-with-a-zone.md).
 
 **Test.** `Changes.AnEditThatExpectsNoOwnerDoesNotReplaceOneThatItsGatewayMissed`, `OfTwoEditsOfAMarkWhoseOnlyCopyIsSilentOneWins` and `ALaterEditWinsOverOneThatItsGatewayMissedThoughACalendarIsWrong`, seen to fail without the fix. `InASplitOnlyTheLargerSideEditsAMarkThatBothHave` demanded the fault, and now expects `was` to be refused on both sides.

@@ -166,12 +166,6 @@ os::Task<> Editor::store_edit(std::string by, MarkRef mark, const EditMark& requ
          mark->id);
   }
   require_one_side(reports, *mark);
-  if (!request.was().empty() && !reports.is_complete()) {
-    fail(Cause::kUnavailable,
-         "nothing was changed: {} machines or more cannot be heard, and may have an edit of mark "
-         "{} that 'was' would miss; see 'tickrec status'",
-         index_.copies(), mark->id);
-  }
   if (!claim.is_sole && !request.was().empty()) {
     fail(Cause::kUnavailable,
          "nothing was changed: a holder of mark {} and half the machines do not answer, so another "
@@ -182,6 +176,13 @@ os::Task<> Editor::store_edit(std::string by, MarkRef mark, const EditMark& requ
     fail(Cause::kInvalid, "a mark takes up to {} edits", kFactsOnMark);
   }
   require_unchanged(*mark, request);
+  // The web page knows this refusal by its words, and offers to go on without `was`.
+  if (!request.was().empty() && !reports.is_complete()) {
+    fail(Cause::kUnavailable,
+         "nothing was changed: {} machines or more cannot be heard, and may have a newer edit of "
+         "mark {}; see 'tickrec status'",
+         index_.copies(), mark->id);
+  }
   protocol::Append records;
   for (const auto& [key, value] : in_order(request.facts())) {
     *records.add_facts() = new_fact(mark->id, key, value, by, request.nonce());

@@ -146,6 +146,33 @@ def test_an_edit_looks_unsaved_until_it_is_saved(make_cluster, browser):
     assert cluster.json("show", mark)["facts"] == {"owner": "ana", "status": "fixing"}
 
 
+def test_with_three_machines_silent_the_page_asks_once_and_then_edits(make_cluster, browser):
+    cluster = make_cluster(recorders=4, gateways=1)
+    [mark] = Recorded(cluster, 100, steps=200).marks
+    strangers = [cluster.add("recorder").start() for _ in range(3)]
+    cluster.recorders += strangers
+    cluster.wait_ready()
+    for recorder in strangers:
+        recorder.kill()
+    wait_until(lambda: cluster.json("status")["silent_recorders"] == 3, "they are missed")
+    browser.driver.get(sign_in(browser, cluster))
+    browser.find(".mark-row.selected")
+    browser.driver.execute_script(
+        "window.answers = [false, true]; window.confirm = () => answers.shift()")
+
+    browser.press("a")
+    browser.expect(".toast", "The owner was not saved")
+    assert "owner" not in cluster.json("show", mark)["facts"]
+    browser.press("a", "2")
+    wait_until(lambda: cluster.json("show", mark)["facts"] == {"owner": "ana", "status": "fixing"},
+               "both are saved")
+
+    browser.press("s", "fixed")
+    cluster.tickrec("edit", mark, "--status", "duplicate")
+    browser.press(Keys.ENTER)
+    browser.expect(".toast", "has set the status to 'duplicate'")
+
+
 def test_keys_act_on_the_row_that_has_the_focus_and_on_no_earlier_search(cluster, browser):
     room = Recorded(cluster, 100, 150, steps=200)
     browser.driver.get(f"{sign_in(browser, cluster)}/?room={room.name}")

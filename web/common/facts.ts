@@ -17,6 +17,28 @@ addEventListener("beforeunload", (event) => {
   if (unsavedInPage > 0) event.preventDefault();
 });
 
+/** Whether the user has agreed, since the page was loaded, to edits that cannot be checked. */
+let mayEditUnchecked = false;
+
+/** The gateway knows of no other edit, but silent machines may have one. */
+function isUnchecked(error: unknown): boolean {
+  return error instanceof ApiError && error.message.includes("may have a newer edit");
+}
+
+async function patch(path: string, key: Key, value: string, was: string): Promise<Mark> {
+  const edit = { [key]: value };
+  try {
+    return await send<Mark>("PATCH", path, {}, JSON.stringify({ ...edit, was: { [key]: was } }));
+  } catch (error) {
+    if (!isUnchecked(error)) throw error;
+    mayEditUnchecked ||= confirm(
+      "Several machines cannot be heard. An edit may replace one that only they have. Go on editing?",
+    );
+    if (!mayEditUnchecked) throw error;
+    return send<Mark>("PATCH", path, {}, JSON.stringify(edit));
+  }
+}
+
 export class FactsEditor {
   readonly element: HTMLElement;
   private readonly inputs = {
@@ -51,7 +73,7 @@ export class FactsEditor {
    */
   save(key: Key, value: string): void {
     const path = `marks/${this.mark.value.id}`;
-    const body = JSON.stringify({ [key]: value, was: { [key]: this.seen[key] } });
+    const was = this.seen[key];
     this.inputs[key].value = this.seen[key] = value;
     this.inputs[key].classList.add("unsaved");
     this.inputs[key].title = "Not saved yet";
@@ -59,7 +81,7 @@ export class FactsEditor {
     unsavedInPage++;
     this.saving = this.saving.then(async () => {
       try {
-        this.mark.set(await send<Mark>("PATCH", path, {}, body));
+        this.mark.set(await patch(path, key, value, was));
         this.inputs[key].animate({ borderColor: ["var(--good)", "transparent"] }, 900);
       } catch (error) {
         toast(`The ${key} was not saved. ${messageOf(error)}`, "bad");
