@@ -183,6 +183,14 @@ def test_a_scripts_objects_are_told_apart(find_in_script, condition):
     assert find_in_script(condition)["step"] == 70
 
 
+def test_a_scripts_zero_is_not_false_though_the_check_reads_a_number_of_c(tmp_path):
+    shop = Workshop(tmp_path)
+    host = edited(LUA_HOST, "lua_State* lua =", "int players = 2; lua_State* lua =")
+    file = shop.play(shop.build(host, "function on_step(n) target = n >= 70 and 0 end"), 100)
+    check = shop.check("expect(w.players > 0 and (w.lua.target or false) == false)")
+    assert shop.json("find", file, *check, code=CHECK_FAILED)["step"] == 70
+
+
 @pytest.mark.parametrize("key", ["7", "true", "s.squad"])
 def test_a_scripts_table_inherits_every_sort_of_key(find_in_script, key):
     assert find_in_script(f"not s.heir[{key}]")["step"] == 70

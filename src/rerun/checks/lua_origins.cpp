@@ -1,5 +1,7 @@
 #include "rerun/checks/lua_origins.hpp"
 
+#include <array>
+
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "rerun/checks/lua_names.hpp"
@@ -21,6 +23,8 @@ enum class Origin : uint8_t { kOther, kScript, kUnknownType };
 struct NumbersRead {
   bool any = false;
   bool bytes = false;
+  // Whether this step has read a script's 0 or false, and its 1 or true. To a script they differ.
+  std::array<bool, 2> scripts = {};
 };
 
 NumbersRead& numbers_read(lua_State* lua) {
@@ -86,6 +90,7 @@ void open_texts(lua_State* lua) {
 }
 
 void forget_texts(lua_State* lua) {
+  numbers_read(lua).scripts = {};
   lua_newtable(lua);
   lua_setfield(lua, LUA_REGISTRYINDEX, kTexts);
 }
@@ -96,6 +101,12 @@ void note_origin(lua_State* lua, const types::Value& value) {
     read.any = true;
     read.bytes = read.bytes || value.type().is_byte();
     return;
+  }
+  if (value.type().kind == Kind::kLuaState) {
+    std::array<bool, 2>& scripts = numbers_read(lua).scripts;
+    if (lua_isboolean(lua, -1)) scripts.at(lua_toboolean(lua, -1)) = true;
+    const lua_Number number = lua_type(lua, -1) == LUA_TNUMBER ? lua_tonumber(lua, -1) : -1;
+    if (number == 0 || number == 1) scripts.at(number == 1 ? 1 : 0) = true;
   }
   const Origin origin = lua_type(lua, -1) == LUA_TSTRING ? origin_of(value) : Origin::kOther;
   if (origin == Origin::kOther) return;
@@ -111,7 +122,8 @@ void refuse_other_spelling(lua_State* lua, int one, int other) {
   int is_whole = 0;
   const lua_Integer number = lua_tointegerx(lua, one, &is_whole);
   if (lua_type(lua, one) != LUA_TNUMBER || is_whole == 0) return;
-  if (lua_isboolean(lua, other) && number == lua_toboolean(lua, other) && numbers_read(lua).any) {
+  if (lua_isboolean(lua, other) && number == lua_toboolean(lua, other) && numbers_read(lua).any &&
+      !numbers_read(lua).scripts.at(number)) {
     fail(Cause::kInvalid,
          "{} is compared with {}, which only C takes for equal; compare a bool with true or false, "
          "and a number with a number, or use rawequal",
