@@ -101,5 +101,6 @@ def test_a_proof_does_not_rest_on_a_new_use_of_the_originals_call(shop, when):
 
 
 @pytest.mark.xfail(strict=True, reason="a patch may use what the original calls in that step")
-def test_nor_on_one_in_a_step_in_which_the_original_makes_it(shop):
-    assert prove_with_own_call(shop, "true", *USES_THE_RESULT)["verdict"] != "proved"
+@pytest.mark.parametrize("when", ["true", "n == 279", "getsid(0), n == 10"])
+def test_nor_on_one_in_a_step_in_which_the_original_makes_it(shop, when):
+    assert prove_with_own_call(shop, when, *USES_THE_RESULT)["verdict"] != "proved"
