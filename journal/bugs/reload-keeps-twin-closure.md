@@ -7,8 +7,8 @@ Kind: verdict. State: fixed.
 
 **Cause.** A kept closure counted as stale only if its code was nowhere in the new script.
 
-**Fix.** A closure that the reload has replaced elsewhere is judged by its own successor. Any other is stale if some replaced function had its code more often than the successor has.
+**Fix.** A closure that the reload has replaced elsewhere is judged by its own successors. At first one with other code was enough, so a patch that only put another function in a slot was `inconclusive`. Any other is stale if some replaced function had its code more often than the successor has.
 
 **Cost.** A patch that moves such a closure's text into another function starts from step 0.
 
-**Test.** `tests/e2e/test_reloads.py::test_a_kept_function_is_stale_though_another_has_its_old_code`, seen to fail without the fix.
+**Test.** `tests/e2e/test_reloads.py::test_a_kept_function_is_stale_though_another_has_its_old_code`, and `test_a_kept_function_is_not_stale_because_a_slot_gets_another`, each seen to fail without its fix.

@@ -185,6 +185,15 @@ def test_a_kept_function_is_not_stale_because_its_twin_is_edited(shop):
     assert try_handler(shop, top, twin)["first_difference"]["step"] == 36950
 
 
+def test_a_kept_function_is_not_stale_because_a_slot_gets_another(shop):
+    script = RULES % ("function walk() return 1 end function run() return 2 end GAITS = { walk }",
+                      "if n == 100 then state.gait = walk end "
+                      "if n == 36900 then state.x = GAITS[1]() end")
+    original, patch = shop.build_scripts(script, edited(script, "{ walk }", "{ run }"))
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=DIFFERS)
+    assert report["first_difference"]["step"] == 36900
+
+
 MOODS = """
 function calm(boss) boss.idle = boss.idle + 1 end
 function angry(boss) boss.swings = boss.swings + 1 end

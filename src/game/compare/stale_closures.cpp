@@ -14,10 +14,12 @@ void StaleClosures::note(lua::Value original, lua::Value patched) {
   unedited_code_.insert(original_.code_hash(original));
   if (original == patched) return kept_.push_back(original);
   replaced_.insert(original);
-  if (original_.code_hash(original) != patched_.code_hash(patched)) edited_.insert(original);
+  std::set<uint64_t> lost;
   std::ranges::set_difference(original_.code_hashes_within(original),
                               patched_.code_hashes_within(patched),
-                              std::inserter(lost_code_, lost_code_.end()));
+                              std::inserter(lost, lost.end()));
+  std::erase_if(lost_code_.try_emplace(original, lost).first->second,
+                [&](uint64_t code) { return !lost.contains(code); });
   // A table or a function that was made again is compared with its old self, wherever that is kept.
   for (const lua::Variable& variable : original_.upvalues(original)) {
     if (variable.value.sort <= lua::Sort::kString) old_variables_.insert(variable.cell);
@@ -64,10 +66,13 @@ std::optional<std::string> StaleClosures::find(const Names& names) const {
               return identified->contains(name);
             }));
   };
+  std::set<uint64_t> all_lost;
+  for (const auto& [function, lost] : lost_code_) all_lost.insert(lost.begin(), lost.end());
   for (const lua::Value closure : kept_) {
     const auto name = [&] { return printable(std::get<std::string>(original_.scalar(closure))); };
-    if (replaced_.contains(closure) ? edited_.contains(closure)
-                                    : lost_code_.contains(original_.code_hash(closure)))
+    const std::set<uint64_t>& lost =
+        replaced_.contains(closure) ? lost_code_.at(closure) : all_lost;
+    if (lost.contains(original_.code_hash(closure)))
       return fmt::format("the world keeps the old script's {}, which the patch edits", name());
     if (replaced_.contains(closure) && is_identified(closure)) {
       return fmt::format(

@@ -34,10 +34,9 @@ class StaleClosures {
   std::set<lua::Value> replaced_;
   std::set<lua::Value> keys_;
   std::set<lua::Value> patched_functions_;
-  std::set<lua::Value> edited_;  // Those of `replaced_` whose successors have other code.
-  // What a replaced function had, itself or within it, more often than its successor has. Two
-  // functions may have the same code.
-  std::set<uint64_t> lost_code_;
+  // By each of `replaced_`: the code that it has, itself or within it, more often than any of its
+  // successors has. Two functions may have the same code, and a slot may get another function.
+  std::map<lua::Value, std::set<uint64_t>> lost_code_;
   std::set<uint64_t> unedited_code_;
   std::set<uint64_t> old_variables_;  // The cells of locals that the script has made again.
 };
