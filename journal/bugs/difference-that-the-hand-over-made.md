@@ -1,5 +1,5 @@
 # A difference or a crash that only the hand-over caused was put down to the patch
-Kind: verdict. State: fixed.
+Kind: verdict. State: partly fixed.
 
 **Found by** a model, while fixing [a retyped pointer](retyped-pointer-keeps-address.md).
 
@@ -11,8 +11,9 @@ stores a value. "No difference" was tested from step 0, but a departure only if 
 **Fix.** The test of guesses is now made of every departure. The patch plays from step 0, and must first depart in the same step. If it departs before the window,
 or the mark is late, a new room is handed over half way through steps in which the builds agree, and must go on agreeing. With no listed guess, only a clear failure
 of that test counts. A proof makes it only after a crash, since it plays from step 0 itself, and `--afresh` asks for another past than the test has.
+It is open on a late mark, for what a room's first minute does not need. Only playing the whole session shows that, and `--from 0` does.
 
 **Cost.** A difference now takes about as long as "No difference": up to one play of the session by both builds, for a mark in its first 20 minutes. On a busy computer,
 `bench/reruns/run` has `rerun --build` at 3.3 s for the reference room, 3.6 s for Ashfall and 21 s for Brawl. Just before, they were 1.3, 1.0 and 3.7 s. Those are medians of three.
 
-**Test.** `tests/e2e/test_holders.py::test_what_a_world_of_the_patchs_own_does_not_show_is_not_reported`, seen to fail without the fix.
+**Test.** `tests/e2e/test_holders.py::test_what_a_world_of_the_patchs_own_does_not_show_is_not_reported`, seen to fail without the fix. The test after it is expected to fail.

@@ -146,3 +146,13 @@ def test_what_a_world_of_the_patchs_own_does_not_show_is_not_reported(shop, othe
         assert report["verdict"] == "inconclusive" and "needs a world of its own" in str(report)
     else:
         assert outcome(report) == ("differs", 80, False), report
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/difference-that-the-hand-over-made.md")
+def test_nor_is_what_a_late_marks_first_minute_does_not_need(shop):
+    report = try_patch(
+        shop, "", "std::vector<int> hits;",
+        "/* first */ if (n > 6000 && n % 7 == 0) hits = {int(n)};", "/* first */",
+        "if (n == 5000) hits.reserve(64); if (n > 5000 && hits.capacity() < 64) return;",
+        steps=LATE)
+    assert report["verdict"] == "inconclusive" or outcome(report)[1] == LATE - 20, report

@@ -136,19 +136,29 @@ def test_a_table_that_is_written_under_its_own_name_elsewhere_is_state(shop, fir
     assert "enemies.orc.hp" in report["reason"]
 
 
+# The scratch table was once large, and is made again with room for nothing.
+CLAIMS = RULES % ("local claims = {}", """
+    for i = 1, n == 36000 and 200 or 5 do claims[i * 37] = true end
+    local first
+    for id in pairs(claims) do first = first or id claims[id] = nil end
+    if n >= 36980 then state.x = first end""")
+
+
 def test_an_order_that_a_reload_changes_proves_nothing(shop):
-    """The scratch table was once large, and is made again with room for nothing."""
-    script = RULES % ("local claims = {}", """
-        for i = 1, n == 36000 and 200 or 5 do claims[i * 37] = true end
-        local first
-        for id in pairs(claims) do first = first or id claims[id] = nil end
-        if n >= 36980 then state.x = first end""")
-    original, patch = shop.build_scripts(script, script + "\n-- Only a comment.")
+    original, patch = shop.build_scripts(CLAIMS, CLAIMS + "\n-- Only a comment.")
     file = shop.play(original, 37001)
     report = shop.json("rerun", file, "--build", patch, code=INCONCLUSIVE)
     assert "changes play by itself" in report["reason"]
     proof = shop.prove(file, patch, *shop.check("expect(w.lua.state.x ~= 37)"))
     assert proof["verdict"] == "inconclusive", proof
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/reload-changes-order.md")
+def test_nor_does_it_if_only_the_patch_is_safe_to_reload(shop):
+    original, patch = shop.build_scripts(edited(CLAIMS, "state or ", ""), CLAIMS)
+    proof = shop.prove(shop.play(original, 37001), patch,
+                       *shop.check("expect(w.lua.state.x ~= 37)"))
+    assert proof["verdict"] != "proved"
 
 
 def test_only_the_patch_need_be_safe_to_reload(shop):
