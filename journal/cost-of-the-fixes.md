@@ -22,6 +22,18 @@ e554561 and 1c52729d took turns, three runs each, and each used its own driver. 
 In every run a patched re-run is slower, by about 4%, and so is a step, by about 20 µs at p99.9. The other ranges overlap. Both commits miss the target of 900 ms in these short runs.
 An earlier timing of 035c426 showed no such cost: 857 to 863 ms against 853 to 881, and 171 to 208 µs against 171 to 205.
 
+Testing [every difference from step 0](bugs/difference-that-the-hand-over-made.md) came later, and makes a patched re-run about ten times slower at p99.
+The same method, with 68969b5d, gave these. The host kept the machine waiting in the first two runs of e554561 (739 and 596 s) and the first of 68969b5d (127 s).
+
+| | e554561 | 68969b5d |
+|---|--:|--:|
+| Patched re-run, p99, ms | 2,390; 3,850; 900 | 8,860; 8,810; 9,050 |
+| Its median | 1,030; 980; 767 | 4,630; 4,570; 4,630 |
+| F8-to-rerun, p99 of ordinary presses, ms | 2,120; 5,150; 1,010 | 1,110; 1,020; 1,090 |
+| Acknowledgement, p99, ms | 150; 1,770; 19 | 64; 22; 23 |
+| Processor time added to a step, p99.9, µs | 2,690; 2,850; 240 | 483; 171; 228 |
+| Steps with over 2 ms added | 569; 538; 0 | 97; 0; 1 |
+
 Two costs lie outside this workload. Built games are larger, with their macros and more of the runtime: the export of a young synthetic room grew
 from 872 to 986 kB. An import test's share of 1 MB no longer held it, and is now 2 MB, which still does not hold its wider window.
 And "No difference" now replays the session from step 0: one run on a two-minute Ashfall mark took 4.7 s, where it took 1.1 s.

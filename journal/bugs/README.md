@@ -9,10 +9,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A hang's mark was dropped on a full share](hang-mark-dropped-on-full-share.md): **partly fixed**
 - [A release by filter that broke off could take a mark that was reopened afterwards](interrupted-release-takes-reopened.md): **partly fixed**
 - [A mark held no screenshot if its room and uplink were killed in the 10 s after it](killed-pod-mark-keeps-no-screenshots.md): **partly fixed**
+- [With no gateway, a mark that had been moved lost its edits](moved-marks-lose-edits.md): **partly fixed**
 - [Nothing was repaired while every gateway was down, and rot could stay unseen for 35 hours](no-repair-without-a-gateway.md): **partly fixed**
 - [Pending presses and the crash mark went when a room was killed with its uplink](room-and-uplink-killed.md): **partly fixed**
+- [A take-over of a taken-over session lost what the first had written](second-take-over-loses-files.md): **partly fixed**
 - [A release by age took a young mark whose room and holders still had slow clocks](slow-holders-age-a-mark.md): **partly fixed**
-- [A room that took a world over overwrote the live room's files](take-over-enters-live-folder.md): **partly fixed**
 - [A release by filter took a mark whose last disk was only not mounted](absent-disk-lets-filter-release.md)
 - [A descriptor that appends had the wrong position, and could overwrite its file](append-offsets.md)
 - [If a mark's holders stalled for 2.6 s, two changes that exclude each other both won](blip-voids-claims.md)
@@ -23,13 +24,16 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A refused crash mark was thrown away if a crash reporter was still running](crash-reporter-loses-refused-mark.md)
 - [A restarted uplink emptied a folder recording that it could not read, saved marks and all](damaged-start-empties-recording.md)
 - [A dead disk under a live recorder counts as a copy for ever](dead-disk-counts-as-copy.md)
+- [A recorder went on confirming marks into a file that had been deleted](deleted-open-segment.md)
 - [A room with an expired or revoked token lost its crash mark for good](denied-room-loses-crash-mark.md)
 - [A drain gave up on unmarked history, and then said "safe to stop"](drain-drops-history.md)
 - [`drain` exited 0 with its marks unmoved if it heard that the recorder was not being drained](drain-exits-0-undone.md)
+- [`drain` said "safe to stop" with marks left in one zone](drain-leaves-one-zone.md)
 - [A drain leaves a session's unmarked screenshots, frames and reports behind](drain-loses-screenshots.md)
 - [A recorder that was safe to stop counted as the third copy of an edit or a release](drained-recorder-takes-edits.md)
 - [A recorder that is "safe to stop" takes new marks whenever it hears no gateway](drained-recorder-takes-marks.md)
 - [A recorder that was drained while it was off took marks if it was started with no gateway up](drained-while-off-takes-marks.md)
+- [A spare copy was dropped on the word of a recorder that was being drained](draining-keeper-confirms.md)
 - [An edit was acknowledged in one zone, and lost with it](edit-in-one-zone.md)
 - [Three recorders on one machine acknowledged a press if `machine` was empty](empty-machine-counts-thrice.md)
 - [`unsent = ""` silently turned keeping off](empty-unsent-loses-crash.md)
@@ -38,11 +42,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`export -o` and `batch --junit` replaced a recording, or the only copy of a released mark](export-replaces-a-recording.md)
 - [`export` replaced the only good copy of a mark if another copy was listed but could not be read](export-trusts-unreadable-copy.md)
 - [The crash mark of a game that failed in a server that lived on was dropped if it was refused](failed-game-loses-refused-mark.md)
+- [A release by filter took marks whose edit its gateway had not seen](filter-takes-edited-mark.md)
 - [Unsent presses of a tester who had pressed often were dropped if the share was full](flooders-presses-dropped-as-sent.md)
 - [A game's fsync did nothing](fsync-does-nothing.md)
 - [A release by age took a new mark when a gateway shared a fast machine with a recorder](gateway-clock-votes-twice.md)
 - [A wiped disk's marks were never repaired if the last gateway died just after hearing of it](gateway-dies-before-repair.md)
 - [A disk that hangs counts as a copy for ever](hung-disk-counts-as-copy.md)
+- [`init` overwrote a cluster's settings if its key had been moved away](init-overwrites-settings.md)
 - [`--junit /dev/stdout >> log` replaced the log](junit-replaces-redirected-log.md)
 - [A refused press that was kept for later lost its steps from the unsent file](kept-press-loses-its-steps.md)
 - [A mark's last copy could wait for seconds that nothing needed](last-copy-waits.md)
@@ -67,6 +73,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`--send-unsent` deleted the only copy of marks that were refused](send-unsent-drops-refused-marks.md)
 - [`--send-unsent` exited 0 while another user or token name had a crash mark on the machine](send-unsent-misses-others.md)
 - [`--send-unsent` exited 0 before a crashed room's uplink had written its file](send-unsent-outruns-uplink.md)
+- [`release --state short` took a mark that had all its copies](short-filter-takes-whole-mark.md)
 - [A mark can be acknowledged in one zone, once the other has been silent for an hour](silent-zone-forgotten.md)
 - [A release by age took a young mark whose holders' clocks were even slower than its room's](slower-holders-age-a-mark.md)
 - [After a split of 30 s, a release by filter took a mark that the other side had reopened](split-release-takes-reopened.md)
@@ -77,13 +84,17 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A release that waited on stalled disks took a mark that was reopened meanwhile](stalled-disk-release-takes-reopened.md)
 - [One recorder's crash just after F8 left the mark with none of its screenshots](stored-screenshot-lost.md)
 - [A room that took a world over lost rows of a database that it had only read](take-over-after-read-lock-loses-rows.md)
+- [A room that took a world over overwrote the live room's files](take-over-enters-live-folder.md)
 - [A room that took a world over lost an SQLite database's commits, or corrupted it](take-over-loses-wal-commits.md)
+- [A room that took over wrote the live room's file through a link](take-over-writes-through-link.md)
 - [`release --text verified` took every mark that a worker had verified](text-matches-proof.md)
 - [Two slow clocks made a release by age take a new mark](two-slow-clocks-release.md)
 - [After `drain --undo` of a zone, a running room saves marks in one zone](undone-zone-is-not-needed.md)
 - [A release by filter took healthy or reopened marks that a paused or cut-off gateway had chosen](unreachable-releases-all.md)
 - [`--send-unsent` exited 0 with a crash mark unsent](unsent-after-new-init.md)
+- [`up` overwrote a cluster's server.toml, and remembered a budget that it refused](up-overwrites-or-remembers-settings.md)
 - [Two edits that each required a mark to have no owner both succeeded](was-both-win.md)
+- [An edit with `was` replaced one that its gateway could not hear](was-misses-unheard-edit.md)
 - [A widening that did not fit kept its mark's window from being repaired](widening-blocks-window-repair.md)
 - [A folder that was emptied under a running recorder still counted as a copy](wiped-under-live-recorder.md)
 
@@ -92,6 +103,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A game that breaks the rules on outside state is told "saved", and its mark never re-runs](known-2-state-outside.md): **open**
 - [A write that capture misses gives a wrong live hash, and goes unnoticed if it is soon overwritten](missed-write-goes-unnoticed.md): **open**
 - [A mark never re-ran if the world kept what rdtsc, cpuid or a raw syscall gave](known-1-unrecorded-instructions.md): **partly fixed**
+- [A signal that the room outlived ended its re-run](outlived-signal-ends-rerun.md): **partly fixed**
 - [A restored engine's static asked what its step had not](own-memory-lazy-static.md): **partly fixed**
 - [An engine that owns its memory never re-ran if it kept a file open](own-memory-open-file.md): **partly fixed**
 - [One more rdtsc than the room ran shifted the readings that the world keeps](rdtsc-saved-but-diverges.md): **partly fixed**
@@ -107,6 +119,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`finish` said that all was saved after its uplink was killed](finish-true-with-sigchld-ignored.md)
 - [A room that records to a folder could start no uplink again once its server was a user who may not write the file](folder-after-setuid.md)
 - [After a frozen uplink's session was evicted, its build was never sent again](frozen-uplink-no-build.md)
+- [A function with a version for each processor followed the re-run's machine](function-versions-follow-the-machine.md)
 - [A world that grew past about 2.4 GiB could not be re-run, and a grown one cost screenshots](grown-world-cannot-rerun.md)
 - [After a step stalled for 10 s, the hang's half-made record stood in for the real one](hang-mark-shadows-finished-step.md)
 - [A step that hung and then crashed opened wrongly once its mark was widened](hang-then-crash.md)
@@ -114,9 +127,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A level load, or an unpaced room, made gaps with no fault](level-load-makes-gap.md)
 - [A name that was a link only in the second working folder of a step never re-ran](link-after-chdir.md)
 - [A mark did not re-run if the game held a mutex from one step to the next](lock-held-across-steps.md)
+- [A mark diverged after a logger's time stamp or `perror`](logger-leaves-machines-errno.md)
 - [With -mcmodel=medium, large globals lay outside the world](medium-code-model.md)
 - [A mark never re-ran if a catch block was open as a step ended](open-catch-block.md)
 - [A file logger in an OutsideWorld scope ended every re-run](outside-log-file.md)
+- [An engine's `chdir` in `load` stopped every re-run](own-memory-load-changes-folder.md)
 - [An engine's `load` changed the restored world](own-memory-load-reads-clock.md)
 - [A FILE* printed with %p gave the process's own address](printed-file-pointer.md)
 - [A room could start no uplink once `tickrec` was replaced, or out of its user's reach](replaced-program-stops-room.md)
@@ -124,9 +139,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [After a large level load a room never recorded again, and a press at a dropped step was never answered](ring-full-of-dropped-steps.md)
 - [A mark diverged if both a scope and the world set a terminate handler](scope-and-world-set-handler.md)
 - [A re-run crashed or diverged if one side of a scope filled a cache of the other's locale](scope-prints-money.md)
+- [Work in an `OutsideWorld` scope reached the world through libc and libstdc++](scope-writes-library-state.md)
 - [A server's fflush(NULL) lost lines of the game's log, and its marks diverged](server-flushes-all.md)
 - [In a server that had called `mlockall`, the game's stack was not wiped](server-locks-memory.md)
 - [A game that read past a short action did not re-run](short-packet-does-not-rerun.md)
+- [A folder recording that was emptied answered "saved" for marks that were not there](shortened-folder-file.md)
 - [Large files on a narrow link made a gap, with no fault](slow-link-sheds-backlog.md)
 - [A function's static that a job made first gave another world on other threads](static-in-job.md)
 - [A mark never re-ran if the game set up a locale, a handler or a standard stream](std-locale-state.md)
@@ -139,19 +156,27 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
-- [Half a fix is proved if the game's guard is a folder or a link](folder-guard-always-free.md): **open**
+- [A check's table misses an enum by its number, and a char by its letter](check-keys-of-another-spelling.md): **open**
+- [Static members of a counted class template are paired by their number](counted-static-members.md): **open**
 - [A patch that tests a new field of a dead value for one number can be proved](made-up-field-of-a-dead-value.md): **open**
-- [A patch that only adds a destructor is said to crash](new-destructor-crashes-hand-over.md): **open**
-- [A pointer keeps its address when a patch changes what it is declared to lead to](retyped-pointer-keeps-address.md): **open**
-- [A hang that SIGTERM ends loses its instructions' results, and is blamed on something outside the game](stopped-hang-loses-its-readings.md): **open**
+- [A reshaped struct differs if its bytes are kept in a string or in wider numbers](struct-copied-into-text.md): **open**
 - [What a union's other member left behind is a difference](union-stale-bytes.md): **open**
+- [A widening that was never acknowledged shows as its mark's window](unsaved-widening-is-shown.md): **open**
 - [A change in a block that only an offset leads to could be missed](block-behind-an-offset.md): **partly fixed**
 - [A patch that only puts a bug off, or makes it far rarer, is proved](bug-put-off.md): **partly fixed**
+- [A difference or a crash that only the hand-over caused was put down to the patch](difference-that-the-hand-over-made.md): **partly fixed**
+- [What a library keeps for the game is not all compared](library-settings-not-compared.md): **partly fixed**
 - [A mark whose copies were all destroyed was no longer listed once the gateways restarted](lists-that-mislead.md): **partly fixed**
+- [Following a script's writes missed a moving variable, and took reads for writes](lua-writes-followed-too-far.md): **partly fixed**
 - [A game that orders by address made a scratch allocation a difference](ordered-by-address.md): **partly fixed**
+- [A patch may use the result of a call that the original throws away](patch-uses-originals-call.md): **partly fixed**
+- [A proof's plays took a file from before the window not to be there](plays-forget-older-files.md): **partly fixed**
 - [A proof's plays met files and locks that were not there](plays-meet-guards-that-are-not-there.md): **partly fixed**
+- [A patch that only adds a comment was proved, since a reload changed which function is which](reload-changes-function-identity.md): **partly fixed**
+- [A comment was proved, since a reload changed the order of `pairs()`](reload-changes-order.md): **partly fixed**
 - [A script's state that is set by an index passed for a constant](reload-resets-by-index.md): **partly fixed**
 - [A number whose meaning a patch changes was a difference](renumbered-define.md): **partly fixed**
+- [A tag in a typed pointer to zeros was not seen](tag-in-typed-pointer.md): **partly fixed**
 - [A wide literal was known by its first letter](wide-literal-known-by-first-letter.md): **partly fixed**
 - [An aliasing shared_ptr undid --ignore](alias-undoes-ignore.md)
 - [A re-run's view ignored the parameters of the other views](api-ignores-parameters.md)
@@ -159,6 +184,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An array behind a plain pointer had elements that do not exist](array-has-phantom-elements.md)
 - [A check compared an atomic duration by its count](atomic-duration-by-count.md)
 - [`batch` passed over a linked folder, and passed](batch-skips-linked-folder.md)
+- [Bytes after a C header were not all compared](bytes-after-a-header.md)
 - [A patch's unrecordable call hid behind one that its room allowed](call-hides-behind-allowed-import.md)
 - ["No difference" was said of a patch that changes steps before the window](change-before-the-window.md)
 - [Checks misread atomics, durations, an enum's other names and Lua's objects](check-atomic-is-always-true.md)
@@ -173,33 +199,43 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Checks passed on broken worlds when they used the world's objects as keys, or compared or unpacked them](check-object-as-key.md)
 - [A static that Clang keeps as a flag was compared as that flag](clang-flag-hides-value.md)
 - [The web page said "identical" where the command said "Differs"](compare-says-identical.md)
+- [A check's comparison was false for how its values read](comparison-of-unlike-values-is-false.md)
 - [A hand-over reset a const global that play had written](const-global-loses-mutable-state.md)
+- [A Lua constant passed for state, since a written table had its name](constant-taken-for-namesake-state.md)
 - [Comparators, deleters, where a span points and the rounding mode were not compared](container-state-not-compared.md)
 - [An edited C++ coroutine was handed its old frame](coroutine-frame-handed-over.md)
 - [A suspended coroutine's varargs and temporaries were not compared](coroutine-values-not-compared.md)
 - [rdtsc went backwards after a step with very many readings](counter-goes-back.md)
 - [A crash that only the hand-over made go away was proved fixed](crash-fixed-by-the-hand-over.md)
 - [A patch that crashes one step later was proved to fix a crash](crash-one-step-later.md)
+- [A cursor in a constant table of `char` was compared as a text](cursor-in-constant-table.md)
 - [The other plays left out custom kinds, leavers and the order of arrival](custom-kinds-not-nudged.md)
 - [Plays had a player act after the game's own way to leave](custom-leave-then-inputs.md)
 - [A patch that swapped two fields was proved to fix a read of a dead value](dead-values-lost-in-a-hand-over.md)
 - [The doctor called a game unsafe for using another file's thread_local](doctor-extern-thread-local.md)
 - [The doctor called a diverging mark's game safe](doctor-like-says-safe.md)
 - [A crash in `draw` was blamed on a step](draw-crash-blamed-on-step.md)
+- [A duration was taken for a position in the game's map](duration-key-taken-for-position.md)
 - [A check compared durations of different units by their counts](durations-compare-by-count.md)
 - [A check took a pointer into an array for a list of one](each-sees-one-element.md)
 - [`build=` with no value answered `identical` for the recorded build](empty-build-parameter.md)
 - [An option with an empty value took the next option for its value](empty-value-swallows-next-option.md)
+- [A pointer just past an array was followed as an element](end-pointer-followed.md)
 - [Adding an enumerator was a difference, if a value had a second name](enum-range-marker.md)
 - [A look-up left out a widening when one machine was down and two were late](export-lacks-widening.md)
 - [A re-run or export right after a widening lacked it](export-outruns-widening.md)
+- [A failure after a player's last action was missed or dropped](failure-after-last-action-dropped.md)
+- [In a check, every field of a struct of unknown type was nil](field-of-a-text-is-nil.md)
 - [A dead Lua coroutine passed for one that had yet to start](finished-coroutine-not-seen.md)
+- [Half a fix was proved if the game's guard was a folder or a link](folder-guard-always-free.md)
 - [`rerun FILE` opened an earlier mark, and could hide a crash](folder-opens-earlier-mark.md)
+- [A mark stayed "unreachable" after all its holders were given up](given-up-stays-unreachable.md)
 - [A pointer to a header hid the fields in its padding](header-pointer-hides-bytes.md)
 - [`history` missed changes](history-misses-changes.md)
 - [`inspect`, `history` and `each` left out virtual bases, and all but the first element of some heap arrays](history-misses-hidden-parts.md)
 - [`history` missed changes of heap bytes, and of an array that two fields point to](history-misses-pointed-to.md)
 - [`--ignore`, or a function's constant, hid real state](ignore-hides-shared-state.md)
+- [Importing one mark gave its session's other marks a false "No difference"](import-turns-verdict.md)
 - [No other play had an input and a leave of one player in one step](input-then-leave-never-played.md)
 - [JSON kept one entry of a Lua table whose keys are handles](json-drops-lua-entries.md)
 - [A re-run that was killed or paused from outside was blamed on the game](killed-player-diverged.md)
@@ -211,10 +247,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [On a perfect network, a slow client's messages were called late](late-message-in-order.md)
 - [A later call of the patch's hid its first difference](later-call-hides-difference.md)
 - [A true fix failed in a room whose step number had leapt over the end of a timer](leap-fails-a-true-fix.md)
+- [`#` of a reference to a text was 1](length-of-referred-text.md)
+- [A one-letter literal differed when the patch edited the literal beside it](letter-differs-by-its-neighbours.md)
 - [A true fix was inconclusive because "the game depends on where its code lies"](literal-write-blames-addresses.md)
 - [Half a fix was proved, since a lock file was always free in other plays](lock-file-always-free-in-plays.md)
 - [A game that locks its log got no verdict on some patches, and no proof](lock-hides-readings-from-patch.md)
 - [Plays that ended at a file were taken for passes](long-plays-cut-short.md)
+- [After a split of an hour, the smaller side took itself for the whole cluster](long-split-two-clusters.md)
 - [A script's patch that only made garbage was a difference](lua-garbage-differs.md)
 - [New state was handed over without its past](lua-key-by-helper.md)
 - [Lua keys that look alike were paired by their addresses](lua-keys-paired-by-address.md)
@@ -222,25 +261,37 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [The values of a map were read at the wrong place if they were packed or held a SIMD vector](map-of-simd-or-packed.md)
 - [A mapped file kept a patch that changes a small struct from taking over](mapped-file-blocks-hand-over.md)
 - [Statics and anonymous unions were paired by their order or a bare name](namesake-statics-and-unions.md)
+- [A leave that only moved the dice was repeated, and two that each set a bug off were not](needed-leave-misjudged.md)
 - [A patch that dropped a shared_ptr's deleter got no verdict](new-deleter-no-verdict.md)
+- [A patch that only adds a destructor was said to crash](new-destructor-crashes-hand-over.md)
 - [A new field or global was handed the value of a removed one](new-field-takes-removed-ones-value.md)
 - [A patch that added a string field changed what a stale index read](new-string-field-cures-a-stale-index.md)
+- [A pointer to the member after an array was taken for that array's end](next-member-taken-for-an-end.md)
 - [The web page showed one step's or path's values as another's](old-values-shown-as-current.md)
 - [A patch that e554561 built was said to differ on a newer build's mark](older-patch-differs.md)
 - [With `--step`, "No difference" was said though earlier steps were untried](one-step-skips-earlier-ones.md)
+- [An opaque struct with a namesake was unknown if its functions were in a namespace or a class](opaque-struct-functions-in-a-scope.md)
 - [An opaque struct was read as its namesake in another file](opaque-struct-namesake.md)
 - [With an option before the command, an empty option still swallowed the next](option-before-command-swallows.md)
 - [Every patch was inconclusive if the game itself made an unrecordable call](own-call-blamed-on-patch.md)
 - [A saved state of another length was no difference, if the patch changed any type](own-memory-longer-state.md)
+- ["No difference" for an engine's patch that draws one more number](own-memory-rand-not-compared.md)
 - [The web page showed four kinds of value wrongly](page-shows-wrong-values.md)
 - [The API called a patched world verified](patched-world-called-verified.md)
 - [A name that two values have was silently read as one of them](path-picks-a-namesake.md)
 - [A pause was blamed on a check, on a game that prints, or on a caller](paused-check-is-blamed.md)
+- [A plain difference in a static was inconclusive](plain-statics-in-doubt.md)
 - [A signal as a player started, or a frozen cgroup, was blamed on the game](player-disturbed-at-its-start.md)
+- [A proof's plays had a disk that no room could have](plays-disk-cannot-be.md)
 - [A true fix was said to fail, in plays that no room could have](plays-that-cannot-happen.md)
+- [A pointer stayed behind when a subclass's zeroed members were swapped](pointer-into-zeroed-subclass.md)
+- [A set of pointers to values that look alike was a false difference](pointer-keys-that-look-alike.md)
 - [A press from the playable client was saved in the room's next session](press-lands-in-the-next-session.md)
 - [A patch that crashes, or whose check errs, in other plays was proved](proved-though-it-crashes.md)
+- ["No difference" when a multiset's equal keys changed their order](queue-order-not-compared.md)
+- [Raw storage that shrinks with its value was said to lose elements](raw-storage-shrinks.md)
 - [`release` said that it had kept a mark which it had released](release-says-kept.md)
+- [An edited Lua function went on running if another had its old code](reload-keeps-twin-closure.md)
 - [A reload that reset a script's state was put down to the patch](reload-resets-script-state.md)
 - [A script's state still passed for a constant that the patch edits](reload-state-passes-for-constant.md)
 - [A patch that only renamed a class got no verdict](renamed-class-no-verdict.md)
@@ -248,8 +299,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A function or a class that took an unlinked one's address passed for it](replacement-at-same-address.md)
 - [`clients` called inputs lost that the room had applied](resent-input-lost.md)
 - [`prove` forgot a failure that it had seen](retry-forgets-a-failure.md)
+- [A pointer kept its address when a patch changed what it is declared to lead to](retyped-pointer-keeps-address.md)
+- [What follows a C game's root in its block was neither compared nor handed over](root-tail-not-compared.md)
 - [`clients` took equal inputs for one that was sent again](same-input-repeated.md)
 - [A widening that added nothing took "verified" away for good](same-window-never-verified.md)
+- [Half a fix was proved, since its crash was put down to a second leave](second-use-taken-for-second-leave.md)
 - [The vtable pointer of a second base kept its old offset](second-vtable-pointer.md)
 - [Moved fields in a `make_shared<T[]>` array were a difference](shared-array-differs.md)
 - [Whether two Lua closures share an upvalue was not compared](shared-upvalue-not-compared.md)
@@ -261,12 +315,15 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A span into a constant made all of it state](span-makes-constant-state.md)
 - [With no debug information, moved fields were a difference](split-dwarf-differs.md)
 - [In a split, a gateway gave a mark without its widening, and no warning](split-hides-widening.md)
+- [A hang that a watchdog ended lost its instructions' results, and was blamed on something outside the game](stopped-hang-loses-its-readings.md)
+- [Two tables that hold pointers gave a false "Differs"](table-order-and-pairing-too-sure.md)
 - [A build differed from itself, in a session that was taken over at step 0](take-over-at-step-0-differs.md)
 - [A room that took a world over lost the game's folder and variables, and its clock leapt](take-over-forgets-surroundings.md)
 - [`--take-over` gave the server step 0's world, and named the marked step](take-over-serves-step-0.md)
 - [Globals whose symbols start with `__` or `_ZG` were never compared](unnamed-globals-not-compared.md)
 - [A verdict rested on a call that failed only in the sandbox](unrecordable-patch-gets-verdict.md)
 - [A subclass that no block held stopped a hand-over](unused-subclass-blocks-hand-over.md)
+- [The varargs of an edited Lua function were not compared while it waited](varargs-of-an-edited-function.md)
 - [A hand-over took one of a variant's alternatives for another](variant-alternatives-by-name.md)
 - [A patch of a Lua expression that waits got no verdict](waiting-expression-no-verdict.md)
 - [Equal texts differed by their capacity, or by what follows their end](wide-string-capacity.md)
@@ -275,7 +332,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Access
 
-- [A released mark re-runs in a large fleet after restarts](large-fleet-released-reruns.md): **open**
 - [Rooms whose tokens have one name can write each other's sessions, and fill the share](rooms-share-a-token.md): **open**
 - [An expired token released a mark through a slow clock, and a fast clock locked a good token out](expired-token.md): **partly fixed**
 - [A released mark re-ran from a holder that had missed its release, and a held one was refused](released-reruns.md): **partly fixed**
@@ -285,6 +341,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A drained recorder that still ran let half the machines release with a revoked token](drained-recorder-tips-the-vote.md)
 - [A server's expired token read and edited marks through a gateway with a slow clock](expired-server-token.md)
 - [Idle connections with no token stopped the HTTP port](idle-connections-stop-http.md)
+- [A released mark re-ran in a large fleet after restarts](large-fleet-released-reruns.md)
 - [A link held an operator's token, and a tab acted for someone who had signed out](link-holds-a-token.md)
 - [Released marks came back for a minute after a drain](moved-releases-are-unseen.md)
 - [A recorder on a new disk served a revoked token while no gateway was up](new-disk-accepts-revoked-token.md)
@@ -297,14 +354,15 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Hangs and crashes
 
-- [`drain --undo` is refused when it alone would let F8 go on](undo-refused-keeps-f8-down.md): **open**
 - [Some stalls in fleet runs were never explained](unexplained-stalls.md): **open**
 - [A press waits for slow recorders while others are idle](slow-holders-stall-f8.md): **partly fixed**
+- [`drain --undo` is refused when it alone would let F8 go on](undo-refused-keeps-f8-down.md): **partly fixed**
 - [The API gave a re-run up after two minutes, and said to try again](api-gives-up-at-two-minutes.md)
 - [One bad sector keeps a recorder down](bad-sector-stops-recorder.md)
 - [`batch` aborted when its output failed](batch-aborts-on-output.md)
 - [`batch` ran out of descriptors](batch-keeps-soft-file-limit.md)
 - [A disk that was only busy was declared failed every 17 s](busy-disk-called-dead.md)
+- [`clients` did not end on a step full of one action](clients-hangs-on-repeated-actions.md)
 - [A loop that waited on clock() never ended](clock-budget-hangs.md)
 - [After most clocks had jumped years ahead for a moment, gateways refused every token until they restarted](clock-glitch-locks-out-for-good.md)
 - [Recorders that start together on copies of one folder never meet](clones-never-meet.md)
@@ -320,12 +378,15 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An absurd allocation ended the room, though the game would have handled it](failed-allocation-ends-room.md)
 - [Under `ulimit -f`, opening a room killed the server](file-size-limit-kills-server.md)
 - [A gateway behind a balancer, or with another's name, is not reported to](gateway-deaf-after-failover.md)
+- [A moved recorder stopped as a backup if its old machine spelt the gateways otherwise](gateway-spelling-stops-recorder.md)
 - [Repair with no gateway filled the shares, and F8 was refused until one was back](gatewayless-repair-fills-shares.md)
 - [One `history` took a worker out, and SIGTERM did not stop it](history-wedges-worker.md)
 - [Releases failed for good after most machines were given up](lost-machines-block-releases.md)
 - [A recorder's new address stalls F8 for a minute](moved-recorder-stalls-f8.md)
 - [A recorder that had really moved stopped as a backup when its old machine was started](moved-recorder-stops.md)
 - [A host whose first address is silent is never reached](name-with-dead-address.md)
+- [F8 waited for up to 90 s when recorders were restarted into a second zone](new-zone-stops-f8.md)
+- [An old folder brought back a replaced disk, and with it a retired zone](old-disk-revives-retired-zone.md)
 - [A drain that no command waited for hides marks later](old-drain-hides-marks.md)
 - [A restored or upgraded cluster stopped as a backup when its old machines came back](old-site-stops-restored-cluster.md)
 - [Two drains at once could leave too few machines for F8](parallel-drains-stop-f8.md)
@@ -340,6 +401,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A recorder wedges on a small disk, a filled one or a lowered budget, and releases free nothing](small-disk-wedges.md)
 - [A server's own crash reporter did not run after a return from a smashed stack](smashed-return-skips-crash-reporter.md)
 - [A short lack of tasks deadlocks a recorder or an uplink](task-limit-deadlock.md)
+- [Two machines that outlived the rest could not give those up, and hid their marks](two-survivors-refuse-marks.md)
 - [Two `up` at once hang, and can leave a folder that never starts](two-ups-at-once.md)
 - [`up` does not start after a drain](up-refuses-to-start.md)
 - [std::locale("") ended the room](users-locale-throws.md)
@@ -349,26 +411,32 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Other promises
 
+- [An engine's steady clock can go back in a room that is opened from a `world_file`](engine-clock-goes-back.md): **open**
 - [A heavy step goes unhashed if the room has no idle time after it](heavy-steps-go-unhashed.md): **open**
 - [A step that reads over 48 MiB cannot be marked, and a room's later crashes get no mark](large-read-is-a-gap.md): **open**
 - [Many patches get no verdict on a mark after 20 minutes](no-verdict-on-late-marks.md): **open**
+- [An import that a room of e554561 allowed ends a proof's plays](older-room-allowed-unseen-call.md): **open**
 - [A game's own way to join is still repeated if the failing step has one](own-join-in-the-failing-step.md): **open**
-- [A game's own way to leave is still repeated if only a later repeat fails](own-leave-fails-later.md): **open**
+- [A game's own way to leave is still repeated if the failing step has one](own-leave-fails-later.md): **open**
 - [Searches stayed slow after a fleet's faults had ended](searches-slow-after-overload.md): **open**
-- [A sender with former addresses keeps a crash's mark on the disk](stale-sender-keeps-crash-mark.md): **open**
 - [What a client drops is listed nowhere if it never reaches the uplink again](unreached-client-drops-unlisted.md): **open**
 - [Pages of the manual contradicted each other, and some tests passed without running](manual-contradictions.md): **partly fixed**
 - [Write marks could add over 2 ms to a step by design](marks-pass-two-ms-by-design.md): **partly fixed**
+- [A proof's fifth long play repeated a game's own way to leave](own-leave-repeated.md): **partly fixed**
 - [A fault from which the server recovered made a crash mark of its clean end](recovered-fault-makes-crash-mark.md): **partly fixed**
 - [A press is refused as "share full" while the shares are under 80% full in all](share-full-with-room-elsewhere.md): **partly fixed**
+- [A room that took over found its files cut short, missing or read-only](take-over-copies-are-not-whole.md): **partly fixed**
 - [The manual's alerts on the share stayed quiet while every F8 was refused](alerts-quiet-while-f8-refused.md)
+- [A game with a zeroed global that is aligned to 64 KiB could not open a room](aligned-global-refused.md)
 - [A game's streams gave wrong positions, or lost bytes](append-position.md)
+- [`ftell` on a stream that only appends ignored an earlier `fseek`](append-stream-ignores-seek.md)
 - [Two of the audit's checks rejected a right verdict](audit-rejects-crashed.md)
 - [A true fix was not proved in a game that looks for its folder, or uses `mkstemp`, as it saves](autosave-folder-blocks-proof.md)
 - [The one file that the manual says to back up could not make tokens](backed-up-key-is-not-enough.md)
 - [`batch --workers` failed while the gateways were down](batch-workers-needs-gateway.md)
 - [A burst of rooms with no gateway put up to twice the average on one recorder](burst-makes-hot-spot.md)
 - [Three tests of capture had been loosened](capture-tests-were-loosened.md)
+- [A check ran out of memory for messages that it did not read](check-pays-for-unread-messages.md)
 - [A silent or late recorder's screenshots were taken not to exist](clients-silent-recorder.md)
 - [A mark made by command said that nothing was dropped](command-mark-hides-drops.md)
 - [A constant that views a variable was taken for written](const-view-counts-as-written.md)
@@ -383,21 +451,25 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A game's rounding mode was forgotten after each step](float-mode-forgotten.md)
 - [No port that is forwarded to or from loopback connects](forwarded-port-never-connects.md)
 - [Once edits filled their part of the recorders, edited marks were never repaired](full-edits-stop-repair.md)
+- [A hang's mark had no backtrace](hang-mark-without-backtrace.md)
 - [`batch --workers` and the API split a path to ignore at its comma](ignore-with-a-comma.md)
 - [A large export could never be imported over a slow link](import-gives-up-on-slow-link.md)
 - [`init` ignored settings that were given as variables](init-ignores-variables.md)
+- [The API's `inspect` of a step with many messages blamed the worker's protocol](inspect-answer-too-large.md)
 - [A wait in a job's OutsideWorld scope ended with EINTR](job-alarm-cuts-waits-short.md)
 - [A kill's mark showed an earlier hang's backtrace](kill-mark-has-old-backtrace.md)
 - [A widened mark stayed unverified if its earlier window's proof was stored last](late-proof-leaves-mark-unverified.md)
+- [A second leave was held against the fix of another bug](lingering-leaver-held-against-fix.md)
 - [A cut-off gateway made `tickrec mark` say that kept steps were gone](lone-gateway-denies-steps.md)
+- [A lowered budget moved no mark off the only recorder of a third zone](lowered-budget-in-lone-zone.md)
 - [A game's mapped file turned to zeros](mapped-file-zeros.md)
 - [A press from another thread, during the step that met an obstacle, was shortened with no reason](mid-step-press-has-no-reason.md)
 - [A note that was not UTF-8 lost good letters too](note-loses-letters.md)
 - [A proof's long plays repeated a game's own way to join](own-join-is-repeated.md)
-- [A proof's fifth long play repeated a game's own way to leave](own-leave-repeated.md)
 - [The package lacked the seccomp profile that its manual names](package-lacks-seccomp-profile.md)
 - [The web page could not open an element of a Lua list, and dropped `::` from a command](page-breaks-paths.md)
 - [The web page threw on a report with no patched part](page-dies-on-unrecordable-patch.md)
+- [While three machines were silent, the web page could edit no mark](page-edits-stop-with-a-zone.md)
 - [On the web page, unsent edits looked saved, keys acted on another mark, and small things were untrue](page-untruths.md)
 - [Pages skipped a mark that was released between two of them](paging-skips-released.md)
 - [With no home that could be written, crash marks had no limit](read-only-home-crash-flood.md)
@@ -406,16 +478,24 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [On a disk that something else had filled, a release no longer made room for a press](release-frees-no-share.md)
 - [A renewed room.toml lost a `recorders` line that had been added to it](renewed-room-token-drops-recorders.md)
 - [A renewed room.toml lost the addresses that were added to it](renewed-room-token-loses-addresses.md)
+- [A renewed room.toml kept a retired address in silence](renewed-settings-keep-retired-address.md)
 - [A renewed token's file lacked the cluster's settings](renewed-token-drops-settings.md)
 - [A press that was sent again was refused, though its mark was held](repeated-press-refused.md)
+- [Nothing warned when the setting `recorders` named only retired machines](retired-recorders-in-settings.md)
 - [A new build's sample was lost with its worker](sample-lost-with-worker.md)
+- [A script's 0 could not be compared with false](scripts-zero-refused-beside-false.md)
 - [`--serve` ended before the marked step of a long window](serve-ends-before-marked-step.md)
 - [`--serve` could not start a server that becomes a daemon](serve-in-daemon.md)
+- [The manual left out a step of the upgrade, and a library that the tarball needs](set-up-steps-left-out.md)
 - [Some settings were silently taken for something else](settings-misread.md)
 - [`--short-without` said that nothing would be short, given an address or a mistyped name](short-without-address.md)
 - [A slow F8's screenshot was left out of its mark](slow-f8-screenshot-not-held.md)
 - [A game got wrong answers about its files](stale-file-answers.md)
+- [A sender with former addresses kept a crash's mark on the disk](stale-sender-keeps-crash-mark.md)
+- [Constants after a call that does not return were patched as code](table-after-abort-patched.md)
 - [A room that took over had an empty `tmpfile()`](take-over-empties-tmpfile.md)
+- [A room that took over from a read-only folder could write nothing](take-over-from-read-only-folder.md)
+- [`--take-over` was refused for a lock that was not held](take-over-refused-for-dropped-lock.md)
 - [`status` is quiet while every F8 is refused](uneven-shares-no-warning.md)
 - [`status` was quiet while no recorder could be called](unreachable-recorders-no-warning.md)
 - [`up` erases edits to its settings, and overwrites a studio's](up-discards-settings.md)

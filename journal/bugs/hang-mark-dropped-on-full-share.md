@@ -1,5 +1,5 @@
 # A hang's mark was dropped on a full share
-Kind: loss. State: fixed.
+Kind: loss. State: partly fixed.
 
 **Found by** a model tester.
 
@@ -7,8 +7,8 @@ Kind: loss. State: fixed.
 
 **Cause.** `MarkJob::must_put_off` took only a crash's mark for one whose refusal nobody hears.
 
-**Fix.** A hang's mark is put off too. It gets a file of its own in the unsent folder at once, which the machine's sender tries every two minutes. Two designs failed first. Keeping it in memory until the room's end lost it with a room and uplink that were killed together. Retrying it in the uplink, with the session's usual copy on the disk, had three faults that a model tester showed: the locked copy made `--send-unsent` wait for good, a later copy replaced it with one that lacked the steps, and it kept a press that had since been refused.
+**Fix.** A hang's mark is put off too. The uplink copies its session to the disk at once, and tries it every two minutes. A model tester showed three faults of that. The copy kept a press that had since been refused, so it is now made again. Two remain: the locked copy makes `--send-unsent` wait, which it now says, and a later copy replaces it even if that lacks the hang's steps. Giving each hang a file of its own, for the machine's sender, cured all three, and was undone. Another model tester showed that those files crowd out other rooms' crash marks, that the mark then has no aftermath, and that it is never tried again if the disk is full.
 
-**Cost.** The mark has no aftermath. If no folder takes the file, the uplink keeps the steps, within its buffers, for up to six hours of play. That limit has no test.
+**Cost.** The uplink keeps the steps since the hang, within its buffers, for up to six hours of play. The limit keeps the spool from running out of slots, and has no test.
 
-**Test.** `Unsent.AHangThatFindsTheSharesFullIsSavedOnceThereIsRoom`, `ARefusedHangIsSavedBeforeItsRoomEnds`, `ARefusedHangOutlivesItsRoomAndUplinkTogether` and `ARefusedHangsFileIsNeverReplacedAndHasNoOtherMark`. Each was seen to fail without its part of the fix.
+**Test.** `Unsent.AHangThatFindsTheSharesFullIsSavedOnceThereIsRoom`, `ARefusedHangIsSavedBeforeItsRoomEnds` and `ARefusedHangOutlivesItsRoomAndUplinkTogether` were each seen to fail without its part of the fix, and so was an earlier form of `TheCopyOfARefusedHangKeepsNoPressThatWasRefused`. `DISABLED_ASenderReturnsThoughALiveRoomHasARefusedHang` and `DISABLED_ARefusedHangKeepsItsStepsThoughTheLogsBufferIsFull` are expected to fail.

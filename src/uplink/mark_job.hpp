@@ -15,7 +15,7 @@ class MarkJob {
   os::Task<> run();
   bool is_answered() const { return !record_.answer().empty(); }
   // A refusal that may pass, and that nobody was left to hear. The mark then stays unanswered, to
-  // be tried again from the unsent folder.
+  // be tried again.
   const std::optional<shared_memory::Answer>& put_off_by() const { return put_off_by_; }
   // Whether it is unanswered after `time`, and the spool has all that it needs.
   bool has_waited(os::Duration time) const;

@@ -14,25 +14,40 @@ namespace {
 using Phase = shared_memory::RoomState::Phase;
 
 constexpr std::string_view kLastFailureKey = "last failure";
-// If no folder takes a hang's mark, a room that plays on would otherwise fill its spool.
+// A room that plays on after a hang would otherwise fill its spool with what came since.
 constexpr os::Duration kPutOffStepsKeptFor = std::chrono::hours(6);
 
 }  // namespace
 
 Marker::Marker(MarkContext& context)
     : context_(context), session_(context.session), tasks_(session_.loop()) {
-  for (const Bytes& key : session_.spool.keys(Attempts::kSpoolPrefix))
-    start(format::parse<SpooledMark>(session_.spool.get(key).value(), "a spooled mark"));
+  for (const Bytes& key : session_.spool.keys(Attempts::kSpoolPrefix)) resume(key);
+}
+
+void Marker::resume(BytesView spool_key) {
+  start(format::parse<SpooledMark>(session_.spool.get(spool_key).value(), "a spooled mark"));
 }
 
 void Marker::poll(const shared_memory::RoomState& state) {
   for (const shared_memory::Press& waiting : session_.room.read_presses()) press(waiting);
   if (state.phase == Phase::kCrashed || state.phase == Phase::kHung) mark_failure(state);
+  // Afterwards that is up to the sender of the unsent folder.
+  if (!session_.ended) try_put_off_again();
 }
 
-void Marker::forget_put_off(const MarkId& id) {
-  session_.spool.erase(Bytes(Attempts::kSpoolPrefix) + id.bytes());
-  put_off_.erase(id);
+void Marker::try_put_off_again() {
+  for (const auto& [id, mark] : put_off_) {
+    if (session_.now() >= mark.next_try && !jobs_.contains(id))
+      resume(Bytes(Attempts::kSpoolPrefix) + id.bytes());
+  }
+}
+
+std::vector<shared_memory::Answer> Marker::put_off() const {
+  std::vector<shared_memory::Answer> refusals;
+  for (const auto& [id, mark] : put_off_) {
+    if (!jobs_.contains(id)) refusals.push_back(mark.refusal);
+  }
+  return refusals;
 }
 
 bool Marker::all_answered() const {
@@ -43,6 +58,9 @@ std::set<MarkId> Marker::waiting_for(os::Duration time) const {
   std::set<MarkId> waiting;
   for (const auto& [id, job] : jobs_) {
     if (job.has_waited(time)) waiting.insert(id);
+  }
+  for (const auto& [id, mark] : put_off_) {
+    if (!jobs_.contains(id)) waiting.insert(id);
   }
   return waiting;
 }
@@ -127,9 +145,12 @@ void Marker::start(SpooledMark record) {
 os::Task<> Marker::run(MarkId id) {
   co_await jobs_.at(id).run();
   if (const auto& refusal = jobs_.at(id).put_off_by()) {
-    put_off_[id] = {*refusal, session_.now()};
-    jobs_.at(id).add_wants(put_off_[id].wants);
+    PutOff& mark = put_off_.try_emplace(id, PutOff{.since = session_.now()}).first->second;
+    mark.next_try = session_.now() + kPauseAfterRefusal;
+    mark.refusal = *refusal;
+    jobs_.at(id).add_wants(mark.wants);
   } else {
+    put_off_.erase(id);
     ++completed_;
   }
   jobs_.erase(id);

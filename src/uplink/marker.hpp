@@ -18,23 +18,26 @@ class Marker {
 
   bool idle() const { return jobs_.empty(); }
   bool all_answered() const;
-  // See MarkJob::put_off_by(). Such marks have no job, and do not count as unanswered.
-  struct PutOff {
-    shared_memory::Answer refusal;
-    os::Time since;
-    Wants wants;  // Its copy on the disk is made from the spool.
-  };
-  const std::map<MarkId, PutOff>& put_off() const { return put_off_; }
-  // Of one that has a file of its own now.
-  void forget_put_off(const MarkId& id);
+  // See MarkJob::put_off_by(). Between their tries such marks have no job, and do not count as
+  // unanswered.
+  std::vector<shared_memory::Answer> put_off() const;
   // How many marks have left the spool.
   uint64_t completed() const { return completed_; }
-  // See MarkJob::has_waited().
+  // See MarkJob::has_waited(). Those that are put off count too.
   std::set<MarkId> waiting_for(os::Duration time) const;
   bool is_awaited() const;
   Wants wants() const;
 
  private:
+  struct PutOff {
+    os::Time since;
+    os::Time next_try;
+    shared_memory::Answer refusal;
+    Wants wants;  // The next try, and the copy on the disk, are made from the spool.
+  };
+
+  void resume(BytesView spool_key);
+  void try_put_off_again();
   void press(const shared_memory::Press& press);
   void mark_failure(const shared_memory::RoomState& state);
   SpooledMark record_for(const Bytes& salt, Step step, uint64_t lead_steps) const;

@@ -9,6 +9,10 @@
 
 namespace tickrec::uplink {
 
+// Between the tries of a refused mark. Only a person ends a refusal, by releasing marks or renewing
+// a token.
+inline constexpr os::Duration kPauseAfterRefusal = std::chrono::minutes(2);
+
 // Lengths of play are in seconds of steps, so they hold for a room that steps flat out too.
 struct UplinkOptions {
   std::vector<os::Address> gateways;

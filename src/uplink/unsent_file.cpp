@@ -32,21 +32,17 @@ uint64_t checksum_of(BytesView key, BytesView value) {
   return XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size()));
 }
 
-std::vector<Bytes> keys_of(const LiveSession& session, const std::optional<MarkId>& only_mark) {
+std::vector<Bytes> keys_of(const LiveSession& session) {
   std::vector<Bytes> keys = session.spool.keys("");
-  std::erase_if(keys, [&](const Bytes& key) {
-    return only_mark && key.starts_with(Attempts::kSpoolPrefix) &&
-           !key.ends_with(only_mark->view());
-  });
   if (!session.ended) keys.emplace_back(LiveSession::kCopiedLiveKey);
   return keys;
 }
 
 // The first record's value. Its key is empty.
-Bytes summary_of(const LiveSession& session, const std::optional<MarkId>& only_mark) {
+Bytes summary_of(const LiveSession& session) {
   Bytes summary;
   ByteWriter out(summary);
-  out.fixed<uint64_t>(keys_of(session, only_mark).size());
+  out.fixed<uint64_t>(keys_of(session).size());
   out.fixed(session.room.stats());
   out.raw(encode(session.room.start()));
   return summary;
@@ -130,15 +126,14 @@ Bytes without_attempt(BytesView spooled) {
 
 }  // namespace
 
-uint64_t unsent_file_bytes(const LiveSession& session, const std::optional<MarkId>& only_mark) {
-  uint64_t bytes = kMagic.size() + 1 + sizeof(RecordHeader) + summary_of(session, only_mark).size();
-  for (const Bytes& key : keys_of(session, only_mark))
+uint64_t unsent_file_bytes(const LiveSession& session) {
+  uint64_t bytes = kMagic.size() + 1 + sizeof(RecordHeader) + summary_of(session).size();
+  for (const Bytes& key : keys_of(session))
     bytes += sizeof(RecordHeader) + key.size() + session.spool.size_of(key).value_or(0);
   return bytes;
 }
 
-void write_unsent_file(const LiveSession& session, const std::optional<MarkId>& only_mark,
-                       os::File& file) {
+void write_unsent_file(const LiveSession& session, os::File& file) {
   uint64_t at = 0;
   const auto append = [&](BytesView bytes) {
     file.write(std::exchange(at, at + bytes.size()), bytes);
@@ -150,9 +145,8 @@ void write_unsent_file(const LiveSession& session, const std::optional<MarkId>& 
     append(value);
   };
   append(Bytes(kMagic) + kVersion);
-  append_record("", summary_of(session, only_mark));
-  for (const Bytes& key : keys_of(session, only_mark))
-    append_record(key, session.spool.get(key).value_or(""));
+  append_record("", summary_of(session));
+  for (const Bytes& key : keys_of(session)) append_record(key, session.spool.get(key).value_or(""));
 }
 
 std::unique_ptr<shared_memory::RoomFeed> read_unsent_file(os::File& file, Spool spool) {

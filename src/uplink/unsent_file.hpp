@@ -6,9 +6,8 @@
 // docs/formats/unsent.md has the layout.
 namespace tickrec::uplink {
 
-uint64_t unsent_file_bytes(const LiveSession& session, const std::optional<MarkId>& only_mark);
-void write_unsent_file(const LiveSession& session, const std::optional<MarkId>& only_mark,
-                       os::File& file);
+uint64_t unsent_file_bytes(const LiveSession& session);
+void write_unsent_file(const LiveSession& session, os::File& file);
 
 // Fills an empty spool, and returns the room as it ended. Throws kDamaged, or kInvalid if the file
 // is of another version.

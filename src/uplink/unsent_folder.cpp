@@ -24,10 +24,6 @@ std::shared_ptr<os::File> open_if_there(os::Disk& disk, const os::Path& path) tr
   return nullptr;
 }
 
-std::string id_of(const LiveSession& session, const std::optional<MarkId>& only_mark) {
-  return only_mark ? only_mark->hex() : session.id().hex();
-}
-
 }  // namespace
 
 UnsentFolder::UnsentFolder(os::Disk& disk, const UplinkOptions& options)
@@ -40,12 +36,11 @@ UnsentFolder::UnsentFolder(os::Disk& disk, const UplinkOptions& options)
   if (!options.unsent.empty()) folders_.insert(folders_.begin(), options.unsent);
 }
 
-os::Task<UnsentFolder::Copy> UnsentFolder::keep(const LiveSession& session, Content content,
-                                                std::optional<MarkId> only_mark) {
-  const std::vector<os::Path> earlier = copies_of(id_of(session, only_mark));
+os::Task<UnsentFolder::Copy> UnsentFolder::keep(const LiveSession& session, Content content) {
+  const std::vector<os::Path> earlier = copies_of(session);
   std::optional<Error> first_error;
   for (const os::Path& folder : folders_) {
-    auto copy = co_await os::attempt(keep_in(folder, session, content, only_mark));
+    auto copy = co_await os::attempt(keep_in(folder, session, content));
     if (copy) {
       for (const os::Path& path : earlier) disk_.remove(path);
       co_return std::move(*copy);
@@ -59,12 +54,11 @@ os::Task<UnsentFolder::Copy> UnsentFolder::keep(const LiveSession& session, Cont
 // The time comes first, so that names sort by age. Each copy has a name of its own, so that none
 // replaces another before it is synced.
 os::Task<UnsentFolder::Copy> UnsentFolder::keep_in(os::Path folder, const LiveSession& session,
-                                                   Content content,
-                                                   std::optional<MarkId> only_mark) {
-  const uint64_t bytes = unsent_file_bytes(session, only_mark);
+                                                   Content content) {
+  const uint64_t bytes = unsent_file_bytes(session);
   const os::Path draft =
-      folder / fmt::format("{:013}-{}-{:016x}-{}{}", session.info.started_unix_ms(),
-                           id_of(session, only_mark), session.host.random(), writer_, kDraft);
+      folder / fmt::format("{:013}-{}-{:016x}-{}{}", session.info.started_unix_ms(), session.id(),
+                           session.host.random(), writer_, kDraft);
   disk_.make_folder(folder);
   Copy copy{os::Path(draft).replace_extension(content == Content::kHistory ? kHistory : kMarks),
             disk_.open(draft, os::Disk::IfMissing::kCreate)};
@@ -73,7 +67,7 @@ os::Task<UnsentFolder::Copy> UnsentFolder::keep_in(os::Path folder, const LiveSe
     // From here on it counts for other uplinks that are making room.
     copy.file->truncate(bytes);
     make_room(folder, bytes);
-    write_unsent_file(session, only_mark, *copy.file);
+    write_unsent_file(session, *copy.file);
     disk_.rename(draft, copy.path);
   } catch (const Error&) {
     disk_.remove(draft);
@@ -117,7 +111,7 @@ void UnsentFolder::note_in_index(const os::Path& folder) try {
 }
 
 void UnsentFolder::remove(const LiveSession& session) {
-  const std::vector<os::Path> copies = copies_of(session.id().hex());
+  const std::vector<os::Path> copies = copies_of(session);
   for (const os::Path& path : copies) disk_.remove(path);
   if (!copies.empty()) remove_sign_if_empty();
 }
@@ -157,12 +151,6 @@ std::shared_ptr<os::File> UnsentFolder::claim(const os::Path& path) const {
   return file && file->try_lock() ? file : nullptr;
 }
 
-bool UnsentFolder::may_have(const os::Path& path) const try {
-  return open_if_there(disk_, path) != nullptr;
-} catch (const Error&) {
-  return true;
-}
-
 void UnsentFolder::set_aside(os::Path path) {
   const os::Path from = path;
   disk_.rename(from, path.replace_extension(kDamaged));
@@ -189,9 +177,9 @@ std::vector<os::Path> UnsentFolder::all_sessions() const {
 }
 
 // A folder that cannot be read must not keep a session out of the others.
-std::vector<os::Path> UnsentFolder::copies_of(const std::string& id) const try {
+std::vector<os::Path> UnsentFolder::copies_of(const LiveSession& session) const try {
   std::vector<os::Path> paths = sessions();
-  std::erase_if(paths, [&id](const os::Path& path) {
+  std::erase_if(paths, [id = session.id().hex()](const os::Path& path) {
     return path.filename().native().find(id) == std::string::npos;
   });
   return paths;

@@ -26,10 +26,7 @@ class UnsentFolder {
   // Copies a session to the first folder that takes it, and then removes its earlier copies. Once
   // this has first suspended, the copy survives the process. To make room, it removes the oldest
   // sessions that have no mark to save. Throws the first folder's error if none takes it.
-  // A copy for `only_mark` has no other mark, and is named for that one and not for its session.
-  os::Task<Copy> keep(const LiveSession& session, Content content,
-                      std::optional<MarkId> only_mark = std::nullopt);
-  bool may_have(const os::Path& path) const;
+  os::Task<Copy> keep(const LiveSession& session, Content content);
   void remove(const LiveSession& session);
 
   // This writer's: those with marks first, and then the oldest.
@@ -47,12 +44,11 @@ class UnsentFolder {
   void remove_sign_if_empty();
 
  private:
-  os::Task<Copy> keep_in(os::Path folder, const LiveSession& session, Content content,
-                         std::optional<MarkId> only_mark);
+  os::Task<Copy> keep_in(os::Path folder, const LiveSession& session, Content content);
   void make_room(const os::Path& folder, uint64_t bytes);
   void note_in_index(const os::Path& folder);
   std::vector<os::Path> all_folders() const;
-  std::vector<os::Path> copies_of(const std::string& id) const;
+  std::vector<os::Path> copies_of(const LiveSession& session) const;
   std::vector<os::Path> files(const os::Path& folder,
                               std::initializer_list<std::string_view> extensions) const;
   bool is_ours(const os::Path& path) const { return path.stem().string().ends_with(writer_); }

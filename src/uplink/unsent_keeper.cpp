@@ -22,7 +22,7 @@ constexpr os::Duration kRetryInterval = 10s;
 
 }  // namespace
 
-UnsentKeeper::UnsentKeeper(MarkContext& context, Marker& marker, const ClientPieces& clients)
+UnsentKeeper::UnsentKeeper(MarkContext& context, const Marker& marker, const ClientPieces& clients)
     : context_(context),
       session_(context.session),
       marker_(marker),
@@ -38,7 +38,7 @@ bool UnsentKeeper::has_only_copy() const {
 }
 
 bool UnsentKeeper::is_needed() const {
-  if (!session_.ended) return !marker_.all_answered() || !marker_.put_off().empty();
+  if (!session_.ended) return has_unsaved_marks();
   if (session_.is_copy_of_live_room()) return false;  // It would replace its room's later copies.
   // Each later try would save the completed marks again.
   if (!marker_.put_off().empty())
@@ -71,26 +71,6 @@ os::Task<bool> UnsentKeeper::copy() {
   co_return true;
 }
 
-// A later copy of the session may lack its steps, so none replaces this one.
-os::Task<bool> UnsentKeeper::leave_to_sender(MarkId mark) {
-  auto kept =
-      co_await os::attempt(folder_.keep(session_, UnsentFolder::Content::kRefusedMarks, mark));
-  if (!kept) {
-    log::error("a refused mark is in memory alone", "mark", mark, "why", kept.error().what());
-    co_return false;
-  }
-  left_marks_[kept->path] = marker_.put_off().at(mark).refusal.text;
-  marker_.forget_put_off(mark);
-  co_return true;
-}
-
-std::optional<std::string> UnsentKeeper::refusal_of_left_mark() const {
-  for (const auto& [path, refusal] : left_marks_) {
-    if (folder_.may_have(path)) return refusal;
-  }
-  return std::nullopt;
-}
-
 // A copy that stays is only sent again.
 void UnsentKeeper::remove() try {
   if (is_enabled() && !session_.options.is_from_unsent_file) folder_.remove(session_);
@@ -120,21 +100,21 @@ os::Task<> UnsentKeeper::run() {
 // Until the room ends.
 os::Task<> UnsentKeeper::keep_while_marks_wait() {
   std::set<MarkId> copied;
-  os::Time next_leaving = session_.now();
   bool may_have_copy = session_.room.stats().uplink_restarts > 0;
   for (os::Time rested = session_.now(); !session_.ended;) {
-    if (marker_.all_answered() && std::exchange(may_have_copy, false)) remove();
+    if (!has_unsaved_marks() && std::exchange(may_have_copy, false)) remove();
     const os::Time now = session_.now();
-    if (now >= rested && !std::ranges::includes(copied, marker_.waiting_for(kGraceOfPress))) {
+    // A copy that stays for a mark that is put off must not keep a press that has had its answer.
+    const bool is_stale =
+        !marker_.put_off().empty() && !std::ranges::includes(marker_.waiting_for(0s), copied);
+    if (now >= rested &&
+        (is_stale || !std::ranges::includes(copied, marker_.waiting_for(kGraceOfPress)))) {
       std::set<MarkId> copying = marker_.waiting_for(0s);
       may_have_copy = true;
       const bool is_copied = co_await copy();
       if (is_copied) copied = std::move(copying);
       rested =
           session_.now() + (is_copied ? kRestPerCopyTime * (session_.now() - now) : kRetryInterval);
-    } else if (now >= next_leaving && !marker_.put_off().empty()) {
-      const bool is_left = co_await leave_to_sender(marker_.put_off().begin()->first);
-      if (!is_left) next_leaving = session_.now() + kRetryInterval;
     } else {
       co_await context_.polled.wait();
     }

@@ -7,11 +7,10 @@
 namespace tickrec::uplink {
 
 // Decides when a session is copied to the unsent folder: once a mark has waited, since its room and
-// its uplink may be killed together, and once the room has ended with anything unsent. A
-// mark that is put off while its room lives gets a file of its own, for the machine's sender.
+// its uplink may be killed together, and once the room has ended with anything unsent.
 class UnsentKeeper {
  public:
-  UnsentKeeper(MarkContext& context, Marker& marker, const ClientPieces& clients);
+  UnsentKeeper(MarkContext& context, const Marker& marker, const ClientPieces& clients);
 
   // Makes a copy now, if one is needed and there is none that is up to date.
   os::Task<> keep();
@@ -19,27 +18,24 @@ class UnsentKeeper {
   void remove();
   // Whether an unanswered mark of an ended room is in memory alone.
   bool has_only_copy() const;
-  // Why a mark that has a file of its own was refused, if one is still there.
-  std::optional<std::string> refusal_of_left_mark() const;
   bool has_copy_of_end() const { return has_copy_of_end_; }
 
  private:
   os::Task<> run();
   os::Task<> keep_while_marks_wait();
   os::Task<bool> copy();
-  os::Task<bool> leave_to_sender(MarkId mark);
   bool is_enabled() const { return !session_.options.unsent.empty(); }
+  bool has_unsaved_marks() const { return !marker_.all_answered() || !marker_.put_off().empty(); }
   bool is_needed() const;
 
   MarkContext& context_;
   LiveSession& session_;
-  Marker& marker_;
+  const Marker& marker_;
   const ClientPieces& clients_;
   UnsentFolder folder_;
   std::shared_ptr<os::File> copy_;  // Locked, so that nobody else sends it meanwhile.
   bool has_copy_of_end_;            // One that was made after the room had ended.
   uint64_t marks_completed_at_copy_ = 0;
-  std::map<os::Path, std::string> left_marks_;  // With their refusals.
   os::Scope task_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "base/log.hpp"
 #include "os/signal.hpp"
@@ -18,8 +19,6 @@ using namespace std::chrono_literals;
 // Then the next has its turn. Each turn may leave a spare hold on recorders that did answer.
 constexpr os::Duration kTurn = 5min;
 constexpr os::Duration kRoundPause = 1s;
-// Only a person ends a refusal, by releasing marks or renewing a token.
-constexpr os::Duration kPauseAfterRefusal = 2min;
 // Longer than a round, so that a sender with newer addresses gets the file.
 constexpr os::Duration kPauseAfterTurn = 3 * kRoundPause;
 
@@ -58,6 +57,7 @@ os::Task<std::vector<Error>> send_unsent(os::Host& host, UplinkOptions options,
   options.linger = kTurn;
   std::map<std::string, Error> given_up;
   std::map<std::string, os::Time> next_try;
+  std::set<std::string> awaited;
   for (uint64_t rounds_of_doubt = 0;;) {
     const bool may_get_more = !uplinks.are_accounted_for();
     std::vector<os::Path> left = folder.sessions();
@@ -69,6 +69,8 @@ os::Task<std::vector<Error>> send_unsent(os::Host& host, UplinkOptions options,
       const auto due = next_try.find(session_of(path));
       if (due != next_try.end() && host.loop.now() < due->second) continue;
       const std::shared_ptr<os::File> file = folder.claim(path);
+      if (!file && on_refusal == OnRefusal::kGiveUp && awaited.insert(session_of(path)).second)
+        log::info("waiting for the uplink or sender that has a session", "file", path.string());
       if (!file) continue;
       auto saved = co_await os::attempt(send(host, options, *file, new_spool()));
       if (saved && !*saved) {

@@ -139,7 +139,7 @@ class Uplink::Parts {
       const bool is_drained = clients_.drained() && streams_.drained();
       if (is_idle && is_drained && marker_.put_off().empty()) {
         unsent_.remove();
-        co_return !unsent_.refusal_of_left_mark();
+        co_return true;
       }
       if (is_idle && !refusal().empty() && (is_drained || was_denied())) break;
       const bool is_sender = session_.options.is_from_unsent_file;
@@ -159,10 +159,7 @@ class Uplink::Parts {
     return unsent_.keep();
   }
   std::string refusal() const {
-    const std::optional<std::string> of_mark = marker_.put_off().empty()
-                                                   ? unsent_.refusal_of_left_mark()
-                                                   : marker_.put_off().begin()->second.refusal.text;
-    if (of_mark) return "a mark was refused: " + *of_mark;
+    if (!marker_.put_off().empty()) return "a mark was refused: " + marker_.put_off().front().text;
     const bool is_denied = unsent_.has_copy_of_end() && pool_.denial();
     return is_denied ? pool_.denial()->what() : "";
   }
@@ -172,9 +169,8 @@ class Uplink::Parts {
  private:
   // Then nothing else gets through either.
   bool was_denied() const {
-    return pool_.denial() || std::ranges::any_of(marker_.put_off(), [](const auto& mark) {
-             return mark.second.refusal.reason == "denied";
-           });
+    return pool_.denial() ||
+           std::ranges::count(marker_.put_off(), "denied", &shared_memory::Answer::reason) > 0;
   }
 
   // Returns whether it has read all that there is.
