@@ -254,7 +254,6 @@ TEST_F(Unsent, DISABLED_ARefusedHangKeepsItsStepsThoughTheLogsBufferIsFull) {
   options.log_buffer_bytes = 50'000;
   start_all(3);
   play(5s);
-  room.get_stuck();
   room.end(Phase::kHung);
   universe.run_for(60s);
   ASSERT_THAT(files(), ElementsAre(EndsWith(".marks")));
