@@ -263,6 +263,16 @@ def test_a_kill_is_not_given_the_backtrace_of_an_earlier_hang(in_cluster, shared
     assert "killed" in mark["note"] and not mark.get("backtrace")
 
 
+@pytest.mark.parametrize("when", ["before", "after"])
+def test_a_slow_step_sends_nothing_to_the_servers_own_handler_of_sigurg(in_cluster, tmp_path, when):
+    server = in_cluster(urgent=when)
+    server.do("play", 10)
+    server.begin_step(f"wait {fifo(tmp_path)}")
+    with open(tmp_path / "fifo", "w"):
+        wait_until(lambda: "room failed" in (tmp_path / "server.log").read_text(), "it is marked")
+    assert server.hear() == "ok"
+
+
 # ---- Limits of the process ----
 
 def test_a_server_may_lock_its_memory(serve):

@@ -9,6 +9,7 @@
 //   reaper       SIGCHLD is ignored
 //   locked       all memory is locked
 //   term         a handler of SIGTERM calls exit(0)
+//   urgent       a handler of SIGURG, from before or after the room opens, ends the server
 //   fault        a handler of SIGSEGV, from before the room, does this: recover, escape (which
 //                leaves the signal blocked), nest (which never blocks it) or finish
 #include <dlfcn.h>
@@ -174,6 +175,7 @@ void handle(int signal, void (*handler)(int), int flags = 0) {
 void take_up_habits() {
   if (has("reaper")) handle(SIGCHLD, SIG_IGN);
   if (has("locked") && mlockall(MCL_CURRENT | MCL_FUTURE | MCL_ONFAULT) != 0) _exit(3);
+  if (settings["urgent"] == "before") handle(SIGURG, _exit);
   if (has("term")) handle(SIGTERM, [](int) { std::exit(0); });
   const int flags = settings["fault"] == "nest" ? SA_NODEFER : 0;
   if (has("fault")) handle(SIGSEGV, [](int) { siglongjmp(recovery, 1); }, flags);
@@ -193,6 +195,7 @@ int main(int argc, char** argv) {
     std::thread(serve).join();
   } else {
     open();
+    if (settings["urgent"] == "after") handle(SIGURG, _exit);
     serve();
   }
 }

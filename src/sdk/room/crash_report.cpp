@@ -287,11 +287,12 @@ CrashReport::CrashReport(shared_memory::Shared& shared, int lifeline) {
   });
 }
 
-void CrashReport::forget_what_is_over() const {
+void CrashReport::between_steps() const {
   shared_memory::Shared& shared = *report_to;
   forget_recovered_fault(shared);
   // One that another thread's crash is writing gets its size last.
   if (shared.backtrace.size != 0 && shared.signal == 0) shared.backtrace.size = 0;
+  shared.server_has_backtrace_signal = handler_of(shared_memory::kBacktraceSignal) != on_signal;
 }
 
 shared_memory::RoomState::Phase CrashReport::ending() const {

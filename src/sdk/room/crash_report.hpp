@@ -16,9 +16,9 @@ class CrashReport {
   CrashReport& operator=(const CrashReport&) = delete;
   ~CrashReport();
 
-  // Between steps: a fault from which the server's own handler has recovered is no crash, and a
-  // step that has ended is not hung.
-  void forget_what_is_over() const;
+  // A fault from which the server's own handler has recovered is no crash, and a step that has
+  // ended is not hung. The server may also have taken the backtrace's signal for itself by now.
+  void between_steps() const;
   // How a session ends that is finished now. That may be in the middle of a step or of a crash, by
   // a destructor that exit() runs or by a crash reporter.
   shared_memory::RoomState::Phase ending() const;

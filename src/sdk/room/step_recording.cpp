@@ -64,7 +64,7 @@ void StepRecording::pass_on_hash_error() {
 void StepRecording::before_step(Step step, BytesView actions) {
   const capture::Duration began = capture::thread_cpu_time();
   follow_tick_thread();
-  if (crash_report_) crash_report_->forget_what_is_over();
+  if (crash_report_) crash_report_->between_steps();
   step_ = step;
   log(actions);
   shared_.stepping_since = capture::Clock::now();
@@ -90,7 +90,7 @@ void StepRecording::after_step(MessageDigest messages) {
   const capture::Duration by_marks = mark_allowance_ ? mark_allowance_->end_step() : 0s;
   writer_.finish(messages);
   shared_.stepping_since = capture::Clock::time_point();
-  if (crash_report_) crash_report_->forget_what_is_over();
+  if (crash_report_) crash_report_->between_steps();
   std::optional<StateHash> hash = capture_.end_step(by_marks);
   if (mark_allowance_ && !capture_.follows_marks()) do_without_marks();
   if (!hash && options_.unpaced) hash = capture_.settle();

@@ -37,7 +37,7 @@ enum class Result : uint8_t { kNotYet, kAllSaved, kRefused };
 // Whatever either side needs after a crash of the other is here.
 struct Shared {
   // Change it with any change to this layout, to those descriptors or to messages.hpp.
-  static constexpr uint64_t kVersion = 0x3530'6b6e'696c'7274;  // "trlink05"
+  static constexpr uint64_t kVersion = 0x3630'6b6e'696c'7274;  // "trlink06"
 
   uint64_t version;
 
@@ -48,6 +48,7 @@ struct Shared {
   pid_t room_pid;
   std::atomic<pid_t> tick_thread;
   bool unpaced;
+  std::atomic<bool> server_has_backtrace_signal;           // As the room last saw.
   std::atomic<capture::Clock::time_point> stepping_since;  // Zero between steps.
   std::atomic<RoomState::Phase> ended;  // kRunning until the room says otherwise.
   std::atomic<Leaving> leaving;

@@ -216,6 +216,7 @@ class Feed final : public SharedFeed {
 
   void signal_tick_thread(capture::Clock::time_point now) {
     signalled_ = now;
+    if (shared_.server_has_backtrace_signal) return;
     tgkill(shared_.room_pid, shared_.tick_thread, kBacktraceSignal);
   }
 
