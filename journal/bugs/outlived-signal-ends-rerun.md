@@ -9,8 +9,10 @@ Kind: re-run. State: partly fixed.
 
 **Fix.** A room logs that `raise` returned, and a re-run of that step then leaves the signal out, unless the game has its own handler there. At first that handler was skipped too.
 
-Still open: a breakpoint instruction that the server's handler returns from. It is no call, so only a signal handler could log it, and not knowing whether the server's will return. That was not tried.
+A breakpoint instruction is no call. The SDK's handler notes it, and it is logged if the step ends all the same. A re-run handles SIGTRAP in just those steps.
 
-**Cost.** Games must be rebuilt. A debugger does not stop at such a `raise` in a re-run.
+Still open: one that the SDK's handler never sees, since a debugger or a later handler takes it, and one in a step that then crashes. That crash cannot be told from a crash reporter's own `abort`. To pass every breakpoint in a step that the room finished would cure the first, but would also pass a patch's failed assertion, and prove that patch.
 
-**Test.** `tests/e2e/test_library_state.py::test_a_signal_that_the_room_outlived_does_not_end_its_rerun`, seen to fail without the fix. `test_nor_does_a_breakpoint_that_the_server_handles` is expected to fail.
+**Cost.** Games must be rebuilt. A debugger does not stop at such a `raise` in a re-run. A breakpoint in an older mark is not cured.
+
+**Test.** `tests/e2e/test_library_state.py::test_a_signal_that_the_room_outlived_does_not_end_its_rerun`, `test_a_rerun_passes_a_breakpoint_that_the_room_passed` and `test_so_does_a_patch_but_only_in_that_step`, all seen to fail without the fix. `test_a_rerun_passes_a_breakpoint_whose_handler_came_after_the_room_opened` is expected to fail.

@@ -24,6 +24,7 @@
 #include "rerun/thread_limit.hpp"
 #include "rerun/watched_world.hpp"
 #include "sdk/capture/hasher.hpp"
+#include "sdk/capture/threads.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -448,6 +449,7 @@ void run_child(std::optional<uint64_t> memory_bytes, bool debuggable) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);  // A game that loops never finds the channel closed.
   if (debuggable) prctl(PR_SET_PTRACER, getppid());
   if (!debuggable) sort_signals_by_sender();
+  capture::ensure_signal_stack();  // A handler must leave nothing on the game's.
   // A debugger's breakpoints go into the original code.
   Child child(debuggable ? game::Marks::kNone : game::Marks::kIfPossible);
   try {

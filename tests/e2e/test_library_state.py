@@ -93,8 +93,40 @@ def test_but_the_games_own_handler_still_runs(shop):
     assert shop.json("rerun", shop.play(game, 100, lead=50))["verdict"] == "identical"
 
 
+# The world is made before the SDK takes any signal, so this stands for the server's own set-up.
+HANDLED = """int set_up = [] {
+    if (tickrec::OutsideWorld outside; getenv("LIVE")) signal(SIGTRAP, [](int) {});
+    return 0;
+  }();
+  uint64_t sum = 0;"""
+BREAK = 'asm volatile("int3")'
+TRAP_HEADERS = ["csignal", "cstdlib", "tickrec/jobs.hpp", "x86intrin.h"]
+
+
+@pytest.mark.parametrize("trap", [
+    f"{BREAK}; {BREAK};", f"sum += __rdtsc(); {BREAK}; sum += __rdtsc();",
+    f"tickrec::parallel_for(8, [](size_t) {{ {BREAK}; }});"], ids=["twice", "timed", "jobs"])
+def test_a_rerun_passes_a_breakpoint_that_the_room_passed(shop, trap):
+    game = shop.build(world(HANDLED, f"if (n == 70 || n == 71) {{ {trap} }} sum += n;",
+                            headers=TRAP_HEADERS))
+    shop.env |= {"LIVE": "1", "TICKREC_JOB_THREADS": "2"}
+    assert shop.json("rerun", shop.play(game, 100, lead=50), code=None)["verdict"] == "identical"
+    del shop.env["LIVE"]
+    stop = shop.json("rerun", shop.play(game, 100, crashes=True))["original"]["stop"]
+    assert (stop["kind"], stop["step"]) == ("crashed", 70)
+
+
+def test_so_does_a_patch_but_only_in_that_step(shop):
+    source = world(HANDLED, f"if (n == 70) {BREAK}; sum += n;", headers=TRAP_HEADERS)
+    shop.env["LIVE"] = "1"
+    changed = shop.try_patch(source, "sum += n", "sum += n + (n == 80)")
+    assert (changed["verdict"], changed["first_difference"]["step"]) == ("differs", 80)
+    stop = shop.try_patch(source, "n == 70", "n >= 70")["patched"]["stop"]
+    assert (stop["kind"], stop["step"]) == ("crashed", 71)
+
+
 @pytest.mark.xfail(strict=True, reason="journal/bugs/outlived-signal-ends-rerun.md")
-def test_nor_does_a_breakpoint_that_the_server_handles(shop):
+def test_a_rerun_passes_a_breakpoint_whose_handler_came_after_the_room_opened(shop):
     handle = edited(IGNORE, "SIG_IGN", "[](int) {}")
     game = shop.build(world("", f'{handle} if (n == 70) asm("int3");',
                             headers=["csignal", "cstdlib"]))

@@ -77,8 +77,9 @@ class Game {
   // Where its clock and files come from. An older build has neither.
   Surroundings& surroundings();
   bool takes_readings() const;
-  // As Surroundings::log_unfinished_results(), of the process's game, which must be in a step.
+  // As those of Surroundings, for the process's game, which must be in a step.
   static void log_unfinished_results();
+  static void note_breakpoint();
 
   // The size to start with, a multiple of ingame::kWorldGrainBytes. Call it before mapping the
   // world.

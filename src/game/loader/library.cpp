@@ -114,6 +114,8 @@ std::string occasion_of(Call call) {
 
 void Game::log_unfinished_results() { the_surroundings->log_unfinished_results(); }
 
+void Game::note_breakpoint() { the_surroundings->note_breakpoint(); }
+
 void unmap_world() { munmap(at(kWorldAddress), kWorldLimitAddress - kWorldAddress); }
 
 bool discard_pages(void* address, size_t size) {

@@ -134,6 +134,7 @@ void Surroundings::begin_live(ClockTimes now) {
   clock_ = now;
   unfinished_results_.clear();  // The server may have jumped out of the last step.
   is_log_in_use_.clear();
+  has_met_breakpoint_ = false;
   packed_.clear();
   append_clock(packed_, now);
   if (uses_new_feature_) {
@@ -210,6 +211,10 @@ void Surroundings::begin_recorded(Bytes readings) {
     }
   }
   for (const auto& [key, answer] : changed_answers_) answers_[key.first].has_changed = true;
+  const bool has_passed_breakpoint =
+      answers_.contains({ReadingKind::kFact, kBreakpointSubject, 0, kStateFact}) ||
+      usual_by_path_.contains(kBreakpointSubject);
+  if (has_passed_breakpoint && !is_handled_by_game(SIGTRAP)) passed_breakpoints_.emplace();
 }
 
 void Surroundings::doubt_unknown_files() { unknown_files_ = std::make_unique<UnknownFiles>(); }
@@ -252,6 +257,7 @@ void Surroundings::add_usual_answers(const char* path) {
 void Surroundings::end_step() {
   if (steps_since_restore_) ++*steps_since_restore_;
   settle_runs();
+  if (has_met_breakpoint_) log_state(kBreakpointSubject, {});
   if (held_files_) held_files_->end_step();
   const FileChanges::Digests changes = changes_->take();
   if (is_live_) {
@@ -266,6 +272,7 @@ void Surroundings::end_step() {
 void Surroundings::forget_step() {
   if (before_repeat_) repeat(false);
   changes_->forget_step();
+  passed_breakpoints_.reset();
   progress_ = {};
   changed_answers_.clear();
   read_back_paths_.clear();

@@ -10,6 +10,7 @@
 
 #include "base/error.hpp"
 #include "base/readings.hpp"
+#include "game/loader/breakpoints.hpp"
 #include "game/loader/held_facts.hpp"
 #include "game/loader/held_files.hpp"
 #include "game/loader/own_files.hpp"
@@ -70,6 +71,9 @@ class Surroundings {
   // For a step that may never end: logs what its instructions have given so far. If it does go on,
   // that is taken back. Safe in a signal handler, on a thread that is playing the step.
   void log_unfinished_results();
+  // The step has run a breakpoint instruction, which is logged if it ends all the same. Safe in a
+  // signal handler.
+  void note_breakpoint() { has_met_breakpoint_ = true; }
 
   // ---- For the Game ----
   void get_unfinished_results_from(ingame::PackResults* pack);
@@ -247,6 +251,8 @@ class Surroundings {
   ingame::PackResults* pack_results_ = nullptr;
   Bytes unfinished_results_;  // As they are at the log's end. Its room is reserved.
   std::atomic_flag is_log_in_use_;
+  std::atomic<bool> has_met_breakpoint_ = false;
+  std::optional<PassedBreakpoints> passed_breakpoints_;
   bool invents_other_results_ = false;
   std::optional<uint64_t> still_step_;
   const char* obstacle_ = nullptr;

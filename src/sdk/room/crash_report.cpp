@@ -175,6 +175,8 @@ void on_signal(int signal, siginfo_t* info, void* context) {
   if (shared != nullptr && is_fatal) {
     last_fault.note(next_instruction(context), __builtin_return_address(0));
     shared->signal = signal;
+    if (signal == SIGTRAP && info->si_code == SI_KERNEL && is_playing_step(*shared))
+      game::Game::note_breakpoint();
     log_unfinished_results(*shared);
     const bool is_at_no_code = signal == SIGSEGV && info->si_code > 0 &&
                                reinterpret_cast<greg_t>(info->si_addr) == next_instruction(context);
