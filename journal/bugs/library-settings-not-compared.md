@@ -7,10 +7,13 @@ Kind: verdict. State: partly fixed.
 
 **Cause.** Neither the root nor the game's globals lead to those.
 
-**Fix.** The next byte that a stream has had pushed back is compared with its position. The others are left, and no fix of them was built. A variable, a locale and a format count once the game reads them.
-A stream's format is not in the world, and any debug print would change it. A variable is the server's, as a file's contents are. A locale is mostly counts of references and caches,
-and when Lua collects depends on every allocation, so a harmless patch changes both.
+**Fix.** The next byte that a stream has had pushed back is compared with its position. Variables, the working folder, the global locale and the collector are
+compared once, after the last step, and only if nothing else has differed. So they hide no real difference, and one that is put back is none. The world already listed the first two.
+A locale goes by its own facets' classes, numbers and texts, and not by its counts and caches. The collector goes by what it was told, and not by its progress.
 
-**Cost.** None.
+The format of `std::cout` is left. A debug print with `std::setprecision` leaves just the stream that a patch leaves which means to read the format later, and code reads it inline, with no call to notice.
+So a doubt about the one is a doubt about every such print, which is rightly "No difference" now. An `OWN_MEMORY` engine's world has only what it saves.
 
-**Test.** `tests/e2e/test_library_settings.py`. Its first test was seen to fail without the fix, and its last is expected to fail. None covers Lua's collector.
+**Cost.** A patch that changes only such a setting is `inconclusive`, and on an early mark is played from step 0 first.
+
+**Test.** `tests/e2e/test_library_settings.py`. Its first test and nine cases of the later ones were seen to fail without the fix. Two are expected to fail.

@@ -29,6 +29,9 @@ struct Trial {
   Progress progress;
   std::function<void(const std::string&)> announce;  // Told why a long wait begins, in sentences.
   std::optional<StageTimes> stage_times;  // If the report is to count time from before the trial.
+
+  // Whether its only question is whether the patch changes anything.
+  bool only_compares() const { return !check && !prove && !shown; }
 };
 
 // Re-runs the steps with the recorded build and compares each with the live room's. A patched build

@@ -101,6 +101,7 @@ class TrialRun {
       if (!report_.doubt && !report_.first_departure()) report_.doubt = doubt_about_files_;
       stage_times_.end("set_up");
     }
+    if (!report_.doubt && !report_.first_departure()) report_.doubt = doubt_about_settings_;
     // The kernel is slow to take a world's pages back, and can do two at once.
     [[maybe_unused]] const auto freed =
         std::async(std::launch::async | std::launch::deferred, [this] { patched_.replay.reset(); });
@@ -332,7 +333,7 @@ class TrialRun {
     note_new_state(found.new_variables);
     if (found.gained_key) note_gained_key(*found.gained_key);
     if (report_.doubt && step != trial_.steps.first) return;
-    if (found.values.empty() && !found.unsettled) return;
+    if (found.values.empty() && !found.unsettled) return note_settings(step);
     if (found.since_first_step) step = trial_.steps.first;
     end_comparison();
 
@@ -348,6 +349,15 @@ class TrialRun {
       if (!trial_.check) patched_.replay->stop_watching();
       if (!trial_.finish_original) original_.replay.reset();
       if (!relies_on_every_step()) run_control(step);  // Now, while the patched build plays on.
+    }
+  }
+
+  void note_settings(Step step) {
+    if (step != report_.steps.last || !trial_.only_compares()) return;
+    if (const auto unlike = comparison_->unlike_setting()) {
+      doubt_about_settings_ = {
+          fmt::format("after step {} {}, which later steps may depend on.", step, *unlike),
+          "Nothing else differs in these steps. Change that setting in a patch of its own."};
     }
   }
 
@@ -411,6 +421,7 @@ class TrialRun {
   InstructionDoubts instruction_doubts_;
   std::optional<OlderSdk> older_sdk_;
   std::optional<Doubt> doubt_about_files_;
+  std::optional<Doubt> doubt_about_settings_;
   types::Redefinitions reloaded_;
   bool needs_control_ = false;
   uint64_t growth_ = 0;  // Of the world, by the hand-over.

@@ -1,7 +1,7 @@
 """What a library keeps for the game, and a patch changes."""
 import pytest
 
-from workshop import Workshop, world
+from workshop import Workshop, edited, engine, world
 
 
 @pytest.fixture(scope="module")
@@ -39,7 +39,72 @@ def test_a_setting_counts_once_the_game_reads_it(shop, case):
     assert report["verdict"] in ("differs", "inconclusive"), report
 
 
-@pytest.mark.xfail(strict=True, reason="a library's settings are not compared")
-@pytest.mark.parametrize("case", SETTINGS)
+@pytest.mark.parametrize("case", ["variable", "locale", pytest.param(
+    "format", marks=pytest.mark.xfail(strict=True, reason="a console's format is not compared"))])
 def test_a_setting_that_nothing_reads_yet_is_noticed(shop, case):
     assert try_setting(shop, SETTINGS[case][0], "1")["verdict"] != "identical"
+
+
+@pytest.mark.xfail(strict=True, reason="such an engine's world does not list its settings")
+def test_so_is_that_of_an_engine_that_owns_its_memory(shop):
+    game = engine("", 'if (n == 80) setenv("HARD", "0", 1);', "#include <cstdlib>")
+    assert shop.try_patch(game, '"0"', '"1"')["verdict"] != "identical"
+
+
+POINT = """struct Point : std::numpunct<char> {
+      char sign;
+      Point(char sign) : sign(sign) {}
+      char do_decimal_point() const { return sign; }
+    };
+    #define USE(sign) std::locale::global(std::locale(std::locale::classic(), new Point(sign)));
+    #define SET(name, value) setenv(#name, #value, 1);"""
+
+
+def try_step(shop, step, *edits, **options):
+    game = world("int score = 0;", step, POINT,
+                 ["cstdlib", "iomanip", "iostream", "locale", "sstream", "unistd.h"])
+    return shop.try_patch(game, *edits, **options)
+
+
+@pytest.mark.parametrize("step, edit, told", [
+    ("if (n == 100) SET(A, 1)", ("A, 1", "A, 2"), '$A is "1" in the original and "2"'),
+    ("if (n == 40) SET(A, 1)", ("A, 1", "A, 2"), '$A is "1" in the original and "2"'),
+    ("if (n == 80) {}", ("80) {}", '80) unsetenv("HOME");'), "and removed in the patch"),
+    ("if (n == 80) USE(',')", ("','", "';'"), "the global locale is Point with sign"),
+    ('if (n == 80) chdir("/");', ('chdir("/")', ""), "the working folder is / in the original"),
+], ids=["last_step", "before_the_window", "removed", "member", "folder"])
+def test_the_setting_is_named(shop, step, edit, told):
+    report = try_step(shop, step, *edit)
+    assert report["verdict"] == "inconclusive" and told in report["reason"], report
+
+
+@pytest.mark.parametrize("step, edit", [
+    ("if (n == 80) { SET(A, 1) SET(B, 2) }", ("SET(A, 1) SET(B, 2)", "SET(B, 2) SET(A, 1)")),
+    ("if (n == 10) USE(',') /**/", ("/**/", "std::ostringstream() << 1.5 * n;")),
+    ("/**/", ("/**/", "auto old = USE(',') std::locale::global(old);")),
+    ("/**/", ("/**/", "if (n == 80) std::cout << std::fixed << std::setprecision(2) << 0.5;")),
+], ids=["order", "cache", "put_back", "debug_print"])
+def test_what_leaves_the_same_settings_is_no_difference(shop, step, edit):
+    assert try_step(shop, step, *edit)["verdict"] == "identical"
+
+
+def test_a_setting_hides_no_later_difference(shop):
+    report = try_step(shop, "if (n == 60) SET(A, 1) if (n == 100) score = 5;",
+                      "A, 1", "A, 2", "= 5", "= 6")
+    assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 100)
+
+
+@pytest.mark.parametrize("first, change, told", [
+    ("", "collectgarbage('stop')", "and stopped and incremental (200, 100, 13) in the patch"),
+    ("", "collectgarbage('incremental', 400)", "and incremental (400, 100, 13) in the patch"),
+    ("", "collectgarbage('generational')", "and generational (20, 100) in the patch"),
+    ("", "collectgarbage('stop') collectgarbage() collectgarbage('restart')", None),
+    ("collectgarbage('generational')",
+     "local all = {} for i = 1, 20000 do all[i] = {} end", None),
+], ids=["stop", "pause", "mode", "restarted", "garbage"])
+def test_what_luas_collector_is_told_is_noticed_and_what_it_does_is_not(shop, first, change, told):
+    script = first + " function on_step(n) if n == 100 then --[[more]] end end"
+    game, patch = shop.build_scripts(script, edited(script, "--[[more]]", change))
+    report = shop.json("rerun", shop.play(game, 100, lead=50), "--build", patch, code=None)
+    assert report["verdict"] == ("inconclusive" if told else "identical"), report
+    assert not told or told in report["reason"], report

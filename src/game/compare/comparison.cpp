@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "game/compare/library_settings.hpp"
 #include "game/compare/lua_comparer.hpp"
 #include "game/compare/unreached_comparer.hpp"
 #include "game/compare/word_comparison.hpp"
@@ -83,6 +84,8 @@ class WorldComparer {
   }
 
   void expect_end() { needs_full_walk_ = lua_.expect_end(); }
+
+  std::optional<std::string> unlike_setting() { return find_unlike_setting(walk_, lua_.states()); }
 
   bool is_first() const { return walk_.is_first; }
 
@@ -270,6 +273,8 @@ Differences Comparison::compare_copies(Changes changes) {
 }
 
 void Comparison::expect_end() { state_->expect_end(); }
+
+std::optional<std::string> Comparison::unlike_setting() { return state_->unlike_setting(); }
 
 std::vector<std::string> Comparison::not_compared() const { return state_->not_compared(); }
 

@@ -75,6 +75,9 @@ class Comparison {
   Differences compare_copies(Changes changes);
   // Before the last comparison, which also looks at values that would have shown only later.
   void expect_end();
+  // After the last comparison, if that found nothing: a library's setting that the builds have left
+  // unlike, as a clause. It is asked for only then, so that it hides no difference that it causes.
+  std::optional<std::string> unlike_setting();
 
   // What only one of the builds has, and what is ignored, such as "Enemy::armour (only in the
   // patch)".

@@ -99,6 +99,8 @@ void LuaComparer::compare_thread(Both<Value> threads) {
       for_both([&](Side side) { return readers_[side].globals(threads[side].bits); });
   globals_.insert(globals[kOriginal].bits);
   compare_slot({}, globals);
+  if (unwatched_.is_main(threads[kOriginal].bits))
+    states_.insert({threads[kOriginal].bits, threads[kPatched].bits});
   const auto is_dead = for_both([&](Side side) { return readers_[side].is_dead(threads[side]); });
   if (is_dead[kOriginal] == is_dead[kPatched]) {
     compare_frames(for_both([&](Side side) { return readers_[side].frames(threads[side]); }));

@@ -28,6 +28,8 @@ class LuaComparer {
   // After the first walk of a world that was handed over.
   std::optional<std::string> stale_closure() const { return stale_.find(function_names_); }
   const Redefinitions& redefinitions() const { return redefinitions_; }
+  // The main threads that any walk has met.
+  const std::set<Both<uint64_t>>& states() const { return states_; }
   std::set<std::string> new_variables() { return new_.find(); }
   // After a later walk of such a world.
   std::optional<std::string> set_key_of_script() const { return new_.set_key_of_script(); }
@@ -91,6 +93,7 @@ class LuaComparer {
   std::map<Both<uint64_t>, Both<Bytes>> seeds_;
   std::map<uint64_t, std::set<std::string>> assigned_upvalues_;  // By the hash of the code.
   std::set<uint64_t> globals_;
+  std::set<Both<uint64_t>> states_;
   std::map<uint64_t, Holder> first_holders_;    // Of each of the original's objects, at the start.
   std::map<Holder, Both<uint64_t>> redefined_;  // With fingerprints of both values.
   std::vector<Definition> definitions_;

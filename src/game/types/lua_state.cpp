@@ -41,6 +41,10 @@ struct State {
   // In global_State. The last is mt[LUA_TSTRING].
   static constexpr uint64_t kRegistry = 64, kMainthread = 264, kStringMetatable = 512;
 };
+struct Collector {  // In global_State too, from 5.4.3 on.
+  static constexpr uint64_t kLastatomic = 40, kGckind = 102, kGenminormul = 104, kGenmajormul = 105,
+                            kGcstp = 106, kGcpause = 108, kGcstepmul = 109, kGcstepsize = 110;
+};
 struct CallInfo {
   static constexpr uint64_t kFunc = 0, kPrevious = 16, kSavedpc = 32, kNextraargs = 44, kBytes = 64;
 };
@@ -139,6 +143,24 @@ Value Reader::metatable_of_strings(uint64_t state) const {
   watched(shared + State::kStringMetatable, sizeof(uint64_t));
   const Value table{Sort::kTable, world_.read(shared + State::kStringMetatable)};
   return is_live(table) ? table : Value();
+}
+
+// Never in the first releases of 5.4.
+bool Reader::is_main(uint64_t state) const {
+  return world_.read(world_.read(state + State::kG) + State::kMainthread) == state;
+}
+
+std::string Reader::collector(uint64_t state) const {
+  const uint64_t shared = world_.read(state + State::kG);
+  const auto byte = [&](uint64_t offset) -> int { return world_.read<uint8_t>(shared + offset); };
+  const char* const status = byte(Collector::kGcstp) != 0 ? "stopped and " : "";
+  // A generational one works incrementally for a while, after it has freed too little.
+  if (byte(Collector::kGckind) != 0 || world_.read(shared + Collector::kLastatomic) != 0) {
+    return fmt::format("{}generational ({}, {})", status, byte(Collector::kGenminormul),
+                       4 * byte(Collector::kGenmajormul));
+  }
+  return fmt::format("{}incremental ({}, {}, {})", status, 4 * byte(Collector::kGcpause),
+                     4 * byte(Collector::kGcstepmul), byte(Collector::kGcstepsize));
 }
 
 std::vector<Entry> Reader::entries(Value table) const {

@@ -90,6 +90,9 @@ class Reader {
   Value globals(uint64_t state) const;
   // The one that all strings share. Nil if there is none.
   Value metatable_of_strings(uint64_t state) const;
+  bool is_main(uint64_t state) const;
+  // What collectgarbage() has set for a main thread, in words.
+  std::string collector(uint64_t state) const;
 
   // The array's part first, in order. None has a nil value.
   std::vector<Entry> entries(Value table) const;

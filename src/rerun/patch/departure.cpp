@@ -39,7 +39,8 @@ std::optional<Departure> departure_in(const types::Differences& found, Step step
 
 std::optional<Departure> first_departure(Replay& original, const Bytes& other,
                                          const std::vector<std::string>& ignored_paths,
-                                         const MayPlay& may_play, std::set<std::string>* guesses) {
+                                         const MayPlay& may_play, std::set<std::string>* guesses,
+                                         std::optional<Departure>* in_settings) {
   Replay second(original, other);
   second.go_on();
   try {
@@ -51,7 +52,14 @@ std::optional<Departure> first_departure(Replay& original, const Bytes& other,
   }
   SideBySide both(original, second, ignored_paths);
   if (auto departure = departure_in(both.compare(), original.step())) return departure;
-  return next_departure(original, second, both, may_play);
+  std::optional<Departure> departure = next_departure(original, second, both, may_play);
+  if (!departure && in_settings != nullptr) *in_settings = departure_in_settings(original, both);
+  return departure;
+}
+
+std::optional<Departure> departure_in_settings(const Replay& original, SideBySide& both) {
+  if (!original.at_end()) return std::nullopt;
+  return departure_in({.unsettled = both.unlike_setting()}, original.step());
 }
 
 std::optional<Departure> next_departure(Replay& original, Replay& other, SideBySide& both,

@@ -19,13 +19,16 @@ using MayPlay = std::function<bool(Step)>;
 
 // Starts `other`, which is the library that `original` was given, from the original's first step,
 // and plays both to their last. Nothing if they agree to the end, or both stop in one step.
-// `guesses` gets those of the hand-over.
+// `guesses` gets those of the hand-over, and `in_settings` what departure_in_settings() then gives.
 std::optional<Departure> first_departure(Replay& original, const Bytes& other,
                                          const std::vector<std::string>& ignored_paths,
                                          const MayPlay& may_play = {},
-                                         std::set<std::string>* guesses = nullptr);
+                                         std::set<std::string>* guesses = nullptr,
+                                         std::optional<Departure>* in_settings = nullptr);
 // The same, for builds that `both` has found to agree so far.
 std::optional<Departure> next_departure(Replay& original, Replay& other, SideBySide& both,
                                         const MayPlay& may_play = {});
+// For builds that have agreed to the end, but may have left a library's setting unlike.
+std::optional<Departure> departure_in_settings(const Replay& original, SideBySide& both);
 
 }  // namespace tickrec::rerun

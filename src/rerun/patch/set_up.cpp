@@ -171,6 +171,8 @@ SetUpTest::NewRooms SetUpTest::open_new_rooms(LogCursor log_cursor, Step last) c
     rooms.doubt = doubt_of("how a room is set up: " + *change);
   } else {
     rooms.departure = next_departure(*original, *patched, both);
+    if (!rooms.departure && trial_.only_compares())
+      rooms.departure = departure_in_settings(*original, both);
   }
   return rooms;
 }
@@ -291,12 +293,15 @@ std::optional<Departure> SetUpTest::try_earlier_steps(const NewRooms& rooms, Rep
   NewRoom room{session_.seed(), handed_over_.library, LogCursor(*std::move(log)),
                handed_over_.program, handed_over_.room_met_obstacle};
   Replay original(session_, std::move(room), last, options_for(trial_), &*trial_.patched);
-  auto departure = first_departure(original, *trial_.patched, trial_.ignored_paths, [&](Step step) {
+  const auto tell_progress = [&](Step step) {
     if (trial_.progress) trial_.progress(step, {Step(0), last});
     return true;
-  });
+  };
+  std::optional<Departure> in_settings;
+  auto departure = first_departure(original, *trial_.patched, trial_.ignored_paths, tell_progress,
+                                   nullptr, trial_.only_compares() ? &in_settings : nullptr);
   note_agreement(original.step());  // Both builds may have been too slow for a step.
-  return departure;
+  return departure ? departure : in_settings;
 }
 
 }  // namespace tickrec::rerun

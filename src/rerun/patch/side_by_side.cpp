@@ -28,6 +28,11 @@ types::Differences SideBySide::compare_worlds() {
                          : worlds_.compare(std::move(changes));
 }
 
+// A world that is withheld is the live room's.
+std::optional<std::string> SideBySide::unlike_setting() {
+  return patched_.answer().withholds_world() ? std::nullopt : worlds_.unlike_setting();
+}
+
 types::Differences SideBySide::compare() {
   types::Differences found = compare_worlds();
   const Answer& theirs = patched_.answer();

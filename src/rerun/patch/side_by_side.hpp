@@ -17,6 +17,7 @@ class SideBySide {
 
   // Both are at one step. A difference in their messages is among the values.
   types::Differences compare();
+  std::optional<std::string> unlike_setting();
   std::vector<std::string> not_compared() const { return worlds_.not_compared(); }
   const types::Redefinitions& redefinitions() const { return worlds_.redefinitions(); }
   types::Redefinitions redefined_constants() const { return worlds_.redefined_constants(); }
