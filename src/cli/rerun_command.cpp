@@ -134,6 +134,8 @@ struct Rerun {
     const std::string resume_point = rerun::despite_interruptions(
         [&] { return rerun::prepare_resume(recording, trial, from, serving); });
     setenv(room::kResumeVariable, resume_point.c_str(), 1);
+    std::error_code removed;
+    setenv(room::kLaunchFolderVariable, std::filesystem::current_path(removed).c_str(), 1);
     if (came_from_a_file(recording)) setenv(format::kImportedBuildVariable, "1", 1);
     if (context.flags().contains("config"))
       setenv("TICKREC_CONFIG", context.settings().file.c_str(), 1);

@@ -33,8 +33,9 @@ def files_in(folder):
             for path in Path(folder).rglob("*")}
 
 
-def found_after_taking_over(shop, monkeypatch, home, first, later, times=1, last=None):
-    """With `last`, another room takes over from the one that took over."""
+def found_after_taking_over(shop, monkeypatch, home, first, later, times=1, last=None, moves=False):
+    """With `last`, another room takes over from the one that took over. A server that `moves`
+    enters the live one's folder before it opens its room."""
     game = shop.build(world(
         f"std::string home = {home}; FILE* file; DIR* folder; sqlite3 *db, *other;"
         "fs::file_time_type stamp;",
@@ -44,15 +45,16 @@ def found_after_taking_over(shop, monkeypatch, home, first, later, times=1, last
     monkeypatch.chdir(live)
     file = shop.play(game, 50, lead=20)
     before = files_in(live.parent)
+    server = ["env", "-C", live if moves else ".", BIN / "duel-server"]
     monkeypatch.chdir(shop.new_folder())
     for _ in range(times):
-        done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server",
+        done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", *server,
                             game, "", played := shop.new_folder(), 65)
     if last:
         firsts = files_in(first_folder := Path.cwd())
         monkeypatch.chdir(shop.new_folder())
         done = shop.tickrec("rerun", *played.glob("*.tickrec"), "--step", 65, "--take-over",
-                            "--trust", "--", BIN / "duel-server", game, "", shop.new_folder(), 75)
+                            "--trust", "--", *server, game, "", shop.new_folder(), 75)
         assert files_in(first_folder) == firsts
     assert files_in(live.parent) == before
     assert shop.json("rerun", *played.glob("*.tickrec"))["verdict"] == "identical"
@@ -141,6 +143,16 @@ def test_a_second_take_over_finds_the_files_as_the_first_left_them(shop, monkeyp
                all(home + "/d/removed"), std::distance(fs::directory_iterator(home + "/d"), {}),
                sqlite3_changes(db), sqlite3_errmsg(db))""")
     assert found == "goldboldgoldnone31not an error"
+
+
+@HOMES
+def test_a_server_that_enters_the_live_folder_by_itself_changes_nothing_there(shop, monkeypatch,
+                                                                              home):
+    found = found_after_taking_over(
+        shop, monkeypatch, home, 'put(home + "/save"), put(home + "/map")',
+        'std::fstream(home + "/save") << "b"', moves=True,
+        last='std::ofstream(home + "/new"), say(all(home + "/save"), all(home + "/map"))')
+    assert found == "boldgold"
 
 
 @pytest.mark.parametrize("start", ["/proc", "/"], ids=["read_only", "root"])

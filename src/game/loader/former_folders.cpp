@@ -92,14 +92,19 @@ const Path& FormerFolders::here() {
   return here_;
 }
 
-const Path& FormerFolders::take_over_from(const std::vector<std::string>& starts) {
+const Path& FormerFolders::take_over_from(const std::vector<std::string>& starts,
+                                          const Path& launch) {
   std::error_code none;
+  const bool is_former = std::ranges::count(starts, here().native()) > 0;
+  // It has gone by itself to where a recorded server worked, or may have.
+  const bool has_moved_in =
+      !launch.empty() && launch != here_ && (is_former || starts.front() == "/");
+  const Path base = has_moved_in ? launch : here_;
   // Every room's files lie within the root.
-  const auto probe = here().has_relative_path() ? new_folder_in(here_) : std::nullopt;
+  const auto probe = base.has_relative_path() ? new_folder_in(base) : std::nullopt;
   // A later room's files must hide those that an earlier one left here.
-  const bool has_older_files =
-      std::ranges::count(starts, here_.native()) > 0 && starts.back() != here_.native();
-  if (probe && has_older_files) {
+  const bool has_older_files = is_former && starts.back() != here_.native();
+  if (probe && (has_moved_in || has_older_files)) {
     here_ = *probe;
     log::info("this room keeps its files apart from an earlier room's", "in", here_.string());
   } else if (probe) {

@@ -24,8 +24,9 @@ class FormerFolders {
 
   // From now on the game writes only below this server's working folder, which stands in for those
   // where the recorded servers started. Each of them but the first had taken over from the last.
-  // Gives that folder, or the new one that is used if it will not do.
-  const Path& take_over_from(const std::vector<std::string>& starts);
+  // Gives that folder, or the new one that is used if it will not do. `launch` is where this
+  // server was started, or empty if that is not known.
+  const Path& take_over_from(const std::vector<std::string>& starts, const Path& launch);
   bool is_in_use() const { return !stand_ins_.empty() || !elsewhere_.empty(); }
   // The game had put this in a variable, and it may be a path.
   void add_value(const Path& value);

@@ -873,8 +873,9 @@ int64_t Surroundings::set(const char* variable, const char* value, bool replaces
   return 0;
 }
 
-std::string Surroundings::take_over_from(const std::vector<std::string>& folders) {
-  return machine_->former_folders().take_over_from(folders);
+std::string Surroundings::take_over_from(const std::vector<std::string>& folders,
+                                         const std::string& launch) {
+  return machine_->former_folders().take_over_from(folders, launch);
 }
 
 int64_t Surroundings::restore_folder(const char* path) {

@@ -55,9 +55,8 @@ class Surroundings {
   // One of these two comes before each step, and before Game::world_bytes().
   void begin_live(ClockTimes now);
   void begin_recorded(Bytes readings);
-  // For a room that takes over, before the game resumes: where the recorded servers started.
-  // Gives the folder that stands in for them.
-  std::string take_over_from(const std::vector<std::string>& folders);
+  // For a room that takes over, before the game resumes: see FormerFolders.
+  std::string take_over_from(const std::vector<std::string>& folders, const std::string& launch);
   // For a patch. Once it has written to a path that the room did not use, no file can be read.
   void doubt_unknown_files();
   // For steps that no room has played. What a step's own readings lack is taken from these, and any

@@ -167,7 +167,8 @@ void LiveRoom::note_start_folders(Bytes& readings) {
   if (resume_) folders = resume_->start_folders();
   if (resume_ && !resume_->is_replay()) {
     if (folders.empty()) folders = {"/"};  // An older SDK does not say.
-    folders.push_back(game_.surroundings().take_over_from(folders));
+    const std::string launch = text_of(std::getenv(kLaunchFolderVariable));
+    folders.push_back(game_.surroundings().take_over_from(folders, launch));
   } else {
     std::error_code removed;
     if (const auto own = std::filesystem::current_path(removed); !removed) folders.push_back(own);

@@ -13,6 +13,8 @@
 namespace tickrec::room {
 
 constexpr const char* kResumeVariable = "TICKREC_RESUME";
+// Where that command was run. The server may have left it by the time that it opens its room.
+constexpr const char* kLaunchFolderVariable = "TICKREC_RESUME_FOLDER";
 
 struct ResumePoint {
   std::string game;  // Both are paths.
