@@ -155,12 +155,14 @@ class UnsentWatch {
   }
 
   void check() try {
-    // One that failed would fail again. The next room's uplink will try.
     const std::optional<ProcessEnd> end = sender_ ? sender_->poll() : ProcessEnd();
-    if (!end || end->code != 0) return;
-    for (const os::Path& path : folder_.sessions()) {
+    if (!end) return;
+    const std::vector<os::Path> sessions = folder_.sessions();
+    for (const os::Path& path : sessions) {
+      // One that failed would fail again on these. The next room's uplink will try them.
+      if (end->code != 0 && std::ranges::count(given_to_sender_, path) > 0) continue;
       if (folder_.claim(path) != nullptr || has_sender(path.parent_path()))
-        return start_sender(path.parent_path());
+        return start_sender(path.parent_path(), sessions);
     }
   } catch (const Error& error) {
     log::debug("unsent sessions not looked for", "error", error.what());
@@ -176,7 +178,7 @@ class UnsentWatch {
 
   // The sender inherits a lock, so there is one for each token and list of addresses: one whose
   // token has expired, or whose cluster has moved, does not keep out the next.
-  void start_sender(const os::Path& folder) {
+  void start_sender(const os::Path& folder, const std::vector<os::Path>& sessions) {
     const protocol::Settings& settings = context_.settings();
     const std::string name = short_digest(fmt::format("{} {} {}", settings.credentials.token,
                                                       fmt::join(settings.gateways, ","),
@@ -190,11 +192,13 @@ class UnsentWatch {
     for (const auto& [key, value] : context_.flags())
       options.arguments.push_back(protocol::setting_flag(key) + "=" + value);
     sender_.emplace(options);
+    given_to_sender_ = sessions;
   }
 
   Context& context_;
   uplink::UnsentFolder folder_;
   std::optional<Process> sender_;
+  std::vector<os::Path> given_to_sender_;
 };
 
 // Fresh memory costs more than the copying that it is for, so a burst uses its buffers again. But

@@ -192,6 +192,23 @@ def test_it_fails_while_a_damaged_session_is_left(make_cluster):
     assert str(damaged) in send_unsent(server, REFUSED).stderr
 
 
+def test_a_room_whose_sender_met_a_damaged_session_still_sends_the_next(make_cluster):
+    cluster = make_cluster(recorders=3)
+    server = crash_in_an_outage(cluster)
+    kill_uplink(server)
+    file, = unsent(cluster)
+    whole = file.read_bytes()
+    os.truncate(file, 1000)
+    end_the_outage(cluster)
+    room = Server(cluster, "original", "play", 1, "wait")
+    wait_until(lambda: unsent(cluster, "*.damaged"), "its sender has set the file aside")
+    children = Path(f"/proc/{room.uplink}/task/{room.uplink}/children")
+    wait_until(lambda: not children.read_text(), "its uplink has seen that sender end")
+    file.with_suffix(".draft").write_bytes(whole)
+    file.with_suffix(".draft").rename(file.with_name("1" + file.name))
+    expect_the_crash_saved(cluster, server)
+
+
 @pytest.fixture
 def homeless(make_cluster, tmp_path):
     """Its rooms have a home in which nothing can be made, even by root."""
