@@ -166,22 +166,18 @@ os::Task<> Editor::store_edit(std::string by, MarkRef mark, const EditMark& requ
          mark->id);
   }
   require_one_side(reports, *mark);
-  if (!claim.is_sole && !request.was().empty()) {
-    fail(Cause::kUnavailable,
-         "nothing was changed: a holder of mark {} and half the machines do not answer, so another "
-         "gateway may be editing it; see 'tickrec status'",
-         mark->id);
-  }
   if (mark->facts.size() + request.facts().size() > kFactsOnMark) {
     fail(Cause::kInvalid, "a mark takes up to {} edits", kFactsOnMark);
   }
   require_unchanged(*mark, request);
   // The web page knows this refusal by its words, and offers to go on without `was`.
-  if (!request.was().empty() && !reports.is_complete()) {
+  if (!request.was().empty() && (!reports.is_complete() || !claim.is_sole)) {
     fail(Cause::kUnavailable,
-         "nothing was changed: {} machines or more cannot be heard, and may have a newer edit of "
-         "mark {}; see 'tickrec status'",
-         index_.copies(), mark->id);
+         "nothing was changed: {} cannot be heard, and may have a newer edit of mark {}; see "
+         "'tickrec status'",
+         claim.is_sole ? fmt::format("{} machines or more", index_.copies())
+                       : "a holder and half the machines",
+         mark->id);
   }
   protocol::Append records;
   for (const auto& [key, value] : in_order(request.facts())) {

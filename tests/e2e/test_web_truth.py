@@ -173,6 +173,34 @@ def test_with_three_machines_silent_the_page_asks_once_and_then_edits(make_clust
     browser.expect(".toast", "has set the status to 'duplicate'")
 
 
+def test_with_half_the_machines_silent_the_page_asks_and_keeps_an_edit_made_meanwhile(
+        make_cluster, browser):
+    cluster = make_cluster(recorders=6, gateways=1)
+    [mark] = Recorded(cluster, 100, steps=200).marks
+    holders = {holder["address"] for holder in cluster.json("show", mark)["holders"]}
+    strangers, keepers = ([recorder for recorder in cluster.recorders
+                           if (recorder.listen in holders) == holds] for holds in (False, True))
+    for recorder in strangers[:2] + keepers[:1]:
+        recorder.kill()
+    wait_until(lambda: cluster.json("status")["silent_recorders"] == 3, "they are missed")
+    browser.driver.get(sign_in(browser, cluster))
+    browser.find(".mark-row.selected")
+    browser.driver.execute_script("""
+        window.confirm = () => {
+          const other = new XMLHttpRequest();
+          other.open("PATCH", arguments[0], false);
+          other.setRequestHeader("Authorization", `Bearer ${localStorage["tickrec.token"]}`);
+          other.send('{"owner": "bo"}');
+          return true;
+        }""", f"/api/v1/marks/{mark}")
+
+    browser.press("a")
+    browser.expect(".toast", "has set the owner to 'bo'")
+    browser.press("2")
+    wait_until(lambda: cluster.json("show", mark)["facts"] == {"owner": "bo", "status": "fixing"},
+               "the next edit is saved")
+
+
 def test_keys_act_on_the_row_that_has_the_focus_and_on_no_earlier_search(cluster, browser):
     room = Recorded(cluster, 100, 150, steps=200)
     browser.driver.get(f"{sign_in(browser, cluster)}/?room={room.name}")

@@ -31,11 +31,14 @@ async function patch(path: string, key: Key, value: string, was: string): Promis
     return await send<Mark>("PATCH", path, {}, JSON.stringify({ ...edit, was: { [key]: was } }));
   } catch (error) {
     if (!isUnchecked(error)) throw error;
-    mayEditUnchecked ||= confirm(
-      "Several machines cannot be heard. An edit may replace one that only they have. Go on editing?",
+    if (mayEditUnchecked) return send<Mark>("PATCH", path, {}, JSON.stringify(edit));
+    mayEditUnchecked = confirm(
+      "Several machines cannot be heard. An edit may replace one that only they have, or one " +
+        "that is made at the same moment. Go on editing?",
     );
     if (!mayEditUnchecked) throw error;
-    return send<Mark>("PATCH", path, {}, JSON.stringify(edit));
+    // Someone may have edited while the question was open.
+    return patch(path, key, value, was);
   }
 }
 
