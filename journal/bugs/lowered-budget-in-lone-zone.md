@@ -9,6 +9,6 @@ Kind: promise. State: fixed.
 
 **Fix.** A recorder whose marks take more than repair would ever give it says so. Its copies then move as long as two zones are left. Repair cannot fill it that far again, so nothing moves to and fro.
 
-**Cost.** Those marks are in two zones. The only recorder of a second zone still stays over its budget until that zone gets another.
+**Cost.** Those marks are in two zones. The recorder ends within its budget and over its share, as far as repair may fill any, and repair goes on asking it for third zones in vain. A model tester saw 161% of the share, with every mark held and F8 and a drain working. The only recorder of a second zone still stays over its budget until that zone gets another.
 
 **Test.** `LoweredBudget.MovesMarksOffTheOnlyRecorderOfAThirdZone`, seen to fail without the fix.

@@ -15,6 +15,8 @@ using Request = protocol::Drain;
 
 // A recorder or a gateway that is only restarting is heard within this time.
 constexpr auto kUnheardPatience = 10s;
+// Longer than repair waits for a new recorder or a new mark to settle.
+constexpr auto kStandstill = 30s;
 
 struct Drain {
   std::string recorder;
@@ -70,15 +72,34 @@ struct Drain {
     request.set_recorder(to_hex(reply.recorder().id()));
     request.set_change(Request::NONE);
     const os::Loop& clock = context.host().loop;
+    os::Time explain_at = clock.now() + kStandstill;
     for (os::Time heard = clock.now(); !no_wait && is_under_way(reply);) {
       if (!reply.unheard()) heard = clock.now();
       if (clock.now() > heard + kUnheardPatience) break;
-      Context::progress(left(reply));
+      const std::string was_left = left(reply);
+      if (clock.now() >= explain_at) {
+        explain_at = os::kNever;
+        co_await os::attempt(explain_standstill(context, was_left));
+      }
+      Context::progress(was_left);
       co_await os::sleep(context.host().loop, 500ms);
       reply = co_await context.gateways().call(request);
+      if (left(reply) != was_left) explain_at = clock.now() + kStandstill;
     }
     Context::progress("");
     co_return reply;
+  }
+
+  static os::Task<> explain_standstill(Context& context, std::string what_is_left) {
+    const protocol::GetStatus question;
+    const protocol::GetStatus::Reply status = co_await context.gateways().call(question);
+    Context::progress("");
+    fmt::print(stderr,
+               "Nothing has moved for {}. {}. Their copies need other machines that have room, in "
+               "two zones if there are zones.\n",
+               format_duration(kStandstill), what_is_left);
+    for (const std::string& warning : status.warnings())
+      fmt::print(stderr, "Warning: {}\n", printable(warning));
   }
 
   // Empty without the cluster's key. The first operator's settings lie beside it.

@@ -131,3 +131,18 @@ def test_a_drain_that_someone_undoes_does_not_exit_as_if_it_were_done(empty):
                "the drain has begun")
     empty.tickrec("drain", "recorder-1", "--undo")
     assert waiting.wait() == REFUSED
+
+
+def test_a_drain_that_stands_still_says_what_it_waits_for(empty):
+    empty.recorders = [empty.add("recorder", zone=zone) for zone in ["north"] * 3 + ["south"]]
+    Recorded(empty.start(), 100, steps=200)
+    empty.recorders.append(empty.add("recorder", zone="south").start())
+    empty.wait_ready()
+    empty.recorders[-1].kill()
+    waiting = Program(empty.folder, "drain", [BIN / "tickrec", "drain", "recorder-4"],
+                      empty.env).start()
+    empty.programs.append(waiting)
+    wait_until(lambda: "1 of 5 recorders cannot be heard" in waiting.log.read_text(), "it says why")
+    assert "in two zones" in waiting.log.read_text()
+    empty.recorders[-1].start()
+    assert waiting.wait() == 0
