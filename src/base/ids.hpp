@@ -56,7 +56,9 @@ using MarkId = Id<MarkTag, 10>;
 using HoldId = Id<HoldTag, 16>;
 using RecorderId = Id<RecorderTag, 8>;  // Names a data folder: an empty disk is a new recorder.
 using ObjectId = Id<ObjectTag, 32>;     // SHA-256 of the stored bytes.
-using BuildId = ObjectId;               // The object that lists a build's files.
+
+inline MarkId last_mark_id() { return MarkId(Bytes(MarkId::kSize, '\xff')); }
+using BuildId = ObjectId;  // The object that lists a build's files.
 
 }  // namespace tickrec
 

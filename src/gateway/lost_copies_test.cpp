@@ -37,6 +37,16 @@ struct LostCopies : SmallCluster {
     }
     return names;
   }
+  std::vector<std::string> recorders_with_tombstone(const std::string& mark) {
+    protocol::ListTombstones question;
+    question.add_marks(from_hex(mark));
+    std::vector<std::string> names;
+    for (const char* name : {"a", "b", "c", "d", "e", "f"}) {
+      auto listed = ask(question, name);
+      if (listed && !listed->tombstones().empty()) names.push_back(name);
+    }
+    return names;
+  }
 };
 
 TEST_F(LostCopies, AreReplacedWithinAMinuteWithNoGatewayAndKeepTheirEdits) {
@@ -76,8 +86,7 @@ TEST_F(LostCopies, TakeNoEditOfAMarkThatHasMoved) {
   EXPECT_TRUE(ask(about<protocol::DescribeMark>(mark))->summary().facts().contains("owner"));
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
-TEST_F(LostCopies, DISABLED_OfAReleaseAreReplacedWithNoGateway) {
+TEST_F(LostCopies, OfAReleaseAreReplacedWithNoGateway) {
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(kSettle);
   sim::Storage backup = universe.storage("a").copy();
@@ -92,6 +101,46 @@ TEST_F(LostCopies, DISABLED_OfAReleaseAreReplacedWithNoGateway) {
   start_recorder("a");
   start_gateways();
   EXPECT_FALSE(ask(about<protocol::LocateMark>(mark)));
+}
+
+TEST_F(LostCopies, OfAnOldReleaseAreReplacedOnceEachAndNotAfterAReboot) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(kSettle);
+  ASSERT_TRUE(release(mark));
+  universe.run_for(2 * protocol::kTombstoneRecency);
+  stop({"east", "west"});
+  universe.run_for(1min);
+  stop({"a"});
+  universe.run_for(15s);
+  start_recorder("a");
+  universe.run_for(1min);
+  EXPECT_THAT(recorders_with_tombstone(mark), ElementsAre("a", "b", "c"));
+  for (const char* name : {"a", "b", "c"}) {
+    stop({name});
+    universe.run_for(1min);
+    EXPECT_THAT(recorders_with_tombstone(mark), SizeIs(3)) << name;
+  }
+}
+
+TEST_F(LostCopies, OfAnEditThatItsMarksHoldersMissedAreHandedToThemWithNoGateway) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(kSettle);
+  stop({"east", "west"});
+  protocol::Append edit;
+  format::Fact& fact = *edit.add_facts();
+  fact.set_mark(from_hex(mark));
+  fact.set_id("edit");
+  fact.set_key("owner");
+  fact.set_value("ana");
+  sim::Process gateway(universe, "east");
+  for (const char* other : {"d:1", "e:1", "f:1"})
+    gateway.run(protocol::call(gateway.host(), other, edit, 10s));
+  for (const char* name : {"d", "e", "f"}) {
+    wipe({name});
+    universe.run_for(1min);
+  }
+  start_gateways();
+  EXPECT_TRUE(ask(about<protocol::DescribeMark>(mark))->summary().facts().contains("owner"));
 }
 
 TEST_F(LostCopies, AreReplacedWhileTheGatewaysAreFrozenThoughTwoGoAtOnce) {

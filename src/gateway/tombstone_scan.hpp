@@ -6,6 +6,7 @@
 
 #include "gateway/index.hpp"
 #include "os/host.hpp"
+#include "protocol/recent_tombstones.hpp"
 
 namespace tickrec::gateway {
 
@@ -52,10 +53,8 @@ class TombstoneScan {
   bool begun_ = false;
 };
 
-inline MarkId last_mark_id() { return MarkId(Bytes(MarkId::kSize, '\xff')); }
-
 // These ask many recorders, but never crowd out the gateway's other calls.
 constexpr size_t kArchivesAskedAtOnce = 32;
-constexpr os::Duration kArchiveAnswerTime = std::chrono::seconds(3);
+using protocol::kArchiveAnswerTime;
 
 }  // namespace tickrec::gateway

@@ -43,13 +43,16 @@ GatewaylessRepair::GatewaylessRepair(os::Host& host, Store& store, const Recorde
       directory_(directory),
       repairer_(repairer),
       copies_(copies),
+      ledger_repair_(host, store, self, directory, copies),
       needed_from_(host.loop.now() + kGatewayOverdue),
       tasks_(host.loop) {
   tasks_.spawn(run());
+  tasks_.spawn(look_after_ledger());
 }
 
 void GatewaylessRepair::hear_from_gateway(const protocol::Inventory::Reply& reply) {
   needed_from_ = host_.loop.now() + protocol::heartbeat_of(reply) + kGatewayOverdue;
+  ledger_repair_.forget();
   if (!old_disk_missed_by_) old_disk_missed_by_ = needed_from_;
   if (host_.loop.now() >= *old_disk_missed_by_ && !reply.marks_are_short())
     may_have_lost_its_own_ = false;
@@ -81,13 +84,25 @@ os::Task<> GatewaylessRepair::run() {
   }
 }
 
+os::Task<> GatewaylessRepair::look_after_ledger() {
+  for (;;) {
+    co_await os::sleep(host_.loop, kCountPeriod);
+    const bool may_lack =
+        directory_.links_all() || has_alarm_within(kAlarmLife) || ledger_repair_.is_pending();
+    if (!is_needed() || !may_lack) continue;
+    const os::Outcome<> attended = co_await os::attempt(ledger_repair_.attend(kGrace));
+    if (!attended) log::warning("could not repair tombstones", "why", attended.error().what());
+  }
+}
+
+bool GatewaylessRepair::has_alarm_within(os::Duration time) const {
+  return directory_.last_alarm() > host_.loop.now() - time;
+}
+
 // In a large fleet a count takes a look-up for each mark. So each recorder only watches the next,
 // until one of them sees trouble.
 os::Task<bool> GatewaylessRepair::may_lack_copies() {
   if (directory_.links_all()) co_return true;
-  const auto has_alarm_within = [&](os::Duration time) {
-    return directory_.last_alarm() > host_.loop.now() - time;
-  };
   bool sees_trouble = std::exchange(may_have_lost_its_own_, false);
   if (const std::optional<os::Address> follower = directory_.follower()) {
     const WhichHolds question;

@@ -13,7 +13,6 @@ from harness import BIN, run
     ("gateway_test", "Operations.DISABLED_AMarkIsNotOldOnceItsSlowHoldersHaveBeenReplaced"),
     ("gateway_test", "Membership.DISABLED_ADrillsGatewayWithTheLiveSettingsReleasesNoLiveMark"),
     ("gateway_test", "Membership.DISABLED_ADrainIsUndoneThoughMostMachinesAreDead"),
-    ("gateway_test", "LostCopies.DISABLED_OfAReleaseAreReplacedWithNoGateway"),
     ("gateway_test", "Changes.DISABLED_AWideningIsNotShownBeforeItIsSaved"),
     ("uplink_test", "Unsent.DISABLED_ASenderReturnsThoughALiveRoomHasARefusedHang"),
     ("uplink_test", "Unsent.DISABLED_ARefusedHangKeepsItsStepsThoughTheLogsBufferIsFull"),

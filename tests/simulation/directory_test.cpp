@@ -173,6 +173,26 @@ class InAnyFleet : public WithoutGateways, public testing::WithParamInterface<un
 };
 INSTANTIATE_TEST_SUITE_P(Of, InAnyFleet, testing::Values(10, 100));
 
+TEST_P(InAnyFleet, RecordersReplaceLostTombstonesWithoutPassingThemRoundTheRing) {
+  const Saved mark = save(0);
+  universe.run_for(5s);
+  release(mark.id);
+  gateway().process.reset();
+  for (const os::Address& holder : mark.holders) {
+    studio->node_at(holder).process.reset();
+    std::erase(addresses, holder);
+    universe.run_for(1min);
+  }
+  universe.run_for(3min);
+  protocol::ListTombstones question;
+  question.add_marks(mark.id.bytes());
+  const auto copies = std::ranges::count_if(addresses, [&](const os::Address& recorder) {
+    return !ask(recorder, question).tombstones().empty();
+  });
+  EXPECT_GE(copies, 3);
+  EXPECT_LE(copies, GetParam() < 32 ? 3 : 9);
+}
+
 TEST_P(InAnyFleet, RecordersReplaceLostCopiesWithinAMinuteByThemselves) {
   const Saved mark = save(0);
   gateway().process.reset();

@@ -179,6 +179,14 @@ std::vector<os::Address> Directory::others() const {
   return others;
 }
 
+std::vector<os::Address> Directory::staying() const {
+  std::vector<os::Address> addresses;
+  for (const auto& [distance, member] : roster_.ring() | std::views::drop(1)) {
+    if (!member.draining()) addresses.push_back(member.recorder().address());
+  }
+  return addresses;
+}
+
 std::set<os::Address> Directory::linked() {
   std::set<os::Address> addresses;
   for (const auto& [distance, link] : overlay_.links()) {

@@ -36,6 +36,8 @@ class Directory {
   // A few that it has met, and those of its settings until it has met any.
   std::vector<os::Address> others() const;
 
+  // All the others in its roster that are not being drained, the next on the ring first.
+  std::vector<os::Address> staying() const;
   // Those that it keeps connections to, but for silent ones that were drained.
   std::set<os::Address> linked();
   bool links_all() const { return overlay_.is_small(); }
