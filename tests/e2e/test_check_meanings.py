@@ -222,14 +222,52 @@ def test_a_count_is_an_index_and_a_variants_pointer_is_no_number(find_in_timers,
     assert find_in_timers(body, CHECK_FAILED)["step"] == 70
 
 
-@pytest.mark.xfail(strict=True, reason="a Lua table does not know the other spelling of a key")
-@pytest.mark.parametrize("body", ["expect(not ({[0] = true})[w.anim])",
-                                  "expect(not ({a = true})[w.grade])"])
-def test_an_enum_or_a_char_is_not_missed_as_a_key(tmp_path, body):
-    shop = Workshop(tmp_path)
-    game = world("enum Anim { Idle } anim = Idle; char grade = 'a';", "")
-    assert shop.tickrec("find", shop.play(shop.build(game), 100), *shop.check(body),
-                        code=None).returncode in (CHECK_FAILED, COULD_NOT_RUN)
+@pytest.fixture(scope="module")
+def find_by_keys(tmp_path_factory):
+    shop = Workshop(tmp_path_factory.mktemp("shop"))
+    game = world("""
+        enum Anim { Idle, Run, Flee = Run, count } anim = Idle;
+        char grade = 'b';
+        uint8_t tile = 'm';
+        bool is_on = false;""", "if (n == 70) anim = Run, grade = 'a', tile = 'n', is_on = true;")
+    file = shop.play(shop.build(game), 100)
+    return lambda body, code: shop.json("find", file, *shop.check(body), code=code)
+
+
+@pytest.mark.parametrize("body, words", [
+    ("expect(not ({[1] = true, default = false})[w.anim])", "no key 'Run', but has 1"),
+    ("expect(not ({Flee = true})[w.anim])", "first name"),
+    ("local seen = {[w.anim] = true} expect(not seen[1])", "no key 1, but has 'Run'"),
+    ("expect(not ({a = true})[w.grade])", "string.byte"),
+    ("local seen = {} seen[w.grade] = true expect(not seen.a)", "string.byte"),
+    ("expect(not ({n = true})[w.tile])", "string.byte"),
+    ("expect(not ({[1] = true})[w.is_on])", "true or false"),
+    ("local function has(set) return set[w.anim] end expect(not has{true})", "first name")])
+def test_an_enum_or_a_char_is_not_missed_as_a_key(find_by_keys, body, words):
+    error = find_by_keys(body, COULD_NOT_RUN)["error"]
+    assert words in error and "step 70" in error
+
+
+@pytest.mark.parametrize("body", [
+    "expect(not ({Run = true})[w.anim])", "expect(not ({a = true})[string.char(w.grade)])",
+    "expect(not rawget({[1] = true}, w.anim) and w.anim == 'Idle')",
+    "local listed = {'Idle', Idle = true} expect(listed[w.anim])",
+    "local list = {5, 6} expect(w.anim == 'Idle' or list.count)",
+    "local ids = {n = 1, [109] = true} expect(ids[w.tile])",
+    "local ids = {[0] = 1, [7] = 1} expect(not ids[w.is_on and 7])",
+    "local set = {[w.anim] = true} for _ in each(set) do end expect(set.Idle)"])
+def test_a_key_that_the_game_would_miss_too_is_no_error(find_by_keys, body):
+    assert find_by_keys(body, CHECK_FAILED)["step"] == 70
+
+
+@pytest.mark.parametrize("lua", [
+    "local t = {}\n(t).ok = true", "local function f(x) return x end local t = f{ok = true}",
+    "local o = {f = function(_, x) return x end} local t = o:f --[[ ) ]] {ok = #{1, {}} == 2}",
+    "local function f() return f end f{}{} f'x'{} f[[x]]{} f(){} ;({f})[1]{} local t = {ok = '{'}",
+    "local t = not{} or{} and{ok = true} for _ in next,{} do end if{}then elseif -- f\n{}then end",
+    "local t = (function(...) while not{} do end repeat until{} return{ok = ...} end)(true)"])
+def test_a_table_may_stand_wherever_lua_allows(find_by_keys, lua):
+    assert find_by_keys(f"{lua} expect(t.ok and not w.is_on)", CHECK_FAILED)["step"] == 70
 
 
 @pytest.mark.xfail(strict=True, reason="a check is compiled to call globals, and 1 may be true")

@@ -1,9 +1,12 @@
 #include "rerun/checks/lua_source.hpp"
 
 #include <algorithm>
+#include <array>
 #include <cctype>
+#include <vector>
 
 #include "rerun/checks/lua_equality.hpp"
+#include "rerun/checks/lua_own_tables.hpp"
 #include "rerun/checks/lua_unsigned.hpp"
 
 namespace tickrec::rerun {
@@ -42,10 +45,21 @@ size_t token_length(std::string_view source) {
   return length;
 }
 
+// Whether a table after that token, in a source that compiles, is a call's argument: `f{...}`.
+bool ends_a_callee(std::string_view token) {
+  constexpr auto kBeforeAValue = std::to_array<std::string_view>(
+      {"and", "elseif", "if", "in", "not", "or", "return", "until", "while"});
+  if (token.empty() || std::ranges::count(kBeforeAValue, token) > 0) return false;
+  return std::isalnum(static_cast<unsigned char>(token.back())) != 0 ||
+         token.substr(token.size() - 1).find_first_of("_)]}\"'") == 0;
+}
+
 }  // namespace
 
 std::string adapted_source(std::string_view source) {
   std::string adapted;
+  std::string_view previous;        // Neither a space nor a comment.
+  std::vector<bool> are_arguments;  // Of the tables that are open.
   while (!source.empty()) {
     const std::string_view token = source.substr(0, token_length(source));
     if (token == "==" || token == "~=") {
@@ -54,9 +68,17 @@ std::string adapted_source(std::string_view source) {
       adapted.append(token).append(kKeyFunction).append("(");
     } else if (token == "]") {
       adapted += ")]";
+    } else if (token == "{") {
+      are_arguments.push_back(ends_a_callee(previous));
+      adapted.append(are_arguments.back() ? "(" : "").append(kBeforeOwnTable).append(token);
+    } else if (token == "}" && !are_arguments.empty()) {
+      adapted += are_arguments.back() ? "})" : "}";
+      are_arguments.pop_back();
     } else {
       adapted += as_large_numeral(token).value_or(std::string(token));
     }
+    if (std::isspace(static_cast<unsigned char>(token[0])) == 0 && !token.starts_with("--"))
+      previous = token;
     source.remove_prefix(token.size());
   }
   return adapted;

@@ -10,6 +10,7 @@
 #include "rerun/checks/lua_kept_keys.hpp"
 #include "rerun/checks/lua_names.hpp"
 #include "rerun/checks/lua_origins.hpp"
+#include "rerun/checks/lua_own_tables.hpp"
 #include "rerun/checks/lua_plumbing.hpp"
 #include "rerun/checks/lua_source.hpp"
 #include "rerun/checks/lua_step.hpp"
@@ -190,6 +191,7 @@ void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer s
   if (auto* const name = std::get_if<std::string>(&scalar)) complete_name(lua, *value, *name);
   std::visit(PushScalar{lua}, scalar);
   note_origin(lua, *value);
+  note_spellings(lua, value->type());
 }
 
 const Part& current_part(lua_State* lua, int argument) {
@@ -433,7 +435,7 @@ int destroy_part(lua_State* lua) {
 int next_element(lua_State* lua) {
   const lua_Integer index = luaL_checkinteger(lua, 2) + 1;
   lua_pushinteger(lua, index);
-  if (lua_istable(lua, 1)) return lua_geti(lua, 1, index) == LUA_TNIL ? 0 : 2;
+  if (lua_istable(lua, 1)) return lua_rawgeti(lua, 1, index) == LUA_TNIL ? 0 : 2;
   const Part& list = list_argument(lua);
   const bool is_table = list.as_list().form() == Value::Form::kTable;
   if (!is_table && static_cast<uint64_t>(index) >= length_of(list.as_list())) return 0;
@@ -518,6 +520,7 @@ void open_world_library(lua_State* lua) {
   open_texts(lua);
   open_unsigned_library(lua);
   open_equality(lua, guarded<equals_plain_value>);
+  open_own_tables(lua);
   lua_register(lua, kKeyFunction, guarded<as_key>);
   lua_register(lua, "each", guarded<each>);
   // Lua's own would skip element 0 without a word.
