@@ -222,6 +222,16 @@ def test_a_count_is_an_index_and_a_variants_pointer_is_no_number(find_in_timers,
     assert find_in_timers(body, CHECK_FAILED)["step"] == 70
 
 
+@pytest.mark.parametrize("found", [
+    "local t = {[w.now] = true} found = rawget(t, w.now)",
+    "local t = {} rawset(t, w.now, true) found = t[w.now]",
+    "found = rawget(step, 'messages')",
+    "for key in next, step do found = found or key == 'messages' end"])
+def test_raw_access_finds_what_brackets_do(find_in_timers, found):
+    body = f"local found {found} expect(not found or w.hp[1] == 1)"
+    assert find_in_timers(body, CHECK_FAILED)["step"] == 70
+
+
 @pytest.fixture(scope="module")
 def find_by_keys(tmp_path_factory):
     shop = Workshop(tmp_path_factory.mktemp("shop"))

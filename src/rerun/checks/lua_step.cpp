@@ -1,6 +1,7 @@
 #include "rerun/checks/lua_step.hpp"
 
 #include "game/loader/game.hpp"
+#include "rerun/checks/lua_plumbing.hpp"
 #include "rerun/checks/lua_unsigned.hpp"
 #include "rerun/checks/lua_values.hpp"
 
@@ -43,28 +44,59 @@ void unpack_into_step(lua_State* lua) {
   lua_pop(lua, 1);
 }
 
+bool is_messages(lua_State* lua, int key) {
+  return lua_type(lua, key) == LUA_TSTRING &&
+         lua_tostring(lua, key) == std::string_view("messages");
+}
+
 int index_step(lua_State* lua) {
-  lua_pushliteral(lua, "messages");
-  if (lua_rawequal(lua, 2, -1) == 0) return 0;
+  if (!is_messages(lua, 2)) return 0;
   unpack_into_step(lua);
   lua_rawget(lua, 1);
   return 1;
 }
 
-int next_of_step(lua_State* lua) {
+int next_of_table(lua_State* lua) {
   luaL_checktype(lua, 1, LUA_TTABLE);
   lua_settop(lua, 2);
-  return lua_next(lua, 1) != 0 ? 2 : 0;
+  if (lua_next(lua, 1) != 0) return 2;
+  lua_pushnil(lua);
+  return 1;
 }
 
 int pairs_of_step(lua_State* lua) {
   unpack_into_step(lua);
-  lua_pushcfunction(lua, next_of_step);
+  lua_pushcfunction(lua, next_of_table);
   lua_pushvalue(lua, 1);
   return 2;
 }
 
+// If the first argument is a step whose messages wait. No other table has a `__pairs`.
+void unpack_if_step(lua_State* lua) {
+  if (luaL_getmetafield(lua, 1, "__pairs") == LUA_TNIL) return;
+  lua_pushvalue(lua, 1);
+  lua_call(lua, 1, 0);
+}
+
+int next_of_any(lua_State* lua) {
+  luaL_checktype(lua, 1, LUA_TTABLE);
+  unpack_if_step(lua);
+  return next_of_table(lua);
+}
+
+int rawget_of_any(lua_State* lua) {
+  luaL_checktype(lua, 1, LUA_TTABLE);
+  luaL_checkany(lua, 2);
+  if (is_messages(lua, 2)) unpack_if_step(lua);
+  return call_original(lua);
+}
+
 }  // namespace
+
+void open_steps(lua_State* lua) {
+  lua_register(lua, "next", guarded<next_of_any>);
+  replace_function(lua, LUA_GNAME, "rawget", guarded<rawget_of_any>);
+}
 
 // As tables, a step's messages may take more memory than a check has. So they wait to be read.
 void push_step(lua_State* lua, const Sight& sight) {

@@ -390,6 +390,18 @@ int as_key(lua_State* lua) {
   return 1;
 }
 
+// `rawget` or `rawset`, with the key that `[]` would have.
+template <int Arguments>
+int with_plain_key(lua_State* lua) {
+  luaL_checktype(lua, 1, LUA_TTABLE);
+  luaL_checkany(lua, Arguments);
+  lua_pushcfunction(lua, guarded<as_key>);
+  lua_pushvalue(lua, 2);
+  lua_call(lua, 1, 1);
+  lua_replace(lua, 2);
+  return call_original(lua);
+}
+
 int are_same_part(lua_State* lua) {
   const auto* const one = static_cast<Part*>(luaL_testudata(lua, 1, kPartType));
   const auto* const other = static_cast<Part*>(luaL_testudata(lua, 2, kPartType));
@@ -521,10 +533,13 @@ void open_world_library(lua_State* lua) {
   open_unsigned_library(lua);
   open_equality(lua, guarded<equals_plain_value>);
   open_own_tables(lua);
+  open_steps(lua);
   lua_register(lua, kKeyFunction, guarded<as_key>);
   lua_register(lua, "each", guarded<each>);
   // Lua's own would skip element 0 without a word.
   lua_register(lua, "ipairs", guarded<each>);
+  replace_function(lua, LUA_GNAME, "rawget", guarded<with_plain_key<2>>);
+  replace_function(lua, LUA_GNAME, "rawset", guarded<with_plain_key<3>>);
   replace_function(lua, LUA_GNAME, "type", guarded<type_of>);
   replace_function(lua, LUA_TABLIBNAME, "unpack", guarded<unpack>);
 }
