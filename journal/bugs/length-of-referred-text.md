@@ -9,6 +9,7 @@ Kind: verdict. State: fixed.
 
 **Fix.** A reference, and a pointer with room for one text, give the text's length. A pointer that holds an array of texts gives their count.
 Any other pointer into such an array could mean either, and is an error that says to write `#p[0]`.
+So is a `char (*)[16]` to a block of its own with room for one row. At first that gave the text's length, and the count once it had more rows: a model tester found it.
 
 **Cost.** `#` of a plain pointer to the first string of a vector is now an error.
 

@@ -124,10 +124,14 @@ TEXTS = world("""
     std::vector<std::reference_wrapper<std::string>> wrappers{names[0], names[1]};
     std::vector<std::string> others = names;
     std::string *chosen = &others[0], *next = &others[1];
-    char buffer[8] = "hello", (&letters)[8] = buffer;
+    char buffer[8] = "hello", (&letters)[8] = buffer, (*whole)[8] = &buffer;
+    char (*one_row)[16] = new char[1][16]();
+    struct Tag { char text[16] = "hello"; } *tag = new Tag;
+    char (*label)[16] = &tag->text;
     const char *literal = "hello", *&alias = literal;""", """
     if (n == 70) name = *owner = first = second = *row = *chosen = *next = literal = "hi";
-    if (n == 70) buffer[2] = 0;""", headers=["functional", "memory", "string", "vector"])
+    if (n == 70) buffer[2] = tag->text[2] = 0;""",
+              headers=["functional", "memory", "string", "vector"])
 
 
 @pytest.fixture(scope="module")
@@ -139,7 +143,8 @@ def find_in_texts(tmp_path_factory):
 
 
 @pytest.mark.parametrize("path", ["pointer", "reference", "wrapper", "owner", "first", "second",
-                                  "wrappers[0]", "wrappers[1]", "letters", "alias", "chosen[0]"])
+                                  "wrappers[0]", "wrappers[1]", "letters", "alias", "chosen[0]",
+                                  "whole", "label"])
 def test_a_pointer_to_a_text_has_its_length(find_in_texts, path):
     assert find_in_texts(f"#w.{path} == 5", CHECK_FAILED)["step"] == 70
 
@@ -148,7 +153,7 @@ def test_an_array_of_texts_has_their_count(find_in_texts):
     assert find_in_texts("#w.row == 3 and #w.row[0] == 5", CHECK_FAILED)["step"] == 70
 
 
-@pytest.mark.parametrize("name", ["chosen", "next"])
+@pytest.mark.parametrize("name", ["chosen", "next", "one_row"])
 def test_a_pointer_into_a_list_of_texts_has_neither(find_in_texts, name):
     assert "one text or several" in find_in_texts(f"#w.{name} > 2", COULD_NOT_RUN)["error"]
 

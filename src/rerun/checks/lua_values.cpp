@@ -302,7 +302,10 @@ bool is_one_text(const Part& part) {
   const Value& pointer = part.object;
   if (pointer.form() != Value::Form::kPointer || !pointer.first_target().is_text()) return false;
   if (part.is_referred_to != part.starts_own_array) return part.is_referred_to;
-  if (part.is_referred_to || pointer.may_lead_to_more() ||
+  // A `char (*)[16]` with a block of its own may hold a table that has one row as yet.
+  const bool may_hold_rows =
+      pointer.first_target().type().kind == types::Kind::kText && pointer.leads_first();
+  if (part.is_referred_to || pointer.may_lead_to_more() || may_hold_rows ||
       pointer.target().form() == Value::Form::kList) {
     fail(Cause::kInvalid,
          "this points to one text or several: a plain pointer does not keep its length. Write "
