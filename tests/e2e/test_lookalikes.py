@@ -59,6 +59,22 @@ def test_functions_of_a_scope_say_which_struct_is_meant(shop, tmp_path, scope, s
     assert found["step"] == 80
 
 
+@pytest.mark.parametrize("linkage", ["", 'extern "C"'])
+def test_functions_that_are_inlined_across_files_say_it_too(shop, tmp_path, linkage):
+    door, air = tmp_path / "door.cpp", tmp_path / "air.cpp"
+    door.write_text(f"""struct state {{ short id, angle; int uses; }};
+        {linkage} state* open_door() {{ return new state(); }}
+        {linkage} void turn(state* it, int n) {{ if (n == 80) it->angle = 90; }}""")
+    air.write_text("""struct state { char kind; int wind; } air;
+        extern "C" { static void turn(state* it, int n) { it->wind += n; } }
+        void blow() { turn(&air, 1); }""")
+    game = world("state* door = open_door();", "blow(); turn(door, n);", f"""struct state;
+        {linkage} state* open_door(); {linkage} void turn(state*, int); void blow();""")
+    file = shop.play(shop.build(game, options=["-O2", "-flto", air, door]), 100)
+    found = shop.json("find", file, *shop.check("expect(w.door.angle ~= 90)"), code=CHECK_FAILED)
+    assert found["step"] == 80
+
+
 @pytest.mark.parametrize("member, old, new", [
     ("int (*kept)(int)", "patrol", "flee"), ("Loot* kept", "new Gold", "new Junk"),
     ("const int* kept", "kSlow", "kFast")], ids=["function", "class", "table"])

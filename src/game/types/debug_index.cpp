@@ -84,7 +84,11 @@ void DebugIndex::visit(Dwarf_Die entry, const Scope& scope) {
     visit_children(entry, {name.empty() ? scope.prefix : scope.prefix + name + "::", scope.function,
                            scope.depth});
   } else if (tag == DW_TAG_subprogram && !has(entry, DW_AT_declaration)) {
-    if (const Dwarf_Addr address = address_of(entry)) functions[address] = entry;
+    if (const Dwarf_Addr address = address_of(entry)) {
+      functions[address] = entry;
+    } else {
+      unplaced_functions.push_back(entry);
+    }
     const std::string name(name_of(entry));
     visit_children(
         entry,

@@ -42,6 +42,9 @@ class DebugIndex {
   std::vector<Dwarf_Die> unplaced_tables;       // gcc gives some constants a value and no address.
   std::map<uint64_t, Dwarf_Die> functions;      // By address.
   std::map<uint64_t, Dwarf_Die> thread_locals;  // By offset.
+  // Definitions with no address, as when all their calls are inlined, which -flto does across
+  // files.
+  std::vector<Dwarf_Die> unplaced_functions;
   // The callable that a std::function holds, by the declaration of its invoker or its manager, and
   // a shared_ptr's deleter, by that of any method of its counts.
   std::unordered_map<Dwarf_Off, Callable> callables;

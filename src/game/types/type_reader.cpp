@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <filesystem>
 
 #include "base/limits.hpp"
 
@@ -85,6 +86,28 @@ bool defines(Dwarf_Die defined, Dwarf_Die declared) {
          linkage_name_of(origin_of(defined)) == linkage_name_of(declared);
 }
 
+// A header's function is defined anew in each source file, for that file's own struct of the name.
+bool is_exported_by_a_source_file(Dwarf_Die function) {
+  Dwarf_Die unit;
+  const char* const file = dwarf_decl_file(&function);
+  if (file == nullptr || dwarf_hasattr_integrate(&function, DW_AT_external) == 0 ||
+      dwarf_diecu(&function, &unit, nullptr, nullptr) == nullptr)
+    return false;
+  return std::filesystem::path(file).filename() == std::filesystem::path(name_of(unit)).filename();
+}
+
+std::vector<Dwarf_Die> definitions_of_function(const DebugIndex& index, Dwarf_Die declared) {
+  std::vector<Dwarf_Die> found;
+  for (const auto& [address, defined] : index.functions) {
+    if (defines(defined, declared)) found.push_back(defined);
+  }
+  for (const Dwarf_Die defined : index.unplaced_functions) {
+    if (defines(defined, declared) && is_exported_by_a_source_file(defined))
+      found.push_back(defined);
+  }
+  return found;
+}
+
 // By the definitions of the functions that its source file declares with a pointer to it.
 std::optional<Dwarf_Die> definition_in_signatures(const DebugIndex& index, Dwarf_Die declaration) {
   Dwarf_Die unit;
@@ -96,8 +119,7 @@ std::optional<Dwarf_Die> definition_in_signatures(const DebugIndex& index, Dwarf
     const auto ours = targets_in_signature(declared);
     for (size_t i = 0; i < ours.size(); ++i) {
       if (!ours[i] || offset_of(*ours[i]) != offset_of(declaration)) continue;
-      for (const auto& [address, defined] : index.functions) {
-        if (!defines(defined, declared)) continue;
+      for (const Dwarf_Die defined : definitions_of_function(index, declared)) {
         const auto theirs = targets_in_signature(defined);
         if (theirs.size() == ours.size() && theirs[i] && !has(*theirs[i], DW_AT_declaration) &&
             name_of(*theirs[i]) == name_of(declaration))
