@@ -537,3 +537,15 @@ def test_a_patch_that_makes_the_bug_far_rarer_is_not_proved(shop):
                      [(step, INPUT, 1, "fire") for step in range(601, 901)],
                      *shop.check("expect(not w.misfired)"))
     assert proof["verdict"] not in ("proved", "not_reproduced")
+
+
+def test_a_check_that_applies_in_no_other_play_proves_nothing(shop):
+    bug = [*SHIELD_BUG, *((805, INPUT, client, "wave") for client in range(2, 12))]
+    original, half, whole = shop.build_all(
+        SHIELD, edited(SHIELD, "? -5 :", "? (n == 805 ? 0 : -5) :"), edited(SHIELD, *SHIELD_FIX))
+    file = shop.play(original, 900, bug)
+    seldom = f"if #step.actions == 11 then {NO_HEALING} end"
+    proof = shop.prove(file, half, *shop.check(f"if step.number == 805 then {seldom} end"))
+    assert proof["verdict"] == "inconclusive" and "in none of" in proof["reason"]
+    proof = shop.prove(file, whole, *shop.check(seldom))
+    assert proof["verdict"] == "proved" and "in 0 other plays" not in proof["explanation"]

@@ -529,6 +529,9 @@ void play_last_round(Recording& recording, Plays& plays, Step first, OtherPlays&
   if (const Ending& recorded = results.front().patched; recorded.kind == kCutShort)
     found.cut_short_too_soon = recorded;
   for (const Result& result : results) found.steps += result.patched.steps_passed;
+  found.count_after = std::ranges::count_if(std::span(results).subspan(1), [](const Result& one) {
+    return one.patched.kind == kFinished && one.patched.steps_passed > 0;
+  });
   const auto long_plays = std::span(results).subspan(1, kLongPlays);
   if (std::ranges::all_of(long_plays,
                           [](const Result& one) { return one.patched.kind == kCutShort; })) {

@@ -16,9 +16,10 @@ struct FailedPlay {
 // A few more follow those that are counted here: the long ones, and the recorded inputs.
 struct OtherPlays {
   size_t begun = 0;
-  size_t finished = 0;  // By the patch.
-  size_t count = 0;     // Those of them in which it was put to the test, and passed.
-  uint64_t steps = 0;   // That the patch has passed, in these plays and in those that follow.
+  size_t finished = 0;     // By the patch.
+  size_t count = 0;        // Those of them in which it was put to the test, and passed.
+  size_t count_after = 0;  // The same of the long and the delayed plays.
+  uint64_t steps = 0;      // That the patch has passed, in these plays and in those that follow.
   // These show nothing, since they wanted what the live room did not read. In any others, both
   // builds stopped.
   size_t cut_short = 0;

@@ -176,12 +176,19 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
                     advice_on(*plays.cut_short_too_soon)};
   } else if (is_direct && !new_state.empty() && !plays.bug_recurs()) {
     report.proof = may_cure_only_once(new_state.front());
+  } else if (is_direct && plays.count + plays.count_after == 0) {
+    report.proof = {
+        kInconclusive,
+        fmt::format("the patch passes on the recorded inputs, but that may be luck: the "
+                    "check applies in none of {} other plays.",
+                    plays.finished),
+        "Write the check for any play, not for one step or one coincidence."};
   } else if (is_direct) {
     report.proof = {
         kProved,
         fmt::format("in these steps the patch changes nothing before step {}, in which the "
                     "original fails. It passes there, and in {} other plays. {}",
-                    failure, plays.count, limit)};
+                    failure, plays.count > 0 ? plays.count : plays.count_after, limit)};
   } else if (!plays.exclude_luck()) {
     report.proof = may_have_steered(
         report, fmt::format("It passes {}, which is too few to exclude luck.", escapes));
