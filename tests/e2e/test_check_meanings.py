@@ -285,9 +285,10 @@ def test_a_table_may_stand_wherever_lua_allows(find_by_keys, lua):
     assert find_by_keys(f"{lua} expect(t.ok and not w.is_on)", CHECK_FAILED)["step"] == 70
 
 
-@pytest.mark.xfail(strict=True, reason="a check is compiled to call globals, and 1 may be true")
 @pytest.mark.parametrize("body", [
     "local expect, hp = expect, w.hp local _ENV = {} expect(hp[1] > 0)",
-    "local x = w.hp[1] expect(x == true or x == 1)"])
+    "local _ENV = {expect = expect} expect(w.hp[1] == 1 and w.hp[0] ~= 0xffffffffffffffff)",
+    pytest.param("local x = w.hp[1] expect(x == true or x == 1)",
+                 marks=pytest.mark.xfail(strict=True, reason="1 may be a bool of C's"))])
 def test_plain_lua_is_no_error(find_in_timers, body):
     assert find_in_timers(body, CHECK_FAILED)["step"] == 70

@@ -67,7 +67,7 @@ void open_equality(lua_State* lua, lua_CFunction are_equal) {
   lua_newtable(lua);
   const int noted = lua_gettop(lua);
   for (const auto& [name, note] :
-       {luaL_Reg{"tickrec_equals", note_left<true>}, {"tickrec_differs", note_left<false>}}) {
+       {luaL_Reg{kEqualsMark, note_left<true>}, {kDiffersMark, note_left<false>}}) {
     lua_newtable(lua);
     set_less_than(lua, noted, note, are_equal);
     lua_setglobal(lua, name);

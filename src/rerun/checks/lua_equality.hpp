@@ -8,8 +8,8 @@
 // boolean, and the second is a boolean's to answer.
 namespace tickrec::rerun {
 
-constexpr const char* kEqualsOperator = ">tickrec_equals<";
-constexpr const char* kDiffersOperator = ">tickrec_differs<";
+constexpr const char* kEqualsMark = "tickrec_equals";
+constexpr const char* kDiffersMark = "tickrec_differs";
 
 // `are_equal` is given the two operands, if neither is nil, and Lua finds them unequal for being of
 // two types or different texts.

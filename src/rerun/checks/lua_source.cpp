@@ -1,5 +1,7 @@
 #include "rerun/checks/lua_source.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 #include <array>
 #include <cctype>
@@ -11,6 +13,8 @@
 
 namespace tickrec::rerun {
 namespace {
+
+constexpr std::array kHelpers = {kKeyFunction, kEqualsMark, kDiffersMark, kLiteralFunction};
 
 // The length of the text or comment in long brackets that `source` starts with, or 0.
 size_t long_bracket_length(std::string_view source) {
@@ -57,13 +61,14 @@ bool ends_a_callee(std::string_view token) {
 }  // namespace
 
 std::string adapted_source(std::string_view source) {
-  std::string adapted;
+  // As locals, so that they are found whatever the check makes of `_ENV`.
+  std::string adapted = fmt::format("local {0} = {0};", fmt::join(kHelpers, ","));
   std::string_view previous;        // Neither a space nor a comment.
   std::vector<bool> are_arguments;  // Of the tables that are open.
   while (!source.empty()) {
     const std::string_view token = source.substr(0, token_length(source));
     if (token == "==" || token == "~=") {
-      adapted += token == "==" ? kEqualsOperator : kDiffersOperator;
+      adapted.append(">").append(token == "==" ? kEqualsMark : kDiffersMark).append("<");
     } else if (token == "[") {
       adapted.append(token).append(kKeyFunction).append("(");
     } else if (token == "]") {

@@ -18,7 +18,6 @@ using Wide = __int128;
 constexpr const char* kUnsignedType = "tickrec.unsigned";
 // In the registry. Lua keys a table by an object's identity, so each number has only one.
 constexpr const char* kObjectsByBits = "tickrec.unsigned_objects";
-constexpr const char* kLiteralFunction = "tickrec_unsigned";
 constexpr int kBitsInAWord = 64;
 
 std::optional<Wide> whole_argument(lua_State* lua, int argument) {

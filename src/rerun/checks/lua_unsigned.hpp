@@ -9,6 +9,8 @@
 // on is an object that compares, calculates and prints as the number that it is.
 namespace tickrec::rerun {
 
+constexpr const char* kLiteralFunction = "tickrec_unsigned";
+
 // After the string library, which it teaches to format, pack and unpack such numbers.
 void open_unsigned_library(lua_State* lua);
 // Lua would read a numeral of 2^63 or more as a negative number or a float. For such a token, this
