@@ -7,8 +7,8 @@ Kind: re-run. State: fixed.
 
 **Cause.** The pool's free lists and the standard streams' pointers had been moved into the world, and a scope used the same ones. A scope and the step share one `errno`.
 
-**Fix.** Scopes and other threads have a second set of free lists. A scope that points one standard stream at another changes it only for scopes. To change it for the whole process was tried first, and a later step that set or kept `stderr` then diverged. The outermost scope gives `errno` back as it found it.
+**Fix.** Scopes and other threads have a second set of free lists. A scope that points one standard stream at another changes it only for scopes. To change it for the whole process was tried first, and a later step that set or kept `stderr` then diverged. The next fix held only for a stream that was still its own as the scope began, and not in jobs. Now the step gets back whatever it had chosen, and a parallel loop counts as one scope. The outermost scope gives `errno` back as it found it.
 
-**Cost.** A game cannot read a scope's `errno` after that scope, and a scope's `stderr = stdout` does not move what a step prints.
+**Cost.** A game cannot read a scope's `errno` after that scope, and a scope's `stderr = stdout` does not move what a step prints. Nor does a job's.
 
-**Test.** `tests/e2e/test_library_state.py::test_a_scope_leaves_it_alone`, seen to fail without the fix.
+**Test.** `tests/e2e/test_library_state.py::test_a_scope_leaves_it_alone` and `test_nor_does_the_world_whatever_they_were_before`, seen to fail without the fix.

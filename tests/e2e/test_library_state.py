@@ -60,6 +60,28 @@ def test_a_step_does_not_see_a_scopes_standard_streams(shop, later):
     assert shop.json("rerun", shop.play(game, 100, lead=50))["verdict"] == "identical"
 
 
+def live_only(work):
+    return f'if (tickrec::OutsideWorld outside; getenv("LIVE")) {work};'
+
+
+TO_A_LOG = 'stderr = fopen("/dev/null", "a")'
+
+
+@pytest.mark.parametrize("first, later", [
+    (live_only(TO_A_LOG), live_only("stderr = stdout")),
+    ("stderr = stdout;", live_only("stderr = stdin")),
+    ("stderr = stdout;", live_only(TO_A_LOG)),
+    ("", f'tickrec::parallel_for(4, [](size_t) {{ {live_only("stderr = stdout")} }});')],
+    ids=["after_a_log", "after_a_step", "log_after_a_step", "in_jobs"])
+def test_nor_does_the_world_whatever_they_were_before(shop, first, later):
+    game = shop.build(world("", f"if (n == 2) {{ {first} }} if (n == 70) {{ {later} }}",
+                            headers=HEADERS))
+    shop.env["LIVE"] = "1"
+    file = shop.play(game, 100, lead=50)
+    for start in (0, 50):
+        assert shop.json("rerun", file, "--from", start)["verdict"] == "identical"
+
+
 @pytest.mark.parametrize("call", [
     "localtime_r(&now, &parts)", "mktime(&parts)", 'strftime(text, 9, "%Z", &parts)',
     'perror("map")', "now = 1L << 62, localtime(&now)", "now = 1L << 62, gmtime_r(&now, &parts)"],

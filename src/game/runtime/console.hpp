@@ -24,6 +24,8 @@ void put_standard_files_in_world();
 // If an OutsideWorld scope points one at another, that holds only in scopes.
 void note_standard_files_before_scope();
 void note_standard_files_after_scope();
+// Jobs' scopes overlap, so a whole loop counts as one, which is given the step's own streams.
+void note_standard_files_before_jobs();
 // For carried_state.hpp.
 void note_console_before_scope();
 void note_console_after_scope();

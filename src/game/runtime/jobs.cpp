@@ -5,6 +5,7 @@
 #include <exception>
 #include <utility>
 
+#include "game/runtime/console.hpp"
 #include "game/runtime/job_heaps.hpp"
 #include "game/runtime/process.hpp"
 #include "game/runtime/thread_locals.hpp"
@@ -100,12 +101,14 @@ void tickrec_parallel_for(size_t count, void (*job)(void*, size_t, size_t), void
   loop = {count, static_cast<uint32_t>(std::min<size_t>(count, kJobLanes)), job, context};
   asm volatile("stmxcsr %0; fnstcw %1" : "=m"(loop.mxcsr), "=m"(loop.x87_control));
   last_guard = 0;
+  run_aside([](int) { note_standard_files_before_jobs(); });
   lend_job_heaps(loop.lanes);
   if (tickrec_ask_scheduler(JobRequest::kRun, loop.lanes, tickrec_enter_lane) < 0)
     fail_call("the machine has no memory for its jobs' stacks");
   if (has_failed()) abandon_call();
   take_back_job_heaps(loop.lanes);
   publish_statics();
+  run_aside([](int) { note_standard_files_after_scope(); });
 }
 
 // So that a function's static is always made by the first job that needs it.

@@ -67,7 +67,9 @@ static_assert(STREAM_COUNT == kStandardStreams + FileHandle::kCount);
 constexpr FILE** kStandardFiles[] = {&__wrap_stdin, &__wrap_stdout, &__wrap_stderr};
 // The stand-in that each has in a scope, unless the world has pointed it elsewhere.
 int scopes_stand_ins[] = {0, 1, 2};
-bool is_scopes[kStandardStreams];
+// What each was before the last scope, and what that scope was given.
+FILE* steps_files[kStandardStreams];
+FILE* given_files[kStandardStreams];
 constexpr int kKeptFlags = _IO_EOF_SEEN | _IO_ERR_SEEN;
 constexpr int kHasPushedBack = 0x100;  // glibc's _IO_IN_BACKUP.
 constexpr unsigned kNewFilePermissions = 0666;
@@ -280,20 +282,32 @@ void take_standard_files_from_world() {
   }
 }
 
+void note_standard_files_before_jobs() {
+  for (int which = 0; which < kStandardStreams; ++which)
+    given_files[which] = steps_files[which] = *kStandardFiles[which];
+}
+
 void note_standard_files_before_scope() {
+  note_standard_files_before_jobs();
   for (int which = 0; which < kStandardStreams; ++which) {
     FILE*& now = *kStandardFiles[which];
-    is_scopes[which] = now == &tickrec_stream_stand_ins[which].file;
-    if (is_scopes[which]) now = &tickrec_stream_stand_ins[scopes_stand_ins[which]].file;
+    if (now == &tickrec_stream_stand_ins[which].file)
+      given_files[which] = now = &tickrec_stream_stand_ins[scopes_stand_ins[which]].file;
   }
 }
 
+// One of the world's files stays, since whatever is printed to it changes the world.
 void note_standard_files_after_scope() {
   for (int which = 0; which < kStandardStreams; ++which) {
     FILE*& now = *kStandardFiles[which];
-    if (!is_scopes[which] || !is_stand_in(now) || slot_of(now) >= 0) continue;
-    scopes_stand_ins[which] = slot_of(now) + kStandardStreams;
-    now = &tickrec_stream_stand_ins[which].file;
+    FILE* const own = &tickrec_stream_stand_ins[which].file;
+    if (is_files(now)) continue;
+    if (is_stand_in(steps_files[which]) && steps_files[which] != own) {
+      now = steps_files[which];
+    } else if (is_stand_in(now)) {
+      if (now != given_files[which]) scopes_stand_ins[which] = slot_of(now) + kStandardStreams;
+      now = own;
+    }
   }
 }
 
