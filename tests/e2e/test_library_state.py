@@ -164,6 +164,23 @@ def test_a_zeroed_global_may_be_aligned_to_more_than_a_page(shop):
     assert shop.json("doctor", shop.build(source), "--steps", 100)["findings"] == []
 
 
+@pytest.mark.parametrize("first", ["", "= {1}"], ids=["zeros", "initialised"])
+def test_a_game_with_a_global_on_huge_pages_can_be_patched(shop, first):
+    source = world("char* next = arena;", "*next++ += 1 + ++count;",
+                   f"alignas(1 << 21) char arena[1 << 21] {first}; int count = 5;", ["cstdio"])
+    report = shop.try_patch(source, "+= 1 +", '+= 1 + (n == 70 && puts("now")) +')
+    assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 70)
+    assert report["from_step_0"] is None
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/aligned-global-blocks-patches.md")
+def test_so_can_one_that_relies_on_that_alignment(shop):
+    source = world("char* volatile next = arena + 9;",
+                   "*(char*)((uintptr_t)next >> 21 << 21) += 1;",
+                   "alignas(1 << 21) char arena[1 << 21];", ["cstdio"])
+    assert shop.try_patch(source, "+= 1", '+= 1 + (n == 70 && puts("now"))')["verdict"] == "differs"
+
+
 def test_a_stream_of_the_games_own_must_be_closed_in_its_step(shop):
     source = world("FILE* console = nullptr; size_t bytes = 0;", """
         const auto take = [](void* self, const char*, size_t size) {

@@ -27,6 +27,7 @@ constexpr uint64_t kAlignmentsMoved = 43;
 constexpr uint64_t kRoomForGlobalsBytes = 64 << 10;
 constexpr uint64_t kLargestMultipliedAlignment = kRoomForGlobalsBytes / 64;
 constexpr uint64_t kLargestGapBytes = 1 << 20;
+constexpr uint64_t kLargestKeptAlignment = kLargestGapBytes / 2;
 constexpr uint64_t kRoomToGrowBytes = 64 << 20;  // Segments can claim far more than their file has.
 
 constexpr std::array<int64_t, 13> kAddressTags{
@@ -110,7 +111,9 @@ class Displacement {
       if ((section.sh_flags & SHF_ALLOC) != 0)
         alignment_ = std::max(alignment_, section.sh_addralign);
     });
-    limits::check_bytes("the library's alignment", alignment_, kLargestGapBytes / 2);
+    // That is asked for to get huge pages, and the globals have no room to move so far. A game that
+    // does rely on it plays otherwise, which only casts a doubt.
+    if (alignment_ > kLargestKeptAlignment) alignment_ = kPageBytes;
     distance_ = alignment_ * (alignment_ <= kLargestMultipliedAlignment ? kAlignmentsMoved : 1);
   }
 
@@ -118,7 +121,9 @@ class Displacement {
     for (const Segment& segment : library_.segments()) {
       limits::check_bytes("a segment", segment.memory_bytes, limits::kBuildBytes);
       const uint64_t address = segment.address + distance_;
-      if (groups_.empty() || address - groups_.back().end > kLargestGapBytes) {
+      // The globals stay one group, however far an alignment parts them.
+      if (groups_.empty() || (address - groups_.back().end > kLargestGapBytes &&
+                              groups_.back().address != ingame::kGlobalsAddress)) {
         groups_.push_back({segment.address / kPageBytes * kPageBytes});
       }
       Group& group = groups_.back();
