@@ -1,7 +1,7 @@
 """What follows a C game's root in its block is state too."""
 import pytest
 
-from workshop import Workshop, edited
+from workshop import Workshop, edited, world
 
 
 @pytest.fixture(scope="module")
@@ -116,3 +116,42 @@ def test_pointers_after_the_root_go_by_their_targets(shop, case, old, new):
         assert report["verdict"] == "inconclusive", report
     else:
         assert outcome(report) == ("differs", 80), report
+
+
+ROUNDED = "static void* operator new(size_t size) { return calloc(1, (size + 4095) & ~4095); }"
+
+
+def try_root(shop, members, step, *edits):
+    game = world("int score = 0, lives = 0; " + members, step + " if (n == 80) score = 1;",
+                 "struct Player { int health; int score; };", ["cstdlib"])
+    return shop.try_patch(game, *edits, "score = 1", "score = 2")
+
+
+@pytest.mark.parametrize("edit", [("score = 0, lives = 0", "lives = 0, score = 0"), SWAP],
+                         ids=["root", "other"])
+def test_zeros_after_the_root_do_not_hinder_a_new_order(shop, edit):
+    report = try_root(shop, ROUNDED + "Player one{};", "one.health++;", *edit)
+    assert outcome(report) == ("differs", 80) and report["from_step_0"] is None, report
+
+
+@pytest.mark.parametrize("kept", ["void*", "int*", "uintptr_t"])
+def test_they_do_if_something_points_among_them(shop, kept):
+    report = try_root(shop, ROUNDED + f"{kept} kept = 0;",
+                      f"if (n == 10) kept = ({kept})&((Player*)(this + 1))[3].score;", *SWAP)
+    assert report["from_step_0"] and "the patch cannot take over" in report["from_step_0"], report
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/zeros-after-the-root.md")
+@pytest.mark.parametrize("members", [ROUNDED + "long first = 0;", "long first = 0; int rest[0];"],
+                         ids=["rounded", "empty_array"])
+def test_a_root_with_zeros_after_it_may_grow(shop, members):
+    report = try_root(shop, members, "", "int score = 0", "long score = 0")
+    assert outcome(report) == ("differs", 80) and report["from_step_0"] is None, report
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/padding-hides-a-difference.md")
+def test_padding_behind_a_plain_pointer_hides_no_later_difference(shop):
+    game = world("Shot* shots = (Shot*)calloc(16, sizeof(Shot)); int score = 0;", """
+        if (n == 60) memset(shots + 3, 0xff, sizeof(Shot)), shots[3].kind = 1, shots[3].x = 2;
+        if (n == 80) score = 1;""", "struct Shot { char kind; double x; };", ["cstdlib", "cstring"])
+    assert outcome(shop.try_patch(game, "0xff", "0", "score = 1", "score = 2")) == ("differs", 80)

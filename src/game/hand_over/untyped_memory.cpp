@@ -5,6 +5,7 @@
 
 #include "game/compare/vtables.hpp"
 #include "game/hand_over/refusal.hpp"
+#include "game/types/address_search.hpp"
 #include "game/types/lua_state.hpp"
 #include "game/types/reachability.hpp"
 
@@ -92,7 +93,7 @@ class Checker {
 
   void check() {
     for (const Region& region : census_.regions()) {
-      if (is_runtimes(region)) continue;
+      if (is_runtimes(region) || is_spare_room_of_root(region)) continue;
       const bool is_string =
           region.holder != nullptr && region.holder->original().element != nullptr &&
           region.holder->original().element->is_character &&
@@ -140,6 +141,32 @@ class Checker {
 
   static Sort sort_of(const Region& region) {
     return {region.holder, region.from != nullptr ? region.from->match : nullptr};
+  }
+
+  // As an allocator leaves it. If those zeros are values after all, they are right in any order,
+  // unless something points to one.
+  bool is_spare_room_of_root(const Region& region) const {
+    const Type* root = original_.root_type();
+    if (region.match != nullptr || region.from != nullptr ||
+        region.address != original_.header().root || root == nullptr || region.count < root->size)
+      return false;
+    const auto is_only_reordered = [](const Change* change) {
+      const Match& match = *change->match;
+      return match.size(kOriginal) == match.size(kPatched) &&
+             match.members.size() == match.patched().fields.size();
+    };
+    const uint64_t rest = region.address + root->size, size = region.count - root->size;
+    if (!std::ranges::all_of(structs_, is_only_reordered) ||
+        !is_zeroes(original_.bytes(rest, size)))
+      return false;
+    const BytesView world = original_.world();
+    bool is_pointed_to = false;
+    for_each_possible_address(world, [&](size_t offset) {
+      const uint64_t at = ingame::kWorldAddress + offset;
+      is_pointed_to =
+          is_pointed_to || (original_.has(at, sizeof at) && original_.read(at) - rest < size);
+    });
+    return !is_pointed_to;
   }
 
   bool is_reshaped_on_a_guess(const Region& region) const {
