@@ -93,6 +93,15 @@ def test_a_folder_that_others_remove_is_no_guard(shop):
     assert proof["verdict"] == "proved", proof["proof"]
 
 
+@pytest.mark.parametrize("folder", ["out", "out/"])
+def test_a_folder_that_others_make_is_not_missing_for_good(shop, folder):
+    proof = proof_of_fix(
+        shop, 'if (n > 700) need(bool(std::ofstream("out/part" + std::to_string(saves)) << n));',
+        each_step=f"""if (n == 500) mode = access("{folder}", F_OK) == 0;
+                      if (tickrec::OutsideWorld outside; n == 600) mkdir("out", 0700);""")
+    assert proof["verdict"] == "proved", proof["proof"]
+
+
 def test_a_file_is_not_given_what_the_room_wrote_only_later(shop):
     proof = proof_of_fix(shop, """if (saves > 1) need(all("mode") == (mode ? "late" : "early"));""",
                          each_step="""if (n == 1) std::ofstream("mode") << "early";

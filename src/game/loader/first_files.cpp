@@ -43,6 +43,11 @@ BytesView name_of(BytesView path) {
   return path.substr(path.rfind('/') + 1);
 }
 
+bool is_below(BytesView path, BytesView folder) {
+  return path.size() > folder.size() && path.starts_with(folder) &&
+         (folder.ends_with('/') || path[folder.size()] == '/');
+}
+
 bool makes(const Reading& reading) {
   return reading.error == 0 && (reading.kind == kMakeFolder ||
                                 (reading.kind == kOpen && (reading.number & O_CREAT) != 0));
@@ -86,6 +91,7 @@ class OthersFinder {
     if (reading.kind == kStatus && FileChanges::is_untouched(reading.version)) note_status(reading);
     const std::optional<bool> was = was_there(reading);
     if (!was && !makes(reading)) return;
+    if (was == true || makes(reading)) note_folders_of(reading.path, made);
     std::map<BytesView, bool>& namesakes = is_there_[name];
     if (const auto known = namesakes.find(reading.path);
         was && known != namesakes.end() && known->second != *was) {
@@ -97,6 +103,17 @@ class OthersFinder {
     if (removes && (reading.number & AT_REMOVEDIR) != 0) note_empty_folder(reading.path);
     if (removes) namesakes.clear();
     namesakes[reading.path] = makes(reading) || (was == true && !removes);
+  }
+
+  // They are there, even if they were last seen missing.
+  void note_folders_of(BytesView path, const Names& made) {
+    for (const BytesView name : parts_of(path)) {
+      const auto namesakes = is_there_.find(name);
+      if (namesakes == is_there_.end() || made.contains(name)) continue;
+      for (const auto& [folder, is_there] : namesakes->second) {
+        if (!is_there && is_below(path, folder)) files_.changed_by_others.emplace(name);
+      }
+    }
   }
 
   void note_empty_folder(BytesView folder) {
