@@ -1,6 +1,7 @@
 #include <fcntl.h>
 #include <malloc.h>
 #include <sys/file.h>
+#include <unistd.h>
 #include <xxhash.h>
 
 #include <nlohmann/json.hpp>
@@ -119,6 +120,7 @@ size_t report_others_sessions(os::Disk& disk, const uplink::UplinkOptions& optio
                printable(path.native()), options.writer, path.extension().native());
     ++count;
   }
+  std::vector<os::Path> of_other_users = folder.forbidden_sessions();
   for (const os::Path& index : uplink::other_users_indexes()) {
     const uplink::UnsentFolder theirs(disk, {.unsent_index = index, .cluster = options.cluster});
     if (!uplink::may_enter(index)) {
@@ -128,13 +130,13 @@ size_t report_others_sessions(os::Disk& disk, const uplink::UplinkOptions& optio
       ++count;
       continue;
     }
-    for (const os::Path& path : theirs.all_sessions()) {
-      fmt::print(stderr, "{} is another user's. Run this command as its owner.\n",
-                 printable(path.native()));
-      ++count;
-    }
+    std::ranges::move(theirs.all_sessions(), std::back_inserter(of_other_users));
   }
-  return count;
+  for (const os::Path& path : of_other_users) {
+    fmt::print(stderr, "{} is another user's. Run this command as its owner.\n",
+               printable(path.native()));
+  }
+  return count + of_other_users.size();
 }
 
 // Starts `tickrec uplink --send-unsent` when a session on the disk has nobody to send it. That is a
@@ -171,18 +173,20 @@ class UnsentWatch {
  private:
   // It may be one that gets nowhere, and has the session only for the moment.
   bool has_sender(const os::Path& folder) const {
-    return std::ranges::any_of(context_.host().disk.list(folder), [&](const std::string& name) {
-      return name.ends_with(".lock") && folder_.claim(folder / name) == nullptr;
+    os::Disk& disk = context_.host().disk;
+    return std::ranges::any_of(disk.list(folder), [&](const std::string& name) {
+      return name.ends_with(".lock") && !disk.is_forbidden(folder / name) &&
+             folder_.claim(folder / name) == nullptr;
     });
   }
 
-  // The sender inherits a lock, so there is one for each token and list of addresses: one whose
-  // token has expired, or whose cluster has moved, does not keep out the next.
+  // The sender inherits a lock, so there is one for each user, token and list of addresses: one
+  // whose token has expired, or whose cluster has moved, does not keep out the next.
   void start_sender(const os::Path& folder, const std::vector<os::Path>& sessions) {
     const protocol::Settings& settings = context_.settings();
-    const std::string name = short_digest(fmt::format("{} {} {}", settings.credentials.token,
-                                                      fmt::join(settings.gateways, ","),
-                                                      fmt::join(settings.recorders, ",")));
+    const std::string name = short_digest(
+        fmt::format("{} {} {} {}", geteuid(), settings.credentials.token,
+                    fmt::join(settings.gateways, ","), fmt::join(settings.recorders, ",")));
     const os::Path path = folder / (name + ".lock");
     const Fd lock(open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "open " + path.string());
     if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) return;

@@ -133,6 +133,10 @@ class RealDisk : public Disk {
     return std::make_shared<RealFile>(loop_, path, O_RDONLY);
   }
 
+  bool is_forbidden(const Path& path) override {
+    return faccessat(AT_FDCWD, path.c_str(), R_OK | W_OK, AT_EACCESS) != 0 && errno == EACCES;
+  }
+
   std::vector<std::string> list(const Path& folder) override {
     std::vector<std::string> names;
     std::error_code error;

@@ -140,9 +140,18 @@ std::vector<os::Path> UnsentFolder::other_writers_sessions() const {
 }
 
 std::vector<os::Path> UnsentFolder::damaged_sessions() const {
+  return files_of_all_folders({kDamaged});
+}
+
+std::vector<os::Path> UnsentFolder::forbidden_sessions() const {
+  return files_of_all_folders({kMarks, kHistory}, /*forbidden=*/true);
+}
+
+std::vector<os::Path> UnsentFolder::files_of_all_folders(Extensions extensions,
+                                                         bool forbidden) const {
   std::vector<os::Path> paths;
   for (const os::Path& folder : all_folders())
-    std::ranges::move(files(folder, {kDamaged}), std::back_inserter(paths));
+    std::ranges::move(files(folder, extensions, forbidden), std::back_inserter(paths));
   return paths;
 }
 
@@ -169,9 +178,7 @@ std::vector<os::Path> UnsentFolder::all_folders() const {
 }
 
 std::vector<os::Path> UnsentFolder::all_sessions() const {
-  std::vector<os::Path> paths;
-  for (const os::Path& folder : all_folders())
-    std::ranges::move(files(folder, {kMarks, kHistory}), std::back_inserter(paths));
+  std::vector<os::Path> paths = files_of_all_folders({kMarks, kHistory});
   std::ranges::stable_partition(paths, [](const auto& path) { return path.extension() == kMarks; });
   return paths;
 }
@@ -189,14 +196,14 @@ std::vector<os::Path> UnsentFolder::copies_of(const LiveSession& session) const 
 }
 
 // In the order of `extensions`, and then oldest first.
-std::vector<os::Path> UnsentFolder::files(const os::Path& folder,
-                                          std::initializer_list<std::string_view> extensions) const
-    try {
+std::vector<os::Path> UnsentFolder::files(const os::Path& folder, Extensions extensions,
+                                          bool forbidden) const try {
   const std::vector<std::string> names = disk_.list(folder);
   std::vector<os::Path> paths;
   for (const std::string_view extension : extensions) {
     for (const std::string& name : names) {
-      if (name.ends_with(extension)) paths.push_back(folder / name);
+      if (name.ends_with(extension) && disk_.is_forbidden(folder / name) == forbidden)
+        paths.push_back(folder / name);
     }
   }
   return paths;

@@ -34,6 +34,8 @@ class UnsentFolder {
   std::vector<os::Path> other_writers_sessions() const;
   std::vector<os::Path> all_sessions() const;
   std::vector<os::Path> damaged_sessions() const;
+  // Other users' files in a folder that they share. All else leaves them out.
+  std::vector<os::Path> forbidden_sessions() const;
   // Null if the file is locked or gone.
   std::shared_ptr<os::File> claim(const os::Path& path) const;
   // It is no longer among sessions(), and is the first to go for want of room.
@@ -44,13 +46,16 @@ class UnsentFolder {
   void remove_sign_if_empty();
 
  private:
+  using Extensions = std::initializer_list<std::string_view>;
+
   os::Task<Copy> keep_in(os::Path folder, const LiveSession& session, Content content);
   void make_room(const os::Path& folder, uint64_t bytes);
   void note_in_index(const os::Path& folder);
   std::vector<os::Path> all_folders() const;
   std::vector<os::Path> copies_of(const LiveSession& session) const;
-  std::vector<os::Path> files(const os::Path& folder,
-                              std::initializer_list<std::string_view> extensions) const;
+  std::vector<os::Path> files(const os::Path& folder, Extensions extensions,
+                              bool forbidden = false) const;
+  std::vector<os::Path> files_of_all_folders(Extensions extensions, bool forbidden = false) const;
   bool is_ours(const os::Path& path) const { return path.stem().string().ends_with(writer_); }
 
   os::Disk& disk_;

@@ -1,6 +1,7 @@
 """`uplink --send-unsent` exits 0 only when no ended room has anything left on the machine."""
 import os
 import re
+import shutil
 import signal
 import tempfile
 from pathlib import Path
@@ -48,15 +49,15 @@ def test_it_does_not_wait_for_another_names_uplink_that_has_its_session_on_the_d
     kill_uplink(server)
 
 
-def send_as_nobody(server, code):
+def send_as_nobody(server, code, *flags):
     """With the program and the settings as descriptors, since that user can reach neither."""
     script = ('exec 3<"$0"; setpriv --reuid 65534 --regid 65534 '
-              '--clear-groups /proc/self/fd/3 uplink --send-unsent --config "$1"')
+              '--clear-groups /proc/self/fd/3 uplink --send-unsent --config "$@"')
     with tempfile.NamedTemporaryFile(suffix=".toml") as settings:
         settings.write(Path(server.program.env["TICKREC_CONFIG"]).read_bytes())
         settings.flush()
         os.chown(settings.name, 65534, 65534)
-        return run("bash", "-c", script, BIN / "tickrec", settings.name, code=code,
+        return run("bash", "-c", script, BIN / "tickrec", settings.name, *flags, code=code,
                    env={"PATH": os.environ["PATH"], "HOME": "/nonexistent"})
 
 
@@ -69,6 +70,22 @@ def test_it_fails_while_a_user_whose_folders_it_cannot_read_has_a_session(make_c
     assert "as that user" in send_as_nobody(server, REFUSED).stderr
     send_unsent(server)
     send_as_nobody(server, OK)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change its user")
+def test_it_sends_its_own_from_a_folder_that_has_another_users_too(make_cluster):
+    cluster = make_cluster(recorders=3)
+    server = crash_in_an_outage(cluster)
+    kill_uplink(server)
+    end_the_outage(cluster)
+    file, = unsent(cluster)
+    with tempfile.TemporaryDirectory(dir="/tmp") as folder:
+        os.chmod(folder, 0o1777)
+        theirs = shutil.copy(file, Path(folder, "0" + file.name))
+        os.chown(shutil.move(file, folder), 65534, 65534)
+        assert f"{theirs} is another user's" in send_as_nobody(
+            server, REFUSED, "--unsent", folder).stderr
+    expect_the_crash_saved(cluster, server)
 
 
 def test_a_session_that_e554561_left_is_sent(make_cluster):
