@@ -159,6 +159,36 @@ def test_a_pointer_into_a_list_of_texts_has_neither(find_in_texts, name):
 
 
 @pytest.fixture(scope="module")
+def find_in_unions(tmp_path_factory):
+    shop = Workshop(tmp_path_factory.mktemp("shop"))
+    game = world("""
+        union { struct { int type, amount, by; } hit;
+                struct { int type, by, amount; } heal; } plain{};
+        union { Head head; Hit hit; Heal heal; } derived{};
+        union { float reals[2]; int wholes[2]; } arrays{};
+        union { Heal* heals[1]; Hit* hits[1]; } links{&derived.heal};
+        Heal* last = &derived.heal;
+        Head* first = &derived.head;""", """
+        plain.heal.amount = derived.heal.amount = arrays.wholes[1] = n < 70 ? 5 : -5;""", """
+        struct Head { int type; };
+        struct Hit : Head { int amount, by; };
+        struct Heal : Head { int by, amount; };""")
+    file = shop.play(shop.build(game), 100)
+    return lambda body: shop.json("find", file, *shop.check(body), code=CHECK_FAILED)
+
+
+@pytest.mark.parametrize("body", [
+    "local u = w.plain expect(u.hit.type == 0 and u.heal.amount >= 0)",
+    "local u = w.derived expect(u.head.type == u.hit.type and u.heal.amount >= 0)",
+    "local u = w.derived expect(u.hit and ({[u.heal] = 1})[w.last] and w.last.amount >= 0)",
+    "local u = w.derived expect(({[u.heal] = 1})[w.first] and u.heal.amount >= 0)",
+    "local u = w.links expect(u.hits and u.heals[0].amount >= 0)",
+    "local u = w.arrays expect(u.reals[0] == 0 and u.wholes[1] == (step.number > 0 and 5 or 0))"])
+def test_a_unions_member_is_not_read_as_one_that_starts_alike(find_in_unions, body):
+    assert find_in_unions(body)["step"] == 70
+
+
+@pytest.fixture(scope="module")
 def find_in_script(tmp_path_factory):
     shop = Workshop(tmp_path_factory.mktemp("shop"))
     host = edited(LUA_HOST, "lua_settop(lua, 0);", """

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "game/types/fingerprint.hpp"
+#include "game/types/typed_world.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -13,6 +14,23 @@ bool has_base(const Value& derived, const Value& base) {
   return std::ranges::any_of(derived.type().bases, [&](const types::Field& one) {
     return derived.address() + one.offset == base.address() && one.type->name == base.type().name;
   });
+}
+
+// Each source file may have its own copy of a type.
+bool have_one_shape(const types::Type* one, const types::Type* other) {
+  if (one == other || one == nullptr || other == nullptr) return one == other;
+  if (!types::is_same_type(*one, *other) || one->bit_count != other->bit_count ||
+      one->first_bit != other->first_bit)
+    return false;
+  if (one->is_pointer() && one->element != nullptr && other->element != nullptr)
+    return types::is_same_type(*one->element, *other->element);
+  if (one->is_pointer()) return one->element == other->element;
+  if (one->kind == types::Kind::kArray) return have_one_shape(one->element, other->element);
+  return !one->name.empty() ||
+         std::ranges::equal(one->fields, other->fields, [](const auto& ours, const auto& theirs) {
+           return ours.name == theirs.name && ours.offset == theirs.offset &&
+                  have_one_shape(ours.type, theirs.type);
+         });
 }
 
 }  // namespace
@@ -35,6 +53,10 @@ uint64_t identity_of(const Value& object) {
   identity = types::mix(types::mix(identity, type->size), hash(type->name));
   if (!type->fields.empty()) return types::mix(identity, hash(type->fields.front().name));
   return types::mix(identity, type->element != nullptr ? type->element->size : 0);
+}
+
+bool are_read_alike(const Value& one, const Value& other) {
+  return have_one_shape(&one.type(), &other.type()) || has_base(one, other) || has_base(other, one);
 }
 
 bool are_one_object(const Value& one, const Value& other) {

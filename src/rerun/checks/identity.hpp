@@ -11,6 +11,9 @@ types::Value object_of(const types::Value& value);
 // The same for an object and for its first base classes, and another for its first member.
 uint64_t identity_of(const types::Value& object);
 
+// For two of one identity. They may be two members of a union, which start alike.
+bool are_read_alike(const types::Value& one, const types::Value& other);
+
 // Also true if one is any base class of the other.
 bool are_one_object(const types::Value& one, const types::Value& other);
 

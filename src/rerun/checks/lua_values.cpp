@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "game/types/fingerprint.hpp"
 #include "rerun/checks/identity.hpp"
 #include "rerun/checks/lua_durations.hpp"
 #include "rerun/checks/lua_equality.hpp"
@@ -62,6 +63,21 @@ struct PushScalar {
   void operator()(const std::string& text) const { lua_pushlstring(lua, text.data(), text.size()); }
 };
 
+// Given this step's parts. Pushes the one for that object, or nil, and returns its key.
+lua_Integer find_part(lua_State* lua, const Value& target) {
+  const uint64_t shared = identity_of(target);
+  const auto own =
+      static_cast<lua_Integer>(types::mix(shared, reinterpret_cast<uintptr_t>(&target.type())));
+  if (lua_rawgeti(lua, -1, own) != LUA_TNIL) return own;
+  lua_pop(lua, 1);
+  if (lua_rawgeti(lua, -1, static_cast<lua_Integer>(shared)) == LUA_TNIL ||
+      are_read_alike(object_of(static_cast<Part*>(lua_touserdata(lua, -1))->object), target))
+    return static_cast<lua_Integer>(shared);
+  lua_pop(lua, 1);
+  lua_pushnil(lua);
+  return own;
+}
+
 void push_part(lua_State* lua, const Value& value, lua_Integer step, bool is_reference) {
   const bool is_pointer = value.form() == Value::Form::kPointer;
   // A pointer to a number stays one, since it may start an array.
@@ -69,9 +85,8 @@ void push_part(lua_State* lua, const Value& value, lua_Integer step, bool is_ref
   const Value& object =
       target.form() == Value::Form::kScalar || target.form() == Value::Form::kPointer ? value
                                                                                       : target;
-  const auto identity = static_cast<lua_Integer>(identity_of(target));
   lua_getfield(lua, LUA_REGISTRYINDEX, kPartsOfThisStep);
-  if (lua_rawgeti(lua, -1, identity) == LUA_TNIL) {
+  if (const lua_Integer identity = find_part(lua, target); lua_isnil(lua, -1)) {
     lua_pop(lua, 1);
     new (lua_newuserdatauv(lua, sizeof(Part), 0)) Part{object, std::nullopt, std::nullopt, step};
     luaL_setmetatable(lua, kPartType);
