@@ -25,6 +25,7 @@ struct NumbersRead {
   bool bytes = false;
   // Whether this step has read a script's 0 or false, and its 1 or true. To a script they differ.
   std::array<bool, 2> scripts = {};
+  std::array<bool, 2> others = {};  // The same of C's, to which they do not.
 };
 
 NumbersRead& numbers_read(lua_State* lua) {
@@ -32,6 +33,13 @@ NumbersRead& numbers_read(lua_State* lua) {
   NumbersRead& read = *static_cast<NumbersRead*>(lua_touserdata(lua, -1));
   lua_pop(lua, 1);
   return read;
+}
+
+// Of the value on top.
+void note_truth_value(lua_State* lua, std::array<bool, 2>& seen) {
+  if (lua_isboolean(lua, -1)) seen.at(lua_toboolean(lua, -1)) = true;
+  const lua_Number number = lua_type(lua, -1) == LUA_TNUMBER ? lua_tonumber(lua, -1) : -1;
+  if (number == 0 || number == 1) seen.at(number == 1 ? 1 : 0) = true;
 }
 
 Origin origin_of(const types::Value& text) {
@@ -90,7 +98,7 @@ void open_texts(lua_State* lua) {
 }
 
 void forget_texts(lua_State* lua) {
-  numbers_read(lua).scripts = {};
+  numbers_read(lua).scripts = numbers_read(lua).others = {};
   lua_newtable(lua);
   lua_setfield(lua, LUA_REGISTRYINDEX, kTexts);
 }
@@ -100,14 +108,10 @@ void note_origin(lua_State* lua, const types::Value& value) {
     NumbersRead& read = numbers_read(lua);
     read.any = true;
     read.bytes = read.bytes || value.type().is_byte();
+    note_truth_value(lua, read.others);
     return;
   }
-  if (value.type().kind == Kind::kLuaState) {
-    std::array<bool, 2>& scripts = numbers_read(lua).scripts;
-    if (lua_isboolean(lua, -1)) scripts.at(lua_toboolean(lua, -1)) = true;
-    const lua_Number number = lua_type(lua, -1) == LUA_TNUMBER ? lua_tonumber(lua, -1) : -1;
-    if (number == 0 || number == 1) scripts.at(number == 1 ? 1 : 0) = true;
-  }
+  if (value.type().kind == Kind::kLuaState) note_truth_value(lua, numbers_read(lua).scripts);
   const Origin origin = lua_type(lua, -1) == LUA_TSTRING ? origin_of(value) : Origin::kOther;
   if (origin == Origin::kOther) return;
   lua_getfield(lua, LUA_REGISTRYINDEX, kTexts);
@@ -123,7 +127,7 @@ void refuse_other_spelling(lua_State* lua, int one, int other) {
   const lua_Integer number = lua_tointegerx(lua, one, &is_whole);
   if (lua_type(lua, one) != LUA_TNUMBER || is_whole == 0) return;
   if (lua_isboolean(lua, other) && number == lua_toboolean(lua, other) && numbers_read(lua).any &&
-      !numbers_read(lua).scripts.at(number)) {
+      (!numbers_read(lua).scripts.at(number) || numbers_read(lua).others.at(number))) {
     fail(Cause::kInvalid,
          "{} is compared with {}, which only C takes for equal; compare a bool with true or false, "
          "and a number with a number, or use rawequal",
