@@ -10,7 +10,9 @@ and `w.target ~= 0` was an error while a variant held a pointer.
 The variant's exemption was looked for on the pointer's target.
 
 **Fix.** The last key is noted if it was a duration, and the game's lists refuse it. The letter is compared both ways, and the pointer is asked too.
+A model tester then showed that a sum, as in `w.due[w.now + w.delay]`, is a plain number. So an index past the end of a map or a set is an error if it is one of its keys, as an id may be.
+An index up to the size is still a position, since nothing tells it from one.
 
-**Cost.** One more registry write for each `[]` in a check.
+**Cost.** One more registry write for each `[]` in a check, and a search of the map for each index past its end.
 
 **Test.** `tests/e2e/test_check_meanings.py::test_a_key_or_a_letter_of_another_type_is_no_pass` and the test after it, seen to fail without the fix.

@@ -244,22 +244,27 @@ def find_in_timers(tmp_path_factory):
     shop = Workshop(tmp_path_factory.mktemp("shop"))
     game = world("""
         std::chrono::seconds now{1};
-        std::map<std::chrono::seconds, int> due{{now, 5}};
+        std::map<std::chrono::seconds, int> due{{now, 5}, {now * 7, 5}};
+        std::set<int> banned{-4, 2, 40};
         int hp[2] = {1, 1};
         uint8_t mask = 200;
         std::variant<int, Enemy*> target = new Enemy;""", "if (n == 70) hp[1] = 0, target = 0;",
-                 "struct Enemy { int hp = 1; };", ["chrono", "map", "variant"])
+                 "struct Enemy { int hp = 1; };", ["chrono", "map", "set", "variant"])
     file = shop.play(shop.build(game), 100)
     return lambda body, code: shop.json("find", file, *shop.check(body), code=code)
 
 
 @pytest.mark.parametrize("body, words", [("expect(w.due[w.now] == nil)", "no index"),
+                                         ("expect(w.due[w.now + 6] == nil)", "has that key"),
+                                         ("expect(not w.banned[40])", "has that key"),
+                                         ("expect(not w.banned[-4])", "has that key"),
                                          (r'expect(w.mask ~= "\200")', "string.byte")])
 def test_a_key_or_a_letter_of_another_type_is_no_pass(find_in_timers, body, words):
     assert words in find_in_timers(body, COULD_NOT_RUN)["error"]
 
 
 @pytest.mark.parametrize("body", ["local t = {[w.now] = 1} expect(w.hp[t[w.now]] == 1)",
+                                  "expect(not w.banned[41] and w.banned[w.hp[1]] == 2)",
                                   "expect(w.target ~= 0)"])
 def test_a_count_is_an_index_and_a_variants_pointer_is_no_number(find_in_timers, body):
     assert find_in_timers(body, CHECK_FAILED)["step"] == 70

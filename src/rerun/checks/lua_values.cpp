@@ -284,13 +284,33 @@ void refuse_duration_as_index(lua_State* lua, int index) {
   lua_pop(lua, 1);
 }
 
+// For an index past the end. A loop over positions may stop at the first of those.
+void refuse_key_as_position(const Value& list, uint64_t index) {
+  if (!list.type().is_table() || index == list.size()) return;
+  for (uint64_t position = 0; position < list.size(); ++position) {
+    std::optional<Value> key = list.element(position);
+    if (key && &list.type().key() != list.type().element) key = key->field("first");
+    if (key) key = unwrapped(*key, nullptr);
+    if (!key || !key->type().is_number()) return;
+    if (key->scalar() != types::Scalar(index) &&
+        key->scalar() != types::Scalar(static_cast<int64_t>(index)))
+      continue;
+    fail(Cause::kInvalid,
+         "this map or set of the game's has that key, but an index is a position in it; search "
+         "it with `each`");
+  }
+}
+
 int index_part(lua_State* lua) {
   if (first_argument(lua).object.form() == Value::Form::kTable && is_unnamed_key(lua, 2))
     return look_up_unnamed_key(lua);
   if (const auto large = large_unsigned(lua, 2); large || lua_type(lua, 2) == LUA_TNUMBER) {
     const Part& list = list_argument(lua);
     if (list.object.form() != Value::Form::kTable) refuse_duration_as_index(lua, 2);
-    push_value(lua, list.as_list().element(large ? *large : luaL_checkinteger(lua, 2)), list.step);
+    const uint64_t index = large ? *large : luaL_checkinteger(lua, 2);
+    const std::optional<Value> element = list.as_list().element(index);
+    if (!element) refuse_key_as_position(list.as_list(), index);
+    push_value(lua, element, list.step);
     return 1;
   }
   const Part& part = first_argument(lua);
