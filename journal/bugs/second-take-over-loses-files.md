@@ -7,7 +7,7 @@ Kind: loss. State: partly fixed.
 
 **Cause.** A path had one former file, whichever rooms lay between. The rest came from descriptors that stayed on an original, and from links that the kernel followed among the originals.
 
-**Fix.** The folder of each earlier room that took over is a layer, and the latest that has a file shows it. A room lists what it removes in `tickrec-elsewhere/.tickrec-removed`, for the next. Each link in a path is followed through the layers. A folder is listed by its path, a copy keeps its time, and a file is copied before `flock` or `fchmod`. To copy it for a range's lock too made one `SELECT` copy a whole database. A room that returns to an earlier one's folder gets a new folder inside it.
+**Fix.** The folder of each earlier room that took over is a layer, and the latest that has a file shows it. A room lists what it removes in `tickrec-elsewhere/.tickrec-removed`, for the next. Each link in a path is followed through the layers. A folder is listed by its path, a copy keeps its time, and a file is copied before it is locked, or given to `fchmod`. A room that returns to an earlier one's folder gets a new folder inside it.
 
 Still open, and not tried: two hard links get a copy each, and a reader stays on the original of a file that is renamed before it is changed.
 

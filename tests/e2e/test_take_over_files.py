@@ -171,11 +171,18 @@ def test_a_server_may_start_where_it_cannot_keep_files(shop, monkeypatch, start)
     assert "found bold1" in done.stdout and save.read_text() == "gold"
 
 
-def test_a_database_that_is_only_read_is_not_copied(shop, monkeypatch):
+def test_a_reader_of_a_database_does_not_hold_up_the_live_rooms_writers(shop, monkeypatch):
+    """F_OFD_GETLK sees a lock as another process would."""
     read = """sqlite3_open_v2("game.db", &db, SQLITE_OPEN_READONLY, nullptr);
-              sqlite3_exec(db, "select * from rows", 0, 0, 0), say(sqlite3_errmsg(db))"""
-    found = found_after_taking_over(shop, monkeypatch, '""', OPEN + "sqlite3_close(db)", read)
-    assert found == "not an error" and not list(Path.cwd().rglob("game.db"))
+              sqlite3_stmt* query;
+              sqlite3_prepare_v2(db, "select * from rows", -1, &query, 0);
+              const bool has_row = sqlite3_step(query) == SQLITE_ROW;
+              tickrec::OutsideWorld outside;
+              struct flock lock{.l_type = F_WRLCK};
+              fcntl(open((home + "/game.db").c_str(), O_RDWR), F_OFD_GETLK, &lock);
+              say(has_row, lock.l_type == F_UNLCK)"""
+    assert found_after_taking_over(shop, monkeypatch, "fs::current_path()",
+                                   OPEN + "sqlite3_close(db)", read) == "11"
 
 
 def test_a_take_over_may_return_to_an_earlier_ones_folder(shop, monkeypatch):

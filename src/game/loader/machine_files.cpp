@@ -74,8 +74,7 @@ void MachineFiles::move_readers(const std::string& original, const std::string& 
   }
 }
 
-// flock() on the original would hold up the recorded room, and not this one's writers. A lock on a
-// range needs no copy: a reader's is only to read, and never stops its own process.
+// A lock on the original would hold up the recorded room, and not this one's writers.
 int MachineFiles::own_descriptor(const char* path, const Handle& file) {
   descriptor(path, file);
   if (former_.is_in_use()) {
@@ -216,7 +215,7 @@ MachineFiles::Result MachineFiles::lock_range(const char* path, const Handle& fi
                     .l_whence = static_cast<int16_t>(range.whence),
                     .l_start = range.start,
                     .l_len = range.length};
-  Result result = outcome(TEMP_FAILURE_RETRY(fcntl(descriptor(path, file), command, &lock)));
+  Result result = outcome(TEMP_FAILURE_RETRY(fcntl(own_descriptor(path, file), command, &lock)));
   ByteWriter(result.bytes)
       .fixed(ingame::LockedRange{lock.l_type, lock.l_whence, lock.l_start, lock.l_len, lock.l_pid});
   return result;
