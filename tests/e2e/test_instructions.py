@@ -225,3 +225,13 @@ def test_an_instruction_in_assembly_with_no_size_is_given_again(tmp_path, code, 
     step = f'luck += {call}; if (table[0] != 0x0f) tickrec_fail("the table has changed");'
     file = shop.play(shop.build(world("unsigned luck = 0;", step, before)), 100)
     assert shop.json("rerun", file, code=None)["verdict"] == "identical"
+
+
+@pytest.mark.parametrize("padding", [".p2align 4; nop", "int3; int3"], ids=["nop", "int3"])
+def test_an_aligned_table_after_a_call_stays_as_it_is(tmp_path, padding):
+    shop = Workshop(tmp_path)
+    before = f"""asm(".text; .byte 0xcc; .hidden find, table;"
+                     "find: lea table(%rip), %rax; test %rsp, %rsp; jz 1f; ret; 1: call abort@plt;"
+                     "{padding}; table: .byte 0x0f, 0x31, 0x90, 0x90, 0x90, 0xc3");
+                 extern "C" const char* find();"""
+    shop.play(shop.build(world("", 'if (*find() != 0x0f) tickrec_fail("changed");', before)), 10)

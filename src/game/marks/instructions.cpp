@@ -206,7 +206,10 @@ class Tracer {
 
   bool holds_an_operand(const std::vector<Instruction>& run) const {
     if (run.empty()) return false;
-    if (pointed_to_.contains(run.front().address)) return true;
+    for (const Instruction& instruction : run) {
+      if (pointed_to_.contains(instruction.address)) return true;
+      if (!instruction.is_padding && instruction.bytes != "\xcc") break;
+    }
     const auto next = operands_.lower_bound(run.front().address);
     return next != operands_.end() && *next < run.back().end();
   }
