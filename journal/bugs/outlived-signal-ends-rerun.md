@@ -7,7 +7,7 @@ Kind: re-run. State: partly fixed.
 
 **Cause.** `raise` was taken to end the process. Whether it does is up to the server.
 
-**Fix.** A room logs that `raise` returned, and a re-run of that step then leaves the signal out, unless the game has its own handler there. At first that handler was skipped too.
+**Fix.** A room logs that `raise` returned, and a re-run of that step then leaves the signal out, unless the game has its own handler there. At first that handler was skipped too. One that a scope installed before the checkpoint is [outside state](known-2-state-outside.md), and does not run.
 
 A breakpoint instruction is no call. The SDK's handler notes it, and it is logged if the step ends all the same. A re-run handles SIGTRAP in just those steps.
 

@@ -171,6 +171,25 @@ def test_a_server_may_start_where_it_cannot_keep_files(shop, monkeypatch, start)
     assert "found bold1" in done.stdout and save.read_text() == "gold"
 
 
+@pytest.mark.parametrize("start, own", [("/proc", "self"), ("/", "proc")],
+                         ids=["read_only", "root"])
+def test_it_then_finds_the_recorded_files_by_relative_paths_too(shop, monkeypatch, start, own):
+    game = shop.build(world("std::string home = fs::current_path();", f"""
+        if (n == 1) put("save"), put("maps/one");
+        if (n == 60) std::ofstream("save", std::ios::app) << "!", put("maps/two");
+        if (n == 61 && fs::exists("{own}") && chdir("maps") == 0)
+          say(all(home + "/save"), all("../save"), all("one"), all("two"));
+        """, HELPERS, HEADERS))
+    monkeypatch.chdir(live := shop.new_folder())
+    file = shop.play(game, 50, lead=20)
+    before = files_in(live)
+    shop.env["TMPDIR"] = str(shop.new_folder())
+    monkeypatch.chdir(start)
+    done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server", game,
+                        "", shop.new_folder(), 65)
+    assert "found gold!gold!goldgold" in done.stdout and files_in(live) == before
+
+
 def test_a_reader_of_a_database_does_not_hold_up_the_live_rooms_writers(shop, monkeypatch):
     """F_OFD_GETLK sees a lock as another process would."""
     read = """sqlite3_open_v2("game.db", &db, SQLITE_OPEN_READONLY, nullptr);
@@ -185,9 +204,14 @@ def test_a_reader_of_a_database_does_not_hold_up_the_live_rooms_writers(shop, mo
                                    OPEN + "sqlite3_close(db)", read) == "11"
 
 
-def test_a_take_over_may_return_to_an_earlier_ones_folder(shop, monkeypatch):
-    game = shop.build(world("", """if (n % 10 == 0) std::ofstream("save") << n;
-                                   if (n == 78) say(all("save"));""", HELPERS, HEADERS))
+@pytest.mark.parametrize("first, last, wanted", [
+    ("", "", "70"), ("", ', std::distance(fs::directory_iterator("."), {})', "701"),
+    (f'put({ELSEWHERE} / "d/a"), put({ELSEWHERE} / "map"), fs::current_path({ELSEWHERE} / "d")',
+     ', all("../map")', "70gold")], ids=["save", "listing", "entered"])
+def test_a_take_over_may_return_to_an_earlier_ones_folder(shop, monkeypatch, first, last, wanted):
+    game = shop.build(world("", f"""if (n == 1) {first};
+                                    if (n % 10 == 0) std::ofstream("save") << n;
+                                    if (n == 78) say(all("save"){last});""", HELPERS, HEADERS))
     monkeypatch.chdir(shop.new_folder())
     file, one, other = shop.play(game, 55, lead=20), shop.new_folder(), shop.new_folder()
     for folder, step in ((one, 55), (other, 65), (one, 75)):
@@ -195,7 +219,7 @@ def test_a_take_over_may_return_to_an_earlier_ones_folder(shop, monkeypatch):
         done = shop.tickrec("rerun", file, "--step", step, "--take-over", "--trust", "--",
                             BIN / "duel-server", game, "", played := shop.new_folder(), 10)
         file, = played.glob("*.tickrec")
-    assert "found 70" in done.stdout
+    assert f"found {wanted}\n" in done.stdout
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/second-take-over-loses-files.md")

@@ -110,6 +110,7 @@ const Path& FormerFolders::take_over_from(const std::vector<std::string>& starts
   } else if (probe) {
     fs::remove(*probe, none);
   } else if (const auto spare = new_folder_in(fs::temp_directory_path(none))) {
+    if (!is_former && !has_moved_in && starts.front() != "/") unwritable_ = here_;
     here_ = real(*spare);
     log::info("this room cannot keep its files where it started", "in", here_.string());
   }
@@ -190,7 +191,12 @@ std::optional<FormerFolders::Places> FormerFolders::stand_in_of(const Path& whol
 
 std::optional<FormerFolders::Places> FormerFolders::known_places_of(const Path& whole,
                                                                     bool was_absolute) const {
-  if (auto places = stand_in_of(whole); places && places->own != whole) return places;
+  // This room's folder may lie in a former one, which the game cannot mean by "..".
+  const bool has_climbed = !was_absolute && stand_ins_.contains(here_.parent_path()) &&
+                           is_within(whole, here_.parent_path()) && !is_within(whole, here_) &&
+                           is_within(real("."), here_);
+  if (auto places = stand_in_of(whole); places && places->own != whole && !has_climbed)
+    return places;
   for (const std::optional<Places>& base : {entered_, start_}) {
     if (base && (!was_absolute || is_within(whole, base->own)))
       return Places{tidy(base->former / whole.lexically_relative(base->own)), whole};
@@ -198,9 +204,17 @@ std::optional<FormerFolders::Places> FormerFolders::known_places_of(const Path& 
   return std::nullopt;
 }
 
+// The server stays in a folder that will not do, and what that has still shows.
+Path FormerFolders::base_of(const Path& relative) const {
+  const Path working = real(".");
+  if (working != unwritable_) return working;
+  const Path first = *relative.lexically_normal().begin();
+  return first != "." && type_of(working / first) != 0 ? working : here_;
+}
+
 Path FormerFolders::in_plain_folder(const Path& path, bool& was_absolute) const {
   was_absolute = path.is_absolute();
-  Path whole = was_absolute ? "/" : real(".");
+  Path whole = was_absolute ? "/" : base_of(path);
   std::vector<Path> rest(path.begin(), path.end());
   std::ranges::reverse(rest);
   for (int links = 0; !rest.empty();) {
@@ -366,7 +380,8 @@ FormerFolders::Entries FormerFolders::former_entries(const Places& places) const
     const Path own = places.own / entry->first;
     const Path shown = visible({places.former / entry->first, own});
     entry->second = IFTODT(type_of(shown));
-    entry = shown == own ? entries.erase(entry) : std::next(entry);
+    const bool is_a_rooms = places.own == here_ && (shown == here_ || starts_.contains(shown));
+    entry = shown == own || is_a_rooms ? entries.erase(entry) : std::next(entry);
   }
   return entries;
 }
