@@ -206,7 +206,7 @@ std::optional<FormerFolders::Places> FormerFolders::known_places_of(const Path& 
 
 // The server stays in a folder that will not do, and what that has still shows.
 Path FormerFolders::base_of(const Path& relative) const {
-  const Path working = real(".");
+  Path working = real(".");
   if (working != unwritable_) return working;
   const Path first = *relative.lexically_normal().begin();
   return first != "." && type_of(working / first) != 0 ? working : here_;
