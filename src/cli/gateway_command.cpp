@@ -21,6 +21,14 @@ os::Address http_address(const protocol::Settings& settings, const os::Address& 
   return os::join_address(parts);
 }
 
+// Its own machine may have no way to the address that a server advertises.
+os::Address local_address(const os::Address& listening) {
+  os::HostAndPort parts = os::split_address(listening);
+  if (parts.host == "0.0.0.0") parts.host = "127.0.0.1";
+  if (parts.host == "::") parts.host = "::1";
+  return os::join_address(parts);
+}
+
 // Browsers do not accept the cluster's kind of certificate. An operator can replace this file.
 os::Credentials web_identity(const protocol::Settings& settings, const os::Address& advertised) {
   const fs::path file = settings.data / "web.pem";
@@ -52,7 +60,7 @@ struct Gateway {
                                           .copies = settings.copies};
     gateway::Gateway gateway(host, options, gatekeeper);
 
-    protocol::Gateways itself(host, {options.advertise});
+    protocol::Gateways itself(host, {local_address(gateway.address()), options.advertise});
     const api::Backend backend{host, gateway, itself};
     http::Site site(context.real(), http_address(settings, gateway.address()),
                     web_identity(settings, options.advertise), gatekeeper, api::monitor(gateway));

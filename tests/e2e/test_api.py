@@ -177,6 +177,17 @@ def test_only_a_tokens_id_is_reported_as_revoked(cluster):
     wait_until(lambda: api.send("GET", "/api/v1/me").status == 401, "it is revoked")
 
 
+def test_a_gateway_that_cannot_reach_its_advertised_address_widens(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    [mark] = Recorded(cluster, 200).marks
+    gateway = cluster.gateways[0]
+    gateway.kill()
+    gateway.arguments.append(f"--advertise={cluster.ip}:20999")
+    gateway.start()
+    cluster.wait_ready()
+    assert Client(cluster).json("POST", f"marks/{mark}/widen", {"before": "5s"})["first_step"] == 50
+
+
 def test_metrics_count_no_share_of_a_drained_recorder(make_cluster):
     cluster = make_cluster(recorders=4, gateways=1)
     cluster.tickrec("drain", "recorder-4")
