@@ -95,16 +95,17 @@ struct Import {
         rerun::import_mark(recording, cluster_of(context), context.settings().copies);
     Context::progress("");
     const StepRange window = imported.window;
+    const Exit exit = imported.problems.empty() ? Exit::kOk : Exit::kRefused;
     if (context.json()) {
       Context::print({{"mark", imported.mark.hex()},
                       {"first_step", window.first.number()},
                       {"last_step", window.last.number()},
                       {"problems", imported.problems}});
-      return Exit::kOk;
+      return exit;
     }
     fmt::print("Saved as mark {}, with {}.\n", imported.mark, window);
     for (const std::string& problem : imported.problems) fmt::print("But {}\n", printable(problem));
-    return Exit::kOk;
+    return exit;
   }
 };
 

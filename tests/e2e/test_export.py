@@ -61,7 +61,7 @@ def test_an_import_names_only_the_window_that_had_room(shared_cluster, make_clus
         shared_cluster.tickrec("export", mark, "-o", file)
         return shared_cluster.json("rerun", file)["last_step"] == 9000
     wait_until(exported_wider, "the export is wider")
-    imported = make_cluster(budget="20MB", mark_share=0.1).json("import", file)
+    imported = make_cluster(budget="20MB", mark_share=0.1).json("import", file, code=REFUSED)
     assert (imported["first_step"], imported["last_step"]) == (0, 30)
     assert "steps 0 to 9000 is not held" in imported["problems"][0]
 
