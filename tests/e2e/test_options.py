@@ -70,3 +70,9 @@ def test_the_key_and_a_servers_settings_are_enough_to_make_tokens(studio, tmp_pa
         shutil.copy(studio / name, tmp_path / "restored")
     issued = Desk(tmp_path).tickrec("token", "ana", "--dir", tmp_path / "restored").stdout
     assert (studio / "authority.pem").read_text().splitlines()[1] in issued
+
+
+@pytest.mark.parametrize("blank", ["", " ", "\f", "\v"])
+def test_a_text_of_no_words_releases_nothing(shared_cluster, blank):
+    done = shared_cluster.tickrec("release", f"--text={blank}", "--dry-run", code=COULD_NOT_RUN)
+    assert "empty" in done.stderr

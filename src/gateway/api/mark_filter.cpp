@@ -88,7 +88,7 @@ protocol::MarkFilter parse_filter(const std::map<std::string, std::string>& give
     if (text == given.end()) continue;
     try {
       // An unset shell variable must not turn a bulk release into a release of everything.
-      if (text->second.find_first_not_of(" \t\r\n") == std::string::npos) {
+      if (text->second.find_first_not_of(" \t\r\n\f\v") == std::string::npos) {
         fail(Cause::kInvalid, "it is empty; leave it out to match every mark");
       }
       check_text("it", text->second, limits::kNoteBytes);
