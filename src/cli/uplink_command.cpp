@@ -113,6 +113,11 @@ size_t report_others_sessions(os::Disk& disk, const uplink::UplinkOptions& optio
                printable(path.native()));
     ++count;
   }
+  for (const auto& [closed, note] : folder.closed_folders()) {
+    fmt::print(stderr, "{} has had sessions, and cannot be read. Remove {} to give it up.\n",
+               printable(closed.native()), printable(note.native()));
+    ++count;
+  }
   for (const os::Path& path : folder.other_writers_sessions()) {
     fmt::print(stderr,
                "{} is of another cluster or token name. Send it with those settings. If only the "

@@ -13,6 +13,7 @@ class MarkJob {
 
   // Ends by taking the mark out of the spool, unless it is put off.
   os::Task<> run();
+  Step step() const { return Step(record_.mark().step()); }
   bool is_answered() const { return !record_.answer().empty(); }
   // A refusal that may pass, and that nobody was left to hear. The mark then stays unanswered, to
   // be tried again.
@@ -45,7 +46,6 @@ class MarkJob {
   std::vector<format::Piece> surviving_pieces() const;
   format::WindowPlan plan() const;
   MarkId id() const { return MarkId(record_.mark().id()); }
-  Step step() const { return Step(record_.mark().step()); }
 
   MarkContext& context_;
   LiveSession& session_;

@@ -31,8 +31,6 @@ void Marker::resume(BytesView spool_key) {
 void Marker::poll(const shared_memory::RoomState& state) {
   for (const shared_memory::Press& waiting : session_.room.read_presses()) press(waiting);
   if (state.phase == Phase::kCrashed || state.phase == Phase::kHung) mark_failure(state);
-  // Afterwards that is up to the sender of the unsent folder.
-  if (!session_.ended) try_put_off_again();
 }
 
 void Marker::try_put_off_again() {
@@ -48,6 +46,17 @@ std::vector<shared_memory::Answer> Marker::put_off() const {
     if (!jobs_.contains(id)) refusals.push_back(mark.refusal);
   }
   return refusals;
+}
+
+std::set<Step> Marker::logged_ends_of_put_off() const {
+  std::set<Step> ends;
+  for (const auto& [id, mark] : put_off_) {
+    for (const Step end :
+         {mark.step, mark.step + session_.steps_in(session_.options.aftermath_s)}) {
+      if (context_.history.has_logged(end)) ends.insert(end);
+    }
+  }
+  return ends;
 }
 
 bool Marker::all_answered() const {
@@ -145,7 +154,8 @@ void Marker::start(SpooledMark record) {
 os::Task<> Marker::run(MarkId id) {
   co_await jobs_.at(id).run();
   if (const auto& refusal = jobs_.at(id).put_off_by()) {
-    PutOff& mark = put_off_.try_emplace(id, PutOff{.since = session_.now()}).first->second;
+    const PutOff first{.step = jobs_.at(id).step(), .since = session_.now()};
+    PutOff& mark = put_off_.try_emplace(id, first).first->second;
     mark.next_try = session_.now() + kPauseAfterRefusal;
     mark.refusal = *refusal;
     jobs_.at(id).add_wants(mark.wants);

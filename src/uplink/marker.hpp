@@ -15,12 +15,16 @@ class Marker {
 
   // Call it after the log has been read.
   void poll(const shared_memory::RoomState& state);
+  // Those whose time has come.
+  void try_put_off_again();
 
   bool idle() const { return jobs_.empty(); }
   bool all_answered() const;
   // See MarkJob::put_off_by(). Between their tries such marks have no job, and do not count as
   // unanswered.
   std::vector<shared_memory::Answer> put_off() const;
+  // The last steps of their windows and of their aftermaths, as far as those are in the log.
+  std::set<Step> logged_ends_of_put_off() const;
   // How many marks have left the spool.
   uint64_t completed() const { return completed_; }
   // See MarkJob::has_waited(). Those that are put off count too.
@@ -30,6 +34,7 @@ class Marker {
 
  private:
   struct PutOff {
+    Step step;
     os::Time since;
     os::Time next_try;
     shared_memory::Answer refusal;
@@ -37,7 +42,6 @@ class Marker {
   };
 
   void resume(BytesView spool_key);
-  void try_put_off_again();
   void press(const shared_memory::Press& press);
   void mark_failure(const shared_memory::RoomState& state);
   SpooledMark record_for(const Bytes& salt, Step step, uint64_t lead_steps) const;

@@ -46,7 +46,7 @@ os::Task<UnsentFolder::Copy> UnsentFolder::keep(const LiveSession& session, Cont
       co_return std::move(*copy);
     }
     if (!first_error) first_error = copy.error();
-    if (copy.error().cause() == Cause::kDiskFull && content != Content::kPendingMarks) break;
+    if (copy.error().cause() == Cause::kDiskFull && content == Content::kHistory) break;
   }
   throw Error(first_error.value());
 }
@@ -165,14 +165,36 @@ void UnsentFolder::set_aside(os::Path path) {
   disk_.rename(from, path.replace_extension(kDamaged));
 }
 
-std::vector<os::Path> UnsentFolder::all_folders() const {
-  std::vector<os::Path> folders = folders_;
+// Those that are not this uplink's own, each with its note.
+std::map<os::Path, os::Path> UnsentFolder::noted_folders() const {
+  std::map<os::Path, os::Path> folders;
   if (index_.empty()) return folders;
   for (const os::Path& note : files(index_, {kIndexed})) {
     if (note.filename().native().find(fmt::format("-{}-", cluster_)) == std::string::npos) continue;
     const std::shared_ptr<os::File> file = open_if_there(disk_, note);
     const os::Path folder = file ? file->read(0, PATH_MAX) : "";
-    if (!folder.empty() && std::ranges::count(folders, folder) == 0) folders.push_back(folder);
+    if (!folder.empty() && std::ranges::count(folders_, folder) == 0) folders.emplace(folder, note);
+  }
+  return folders;
+}
+
+bool UnsentFolder::can_list(const os::Path& folder) const try {
+  files(folder, {});
+  return true;
+} catch (const Error&) {
+  return false;
+}
+
+std::map<os::Path, os::Path> UnsentFolder::closed_folders() const {
+  std::map<os::Path, os::Path> folders = noted_folders();
+  std::erase_if(folders, [&](const auto& noted) { return can_list(noted.first); });
+  return folders;
+}
+
+std::vector<os::Path> UnsentFolder::all_folders() const {
+  std::vector<os::Path> folders = folders_;
+  for (const auto& [folder, note] : noted_folders()) {
+    if (can_list(folder)) folders.push_back(folder);
   }
   return folders;
 }

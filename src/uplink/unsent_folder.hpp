@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <vector>
 
 #include "uplink/live_session.hpp"
@@ -12,9 +13,8 @@ namespace tickrec::uplink {
 class UnsentFolder {
  public:
   enum class Content : uint8_t {
-    kHistory,
-    kRefusedMarks,  // They may wait long, so they take no spare folder for want of room.
-    kPendingMarks,
+    kHistory,  // It takes no spare folder for want of room.
+    kMarks,
   };
 
   UnsentFolder(os::Disk& disk, const UplinkOptions& options);
@@ -36,6 +36,8 @@ class UnsentFolder {
   std::vector<os::Path> damaged_sessions() const;
   // Other users' files in a folder that they share. All else leaves them out.
   std::vector<os::Path> forbidden_sessions() const;
+  // Noted folders that can no longer be listed, each with its note. All else leaves them out.
+  std::map<os::Path, os::Path> closed_folders() const;
   // Null if the file is locked or gone.
   std::shared_ptr<os::File> claim(const os::Path& path) const;
   // It is no longer among sessions(), and is the first to go for want of room.
@@ -51,6 +53,8 @@ class UnsentFolder {
   os::Task<Copy> keep_in(os::Path folder, const LiveSession& session, Content content);
   void make_room(const os::Path& folder, uint64_t bytes);
   void note_in_index(const os::Path& folder);
+  std::map<os::Path, os::Path> noted_folders() const;
+  bool can_list(const os::Path& folder) const;
   std::vector<os::Path> all_folders() const;
   std::vector<os::Path> copies_of(const LiveSession& session) const;
   std::vector<os::Path> files(const os::Path& folder, Extensions extensions,

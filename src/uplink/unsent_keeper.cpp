@@ -34,7 +34,7 @@ UnsentKeeper::UnsentKeeper(MarkContext& context, const Marker& marker, const Cli
 }
 
 bool UnsentKeeper::has_only_copy() const {
-  return is_enabled() && !has_copy_of_end_ && !marker_.all_answered();
+  return is_enabled() && !has_copy_of_end_ && has_unsaved_marks();
 }
 
 bool UnsentKeeper::is_needed() const {
@@ -52,9 +52,7 @@ os::Task<> UnsentKeeper::keep() {
 
 os::Task<bool> UnsentKeeper::copy() {
   using enum UnsentFolder::Content;
-  const UnsentFolder::Content content = !marker_.all_answered()     ? kPendingMarks
-                                        : marker_.put_off().empty() ? kHistory
-                                                                    : kRefusedMarks;
+  const UnsentFolder::Content content = has_unsaved_marks() ? kMarks : kHistory;
   const bool had_ended = session_.ended;
   const uint64_t completed = marker_.completed();
   auto kept = co_await os::attempt(folder_.keep(session_, content));
@@ -84,7 +82,7 @@ os::Task<> UnsentKeeper::run() {
   // No room is left to start another uplink, or to keep the spool if this one is killed.
   while (context_.checkpointer.restarting_log()) co_await context_.history.grew().wait();
   if (context_.streams.flowing() || !context_.streams.established()) {
-    const os::Duration grace = marker_.all_answered() ? kGraceWithoutMarks : kGraceWithMarks;
+    const os::Duration grace = has_unsaved_marks() ? kGraceWithMarks : kGraceWithoutMarks;
     co_await os::sleep(session_.loop(), grace);
   }
   const bool lacks_last_uploads = !session_.closing;
@@ -100,19 +98,26 @@ os::Task<> UnsentKeeper::run() {
 // Until the room ends.
 os::Task<> UnsentKeeper::keep_while_marks_wait() {
   std::set<MarkId> copied;
+  std::set<Step> copied_ends;
   bool may_have_copy = session_.room.stats().uplink_restarts > 0;
   for (os::Time rested = session_.now(); !session_.ended;) {
     if (!has_unsaved_marks() && std::exchange(may_have_copy, false)) remove();
     const os::Time now = session_.now();
-    // A copy that stays for a mark that is put off must not keep a press that has had its answer.
+    // A copy that stays for a mark that is put off must not keep a press that has had its answer,
+    // nor lack what has since been logged of that mark.
+    std::set<Step> ends = marker_.logged_ends_of_put_off();
     const bool is_stale =
-        !marker_.put_off().empty() && !std::ranges::includes(marker_.waiting_for(0s), copied);
+        !marker_.put_off().empty() && (!std::ranges::includes(marker_.waiting_for(0s), copied) ||
+                                       !std::ranges::includes(copied_ends, ends));
     if (now >= rested &&
         (is_stale || !std::ranges::includes(copied, marker_.waiting_for(kGraceOfPress)))) {
       std::set<MarkId> copying = marker_.waiting_for(0s);
       may_have_copy = true;
       const bool is_copied = co_await copy();
-      if (is_copied) copied = std::move(copying);
+      if (is_copied) {
+        copied = std::move(copying);
+        copied_ends = std::move(ends);
+      }
       rested =
           session_.now() + (is_copied ? kRestPerCopyTime * (session_.now() - now) : kRetryInterval);
     } else {

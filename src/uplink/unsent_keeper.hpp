@@ -16,7 +16,7 @@ class UnsentKeeper {
   os::Task<> keep();
   // All is saved.
   void remove();
-  // Whether an unanswered mark of an ended room is in memory alone.
+  // Whether an unsaved mark of an ended room is in memory alone.
   bool has_only_copy() const;
   bool has_copy_of_end() const { return has_copy_of_end_; }
 

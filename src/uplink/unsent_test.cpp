@@ -285,6 +285,23 @@ TEST_F(Unsent, ARefusedHangOutlivesItsRoomAndUplinkTogether) {
   expect_held(holds(Hold::WINDOW).back());
 }
 
+TEST_F(Unsent, SoDoesWhatItsRoomPlayedAfterTheRefusal) {
+  recorder_options.mark_share = 1e-5;
+  start_all(3);
+  play(5s);
+  room.end(Phase::kHung);
+  universe.run_for(60s);
+  room.end(Phase::kRunning);
+  play(30s);
+  kill_uplink();
+  recorder_options.mark_share = 0.5;
+  for (const os::Address& address : options.recorders) start_recorder(address);
+  EXPECT_TRUE(send_all());
+  ASSERT_EQ(holds(Hold::AFTERMATH).size(), 1);
+  EXPECT_EQ(holds(Hold::AFTERMATH)[0].hold.steps().last(),
+            holds(Hold::WINDOW).at(0).hold.mark().step() + 100);
+}
+
 TEST_F(Unsent, ARefusedPressKeepsItsStepsWhileTheRestIsSent) {
   recorder_options.mark_share = 1e-5;
   options.unsent_bytes = 10'000'000;
@@ -339,6 +356,35 @@ TEST_F(Unsent, AMarkThatDoesNotFitGoesToASpareFolder) {
   disk().remove("unsent/1-theirs.marks");
   universe.wires.heal();
   EXPECT_TRUE(send_all());
+  expect_the_crash_saved();
+}
+
+TEST_F(Unsent, SoDoesOneThatWasRefused) {
+  recorder_options.mark_share = 1e-5;
+  options.unsent_bytes = 1'000'000;
+  options.spare_unsent = {"spare"};
+  leave_file("1-theirs.marks", 1'000'000);
+  start_all(3);
+  play(5s);
+  room.end(Phase::kHung);
+  universe.run_for(60s);
+  for (const std::string& name : disk().list("spare")) disk().remove("spare/" + name);
+  EXPECT_FALSE(end(Phase::kExited, 0));
+  EXPECT_THAT(disk().list("spare"), ElementsAre(EndsWith(".marks")));
+}
+
+TEST_F(Unsent, ARefusedMarkThatFitsNowhereStaysInMemoryUntilThereIsRoom) {
+  recorder_options.mark_share = 1e-5;
+  options.unsent_bytes = 1'000'000;
+  leave_file("1.marks", 1'000'000);
+  start_all(3);
+  play(5s);
+  recorder_options.mark_share = 0.5;
+  const os::Timer making_room = universe.scheduler.at(universe.scheduler.now() + 25min, [&] {
+    for (const os::Address& address : options.recorders) start_recorder(address);
+  });
+  EXPECT_TRUE(end(Phase::kCrashed, SIGSEGV));
+  disk().remove("unsent/1.marks");
   expect_the_crash_saved();
 }
 

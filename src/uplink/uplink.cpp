@@ -106,6 +106,8 @@ class Uplink::Parts {
     if (state.phase != shared_memory::RoomState::Phase::kRunning) log_.flush();
     checkpointer_.poll();
     marker_.poll(state);
+    // Once the room has ended, that is up to the sender of the unsent folder.
+    if (!session_.ended || unsent_.has_only_copy()) marker_.try_put_off_again();
     reporter_.poll();
     if (has_ended(state) && !std::exchange(session_.ended, true)) {
       reporter_.flush();
@@ -141,7 +143,8 @@ class Uplink::Parts {
         unsent_.remove();
         co_return true;
       }
-      if (is_idle && !refusal().empty() && (is_drained || was_denied())) break;
+      const bool is_refused = is_idle && !refusal().empty() && (is_drained || was_denied());
+      if (is_refused && !unsent_.has_only_copy()) break;
       const bool is_sender = session_.options.is_from_unsent_file;
       if (is_sender && !was_answered() && session_.now() >= start + kSendersPatience) break;
       co_await os::sleep(session_.loop(), pause);

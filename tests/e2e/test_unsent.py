@@ -121,6 +121,20 @@ def test_it_finds_a_session_that_was_kept_under_another_home(make_cluster, tmp_p
     expect_the_crash_saved(cluster, server)
 
 
+def test_a_former_folder_that_cannot_be_read_keeps_no_session_from_being_sent(make_cluster, tmp_path):
+    cluster = make_cluster(recorders=3)
+    server = crash_in_an_outage(cluster)
+    kill_uplink(server)
+    end_the_outage(cluster)
+    elsewhere = cluster.unsent.rename(tmp_path / "unsent")
+    cluster.unsent.symlink_to(cluster.unsent)
+    said = send_unsent(server, REFUSED, TICKREC_UNSENT=str(elsewhere)).stderr
+    assert f"{cluster.unsent} has had sessions" in said
+    expect_the_crash_saved(cluster, server)
+    os.remove(re.search(r"Remove (\S+) to give", said)[1])
+    send_unsent(server, TICKREC_UNSENT=str(elsewhere))
+
+
 @pytest.mark.parametrize("has_other_name", [False, True])
 def test_it_waits_for_an_uplink_that_has_yet_to_see_its_room_end(make_cluster, has_other_name):
     cluster = make_cluster(recorders=3)

@@ -1,0 +1,14 @@
+# A former unsent folder that could no longer be read kept all of a user's sessions from being sent
+Kind: hang. State: fixed.
+
+**Found by** a model tester of the operator's tools. e554561 did not have it.
+
+**How it showed.** No room sent a crash mark from a good folder, and `--send-unsent` exited 2, since an old job's home had been closed.
+
+**Cause.** Every folder that was ever used is noted, so that senders find sessions under any home. An error in listing one ended the whole round.
+
+**Fix.** A noted folder that cannot be listed is left out. `--send-unsent` sends the rest, and exits 3 with the folder and the note to remove, since it cannot know that nothing is left there.
+
+**Cost.** Each noted folder is listed twice.
+
+**Test.** `tests/e2e/test_unsent.py::test_a_former_folder_that_cannot_be_read_keeps_no_session_from_being_sent`, seen to fail without the fix.
