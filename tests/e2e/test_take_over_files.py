@@ -113,9 +113,14 @@ HOMES = pytest.mark.parametrize("home", ["fs::current_path()", '"."', ELSEWHERE]
         const int second = dup(first);
         flock(first, LOCK_EX), say(flock(second, LOCK_EX | LOCK_NB))""", "0"),
     ('put(home + "/save")', """fchmod(open((home + "/save").c_str(), O_RDONLY), 0400);
-        say(int(fs::status(home + "/save").permissions()))""", "256")],
+        say(int(fs::status(home + "/save").permissions()))""", "256"),
+    ('put(home + "/a"), file = fopen((home + "/a").c_str(), "r")', """char text[9] = {};
+        pread(fileno(file), text, 8, 0), fs::rename(home + "/a", home + "/b");
+        std::fstream(home + "/b") << "b"; pread(fileno(file), text, 8, 0), say(text)""", "bold"),
+    ('put(home + "/d/a")', 'say(bool(std::ofstream(home + "/d")), all(home + "/d/a"))', "0gold")],
     ids=["append", "rename", "remove", "exclusive", "open", "entered", "new_link", "old_link",
-         "reader", "listing", "folder_link", "time", "lock", "moved", "duplicate", "mode"])
+         "reader", "listing", "folder_link", "time", "lock", "moved", "duplicate", "mode",
+         "rotated", "over_folder"])
 def test_its_copies_are_whole(shop, monkeypatch, home, first, later, wanted):
     assert found_after_taking_over(shop, monkeypatch, home, first, later) == wanted
 
@@ -225,9 +230,14 @@ def test_a_take_over_may_return_to_an_earlier_ones_folder(shop, monkeypatch, fir
 @pytest.mark.xfail(strict=True, reason="journal/bugs/second-take-over-loses-files.md")
 @pytest.mark.parametrize("first, later", [
     ('put("a"), fs::create_hard_link("a", "b")', 'std::fstream("a") << "b"; say(all("b"))'),
-    ('put("a"), file = fopen("a", "r")', """char text[9] = {};
-        pread(fileno(file), text, 8, 0), rename("a", "b"), std::fstream("b") << "b";
-        pread(fileno(file), text, 8, 0), say(text)""")], ids=["hard_link", "renamed"])
+    ('put("d/a"), file = fopen("d/a", "r")', """char text[9] = {};
+        pread(fileno(file), text, 8, 0), rename("d", "e"), std::fstream("e/a") << "b";
+        pread(fileno(file), text, 8, 0), say(text)"""),
+    ('file = fopen("a", "w"), std::ofstream("new") << "bold"',
+     'rename("new", "a"), fputs("stale", file), fflush(file), say(all("a"))'),
+    (f'put("a"), put({ELSEWHERE} / "a"), home = fs::current_path(), fs::current_path({ELSEWHERE})',
+     'std::fstream("a") << "b"; std::fstream(home + "/a") << "t"; say(all("a"))')],
+    ids=["hard_link", "renamed_folder", "replaced", "namesakes"])
 def test_a_copy_is_the_same_file_by_every_name(shop, monkeypatch, first, later):
     assert found_after_taking_over(shop, monkeypatch, '""', first, later) == "bold"
 

@@ -30,6 +30,11 @@ bool leads_to(const std::string& path, const Fd& file) {
          named.st_dev == opened.st_dev && named.st_ino == opened.st_ino;
 }
 
+bool is_plain_file(const std::string& path) {
+  struct stat found{};
+  return lstat(path.c_str(), &found) == 0 && S_ISREG(found.st_mode);
+}
+
 }  // namespace
 
 MachineFiles::Result MachineFiles::outcome(int64_t returned) { return {returned < 0 ? errno : 0}; }
@@ -44,10 +49,11 @@ bool MachineFiles::is_link(const char* path) const {
 
 MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
                                         unsigned permissions) {
-  const bool starts_empty = (file.flags & (O_CREAT | O_TRUNC | O_EXCL)) == (O_CREAT | O_TRUNC);
   const bool follows_links = (file.flags & (O_NOFOLLOW | O_EXCL)) == 0;
   const std::string target = follows_links ? former_.followed(path) : path;
   const std::string before = former_.to_read(target.c_str());
+  const bool starts_empty = (file.flags & (O_CREAT | O_TRUNC | O_EXCL)) == (O_CREAT | O_TRUNC) &&
+                            former_.is_in_use() && is_plain_file(before);
   const std::string place =
       (file.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY
           ? before
@@ -189,7 +195,8 @@ MachineFiles::Result MachineFiles::remove(const char* path, int flags) {
 
 MachineFiles::Result MachineFiles::rename(const char* path, const char* new_path) {
   if (!former_.former_entries(new_path).empty()) return {ENOTEMPTY};
-  const std::string from = former_.to_write(path, kAllBelow);
+  const std::string before = former_.to_read(path), from = former_.to_write(path, kAllBelow);
+  if (before != from && is_plain_file(before)) move_readers(before, from);
   Result result = outcome(::rename(from.c_str(), former_.to_write(new_path, kNotNeeded).c_str()));
   if (result.error == 0) former_.note_gone(path), former_.note_gone(new_path);
   return result;
