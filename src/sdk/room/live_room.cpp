@@ -123,6 +123,7 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
   game::MarkedCode::suspend();  // Only steps need marks, and only they watch for a debugger.
   shared_memory::SessionStart& start = recording.start;
   step_ = start.first_step;
+  if (resume_) start.game_path = game_.name() + ".so";  // Its own is a descriptor's number.
 
   opened_ = {start.started_unix_ms * 1000,
              static_cast<int64_t>(start.first_step.number() * 1'000'000 / start.steps_per_second)};

@@ -1,0 +1,14 @@
+# A session that took over named its game "3"
+Kind: promise. State: fixed.
+
+**Found by** a model tester.
+
+**How it showed.** `show` gave the number as the game, so a search for the game's name missed the session.
+
+**Cause.** The name is that of the library's file, and a served library is opened by a descriptor's path.
+
+**Fix.** Such a session has the name that the game gives itself.
+
+**Cost.** That may differ from the recorded session's, which is its file's.
+
+**Test.** `test_a_session_that_took_over_has_its_games_name` in `tests/e2e/test_serving.py`, seen to fail without the fix.
