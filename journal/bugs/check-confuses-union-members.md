@@ -8,8 +8,8 @@ Kind: verdict. State: fixed.
 **Cause.** A step has one Lua object for each thing in the world, found by its address and by how its type starts. Two unnamed structs with one first field,
 two classes with one base, and two arrays of one shape were one thing, with the type that was read first.
 
-**Fix.** The object that is found is used only if its type has the same shape, or one is the other's base. Otherwise the member gets an object of its own.
+**Fix.** At first the object that was found was used only if its type had the same shape. Now [each read has its own](check-reads-depend-on-each-other.md).
 
-**Cost.** One more look-up for each struct that a check reads. As a key, a pointer to the common base is the member that the step's check read first.
+**Cost.** Members that start alike are one key.
 
 **Test.** `tests/e2e/test_check_meanings.py::test_a_unions_member_is_not_read_as_one_that_starts_alike`, seen to fail without the fix.

@@ -7,7 +7,7 @@ Kind: verdict. State: fixed.
 
 **Cause.** Lua finds values of two types unequal, and finds an object in a table by its identity. The wrappers were plain structs to a check.
 
-**Fix.** Where the meaning is plain, the value reads as what it holds: an atomic or deleter's pointer, an empty `exception_ptr`, `any`, `move_only_function` or `coroutine_handle`, and a path. Every key in brackets goes through a function that gives a duration's or a reference's value. The rest is an error: a struct against a number or a text, and two plain values in just the steps where C would find them equal. Answering "equal" there was rejected, since a text does not say whether it came from an enum. So is a key or an equality of a value that the step's check has read both by a pointer and by a reference, since Lua has one object for both.
+**Fix.** Where the meaning is plain, the value reads as what it holds: an atomic or deleter's pointer, an empty `exception_ptr`, `any`, `move_only_function` or `coroutine_handle`, and a path. Every key in brackets goes through a function that gives a duration's or a reference's value. The rest is an error: a struct against a number or a text, and two plain values in just the steps where C would find them equal. Answering "equal" there was rejected, since a text does not say whether it came from an enum.
 
 **Cost.** A check's own variable that holds now a number and now a bool or a struct can raise that error; `rawequal` avoids it. Each index in brackets costs a call: a check that made 10 million took 0.6 s, and 0.4 s before. An atomic `shared_ptr` has no `_M_ptr` in paths.
 

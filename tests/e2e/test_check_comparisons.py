@@ -63,8 +63,6 @@ def test_a_field_that_cannot_be_read_is_not_nil(find, condition, words):
     ("w.is_dead ~= 1", "only C"), ("w.is_lost ~= true", "only C"),
     ('w.grade ~= "b"', "string.byte"), ("w.unit ~= 9", "no number or text"),
     ('"&unit" ~= w.target', "no number or text"),
-    ("w.held and w.health ~= w.record", "by a pointer"),
-    ("w.held and not ({})[w.health]", "by a pointer"),
     ("not ({[2] = 1})[w.stunned] and w.fuse == 0", "more than one unit")])
 def test_a_comparison_that_cannot_be_made_is_an_error(find, condition, words):
     assert words in find(condition, COULD_NOT_RUN)["error"]
@@ -73,7 +71,8 @@ def test_a_comparison_that_cannot_be_made_is_an_error(find, condition, words):
 @pytest.mark.parametrize("condition", [
     "w.boss == nil", "not w.boss or w.boss.hp ~= 9", "w.seen ~= nil", "not w.unused and not w.loot",
     "not w.loot or w.loot.hp ~= 9", "w.error == nil", "not w.extra", 'w.level ~= "a/b"',
-    "w.task == nil", "w.waiting == nil",
+    "w.task == nil", "w.waiting == nil", "w.held and w.health == w.record",
+    "w.held and not ({[2] = 1})[w.health]",
     "w.level ~= w.goal_level", "w.health == w.record", "w.owner ~= 0xffffffffffffffff",
     "0xffffffffffffffff ~= w.owner", "not ({[2] = 1})[w.stunned]", "not ({Chase = 1})[w.aim]",
     'not ({[ [[a/b]] ] = "]"})[w.level]', "not ({[w.health] = 1})[2]"])

@@ -60,7 +60,8 @@ bool are_read_alike(const Value& one, const Value& other) {
 }
 
 bool are_one_object(const Value& one, const Value& other) {
-  return (one.address() == other.address() && one.type().size == other.type().size) ||
+  return (one.address() == other.address() &&
+          (one.type().size == other.type().size || identity_of(one) == identity_of(other))) ||
          has_base(one, other) || has_base(other, one);
 }
 

@@ -4,7 +4,6 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
-#include "game/types/fingerprint.hpp"
 #include "rerun/checks/identity.hpp"
 #include "rerun/checks/lua_durations.hpp"
 #include "rerun/checks/lua_equality.hpp"
@@ -24,23 +23,23 @@ using types::Value;
 
 constexpr const char* kPartType = "tickrec.part";
 constexpr const char* kCurrentStep = "tickrec.step";
-constexpr const char* kPartsOfThisStep = "tickrec.parts";
+constexpr const char* kKeysOfThisStep = "tickrec.keys";
 // The count of the duration that the last `[]` had for its key, if it had one.
 constexpr const char* kLastDurationKey = "tickrec.duration_key";
 constexpr int kMostPointersToAScalar = 4;  // They may form a ring.
 
-// A struct, a list or a table in the world, as Lua holds it. Lua keys a table by an object's
-// identity, so within a step there is one for each, whichever pointers have led to it.
+// A struct, a list or a table in the world, as Lua holds it. Each read makes one, since what it
+// means depends on the way to it: another may be of a base class, or of a union's other member.
 struct Part {
-  Value object;                   // As the most derived class that it has been seen as.
-  std::optional<Value> pointer;   // To that class, if one has led to it. It may start an array.
-  std::optional<Value> shown_as;  // The pointer by which it was last reached, if it was.
+  Value object;
+  std::optional<Value> pointer;  // That has led to it, if one has. It may start an array.
   lua_Integer step;
-  bool is_a_place = false;        // A pointer that is no reference has led to it.
-  bool is_a_value = false;        // It has been reached in another way.
-  bool is_referred_to = false;    // A reference has led to it.
-  bool starts_own_array = false;  // Of texts, which a pointer that has led to it holds.
+  bool is_reference = false;
+  // Lua keys a table by an object's identity, so within a step one part is the key for all reads.
+  bool is_key = false;
+  bool has_several_types = false;  // Of a key.
 
+  bool is_a_value() const { return !pointer || is_reference; }
   const Value& as_list() const {
     return pointer && object.form() == Value::Form::kStruct ? *pointer : object;
   }
@@ -63,19 +62,10 @@ struct PushScalar {
   void operator()(const std::string& text) const { lua_pushlstring(lua, text.data(), text.size()); }
 };
 
-// Given this step's parts. Pushes the one for that object, or nil, and returns its key.
-lua_Integer find_part(lua_State* lua, const Value& target) {
-  const uint64_t shared = identity_of(target);
-  const auto own =
-      static_cast<lua_Integer>(types::mix(shared, reinterpret_cast<uintptr_t>(&target.type())));
-  if (lua_rawgeti(lua, -1, own) != LUA_TNIL) return own;
-  lua_pop(lua, 1);
-  if (lua_rawgeti(lua, -1, static_cast<lua_Integer>(shared)) == LUA_TNIL ||
-      are_read_alike(object_of(static_cast<Part*>(lua_touserdata(lua, -1))->object), target))
-    return static_cast<lua_Integer>(shared);
-  lua_pop(lua, 1);
-  lua_pushnil(lua);
-  return own;
+Part& push_copy(lua_State* lua, Part part) {
+  Part* const copy = new (lua_newuserdatauv(lua, sizeof(Part), 0)) Part(std::move(part));
+  luaL_setmetatable(lua, kPartType);
+  return *copy;
 }
 
 void push_part(lua_State* lua, const Value& value, lua_Integer step, bool is_reference) {
@@ -85,25 +75,40 @@ void push_part(lua_State* lua, const Value& value, lua_Integer step, bool is_ref
   const Value& object =
       target.form() == Value::Form::kScalar || target.form() == Value::Form::kPointer ? value
                                                                                       : target;
-  lua_getfield(lua, LUA_REGISTRYINDEX, kPartsOfThisStep);
-  if (const lua_Integer identity = find_part(lua, target); lua_isnil(lua, -1)) {
-    lua_pop(lua, 1);
-    new (lua_newuserdatauv(lua, sizeof(Part), 0)) Part{object, std::nullopt, std::nullopt, step};
-    luaL_setmetatable(lua, kPartType);
+  push_copy(lua, {object, is_pointer ? std::optional(value) : std::nullopt, step, is_reference});
+}
+
+// `pairs` gives the key back, as the most derived class that it has been a key as.
+void push_key_for(lua_State* lua, const Part& part) {
+  const Value target = object_of(part.object);
+  const auto identity = static_cast<lua_Integer>(identity_of(target));
+  lua_getfield(lua, LUA_REGISTRYINDEX, kKeysOfThisStep);
+  if (lua_rawgeti(lua, -1, identity) == LUA_TNIL) {
+    push_copy(lua, part).is_key = true;
     lua_pushvalue(lua, -1);
-    lua_rawseti(lua, -3, identity);
+    return lua_rawseti(lua, -4, identity);
   }
-  lua_remove(lua, -2);
-  Part& part = *static_cast<Part*>(lua_touserdata(lua, -1));
-  if (object.type().bases.size() > part.object.type().bases.size()) part.object = object;
-  if (is_pointer && (!part.pointer || object.type().size == part.object.type().size))
-    part.pointer = value;
-  part.shown_as = is_pointer ? std::optional(value) : std::nullopt;
-  (is_pointer && !is_reference ? part.is_a_place : part.is_a_value) = true;
-  if (!is_pointer || !target.is_text()) return;
-  part.is_referred_to |= is_reference;
-  part.starts_own_array |= !is_reference && value.target().form() == Value::Form::kList &&
-                           (value.type().points_to_array || value.leads_first());
+  Part& key = *static_cast<Part*>(lua_touserdata(lua, -1));
+  const Value known = object_of(key.object);
+  key.has_several_types |= !are_read_alike(known, target);
+  if (target.type().bases.size() > known.type().bases.size()) key.object = part.object;
+  if (part.pointer && (!key.pointer || target.type().size >= known.type().size))
+    key.pointer = part.pointer;
+}
+
+// What `rawequal` would say if each object had only one part.
+bool are_raw_equal(lua_State* lua, int first, int second) {
+  const auto* const one = static_cast<Part*>(luaL_testudata(lua, first, kPartType));
+  const auto* const other = static_cast<Part*>(luaL_testudata(lua, second, kPartType));
+  if (one == nullptr || other == nullptr) return lua_rawequal(lua, first, second) != 0;
+  return one->step == other->step &&
+         identity_of(object_of(one->object)) == identity_of(object_of(other->object));
+}
+
+int raw_equal(lua_State* lua) {
+  luaL_checkany(lua, 2);
+  lua_pushboolean(lua, static_cast<int>(are_raw_equal(lua, 1, 2)));
+  return 1;
 }
 
 std::optional<Value> only_member_of(const Value& value) {
@@ -215,6 +220,11 @@ const Part& current_part(lua_State* lua, int argument) {
     fail(Cause::kInvalid, "this part of the world is from step {}; keep its numbers instead",
          part.step);
   }
+  if (part.has_several_types) {
+    fail(Cause::kInvalid,
+         "this has been a key as two types, such as members of a union; keep the part as the "
+         "table's value too, and read that");
+  }
   return part;
 }
 
@@ -254,7 +264,7 @@ int look_up_unnamed_key(lua_State* lua) {
   const Part& table = first_argument(lua);
   const std::optional<Value> value = table.object.look_up([&](const Value& key) {
     push_value(lua, key, table.step);
-    const bool is_wanted = lua_rawequal(lua, 2, -1) != 0;
+    const bool is_wanted = are_raw_equal(lua, 2, -1);
     lua_pop(lua, 1);
     return is_wanted;
   });
@@ -336,12 +346,13 @@ int index_part(lua_State* lua) {
 bool is_one_text(const Part& part) {
   const Value& pointer = part.object;
   if (pointer.form() != Value::Form::kPointer || !pointer.first_target().is_text()) return false;
-  if (part.is_referred_to != part.starts_own_array) return part.is_referred_to;
+  if (part.is_reference) return true;
+  const bool starts_array = pointer.target().form() == Value::Form::kList;
+  if (starts_array && (pointer.type().points_to_array || pointer.leads_first())) return false;
   // A `char (*)[16]` with a block of its own may hold a table that has one row as yet.
   const bool may_hold_rows =
       pointer.first_target().type().kind == types::Kind::kText && pointer.leads_first();
-  if (part.is_referred_to || pointer.may_lead_to_more() || may_hold_rows ||
-      pointer.target().form() == Value::Form::kList) {
+  if (pointer.may_lead_to_more() || may_hold_rows || starts_array) {
     fail(Cause::kInvalid,
          "this points to one text or several: a plain pointer does not keep its length. Write "
          "`#p[0]` for the length of the text");
@@ -362,7 +373,7 @@ int length_of_part(lua_State* lua) {
 
 int part_as_text(lua_State* lua) {
   const Part& part = first_argument(lua);
-  PushScalar{lua}(part.shown_as.value_or(part.object).text());
+  PushScalar{lua}(part.pointer.value_or(part.object).text());
   return 1;
 }
 
@@ -387,7 +398,7 @@ void refuse_struct_as_plain_value(lua_State* lua, int operand, int other) {
   if (part == nullptr || (lua_isstring(lua, other) == 0 && !large_unsigned(lua, other))) return;
   const Value& object = part->object;
   if (object.form() == Value::Form::kTable || object.is_alternative() ||
-      (part->shown_as && part->shown_as->is_alternative()))
+      (part->pointer && part->pointer->is_alternative()))
     return;
   fail(Cause::kInvalid,
        "a struct or a list is no number or text; compare one of its fields, or a pointer with nil");
@@ -406,21 +417,18 @@ int equals_plain_value(lua_State* lua) {
   return 1;
 }
 
-[[noreturn]] void refuse_place_or_value() {
-  fail(Cause::kInvalid,
-       "the check has read this both by a pointer, which means its place, and as a value; write "
-       "`p[0]` or a duration's `.__r` for the value, or `tostring(p)` for the place");
-}
-
 // A table finds an object by its identity, which is not what a duration or a reference means.
 int as_key(lua_State* lua) {
   lua_settop(lua, 1);
   lua_pushnil(lua);
   lua_rawsetp(lua, LUA_REGISTRYINDEX, kLastDurationKey);
   const auto* const part = static_cast<Part*>(luaL_testudata(lua, 1, kPartType));
+  if (part == nullptr || part->is_key) return 1;
   std::string_view unit;
-  if (part == nullptr || !part->is_a_value || !scalar_behind(part->object, &unit)) return 1;
-  if (part->is_a_place) refuse_place_or_value();
+  if (!current_part(lua, 1).is_a_value() || !scalar_behind(part->object, &unit)) {
+    push_key_for(lua, *part);
+    return 1;
+  }
   follow_pointers(lua, Operation::kCalculation);
   if (unit.empty()) return 1;
   lua_pushvalue(lua, 1);
@@ -447,14 +455,11 @@ int are_same_part(lua_State* lua) {
       (one->object.form() == Value::Form::kStruct && scalar_behind(one->object)))
     return equals_plain_value(lua);
   const bool is_one_place = are_one_object(object_of(one->object), object_of(other->object));
-  if (is_one_place || !one->is_a_value || !other->is_a_value || !scalar_behind(one->object)) {
+  if (is_one_place || !one->is_a_value() || !other->is_a_value() || !scalar_behind(one->object)) {
     lua_pushboolean(lua, static_cast<int>(is_one_place));
     return 1;
   }
-  const bool may_mean_places = one->is_a_place || other->is_a_place;
-  equals_plain_value(lua);
-  if (may_mean_places && lua_toboolean(lua, -1) != 0) refuse_place_or_value();
-  return 1;
+  return equals_plain_value(lua);
 }
 
 void require_numbers_or_texts(lua_State* lua, Operation operation) {
@@ -576,6 +581,7 @@ void open_world_library(lua_State* lua) {
   lua_register(lua, "each", guarded<each>);
   // Lua's own would skip element 0 without a word.
   lua_register(lua, "ipairs", guarded<each>);
+  lua_register(lua, "rawequal", guarded<raw_equal>);
   replace_function(lua, LUA_GNAME, "rawget", guarded<with_plain_key<2>>);
   replace_function(lua, LUA_GNAME, "rawset", guarded<with_plain_key<3>>);
   replace_function(lua, LUA_GNAME, "type", guarded<type_of>);
@@ -608,7 +614,7 @@ void push_world_and_step(lua_State* lua, const Value& root, const Sight& sight) 
   lua_pushinteger(lua, step);
   lua_setfield(lua, LUA_REGISTRYINDEX, kCurrentStep);
   push_weak_table(lua);
-  lua_setfield(lua, LUA_REGISTRYINDEX, kPartsOfThisStep);
+  lua_setfield(lua, LUA_REGISTRYINDEX, kKeysOfThisStep);
   forget_texts(lua);
   push_value(lua, root, step);
   push_step(lua, sight);

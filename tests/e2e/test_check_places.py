@@ -1,0 +1,65 @@
+"""What a check reads depends on the way to it, and not on what else it has read at that place."""
+import pytest
+
+from harness import CHECK_FAILED, COULD_NOT_RUN, OK
+from workshop import Workshop, world
+
+GAME = world("""
+    union { Hit hit; Heal heal; } event{};
+    Timed timed, *same = &timed;
+    Head* head = &timed;
+    std::vector<Enemy> enemies{2};
+    std::vector<std::shared_ptr<Enemy>> bosses{std::make_shared<Enemy>(),
+                                               std::make_shared<Enemy>()};
+    std::vector<Enemy*> strays{new Enemy, new Enemy};
+    Enemy *plain = &enemies[0], *stray = strays[0];
+    std::shared_ptr<Enemy> shared = bosses[0];
+    std::unique_ptr<Enemy> owned = std::make_unique<Enemy>();
+    int stats[2] = {100, 100}, &health = stats[0], *stat = stats;
+    std::reference_wrapper<int> wrapped = stats[0];""", """
+    head->type = event.heal.amount = n < 70 ? 5 : -5;
+    for (int i = 0; i < 2 && n == 30; ++i) ++enemies[i].hp, ++strays[i]->hp, ++bosses[i]->hp;
+    if (n != 70) return;
+    plain = &enemies[1], stray = strays[1], shared = bosses[1], owned = std::make_unique<Enemy>();
+    health -= 10, ++stat;""", """
+    struct Head { int type; };
+    struct Hit : Head { int amount, source; };
+    struct Heal : Head { int source, amount; };
+    struct Timed : Head { int type = 1; };
+    struct Enemy { int hp = 5; };""", ["functional", "memory", "vector"])
+
+
+@pytest.fixture(scope="module", params=["g++", "clang++-19"])
+def find(tmp_path_factory, request):
+    shop = Workshop(tmp_path_factory.mktemp("shop"))
+    file = shop.play(shop.build(GAME, compiler=request.param), 100)
+    return lambda body, code: shop.json("find", file, "--from", 1, *shop.check(body), code=code)
+
+
+@pytest.mark.parametrize("body", [
+    "local seen = {[w.event.hit] = 1} expect(seen[w.event.heal] and w.event.heal.amount > 0)",
+    "local timed = w.timed expect(w.head.type > 0 and timed.type == 1)"])
+def test_a_place_is_read_as_the_type_that_the_check_names(find, body):
+    assert find(body, CHECK_FAILED)["step"] == 70
+
+
+@pytest.mark.parametrize("body", [
+    "expect(rawequal(w.same, w.timed) and rawequal(w.head, w.timed) and not rawequal(w, w.timed))",
+    "local t = {} rawset(t, w.same, 1) expect(t[w.timed] and rawget(t, w.head))",
+    "for key in pairs{[w.head] = 1, [w.timed] = 2} do expect(key == w.same and key.type == 1) end",
+    "kept = kept or {} for key in pairs(kept) do kept[key] = nil end expect(not kept[w.plain]) "
+    "kept[w.plain] = 1"])
+def test_an_object_is_one_key_by_any_way(find, body):
+    find(body, OK)
+
+
+def test_a_key_of_two_types_is_read_as_neither(find):
+    body = "for key in pairs{[w.event.hit] = 1, [w.event.heal] = 2} do expect(key.amount > 0) end"
+    assert "two types" in find(body, COULD_NOT_RUN)["error"]
+
+
+def test_a_pointer_keeps_its_path_though_its_target_is_read_too(find):
+    assert find("""local target, first = w.plain, w.enemies[0]
+        for _ in each(w.enemies) do end
+        expect(tostring(target) == "&enemies[0]" and w.plain and tostring(first):find("hp"))""",
+                CHECK_FAILED)["step"] == 70
