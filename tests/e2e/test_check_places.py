@@ -63,3 +63,9 @@ def test_a_pointer_keeps_its_path_though_its_target_is_read_too(find):
         for _ in each(w.enemies) do end
         expect(tostring(target) == "&enemies[0]" and w.plain and tostring(first):find("hp"))""",
                 CHECK_FAILED)["step"] == 70
+
+
+@pytest.mark.parametrize("name", ["plain", "shared", "stray"])
+def test_a_pointers_text_changes_with_its_target_and_not_with_the_contents(find, name):
+    body = f"local now = tostring(w.{name}) expect(now == (last or now)) last = now"
+    assert find(body, CHECK_FAILED)["step"] == 70

@@ -44,6 +44,10 @@ std::optional<lua::Value> entry_named(const lua::Reader& reader, lua::Value tabl
   return std::nullopt;
 }
 
+std::string as_pointer(const std::string& name) {
+  return name.starts_with("0x") ? "&(" + name + ", outside the world)" : "&" + name;
+}
+
 template <typename Character>
 std::string as_utf8(BytesView bytes) {
   std::basic_string<Character> text(bytes.size() / sizeof(Character), 0);
@@ -114,6 +118,7 @@ bool Value::look_inside() {
       if (whole && std::ranges::count(whole->type->bases, type.element, &Field::type) > 0)
         held = whole;
       if (!held) held = {type.element, target};
+      holder_ = type.kind;
     }
   }
   if (!held) return false;
@@ -274,8 +279,11 @@ Scalar Value::scalar() const {
   if (target == 0) return {};
   if (is_function) return "a std::function";
   if (is_text()) return std::string(*world.text_at(target));
-  const std::string name = shared_->places().name_of_target(target, type_->element);
-  return name.starts_with("0x") ? "&(" + name + ", outside the world)" : "&" + name;
+  return as_pointer(shared_->places().name_of_target(target, type_->element));
+}
+
+std::string Value::path() const {
+  return as_pointer(shared_->places().name_of_target(address_, type_));
 }
 
 // Those of the game's own whose types are known. All but the constants if none is `wanted`.

@@ -39,6 +39,11 @@ class Value {
   // Whether it is what a variant holds.
   bool is_alternative() const { return alternatives_ != 0; }
 
+  // The kind of the smart pointer that it is the target of and stands for, or else kOpaque.
+  Kind holder() const { return holder_; }
+  // Such as "&enemies[3]": how a pointer to it reads.
+  std::string path() const;
+
   // For kScalar and kPointer.
   Scalar scalar() const;
   // For kPointer. If it starts an array, that is a list of as many as its block has room for.
@@ -109,6 +114,7 @@ class Value {
   std::optional<lua::Value> lua_;
   std::optional<bool> bit_;  // Of a vector<bool>.
   bool is_root_ = false;
+  Kind holder_ = Kind::kOpaque;
   uint64_t spare_elements_ = 0;
   uint64_t alternatives_ = 0;  // A digest of those of the variants that it stands for.
   mutable std::shared_ptr<const Elements> elements_;  // Only if they lie side by side.

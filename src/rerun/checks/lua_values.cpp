@@ -373,7 +373,15 @@ int length_of_part(lua_State* lua) {
 
 int part_as_text(lua_State* lua) {
   const Part& part = first_argument(lua);
-  PushScalar{lua}(part.pointer.value_or(part.object).text());
+  const bool may_name_itself = part.pointer ? !part.is_reference && part.pointer->leads_first()
+                                            : part.object.holder() == types::Kind::kShared;
+  if (may_name_itself) {
+    // Its path would stay the same whatever it pointed to.
+    const Value target = part.pointer ? part.pointer->first_target() : part.object;
+    PushScalar{lua}(fmt::format("{} at {:#x}", printable(target.path()), target.address()));
+  } else {
+    PushScalar{lua}(part.pointer.value_or(part.object).text());
+  }
   return 1;
 }
 
