@@ -69,3 +69,16 @@ def test_a_pointer_keeps_its_path_though_its_target_is_read_too(find):
 def test_a_pointers_text_changes_with_its_target_and_not_with_the_contents(find, name):
     body = f"local now = tostring(w.{name}) expect(now == (last or now)) last = now"
     assert find(body, CHECK_FAILED)["step"] == 70
+
+
+UNCHANGED = "if last then expect(w.{0} == last) end last = w.{0}"
+
+
+@pytest.mark.parametrize("path", ["health", "wrapped", "stat", "stats", "timed"])
+def test_a_kept_value_is_not_equal_for_having_one_place(find, path):
+    assert "is from step" in find(UNCHANGED.format(path), COULD_NOT_RUN)["error"]
+
+
+@pytest.mark.parametrize("path", ["plain", "stray", "shared", "owned", "health[0]"])
+def test_a_kept_pointer_or_number_shows_the_change(find, path):
+    assert find(UNCHANGED.format(path), CHECK_FAILED)["step"] == 70

@@ -456,12 +456,26 @@ int with_plain_key(lua_State* lua) {
   return call_original(lua);
 }
 
+// An earlier step's part still has its place, and a pointer or a script's table means no more.
+bool compare_as_places(const Part& one, const Part& other) {
+  const auto is_object = [](const Part& part) {
+    return !part.object.type().is_pointer() && !scalar_behind(part.object);
+  };
+  const auto means_place = [](const Part& part) {
+    return part.pointer || part.object.holder() != types::Kind::kOpaque ||
+           part.object.form() == Value::Form::kTable;
+  };
+  return is_object(one) && is_object(other) && (means_place(one) || means_place(other));
+}
+
 int are_same_part(lua_State* lua) {
   const auto* const one = static_cast<Part*>(luaL_testudata(lua, 1, kPartType));
   const auto* const other = static_cast<Part*>(luaL_testudata(lua, 2, kPartType));
   if (one == nullptr || other == nullptr ||
       (one->object.form() == Value::Form::kStruct && scalar_behind(one->object)))
     return equals_plain_value(lua);
+  if (one->step != other->step && !compare_as_places(*one, *other))
+    current_part(lua, one->step < other->step ? 1 : 2);
   const bool is_one_place = are_one_object(object_of(one->object), object_of(other->object));
   if (is_one_place || !one->is_a_value() || !other->is_a_value() || !scalar_behind(one->object)) {
     lua_pushboolean(lua, static_cast<int>(is_one_place));
