@@ -82,3 +82,8 @@ def test_a_kept_value_is_not_equal_for_having_one_place(find, path):
 @pytest.mark.parametrize("path", ["plain", "stray", "shared", "owned", "health[0]"])
 def test_a_kept_pointer_or_number_shows_the_change(find, path):
     assert find(UNCHANGED.format(path), CHECK_FAILED)["step"] == 70
+
+
+def test_reading_does_not_use_up_a_checks_memory(find):
+    find("""for _ = 1, 5000 do local hp = w.enemies[1].hp end
+            expect(collectgarbage("count") < 4096)""", OK)

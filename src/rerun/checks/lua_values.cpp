@@ -27,6 +27,9 @@ constexpr const char* kKeysOfThisStep = "tickrec.keys";
 // The count of the duration that the last `[]` had for its key, if it had one.
 constexpr const char* kLastDurationKey = "tickrec.duration_key";
 constexpr int kMostPointersToAScalar = 4;  // They may form a ring.
+// In percent. A dead part counts as alive for one more cycle, since it has a finaliser. At Lua's
+// own 200, a loop that only reads would therefore grow without end.
+constexpr int kCollectorsPause = 150;
 
 // A struct, a list or a table in the world, as Lua holds it. Each read makes one, since what it
 // means depends on the way to it: another may be of a base class, or of a union's other member.
@@ -589,6 +592,7 @@ void open_world_library(lua_State* lua) {
                                    {"__eq", guarded<are_same_part>},
                                    {"__tostring", guarded<part_as_text>},
                                    {}};
+  lua_gc(lua, LUA_GCINC, kCollectorsPause, 0, 0);
   luaL_newmetatable(lua, kPartType);
   luaL_setfuncs(lua, kMethods, 0);
   lua_pushinteger(lua, 0);
