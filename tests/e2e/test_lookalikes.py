@@ -225,6 +225,21 @@ def test_an_order_by_a_pointer_within_a_key_settles_nothing(shop):
     assert report["verdict"] in ("identical", "inconclusive"), report
 
 
+@pytest.mark.parametrize("queued, edit", [
+    (0, ("n + 500", "n + 600")), (0, ('"spawn"', '"leave"')), (3, ("n + 500", "n + 600"))],
+    ids=["delay", "pointer", "among_others"])
+def test_another_event_in_a_queue_differs_though_it_has_a_pointer(shop, queued, edit):
+    game = world("std::multiset<Event> queue;",
+                 f'if (n <= {queued}) queue.insert({{n, "old"}});'
+                 'if (n == 80) queue.insert({n + 500, "spawn"});', """struct Event {
+                   uint64_t at;
+                   const char* what;
+                   bool operator<(const Event& other) const { return at < other.at; }
+                 };""", ["set"])
+    report = shop.try_patch(game, *edit)
+    assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 80), report
+
+
 def test_an_ignored_field_does_not_pair_lookalikes(shop):
     report = try_litter(
         shop, "struct Note { int born, debug; };", "std::map<std::shared_ptr<Foe>, Note> seen;",

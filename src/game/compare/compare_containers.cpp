@@ -245,12 +245,33 @@ class ContainerComparer {
            match_.original().ordering != "owner_less";
   }
 
-  // As a struct's defaulted comparison does.
+  // As a struct's defaulted comparison does. That matters only if another order may be all that
+  // differs.
   bool may_go_by_addresses_in_keys() const {
     const std::string& ordering = match_.original().ordering;
     const auto is_pointer = [](const Field& field) { return field.type->is_pointer(); };
     return (ordering == "less" || ordering == "greater") &&
-           std::ranges::any_of(key().original().fields, is_pointer) && !have_keys_in_one_order();
+           std::ranges::any_of(key().original().fields, is_pointer) && common_ > 1 &&
+           !have_keys_in_one_order() &&
+           (walk_.may_ignore_within() || plain_prints(kOriginal) == plain_prints(kPatched));
+  }
+
+  // Of each element without its key's pointers.
+  std::multiset<uint64_t> plain_prints(Side side) const {
+    const bool is_map = &key() != match_.element;
+    std::multiset<uint64_t> prints;
+    for (uint64_t i = 0; i < elements_[side].count; ++i) {
+      uint64_t print = 0;
+      const auto add = [&](const Match::Member& member) {
+        const uint64_t at = elements_[side].address(i) + member.fields[side]->offset;
+        if (!member.match->original().is_pointer())
+          print = mix(print, fingerprint_of(walk_.worlds[side], *member.match, side, at));
+      };
+      std::ranges::for_each(key().members, add);
+      if (is_map && match_.element->members.size() > 1) add(match_.element->members.back());
+      prints.insert(print);
+    }
+    return prints;
   }
 
   bool have_keys_in_one_order() const {

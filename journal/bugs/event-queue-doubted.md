@@ -1,0 +1,14 @@
+# A changed event in a queue was inconclusive if events have a pointer
+Kind: verdict. State: fixed.
+
+**Found by** a model tester. The fix of [tables that hold pointers](table-order-and-pairing-too-sure.md) caused it.
+
+**How it showed.** "Its keys hold pointers, whose addresses may set its order", for a true fix that changes a delay in a `multiset<Event>` with one element.
+
+**Cause.** Any byte that differed in a key raised the doubt, and so the difference itself did.
+
+**Fix.** Addresses can only put the same elements in another order. So there is no doubt if the table has one element, or if the elements differ as a set when their keys' pointers are left out.
+
+**Cost.** None. A patch that changes only a key's pointer, among several events, is still `inconclusive`.
+
+**Test.** `tests/e2e/test_lookalikes.py::test_another_event_in_a_queue_differs_though_it_has_a_pointer`. Two of its cases were seen to fail without the fix.
