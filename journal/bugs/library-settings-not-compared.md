@@ -7,7 +7,7 @@ Kind: verdict. State: partly fixed.
 
 **Cause.** Neither the root nor the game's globals lead to those.
 
-**Fix.** The next byte that a stream has had pushed back is compared with its position. Variables, the working folder, the global locale and the collector are
+**Fix.** The bytes that a stream has had pushed back are compared with its position. At first only one was. Variables, the working folder, the global locale and the collector are
 compared once, after the last step, and only if nothing else has differed. So they hide no real difference, and one that is put back is none. The world already listed the first two.
 A locale goes by its own facets' classes, numbers and texts, and not by its counts and caches. The collector goes by what it was told, and not by its progress.
 
@@ -16,4 +16,4 @@ So a doubt about the one is a doubt about every such print, which is rightly "No
 
 **Cost.** A patch that changes only such a setting is `inconclusive`, and on an early mark is played from step 0 first.
 
-**Test.** `tests/e2e/test_library_settings.py`. Its first test and nine cases of the later ones were seen to fail without the fix. Two are expected to fail.
+**Test.** `tests/e2e/test_library_settings.py`. Its first two tests and nine cases of the later ones were seen to fail without the fix. Two are expected to fail.

@@ -18,6 +18,15 @@ def test_a_byte_that_is_pushed_back_is_noticed(shop, tmp_path):
     assert "step 80" in report["reason"] and "121 pushed back" in report["reason"], report
 
 
+def test_so_is_the_one_behind_it(shop, tmp_path):
+    (tmp_path / "level").write_text("abc")
+    game = world(f'FILE* level = fopen("{tmp_path}/level", "r");',
+                 "if (n == 80) ungetc('x', level), ungetc('z', level);", headers=["cstdio"])
+    report = shop.try_patch(game, "'x'", "'y'")
+    assert report["verdict"] == "inconclusive", report
+    assert "122, 121 pushed back" in report["reason"], report
+
+
 SETTINGS = {
     "variable": ('setenv("HARD", "1", 1)', 'getenv("HARD") != nullptr'),
     "format": ("std::cout << std::hex", "std::cout.flags()"),

@@ -1,4 +1,5 @@
 // Compares what the runtime keeps for the game, where later steps depend on it.
+#include <fmt/ranges.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -50,6 +51,22 @@ void compare_rand(Walk& walk) {
   });
 }
 
+// In the order in which they will be read. streams.cpp keeps those after the first.
+Bytes pushed_back_bytes(Walk& walk, Side side, const OpenFile& file, uint64_t slot) {
+  if (file.pushed_back == 0) return {};
+  Bytes first(1, static_cast<char>(file.pushed_back - 1));
+  const elf::Symbol* table =
+      walk.builds.program(side).file().symbol_named("tickrec_more_pushed_back");
+  if (table == nullptr) return first;
+  using Run = std::array<uint64_t, 2>;
+  const uint64_t entry = table->address + slot * sizeof(Run);
+  walk.graph.reads(entry, sizeof(Run));
+  const auto [address, count] = walk.worlds[side].read<Run>(entry);
+  if (count == 0) return first;
+  walk.graph.reads(address, count);
+  return first + Bytes(walk.worlds[side].bytes(address, count));
+}
+
 // Of those that are open only to be read, since a longer log is no difference.
 void compare_file_positions(Walk& walk) {
   constexpr uint64_t kTableBytes = ingame::FileHandle::kCount * sizeof(OpenFile);
@@ -72,17 +89,19 @@ void compare_file_positions(Walk& walk) {
       return (file.kind == OpenFile::Kind::kFile || file.kind == OpenFile::Kind::kAsset) &&
              (file.handle.flags & O_ACCMODE) == O_RDONLY;
     };
-    if (!std::ranges::all_of(files, is_read) || paths[kOriginal] != paths[kPatched] ||
-        (files[kOriginal].offset == files[kPatched].offset &&
-         files[kOriginal].pushed_back == files[kPatched].pushed_back))
+    if (!std::ranges::all_of(files, is_read) || paths[kOriginal] != paths[kPatched]) continue;
+    const auto pushed = for_both([&](Side side) {
+      return pushed_back_bytes(walk, side, files[side], offset / sizeof(OpenFile));
+    });
+    if (files[kOriginal].offset == files[kPatched].offset && pushed[kOriginal] == pushed[kPatched])
       continue;
     const Walk::Within within(walk, PathPart{"(open files)"});
     walk.is_unsettled("one may only have read further ahead", [&] {
       return for_both([&](Side side) {
-        const int pushed_back = files[side].pushed_back;
+        const std::vector<uint8_t> bytes(pushed[side].begin(), pushed[side].end());
         return fmt::format(
             "at byte {} of {}{}", files[side].offset, printable(paths[side]),
-            pushed_back != 0 ? fmt::format(" with the byte {} pushed back", pushed_back - 1) : "");
+            !bytes.empty() ? fmt::format(" with {} pushed back", fmt::join(bytes, ", ")) : "");
       });
     });
   }
