@@ -1,5 +1,5 @@
 # A pointer to the member after an array was taken for that array's end
-Kind: verdict. State: fixed.
+Kind: verdict. State: partly fixed.
 
 **Found by** a model tester, as a regression from [the fix for end pointers](end-pointer-followed.md).
 
@@ -10,7 +10,8 @@ The same commit took `new Cell[8]` for one header if `Cell` ends in `uint8_t fla
 
 **Fix.** A pointer is an end only if nothing that it could mean starts there. A pointer to bytes could mean any member, so the hand-over is refused if the two readings part.
 Only an unchanged struct that ends in `char[1]` is a header for sure. Any other is an array whose padding is compared.
+So a swap of a true header's fields is `inconclusive`. Its block has the bytes that an array of such structs would have, and each reading gave a wrong answer for the other.
 
 **Cost.** An end that is also the start of such a value goes with that value, as it did before. A `char*` to a member after an array of `char` can be `inconclusive` on a late mark.
 
-**Test.** The four tests from `test_a_pointer_to_the_next_member_is_not_taken_for_an_end` on, in `tests/e2e/test_block_ends.py`, seen to fail without the fixes. The last is of [a cursor](cursor-in-constant-table.md).
+**Test.** The four tests from `test_a_pointer_to_the_next_member_is_not_taken_for_an_end` on, in `tests/e2e/test_block_ends.py`, seen to fail without the fixes. The last is of [a cursor](cursor-in-constant-table.md). `test_the_fields_of_a_header_that_ends_in_one_byte_may_change_places` is expected to fail.

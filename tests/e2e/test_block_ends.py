@@ -129,3 +129,51 @@ def test_one_text_in_two_constants_is_no_difference(shop):
                  "if (n == 80) mood = kNames[0];",
                  'const char kIdle[] = "idle", kNames[2][8] = {"idle", "busy"};')
     assert outcome(shop.try_patch(game, "mood = kNames[0]", "mood = kIdle")) == ("identical", None)
+
+
+@pytest.mark.parametrize("table, first, second", [
+    ("const char kEasy[] = {0, 0, 1, 1}, kHard[] = {0, 0, 9, 9};", "kEasy", "kHard"),
+    ("const char kWaves[2][4] = {{0, 0, 1, 1}, {0, 0, 9, 9}};", "kWaves[0]", "kWaves[1]"),
+    ("struct Level { int id; char waves[4]; }; const Level kAll[] = {{1, {0, 1}}, {2, {}}};",
+     "kAll[0].waves", "kAll[1].waves")], ids=["tables", "rows", "members"])
+def test_another_row_of_characters_differs_though_it_starts_alike(shop, table, first, second):
+    game = world(f"const char* wave = nullptr; const char* all[2] = {{{first}, {second}}};",
+                 f"if (n == 80) wave = {first};", table)
+    assert outcome(shop.try_patch(game, f"wave = {first}", f"wave = {second}")) == ("differs", 80)
+
+
+def try_end(shop, following, steps):
+    game = world(f"Shot ring[4]; {following} long kills[4] = {{}}; long spare[4] = {{}};"
+                 "Shot* end = nullptr; int count = 0, score = 0;",
+                 f"if (n == {min(steps - 40, 5000)}) end = ring + 4;"
+                 f"if (n == {steps - 30}) count = end - ring; if (n == {steps - 20}) score = 5;",
+                 SHOT, ["variant"])
+    kills = "long kills[4] = {};"
+    return outcome(shop.try_patch(game, f"{following} {kills}", f"{kills} {following}",
+                                  "score = 5", "score = 7", steps=steps))
+
+
+@pytest.mark.parametrize("steps", [100, LATE])
+@pytest.mark.parametrize("following", ['char name[16] = "Ann";', "uint8_t flags[16] = {};"])
+def test_an_end_before_raw_memory_is_not_taken_for_that(shop, following, steps):
+    assert try_end(shop, following, steps) in (("inconclusive", None), ("differs", steps - 20))
+
+
+@pytest.mark.parametrize("steps", [100, LATE])
+def test_an_end_before_a_variant_of_numbers_is_an_end(shop, steps):
+    assert try_end(shop, "std::variant<int, float> cost;", steps) == ("differs", steps - 20)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/end-before-raw-memory.md")
+def test_an_end_before_a_value_of_its_type_is_not_taken_for_that(shop):
+    assert try_end(shop, "Shot boss;", LATE) in (("inconclusive", None), ("differs", LATE - 20))
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/next-member-taken-for-an-end.md")
+def test_the_fields_of_a_header_that_ends_in_one_byte_may_change_places(shop):
+    game = world("Row* row = (Row*)calloc(1, sizeof(Row) + 60); int score = 0;",
+                 "if (n < 60) row->kind = 2, ((volatile char*)row)[8 + n] = n; score += n == 80;",
+                 "struct Row { int length; int kind; char cells[1]; };", ["cstdlib"])
+    report = shop.try_patch(game, "int length; int kind;", "int kind; int length;",
+                            "n == 80", "n == 81")
+    assert outcome(report) == ("differs", 80), report

@@ -40,17 +40,49 @@ Walk::Texts texts_of(Walk& walk, const Match* pointer, const Both<uint64_t>& val
   };
 }
 
-// One array of characters is more than the text at a cursor, unless the patch edits it.
-bool are_in_one_table(BuildPair& builds, Both<const elf::Symbol*> tables) {
-  const Catalogue::Global* declared =
-      tables[kOriginal] != nullptr ? builds.types(kOriginal).global(*tables[kOriginal]) : nullptr;
-  if (declared == nullptr || declared->type->kind != Kind::kText || tables[kPatched] == nullptr ||
-      builds.relocation().counterpart(*tables[kOriginal]) != tables[kPatched])
-    return false;
-  const auto bytes = for_both([&](Side side) {
-    return builds.program(side).file().from(tables[side]->address).substr(0, tables[side]->size);
+// From `offset` to the end of the array of characters that it is in. 0 if it is in none.
+uint64_t rest_of_row(const Type& type, uint64_t offset) {
+  if (type.kind == Kind::kText) return type.size - offset;
+  if (type.kind == Kind::kArray && type.element->size > 0)
+    return rest_of_row(*type.element, offset % type.element->size);
+  for (const Field& field : type.kind == Kind::kStruct ? type.fields : std::span<const Field>()) {
+    if (offset - field.offset < field.type->size)
+      return rest_of_row(*field.type, offset - field.offset);
+  }
+  return 0;
+}
+
+// An array of characters is more than the text at a cursor, unless the patch edits it. So it
+// matters where in one array they are, and what else two arrays have after that text.
+bool are_more_than_texts(BuildPair& builds, Both<const elf::Symbol*> tables,
+                         Both<uint64_t> values) {
+  const auto declared = for_both([&](Side side) {
+    return tables[side] != nullptr ? builds.types(side).global(*tables[side]) : nullptr;
   });
-  return bytes[kOriginal] == bytes[kPatched];
+  if (declared[kOriginal] == nullptr || declared[kPatched] == nullptr) return false;
+  const auto bytes = [&](Side side, uint64_t address, uint64_t size) {
+    return builds.program(side).file().from(address).substr(0, size);
+  };
+  const elf::Symbol& ours = *tables[kOriginal];
+  const elf::Symbol* kept = builds.relocation().counterpart(ours);
+  if (kept == nullptr ||
+      bytes(kOriginal, ours.address, ours.size) != bytes(kPatched, kept->address, kept->size))
+    return false;
+  if (kept == tables[kPatched] && declared[kOriginal]->type->kind == Kind::kText) return true;
+  const auto rests = for_both([&](Side side) {
+    const BytesView rest =
+        bytes(side, values[side],
+              rest_of_row(*declared[side]->type, values[side] - tables[side]->address));
+    return rest.substr(0, rest.find_last_not_of('\0') + 1);
+  });
+  // A variable's bytes are not those of the file. A plain text stands for any that starts alike.
+  return std::ranges::all_of(
+             kSides,
+             [&](Side side) {
+               return values[side] < ingame::kRuntimeAddress &&
+                      (rests[side].empty() || rests[side].find('\0') != BytesView::npos);
+             }) &&
+         rests[kOriginal] != rests[kPatched];
 }
 
 // At least one of them is to code or to a constant.
@@ -62,7 +94,7 @@ void compare_constant_pointers(Walk& walk, const Match* pointer, uint64_t addres
   const Walk::Texts texts = texts_of(walk, pointer, values);
   const auto symbols =
       for_both([&](Side side) { return builds.program(side).file().symbol_at(values[side]); });
-  if (target != nullptr && target->is_character && !are_in_one_table(builds, symbols)) {
+  if (target != nullptr && target->is_character && !are_more_than_texts(builds, symbols, values)) {
     const auto text = for_both([&](Side side) { return walk.worlds[side].text_at(values[side]); });
     for (const Side side : kSides)
       walk.graph.reads(values[side], text[side].value_or("").size() + 1);
@@ -108,6 +140,7 @@ struct Acquaintance {
   bool is_in_union = false;
   Id ended = PartGraph::kNone;   // A part in which both are just past one array.
   bool may_start_value = false;  // The original's may lead to what follows that instead.
+  bool may_be_in_next = false;   // Or into raw memory there, which the patch has elsewhere.
   std::vector<Id> finders;       // The other targets that have accounted for its block.
   Id rival = PartGraph::kNone;   // A part that has one of them, and pairs it with something else.
 };
@@ -128,6 +161,8 @@ class TargetComparer {
     if (compare_as_lua() || !find_dynamic_type()) return;
     const Acquaintance known = look_up();
     for (const Id finder : known.finders) walk_.graph.leads_to(finder);
+    if (known.ended != PartGraph::kNone && known.may_be_in_next && !known.may_start_value)
+      return walk_.is_unsettled("it may mean the end of an array, or what follows that", texts());
     if (known.typed != PartGraph::kNone) return walk_.graph.leads_to(known.typed);
     if (known.rival != PartGraph::kNone && !known.agrees) return report_rival(known);
     const bool is_in_values = known.agrees && !known.is_in_storage;
@@ -302,7 +337,12 @@ class TargetComparer {
     }
     const uint64_t within = offset % match.size(kOriginal);
     auto place = match.place_of(within, match_ != nullptr ? &match_->original() : nullptr);
-    known.may_start_value = known.may_start_value || (place && place->may_be_wanted());
+    using enum Match::Place::Holds;
+    const auto holds =
+        place ? place->holds(match_ != nullptr ? &match_->original() : nullptr) : kNo;
+    known.may_start_value = known.may_start_value || holds == kYes;
+    known.may_be_in_next = known.may_be_in_next ||
+                           (holds == kPerhaps && start + place->patched_offset != at_[kPatched]);
     // A whole object is no other's base, though it may be in a slot that was made for one.
     const bool is_in_slot = place && place->is_wanted && is_whole_object_ &&
                             !is_same_type(place->match->original(), match_->original());

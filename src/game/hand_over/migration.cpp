@@ -191,15 +191,17 @@ std::optional<uint64_t> Migration::translate(uint64_t address, const Type* targe
   const uint64_t offset = (address - region.address) % region.stride();
   const Type* wanted = target != &Census::kVoid ? target : nullptr;
   const auto place = region.match->place_of(offset, wanted);
-  const bool is_at_a_value = address < region.end() && place && place->may_be_wanted();
-  if (wanted != nullptr && address > region.address && !is_at_a_value) {
+  using enum Match::Place::Holds;
+  const auto holds = address < region.end() && place ? place->holds(wanted) : kNo;
+  if (wanted != nullptr && address > region.address && holds != kYes) {
     // It may be just past an array, which then ends in the element before if this one starts here.
     const uint64_t holder = offset > 0 ? start : start - region.match->size(kPatched);
     const auto end = region.match->end_of_array_at(offset > 0 ? offset : region.stride(), *wanted);
     if (end && end->of_array == end->after_as_many) {
-      // A pointer to bytes may as well mean the member that starts there.
-      const bool may_mean_next =
-          wanted->is_byte() && address < region.end() && place && !place->is_padding;
+      // A pointer to bytes may as well mean the member that starts there, and any pointer may mean
+      // what raw memory holds.
+      const bool may_mean_next = address < region.end() && place && !place->is_padding &&
+                                 (wanted->is_byte() || holds == kPerhaps);
       if (may_mean_next && start + place->patched_offset != holder + end->of_array)
         return std::nullopt;
       return holder + end->of_array;

@@ -168,6 +168,24 @@ bool Match::has_part_at(Both<uint64_t> offsets) const {
   });
 }
 
+Match::Place::Holds Match::Place::holds(const Type* wanted) const {
+  const Type& type = match->original();
+  if (is_wanted) return Holds::kYes;
+  if (!type.is_storage() && type.kind != Kind::kVariant) return Holds::kNo;
+  if (wanted == nullptr || wanted->is_byte()) return Holds::kYes;
+  const auto is_it = [&](const Field& field) {
+    const Type& member = *field.type;
+    return is_same_type(member, *wanted) ||
+           (member.kind == Kind::kArray && is_same_type(*member.element, *wanted));
+  };
+  const auto is_scalar = [](const Field& field) {
+    return field.type->is_number() || field.type->is_pointer();
+  };
+  if (std::ranges::any_of(type.fields, is_it)) return Holds::kYes;
+  return !type.fields.empty() && std::ranges::all_of(type.fields, is_scalar) ? Holds::kNo
+                                                                             : Holds::kPerhaps;
+}
+
 std::optional<Match::Place> Match::place_of(uint64_t offset, const Type* wanted) const {
   const Type& type = original();
   if (wanted != nullptr && offset == 0 && is_same_type(type, *wanted))

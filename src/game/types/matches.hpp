@@ -24,11 +24,9 @@ struct Match {
     bool is_padding = false;
     bool is_wanted = false;
 
-    // Whether what was asked for is there, or may be: raw memory and variants do not say.
-    bool may_be_wanted() const {
-      return is_wanted || match->original().is_storage() ||
-             match->original().kind == Kind::kVariant;
-    }
+    // Whether what was asked for is there. Raw memory does not say, unless that is bytes too.
+    enum class Holds : uint8_t { kNo, kPerhaps, kYes };
+    Holds holds(const Type* wanted) const;
   };
   // Two offsets in the patch's value, which are one unless an array's length has changed.
   struct End {

@@ -1,0 +1,18 @@
+# An array's end was taken for the raw memory that follows it
+Kind: verdict. State: partly fixed.
+
+**Found by** a model tester, on e554561 too.
+
+**How it showed.** With `Shot ring[4]; char name[16]; Shot* end = ring + 4;`, a patch that only moves `name` differed, and on a late mark was proved.
+
+**Cause.** Any text, bytes or variant [might hold](next-member-taken-for-an-end.md) a `Shot`, so the pointer went with those.
+
+**Fix.** A union or a variant says what it can hold: the pointer goes with one that declares its type, and is an end before one that has only numbers and pointers.
+For other raw memory both readings stand. If the patch parts them, the hand-over is refused and the comparison is `inconclusive`.
+
+It is open where a value of the pointer's own type follows the array, or bytes follow bytes. The pointer is then the same word whichever the game means. To refuse those was built for unions and variants, and took the right answer from
+a tester's games that point to such a member, which is the commoner thing.
+
+**Cost.** A patch that parts an array from the raw memory after it is `inconclusive`, if the world points to that place with the array's type.
+
+**Test.** The two tests from `test_an_end_before_raw_memory_is_not_taken_for_that` on, in `tests/e2e/test_block_ends.py`. Five of their six cases were seen to fail without the fix. The next is expected to fail.
