@@ -204,6 +204,36 @@ def test_a_kept_function_is_not_stale_because_a_slot_gets_another(shop):
     assert report["first_difference"]["step"] == 36900
 
 
+@pytest.mark.parametrize("top, keep, edit", [
+    ("function think() BODY end", "state.think = think",
+     ("BODY", "local function act() BODY end act() state.hp = 1")),
+    ("function idle() BODY end AI = { medic = idle, grunt = idle }", "state.think = AI.medic",
+     ("medic = idle", "medic = function() state.hp = 1 end")),
+    ("function idle() BODY end AI = { medic = idle, grunt = idle }",
+     "for _, key in ipairs({ 'think' }) do state[key] = AI.medic end",
+     ("medic = idle", "medic = function() state.hp = 1 end")),
+    ("function idle() BODY end AI = { idle, idle }", "state.think = AI[1]",
+     ("{ idle,", "{ function() state.hp = 1 end,")),
+], ids=["wrapped", "shared", "computed_key", "row"])
+def test_it_is_if_it_may_have_come_from_that_slot(shop, top, keep, edit):
+    script = RULES % (top, f"if n == 5000 then {keep} end if n == 36900 then state.think() end")
+    original, patch = shop.build_scripts(*(
+        edited(text, "BODY", "state.x = 1") for text in (script, edited(script, *edit))))
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=INCONCLUSIVE)
+    assert "the world keeps the old script's function" in report["reason"], report
+
+
+def test_a_function_that_has_always_tested_two_values_can_be_edited(shop):
+    script = RULES % ("""function chase() end
+        state.think, state.ids = state.think or chase, state.ids or { 7, 8 }
+        local function hit(id)
+          for i = 1, #state.ids do if state.ids[i] == id then state.x = state.x + 5 end end
+        end""", "state.think() if n == 36900 then hit(7) end")
+    original, patch = shop.build_scripts(script, edited(script, "x + 5", "x + 6"))
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=DIFFERS)
+    assert report["first_difference"]["step"] == 36900
+
+
 MOODS = """
 function calm(boss) boss.idle = boss.idle + 1 end
 function angry(boss) boss.swings = boss.swings + 1 end
@@ -275,6 +305,32 @@ def test_a_table_that_a_callback_only_reads_can_be_tuned(shop, call):
         local function each(list, act, more)
           for _, one in pairs(list) do act(one, more or state) end
         end""", f"if n == 36900 then {call} end")
+    original, patch = shop.build_scripts(script, edited(script, "hp = 5", "hp = 6"))
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=DIFFERS)
+    assert report["first_difference"]["step"] == 36900
+
+
+@pytest.mark.parametrize("call", [
+    "timed('doors', jam, DOORS.cellar, n)", "each_pair(DOORS, jam_pair, n)",
+    "pcall(each, DOORS, jam, n)", "xpcall(jam, print, DOORS.cellar, n)"])
+def test_state_that_a_callback_sets_is_no_constant(shop, call):
+    script = RULES % ("""local DOORS = { cellar = { stuck = true } }
+        local function jam(door, n) door.stuck = n > 100 end
+        local function jam_pair(name, door, n) door.stuck = n > 100 end
+        local function each(list, act, ...) for _, one in pairs(list) do act(one, ...) end end
+        local function each_pair(all, act, ...) for k, v in pairs(all) do act(k, v, ...) end end
+        local function timed(label, act, ...) return act(...) end""", f"""
+        if n == 100 or n == 36000 then {call} end
+        state.x = DOORS.cellar.stuck and n > 36800 and n % 40 == 0 and 1 or 0""")
+    original, patch = shop.build_scripts(script, edited(script, "true }", "false }"))
+    proof = shop.prove(shop.play(original, 37001), patch, *shop.check("expect(w.lua.state.x == 0)"))
+    assert proof["verdict"] == "inconclusive" and "is the game's state" in proof["reason"], proof
+
+
+def test_a_constant_can_be_tuned_though_a_function_makes_the_state_anew(shop):
+    script = RULES % ("local DEFS = { boss = { hp = 5 } } function restart() state = { x = 0 } end",
+                      "if n == 10 then state.boss = {} end if n == 20 then state.boss.hp = 2 end "
+                      "if n == 36900 then state.x = DEFS.boss.hp end")
     original, patch = shop.build_scripts(script, edited(script, "hp = 5", "hp = 6"))
     report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=DIFFERS)
     assert report["first_difference"]["step"] == 36900

@@ -301,7 +301,8 @@ void LuaComparer::compare_entry(Both<Value> tables, uint64_t print, const Both<l
   if (has_ours && has_theirs && key.sort > Sort::kString)
     compare_slot(slot, {pair[kOriginal].key, pair[kPatched].key});
   if (key.sort == Sort::kString) note_name(part.name, pair[kOriginal].value);
-  compare_slot(slot, {pair[kOriginal].value, pair[kPatched].value});
+  compare_slot(slot, {pair[kOriginal].value, pair[kPatched].value},
+               key.sort == Sort::kString ? part.name : "");
 }
 
 // Functions with other code are two versions of one, or two that the game has chosen between.
@@ -421,7 +422,7 @@ void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& vari
     if (walk_.is_first) new_.note_old_cell(patched->cell);
     const Walk::Within within(walk_, PathPart{original->name});
     note_name(original->name, original->value);
-    compare_slot({.cell = original->cell}, {original->value, patched->value});
+    compare_slot({.cell = original->cell}, {original->value, patched->value}, original->name);
     if (assigned == nullptr || walk_.is_ignored()) continue;
     walk_.leads_to({.form = Part::Form::kUpvalue,
                     .at = {original->cell, patched->cell},
@@ -458,12 +459,14 @@ bool LuaComparer::are_equal(Both<Value> values) {
   return values[kOriginal].sort == Sort::kNil || values[kOriginal].bits == values[kPatched].bits;
 }
 
-void LuaComparer::compare_slot(const Holder& slot, Both<Value> values) {
+void LuaComparer::compare_slot(const Holder& slot, Both<Value> values, std::string_view name) {
   if (walk_.is_ignored()) return;
   const Sort sort = values[kOriginal].sort;
   const Both<uint64_t> bits{values[kOriginal].bits, values[kPatched].bits};
   if (sort == values[kPatched].sort && values[kOriginal].is_object()) {
     if (walk_.is_first) first_holders_.emplace(bits[kOriginal], slot);
+    if (walk_.is_first && sort == Sort::kFunction)
+      stale_.note_place(name, slot.key.has_value(), values[kOriginal], values[kPatched]);
     // A doubtful route casts no doubt on what another has paired.
     const Part* known = walk_.standing() == Standing::kDoubtful
                             ? firm_part_at(walk_, kOriginal, bits[kOriginal])

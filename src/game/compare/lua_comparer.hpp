@@ -69,7 +69,7 @@ class LuaComparer {
   void compare_sharing(const Part& cells);
   const std::set<std::string>& upvalues_assigned_by(lua::Value original);
   void note_name(std::string_view name, lua::Value original);
-  void compare_slot(const Holder& slot, Both<lua::Value> values);
+  void compare_slot(const Holder& slot, Both<lua::Value> values, std::string_view name = "");
   void report(const Holder& slot, Both<lua::Value> values);
   bool may_be_collected(Side side, lua::Value table, const lua::Entry& entry) const;
   bool are_equal(Both<lua::Value> values);

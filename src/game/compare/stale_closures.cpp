@@ -5,13 +5,12 @@
 #include <algorithm>
 
 #include "base/text.hpp"
-#include "game/types/lua_assignments.hpp"
 
 namespace tickrec::types {
 
 void StaleClosures::note(lua::Value original, lua::Value patched) {
   patched_functions_.insert(patched);
-  unedited_code_.insert(original_.code_hash(original));
+  old_functions_.insert(original);
   if (original == patched) return kept_.push_back(original);
   replaced_.insert(original);
   std::set<uint64_t> lost;
@@ -26,6 +25,17 @@ void StaleClosures::note(lua::Value original, lua::Value patched) {
   }
 }
 
+void StaleClosures::note_place(std::string_view name, bool is_key, lua::Value original,
+                               lua::Value patched) {
+  if (original == patched) {
+    kept_as_[original].emplace(is_key ? name : "");
+    return;
+  }
+  if (!name.empty()) renewed_places_.emplace(name);
+  const bool is_changed = original_.code_hash(original) != patched_.code_hash(patched);
+  (is_changed ? changed_as_ : renewed_as_)[original].emplace(name);
+}
+
 void StaleClosures::note_new(lua::Value patched) {
   if (patched.sort != lua::Sort::kFunction || !patched_functions_.insert(patched).second) return;
   for (const lua::Variable& variable : patched_.upvalues(patched)) note_new(variable.value);
@@ -35,23 +45,56 @@ void StaleClosures::note_key(lua::Value original) {
   if (original.sort == lua::Sort::kFunction) keys_.insert(original);
 }
 
+const std::map<uint64_t, lua::Assignments>& StaleClosures::old_assignments() const {
+  if (!old_assignments_.empty()) return old_assignments_;
+  for (const lua::Value function : old_functions_) {
+    const auto [known, is_new] = old_assignments_.try_emplace(original_.code_hash(function));
+    if (is_new) known->second = lua::assignments_of(original_.prototype(function));
+  }
+  return old_assignments_;
+}
+
+// Not if each function that assigns to a key that keeps it names another place to take it from.
+// What the script's top level assigns shows in a new room.
+bool StaleClosures::may_be_from_changed_place(lua::Value closure) const {
+  const auto changed = changed_as_.find(closure);
+  if (changed == changed_as_.end()) return false;
+  const auto kept = kept_as_.find(closure);
+  if (!renewed_as_.contains(closure) || kept == kept_as_.end() || kept->second.contains(""))
+    return true;
+  for (const auto& [code, assignments] : old_assignments()) {
+    for (const auto& [key, sources] : assignments.sources) {
+      if (!key.empty() && !kept->second.contains(key)) continue;
+      for (const std::string& source : sources) {
+        if (key.empty() ? !source.empty() && changed->second.contains(source)
+                        : changed->second.contains(source) || !renewed_places_.contains(source))
+          return true;
+      }
+    }
+  }
+  return false;
+}
+
 std::set<std::string> StaleClosures::identified_names() const {
   std::set<std::string> names;
   std::set<std::string> passed;
   std::set<uint64_t> traced;
-  bool is_any = false;
+  std::multiset<uint64_t> tests, old_tests;
   for (const lua::Value function : patched_functions_) {
     if (!traced.insert(patched_.code_hash(function)).second) continue;
     lua::Assignments found = lua::assignments_of(patched_.prototype(function));
-    is_any = is_any || (found.identified.contains("") &&
-                        !unedited_code_.contains(patched_.code_hash(function)));
+    tests.merge(found.nameless_tests);
     names.merge(found.identified);
     for (const lua::Argument& argument : found.arguments) passed.insert(argument.table.name);
   }
-  // A test of two values that have no names may be of any argument. In edited code, which no
-  // reload of the original tries, it may be of any function, and the empty name stays to say so.
-  if (names.contains("")) names.merge(passed);
-  if (!is_any) names.erase("");
+  if (tests.empty()) return names;
+  // A test of two values that have no names may be of any argument. A new one, which no reload of
+  // the original tries, may be of any function, and an empty name says so.
+  passed.erase("");
+  names.merge(passed);
+  for (const auto& [code, assignments] : old_assignments())
+    old_tests.insert(assignments.nameless_tests.begin(), assignments.nameless_tests.end());
+  if (!std::ranges::includes(old_tests, tests)) names.emplace();
   return names;
 }
 
@@ -74,6 +117,12 @@ std::optional<std::string> StaleClosures::find(const Names& names) const {
         replaced_.contains(closure) ? lost_code_.at(closure) : all_lost;
     if (lost.contains(original_.code_hash(closure)))
       return fmt::format("the world keeps the old script's {}, which the patch edits", name());
+    if (may_be_from_changed_place(closure)) {
+      return fmt::format(
+          "the world keeps the old script's {}, and may have it from where the patch puts other "
+          "code",
+          name());
+    }
     if (replaced_.contains(closure) && is_identified(closure)) {
       return fmt::format(
           "the world keeps the old script's {}, and may compare it with the reloaded one", name());

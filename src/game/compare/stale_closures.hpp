@@ -3,7 +3,7 @@
 #include <map>
 #include <set>
 
-#include "game/types/lua_state.hpp"
+#include "game/types/lua_assignments.hpp"
 
 namespace tickrec::types {
 
@@ -18,6 +18,9 @@ class StaleClosures {
 
   // For each place in which both worlds have a Lua function.
   void note(lua::Value original, lua::Value patched);
+  // The same, by the name of the place. That is empty unless it is a variable, or a key that is a
+  // text.
+  void note_place(std::string_view name, bool is_key, lua::Value original, lua::Value patched);
   // For a value that only the patched world has.
   void note_new(lua::Value patched);
   void note_key(lua::Value original);
@@ -27,6 +30,8 @@ class StaleClosures {
 
  private:
   std::set<std::string> identified_names() const;
+  bool may_be_from_changed_place(lua::Value closure) const;
+  const std::map<uint64_t, lua::Assignments>& old_assignments() const;  // By the hash of the code.
 
   const lua::Reader original_;
   const lua::Reader patched_;
@@ -37,8 +42,12 @@ class StaleClosures {
   // By each of `replaced_`: the code that it has, itself or within it, more often than any of its
   // successors has. Two functions may have the same code, and a slot may get another function.
   std::map<lua::Value, std::set<uint64_t>> lost_code_;
-  std::set<uint64_t> unedited_code_;
-  std::set<uint64_t> old_variables_;  // The cells of locals that the script has made again.
+  std::set<lua::Value> old_functions_;
+  mutable std::map<uint64_t, lua::Assignments> old_assignments_;
+  // The places that had each function. They keep it, or have other code, or the same code anew.
+  Names kept_as_, changed_as_, renewed_as_;
+  std::set<std::string> renewed_places_;  // Of any function.
+  std::set<uint64_t> old_variables_;      // The cells of locals that the script has made again.
 };
 
 }  // namespace tickrec::types

@@ -79,6 +79,7 @@ struct Origin {
   uint64_t rough = 0;
   bool is_shared = false;
   bool is_nil = false;
+  bool is_literal = false;           // A constant, or a table that is made there.
   std::optional<std::string> text;   // If it is a constant one.
   uint64_t slot = 0;                 // That it was read from.
   std::set<uint64_t> computed_from;  // Slots that would have raised an error if they were empty.
@@ -96,6 +97,7 @@ Origin simple(uint64_t sort, uint64_t number, bool is_shared = true) {
 
 Origin of_constant(const Scalar& constant) {
   Origin origin = simple(kLoadConstant, std::hash<Scalar>()(constant));
+  origin.is_literal = true;
   origin.is_nil = std::holds_alternative<std::monostate>(constant);
   if (const auto* text = std::get_if<std::string>(&constant)) origin.text = *text;
   return origin;
@@ -202,7 +204,8 @@ class Tracer {
 
   void note_equality_test(const Origin& one, const Origin& other) {
     if (no_functions_.contains(one.exact) || no_functions_.contains(other.exact)) return;
-    if (one.name().empty() && other.name().empty()) found_.identified.emplace();
+    if (one.name().empty() && other.name().empty())
+      found_.nameless_tests.insert(mix(one.exact, other.exact));
     note_identified(one);
     note_identified(other);
   }
@@ -212,10 +215,15 @@ class Tracer {
     return origin;
   }
 
+  void note_source(const std::string& name, const Origin& value) {
+    if (!value.is_literal) found_.sources[name].insert(value.name());
+  }
+
   void store(const Origin& table, const Origin& key, const Origin& value) {
     note_identified(key);
     if (table.route.is_known()) found_.writes.insert({table.route, key.text});
     if (key.text == value.name()) found_.aliased.insert(*key.text);
+    note_source(key.text.value_or(""), value);
     if (value.is_nil) return;
     note_possible_key(key);
     note_possible_key(value);
@@ -252,7 +260,7 @@ class Tracer {
         return;
       case kSetUpvalue:
         found_.upvalues.insert(checked(function_.upvalues, b).name);
-        return;
+        return note_source(function_.upvalues[b].name, get(a));
       case kGetOfUpvalue:
         at(a) = entry_of(checked(upvalues_, b), constant(c));
         return;
@@ -281,6 +289,7 @@ class Tracer {
         return store(operand(a), constant(b), last());
       case kNewTable:
         at(a) = simple(mix(place_, kNewTable), tables_++, false);
+        at(a).is_literal = true;
         return;
       default:
         at(a) = simple(opcode, wide);
@@ -330,26 +339,38 @@ class Tracer {
     at(first).route = iterated;
   }
 
-  void note_arguments(size_t function, size_t count) {
-    const auto note = [&](const std::string& callee, size_t position, const TableRoute& table) {
-      if (!callee.empty() && table.is_known()) found_.arguments.insert({callee, position, table});
+  // `call` starts with the function.
+  void note_arguments(std::vector<Origin> call) {
+    while (call.size() > 1 && (call[0].name() == "pcall" || call[0].name() == "xpcall")) {
+      if (call.size() > 2 && call[0].name() == "xpcall") call.erase(call.begin() + 2);
+      call.erase(call.begin());
+    }
+    using enum Argument::If;
+    const auto note = [&](const std::string& callee, size_t position, const TableRoute& table,
+                          Argument::If condition = kAlways) {
+      if (callee.empty() || !table.is_known()) return;
+      found_.arguments.insert(
+          {callee, position, table, condition, condition != kAlways ? call[0].name() : ""});
     };
-    for (size_t i = 1; i < count; ++i) {
-      const TableRoute table = get(function + i).route;
-      note(get(function).as_callee(), i - 1, table);
-      if (get(function).name() == "pcall") {
-        if (i > 1) note(get(function + 1).as_callee(), i - 2, table);
-        continue;
-      }
+    for (size_t i = 1; i < call.size(); ++i) {
+      const TableRoute& table = call[i].route;
+      note(call[0].as_callee(), i - 1, table);
+      if (call[0].route.parameter && call[0].route.depth == 0 && table.parameter && table.depth > 0)
+        found_.passed_elements.insert(i - 1);
       // A callback gets a table or its element, and then any further arguments. With none of those,
       // the element may come after its key.
-      for (size_t other = 1; other < count; ++other) {
-        const std::string callback = other != i ? get(function + other).as_callee() : "";
-        if (other < i) note(callback, i - other, table);
-        if (other < i && other > 1) continue;
+      for (size_t other = 1; other < call.size(); ++other) {
+        const std::string callback = other != i ? call[other].as_callee() : "";
+        if (other < i) {
+          note(callback, i - other - 1, table, kItPassesNoElements);
+          note(callback, i - other, table);
+          note(callback, i - other + 1, table, kItPassesKeys);
+          if (other > 1) continue;
+        }
         note(callback, other < i ? i - 2 : 0, table);
         note(callback, 0, element_of(table));
-        if (std::max(i, other) + 1 == count) note(callback, 1, element_of(table));
+        note(callback, 1, element_of(table),
+             std::max(i, other) + 1 == call.size() ? kAlways : kItPassesKeys);
       }
     }
   }
@@ -361,7 +382,9 @@ class Tracer {
     } else if (opcode == kCall || opcode == kTailCall) {
       // With no count, the arguments end with all that the last call returned.
       const size_t count = b > 0 ? b : std::max(last_call_, a) - a + 1;
-      note_arguments(a, count);
+      std::vector<Origin> call;
+      for (size_t i = 0; i < count; ++i) call.push_back(get(a + i));
+      note_arguments(std::move(call));
       trace_call(a, count, a, std::max<size_t>(c, 2) - 1);
       last_call_ = a;
     } else if (opcode == kStartCount) {

@@ -31,6 +31,10 @@ struct Argument {
   std::string callee;  // A name, or what stands for that of an inner function.
   size_t position = 0;
   TableRoute table;
+  // For a callback, it may depend on the function that is given it, such as `each`.
+  enum class If : uint8_t { kAlways, kItPassesKeys, kItPassesNoElements };
+  If condition = If::kAlways;
+  std::string caller;
 
   auto operator<=>(const Argument&) const = default;
 };
@@ -45,6 +49,11 @@ struct Assignments {
   std::set<Write> writes;         // A global is a key of "_ENV".
   std::set<Argument> arguments;   // That it passes to functions, or that a callee may pass to them.
   std::set<std::string> aliased;  // The keys to which it assigns a value of the same name.
+  // By key or upvalue, the names of the values that it assigns. A computed key or a value
+  // with no name has an empty one. Constants and new tables are left out.
+  std::map<std::string, std::set<std::string>> sources;
+  // The positions at which it passes an element of one parameter to another, which it calls.
+  std::set<size_t> passed_elements;
   // The slots in which it may put a key that was not there, with the name if it spells that out.
   std::map<uint64_t, std::optional<std::string>> keys;
   // The slots that it assigns to, or computes with and so expects. A shared one is of a table that
@@ -54,8 +63,10 @@ struct Assignments {
   // The constant texts that it assigns to as keys, or has as values, which other code may use so.
   std::set<std::string> possible_keys;
   // The names of what may be functions whose identity matters: it tests them for equality, or uses
-  // them as keys. An empty name stands for a test of two values that have none.
+  // them as keys.
   std::set<std::string> identified;
+  // Its tests of two values that have no names, by how it gets those.
+  std::multiset<uint64_t> nameless_tests;
 };
 
 // Throws kDamaged.

@@ -19,10 +19,22 @@ WritesByCallee writes_of_the_library() {
   return writes;
 }
 
+// Assignments::passed_elements, by the names of the functions that have any.
+using PassedElements = std::map<std::string, std::set<size_t>>;
+
+bool is_passed(const Argument& argument, const PassedElements& passed) {
+  if (argument.condition == Argument::If::kAlways) return true;
+  const auto positions = passed.find(argument.caller);
+  if (argument.condition == Argument::If::kItPassesNoElements) return positions == passed.end();
+  return positions != passed.end() && positions->second.contains(1);
+}
+
 std::set<Write> writes_with_callees(const Assignments& caller, const WritesByCallee& inners,
-                                    const WritesByCallee& named) {
+                                    const WritesByCallee& named, const PassedElements& passed) {
   std::set<Write> writes = caller.writes;
-  for (const auto& [name, position, table] : caller.arguments) {
+  for (const Argument& argument : caller.arguments) {
+    if (!is_passed(argument, passed)) continue;
+    const auto& [name, position, table, condition, given_to] = argument;
     const WritesByCallee& callees = inners.contains(name) ? inners : named;
     const auto callee = callees.find(name);
     if (callee == callees.end()) continue;
@@ -47,6 +59,13 @@ bool ends_with_name(std::string_view path, const std::string& name) {
 }  // namespace
 
 WrittenPaths::WrittenPaths(const std::vector<Function>& functions) {
+  PassedElements passed;
+  for (const auto& [names, assignments] : functions) {
+    for (const auto& [name, sources] : assignments.sources) moving_.insert(name);
+    for (const size_t position : assignments.passed_elements) {
+      for (const std::string& name : names) passed[name].insert(position);
+    }
+  }
   WritesByCallee callees = writes_of_the_library();
   std::map<const Assignments*, WritesByCallee> inners;
   for (bool has_grown = true; std::exchange(has_grown, false);) {
@@ -54,7 +73,7 @@ WrittenPaths::WrittenPaths(const std::vector<Function>& functions) {
       WritesByCallee& own = inners[&assignments];
       aliased_.insert(assignments.aliased.begin(), assignments.aliased.end());
       variables_.insert(assignments.upvalues.begin(), assignments.upvalues.end());
-      for (const Write& write : writes_with_callees(assignments, own, callees)) {
+      for (const Write& write : writes_with_callees(assignments, own, callees, passed)) {
         if (!write.table.inner.empty()) {
           has_grown |= own[write.table.inner].insert(write).second;
         } else if (write.table.parameter) {
@@ -71,9 +90,10 @@ WrittenPaths::WrittenPaths(const std::vector<Function>& functions) {
 
 bool WrittenPaths::has(std::string_view path, const IsElsewhere& is_elsewhere) const {
   const auto is_variable = [&](const std::string& name) { return ends_with_name(path, name); };
-  // It may then lead to other tables than it does in a new room.
+  // It may then lead to other old tables than it does in a new room.
   const auto is_assigned = [&](const std::string& name) {
-    return variables_.contains(name) || std::ranges::count(writes_, name, &Write::key) > 0;
+    return moving_.contains(name) &&
+           (variables_.contains(name) || std::ranges::count(writes_, name, &Write::key) > 0);
   };
   const auto is_written = [&](const Write& write) {
     if (write.key && !ends_with_name(path, *write.key)) return false;

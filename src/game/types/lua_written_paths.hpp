@@ -26,7 +26,8 @@ class WrittenPaths {
  private:
   std::set<std::string> variables_;
   std::set<std::string> aliased_;
-  std::set<Write> writes_;  // To tables with names.
+  std::set<std::string> moving_;  // Names that are given more than constants and new tables.
+  std::set<Write> writes_;        // To tables with names.
 };
 
 }  // namespace tickrec::types::lua

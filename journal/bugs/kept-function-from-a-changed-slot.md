@@ -1,0 +1,15 @@
+# A kept Lua function was not seen to be stale if its code lived on elsewhere
+Kind: verdict. State: fixed.
+
+**Found by** a model tester. The fix of [a slot that gets another function](reload-keeps-twin-closure.md) caused it.
+
+**How it showed.** A late patch was proved though its new code never ran. It moved a kept function's body into an inner one, or gave one of two users of a shared `noop` a real handler.
+
+**Cause.** The old code counted as unedited if any one successor had it, even within itself.
+
+**Fix.** If some place that had the function now has other code, the kept one is stale unless it is shown to come from elsewhere: another place has the same code anew, only named keys keep it,
+and each function that assigns to those keys names an unchanged place. What the top level assigns shows in a new room. Without that last rule three right answers became `inconclusive`.
+
+**Cost.** A late patch that gives a slot another function is `inconclusive` if a list, a variable or a coroutine keeps the old one.
+
+**Test.** `tests/e2e/test_reloads.py::test_it_is_if_it_may_have_come_from_that_slot`, seen to fail without the fix.
