@@ -14,8 +14,6 @@ namespace {
 using Phase = shared_memory::RoomState::Phase;
 
 constexpr std::string_view kLastFailureKey = "last failure";
-// A room that plays on after a hang would otherwise fill its spool with what came since.
-constexpr os::Duration kPutOffStepsKeptFor = std::chrono::hours(6);
 
 }  // namespace
 
@@ -81,7 +79,11 @@ bool Marker::is_awaited() const {
 Wants Marker::wants() const {
   Wants wants;
   for (const auto& [id, mark] : put_off_) {
-    if (!session_.ended && session_.now() >= mark.since + kPutOffStepsKeptFor) continue;
+    // A slow room's log grows by the clock, and an unpaced one's by its steps.
+    const uint32_t kept_s = session_.options.put_off_s;
+    const bool is_long_ago = session_.now() >= mark.since + std::chrono::seconds(kept_s) ||
+                             context_.history.has_logged(mark.step + session_.steps_in(kept_s));
+    if (!session_.ended && is_long_ago) continue;
     wants.from = std::min(wants.from, mark.wants.from);
     wants.shortcuts.insert(mark.wants.shortcuts.begin(), mark.wants.shortcuts.end());
   }

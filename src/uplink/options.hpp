@@ -40,6 +40,8 @@ struct UplinkOptions {
   uint32_t window_s = kDefaultWindowSeconds;
   uint32_t aftermath_s = 10;
   uint32_t lead_up_s = 600;
+  // A refused hang's steps are kept for this much more play, which would otherwise fill the spool.
+  uint32_t put_off_s = 6 * 3600;
 
   // How much may wait for recorders before the oldest is shed.
   uint64_t screenshot_buffer_bytes = 16 * limits::kMiB;

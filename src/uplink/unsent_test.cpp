@@ -238,6 +238,23 @@ TEST_F(Unsent, TheCopyOfARefusedHangKeepsNoPressThatWasRefused) {
   EXPECT_EQ(holds(Hold::WINDOW)[0].hold.mark().origin(), format::MarkInfo::HANG);
 }
 
+TEST_F(Unsent, AnUnpacedRoomDoesNotFillItsSpoolAfterARefusedHang) {
+  recorder_options.mark_share = 1e-5;
+  options.put_off_s = 1000;
+  options.spool_slots = 4096;
+  start_all(3);
+  play(5s);
+  room.end(Phase::kHung);
+  universe.run_for(60s);
+  room.end(Phase::kRunning);
+  for (int step = 0; step < 60'000; ++step) {
+    room.advance();
+    universe.run_for(5ms);
+  }
+  play(1s);
+  EXPECT_EQ(answer_to(press(), 30s).reason, "share_full");
+}
+
 // These two are expected to fail, and tests/e2e/test_open_bugs.py runs them.
 TEST_F(Unsent, DISABLED_ASenderReturnsThoughALiveRoomHasARefusedHang) {
   recorder_options.mark_share = 1e-5;
