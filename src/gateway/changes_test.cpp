@@ -220,6 +220,17 @@ TEST_F(Changes, AnEditThatRacesAReleaseByFilterIsRefusedOrSavesItsMark) {
   EXPECT_EQ(outcomes.size(), 2);
 }
 
+TEST_F(Changes, ADiskThatHangsReleasesNoMarkAsShortOrUnreachable) {
+  const std::string mark = settled_mark();
+  for (const char* name : {"a", "d", "e", "f"}) universe.storage(name).syncs_hang = true;
+  universe.run_for(1min);
+  EXPECT_EQ(release_if(mark, in_state(MarkSummary::SHORT)).unconfirmed_size(), 1);
+  for (const char* name : {"b", "c"}) universe.storage(name).reads_fail = true;
+  universe.run_for(1min);
+  EXPECT_EQ(ask(about<DescribeMark>(mark))->summary().state(), MarkSummary::UNREACHABLE);
+  EXPECT_EQ(release_if(mark, in_state(MarkSummary::UNREACHABLE)).unconfirmed_size(), 1);
+}
+
 TEST_F(Changes, SilenceAloneReleasesNoMarkAsShortOrUnreachable) {
   for (const char* name : {"g", "h"}) start_recorder(name);
   const std::string mark = settled_mark();

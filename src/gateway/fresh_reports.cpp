@@ -81,6 +81,12 @@ bool FreshReports::has_heard_all() const {
                               [this](const auto& entry) { return is_missed(entry.second); });
 }
 
+bool FreshReports::counts_all_copies() const {
+  return has_heard_all() && std::ranges::none_of(index_.fleet().all(), [](const auto& entry) {
+           return entry.second.failing && !entry.second.is_given_up();
+         });
+}
+
 bool FreshReports::has_most_that_are_up() const {
   return 2 * heard_.size() > index_.fleet().all().size() - index_.fleet().silent();
 }

@@ -33,6 +33,8 @@ class FreshReports {
   // Whatever was acknowledged is on `copies` machines, and fewer than that are unheard.
   bool is_complete() const;
   bool has_heard_all() const;
+  // Nor are any copies left uncounted for a disk that fails, and may yet come back.
+  bool counts_all_copies() const;
   bool has_most_that_are_up() const;
   bool has_heard(const RecorderId& id) const { return heard_.contains(id); }
   // How many machines are within reach, and how many are missed. Those not asked count as they

@@ -7,7 +7,8 @@
 namespace tickrec::gateway {
 
 MarkState reach_of(const KnownHold& hold) {
-  if (std::ranges::any_of(hold.copies, &Copy::readable)) return protocol::MarkSummary::HELD;
+  const auto serves = [](const Copy& copy) { return copy.recorder->up() && copy.readable(); };
+  if (std::ranges::any_of(hold.copies, serves)) return protocol::MarkSummary::HELD;
   const auto silent = [](const Copy& copy) { return !copy.recorder->up(); };
   return std::ranges::any_of(hold.copies, silent) ? protocol::MarkSummary::UNREACHABLE
                                                   : protocol::MarkSummary::LOST;

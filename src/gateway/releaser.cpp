@@ -46,7 +46,7 @@ bool is_sure_match(const Mark& mark, const MarkFilter& filter, const FreshReport
   // A note of its loss does not say who had it, so a disk that this gateway never met may.
   if (mark.is_known_only_by_note) return false;
   // Any silent recorder may have been given a copy since it last reported.
-  if (asks_for_missing_copies(filter)) return reports.has_heard_all();
+  if (asks_for_missing_copies(filter)) return reports.counts_all_copies();
   return heard > 0 || !reports.has_unheard_holder(mark);
 }
 
