@@ -190,6 +190,24 @@ TEST_F(DiskFaults, ReadsThatAllFailForAWhileCostNothing) {
   EXPECT_TRUE(has(machine, request));
 }
 
+TEST_F(DiskFaults, AVolumeThatIsUnmountedForAWhileCostsNothingAndTakesNothing) {
+  const Keep request = held_on(machine);
+  machine.restart();
+  universe.run_for(1s);
+  const sim::Storage::Names mounted = std::exchange(machine.storage.names, {});
+  protocol::Fetch fetch;
+  fetch.add_ids(request.hold().pieces(0).objects(0));
+  EXPECT_EQ(refusal(machine, fetch), Cause::kSystem);
+  EXPECT_THROW(keep(machine, new_keep()), Error);
+  universe.run_for(1min);
+  EXPECT_THAT(machine.storage.names, ::testing::IsEmpty());
+
+  machine.storage.names = mounted;
+  universe.run_for(5s);
+  EXPECT_EQ(machine.usage().trouble(), "");
+  EXPECT_TRUE(has(machine, request));
+}
+
 TEST_F(DiskFaults, ADiskThatSyncsWithNoPauseHasNotStalled) {
   Machine& busy = add_machine(10'000 * kMB);  // So that it keeps to one file.
   busy.storage.longest_sync = std::chrono::milliseconds(300);

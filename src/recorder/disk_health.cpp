@@ -72,13 +72,8 @@ bool DiskHealth::has_waited(uint64_t seconds) const {
 
 bool DiskHealth::is_stalled() const { return has_waited(kStalledSeconds); }
 
-os::Task<> DiskHealth::check_and_probe() {
-  check_();
-  co_await probe();
-}
-
 os::Task<> DiskHealth::keep_probing() {
-  const std::function<os::Task<>()> work = [this] { return check_and_probe(); };
+  const std::function<os::Task<>()> work = [this] { return probe(); };
   for (;;) {
     co_await insist(work);
     co_await os::sleep(host_.loop, kProbePeriod);

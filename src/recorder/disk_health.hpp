@@ -32,8 +32,6 @@ class DiskHealth {
   DiskHealth(os::Host& host, const os::Path& folder)
       : host_(host), path_(folder / "probe"), tasks_(host.loop) {}
   void start();
-  // Each regular probe also calls `check`, which throws if the folder is not to be relied on.
-  void also_check(std::function<void()> check) { check_ = std::move(check); }
 
   // Writes a small file, syncs it and reads it back from the device. Throws if the disk cannot.
   os::Task<> probe();
@@ -46,13 +44,11 @@ class DiskHealth {
 
  private:
   bool has_waited(uint64_t seconds) const;
-  os::Task<> check_and_probe();
   os::Task<> keep_probing();
   os::Task<> keep_time();
 
   os::Host& host_;
   const os::Path path_;
-  std::function<void()> check_ = [] {};
   // Those that this process has run for. A pause of the process is not the disk's fault.
   uint64_t seconds_ = 0;
   std::multiset<uint64_t> awaited_since_;

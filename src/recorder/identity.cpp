@@ -74,7 +74,8 @@ void Identity::require_in_place() const {
   } catch (const Error& error) {
     if (error.cause() != Cause::kNotFound) return;
   }
-  fail(Cause::kSystem, "its folder was emptied or replaced while it ran; restart the recorder");
+  fail(Cause::kSystem,
+       "its folder was unmounted, emptied or replaced; put it back, or restart the recorder");
 }
 
 os::Task<> Identity::save() {

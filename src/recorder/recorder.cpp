@@ -10,6 +10,7 @@
 #include "recorder/borrower.hpp"
 #include "recorder/bulk_senders.hpp"
 #include "recorder/calendar_notes.hpp"
+#include "recorder/data_disk.hpp"
 #include "recorder/directory/directory.hpp"
 #include "recorder/duplicate_id_check.hpp"
 #include "recorder/gatewayless_repair.hpp"
@@ -126,7 +127,6 @@ class Recorder::Service {
       log::error("could not read the data folder", "why", opened.error().what());
       co_await os::sleep(host_.loop, kOpenRetryDelay);
     }
-    store_->volume.health().also_check([this] { identity_.require_in_place(); });
     store_->neighbours.take_over(info_, options_.gateways, options_.seeds);
     drain_.emplace(store_->ledger, info_);
     revocations_.emplace(host_, *store_, gatekeeper_, info_, *drain_,
@@ -165,7 +165,7 @@ class Recorder::Service {
 
   os::Task<> open() {
     co_await identity_.save();
-    store_.emplace(host_, options_.data, options_.budget_bytes, options_.mark_share,
+    store_.emplace(data_host_, options_.data, options_.budget_bytes, options_.mark_share,
                    options_.tombstone_recency);
     co_await store_->open();
   }
@@ -449,6 +449,8 @@ class Recorder::Service {
   const RecorderOptions options_;
   protocol::Gatekeeper& gatekeeper_;
   Identity identity_;
+  DataDisk data_disk_{host_.disk, identity_};
+  os::Host data_host_{host_.loop, host_.random, host_.network, data_disk_};
   const uint64_t boot_;
   protocol::RecorderInfo info_;
   uint64_t received_bytes_ = 0;
