@@ -29,6 +29,26 @@ void Marker::resume(BytesView spool_key) {
 void Marker::poll(const shared_memory::RoomState& state) {
   for (const shared_memory::Press& waiting : session_.room.read_presses()) press(waiting);
   if (state.phase == Phase::kCrashed || state.phase == Phase::kHung) mark_failure(state);
+  note_steps_that_left();
+}
+
+// Runs leave the spool oldest first, and a base after its run.
+std::optional<uint64_t> Marker::oldest_run_for(Step step) const {
+  const Entry* base = context_.history.latest(format::Piece::BASE, step);
+  if (base == nullptr) return std::nullopt;
+  for (const auto& [number, entry] : context_.history.resident()) {
+    if (entry.kind() == format::Piece::LOG && entry.steps().last >= base->steps().first)
+      return number;
+  }
+  return std::nullopt;
+}
+
+void Marker::note_steps_that_left() {
+  for (auto& [id, mark] : put_off_) {
+    if (!mark.oldest_run || context_.history.resident().contains(*mark.oldest_run)) continue;
+    mark.oldest_run.reset();
+    ++outlasted_steps_;
+  }
 }
 
 void Marker::try_put_off_again() {
@@ -157,11 +177,14 @@ os::Task<> Marker::run(MarkId id) {
   co_await jobs_.at(id).run();
   if (const auto& refusal = jobs_.at(id).put_off_by()) {
     const PutOff first{.step = jobs_.at(id).step(), .since = session_.now()};
-    PutOff& mark = put_off_.try_emplace(id, first).first->second;
+    const auto [entry, is_new] = put_off_.try_emplace(id, first);
+    PutOff& mark = entry->second;
     mark.next_try = session_.now() + kPauseAfterRefusal;
     mark.refusal = *refusal;
     jobs_.at(id).add_wants(mark.wants);
+    if (is_new) mark.oldest_run = oldest_run_for(mark.wants.from);
   } else {
+    note_steps_that_left();
     put_off_.erase(id);
     ++completed_;
   }

@@ -25,6 +25,8 @@ class Marker {
   std::vector<shared_memory::Answer> put_off() const;
   // The last steps of their windows and of their aftermaths, as far as those are in the log.
   std::set<Step> logged_ends_of_put_off() const;
+  // How many marks have had steps leave the spool while they were put off.
+  uint64_t outlasted_steps() const { return outlasted_steps_; }
   // How many marks have left the spool.
   uint64_t completed() const { return completed_; }
   // See MarkJob::has_waited(). Those that are put off count too.
@@ -36,12 +38,15 @@ class Marker {
   struct PutOff {
     Step step;
     os::Time since;
+    std::optional<uint64_t> oldest_run;  // Its number in the history, while it is resident.
     os::Time next_try;
     shared_memory::Answer refusal;
     Wants wants;  // The next try, and the copy on the disk, are made from the spool.
   };
 
   void resume(BytesView spool_key);
+  std::optional<uint64_t> oldest_run_for(Step step) const;
+  void note_steps_that_left();
   void press(const shared_memory::Press& press);
   void mark_failure(const shared_memory::RoomState& state);
   SpooledMark record_for(const Bytes& salt, Step step, uint64_t lead_steps) const;
@@ -53,6 +58,7 @@ class Marker {
   std::map<MarkId, MarkJob> jobs_;
   std::map<MarkId, PutOff> put_off_;
   uint64_t completed_ = 0;
+  uint64_t outlasted_steps_ = 0;
   PressRates press_rates_;
   os::Scope tasks_;
 };

@@ -51,17 +51,20 @@ os::Task<> UnsentKeeper::keep() {
 }
 
 os::Task<bool> UnsentKeeper::copy() {
+  give_away_copy_of_lost_steps();
   using enum UnsentFolder::Content;
   const UnsentFolder::Content content = has_unsaved_marks() ? kMarks : kHistory;
   const bool had_ended = session_.ended;
   const uint64_t completed = marker_.completed();
+  const uint64_t outlasted_steps = marker_.outlasted_steps();
   auto kept = co_await os::attempt(folder_.keep(session_, content));
   if (!kept) {
     log::error("what is unsent is in memory alone", "session", session_.id(), "why",
                kept.error().what());
     co_return false;
   }
-  copy_ = kept->file;
+  copy_ = *kept;
+  outlasted_steps_at_copy_ = outlasted_steps;
   has_copy_of_end_ = had_ended;
   marks_completed_at_copy_ = completed;
   log::info(had_ended ? "what is unsent is on the disk too" : "a waiting mark was copied to disk",
@@ -69,10 +72,19 @@ os::Task<bool> UnsentKeeper::copy() {
   co_return true;
 }
 
+// No later copy could stand in for it, so it is left to the machine's sender.
+void UnsentKeeper::give_away_copy_of_lost_steps() try {
+  if (!copy_.file || marker_.outlasted_steps() == outlasted_steps_at_copy_) return;
+  folder_.disown(std::exchange(copy_, {}), session_);
+} catch (const Error& error) {
+  log::warning("a refused mark's steps may be lost", "why", error.what());
+}
+
 // A copy that stays is only sent again.
 void UnsentKeeper::remove() try {
+  give_away_copy_of_lost_steps();
   if (is_enabled() && !session_.options.is_from_unsent_file) folder_.remove(session_);
-  copy_.reset();
+  copy_ = {};
 } catch (const Error& error) {
   log::debug("unsent copy not removed", "error", error.what());
 }
@@ -101,6 +113,7 @@ os::Task<> UnsentKeeper::keep_while_marks_wait() {
   std::set<Step> copied_ends;
   bool may_have_copy = session_.room.stats().uplink_restarts > 0;
   for (os::Time rested = session_.now(); !session_.ended;) {
+    give_away_copy_of_lost_steps();
     if (!has_unsaved_marks() && std::exchange(may_have_copy, false)) remove();
     const os::Time now = session_.now();
     // A copy that stays for a mark that is put off must not keep a press that has had its answer,

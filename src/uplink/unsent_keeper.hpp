@@ -24,6 +24,7 @@ class UnsentKeeper {
   os::Task<> run();
   os::Task<> keep_while_marks_wait();
   os::Task<bool> copy();
+  void give_away_copy_of_lost_steps();
   bool is_enabled() const { return !session_.options.unsent.empty(); }
   bool has_unsaved_marks() const { return !marker_.all_answered() || !marker_.put_off().empty(); }
   bool is_needed() const;
@@ -33,9 +34,10 @@ class UnsentKeeper {
   const Marker& marker_;
   const ClientPieces& clients_;
   UnsentFolder folder_;
-  std::shared_ptr<os::File> copy_;  // Locked, so that nobody else sends it meanwhile.
-  bool has_copy_of_end_;            // One that was made after the room had ended.
+  UnsentFolder::Copy copy_;  // Locked, so that nobody else sends it meanwhile.
+  bool has_copy_of_end_;     // One that was made after the room had ended.
   uint64_t marks_completed_at_copy_ = 0;
+  uint64_t outlasted_steps_at_copy_ = 0;
   os::Scope task_;
 };
 

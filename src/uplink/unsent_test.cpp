@@ -255,7 +255,7 @@ TEST_F(Unsent, AnUnpacedRoomDoesNotFillItsSpoolAfterARefusedHang) {
   EXPECT_EQ(answer_to(press(), 30s).reason, "share_full");
 }
 
-// These two are expected to fail, and tests/e2e/test_open_bugs.py runs them.
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
 TEST_F(Unsent, DISABLED_ASenderReturnsThoughALiveRoomHasARefusedHang) {
   recorder_options.mark_share = 1e-5;
   start_all(3);
@@ -266,7 +266,7 @@ TEST_F(Unsent, DISABLED_ASenderReturnsThoughALiveRoomHasARefusedHang) {
   EXPECT_FALSE(send_all());
 }
 
-TEST_F(Unsent, DISABLED_ARefusedHangKeepsItsStepsThoughTheLogsBufferIsFull) {
+TEST_F(Unsent, ARefusedHangKeepsItsStepsThoughTheLogsBufferIsFull) {
   recorder_options.mark_share = 1e-5;
   options.log_buffer_bytes = 50'000;
   start_all(3);
@@ -284,6 +284,25 @@ TEST_F(Unsent, DISABLED_ARefusedHangKeepsItsStepsThoughTheLogsBufferIsFull) {
   EXPECT_TRUE(send_all());
   ASSERT_EQ(holds(Hold::WINDOW).size(), 1);
   EXPECT_EQ(holds(Hold::WINDOW)[0].hold.steps().first(), 0);
+}
+
+TEST_F(Unsent, OrItsRoomPlaysOnForHoursAndThenFindsThemEvicted) {
+  recorder_options.mark_share = 1e-5;
+  options.put_off_s = 300;
+  start_all(3);
+  play(5s);
+  room.end(Phase::kHung);
+  universe.run_for(60s);
+  room.end(Phase::kRunning);
+  play(600s);
+  recorder_options.mark_share = 0.5;
+  for (const os::Address& address : options.recorders) wipe_recorder(address);
+  play(300s);
+  ASSERT_THAT(holds(Hold::WINDOW), IsEmpty());
+  EXPECT_TRUE(send_all());
+  ASSERT_EQ(holds(Hold::WINDOW).size(), 1);
+  expect_held(holds(Hold::WINDOW)[0]);
+  EXPECT_THAT(files(), IsEmpty());
 }
 
 TEST_F(Unsent, ARefusedHangOutlivesItsRoomAndUplinkTogether) {
