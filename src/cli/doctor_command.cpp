@@ -39,6 +39,16 @@ Conclusion conclude(const std::vector<Finding>& findings) {
   return {"safe", Exit::kOk, "{} is safe to record, as far as {} steps of {} actions show.\n"};
 }
 
+// Most obstacles are findings of their own too, which name the function or the field.
+void drop_explained_obstacle(std::vector<Finding>& findings) {
+  const auto obstacle = std::ranges::find(findings, "obstacle", &Finding::kind);
+  if (obstacle == findings.end()) return;
+  const auto is_as_bad = [&](const Finding& other) {
+    return other.is_fault || (!obstacle->is_fault && other.risk == Finding::Risk::kAllowed);
+  };
+  if (std::ranges::count_if(findings, is_as_bad) > 1) findings.erase(obstacle);
+}
+
 void print_finding(const Finding& finding) {
   fmt::print("{}: {}\n", finding.is_fault ? "FAULT" : "Warning", finding.what);
   for (size_t i = 0; i < std::min(finding.places.size(), doctor::kMostPlaces); ++i) {
@@ -93,7 +103,7 @@ struct Doctor {
   }
 
   doctor::Exercise exercise_of(rerun::Recording* recording, BytesView library) const {
-    doctor::Exercise exercise{.step_timeout = like.player().step_timeout};
+    doctor::Exercise exercise{.allowed = allowed, .step_timeout = like.player().step_timeout};
     if (recording == nullptr) {
       exercise.seed = seed;
       exercise.config = game_config.value_or("");
@@ -136,6 +146,7 @@ struct Doctor {
         finding.is_fault = false;
       }
     }
+    drop_explained_obstacle(findings);
     std::ranges::stable_partition(findings, &Finding::is_fault);
     const Conclusion conclusion = conclude(findings);
     const std::optional<std::string> no_tracking = capture::why_tracking_is_unavailable();

@@ -144,6 +144,7 @@ class Child {
         resume(order);
     }
     answer_.set_unrecorded_call(game_->take_unrecorded_call().value_or(""));
+    if (const char* const obstacle = game_->obstacle()) answer_.set_obstacle(obstacle);
     describe_step(order);
     return true;
   }

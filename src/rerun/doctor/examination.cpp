@@ -35,7 +35,7 @@ class Examination {
   Examination(const types::Program& program, const Exercise& exercise)
       : program_(program),
         exercise_(exercise),
-        live_(program, GameProcess::Setting::kLive, exercise.step_timeout),
+        live_(program, GameProcess::Setting::kLive, exercise.step_timeout, exercise.allowed),
         twin_(program, GameProcess::Setting::kElsewhere, exercise.step_timeout) {
     if (has_parallel_loops(program))
       backwards_.emplace(program, GameProcess::Setting::kJobsBackwards, exercise.step_timeout);
@@ -66,6 +66,7 @@ class Examination {
     }
     if (findings_.empty() && stack_warning_) findings_.push_back(*stack_warning_);
     if (shared_write_) findings_.push_back(*shared_write_);
+    check_obstacles();
     if (build_warning_) findings_.push_back(*build_warning_);
     return findings_;
   }
@@ -152,6 +153,19 @@ class Examination {
     } else if (!build_warning_) {
       check_against(record);
     }
+  }
+
+  // Only the live run has been told what is allowed.
+  void check_obstacles() {
+    const bool is_fault = !live_.obstacle().empty();
+    if (!is_fault && twin_.obstacle().empty()) return;
+    findings_.push_back({is_fault,
+                         "obstacle",
+                         is_fault ? "A room would answer F8 with `cannot_rerun`."
+                                  : "A room must allow this too, or F8 is answered `cannot_rerun`.",
+                         {(is_fault ? live_ : twin_).obstacle()},
+                         "Give --allow what the room's TICKREC_ALLOW_IMPORTS names.",
+                         is_fault ? Finding::Risk::kNone : Finding::Risk::kAllowed});
   }
 
   // Runs that agree with each other may all lack something that the recorded room had.

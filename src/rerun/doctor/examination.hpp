@@ -18,6 +18,7 @@ struct Exercise {
   // Asked once for each step from 0, in order. A made-up step has only actions.
   std::function<StepRecord(Step)> record;
   bool is_recorded_build = false;  // So the game must reach the records' hashes.
+  std::vector<std::string> allowed;
   os::Duration step_timeout = std::chrono::seconds(10);
   std::function<void(Step)> progress;
 };

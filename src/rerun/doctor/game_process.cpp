@@ -1,9 +1,11 @@
 #include "rerun/doctor/game_process.hpp"
 
+#include <fmt/ranges.h>
 #include <sys/uio.h>
 
 #include <filesystem>
 
+#include "base/text.hpp"
 #include "game/runtime/exchange.hpp"
 
 namespace tickrec::doctor {
@@ -16,13 +18,15 @@ constexpr const char* kOtherMachine =
     "glibc.cpu.hwcaps=-AVX512F,-AVX2,-FMA,-FMA4,-AVX:"
     "glibc.malloc.mmap_threshold=0:glibc.malloc.top_pad=0:glibc.malloc.perturb=165";
 
-rerun::PlayerOptions options_for(GameProcess::Setting setting, os::Duration step_timeout) {
+rerun::PlayerOptions options_for(GameProcess::Setting setting, os::Duration step_timeout,
+                                 const std::vector<std::string>& allowed) {
   rerun::PlayerOptions options{.step_timeout = step_timeout};
   if (setting == GameProcess::Setting::kLive) {
     options.sandboxed = false;
   } else {
     options.environment = {{"GLIBC_TUNABLES", kOtherMachine}};
   }
+  options.environment["TICKREC_ALLOW_IMPORTS"] = fmt::to_string(fmt::join(allowed, ","));
   options.environment["TICKREC_JOB_THREADS"] =
       setting == GameProcess::Setting::kJobsBackwards ? "find-races" : "1";
   return options;
@@ -30,8 +34,9 @@ rerun::PlayerOptions options_for(GameProcess::Setting setting, os::Duration step
 
 }  // namespace
 
-GameProcess::GameProcess(const types::Program& program, Setting setting, os::Duration step_timeout)
-    : program_(program), player_(options_for(setting, step_timeout)) {
+GameProcess::GameProcess(const types::Program& program, Setting setting, os::Duration step_timeout,
+                         const std::vector<std::string>& allowed)
+    : program_(program), player_(options_for(setting, step_timeout, allowed)) {
   player_.load(program.file().bytes());
 }
 
@@ -68,6 +73,7 @@ void GameProcess::give(Readings readings, Order& order) {
 
 void GameProcess::take(const rerun::Answer& answer) {
   readings_.append(answer.readings());
+  obstacle_ = printable(answer.obstacle());
   hash_ = answer.hash();
   digest_ = answer.digest();
 }

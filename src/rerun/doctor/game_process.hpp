@@ -15,7 +15,9 @@ class GameProcess {
     kJobsBackwards,  // The same, and with the jobs of its parallel loops in another order.
   };
 
-  GameProcess(const types::Program& program, Setting setting, os::Duration step_timeout);
+  // `allowed` is as a room's TICKREC_ALLOW_IMPORTS.
+  GameProcess(const types::Program& program, Setting setting, os::Duration step_timeout,
+              const std::vector<std::string>& allowed = {});
 
   // With no readings, it reads the machine.
   using Readings = std::optional<BytesView>;
@@ -27,6 +29,8 @@ class GameProcess {
   types::WorldView world() const { return {program_, player_.world().view()}; }
   // Those of its last step, or of its set-up.
   BytesView readings() const { return readings_; }
+  // Why a room would answer F8 with `cannot_rerun` by now. Empty if it would not.
+  const std::string& obstacle() const { return obstacle_; }
   bool agrees_with(const GameProcess& other) const;
   StateHash hash() const { return StateHash{hash_}; }
   MessageDigest digest() const { return MessageDigest{digest_}; }
@@ -49,6 +53,7 @@ class GameProcess {
   const types::Program& program_;
   rerun::Player player_;
   Bytes readings_;
+  std::string obstacle_;
   uint64_t hash_ = 0;
   uint64_t digest_ = 0;
 };
