@@ -75,7 +75,7 @@ Json json_of(const std::vector<Finding>& findings) {
 
 struct Doctor {
   std::string game;
-  uint64_t seed = 1;
+  std::optional<uint64_t> seed;
   std::optional<std::string> game_config;
   std::optional<uint64_t> steps;
   Target like{.choice = {.from = 0, .to = 0}};  // Where a session is first looked for.
@@ -105,10 +105,10 @@ struct Doctor {
   doctor::Exercise exercise_of(rerun::Recording* recording, BytesView library) const {
     doctor::Exercise exercise{.allowed = allowed, .step_timeout = like.player().step_timeout};
     if (recording == nullptr) {
-      exercise.seed = seed;
+      exercise.seed = seed.value_or(1);
       exercise.config = game_config.value_or("");
       exercise.last_step = Step(steps.value_or(300));
-      exercise.record = doctor::made_up_steps(seed, exercise.last_step);
+      exercise.record = doctor::made_up_steps(exercise.seed, exercise.last_step);
     } else {
       const StepRange played = steps_of(*recording);
       exercise.seed = recording->session().seed();
@@ -134,6 +134,9 @@ struct Doctor {
   }
 
   Exit run(Context& context) const {
+    if (!like.name.empty() && (seed || game_config))
+      fail(Cause::kInvalid,
+           "--like gives the seed and config, so leave out --seed and --game-config");
     const types::Program program(read_build(game));
     const auto recording = like.name.empty() ? nullptr : like.open(context);
     const doctor::Exercise exercise = exercise_of(recording.get(), program.file().bytes());

@@ -3,6 +3,7 @@
 #include <random>
 #include <thread>
 
+#include "base/limits.hpp"
 #include "game/compare/comparison.hpp"
 #include "rerun/doctor/game_process.hpp"
 #include "rerun/doctor/library_checks.hpp"
@@ -66,6 +67,7 @@ class Examination {
     }
     if (findings_.empty() && stack_warning_) findings_.push_back(*stack_warning_);
     if (shared_write_) findings_.push_back(*shared_write_);
+    if (read_warning_) findings_.push_back(*read_warning_);
     check_obstacles();
     if (build_warning_) findings_.push_back(*build_warning_);
     return findings_;
@@ -105,6 +107,7 @@ class Examination {
     const bool draws = step_.number() % kStepsBetweenDrawings == 0;
     occasion_ = kInRoom;
     live_.step(step_, actions, readings_for_room(record), false);
+    check_size_of_readings();
     occasion_ = "In a second process";
     twin_.step(step_, actions, live_.readings(), draws);
     occasion_ = "With its jobs in another order";
@@ -115,6 +118,18 @@ class Examination {
     check_step(record);
     if (findings_.empty()) draws ? check_drawing() : check_stacks();
     check_traps(actions);
+  }
+
+  void check_size_of_readings() {
+    if (read_warning_ || live_.readings().size() <= limits::kStepReadingBytes) return;
+    read_warning_ = {false,
+                     "large_read",
+                     fmt::format("Step {} reads over {} MiB, so a room's log has a gap there.",
+                                 step_, limits::kStepReadingBytes / limits::kMiB),
+                     {},
+                     "Read it while the world is created, or over several steps. If no re-run "
+                     "needs to cross that step, add --allow large_read.",
+                     Finding::Risk::kOpen};
   }
 
   void restore() {
@@ -306,6 +321,7 @@ class Examination {
   std::vector<std::string> pointers_to_actions_;
   std::optional<Finding> stack_warning_;
   std::optional<Finding> build_warning_;
+  std::optional<Finding> read_warning_;
   std::optional<Finding> shared_write_;
   Step step_;
   Step restored_step_;
