@@ -155,3 +155,19 @@ def test_a_pointer_prints_as_a_path_and_its_target_as_a_value(shop, squad):
 def test_an_object_that_is_kept_as_a_key_is_an_error(shop, squad):
     check = shop.check("local u = w.units[0] expect(not last[u]) last[u] = 1", "local last = {}")
     assert "as a key" in shop.tickrec("find", squad, *check, code=COULD_NOT_RUN).stderr
+
+
+@pytest.mark.parametrize("condition", [
+    "type(w.units[0].id) ~= 'number' or w.bits == 0",
+    "tonumber('11400714819323198485') ~= w.bits",
+    "not ({[w.units[0].owner] = 1})[tonumber('0xffffffffffffffff')]",
+    "tonumber(w.units[0].owner) ~= 0xffffffffffffffff"])
+def test_a_large_id_is_a_number(shop, file, condition):
+    found = shop.json("find", file, *shop.check(f"expect({condition})"), code=CHECK_FAILED)
+    assert found["step"] == 70
+
+
+def test_a_pointer_to_a_number_converts_to_it(shop, hero):
+    check = shop.check("expect(tonumber(w.held) ~= 0 and tonumber('z', 36) == 35) "
+                       "expect(not tonumber(w))")
+    assert shop.json("find", hero, *check, code=CHECK_FAILED)["step"] == 70

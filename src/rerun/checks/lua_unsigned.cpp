@@ -139,6 +139,17 @@ int literal(lua_State* lua) {
   return 1;
 }
 
+// Lua's own gives nil for a large number, and rounds its digits to a float.
+int to_number(lua_State* lua) {
+  if (lua_gettop(lua) != 1) return call_original(lua);
+  if (large_unsigned(lua, 1)) return 1;
+  const auto large =
+      lua_type(lua, 1) == LUA_TSTRING ? large_numeral(lua_tostring(lua, 1)) : std::nullopt;
+  if (!large) return call_original(lua);
+  push_unsigned(lua, *large);
+  return 1;
+}
+
 void replace_by_bits(lua_State* lua, int argument) {
   lua_pushinteger(lua, static_cast<lua_Integer>(bits_argument(lua, argument)));
   lua_replace(lua, argument);
@@ -233,6 +244,7 @@ void open_unsigned_library(lua_State* lua) {
   push_weak_table(lua);
   lua_setfield(lua, LUA_REGISTRYINDEX, kObjectsByBits);
   lua_register(lua, kLiteralFunction, literal);
+  replace_function(lua, LUA_GNAME, "tonumber", to_number);
   replace_function(lua, LUA_STRLIBNAME, "format", format);
   replace_function(lua, LUA_STRLIBNAME, "pack", pack);
   replace_function(lua, LUA_STRLIBNAME, "unpack", unpack);

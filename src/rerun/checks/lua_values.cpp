@@ -281,6 +281,7 @@ int type_of(lua_State* lua) {
   const char* type =
       lua_type(lua, 1) == LUA_TSTRING ? type_of_handle(lua_tostring(lua, 1)) : nullptr;
   if (part != nullptr && part->object.type().kind == types::Kind::kLuaState) type = "table";
+  if (large_unsigned(lua, 1)) type = "number";
   if (type == nullptr) return call_original(lua);
   lua_pushstring(lua, type);
   return 1;
@@ -401,6 +402,12 @@ void follow_pointers(lua_State* lua, Operation operation) {
     }
   }
   reconcile_units(lua, units, operation);
+}
+
+// `tonumber`, which would give nil for a reference or a duration.
+int to_number(lua_State* lua) {
+  if (lua_gettop(lua) == 1) follow_pointers(lua, Operation::kCalculation);
+  return call_original(lua);
 }
 
 // A script's table or a variant's struct may be a number or a text at other times.
@@ -610,6 +617,7 @@ void open_world_library(lua_State* lua) {
   lua_register(lua, "rawequal", guarded<raw_equal>);
   replace_function(lua, LUA_GNAME, "rawget", guarded<with_plain_key<2>>);
   replace_function(lua, LUA_GNAME, "rawset", guarded<with_plain_key<3>>);
+  replace_function(lua, LUA_GNAME, "tonumber", guarded<to_number>);
   replace_function(lua, LUA_GNAME, "type", guarded<type_of>);
   replace_function(lua, LUA_TABLIBNAME, "unpack", guarded<unpack>);
 }
