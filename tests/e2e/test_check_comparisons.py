@@ -6,7 +6,7 @@ from workshop import LUA_HOST, Workshop, edited, world
 
 GAME = world("""
     Door* door = (Door*)new int[4]{};
-    void *blob = door, **link = &blob;
+    void *blob = door, **link = &blob, *handle = &hp;
     Goal goal = Goal::Idle, &aim = goal;
     bool is_dead = false;
     int is_lost = 0, hp = 1, best = 1, &health = hp, &record = best, *held = &hp, *other = &best;
@@ -62,7 +62,7 @@ def test_a_field_that_cannot_be_read_is_not_nil(find, condition, words):
     ("w.goal ~= 1", "compare names"), ("1 ~= w.aim", "compare names"),
     ("w.is_dead ~= 1", "only C"), ("w.is_lost ~= true", "only C"),
     ('w.grade ~= "b"', "string.byte"), ("w.unit ~= 9", "no number or text"),
-    ('"&unit" ~= w.target', "no number or text"),
+    ('"&unit" ~= w.target', "no number or text"), ("w.held ~= w.handle", "another such"),
     ("not ({[2] = 1})[w.stunned] and w.fuse == 0", "more than one unit")])
 def test_a_comparison_that_cannot_be_made_is_an_error(find, condition, words):
     assert words in find(condition, COULD_NOT_RUN)["error"]
@@ -83,6 +83,7 @@ def test_a_wrapped_value_compares_as_what_it_holds(find, condition):
 @pytest.mark.parametrize("condition", [
     "w.door and w.door == w.blob and w.name:upper() == 'ANA' and not string.absent",
     "w.goal ~= 7 and w.name ~= 1 and w.slot ~= 6 and w.unit ~= false and w.is_dead ~= 2",
+    "w.link == w.blob and w.link ~= w.handle",
     "w.held ~= w.other and not ({[w.held] = 1})[w.other]"])
 def test_what_is_unequal_in_any_reading_is_no_error(find, condition):
     find(condition, OK)

@@ -56,15 +56,21 @@ std::string_view text_at(lua_State* lua, int index) {
   return {text, size};
 }
 
+Origin origin_at(lua_State* lua, int index) {
+  lua_getfield(lua, LUA_REGISTRYINDEX, kTexts);
+  lua_pushvalue(lua, index);
+  lua_rawget(lua, -2);
+  const auto origin = static_cast<Origin>(lua_tointeger(lua, -1));
+  lua_pop(lua, 2);
+  return origin;
+}
+
 // Its upvalue is the string library.
 int index_text(lua_State* lua) {
   const auto shown = [&](int index) {
     return printable(text_at(lua, index).substr(0, kShownBytes));
   };
-  lua_getfield(lua, LUA_REGISTRYINDEX, kTexts);
-  lua_pushvalue(lua, 1);
-  lua_rawget(lua, -2);
-  const auto origin = static_cast<Origin>(lua_tointeger(lua, -1));
+  const Origin origin = origin_at(lua, 1);
   if (origin == Origin::kUnknownType) {
     fail(Cause::kInvalid,
          "'{}' cannot be read, since the type of what this points to is not known: it is void, or "
@@ -119,6 +125,10 @@ void note_origin(lua_State* lua, const types::Value& value) {
   lua_pushinteger(lua, static_cast<lua_Integer>(origin));
   lua_rawset(lua, -3);
   lua_pop(lua, 1);
+}
+
+bool is_pointer_to_unknown(lua_State* lua, int index) {
+  return lua_type(lua, index) == LUA_TSTRING && origin_at(lua, index) == Origin::kUnknownType;
 }
 
 void refuse_other_spelling(lua_State* lua, int one, int other) {

@@ -15,6 +15,8 @@ void open_texts(lua_State* lua);
 void forget_texts(lua_State* lua);
 // To be called for each scalar that is read from the world, once it is on top of the stack.
 void note_origin(lua_State* lua, const types::Value& value);
+// Whether that is the text as which this step has read a `void*` or its like.
+bool is_pointer_to_unknown(lua_State* lua, int index);
 // For two plain values that Lua finds unequal. Throws kInvalid if the game might find them equal.
 void refuse_other_spelling(lua_State* lua, int one, int other);
 

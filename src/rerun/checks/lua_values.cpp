@@ -422,7 +422,18 @@ void refuse_struct_as_plain_value(lua_State* lua, int operand, int other) {
        "a struct or a list is no number or text; compare one of its fields, or a pointer with nil");
 }
 
+// The pointer would be followed, and its number or text compared with the other's path.
+void refuse_pointer_against_unknown(lua_State* lua, int operand, int other) {
+  if (luaL_testudata(lua, operand, kPartType) == nullptr || !is_pointer_to_unknown(lua, other))
+    return;
+  const std::optional<Value> end = scalar_behind(current_part(lua, operand).object);
+  if (!end || end->type().is_pointer()) return;
+  fail(Cause::kInvalid, "a pointer to void or to an unknown type compares only with another such");
+}
+
 int equals_plain_value(lua_State* lua) {
+  refuse_pointer_against_unknown(lua, 1, 2);
+  refuse_pointer_against_unknown(lua, 2, 1);
   if (!lua_isnil(lua, 1) && !lua_isnil(lua, 2)) follow_pointers(lua, Operation::kComparison);
   const bool are_equal = lua_rawequal(lua, 1, 2) != 0 || equals_large_unsigned(lua, 1, 2) ||
                          equals_large_unsigned(lua, 2, 1) || are_names_of_one_value(lua, 1, 2);
