@@ -60,6 +60,9 @@ def test_a_field_that_cannot_be_read_is_not_nil(find, condition, words):
 
 @pytest.mark.parametrize("condition, words", [
     ("w.goal ~= 1", "compare names"), ("1 ~= w.aim", "compare names"),
+    ('w.goal ~= "Goal::Chase"', "without a scope"),
+    pytest.param('w.goal ~= "Chsae"', "Chsae",
+                 marks=pytest.mark.xfail(strict=True, reason="it may be another build's name")),
     ("w.is_dead ~= 1", "only C"), ("w.is_lost ~= true", "only C"),
     ('w.grade ~= "b"', "string.byte"), ("w.unit ~= 9", "no number or text"),
     ('"&unit" ~= w.target', "no number or text"), ("w.held ~= w.handle", "another such"),
@@ -83,6 +86,7 @@ def test_a_wrapped_value_compares_as_what_it_holds(find, condition):
 @pytest.mark.parametrize("condition", [
     "w.door and w.door == w.blob and w.name:upper() == 'ANA' and not string.absent",
     "w.goal ~= 7 and w.name ~= 1 and w.slot ~= 6 and w.unit ~= false and w.is_dead ~= 2",
+    'w.goal ~= "none" and w.name ~= "Player::ana"',
     "w.link == w.blob and w.link ~= w.handle",
     "w.held ~= w.other and not ({[w.held] = 1})[w.other]"])
 def test_what_is_unequal_in_any_reading_is_no_error(find, condition):

@@ -101,6 +101,24 @@ bool are_names_of_one_value(lua_State* lua, int one, int other) {
   return sharing != nullptr;
 }
 
+void refuse_scoped_name(lua_State* lua, int one, int other) {
+  if (lua_type(lua, one) != LUA_TSTRING || lua_type(lua, other) != LUA_TSTRING) return;
+  std::string_view plain = lua_tostring(lua, one), scoped = lua_tostring(lua, other);
+  if (plain.size() > scoped.size()) std::swap(plain, scoped);
+  if (!scoped.ends_with(plain)) return;
+  const std::string_view scope = scoped.substr(0, scoped.size() - plain.size());
+  if (!scope.ends_with("::")) return;
+  luaL_getsubtable(lua, LUA_REGISTRYINDEX, kEnums);
+  for (lua_pushnil(lua); lua_next(lua, -2) != 0; lua_pop(lua, 1)) {
+    if (static_cast<const types::Type*>(lua_touserdata(lua, -2))->enumerator_value(plain) !=
+        nullptr) {
+      fail(Cause::kInvalid, "'{}' is compared with '{}': an enum reads as its name without a scope",
+           printable(plain), printable(scoped));
+    }
+  }
+  lua_pop(lua, 1);
+}
+
 bool is_name_of(lua_State* lua, std::string_view name, int64_t number) {
   bool is_found = false;
   luaL_getsubtable(lua, LUA_REGISTRYINDEX, kEnums);

@@ -16,6 +16,9 @@ void complete_name(lua_State* lua, const types::Value& value, std::string& name)
 // For two different values on the stack. A text does not say where it was read, so this throws
 // kInvalid if the answer depends on that.
 bool are_names_of_one_value(lua_State* lua, int one, int other);
+// For two different values. Throws kInvalid if one is an enum's name, and the other is that name
+// with its scope, as C++ writes it.
+void refuse_scoped_name(lua_State* lua, int one, int other);
 // Whether an enum that the check has read reads as that name when it is that number.
 bool is_name_of(lua_State* lua, std::string_view name, int64_t number);
 

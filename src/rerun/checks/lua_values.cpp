@@ -441,6 +441,7 @@ int equals_plain_value(lua_State* lua) {
     refuse_struct_as_plain_value(lua, 1, 2);
     refuse_struct_as_plain_value(lua, 2, 1);
     refuse_other_spelling(lua, 1, 2);
+    refuse_scoped_name(lua, 1, 2);
   }
   lua_pushboolean(lua, static_cast<int>(are_equal));
   return 1;
