@@ -1,5 +1,5 @@
 # A duration was taken for a position in the game's map
-Kind: verdict. State: fixed.
+Kind: verdict. State: partly fixed.
 
 **Found by** a model tester. The fix that makes a duration a table's key by its value caused it.
 
@@ -11,8 +11,9 @@ The variant's exemption was looked for on the pointer's target.
 
 **Fix.** The last key is noted if it was a duration, and the game's lists refuse it. The letter is compared both ways, and the pointer is asked too.
 A model tester then showed that a sum, as in `w.due[w.now + w.delay]`, is a plain number. So an index past the end of a map or a set is an error if it is one of its keys, as an id may be.
-An index up to the size is still a position, since nothing tells it from one.
+That missed the tester's own case, whose key equals the size: a loop over positions stops there. It is now an error too if the keys are durations and the check calculates with such.
+Any other index up to the size is still a position. Refusing those was weighed, but `w.due[0].first - w.now` is a right check, and a sum is a plain number that nothing tells from its 0.
 
 **Cost.** One more registry write for each `[]` in a check, and a search of the map for each index past its end.
 
-**Test.** `tests/e2e/test_check_meanings.py::test_a_key_or_a_letter_of_another_type_is_no_pass` and the test after it, seen to fail without the fix.
+**Test.** `tests/e2e/test_check_meanings.py::test_a_key_or_a_letter_of_another_type_is_no_pass` and `test_a_count_is_an_index_and_a_variants_pointer_is_no_number`, seen to fail without the fix. `test_a_key_below_a_maps_size_is_no_pass` is expected to fail.

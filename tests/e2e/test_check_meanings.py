@@ -244,7 +244,7 @@ def find_in_timers(tmp_path_factory):
     shop = Workshop(tmp_path_factory.mktemp("shop"))
     game = world("""
         std::chrono::seconds now{1};
-        std::map<std::chrono::seconds, int> due{{now, 5}, {now * 7, 5}};
+        std::map<std::chrono::seconds, int> due{{now, 5}, {now * 7, 5}}, soon{{now, 5}};
         std::set<int> banned{-4, 2, 40};
         int hp[2] = {1, 1};
         uint8_t mask = 200;
@@ -256,6 +256,7 @@ def find_in_timers(tmp_path_factory):
 
 @pytest.mark.parametrize("body, words", [("expect(w.due[w.now] == nil)", "no index"),
                                          ("expect(w.due[w.now + 6] == nil)", "has that key"),
+                                         ("expect(w.soon[w.now + 0] == nil)", "has that key"),
                                          ("expect(not w.banned[40])", "has that key"),
                                          ("expect(not w.banned[-4])", "has that key"),
                                          (r'expect(w.mask ~= "\200")', "string.byte")])
@@ -263,8 +264,16 @@ def test_a_key_or_a_letter_of_another_type_is_no_pass(find_in_timers, body, word
     assert words in find_in_timers(body, COULD_NOT_RUN)["error"]
 
 
+@pytest.mark.xfail(strict=True, reason="a small key cannot be told from a position")
+@pytest.mark.parametrize("body", ["expect(w.due[w.now - 1] ~= nil)", "expect(w.banned[1])"])
+def test_a_key_below_a_maps_size_is_no_pass(find_in_timers, body):
+    assert "error" in find_in_timers(body, None)
+
+
 @pytest.mark.parametrize("body", ["local t = {[w.now] = 1} expect(w.hp[t[w.now]] == 1)",
                                   "expect(not w.banned[41] and w.banned[w.hp[1]] == 2)",
+                                  "expect(not w.soon[1] and w.hp[1] == 1)",
+                                  "expect(w.due[0].first - w.now < w.hp[1])",
                                   "expect(w.target ~= 0)"])
 def test_a_count_is_an_index_and_a_variants_pointer_is_no_number(find_in_timers, body):
     assert find_in_timers(body, CHECK_FAILED)["step"] == 70

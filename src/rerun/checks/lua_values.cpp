@@ -298,14 +298,17 @@ void refuse_duration_as_index(lua_State* lua, int index) {
   lua_pop(lua, 1);
 }
 
-// For an index past the end. A loop over positions may stop at the first of those.
-void refuse_key_as_position(const Value& list, uint64_t index) {
-  if (!list.type().is_table() || index == list.size()) return;
+// For an index past the end. A loop over positions may stop at the first of those, but in a check
+// that calculates with durations a count is likelier.
+void refuse_key_as_position(lua_State* lua, const Value& list, uint64_t index) {
+  if (!list.type().is_table()) return;
   for (uint64_t position = 0; position < list.size(); ++position) {
     std::optional<Value> key = list.element(position);
     if (key && &list.type().key() != list.type().element) key = key->field("first");
-    if (key) key = unwrapped(*key, nullptr);
+    std::string_view unit;
+    if (key) key = unwrapped(*key, &unit);
     if (!key || !key->type().is_number()) return;
+    if (index == list.size() && (unit.empty() || !has_calculated_with_durations(lua))) return;
     if (key->scalar() != types::Scalar(index) &&
         key->scalar() != types::Scalar(static_cast<int64_t>(index)))
       continue;
@@ -323,7 +326,7 @@ int index_part(lua_State* lua) {
     if (list.object.form() != Value::Form::kTable) refuse_duration_as_index(lua, 2);
     const uint64_t index = large ? *large : luaL_checkinteger(lua, 2);
     const std::optional<Value> element = list.as_list().element(index);
-    if (!element) refuse_key_as_position(list.as_list(), index);
+    if (!element) refuse_key_as_position(lua, list.as_list(), index);
     push_value(lua, element, list.step);
     return 1;
   }
