@@ -9,7 +9,8 @@ Kind: promise. State: fixed.
 
 **Fix.** There is no refusal if the same step has read a script's value that could be the operand, and no value of C's that could.
 At first the script's value was enough. A model tester showed that `w.alive ~= false` then passed for an `int` of 0, after `not w.lua.paused`.
+So did `w.flags & 4 ~= false`. A script's boolean therefore excuses nothing if C's number was read after it.
 
 **Cost.** In a step that reads a 0 or `false` of both, a script's 0 is compared with `false` by `rawequal`, and so for 1 and `true`.
 
-**Test.** `tests/e2e/test_check_meanings.py::test_a_scripts_zero_is_not_false_though_the_check_reads_a_number_of_c` and the test after it, seen to fail without the fix.
+**Test.** `tests/e2e/test_check_meanings.py::test_a_scripts_zero_is_not_false_though_the_check_reads_a_number_of_c` and the two tests after it, seen to fail without the fix.

@@ -234,6 +234,15 @@ def test_a_zero_of_c_is_not_let_through_for_a_scripts_false(tmp_path):
     assert "only C" in shop.json("find", file, *check, code=COULD_NOT_RUN)["error"]
 
 
+def test_nor_is_one_that_is_calculated_from_a_number_of_c(tmp_path):
+    shop = Workshop(tmp_path)
+    host = edited(LUA_HOST, "lua_State* lua =", "int flags = 2; lua_State* lua =")
+    file = shop.play(shop.build(host, "paused = false function on_step(n) end"), 100)
+    check = shop.check("if not w.lua.paused then expect(w.flags & 4 ~= false) end")
+    assert "only C" in shop.json("find", file, *check, code=COULD_NOT_RUN)["error"]
+    shop.tickrec("find", file, *shop.check("expect(w.flags > 0 and w.lua.paused ~= 0)"))
+
+
 @pytest.mark.parametrize("key", ["7", "true", "s.squad"])
 def test_a_scripts_table_inherits_every_sort_of_key(find_in_script, key):
     assert find_in_script(f"not s.heir[{key}]")["step"] == 70

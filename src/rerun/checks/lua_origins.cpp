@@ -26,6 +26,15 @@ struct NumbersRead {
   // Whether this step has read a script's 0 or false, and its 1 or true. To a script they differ.
   std::array<bool, 2> scripts = {};
   std::array<bool, 2> others = {};  // The same of C's, to which they do not.
+  // Whether the latest value read is a number of C's, of which `flags & 4` may have made a 0.
+  bool is_latest = false;
+  std::array<bool, 2> scripts_numbers = {};  // As `scripts`, but without the booleans.
+
+  // For a 0 or 1 that is compared with its boolean.
+  bool may_have_given(size_t number) const {
+    return any &&
+           (!scripts.at(number) || others.at(number) || (is_latest && !scripts_numbers.at(number)));
+  }
 };
 
 NumbersRead& numbers_read(lua_State* lua) {
@@ -104,20 +113,25 @@ void open_texts(lua_State* lua) {
 }
 
 void forget_texts(lua_State* lua) {
-  numbers_read(lua).scripts = numbers_read(lua).others = {};
+  NumbersRead& read = numbers_read(lua);
+  read = {.any = read.any, .bytes = read.bytes};
   lua_newtable(lua);
   lua_setfield(lua, LUA_REGISTRYINDEX, kTexts);
 }
 
 void note_origin(lua_State* lua, const types::Value& value) {
-  if (value.type().is_number()) {
-    NumbersRead& read = numbers_read(lua);
+  NumbersRead& read = numbers_read(lua);
+  read.is_latest = value.type().is_number();
+  if (read.is_latest) {
     read.any = true;
     read.bytes = read.bytes || value.type().is_byte();
     note_truth_value(lua, read.others);
     return;
   }
-  if (value.type().kind == Kind::kLuaState) note_truth_value(lua, numbers_read(lua).scripts);
+  if (value.type().kind == Kind::kLuaState) {
+    note_truth_value(lua, read.scripts);
+    if (!lua_isboolean(lua, -1)) note_truth_value(lua, read.scripts_numbers);
+  }
   const Origin origin = lua_type(lua, -1) == LUA_TSTRING ? origin_of(value) : Origin::kOther;
   if (origin == Origin::kOther) return;
   lua_getfield(lua, LUA_REGISTRYINDEX, kTexts);
@@ -136,8 +150,8 @@ void refuse_other_spelling(lua_State* lua, int one, int other) {
   int is_whole = 0;
   const lua_Integer number = lua_tointegerx(lua, one, &is_whole);
   if (lua_type(lua, one) != LUA_TNUMBER || is_whole == 0) return;
-  if (lua_isboolean(lua, other) && number == lua_toboolean(lua, other) && numbers_read(lua).any &&
-      (!numbers_read(lua).scripts.at(number) || numbers_read(lua).others.at(number))) {
+  if (lua_isboolean(lua, other) && number == lua_toboolean(lua, other) &&
+      numbers_read(lua).may_have_given(number)) {
     fail(Cause::kInvalid,
          "{} is compared with {}, which only C takes for equal; compare a bool with true or false, "
          "and a number with a number, or use rawequal",
