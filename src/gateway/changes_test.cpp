@@ -403,6 +403,32 @@ TEST_F(Changes, AnEditThatExpectsNoOwnerDoesNotReplaceOneThatItsGatewayMissed) {
   EXPECT_THAT(ask(edit).error().what(), HasSubstr("has set the owner to 'ana'"));
 }
 
+TEST_F(Changes, TwoGatewaysDoNotBothClaimMachinesThatHaveTwoRecorders) {
+  const Names seconds{"b-2", "c-2", "d-2", "e-2", "f-2"};
+  for (const char* name : seconds) start_recorder(name);
+  const std::string mark = save_mark({"a"});
+  universe.run_for(kSettle);
+  running.erase("a");
+  universe.run_for(2 * kSilence);
+  ClaimMarks rival;
+  rival.add_marks(from_hex(mark));
+  rival.set_claimant(1);
+  rival.set_time_ms(kRequestTime / 1ms);
+  sim::Process gateway(universe, "east");
+  for (const std::string name : seconds) {
+    ASSERT_TRUE(gateway.run(call(gateway.host(), name + ":1", rival, 1s)).granted());
+    running.at(name).pause();
+  }
+  const os::Timer waking = universe.scheduler.at(universe.now() + 100ms, [&] {
+    for (const char* name : seconds) running.at(name).resume();
+  });
+  EditMark edit = setting(mark, "owner", "ana");
+  (*edit.mutable_was())["owner"] = "";
+  EXPECT_FALSE(ask(edit));
+  universe.run_for(kRequestTime);
+  EXPECT_TRUE(ask(edit));
+}
+
 TEST_F(Changes, OfTwoEditsOfAMarkWhoseOnlyCopyIsSilentOneWins) {
   const std::string mark = save_mark({"a"});
   universe.run_for(kSettle);

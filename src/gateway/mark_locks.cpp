@@ -127,27 +127,30 @@ class MarkLocks::Claims {
   }
 
   // Only holders need to remember a release that broke off, so this claim is not said to be for
-  // one.
+  // one. A machine grants it when most of its recorders do, or it could grant two at once.
   os::Task<bool> take_at_most_machines(ClaimMarks claim) {
     os::Host& host = locks_.host_;
-    std::set<std::string> machines;
+    std::map<std::string, size_t> machines;  // With how many recorders each has.
     std::map<os::Address, std::string> machine_at;
     Calls calls(host.loop);
     for (const auto& [id, recorder] : locks_.index_.fleet().all()) {
       if (recorder.retired) continue;
       const os::Address& address = recorder.info.address();
-      machines.insert(recorder.info.machine());
+      ++machines[recorder.info.machine()];
       if (!recorder.up()) continue;
       machine_at[address] = recorder.info.machine();
       sent_.try_emplace(address, claim);
       calls.add(address, protocol::call(host, address, claim, kFreshReportTime));
     }
+    std::map<std::string, size_t> grants;
     std::set<std::string> granting;
     while (2 * granting.size() <= machines.size()) {
       auto finished = co_await calls.next();
       if (!finished) co_return true;
       if (finished->outcome && !finished->outcome->granted()) co_return false;
-      if (has_answered(finished->outcome)) granting.insert(machine_at.at(finished->key));
+      const std::string& machine = machine_at.at(finished->key);
+      if (has_answered(finished->outcome) && 2 * ++grants[machine] > machines.at(machine))
+        granting.insert(machine);
     }
     for (const Bytes& mark : claim.marks()) locks_.locked_.at(MarkId(mark)).is_sole = true;
     co_return true;

@@ -29,11 +29,12 @@ class SmallCluster : public ::testing::Test {
     const GatewayOptions options{.listen = name + ":1", .peers = {"east:1"}};
     process.start<Gateway>(process.host(), options, process.gatekeeper());
   }
+  // "a-2" is a second recorder on machine a.
   void start_recorder(const std::string& name, const std::string& zone = "",
                       uint64_t budget_bytes = kBudgetBytes) {
     sim::Process& process = restart(name);
     const recorder::RecorderOptions options{.listen = name + ":1",
-                                            .machine = name,
+                                            .machine = name.substr(0, name.find("-2")),
                                             .zone = zone,
                                             .gateways = {"east:1"},
                                             .data = "/data",
