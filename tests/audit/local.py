@@ -19,14 +19,20 @@ def all_pids() -> Iterator[int]:
     return map(int, filter(str.isdigit, os.listdir("/proc")))
 
 
+def has_ended(pid: int) -> bool:
+    return pid != 0 and not os.path.exists(f"/proc/{pid}/exe")
+
+
 def sessions_with_home(home: Path) -> Iterator[int]:
-    """An uplink leads a session of its own, and keeps its room's environment."""
+    """An uplink leads a session of its own, and keeps its room's environment. The sender that it
+    starts stays in that session when the uplink has ended."""
     for pid in all_pids():
         with contextlib.suppress(OSError):
-            if os.getsid(pid) == pid:
+            session = os.getsid(pid)
+            if session == pid or has_ended(session):
                 variables = Path(f"/proc/{pid}/environ").read_bytes().split(b"\0")
                 if f"HOME={home}".encode() in variables:
-                    yield pid
+                    yield session
 
 
 def processes_in(sessions: set[int]) -> Iterator[tuple[int, str]]:
