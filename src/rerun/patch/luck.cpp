@@ -4,6 +4,7 @@
 #include <future>
 #include <mutex>
 #include <numeric>
+#include <ranges>
 #include <set>
 
 #include "base/limits.hpp"
@@ -152,11 +153,11 @@ class Plays {
     if (index == 0) return;
     std::set<uint16_t> others;
     for (const uint16_t kind : guessed_leave_kinds(window_.records)) {
-      if (!trigger_kinds_.contains(kind))
-        (bug_comes_without({kind}) ? others : trigger_kinds_).insert(kind);
+      if (!trigger_kinds_.contains(kind)) try_without({kind});
+      if (!trigger_kinds_.contains(kind)) others.insert(kind);
     }
-    // Any one of several may be enough.
-    if (others.size() > 1 && !bug_comes_without(others)) trigger_kinds_.merge(others);
+    if (others.size() > 1) try_without(others);  // Any one of several may be enough.
+    for (const uint16_t kind : trigger_kinds_) doubtful_kinds_.erase(kind);
   }
 
   std::vector<Result> round(size_t begun, bool counts_escapes) {
@@ -313,18 +314,20 @@ class Plays {
 
   // A leave may only have moved the dice. A failure in another step is taken for the same bug if
   // the patch gets past it.
-  bool bug_comes_without(const std::set<uint16_t>& leave_kinds) {
+  void try_without(const std::set<uint16_t>& leave_kinds) {
     Contenders& lane = lanes_.front();
     const auto comes_in = [&](const Play& play) {
       const Ending ending = run(lane.original, play);
       if (!shows_the_bug(ending)) return false;
       if (ending.step == failure_) return true;
+      doubtful_kinds_.insert(leave_kinds.begin(), leave_kinds.end());
       const Ending patched = run(lane.patched, play);
       return patched.kind == kFinished || patched.step > ending.step;
     };
     const std::deque<StepRecord> records = without_leaves(window_.records, leave_kinds);
-    return comes_in({delay(records, window_.steps, 0)}) ||
-           comes_in({nudge_in_laps(records, earlier_joins_, kLaps * window_.steps, 0)});
+    if (!comes_in({delay(records, window_.steps, 0)}) &&
+        !comes_in({nudge_in_laps(records, earlier_joins_, kLaps * window_.steps, 0)}))
+      trigger_kinds_.insert(leave_kinds.begin(), leave_kinds.end());
   }
 
   // No room has a player join or leave twice running. If the patch fails just where the play may
@@ -345,7 +348,7 @@ class Plays {
           !(is_leave ? fails_on_second_leave(lane.original, repeat, result.patched.kind)
                      : fails_if_repeated(lane.original, repeat, kStopped, 1)))
         continue;
-      if (is_leave) return try_with_comebacks(lane, number, std::move(meanings), repeat, result);
+      if (is_leave) return try_with_comebacks(lane, number, std::move(meanings), {repeat}, result);
       taken.join_kinds.insert(repeat.kind);
       return try_long_play(lane, number, std::move(meanings));
     }
@@ -353,13 +356,16 @@ class Plays {
   }
 
   // The player comes back for each lap, so that what its leaves use up still runs out.
-  Result try_with_comebacks(Contenders& lane, size_t number, Meanings meanings, const Action& leave,
-                            const Result& without) const {
+  Result try_with_comebacks(Contenders& lane, size_t number, Meanings meanings,
+                            const std::vector<Action>& leaves, const Result& without) const {
+    meanings.stays.joins = own_stays_.joins;
     meanings.stays.join_kinds = own_stays_.join_kinds;
-    meanings.stays.leave_kinds.insert(leave.kind);
+    for (const Action& leave : leaves) meanings.stays.leave_kinds.insert(leave.kind);
     // It cannot if its join is not known. The last lap may end before one play's leave.
-    if (count_of(leave, long_play(number, meanings)) + 1 < count_of(leave, without.play))
-      return without;
+    const Play play = long_play(number, meanings);
+    for (const Action& leave : leaves) {
+      if (count_of(leave, play) + 1 < count_of(leave, without.play)) return without;
+    }
     Result with = try_long_play(lane, number, std::move(meanings));
     return with.patched.kind == kFinished ? with : without;
   }
@@ -413,9 +419,27 @@ class Plays {
   // sets the bug off may look like that. If it is one, no room could have this play. Nothing shows
   // that, so a failure stands.
   Result try_repeating_the_trigger(Contenders& lane) const {
-    if (trigger_kinds_.empty()) return {};
-    Result result = try_long_play(lane, kLongPlays, {.repeated_kinds = trigger_kinds_});
+    Result result;
+    if (!trigger_kinds_.empty())
+      result = try_long_play(lane, kLongPlays, {.repeated_kinds = trigger_kinds_});
+    if (!result.patched.is_failure() && !doubtful_kinds_.empty())
+      result = try_repeating_the_doubtful(lane);
     return result.patched.is_failure() ? result : Result();
+  }
+
+  // Such an action may be one of two ways to the bug, or a leave that only moved the dice. So the
+  // patch must pass with it repeated, but its player may come back each time.
+  Result try_repeating_the_doubtful(Contenders& lane) const {
+    Meanings repeating{.repeated_kinds = trigger_kinds_};
+    repeating.repeated_kinds.insert(doubtful_kinds_.begin(), doubtful_kinds_.end());
+    Result result = try_long_play(lane, kLongPlays, repeating);
+    if (!result.patched.is_failure()) return result;
+    std::vector<Action> leaves;
+    for (const StepRecord& record : window_.records | std::views::drop(1)) {
+      std::ranges::copy_if(unpack_actions(record.actions), std::back_inserter(leaves),
+                           [&](const Action& one) { return doubtful_kinds_.contains(one.kind); });
+    }
+    return try_with_comebacks(lane, kLongPlays, {.repeated_kinds = trigger_kinds_}, leaves, result);
   }
 
   // No room could leap so, and the world's timers all run out. So it counts only if both builds
@@ -477,8 +501,9 @@ class Plays {
   Script window_;
   Joins earlier_joins_;
   std::set<uint16_t> trigger_kinds_;
-  OwnStays own_stays_;              // Empty until they are learnt.
-  std::optional<Script> new_room_;  // If the session's start is kept.
+  std::set<uint16_t> doubtful_kinds_;  // Without which the bug comes in another step.
+  OwnStays own_stays_;                 // Empty until they are learnt.
+  std::optional<Script> new_room_;     // If the session's start is kept.
   std::vector<Contenders> lanes_;
   std::atomic<uint64_t> done_ = 0;  // As a part of `steps_`.
 };

@@ -1,0 +1,15 @@
+# Half a fix was proved if the bug could also come by a slower way
+Kind: verdict. State: fixed.
+
+**Found by** a model tester. The fix for [a leave that only moved the dice](needed-leave-misjudged.md) caused it.
+
+**How it showed.** A player's last action filled a pool, and so did a timer every 9,000 steps. A patch that only made the pool larger was proved.
+
+**Cause.** The original failed without that action too, in another step. So the action was taken for a leave that had only moved the dice, and no play repeated it.
+
+**Fix.** Such an action is repeated in a long play. If the patch fails that, it gets the play again with the player coming back each time, which is right for a true leave,
+and the failure stands unless it passes. Dropping only the long play without the action would have left the same hole for a quicker timer.
+
+**Cost.** One or two more long plays. A true fix is `inconclusive` if the game fails for a player who has gone, and that player's join is not kept.
+
+**Test.** `tests/e2e/test_other_plays.py::test_and_one_that_is_only_the_quicker_way_to_the_bug`, seen to fail without the fix. The test after it guards a true leave.
