@@ -10,7 +10,7 @@ stores a value. "No difference" was tested from step 0, but a departure only if 
 
 **Fix.** The test of guesses is now made of every departure. The patch plays from step 0, and must first depart in the same step. If it departs before the window,
 or the mark is late, a new room is handed over half way through steps in which the builds agree, and must go on agreeing. With no listed guess, only a clear failure
-of that test counts. A proof makes it only after a crash, since it plays from step 0 itself, and `--afresh` asks for another past than the test has.
+of that test counts. A proof that plays from step 0 itself makes it only after a crash, and `--afresh` asks for another past than the test has.
 It is open on a late mark, for what a room's first minute does not need. Only playing the whole session shows that, and `--from 0` does.
 
 **Cost.** A difference now takes about as long as "No difference": up to one play of the session by both builds, for a mark in its first 20 minutes. On a busy computer,

@@ -1,7 +1,7 @@
 """A patch that leaves values as they are, and changes how they are held, is not blamed for that."""
 import pytest
 
-from workshop import Workshop, world
+from workshop import Workshop, edited, world
 
 COMPILERS = ["g++", "clang++-19"]
 LATE = 36_100  # Past the 20 minutes that are played from step 0 unasked.
@@ -146,6 +146,35 @@ def test_what_a_world_of_the_patchs_own_does_not_show_is_not_reported(shop, othe
         assert report["verdict"] == "inconclusive" and "needs a world of its own" in str(report)
     else:
         assert outcome(report) == ("differs", 80, False), report
+
+
+TURRET = world("std::vector<int> shots; int dropped = 0;", """
+    if (n % 50 == 0) shots.clear();
+    dropped = shots.size() >= 40;
+    if (!dropped) shots.push_back(int(n));
+    /* more */""", headers=["cstdlib", "vector"])
+# It changes nothing, but a vector that is handed over has room for 64.
+BY_CAPACITY = ("dropped = shots.size() >= 40;",
+               "if (n == 1) shots.reserve(40); dropped = shots.size() == shots.capacity();")
+
+
+@pytest.mark.parametrize("steps, flags", [(LATE, []), (1000, ["--from", 950])])
+@pytest.mark.parametrize("crashes", [False, True])
+def test_nor_does_it_prove_the_patch(shop, steps, flags, crashes):
+    crash = f"if (dropped && n > {steps - 20}) abort();"
+    game = edited(TURRET, "/* more */", crash if crashes else "")
+    original, patch = shop.build_all(game, edited(game, *BY_CAPACITY))
+    file = shop.play(original, steps, lead=45, crashes=crashes)
+    check = [] if crashes else shop.check("expect(w.dropped == 0)")
+    proof = shop.prove(file, patch, *flags, *check)
+    assert proof["verdict"] in ("inconclusive", "still_fails", "crashed"), proof
+
+
+def test_nor_is_it_a_difference_in_a_batch(shop):
+    original, patch = shop.build_all(TURRET, edited(TURRET, *BY_CAPACITY))
+    file = shop.play(original, 1000, lead=45)
+    case, = shop.json("batch", file, "--build", patch, code=None)["cases"]
+    assert (case["outcome"], case["verdict"]) == ("passed", "identical")
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/difference-that-the-hand-over-made.md")

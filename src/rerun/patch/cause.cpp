@@ -17,6 +17,7 @@ constexpr uint64_t kStepsPutOff = 10;
 Trial quietly(Trial trial, StepRange steps) {
   trial.steps = steps;
   trial.first_step_is_chosen = true;
+  trial.prove = false;
   trial.player = trial.player.silent();
   return trial;
 }

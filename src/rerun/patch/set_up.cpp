@@ -74,10 +74,13 @@ std::optional<Doubt> doubt_about_reload(const types::Redefinitions& reloaded,
   return std::nullopt;
 }
 
-// For a departure that a world of the patch's own would have to show too. A proof plays such a
-// world itself, and with `afresh` the user has asked for another past than that world has.
-bool blames_the_patch(const Report& report, const Trial& trial) {
-  if (trial.player.afresh || (trial.prove && !report.patched->stop)) return false;
+// For a departure that a world of the patch's own would have to show too. With `afresh` the user
+// has asked for another past than that world has.
+bool blames_the_patch(Recording& recording, const Report& report, const Trial& trial) {
+  if (trial.player.afresh) return false;
+  // A proof plays such a world itself, if it can.
+  if (trial.prove && report.original.first_failure() && !report.patched->stop)
+    return trial.first_step_is_chosen || !can_replay_from_step_0(recording, trial.steps.last);
   return !report.original.stop || report.original.stop->step > report.first_departure();
 }
 
@@ -213,7 +216,7 @@ void SetUpTest::vouch_for(Report& report, const std::set<std::string>& guesses,
     report.doubt = doubt_of(fmt::format("nothing in {}, but it does change the room's start: it {}",
                                         report.steps, earlier->what));
   } else if (departs ? !guesses.empty() || !handed_over_.first_values.empty() ||
-                           blames_the_patch(report, trial_)
+                           blames_the_patch(recording_, report, trial_)
                      : !guesses.empty() && report.untried) {
     report.doubt = rehearse_hand_over(recording_, handed_over_, trial_, guesses, departs);
   }
