@@ -41,7 +41,11 @@ struct Find {
   Exit run(Context& context) const {
     const auto recording = target.open(context);
     rerun::Trial trial = target.trial(*recording, "", check);
-    if (!target.choice.from) trial.steps = recording->with_lead_up(trial.steps);
+    // A gap in the steps that were asked for is refused, and not skipped with all before it.
+    if (!target.choice.from) {
+      const StepRange more = recording->with_lead_up(trial.steps);
+      if (more.first <= trial.steps.first) trial.steps = more;
+    }
     trial.stop_at_failed_check = true;
     const rerun::Report report = rerun::run_trial(*recording, trial);
     if (report.verdict() == rerun::Verdict::kDiverged) {

@@ -78,6 +78,17 @@ def test_a_lost_record_is_a_named_gap_and_later_marks_are_whole(shared_cluster):
     assert "gap at step 200" in refusal.stderr
 
 
+def test_find_does_not_skip_its_mark_for_a_later_gap(shared_cluster, tmp_path):
+    room = record(shared_cluster, "--steps", 600, "--lose-log-at", 200, "--mark", "100,600",
+                  program="synthetic-room-hooks")
+    early = min(room.events("answer"), key=lambda answer: answer["step"])
+    (check := tmp_path / "check.lua").write_text(
+        "function check(_, step) expect(step.number ~= 90) end")
+    refusal = shared_cluster.tickrec("find", early["mark"], "--to", 600, "--check", check,
+                                     code=REFUSED)
+    assert "gap at step 200" in refusal.stderr
+
+
 @pytest.fixture(scope="module")
 def recording(tmp_path_factory):
     folder = tmp_path_factory.mktemp("recording")
