@@ -96,7 +96,9 @@ FileRecording::FileRecording(const std::filesystem::path& path, const std::strin
   pieces_around({Step(0), Step(UINT64_MAX)});
 }
 
-bool FileRecording::is_an_excerpt() const { return first_logged_step(archive_) > Step(0); }
+bool FileRecording::is_an_excerpt() const {
+  return archive_.kind() == format::ArchiveKind::kExport && first_logged_step(archive_) > Step(0);
+}
 
 std::vector<ObjectId> FileRecording::fetch(std::vector<protocol::Wanted> wanted,
                                            const protocol::Fetcher::Take& take,

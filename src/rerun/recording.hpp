@@ -30,7 +30,8 @@ class Recording {
 
   // Whether someone has chosen to leave the session's first steps out of it.
   virtual bool is_an_excerpt() const {
-    return mark() != nullptr && mark()->origin() == format::MarkInfo::IMPORT;
+    return mark() != nullptr && mark()->origin() == format::MarkInfo::IMPORT &&
+           !mark()->is_from_a_recording();
   }
 
   // The mark's steps, hashed or not (rule 9).

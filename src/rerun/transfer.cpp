@@ -99,6 +99,8 @@ Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copie
     hold.mutable_mark()->set_id(imported.mark.bytes());
     hold.mutable_mark()->clear_salt();
     hold.mutable_mark()->set_origin(format::MarkInfo::IMPORT);
+    hold.mutable_mark()->set_is_from_a_recording(file.archive().kind() !=
+                                                 format::ArchiveKind::kExport);
     hold.mutable_session()->set_imported(true);
     order.hold = hold;
     const bool is_first = order.candidates.empty();
