@@ -122,7 +122,12 @@ struct Rerun {
     const StepRange window = std::exchange(trial.steps, steps_to_serve(recording, trial.steps));
     rerun::Trial tried = trial;
     if (take_over) tried.steps = steps_to_try(recording, window, trial.steps.first);
-    const rerun::PatchedStart start = rerun::vouch_for_patch(recording, std::move(tried));
+    rerun::PatchedStart start = rerun::vouch_for_patch(recording, tried);
+    // What is served is handed over at its own first step, where the world may have more in it.
+    if (trial.patched && !start.doubt && start.step != Step(0) && start.step != trial.steps.first) {
+      tried.steps = {trial.steps.first, trial.steps.first};
+      start = rerun::vouch_for_patch(recording, tried);
+    }
     Context::progress("");
     if (start.doubt) {
       fmt::print(stderr, "Inconclusive: {}\n{}\n", start.doubt->reason, start.doubt->advice);

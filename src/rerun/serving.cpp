@@ -66,7 +66,7 @@ std::string prepare_resume(Recording& recording, const Trial& trial, Step start,
   original.catch_up();
   std::optional<Replay> patched;
   if (trial.patched) {
-    patched.emplace(original, *trial.patched).take_over(original);
+    take_over_to_show(patched.emplace(original, *trial.patched), original, trial);
     for (patched->go_on(); patched->step() < trial.steps.first;) patched->advance();
   }
   const Replay& restored = patched ? *patched : original;

@@ -63,7 +63,7 @@ void Timeline::play(Recording& recording, const Trial& trial, Step start,
   catch_up(*original, start);
   if (!trial.patched) return add_steps(*original, trial.progress);
   Replay patched(*original, *trial.patched);
-  patched.take_over(*original);
+  take_over_to_show(patched, *original, trial);
   original.reset();
   catch_up(patched, first_);
   add_steps(patched, trial.progress);

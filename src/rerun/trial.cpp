@@ -1,5 +1,6 @@
 #include "rerun/trial.hpp"
 
+#include "base/text.hpp"
 #include "rerun/divergence.hpp"
 #include "rerun/patch/proof.hpp"
 #include "rerun/patch/whole_patch.hpp"
@@ -51,6 +52,15 @@ PatchedStart vouch_for_patch(Recording& recording, Trial trial) {
   // A world that the patch made is its own, whether or not it can be compared.
   if (report.from_step_0) return {Step(0), hand_over_lines(report)};
   return {first, hand_over_lines(report), report.doubt};
+}
+
+void take_over_to_show(Replay& patched, Replay& original, const Trial& trial) {
+  const types::HandOver::Outcome outcome = patched.take_over(original);
+  if (outcome.doubts.empty() && (outcome.new_state.empty() || trial.player.afresh)) return;
+  fail(Cause::kRefused, "the patch cannot take over the world of step {}: {}. Try another step",
+       original.step(),
+       outcome.doubts.empty() ? printable(*outcome.new_state.begin()) + " is new"
+                              : outcome.doubts.front());
 }
 
 }  // namespace tickrec::rerun

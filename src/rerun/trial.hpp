@@ -50,5 +50,7 @@ struct PatchedStart {
   std::optional<Doubt> doubt;  // If so, it must not be shown.
 };
 PatchedStart vouch_for_patch(Recording& recording, Trial trial);
+// Throws kRefused if it cannot. The log's last step is vouched for only from the one before it.
+void take_over_to_show(Replay& patched, Replay& original, const Trial& trial);
 
 }  // namespace tickrec::rerun

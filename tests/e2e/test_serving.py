@@ -2,7 +2,8 @@
 import pytest
 
 from duel import Desk, build, read_output, record_in
-from harness import BIN, wait_until
+from harness import BIN, OK, REFUSED, wait_until
+from workshop import Workshop, edited, world
 
 SERVER = [BIN / "duel-server", "", "", ""]
 
@@ -22,6 +23,22 @@ def take_over(desk, room, *flags):
 def test_a_take_over_at_the_end_of_a_young_room_has_the_marked_world(desk):
     room = desk.record(steps=60)
     assert take_over(desk, room)[60] == room.hashes[60]
+
+
+@pytest.mark.parametrize("born, code", [(90, OK), (100, REFUSED)])
+def test_a_patch_is_vouched_for_at_the_last_step_if_it_takes_over_there(tmp_path, born, code):
+    shop = Workshop(tmp_path)
+    game = world("std::vector<Boss> bosses;", f"""
+        if (n == {born}) bosses.resize(3);
+        if (n == 101) for (Boss& boss : bosses) printf("boss %d %d\\n", boss.hp, boss.gold);
+        for (Boss& boss : bosses) {{ /* rages */ }}""",
+                 "struct Boss { int hp = 100, gold = 3; };", ["cstdio", "vector"])
+    original, patch = shop.build_all(game, edited(
+        game, "int hp", "int rage = 0, hp", "/* rages */", "boss.rage += boss.hp < 10;"))
+    done = shop.tickrec("rerun", shop.play(original, 100, lead=50), "--take-over", "--trust",
+                        "--build", patch, "--", *SERVER[:-1], tmp_path / "child", code=code)
+    bosses = [line for line in done.stdout.splitlines() if line.startswith("boss")]
+    assert bosses == ["boss 100 3"] * 3 if code == OK else "Boss::rage is new" in done.stderr
 
 
 def test_a_crash_is_taken_over_from_the_step_before_it(desk):
