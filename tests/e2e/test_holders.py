@@ -1,7 +1,7 @@
 """A patch that leaves values as they are, and changes how they are held, is not blamed for that."""
 import pytest
 
-from workshop import Workshop, edited, world
+from workshop import INPUT, Workshop, edited, world
 
 COMPILERS = ["g++", "clang++-19"]
 LATE = 36_100  # Past the 20 minutes that are played from step 0 unasked.
@@ -185,3 +185,33 @@ def test_nor_is_what_a_late_marks_first_minute_does_not_need(shop):
         "if (n == 5000) hits.reserve(64); if (n > 5000 && hits.capacity() < 64) return;",
         steps=LATE)
     assert report["verdict"] == "inconclusive" or outcome(report)[1] == LATE - 20, report
+
+
+GUNS = world("int damage = 1; bool is_shielded = false;", """
+    for (const auto& action : actions) {
+      if (tickrec::data_of(action) == "shield") is_shielded = true;
+      if (tickrec::data_of(action) == "hit") damage = is_shielded ? 0 * pistol() : pistol();
+    }""", """
+    int pistol() {
+      static std::vector<int> shots;
+      static const std::map<int, int> table{{0, 10}, {1, 5}};
+      static int* const count = new int();
+      shots.push_back(++*count);
+      return table.at(1);
+    }""", ["map", "vector"])
+
+
+@pytest.mark.parametrize("shape", [
+    (), ("static const", "static"), ("0 * pistol()", "0"),
+    pytest.param(("static const", "static", "0 * pistol()", "0"), marks=pytest.mark.xfail(
+        strict=True, reason="journal/bugs/static-first-used-after-the-fix.md"))],
+    ids=["const", "variable", "unused_by_the_original", "both"])
+def test_a_static_that_is_first_used_after_the_fix_is_the_patchs_too(shop, shape):
+    game = edited(GUNS, *shape)
+    fix = edited(game, "is_shielded ? 0", "is_shielded ? pistol() / 2 + 0")
+    original, whole, spoilt = shop.build_all(game, fix, edited(fix, "{1, 5}", "{1, 0}"))
+    actions = [(5, INPUT, 1, "hit"), (LATE - 30, INPUT, 1, "shield"), (LATE - 20, INPUT, 1, "hit")]
+    file, check = shop.play(original, LATE, actions, lead=50), shop.check("expect(w.damage > 0)")
+    assert shop.prove(file, whole, *check)["verdict"] == "proved"
+    proof = shop.prove(file, spoilt, *check)
+    assert proof["verdict"] == "inconclusive" and "pistol::table" in proof["reason"], proof

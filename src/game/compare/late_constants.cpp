@@ -1,25 +1,15 @@
 #include "game/compare/late_constants.hpp"
 
+#include "game/types/guards.hpp"
+
 namespace tickrec::types {
 
 LateConstants::LateConstants(BuildPair& builds) {
-  constexpr std::string_view kGuardPrefix = "_ZGV", kPrefix = "_Z";
-  const auto guards = for_both([&](Side side) {
-    std::map<std::pair<std::string_view, std::string_view>, uint64_t> found;
-    for (const elf::Symbol& global : builds.program(side).globals()) {
-      if (is_guard(global))
-        found[{global.name.substr(kGuardPrefix.size()), global.source}] = global.address;
-    }
-    return found;
-  });
+  const auto guards = for_both([&](Side side) { return Guards(builds.program(side)); });
   for (const BuildPair::Global& global : builds.globals()) {
     if (!global.is_const || !is_function_static(*global.symbols[kOriginal])) continue;
-    constants_[global.symbols[kOriginal]->address].guards = for_both([&](Side side) -> uint64_t {
-      const elf::Symbol& symbol = *global.symbols[side];
-      if (!is_function_static(symbol)) return 0;
-      const auto guard = guards[side].find({symbol.name.substr(kPrefix.size()), symbol.source});
-      return guard != guards[side].end() ? guard->second : 0;
-    });
+    constants_[global.symbols[kOriginal]->address].guards =
+        for_both([&](Side side) { return guards[side].of(*global.symbols[side]); });
   }
 }
 

@@ -4,15 +4,13 @@
 #include "base/text.hpp"
 #include "game/hand_over/settings.hpp"
 #include "rerun/patch/assets.hpp"
+#include "rerun/patch/rebuilt_statics.hpp"
 #include "rerun/patch/rehearsal.hpp"
 #include "rerun/patch/reload_control.hpp"
 #include "sdk/capture/threads.hpp"
 
 namespace tickrec::rerun {
 namespace {
-
-using ingame::kPageBytes;
-using ingame::kWorldAddress;
 
 // A room's first second is always tried, as set-up. It costs the reference room 60 ms.
 constexpr uint64_t kSetUpSteps = 30;
@@ -212,6 +210,8 @@ void SetUpTest::vouch_for(Report& report, const std::set<std::string>& guesses,
   if (const auto departure = departure_with_statics_rebuilt(rooms.unbuilt_statics, agreed)) {
     report.doubt =
         doubt_of("a static's initialiser: with statics built again, it " + departure->what);
+  } else if (const auto path = static_changed_after_departure(rooms, report)) {
+    report.doubt = doubt_of(fmt::format("a static's initialiser: {} is built otherwise", *path));
   } else if (const auto earlier = departs ? std::nullopt : try_earlier_steps(rooms, report)) {
     report.doubt = doubt_of(fmt::format("nothing in {}, but it does change the room's start: it {}",
                                         report.steps, earlier->what));
@@ -250,28 +250,19 @@ void SetUpTest::test_made_up_fields(Report& report, const std::set<std::string>&
 // which had agreed as far as `last`. One that is not reached by then has no effect by then.
 std::optional<Departure> SetUpTest::departure_with_statics_rebuilt(
     const std::vector<uint64_t>& guards, Step last) const {
-  Snapshot start = handed_over_;
-  const BytesView world = start.world.file->view();
-  std::map<uint64_t, Bytes> pages;
-  for (const uint64_t guard : guards) {
-    const uint64_t offset = guard - kWorldAddress;
-    if (world[offset] == 0) continue;
-    const uint64_t page = offset / kPageBytes;
-    Bytes& bytes =
-        pages.try_emplace(page, world.substr(page * kPageBytes, kPageBytes)).first->second;
-    bytes[offset % kPageBytes] = 0;
-  }
-  if (pages.empty() || last <= start.step) return std::nullopt;
-
-  TICKREC_ASSERT(start.world.overwrites.empty());
-  Order& order = start.world.overwrites.emplace_back();
-  order.set_kind(Order::OVERWRITE);
-  for (const auto& [page, bytes] : pages) {
-    order.add_pages(page);
-    order.mutable_contents()->append(bytes);
-  }
-  Replay original(session_, std::move(start), last, options_for(trial_), &*trial_.patched);
+  std::optional<Snapshot> start = with_statics_unbuilt(handed_over_, guards);
+  if (!start || last <= start->step) return std::nullopt;
+  Replay original(session_, *std::move(start), last, options_for(trial_), &*trial_.patched);
   return first_departure(original, *trial_.patched, trial_.ignored_paths);
+}
+
+// Only if the steps from then on are relied on.
+std::optional<std::string> SetUpTest::static_changed_after_departure(const NewRooms& rooms,
+                                                                     const Report& report) const {
+  const bool is_tested = trial_.prove && (trial_.check || report.original.stop);
+  if (!report.first_departure() || !(is_tested || trial_.shown)) return std::nullopt;
+  return static_that_the_patch_builds_otherwise(session_, handed_over_, rooms.unbuilt_statics,
+                                                report.steps.last, trial_);
 }
 
 // For a change such as the health of a monster of which none is spawned in the window. The window

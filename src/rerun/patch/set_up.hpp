@@ -39,6 +39,8 @@ class SetUpTest {
   NewRooms open_new_rooms(LogCursor log_cursor, Step last) const;
   std::optional<Departure> departure_with_statics_rebuilt(const std::vector<uint64_t>& guards,
                                                           Step last) const;
+  std::optional<std::string> static_changed_after_departure(const NewRooms& rooms,
+                                                            const Report& report) const;
   std::optional<Departure> try_earlier_steps(const NewRooms& rooms, Report& report) const;
 
   Recording& recording_;

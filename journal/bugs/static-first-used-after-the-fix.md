@@ -1,0 +1,17 @@
+# A changed static was missed if it was first used at or after the first difference
+Kind: verdict. State: partly fixed.
+
+**Found by** a model tester, on e554561 too.
+
+**How it showed.** A patch fixed a shield, and set a row of a function's `static const std::map` to 0. On a late mark it was "Proved" with the old table. `--from 0` said `still_fails`.
+
+**Cause.** Statics were built again only in the steps in which the builds agree, since that test compares the two builds.
+
+**Fix.** For a proof, a check or a patched world that is shown, the patch also plays the whole window twice, with its statics kept and built again. If one comes out otherwise, the original is tried in the same way.
+A static that the original builds as it was is then the patch's doing, and so is a `const` table of plain data that the original does not reach. One that is state differs in both, and is let be.
+Taking every `const` static for such a table refused true fixes, for a singleton's pointer, an id or a `std::regex`.
+
+**Cost.** Two or four more plays of the window, if a static was built after step 0. A `const` table that depends on when it is built, and that only the patch reaches, makes a late mark `inconclusive`.
+A changed static is still missed there if it is also state, if only the patch reaches it and it is no such table, or if only a proof's other plays do.
+
+**Test.** `tests/e2e/test_holders.py::test_a_static_that_is_first_used_after_the_fix_is_the_patchs_too`, seen to fail without the fix. Its last case is expected to fail.

@@ -1,0 +1,154 @@
+#include "rerun/patch/rebuilt_statics.hpp"
+
+#include "game/types/guards.hpp"
+#include "game/types/value.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using ingame::kPageBytes;
+using ingame::kWorldAddress;
+
+// A build that has taken a snapshot's world over, and plays on by itself.
+class Successor {
+ public:
+  Successor(const format::SessionInfo& session, const Snapshot& start, Step last,
+            const Bytes& library, const Trial& trial)
+      : giver_(session, start, last,
+               {.player = trial.player.silent(),
+                .watch = true,
+                .wait_at_first_step = true,
+                .verify = false},
+               &library),
+        replay_(giver_, library) {
+    replay_.go_on();
+    replay_.take_over(giver_);
+  }
+
+  Replay& replay() { return replay_; }
+
+ private:
+  Replay giver_;
+  Replay replay_;
+};
+
+struct Static {
+  std::string path;
+  uint64_t address;
+  uint64_t guard;
+  const types::Catalogue::Global* declared;
+
+  bool is_built(const Replay& in) const { return in.world().read<uint8_t>(guard) != 0; }
+  uint64_t digest(const Replay& in) const {
+    return types::Value(in.world(), *declared->type, address).digest();
+  }
+};
+
+std::vector<Static> guarded_statics_of(const types::Program& program) {
+  const types::Guards guards(program);
+  std::vector<Static> statics;
+  for (const auto& [path, symbol] : program.named_globals()) {
+    if (const uint64_t guard = guards.of(*symbol))
+      statics.push_back({path, symbol->address, guard, program.types().global(*symbol)});
+  }
+  return statics;
+}
+
+bool holds_only_data(const types::Type& type, std::set<const types::Type*>& seen) {
+  if (!seen.insert(&type).second || type.is_number() || type.is_string()) return true;
+  if (type.is_pointer()) return type.kind == types::Kind::kPointer && type.points_to_const;
+  if (type.kind == types::Kind::kOpaque || type.kind == types::Kind::kUnion) return false;
+  return (type.element == nullptr || holds_only_data(*type.element, seen)) &&
+         std::ranges::all_of(type.fields, [&](const types::Field& field) {
+           return holds_only_data(*field.type, seen);
+         });
+}
+
+// Any other constant may lead to state, or be an id or a time that depends on when it is built.
+bool is_a_constant_table(const types::Catalogue::Global& declared) {
+  std::set<const types::Type*> seen;
+  return declared.is_const &&
+         (declared.type->is_container() || declared.type->kind == types::Kind::kArray) &&
+         holds_only_data(*declared.type, seen);
+}
+
+struct Rebuilt {
+  bool is_a_constant_table;
+  bool is_as_it_was;  // After the step that built it again, with the one that was kept.
+};
+
+// By their paths: those that the build reaches before it stops.
+std::map<std::string, Rebuilt> rebuild(const format::SessionInfo& session, const Snapshot& built,
+                                       const Snapshot& unbuilt, Step last, const Bytes& library,
+                                       const Trial& trial) {
+  std::map<std::string, Rebuilt> found;
+  try {
+    Successor keeper(session, built, last, library, trial);
+    Successor builder(session, unbuilt, last, library, trial);
+    Replay &kept = keeper.replay(), &anew = builder.replay();
+    std::vector<Static> waiting = guarded_statics_of(anew.program());
+    std::erase_if(waiting,
+                  [&](const Static& one) { return one.is_built(anew) || !one.is_built(kept); });
+    while (!waiting.empty() && !anew.at_end()) {
+      kept.advance(), anew.advance();
+      std::erase_if(waiting, [&](const Static& one) {
+        if (!one.is_built(anew)) return false;
+        found[one.path] = {is_a_constant_table(*one.declared),
+                           one.digest(anew) == one.digest(kept)};
+        return true;
+      });
+    }
+  } catch (const Stopped&) {
+    return found;
+  } catch (const Unrecorded&) {
+    return found;
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kRefused) throw;
+  }
+  return found;
+}
+
+}  // namespace
+
+std::optional<Snapshot> with_statics_unbuilt(Snapshot start, const std::vector<uint64_t>& guards) {
+  const BytesView world = start.world.file->view();
+  std::map<uint64_t, Bytes> pages;
+  for (const uint64_t guard : guards) {
+    const uint64_t offset = guard - kWorldAddress;
+    if (world[offset] == 0) continue;
+    const uint64_t page = offset / kPageBytes;
+    Bytes& bytes =
+        pages.try_emplace(page, world.substr(page * kPageBytes, kPageBytes)).first->second;
+    bytes[offset % kPageBytes] = 0;
+  }
+  if (pages.empty()) return std::nullopt;
+
+  TICKREC_ASSERT(start.world.overwrites.empty());
+  Order& order = start.world.overwrites.emplace_back();
+  order.set_kind(Order::OVERWRITE);
+  for (const auto& [page, bytes] : pages) {
+    order.add_pages(page);
+    order.mutable_contents()->append(bytes);
+  }
+  return start;
+}
+
+std::optional<std::string> static_that_the_patch_builds_otherwise(
+    const format::SessionInfo& session, const Snapshot& handed_over,
+    const std::vector<uint64_t>& guards, Step last, const Trial& trial) {
+  const std::optional<Snapshot> unbuilt = with_statics_unbuilt(handed_over, guards);
+  if (!unbuilt || last <= handed_over.step) return std::nullopt;
+  auto patchs = rebuild(session, handed_over, *unbuilt, last, *trial.patched, trial);
+  std::erase_if(patchs, [](const auto& one) { return one.second.is_as_it_was; });
+  if (patchs.empty()) return std::nullopt;
+  // One that is state comes out otherwise in both builds.
+  const auto originals = rebuild(session, handed_over, *unbuilt, last, handed_over.library, trial);
+  for (const auto& [path, rebuilt] : patchs) {
+    const auto original = originals.find(path);
+    if (original != originals.end() ? original->second.is_as_it_was : rebuilt.is_a_constant_table)
+      return path;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tickrec::rerun
