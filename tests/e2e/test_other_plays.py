@@ -577,3 +577,24 @@ def test_a_check_that_applies_in_no_other_play_proves_nothing(shop):
     assert proof["verdict"] == "inconclusive" and "in none of" in proof["reason"]
     proof = shop.prove(file, whole, *shop.check(seldom))
     assert proof["verdict"] == "proved" and "in 0 other plays" not in proof["explanation"]
+
+
+@pytest.mark.parametrize("opens, pistol, verdict, words", [
+    ('"/etc/passwd"', 5, "proved", ""), ('"/etc/passwd"', 0, "inconclusive", "from step 0"),
+    ('n == 56 ? "/etc/passwd" : "/etc/group"', 5, "inconclusive", "cannot be followed")],
+    ids=["fix", "spoilt", "unknown_file"])
+def test_a_read_that_moves_does_not_waive_the_play_from_step_0(shop, opens, pistol, verdict, words):
+    game = world("int rifle = 0, pistol = 0, dummy = 60, loot = 0, damage = 1;", f"""
+        for (const auto& action : actions) {{
+          const auto text = tickrec::data_of(action);
+          if (text == "join") rifle = 10, pistol = 5;
+          if (text == "pistol") damage = 0 * pistol;
+          if (text == "rifle" && (dummy -= rifle) == 0) {{
+            if (FILE* file = fopen({opens}, "r")) loot += fgetc(file), fclose(file);
+          }}
+        }}""", headers=["cstdio"])
+    actions = [(45, BACKEND, 0, "join"), *[(step, INPUT, 1, "rifle") for step in range(51, 57)],
+               (2100, INPUT, 1, "pistol")]
+    patch = ("0 * pistol", "pistol", "10, pistol = 5", f"12, pistol = {pistol}")
+    proof = proof_of(shop, game, patch, 2200, actions, *shop.check("expect(w.damage > 0)"))
+    assert proof["verdict"] == verdict and words in proof["explanation"], proof["explanation"]

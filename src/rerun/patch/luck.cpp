@@ -87,6 +87,7 @@ class Plays {
       : session_(recording.session()),
         trial_(trial),
         player_(trial.player),
+        usual_from_step_0_(trial.player.usual_readings),
         steps_(report.steps),
         failure_(failure),
         is_a_crash_(report.original.stop.has_value()) {
@@ -268,6 +269,12 @@ class Plays {
     Contender patched = builds_.patched;
     return run(patched, {std::move(records), "when it plays the session from step 0",
                          session_.seed(), steps_.first});
+  }
+
+  // If that play has read a file in another step than the room did.
+  Ending play_from_step_0_with_usual_files(std::deque<StepRecord> records, Recording& recording) {
+    usual_from_step_0_ = std::make_shared<Bytes>(usual_readings(records, recording));
+    return play_from_step_0(std::move(records));
   }
 
   // Whether the original has met this bug, and not another.
@@ -479,7 +486,7 @@ class Plays {
 
   Ending run(Contender& build, const Play& play) const {
     PlayerOptions player = player_;
-    if (play.seed == session_.seed()) player.usual_readings = trial_.player.usual_readings;
+    if (play.seed == session_.seed()) player.usual_readings = usual_from_step_0_;
     return play_out(session_, player, build, play, trial_.check ? &*trial_.check : nullptr,
                     [this] { keep_going(); });
   }
@@ -493,6 +500,7 @@ class Plays {
   const format::SessionInfo session_;
   const Trial& trial_;
   PlayerOptions player_;
+  std::shared_ptr<const Bytes> usual_from_step_0_;
   const StepRange steps_;
   const Step failure_;
   const bool is_a_crash_;
@@ -598,7 +606,13 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Re
     if (result.patched.is_failure() && plays.never_turns_back(result.play.run_out.front()))
       found.failure = {result.patched, std::move(result.play), failure - 1};
   }
-  const Ending ending = whole.valid() ? whole.get() : Ending();
+  Ending ending = whole.valid() ? whole.get() : Ending();
+  const auto misses_the_bug = [&] { return ending.kind == kCutShort && ending.step <= failure; };
+  if (!found.failure && misses_the_bug()) {
+    if (auto log = read_first_steps(recording, report.steps.last))
+      ending = plays.play_from_step_0_with_usual_files(*std::move(log), recording);
+    if (misses_the_bug()) found.cut_short_from_step_0 = ending;
+  }
   if (ending.is_failure() || (ending.kind == kFinished && ending.last_tested))
     found.passes_from_step_0 = !ending.is_failure();
   if (ending.is_failure() && !found.failure) found.failure = {ending};

@@ -31,6 +31,7 @@ struct OtherPlays {
   // Whether a patch that took the world over also passes the steps when it plays all before them.
   // Nothing if that was not tried, or could not be told. If not, there is a `failure`.
   std::optional<bool> passes_from_step_0;
+  std::optional<Ending> cut_short_from_step_0;  // Before it had passed the bug's step.
   // The plays in which the original failed and the patch was tested then or later, and at how many
   // different steps.
   size_t escapes = 0;

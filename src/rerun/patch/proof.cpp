@@ -174,6 +174,14 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
                                 "cannot be followed: it {}.",
                                 plays.cut_short_too_soon->how),
                     advice_on(*plays.cut_short_too_soon)};
+  } else if (plays.cut_short_from_step_0) {
+    report.proof = {
+        kInconclusive,
+        fmt::format("the patch passes if it takes the world over, but cannot be followed "
+                    "from step 0: it {}.",
+                    plays.cut_short_from_step_0->how),
+        fmt::format("{} With --from {} the proof is on the later steps alone.",
+                    advice_on(*plays.cut_short_from_step_0), report.steps.first)};
   } else if (is_direct && !new_state.empty() && !plays.bug_recurs()) {
     report.proof = may_cure_only_once(new_state.front());
   } else if (is_direct && plays.count + plays.count_after == 0) {
