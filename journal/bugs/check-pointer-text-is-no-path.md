@@ -9,6 +9,7 @@ So it did for a plain pointer into a `vector<Enemy*>`.
 **Cause.** A smart pointer stands for what it holds, and a plain pointer that is the shortest way to its target prints that target.
 
 **Fix.** Both give the path and the address. The path alone was no use, since it is the pointer's own name whatever that points to.
+The first version gave a `unique_ptr` to an array its path too; that prints its contents again.
 
 **Cost.** A message that formats such a pointer with `%s` no longer shows the contents. Its fields do.
 

@@ -15,13 +15,14 @@ GAME = world("""
     Enemy *plain = &enemies[0], *stray = strays[0];
     std::shared_ptr<Enemy> shared = bosses[0];
     std::unique_ptr<Enemy> owned = std::make_unique<Enemy>();
+    std::unique_ptr<int[]> cells{new int[4]{}};
     int stats[2] = {100, 100}, &health = stats[0], *stat = stats;
     std::reference_wrapper<int> wrapped = stats[0];""", """
     head->type = event.heal.amount = n < 70 ? 5 : -5;
     for (int i = 0; i < 2 && n == 30; ++i) ++enemies[i].hp, ++strays[i]->hp, ++bosses[i]->hp;
     if (n != 70) return;
     plain = &enemies[1], stray = strays[1], shared = bosses[1], owned = std::make_unique<Enemy>();
-    health -= 10, ++stat;""", """
+    health -= 10, ++stat, cells[0] = 1;""", """
     struct Head { int type; };
     struct Hit : Head { int amount, source; };
     struct Heal : Head { int source, amount; };
@@ -46,6 +47,7 @@ def test_a_place_is_read_as_the_type_that_the_check_names(find, body):
 @pytest.mark.parametrize("body", [
     "expect(rawequal(w.same, w.timed) and rawequal(w.head, w.timed) and not rawequal(w, w.timed))",
     "local t = {} rawset(t, w.same, 1) expect(t[w.timed] and rawget(t, w.head))",
+    "local t = {[w.same] = 1} expect(next(t) == w.timed and next(t, w.timed) == nil)",
     "for key in pairs{[w.head] = 1, [w.timed] = 2} do expect(key == w.same and key.type == 1) end",
     "kept = kept or {} for key in pairs(kept) do kept[key] = nil end expect(not kept[w.plain]) "
     "kept[w.plain] = 1"])
@@ -68,6 +70,11 @@ def test_a_pointer_keeps_its_path_though_its_target_is_read_too(find):
 @pytest.mark.parametrize("name", ["plain", "shared", "stray"])
 def test_a_pointers_text_changes_with_its_target_and_not_with_the_contents(find, name):
     body = f"local now = tostring(w.{name}) expect(now == (last or now)) last = now"
+    assert find(body, CHECK_FAILED)["step"] == 70
+
+
+def test_an_owned_arrays_text_changes_with_its_contents(find):
+    body = "local now = tostring(w.cells) expect(now == (last or now)) last = now"
     assert find(body, CHECK_FAILED)["step"] == 70
 
 

@@ -304,11 +304,16 @@ int length_of_part(lua_State* lua) {
   return 1;
 }
 
+bool may_be_named_by_its_pointer(const Part& part) {
+  if (!part.pointer) return part.object.holder() == types::Kind::kShared;
+  const types::Type& type = part.pointer->type();
+  const bool is_a_unique_array = type.points_to_array && type.kind == types::Kind::kPointer;
+  return !part.is_reference && !is_a_unique_array && part.pointer->leads_first();
+}
+
 int part_as_text(lua_State* lua) {
   const Part& part = first_argument(lua);
-  const bool may_name_itself = part.pointer ? !part.is_reference && part.pointer->leads_first()
-                                            : part.object.holder() == types::Kind::kShared;
-  if (may_name_itself) {
+  if (may_be_named_by_its_pointer(part)) {
     // Its path would stay the same whatever it pointed to.
     const Value target = part.pointer ? part.pointer->first_target() : part.object;
     PushScalar{lua}(fmt::format("{} at {:#x}", printable(target.path()), target.address()));
@@ -395,11 +400,12 @@ int as_key(lua_State* lua) {
   return 1;
 }
 
-// `rawget` or `rawset`, with the key that `[]` would have.
+// `next`, `rawget` or `rawset`, with the key that `[]` would have.
 template <int Arguments>
 int with_plain_key(lua_State* lua) {
   luaL_checktype(lua, 1, LUA_TTABLE);
   luaL_checkany(lua, Arguments);
+  if (luaL_testudata(lua, 2, kPartType) == nullptr) return call_original(lua);
   lua_pushcfunction(lua, guarded<as_key>);
   lua_pushvalue(lua, 2);
   lua_call(lua, 1, 1);
@@ -556,6 +562,7 @@ void open_world_library(lua_State* lua) {
   // Lua's own would skip element 0 without a word.
   lua_register(lua, "ipairs", guarded<each>);
   lua_register(lua, "rawequal", guarded<raw_equal>);
+  replace_function(lua, LUA_GNAME, "next", guarded<with_plain_key<1>>);
   replace_function(lua, LUA_GNAME, "rawget", guarded<with_plain_key<2>>);
   replace_function(lua, LUA_GNAME, "rawset", guarded<with_plain_key<3>>);
   replace_function(lua, LUA_GNAME, "tonumber", guarded<to_number>);
