@@ -153,13 +153,44 @@ def test_but_not_if_a_new_instance_may_have_moved_the_others(shop):
     assert report["verdict"] == "inconclusive", report
 
 
-@pytest.mark.xfail(strict=True, reason="a class template's number is taken to be the author's")
-def test_counted_static_members_that_change_places_are_no_difference(shop):
-    macro = """template <int> struct Tally { static inline long total = 0; };
-               #define TALLY(amount) Tally<__COUNTER__>::total += amount;"""
-    report = try_patch(shop, macro, "", "TALLY(1) TALLY(10)", "TALLY(1) TALLY(10)",
-                       "TALLY(10) TALLY(1)")
+TALLY = """template <int> struct Tally { static inline long total = 0; };
+           #define TALLY(amount) Tally<__COUNTER__>::total += amount;"""
+
+
+@pytest.mark.parametrize("compiler", ["g++", pytest.param("clang++-19", marks=pytest.mark.xfail(
+    strict=True, reason="Clang keeps no macros"))])
+def test_counted_static_members_that_change_places_are_no_difference(shop, compiler):
+    report = try_patch(shop, TALLY, "", "TALLY(1) TALLY(10)", "TALLY(1) TALLY(10)",
+                       "TALLY(10) TALLY(1)", compiler=compiler)
     assert report["verdict"] == "inconclusive" or outcome(report)[1] == 80
+
+
+COUNTED_MEMBER = """template <int> struct Timer { static inline int t = 0; };
+    template <int N> bool every(int steps) { return ++Timer<N>::t == steps && !(Timer<N>::t = 0); }
+    #define EVERY(steps, what) if (every<__COUNTER__>(steps)) what"""
+
+
+@pytest.mark.parametrize("steps", [100, LATE])
+@pytest.mark.parametrize("macro", [COUNTED, COUNTED_MEMBER], ids=["static", "member"])
+def test_nor_are_those_whose_functions_stay_as_they_were(shop, macro, steps):
+    report = try_patch(shop, macro, "int a = 0, b = 0;", FIRST + SECOND, FIRST + SECOND,
+                       SECOND + FIRST, steps=steps, options=["-O0"])
+    assert report["verdict"] == "inconclusive", report
+
+
+@pytest.mark.parametrize("steps", [100, LATE])
+def test_a_counted_member_with_a_new_value_is_a_difference(shop, steps):
+    report = try_patch(shop, TALLY, "", f"TALLY(1) TALLY(n == {steps - 30} ? 3 : 2)", "? 3", "? 4",
+                       steps=steps)
+    assert outcome(report) == ("differs", steps - 30, True), report
+
+
+def test_a_number_that_no_macro_gives_is_the_authors(shop):
+    before = """template <int> struct Pool { static inline long used = 0; };
+                #define WARN(stream) stream << __LINE__ << this->score"""
+    report = try_patch(shop, before, "", "if (n == 70) ++Pool<64>::used, Pool<128>::used += 2;",
+                       "++Pool<64>::used, Pool<128>", "++Pool<128>::used, Pool<64>")
+    assert outcome(report) == ("differs", 70, True), report
 
 
 def build_files(shop, files):

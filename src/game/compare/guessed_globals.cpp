@@ -22,7 +22,8 @@ std::string family_of(const BuildPair& builds, const elf::Symbol& global) {
   std::string name = family_name(global);
   if (name.empty()) name = stem_of(global);
   // A macro may give a template its line or a count.
-  if (is_function_static(global)) name = without_int_arguments(name).value_or(name);
+  if (is_function_static(global) || builds.types(kOriginal).numbers_templates())
+    name = without_int_arguments(name).value_or(name);
   const std::string function = function_of(builds, kOriginal, global);
   return fmt::format("{} {} {}", global.source, function.substr(0, function.find('<')), name);
 }
@@ -68,6 +69,36 @@ void find_users(const elf::File& file, Users& users) {
   }
 }
 
+// A numbered function may be unchanged, while another of a macro's uses now calls it.
+void add_callers_of_numbered(const elf::File& file, Users& users) {
+  constexpr size_t kCallBytes = 5;
+  std::multimap<const elf::Symbol*, const elf::Symbol*> callers;
+  std::map<uint64_t, const elf::Symbol*> numbered;
+  for (const elf::Symbol& symbol : file.symbols()) {
+    if (symbol.kind == elf::Symbol::Kind::kFunction && without_int_arguments(symbol.name))
+      numbered[symbol.address] = file.symbol_at(symbol.address);
+  }
+  for (const elf::Segment& segment : file.segments()) {
+    for (size_t at = 0; segment.is_code && at + kCallBytes <= segment.data.size(); ++at) {
+      if (segment.data[at] != '\xe8' && segment.data[at] != '\xe9') continue;  // call or jmp
+      const auto callee = numbered.find(segment.address + at + kCallBytes +
+                                        ByteReader(segment.data.substr(at + 1)).fixed<int32_t>());
+      const elf::Symbol* caller =
+          callee != numbered.end() ? file.symbol_at(segment.address + at) : nullptr;
+      if (caller != nullptr) callers.emplace(callee->second, caller);
+    }
+  }
+  for (auto& [global, functions] : users) {
+    if (!without_int_arguments(global->name)) continue;
+    for (std::vector pending(functions.begin(), functions.end()); !pending.empty();) {
+      auto [next, last] = callers.equal_range(pending.back());
+      for (pending.pop_back(); next != last; ++next) {
+        if (functions.insert(next->second).second) pending.push_back(next->second);
+      }
+    }
+  }
+}
+
 }  // namespace
 
 std::vector<size_t> find_guessed_globals(BuildPair& builds) {
@@ -85,6 +116,8 @@ std::vector<size_t> find_guessed_globals(BuildPair& builds) {
   }
   if (users.empty()) return {};
   find_users(builds.program(kOriginal).file(), users);
+  if (builds.types(kOriginal).numbers_templates())
+    add_callers_of_numbered(builds.program(kOriginal).file(), users);
 
   std::map<const elf::Symbol*, bool> changed;
   const auto is_changed = [&](const elf::Symbol* function) {

@@ -35,9 +35,25 @@ std::optional<int64_t> integer_in_macro(const char* text) {
   return value && *text == '\0' ? std::optional(static_cast<int64_t>(*value)) : std::nullopt;
 }
 
+// As in "Tally<__COUNTER__>" or "every<int, __LINE__>", and not "cerr << __LINE__".
+bool numbers_a_template(std::string_view macro) {
+  constexpr std::string_view kBounds = "<>;{}";
+  for (const std::string_view number : {"__COUNTER__", "__LINE__"}) {
+    for (size_t at = macro.find(number); at != macro.npos; at = macro.find(number, at + 1)) {
+      const std::string_view before = macro.substr(0, macro.find_last_of(kBounds, at) + 1);
+      const size_t after = macro.find_first_of(kBounds, at);
+      if (before.ends_with('<') && !before.ends_with("<<") && after != macro.npos &&
+          macro[after] == '>' && macro[after - 1] != '-')
+        return true;
+    }
+  }
+  return false;
+}
+
 class MacroReader {
  public:
-  explicit MacroReader(NamedNumbers& found) : found_(found) {}
+  MacroReader(NamedNumbers& found, bool& numbers_templates)
+      : found_(found), numbers_templates_(numbers_templates) {}
 
   void read(Dwarf_Die unit) {
     debug_info_ = dwarf_cu_getdwarf(unit.cu);
@@ -67,6 +83,7 @@ class MacroReader {
       return;
     // Those of the compiler's command line have no line, and their order makes no list.
     if (Dwarf_Word line = 0; dwarf_macro_param1(macro, &line) != 0 || line == 0) return;
+    numbers_templates_ = numbers_templates_ || numbers_a_template(text);
     const std::string_view name =
         std::string_view(text).substr(0, std::string_view(text).find(' '));
     if (const std::optional<int64_t> value = integer_in_macro(text + name.size()))
@@ -74,6 +91,7 @@ class MacroReader {
   }
 
   NamedNumbers& found_;
+  bool& numbers_templates_;
   Dwarf* debug_info_ = nullptr;
   std::set<Dwarf_Word> imported_;
   int depth_ = 0;
@@ -81,9 +99,9 @@ class MacroReader {
 
 }  // namespace
 
-NamedNumbers read_named_numbers(const DebugIndex& index) {
+NamedNumbers read_named_numbers(const DebugIndex& index, bool& numbers_templates) {
   NamedNumbers found;
-  MacroReader macros(found);
+  MacroReader macros(found, numbers_templates);
   for (const Dwarf_Die unit : index.units) macros.read(unit);
 
   std::map<std::tuple<std::string_view, uint64_t, uint64_t, std::string_view>, int64_t> constants;

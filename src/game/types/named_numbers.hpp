@@ -16,7 +16,7 @@ struct NamedNumber {
 using NamedNumbers = std::vector<NamedNumber>;
 
 // Those that are declared together are listed together, in their order. Only gcc's -g3 keeps
-// macros.
-NamedNumbers read_named_numbers(const DebugIndex& index);
+// macros. Sets `numbers_templates` if one gives a template its line or a count.
+NamedNumbers read_named_numbers(const DebugIndex& index, bool& numbers_templates);
 
 }  // namespace tickrec::types
