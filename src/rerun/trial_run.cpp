@@ -25,6 +25,8 @@ std::string advice_on(types::Differences::Remedy remedy) {
   if (remedy == kKeepNumbers)
     return "Add new enumerators and rows last, or in a patch of their own.";
   if (remedy == kKeyByIds) return "Key that table by ids.";
+  if (remedy == kKeepStruct)
+    return "Keep the struct itself, or leave that string out with --ignore.";
   if (remedy == kIgnoreUnreached)
     return fmt::format("Keep a plain pointer to it. If it is a leak, use --ignore '{}'.",
                        types::kUnreachedPath);

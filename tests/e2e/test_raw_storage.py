@@ -24,12 +24,31 @@ def test_a_shrunken_value_in_a_node_handle_is_no_difference(shop):
         if (held) held.mapped().damage++;""") in ("identical", "inconclusive")
 
 
-@pytest.mark.xfail(strict=True, reason="nothing shows that a text or numbers are a struct's bytes")
-@pytest.mark.parametrize("kept", ["std::string kept = std::string(64, 0);",
-                                  "uint64_t kept[8] = {};"], ids=["string", "numbers"])
+@pytest.mark.parametrize("kept", [
+    "std::string kept = std::string(64, 0);", pytest.param("uint64_t kept[8] = {};", marks=(
+        pytest.mark.xfail(strict=True, reason="nothing shows that numbers are a struct's bytes")))
+], ids=["string", "numbers"])
 def test_a_struct_that_is_copied_into_another_type_is_no_difference(shop, kept):
     assert verdict_without_a_field(shop, kept, """
         Shot shot;
         std::memcpy(&shot, &kept[0], sizeof shot);
         shot.damage++;
         std::memcpy(&kept[0], &shot, sizeof shot);""") != "differs"
+
+
+@pytest.mark.parametrize("steps", [100, 36_100])
+def test_nor_is_what_the_patch_misreads_in_a_string_that_it_takes_over(shop, steps):
+    game = world("std::string saved; int damage = 0;", f"""
+        static Shot shot;
+        if (n == 40 || n == 41) saved.append((char*)&shot, sizeof shot);
+        if (n == {steps - 20}) damage = ((Shot*)saved.data())->damage;""", SHOT, ["string"])
+    report = shop.try_patch(game, "int unused = 0;", "", steps=steps)
+    assert report["verdict"] == "inconclusive" and "the patch reshapes" in report["reason"], report
+
+
+@pytest.mark.parametrize("at", [0, 4, 10, 40])
+def test_other_bytes_in_a_string_differ_though_a_struct_changes(shop, at):
+    game = world("std::string flags = std::string(64, 0); Shot shot;",
+                 f"if (n == 80) flags[{at}] = 1;", SHOT, ["string"])
+    report = shop.try_patch(game, "int unused = 0;", "", "] = 1", "] = 0")
+    assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 80), report

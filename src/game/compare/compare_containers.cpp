@@ -37,6 +37,10 @@ class ContainerComparer {
 
   void compare() {
     const Type& type = match_.original();
+    if (type.kind == Kind::kString && match_.patched().kind == Kind::kString &&
+        hold_reshaped_structs(walk_, {elements_[kOriginal].first, elements_[kPatched].first},
+                              {elements_[kOriginal].count, elements_[kPatched].count}))
+      return walk_.is_unsettled(kHoldsReshaped, [this] { return texts(); });
     if (elements_[kOriginal].count != elements_[kPatched].count) report();
     if (match_.ordering != nullptr) compare_ordering();
     if (common_ == 0) return;
@@ -100,15 +104,15 @@ class ContainerComparer {
     walk_.leads_to({.form = Form::kSlice, .match = match_.ordering, .at = at}, Stage::kOwned);
   }
 
+  Both<std::string> texts() {
+    return for_both([&](Side side) { return walk_.text_of(side, *match_.types[side], at_[side]); });
+  }
+
   void report() {
     const bool may_count_enumerators =
         walk_.builds.may_be_indexed_by_renumbered_enum(elements_[kOriginal].count);
     walk_.differs(
-        at_[kOriginal],
-        [&] {
-          return for_both(
-              [&](Side side) { return walk_.text_of(side, *match_.types[side], at_[side]); });
-        },
+        at_[kOriginal], [this] { return texts(); },
         may_count_enumerators ? Finding::Weight::kNumberDiffers : Finding::Weight::kDiffers);
   }
 

@@ -211,6 +211,8 @@ class WorldComparer {
         } else if (finding.weight != Weight::kUnsettled) {
           found.remedy = Differences::Remedy::kKeepNumbers;
           reason = *walk_.renumbering() + ", which an integer may hold or an array be indexed by";
+        } else if (reason == kHoldsReshaped) {
+          found.remedy = Differences::Remedy::kKeepStruct;
         }
         found.unsettled = explain(finding, printable(reason));
       } else if (finding.weight != Weight::kUnsettled) {

@@ -30,7 +30,13 @@ using Redefinitions = std::map<uint64_t, std::string>;
 struct Differences {
   static constexpr size_t kMostListed = 32;
   // What might settle it.
-  enum class Remedy : uint8_t { kGiveTypes, kKeepNumbers, kKeyByIds, kIgnoreUnreached };
+  enum class Remedy : uint8_t {
+    kGiveTypes,
+    kKeepNumbers,
+    kKeyByIds,
+    kIgnoreUnreached,
+    kKeepStruct
+  };
 
   // If there are any, the state differs.
   std::vector<Difference> values;

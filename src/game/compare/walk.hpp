@@ -150,6 +150,10 @@ void lead_to_padding(Walk& walk, const Match& element, Both<uint64_t> first, uin
 void compare_inferred_padding(Walk& walk, const Part& part);
 // If both words could be addresses, compares them as such and returns true.
 bool compare_as_addresses(Walk& walk, uint64_t address, Both<uint64_t> words);
+// Whether two strings' unequal bytes are equal values of a struct that the patch reshapes.
+bool hold_reshaped_structs(Walk& walk, Both<uint64_t> first, Both<uint64_t> sizes);
+constexpr std::string_view kHoldsReshaped =
+    "it holds the bytes of a struct that the patch reshapes";
 // Whether it has no control characters.
 bool is_text(BytesView text);
 // Whether they are equal, and no word among them could be an address.

@@ -31,8 +31,9 @@ std::optional<Departure> departure_in(const types::Differences& found, Step step
                      found.values};
   }
   if (!found.unsettled) return std::nullopt;
-  return Departure{
-      fmt::format("may differ in step {}, since {}", step, *found.unsettled), {}, true};
+  return Departure{.what = fmt::format("may differ in step {}, since {}", step, *found.unsettled),
+                   .is_unsettled = true,
+                   .spoils_hand_over = found.remedy == types::Differences::Remedy::kKeepStruct};
 }
 
 }  // namespace

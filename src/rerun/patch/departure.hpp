@@ -12,6 +12,7 @@ struct Departure {
   bool is_unsettled = false;
   bool may_be_timing = false;  // It hung in a step that took the original nearly as long.
   bool only_the_original_stops = false;
+  bool spoils_hand_over = false;  // It shows a struct in memory that a hand-over leaves as it is.
 };
 
 // Asked before each step. If it says no, the builds count as having agreed to the end.

@@ -148,7 +148,8 @@ std::optional<Doubt> rehearse_hand_over(Recording& recording, const Snapshot& ha
   for (const std::string& guess : guesses) {
     if (!of_global) of_global = doubt_about_global(guess);
   }
-  const bool is_guessed = !guesses.empty() || !handed_over.first_values.empty();
+  const bool is_guessed =
+      !guesses.empty() || !handed_over.first_values.empty() || (own && own->spoils_hand_over);
   if (!is_guessed && own && (own->is_unsettled || own->may_be_timing || reached == Step(0)))
     return std::nullopt;
   if (own && own->is_unsettled) {
