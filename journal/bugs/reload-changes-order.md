@@ -8,9 +8,11 @@ Kind: verdict. State: partly fixed.
 **Cause.** A table's capacity is not compared, and nothing tried a reload without the patch.
 
 **Fix.** Before a departure is put down to a patch that edits an asset, the original takes its own world over and reloads its own script. If it then plays otherwise, the patch starts from
-step 0. An original that has no hook, or that loses state by a reload, shows nothing, so there the bug is open on a late mark. To doubt those would refuse every
-patch that brings its own hook.
+step 0. If the original has no hook for that asset, the patch's code takes over and is served the old script. What it then does otherwise counts, unless it does just the same
+without a reload. A model tester suspected that hole, and a comment was indeed proved through it.
 
-**Cost.** One more play of the window for a script's patch that differs.
+An original that loses state by a reload shows nothing, so there the bug is open on a late mark. No old script can be reloaded, and to doubt those would refuse every patch that first makes its script safe.
 
-**Test.** `tests/e2e/test_reloads.py::test_an_order_that_a_reload_changes_proves_nothing`, seen to fail without the fix. The test after it is expected to fail.
+**Cost.** One more play of the window for a script's patch that differs, and up to two more if it brings the hook.
+
+**Test.** `tests/e2e/test_reloads.py::test_an_order_that_a_reload_changes_proves_nothing` and `test_nor_does_it_if_the_patch_brings_the_hook`, each seen to fail without its fix. `test_nor_does_it_if_only_the_patch_is_safe_to_reload` is expected to fail.

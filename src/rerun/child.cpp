@@ -239,8 +239,10 @@ class Child {
     answer_.set_needs_control(outcome.needs_control);
     for (const std::string& place : outcome.guesses) answer_.add_guesses(place);
     for (const uint32_t page : hand_over_->pointing_pages()) answer_.add_pointing_pages(page);
-    reload_assets();
-    for (const std::string& asset : order.also_reloaded()) game_->reload(asset);
+    order.keeps_old_assets() ? serve_old_assets(*original_, *patched_) : reload_assets();
+    for (const std::string& asset : order.also_reloaded()) {
+      if (!game_->reload(asset)) answer_.add_doubts(fmt::format("it does not reload {}", asset));
+    }
     find_changes();
     hasher_->change_tracking(tracking());
   }

@@ -202,6 +202,7 @@ Order Replay::order_to_take_over(Replay& original, const Answer& measured) const
   Order order = order_for(Order::HAND_OVER, step_);
   order.set_made_up_number(options_.made_up_number);
   for (const std::string& asset : options_.also_reloaded) order.add_also_reloaded(asset);
+  order.set_keeps_old_assets(options_.keeps_old_assets);
   for (const auto& [key, first] : original.first_values_) {
     FirstValue& sent = *order.add_first_values();
     sent.set_key(key);

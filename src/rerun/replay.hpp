@@ -33,6 +33,7 @@ struct ReplayOptions {
   std::optional<Control> control;          // If the patched build is a control's.
   int64_t made_up_number = 0;              // See HandOver::make_up().
   std::vector<std::string> also_reloaded;  // Assets, though the patch does not change them.
+  bool keeps_old_assets = false;  // The patch's code gets the original's, and reloads only those.
 };
 
 // A build's world at one step, from which it can be played again.

@@ -2,7 +2,7 @@
 import pytest
 
 from harness import DIFFERS, INCONCLUSIVE
-from workshop import Workshop, edited
+from workshop import LUA_HOST, Workshop, edited
 
 RULES = """
 state = state or { x = 0, hp = 100 }
@@ -151,6 +151,32 @@ def test_an_order_that_a_reload_changes_proves_nothing(shop):
     assert "changes play by itself" in report["reason"]
     proof = shop.prove(file, patch, *shop.check("expect(w.lua.state.x ~= 37)"))
     assert proof["verdict"] == "inconclusive", proof
+
+
+NO_HOOK = edited(LUA_HOST, "bool reload(", "bool unused(")
+
+
+@pytest.mark.parametrize("host, script, patched", [
+    (NO_HOOK, CLAIMS, CLAIMS + "\n-- Only a comment."),
+    (edited(LUA_HOST, "return run(", "return false && (run(", "))), true;", "))), true);"),
+     CLAIMS + "\n-- Only a comment.", CLAIMS)], ids=["none", "declines"])
+def test_nor_does_it_if_the_patch_brings_the_hook(shop, host, script, patched):
+    file = shop.play(shop.build(host, script), 37001)
+    proof = shop.prove(file, shop.build(LUA_HOST, patched),
+                       *shop.check("expect(w.lua.state.x ~= 37)"))
+    assert proof["verdict"] == "inconclusive" and "changes play by itself" in proof["reason"], proof
+
+
+@pytest.mark.parametrize("script_edit, host_edit", [
+    (("36900 then state.x = 1", "36900 then state.x = 2"), ()),
+    (("local HIT", "-- A comment.\nlocal HIT"), ("(lua, n)", "(lua, n + (n == 36900))"))],
+    ids=["script", "code"])
+def test_a_patch_that_brings_the_hook_is_tried_on_the_window(shop, script_edit, host_edit):
+    script = RULES % ("", "if n == 36900 then state.x = 1 end")
+    patch = shop.build(edited(LUA_HOST, *host_edit), edited(script, *script_edit))
+    file = shop.play(shop.build(NO_HOOK, script), 37001)
+    report = shop.json("rerun", file, "--build", patch, code=DIFFERS)
+    assert report["first_difference"]["step"] == 36900 and report["from_step_0"] is None
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/reload-changes-order.md")
