@@ -9,6 +9,8 @@ Kind: loss. State: fixed.
 
 **Fix.** The file is copied before any lock, as it was at first. To take no lock on the original would need no copy, but the live room could then rewrite the pages under an open query.
 
-**Cost.** The first query copies its whole database within the step, even one that nobody writes. The test that forbade that copy is replaced by this one.
+With the copy alone, a tester's queries failed 61 times in 400: the live room's journal still showed, and SQLite took it for a crashed writer's. So once a room has its own database it sees no other room's journal. The copy is made between two commits, and made again if one came meanwhile. It takes a dead writer's journal with it.
 
-**Test.** `test_a_reader_of_a_database_does_not_hold_up_the_live_rooms_writers` in `tests/e2e/test_take_over_files.py`, seen to fail without the fix.
+**Cost.** The first query copies its whole database within the step, even one that nobody writes. That can wait 2 s for a writer. A database that is written more often than it can be copied may still be copied in the middle of a commit, as it always could for a connection that writes. The test that forbade that copy is replaced by this one.
+
+**Test.** `test_a_reader_of_a_database_does_not_hold_up_the_live_rooms_writers` in `tests/e2e/test_take_over_files.py`, and the case `prepares` of `test_it_does_not_meet_a_live_writers_journal`, both seen to fail without the fixes.

@@ -1,9 +1,12 @@
 """A room that takes over in a folder of its own finds the game's files as they were."""
+import contextlib
+import sqlite3
+import sys
 from pathlib import Path
 
 import pytest
 
-from harness import BIN
+from harness import BIN, run
 from workshop import Workshop, world
 
 HELPERS = """
@@ -207,6 +210,51 @@ def test_a_reader_of_a_database_does_not_hold_up_the_live_rooms_writers(shop, mo
               say(has_row, lock.l_type == F_UNLCK)"""
     assert found_after_taking_over(shop, monkeypatch, "fs::current_path()",
                                    OPEN + "sqlite3_close(db)", read) == "11"
+
+
+def rows_after_taking_over(shop, monkeypatch, access, meanwhile):
+    """`meanwhile` is given the recorded room's database, and gives a context for the take-over."""
+    count = f"""sqlite3_open_v2("game.db", &db, SQLITE_OPEN_{access}, nullptr);
+        sqlite3_stmt* query;
+        sqlite3_prepare_v2(db, "select sum(a) from rows", -1, &query, 0);
+        sqlite3_step(query), say(sqlite3_column_int(query, 0))"""
+    game = shop.build(world("sqlite3* db;", f"""if (n == 1) {{ {OPEN} sqlite3_close(db); }}
+                                                if (n == 60) {{ {count}; }}""",
+                            HELPERS, HEADERS), options=["-lsqlite3"])
+    monkeypatch.chdir(live := shop.new_folder())
+    file = shop.play(game, 50, lead=20)
+    monkeypatch.chdir(shop.new_folder())
+    with meanwhile(live / "game.db"):
+        assert (live / "game.db-journal").exists()
+        done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server",
+                            game, "", shop.new_folder(), 65)
+    return done.stdout.split("found ")[1].splitlines()[0]
+
+
+# It is more than the cache holds, so the file is changed before the commit.
+SPILL = """pragma cache_size = 1; begin; update rows set a = 100;
+           create table more(b); insert into more values (zeroblob(1000000)), (zeroblob(1000000))"""
+
+
+@pytest.mark.parametrize("access, work", [
+    ("READONLY", "pragma synchronous = off; begin; update rows set a = 100"), ("READWRITE", SPILL)],
+    ids=["prepares", "changes"])
+def test_it_does_not_meet_a_live_writers_journal(shop, monkeypatch, access, work):
+    @contextlib.contextmanager
+    def write(path):
+        with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as writer:
+            writer.executescript(work)
+            yield
+            writer.execute("commit")
+    assert rows_after_taking_over(shop, monkeypatch, access, write) == "3"
+
+
+def test_but_a_dead_writers_journal_is_played_back(shop, monkeypatch):
+    def write_and_die(path):
+        run(sys.executable, "-c", "import os, sqlite3, sys; db = sqlite3.connect(sys.argv[1]);"
+            "db.executescript(sys.argv[2]); os._exit(0)", path, SPILL, env=shop.env)
+        return contextlib.nullcontext()
+    assert rows_after_taking_over(shop, monkeypatch, "READWRITE", write_and_die) == "3"
 
 
 @pytest.mark.parametrize("first, last, wanted", [

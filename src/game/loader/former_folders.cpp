@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/log.hpp"
+#include "game/loader/database_copies.hpp"
 
 namespace tickrec::game {
 namespace {
@@ -287,7 +288,8 @@ std::vector<Path> FormerFolders::formers_of(const Places& places) const {
   std::vector<Path> formers;
   if (!is_within(places.own, here_) || has_folder_of(gone_, places.own)) return formers;
   const auto add = [&](const Path& former) {
-    if (former != places.own && type_of(former) != 0) formers.push_back(former);
+    if (former != places.own && type_of(former) != 0 && !is_others_journal(former, places.own))
+      formers.push_back(former);
   };
   const Path relative = places.own.lexically_relative(here_);
   Path first = places.former;
@@ -323,7 +325,8 @@ void FormerFolders::copy(const Places& places, Content content) {
     fs::create_directory(own, left_to_the_call);
   } else if (type_of(former) == S_IFLNK) {
     fs::copy_symlink(former, own, left_to_the_call);
-  } else if (fs::copy_file(former, own, left_to_the_call)) {
+  } else if (is_database(former) ? copy_database(former, own)
+                                 : fs::copy_file(former, own, left_to_the_call)) {
     fs::last_write_time(own, fs::last_write_time(former, left_to_the_call), left_to_the_call);
   }
   if (type_of(own) == S_IFLNK) return;

@@ -1,0 +1,18 @@
+// A room that takes over copies an SQLite database that the recorded room may still be writing.
+// It takes no lock there, which would make that room's writes fail.
+#pragma once
+
+#include <filesystem>
+
+namespace tickrec::game {
+
+// Closing the file drops this process's locks on it, so these are never given a room's own file as
+// `former`.
+bool is_database(const std::filesystem::path& former);
+// As it is between two commits, if such a time comes soon. A dead writer's journal goes with it.
+bool copy_database(const std::filesystem::path& former, const std::filesystem::path& own);
+// Whether this is the journal of a database of which the room has its own. SQLite would play it
+// back into that.
+bool is_others_journal(const std::filesystem::path& former, const std::filesystem::path& own);
+
+}  // namespace tickrec::game
