@@ -8,10 +8,11 @@ Kind: verdict. State: partly fixed.
 **Cause.** The call fails in the sandbox. That the original re-runs shows only that the original has no use for the result.
 
 **Fix.** A proof plays the recorded inputs with both builds, and notes the steps that have such a call. One that only the patch has makes it `inconclusive`.
-A new use is still missed in a step in which the original calls too, in a crash's step if the step before has the call, or after another such call, allowed or not, and `rerun` makes no such test. To see that would take the call's real result,
+Each import has its own plays, since a step notes only its first call: at first one such call hid another.
+A new use is still missed in a step in which the original calls too, or in a crash's step if the step before has the call, and `rerun` makes no such test. To see that would take the call's real result,
 which no room has recorded, and to refuse every such call would undo the earlier fix.
 
-**Cost.** Two more plays on such a mark. A true fix is `inconclusive` until `TICKREC_ALLOW_IMPORTS` names the call, if it moves that to another step,
+**Cost.** Two more plays for each such import. A true fix is `inconclusive` until `TICKREC_ALLOW_IMPORTS` names the call, if it moves that to another step,
 or the original crashes in a step that has it and the step before has not.
 
 **Test.** `tests/e2e/test_hidden_calls.py::test_a_proof_does_not_rest_on_a_new_use_of_the_originals_call`, seen to fail without the fix. The test after it is expected to fail.

@@ -164,7 +164,8 @@ Answer Player::receive_within(os::Duration timeout) {
   }
   if (answer.is_unrecorded()) throw Unrecorded(printable(answer.error()));
   // It has failed in the sandbox, and would not in a room.
-  if (options_.allowed_imports && !answer.unrecorded_call().empty())
+  if (options_.allowed_imports && !options_.only_notes_other_imports &&
+      !answer.unrecorded_call().empty())
     throw UnrecordableCall(printable(answer.unrecorded_call()));
   if (static_cast<Cause>(answer.cause()) == Cause::kSystem)
     throw Interrupted(fmt::format("could not go on ({})", printable(answer.error())));

@@ -93,7 +93,7 @@ def prove_with_own_call(shop, when, *patch):
 USES_THE_RESULT = ("hp -= 200", "hp -= getpgrp() > 1 ? 200 : 0")
 
 
-@pytest.mark.parametrize("when", ["n == 10", "n % 100 == 0"])
+@pytest.mark.parametrize("when", ["n == 10", "n % 100 == 0", "getsid(0), n == 10"])
 def test_a_proof_does_not_rest_on_a_new_use_of_the_originals_call(shop, when):
     proof = prove_with_own_call(shop, when, *USES_THE_RESULT)
     assert proof["verdict"] == "inconclusive" and "getpgrp in step 280" in proof["reason"]
@@ -101,6 +101,6 @@ def test_a_proof_does_not_rest_on_a_new_use_of_the_originals_call(shop, when):
 
 
 @pytest.mark.xfail(strict=True, reason="a patch may use what the original calls in that step")
-@pytest.mark.parametrize("when", ["true", "n == 279", "getsid(0), n == 10"])
+@pytest.mark.parametrize("when", ["true", "n == 279"])
 def test_nor_on_one_in_a_step_in_which_the_original_makes_it(shop, when):
     assert prove_with_own_call(shop, when, *USES_THE_RESULT)["verdict"] != "proved"

@@ -232,14 +232,25 @@ class Plays {
   // The original re-runs though such a call fails here, so it has no use for the result. A patch
   // that makes the call in another of the recorded steps may have.
   std::optional<Ending> find_new_use_of_a_call() const {
-    const Imports borrowed =
-        player_.allowed_imports ? borrowed_among(*player_.allowed_imports, session_) : Imports();
-    if (borrowed.empty()) return std::nullopt;
-    using Calls = std::set<std::pair<Step, std::string>>;
+    if (!player_.allowed_imports) return std::nullopt;
+    for (const std::string& import : borrowed_among(*player_.allowed_imports, session_)) {
+      if (auto use = find_new_use_of(import)) return use;
+    }
+    return std::nullopt;
+  }
+
+  // One at a time, since a step notes only its first such call.
+  std::optional<Ending> find_new_use_of(const std::string& import) const {
+    const auto others = std::make_shared<Imports>(*player_.allowed_imports);
+    others->erase(import);
+    PlayerOptions player = player_;
+    player.allowed_imports = others;
+    player.only_notes_other_imports = true;
+    using Calls = std::set<Step>;
     const auto play = [&](Contender build, Calls& calls) {
-      PlayerOptions player = player_;
-      player.allowed_imports = nullptr;
-      build.note_call = [&](Step step, const std::string& import) { calls.emplace(step, import); };
+      build.note_call = [&](Step step, const std::string& called) {
+        if (called == import) calls.insert(step);
+      };
       return play_out(session_, player, build,
                       {delay(window_.records, window_.records.size() - 1, 0)}, nullptr,
                       [this] { keep_going(); });
@@ -247,10 +258,10 @@ class Plays {
     Calls originals, patchs;
     const Ending end = play(builds_.original, originals);
     play(builds_.patched, patchs);
-    for (const auto& [step, import] : patchs) {
+    for (const Step step : patchs) {
       // A step in which the original stops is taken to be like the one before it.
       const Step like = end.kind == kFinished ? step : std::min(step, end.step - 1);
-      if (!borrowed.contains(import) || originals.contains({like, import})) continue;
+      if (originals.contains(like)) continue;
       return Ending{
           .kind = kCutShort,
           .step = step,
