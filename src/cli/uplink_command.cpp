@@ -149,7 +149,9 @@ size_t report_others_sessions(os::Disk& disk, const uplink::UplinkOptions& optio
 class UnsentWatch {
  public:
   explicit UnsentWatch(Context& context)
-      : context_(context), folder_(context.host().disk, cluster_options(context.settings())) {}
+      : context_(context),
+        options_(cluster_options(context.settings())),
+        folder_(context.host().disk, options_) {}
   ~UnsentWatch() {
     if (sender_) sender_->detach();
   }
@@ -168,14 +170,27 @@ class UnsentWatch {
     for (const os::Path& path : sessions) {
       // One that failed would fail again on these. The next room's uplink will try them.
       if (end->code != 0 && std::ranges::count(given_to_sender_, path) > 0) continue;
-      if (folder_.claim(path) != nullptr || has_sender(path.parent_path()))
-        return start_sender(path.parent_path(), sessions);
+      if (see_to(path, sessions)) return;
     }
   } catch (const Error& error) {
     log::debug("unsent sessions not looked for", "error", error.what());
   }
 
  private:
+  // Whether it needed a sender, and now has one.
+  bool see_to(const os::Path& session, const std::vector<os::Path>& sessions) try {
+    const os::Path folder = session.parent_path();
+    if (folder_.claim(session) == nullptr && !has_sender(folder)) return false;
+    const os::Path place_of_lock =
+        access(folder.c_str(), W_OK) == 0 ? folder : options_.volatile_unsent;
+    context_.host().disk.make_folder(place_of_lock);
+    start_sender(place_of_lock, sessions);
+    return true;
+  } catch (const Error& error) {
+    log::debug("an unsent session got no sender", "error", error.what());
+    return false;
+  }
+
   // It may be one that gets nowhere, and has the session only for the moment.
   bool has_sender(const os::Path& folder) const {
     os::Disk& disk = context_.host().disk;
@@ -205,6 +220,7 @@ class UnsentWatch {
   }
 
   Context& context_;
+  uplink::UplinkOptions options_;
   uplink::UnsentFolder folder_;
   std::optional<Process> sender_;
   std::vector<os::Path> given_to_sender_;

@@ -53,7 +53,7 @@ class Disk {
   virtual std::shared_ptr<File> open(const Path& path, IfMissing if_missing) = 0;
   // It works on a disk that has gone read-only. Throws kNotFound, or as File::read().
   virtual std::shared_ptr<File> open_to_read(const Path& path) = 0;
-  // Whether open() would fail for want of permission.
+  // Whether open_to_read() would fail for want of permission.
   virtual bool is_forbidden(const Path&) { return false; }
   // The names of a folder's files, sorted.
   virtual std::vector<std::string> list(const Path& folder) = 0;

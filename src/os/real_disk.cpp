@@ -134,7 +134,7 @@ class RealDisk : public Disk {
   }
 
   bool is_forbidden(const Path& path) override {
-    return faccessat(AT_FDCWD, path.c_str(), R_OK | W_OK, AT_EACCESS) != 0 && errno == EACCES;
+    return faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) != 0 && errno == EACCES;
   }
 
   std::vector<std::string> list(const Path& folder) override {

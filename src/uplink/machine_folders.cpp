@@ -65,6 +65,7 @@ void choose_folders(const protocol::Settings& settings, UplinkOptions& options) 
   for (const os::Path& parent : {on_disk, in_memory}) {
     if (!parent.empty()) options.spare_unsent.push_back(parent / name_of_spare(named));
   }
+  if (!in_memory.empty()) options.volatile_unsent = options.spare_unsent.back();
   // One that can be read may still have sessions to send.
   std::error_code error;
   std::ignore = std::filesystem::directory_iterator(named, error);

@@ -24,6 +24,7 @@ struct UplinkOptions {
   // Also shared: where a session goes that cannot be sent when its room ends. May be empty.
   os::Path unsent;
   std::vector<os::Path> spare_unsent;  // In turn, if that cannot take it.
+  os::Path volatile_unsent;            // The one of those, if any, that a reboot empties.
   // Where uplinks note the folders that they have used, whatever their settings. May be empty.
   os::Path unsent_index;
   // In memory: where uplinks show that their rooms are alive (Presence). May be empty.

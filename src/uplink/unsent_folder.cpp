@@ -16,9 +16,16 @@ constexpr std::string_view kDraft = ".draft";
 constexpr std::string_view kDamaged = ".damaged";
 constexpr std::string_view kIndexed = ".folder";
 
+// A network's file system locks only what is open for writing, which a read-only one refuses.
+std::shared_ptr<os::File> open_to_lock(os::Disk& disk, const os::Path& path) try {
+  return disk.open(path, os::Disk::IfMissing::kFail);
+} catch (const Error&) {
+  return disk.open_to_read(path);
+}
+
 // Null if another process has just removed it.
 std::shared_ptr<os::File> open_if_there(os::Disk& disk, const os::Path& path) try {
-  return disk.open(path, os::Disk::IfMissing::kFail);
+  return open_to_lock(disk, path);
 } catch (const Error& error) {
   if (error.cause() != Cause::kNotFound) throw;
   return nullptr;
@@ -29,6 +36,7 @@ std::shared_ptr<os::File> open_if_there(os::Disk& disk, const os::Path& path) tr
 UnsentFolder::UnsentFolder(os::Disk& disk, const UplinkOptions& options)
     : disk_(disk),
       folders_(options.spare_unsent),
+      volatile_folder_(options.volatile_unsent),
       index_(options.unsent_index),
       writer_(options.writer),
       cluster_(options.cluster),
@@ -42,7 +50,9 @@ os::Task<UnsentFolder::Copy> UnsentFolder::keep(const LiveSession& session, Cont
   for (const os::Path& folder : folders_) {
     auto copy = co_await os::attempt(keep_in(folder, session, content));
     if (copy) {
-      for (const os::Path& path : earlier) disk_.remove(path);
+      for (const os::Path& path : earlier) {
+        if (folder != volatile_folder_ || path.parent_path() == folder) remove_copy(path);
+      }
       co_return std::move(*copy);
     }
     if (!first_error) first_error = copy.error();
@@ -110,9 +120,16 @@ void UnsentFolder::note_in_index(const os::Path& folder) try {
   log::debug("unsent folder not noted", "error", error.what());
 }
 
+// One that stays is only sent again.
+void UnsentFolder::remove_copy(const os::Path& path) try {
+  disk_.remove(path);
+} catch (const Error& error) {
+  log::debug("unsent copy not removed", "error", error.what());
+}
+
 void UnsentFolder::remove(const LiveSession& session) {
   const std::vector<os::Path> copies = copies_of(session);
-  for (const os::Path& path : copies) disk_.remove(path);
+  for (const os::Path& path : copies) remove_copy(path);
   if (!copies.empty()) remove_sign_if_empty();
 }
 

@@ -23,7 +23,8 @@ class UnsentFolder {
     os::Path path;
     std::shared_ptr<os::File> file;  // Locked.
   };
-  // Copies a session to the first folder that takes it, and then removes its earlier copies. Once
+  // Copies a session to the first folder that takes it, and then removes its earlier copies, but
+  // none from a disk for one in memory. Once
   // this has first suspended, the copy survives the process. To make room, it removes the oldest
   // sessions that have no mark to save. Throws the first folder's error if none takes it.
   os::Task<Copy> keep(const LiveSession& session, Content content);
@@ -54,6 +55,7 @@ class UnsentFolder {
 
   os::Task<Copy> keep_in(os::Path folder, const LiveSession& session, Content content);
   void make_room(const os::Path& folder, uint64_t bytes);
+  void remove_copy(const os::Path& path);
   void note_in_index(const os::Path& folder);
   std::map<os::Path, os::Path> noted_folders() const;
   bool can_list(const os::Path& folder) const;
@@ -66,6 +68,7 @@ class UnsentFolder {
 
   os::Disk& disk_;
   std::vector<os::Path> folders_;  // To write to, best first.
+  os::Path volatile_folder_;
   os::Path index_;
   std::string writer_;
   std::string cluster_;

@@ -40,6 +40,22 @@ os::Task<bool> send(os::Host& host, const UplinkOptions& options, os::File& file
   co_return saved;
 }
 
+enum class Turn : uint8_t { kLocked, kUnanswered, kSent };
+
+os::Task<Turn> take_turn(os::Host& host, const UplinkOptions& options, UnsentFolder& folder,
+                         os::Path path,
+                         const std::function<std::shared_ptr<os::File>()>& new_spool) {
+  const std::shared_ptr<os::File> file = folder.claim(path);
+  if (!file) co_return Turn::kLocked;
+  auto saved = co_await os::attempt(send(host, options, *file, new_spool()));
+  if (!saved && saved.error().cause() == Cause::kDamaged) folder.set_aside(path);
+  if (!saved) throw Error(saved.error());
+  if (!*saved) co_return Turn::kUnanswered;
+  log::info("an unsent session was sent", "file", path.string());
+  host.disk.remove(path);
+  co_return Turn::kSent;
+}
+
 // The part of a file's name that its session's later copies share.
 std::string session_of(const os::Path& path) {
   const std::string name = path.filename();
@@ -68,23 +84,18 @@ os::Task<std::vector<Error>> send_unsent(os::Host& host, UplinkOptions options,
     for (const os::Path& path : left) {
       const auto due = next_try.find(session_of(path));
       if (due != next_try.end() && host.loop.now() < due->second) continue;
-      const std::shared_ptr<os::File> file = folder.claim(path);
-      if (!file && on_refusal == OnRefusal::kGiveUp && awaited.insert(session_of(path)).second)
-        log::info("waiting for the uplink or sender that has a session", "file", path.string());
-      if (!file) continue;
-      auto saved = co_await os::attempt(send(host, options, *file, new_spool()));
-      if (saved && !*saved) {
-        next_try[session_of(path)] = host.loop.now() + kPauseAfterTurn;
+      // Whatever goes wrong with one file must not keep the others from their turns.
+      auto turn = co_await os::attempt(take_turn(host, options, folder, path, new_spool));
+      if (turn) {
+        if (*turn == Turn::kUnanswered)
+          next_try[session_of(path)] = host.loop.now() + kPauseAfterTurn;
+        if (*turn == Turn::kLocked && on_refusal == OnRefusal::kGiveUp &&
+            awaited.insert(session_of(path)).second)
+          log::info("waiting for the uplink or sender that has a session", "file", path.string());
         continue;
       }
-      if (saved) {
-        log::info("an unsent session was sent", "file", path.string());
-        host.disk.remove(path);
-        continue;
-      }
-      const Error& error = saved.error();
-      log::error("an unsent session was not sent", "file", path.string(), "why", error.what());
-      if (error.cause() == Cause::kDamaged) folder.set_aside(path);
+      const Error& error = turn.error();
+      log::error("an unsent session is left", "file", path.string(), "why", error.what());
       if (error.cause() == Cause::kRefused && on_refusal == OnRefusal::kKeepTrying) {
         next_try[session_of(path)] = host.loop.now() + kPauseAfterRefusal;
       } else {

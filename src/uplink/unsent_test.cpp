@@ -409,6 +409,22 @@ TEST_F(Unsent, SoDoesOneThatWasRefused) {
   EXPECT_THAT(disk().list("spare"), ElementsAre(EndsWith(".marks")));
 }
 
+TEST_F(Unsent, ACopyInMemoryDoesNotReplaceOneOnTheDisk) {
+  recorder_options.mark_share = 1e-5;
+  options.unsent_bytes = 1'000'000;
+  options.spare_unsent = {"memory"};
+  options.volatile_unsent = "memory";
+  start_all(3);
+  play(5s);
+  room.end(Phase::kHung);
+  universe.run_for(60s);
+  leave_file("1-theirs.marks", 1'000'000);
+  room.end(Phase::kRunning);
+  play(30s);
+  EXPECT_THAT(disk().list("memory"), ElementsAre(EndsWith(".marks")));
+  EXPECT_THAT(files(), testing::SizeIs(2));
+}
+
 TEST_F(Unsent, ARefusedMarkThatFitsNowhereStaysInMemoryUntilThereIsRoom) {
   recorder_options.mark_share = 1e-5;
   options.unsent_bytes = 1'000'000;

@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from duel import build
 from harness import BIN, COULD_NOT_RUN, OK, REFUSED, SOURCE, Program, run, wait_until
 from obedient import PATIENCE_MS, room_environment
 from test_endings import (Server, crash_in_an_outage, end_the_outage, expect_the_crash_saved,
@@ -86,6 +87,28 @@ def test_it_sends_its_own_from_a_folder_that_has_another_users_too(make_cluster)
         assert f"{theirs} is another user's" in send_as_nobody(
             server, REFUSED, "--unsent", folder).stderr
     expect_the_crash_saved(cluster, server)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="its room would have root's spare folders")
+def test_the_next_room_sends_every_session_of_a_folder_that_has_turned_read_only(make_cluster):
+    cluster = make_cluster(recorders=3)
+    servers = []
+    for _ in range(2):
+        servers.append(Server(cluster, "crashing", "play", 100, "wait", "play", 150))
+        servers[-1].program.wait_for("waiting")
+    for recorder in cluster.recorders:
+        recorder.kill()
+    for server in servers:
+        server.go_on()
+        wait_until(lambda: "on the disk too" in server.program.log.read_text(), "it is kept")
+    for server in servers:
+        kill_uplink(server)
+    end_the_outage(cluster)
+    script = 'mount --bind -o ro "$0" "$0" && exec "$@"'
+    cluster.spawn(shutil.which("unshare"), "--user", "--map-root-user", "--mount", "sh", "-c", script,
+                  cluster.unsent, BIN / "scripted-server", build("original"), "play", 1)
+    for server in servers:
+        assert mark_of(cluster, server)["signal"] == signal.SIGSEGV
 
 
 def test_a_session_that_e554561_left_is_sent(make_cluster):
