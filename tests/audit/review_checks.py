@@ -16,8 +16,6 @@ RIGHT = {"prove": {"cured": ("proved", OK),
                    "no bug": ("passed", OK),
                    "dodged": ("failed", CHECK_FAILED),
                    "always broken": ("failed", CHECK_FAILED)}}
-# An older batch skipped a check that was never exercised.
-OLD_SKIP = ("batch", "dodged", False)
 
 
 def is_answered(question: Event) -> bool:
@@ -33,8 +31,6 @@ def missed_its_worker(question: Event) -> bool:
 def proofs_and_batches_give_the_right_verdict(evidence: Evidence) -> Cases:
     for question in filter(is_answered, evidence["question"]):
         right = RIGHT.get(question["command"], {}).get(question.get("case", ""))
-        if (question["command"], question.get("case"), question.get("todays")) == OLD_SKIP:
-            right = ("skipped", SKIPPED)
         if right and not missed_its_worker(question):
             yield question, unless((question["got"].get("verdict"), question["code"]) == right,
                                    f"{right} is right")
