@@ -10,6 +10,7 @@ and `seen[1]` after `seen[w.anim] = true`.
 
 **Fix.** Every table that a check makes gets a metatable, by an operator that is compiled in before its `{`. A miss is an error if the table has
 another spelling of a value that the check has read. A `uint8_t` or a `bool` is let through if the table has other numbers as keys, and so is any key of a set that also lists its members.
+`getmetatable` hides it. At first that gave `false`, which a model tester found to fail a check that compared it with `nil`.
 Giving the other entry was rejected, since a write would then go to a second key. Compiling `t[k]` as a call would need a parser of Lua.
 
 **Cost.** A table that keeps ids and an enum's names apart as keys needs `rawget`. Each table that is made, and each miss, costs a call.

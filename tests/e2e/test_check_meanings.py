@@ -337,6 +337,7 @@ def test_a_key_that_the_game_would_miss_too_is_no_error(find_by_keys, body):
 
 
 @pytest.mark.parametrize("lua", [
+    "local t = {ok = getmetatable({}) == nil and getmetatable('') ~= nil}",
     "local t = {}\n(t).ok = true", "local function f(x) return x end local t = f{ok = true}",
     "local o = {f = function(_, x) return x end} local t = o:f --[[ ) ]] {ok = #{1, {}} == 2}",
     "local function f() return f end f{}{} f'x'{} f[[x]]{} f(){} ;({f})[1]{} local t = {ok = '{'}",

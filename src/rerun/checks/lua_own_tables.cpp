@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "rerun/checks/lua_plumbing.hpp"
 #include "rerun/checks/lua_values.hpp"
 
 namespace tickrec::rerun {
@@ -109,6 +110,14 @@ int adopt_table(lua_State* lua) {
   return 1;
 }
 
+// `getmetatable`. A check cannot give a table one, so it sees none.
+int metatable_of(lua_State* lua) {
+  luaL_checkany(lua, 1);
+  if (!lua_istable(lua, 1)) return call_original(lua);
+  lua_pushnil(lua);
+  return 1;
+}
+
 }  // namespace
 
 void open_own_tables(lua_State* lua) {
@@ -118,11 +127,10 @@ void open_own_tables(lua_State* lua) {
   luaL_getsubtable(lua, LUA_REGISTRYINDEX, kSpellings);
   lua_pushcclosure(lua, guarded<refuse_key_of_other_spelling>, 1);
   lua_setfield(lua, -2, "__index");
-  lua_pushboolean(lua, 0);
-  lua_setfield(lua, -2, "__metatable");
   lua_pushcclosure(lua, adopt_table, 1);
   lua_setfield(lua, -2, "__pow");
   lua_pop(lua, 2);
+  replace_function(lua, LUA_GNAME, "getmetatable", metatable_of);
 }
 
 void note_spellings(lua_State* lua, const types::Type& type) {
