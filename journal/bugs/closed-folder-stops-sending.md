@@ -7,8 +7,8 @@ Kind: hang. State: fixed.
 
 **Cause.** Every folder that was ever used is noted, so that senders find sessions under any home. An error in listing one ended the whole round.
 
-**Fix.** A noted folder that cannot be listed is left out. `--send-unsent` sends the rest, and exits 3 with the folder and the note to remove, since it cannot know that nothing is left there.
+**Fix.** A noted folder that cannot be listed is left out. `--send-unsent` sends the rest, and exits 3 with the folder and the note to remove, since it cannot know that nothing is left there. The first version did not say so of other users' folders, and root's command then exited 0, as a model tester showed.
 
 **Cost.** Each noted folder is listed twice.
 
-**Test.** `tests/e2e/test_unsent.py::test_a_former_folder_that_cannot_be_read_keeps_no_session_from_being_sent`, seen to fail without the fix.
+**Test.** `tests/e2e/test_unsent.py::test_a_former_folder_that_cannot_be_read_keeps_no_session_from_being_sent` and `test_root_fails_while_it_cannot_read_a_folder_that_another_user_has_had`, each seen to fail without the fix.

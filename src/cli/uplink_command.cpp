@@ -113,11 +113,6 @@ size_t report_others_sessions(os::Disk& disk, const uplink::UplinkOptions& optio
                printable(path.native()));
     ++count;
   }
-  for (const auto& [closed, note] : folder.closed_folders()) {
-    fmt::print(stderr, "{} has had sessions, and cannot be read. Remove {} to give it up.\n",
-               printable(closed.native()), printable(note.native()));
-    ++count;
-  }
   for (const os::Path& path : folder.other_writers_sessions()) {
     fmt::print(stderr,
                "{} is of another cluster or token name. Send it with those settings. If only the "
@@ -125,6 +120,7 @@ size_t report_others_sessions(os::Disk& disk, const uplink::UplinkOptions& optio
                printable(path.native()), options.writer, path.extension().native());
     ++count;
   }
+  std::map<os::Path, os::Path> closed_folders = folder.closed_folders();
   std::vector<os::Path> of_other_users = folder.forbidden_sessions();
   for (const os::Path& index : uplink::other_users_indexes()) {
     const uplink::UnsentFolder theirs(disk, {.unsent_index = index, .cluster = options.cluster});
@@ -136,12 +132,17 @@ size_t report_others_sessions(os::Disk& disk, const uplink::UplinkOptions& optio
       continue;
     }
     std::ranges::move(theirs.all_sessions(), std::back_inserter(of_other_users));
+    closed_folders.merge(theirs.closed_folders());
+  }
+  for (const auto& [closed, note] : closed_folders) {
+    fmt::print(stderr, "{} has had sessions, and cannot be read. Remove {} to give it up.\n",
+               printable(closed.native()), printable(note.native()));
   }
   for (const os::Path& path : of_other_users) {
     fmt::print(stderr, "{} is another user's. Run this command as its owner.\n",
                printable(path.native()));
   }
-  return count + of_other_users.size();
+  return count + closed_folders.size() + of_other_users.size();
 }
 
 // Starts `tickrec uplink --send-unsent` when a session on the disk has nobody to send it. That is a

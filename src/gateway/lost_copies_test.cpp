@@ -143,6 +143,37 @@ TEST_F(LostCopies, OfAnEditThatItsMarksHoldersMissedAreHandedToThemWithNoGateway
   EXPECT_TRUE(ask(about<protocol::DescribeMark>(mark))->summary().facts().contains("owner"));
 }
 
+TEST_F(LostCopies, OfAnEditAreHandedToHoldersThatHaveComeBackWithoutIt) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(kSettle);
+  stop({"a", "b"});
+  universe.run_for(1min);
+  auto edit = about<protocol::EditMark>(mark);
+  (*edit.mutable_facts())["owner"] = "ana";
+  ASSERT_TRUE(ask(edit));
+  stop({"east", "west"});
+  const std::vector<std::string> with_edit = recorders_with(mark);
+  for (const char* name : {"a", "b"}) start_recorder(name);
+  universe.run_for(1min);
+  for (const std::string& name : with_edit) wipe({name.c_str()});
+  start_gateways();
+  EXPECT_TRUE(ask(about<protocol::DescribeMark>(mark))->summary().facts().contains("owner"));
+}
+
+TEST_F(LostCopies, OfAReleaseAreReplacedThoughAnotherRecorderKeepsCrashing) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(kSettle);
+  ASSERT_TRUE(release(mark));
+  stop({"east", "west", "a"});
+  for (int crashes = 0; crashes < 4; ++crashes) {
+    stop({"f"});
+    universe.run_for(10s);
+    start_recorder("f");
+    universe.run_for(10s);
+  }
+  EXPECT_THAT(recorders_with_tombstone(mark), SizeIs(::testing::Ge(3)));
+}
+
 TEST_F(LostCopies, AreReplacedWhileTheGatewaysAreFrozenThoughTwoGoAtOnce) {
   const std::string mark = save_mark({"a", "b", "c"});
   for (const char* name : {"east", "west"}) running.at(name).pause();

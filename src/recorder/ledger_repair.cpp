@@ -6,7 +6,6 @@
 #include "protocol/cluster_facts.hpp"
 #include "protocol/recent_tombstones.hpp"
 #include "protocol/spread.hpp"
-#include "recorder/directory/holdings.hpp"
 
 namespace tickrec::recorder {
 namespace {
@@ -37,10 +36,13 @@ void LedgerRepair::forget() {
 os::Task<> LedgerRepair::attend(os::Duration grace) {
   if (store_.ledger.published().empty() && store_.ledger.old_bytes() == 0) co_return;
   const std::vector<os::Address> known = directory_.staying();
-  const Recorders others = co_await call_roll(known);
+  Recorders others = co_await call_roll(known);
   std::vector<Bytes> ids;
   for (const RecorderInfo& other : others) ids.push_back(other.id());
-  if (std::exchange(answering_ids_, ids) != ids) due_ = host_.loop.now() + grace;
+  if (std::exchange(answering_ids_, ids) != ids) {
+    if (!is_pending()) first_change_ = host_.loop.now();
+    due_ = std::min(host_.loop.now(), first_change_ + grace) + grace;
+  }
   // A few that are cut off together would copy all that they have to each other.
   if (host_.loop.now() < due_ || 2 * (others.size() + 1) < known.size() + 1) co_return;
   for (MarkId first; is_pending();) {
@@ -70,7 +72,8 @@ os::Task<LedgerRepair::Recorders> LedgerRepair::call_roll(std::vector<os::Addres
   co_return others;
 }
 
-os::Task<> LedgerRepair::copy_tombstones(Archive::Found page, const Recorders& others) {
+// Any that has stopped answering is taken out of `others`.
+os::Task<> LedgerRepair::copy_tombstones(Archive::Found page, Recorders& others) {
   protocol::ListTombstones question;
   for (const format::Tombstone& tombstone : page.tombstones()) {
     if (question.marks().empty() || *question.marks().rbegin() != tombstone.mark())
@@ -78,8 +81,13 @@ os::Task<> LedgerRepair::copy_tombstones(Archive::Found page, const Recorders& o
   }
   if (question.marks().empty()) co_return;
   std::vector<Archive::Found> theirs;
-  for (const RecorderInfo& other : others)
-    theirs.push_back(co_await ask(host_, other.address(), question));
+  Recorders asked = std::exchange(others, {});
+  for (RecorderInfo& other : asked) {
+    auto listed = co_await os::attempt(ask(host_, other.address(), question));
+    if (!listed) continue;
+    theirs.push_back(std::move(*listed));
+    others.push_back(std::move(other));
+  }
   for (const auto& [to, records] : plan_copies(page, theirs, others))
     co_await ask(host_, to.first, records);
 }
@@ -119,7 +127,7 @@ os::Task<> LedgerRepair::hand_over_edits() {
   const std::vector<MarkId> with_facts = store_.ledger.marks_with_facts();
   for (const MarkId& mark : std::set(with_facts.begin(), with_facts.end())) {
     if (!is_pending()) break;
-    if (mark == protocol::kCluster || has(store_, mark.view())) continue;
+    if (mark == protocol::kCluster) continue;
     Append edits;
     for (format::Fact& fact : store_.ledger.facts_of(mark)) *edits.add_facts() = std::move(fact);
     const std::vector<os::Address> holders =

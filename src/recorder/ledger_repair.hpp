@@ -8,7 +8,7 @@
 namespace tickrec::recorder {
 
 // What gateways do for a ledger's records, for when none is heard. It copies the tombstones that
-// too few machines have, and hands the edits of marks that are elsewhere to their holders.
+// too few machines have, and hands marks' edits to any holders that have missed them.
 class LedgerRepair {
  public:
   // `self` must outlive it.
@@ -17,7 +17,7 @@ class LedgerRepair {
       : host_(host), store_(store), self_(self), directory_(directory), copies_(copies) {}
 
   // Call it regularly. It goes through the ledger once the recorders that answer have been the same
-  // for `grace`, and again only after they have changed.
+  // for `grace`, or have kept changing for twice that, and again only after they have changed.
   os::Task<> attend(os::Duration grace);
   // Whether attend() has yet to do that.
   bool is_pending() const { return due_ != os::kNever; }
@@ -30,7 +30,7 @@ class LedgerRepair {
   using Copies = std::map<std::pair<os::Address, bool>, protocol::Append>;
 
   os::Task<Recorders> call_roll(std::vector<os::Address> addresses);
-  os::Task<> copy_tombstones(Archive::Found page, const Recorders& others);
+  os::Task<> copy_tombstones(Archive::Found page, Recorders& others);
   Copies plan_copies(const Archive::Found& page, const std::vector<Archive::Found>& theirs,
                      const Recorders& others) const;
   os::Task<> hand_over_edits();
@@ -41,6 +41,7 @@ class LedgerRepair {
   Directory& directory_;
   const unsigned copies_;
   std::vector<Bytes> answering_ids_;
+  os::Time first_change_;  // Since it last went through the ledger.
   os::Time due_ = os::kNever;
 };
 

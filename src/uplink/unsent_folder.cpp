@@ -144,7 +144,7 @@ os::Path UnsentFolder::sign() const { return fmt::format("{}.{}", index_.native(
 
 // It looks again afterwards, since another uplink may have kept a session in between.
 void UnsentFolder::remove_sign_if_empty() try {
-  if (index_.empty() || !all_sessions().empty()) return;
+  if (index_.empty() || !all_sessions().empty() || !closed_folders().empty()) return;
   disk_.remove(sign());
   if (!all_sessions().empty()) disk_.open(sign(), os::Disk::IfMissing::kCreate);
 } catch (const Error& error) {

@@ -158,6 +158,25 @@ def test_a_former_folder_that_cannot_be_read_keeps_no_session_from_being_sent(ma
     send_unsent(server, TICKREC_UNSENT=str(elsewhere))
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change its user")
+def test_root_fails_while_it_cannot_read_a_folder_that_another_user_has_had(make_cluster):
+    cluster = make_cluster(recorders=3)
+    server = crash_in_an_outage(cluster)
+    kill_uplink(server)
+    writer = unsent(cluster)[0].stem.rpartition("-")[2]
+    end_the_outage(cluster)
+    send_unsent(server)
+    send_as_nobody(server, OK)
+    note, = Path("/var/tmp/tickrec-0").glob(f"*-{writer}.folder")
+    closed, theirs = cluster.folder / "closed", Path("/var/tmp/tickrec-65534", note.name)
+    closed.symlink_to(closed)
+    theirs.write_text(str(closed))
+    try:
+        assert f"{closed} has had sessions" in send_unsent(server, REFUSED).stderr
+    finally:
+        theirs.unlink()
+
+
 @pytest.mark.parametrize("has_other_name", [False, True])
 def test_it_waits_for_an_uplink_that_has_yet_to_see_its_room_end(make_cluster, has_other_name):
     cluster = make_cluster(recorders=3)
