@@ -105,8 +105,8 @@ def test_the_next_room_sends_every_session_of_a_folder_that_has_turned_read_only
         kill_uplink(server)
     end_the_outage(cluster)
     script = 'mount --bind -o ro "$0" "$0" && exec "$@"'
-    cluster.spawn(shutil.which("unshare"), "--user", "--map-root-user", "--mount", "sh", "-c", script,
-                  cluster.unsent, BIN / "scripted-server", build("original"), "play", 1)
+    cluster.spawn(shutil.which("unshare"), "--user", "--map-root-user", "--mount", "sh", "-c",
+                  script, cluster.unsent, BIN / "scripted-server", build("original"), "play", 1)
     for server in servers:
         assert mark_of(cluster, server)["signal"] == signal.SIGSEGV
 
@@ -144,7 +144,8 @@ def test_it_finds_a_session_that_was_kept_under_another_home(make_cluster, tmp_p
     expect_the_crash_saved(cluster, server)
 
 
-def test_a_former_folder_that_cannot_be_read_keeps_no_session_from_being_sent(make_cluster, tmp_path):
+def test_a_former_folder_that_cannot_be_read_keeps_no_session_from_being_sent(
+        make_cluster, tmp_path):
     cluster = make_cluster(recorders=3)
     server = crash_in_an_outage(cluster)
     kill_uplink(server)
