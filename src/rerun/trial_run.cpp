@@ -282,8 +282,11 @@ class TrialRun {
     if (stop == nullptr || stop->kind == Stop::Kind::kDiverged || !finished_live) return;
     if (stop->kind == Stop::Kind::kHung) {
       // The mark is of this hang, though the live room came out of it in the end.
-      if (stop->step == trial_.steps.last && recording_.unfinished_step_after(stop->step - 1))
-        return;
+      const format::MarkInfo* const mark = recording_.mark();
+      const bool is_marked = recording_.unfinished_step_after(stop->step - 1) != nullptr ||
+                             (mark != nullptr && mark->origin() == format::MarkInfo::HANG &&
+                              Step(mark->step()) == stop->step);
+      if (stop->step == trial_.steps.last && is_marked) return;
       fail(Cause::kUnavailable, "the game {}; allow it longer with --step-timeout", stop->how);
     }
     *stop = {Stop::Kind::kDiverged, stop->step, stop->how + ", which the live room finished"};

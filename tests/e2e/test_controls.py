@@ -1,7 +1,7 @@
 """The moved copy of a game fails as the game does, so its addresses are not blamed."""
 import signal
 
-from harness import BIN, Program, wait_until
+from harness import BIN, Program, run, wait_until
 from workshop import Workshop, edited, mark_in, world
 
 
@@ -36,4 +36,22 @@ def test_the_fix_of_a_stall_that_the_room_came_out_of_is_proved(tmp_path, make_c
     mark_in(cluster, original, 100)
     hang, = wait_until(lambda: [mark["id"] for mark in cluster.json("marks")["marks"]
                                 if mark["origin"] == "hang"], "the stall is marked")
+    cluster.tickrec("prove", hang, "--build", fix, "--step-timeout", "3s")
+
+
+def test_so_it_is_if_the_stalls_mark_was_refused_and_saved_later(tmp_path, make_cluster):
+    shop, cluster = Workshop(tmp_path), make_cluster(recorders=3, gateways=1, mark_share=0.000001)
+    game = world("int steps = 0;", "if (++steps == 20) sleep(15);", headers=["unistd.h"])
+    original, fix = shop.build_all(game, edited(game, "== 20", "== 0"))
+    room = cluster.spawn("acting-server", original, "", 100, 100)
+    wait_until(lambda: "stopped before everything was saved" in room.log.read_text(), "it is over")
+    for recorder in cluster.recorders:
+        recorder.kill()
+        recorder.arguments.remove("--mark-share=1e-06")
+        recorder.start()
+    cluster.wait_ready()
+    run(BIN / "tickrec", "uplink", "--send-unsent", env=room.env)
+    hang, = wait_until(lambda: [mark["id"] for mark in cluster.json("marks")["marks"]
+                                if mark["origin"] == "hang"], "the stall is marked")
+    cluster.tickrec("rerun", hang, "--step-timeout", "3s")
     cluster.tickrec("prove", hang, "--build", fix, "--step-timeout", "3s")
