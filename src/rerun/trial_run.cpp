@@ -140,8 +140,11 @@ class TrialRun {
 
   // The live room's hash of a step that it came out of would hide that the original hangs in it.
   bool ends_in_a_stall() const {
-    return recording_.mark() != nullptr && recording_.mark()->origin() != format::MarkInfo::CRASH &&
-           ends_unfinished();
+    const format::MarkInfo* const mark = recording_.mark();
+    if (mark == nullptr || mark->origin() == format::MarkInfo::CRASH) return false;
+    // One that was refused at first may have been saved with the step as it ended.
+    return ends_unfinished() ||
+           (mark->origin() == format::MarkInfo::HANG && Step(mark->step()) == trial_.steps.last);
   }
 
   bool ends_unfinished() const {
@@ -282,11 +285,7 @@ class TrialRun {
     if (stop == nullptr || stop->kind == Stop::Kind::kDiverged || !finished_live) return;
     if (stop->kind == Stop::Kind::kHung) {
       // The mark is of this hang, though the live room came out of it in the end.
-      const format::MarkInfo* const mark = recording_.mark();
-      const bool is_marked = recording_.unfinished_step_after(stop->step - 1) != nullptr ||
-                             (mark != nullptr && mark->origin() == format::MarkInfo::HANG &&
-                              Step(mark->step()) == stop->step);
-      if (stop->step == trial_.steps.last && is_marked) return;
+      if (stop->step == trial_.steps.last && (ends_unfinished() || ends_in_a_stall())) return;
       fail(Cause::kUnavailable, "the game {}; allow it longer with --step-timeout", stop->how);
     }
     *stop = {Stop::Kind::kDiverged, stop->step, stop->how + ", which the live room finished"};
