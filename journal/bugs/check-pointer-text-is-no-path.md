@@ -1,5 +1,5 @@
 # `tostring` of a pointer gave its target's contents
-Kind: verdict. State: fixed.
+Kind: verdict. State: partly fixed.
 
 **Found by** a model tester, for a `shared_ptr`.
 
@@ -8,9 +8,11 @@ So it did for a plain pointer into a `vector<Enemy*>`.
 
 **Cause.** A smart pointer stands for what it holds, and a plain pointer that is the shortest way to its target prints that target.
 
-**Fix.** Both give the path and the address. The path alone was no use, since it is the pointer's own name whatever that points to.
-The first version gave a `unique_ptr` to an array its path too; that prints its contents again.
+**Fix.** The address follows the contents of a struct or a list, so a target that looks alike no longer passes. A target that is only hurt still changes the text.
+The first fix gave the path and the address, and two model testers showed that it was worse. Checks that keep the text to watch the contents, or read an enum through it, passed in silence.
+The path of such a pointer is its own name, which moves when another pointer takes a share; and a new object may get the old one's address. No one text serves both uses. A kept pointer compares by `==`.
 
-**Cost.** A message that formats such a pointer with `%s` no longer shows the contents. Its fields do.
+**Cost.** Two such objects with equal contents have different texts.
 
-**Test.** `tests/e2e/test_check_places.py::test_a_pointers_text_changes_with_its_target_and_not_with_the_contents`, seen to fail without the fix.
+**Test.** `tests/e2e/test_check_places.py::test_a_pointers_text_changes_with_a_target_that_looks_alike`, seen to fail without the fix. The test after it is expected to fail for an owner,
+and the next three were seen to fail with the first fix.

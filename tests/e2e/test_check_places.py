@@ -16,11 +16,18 @@ GAME = world("""
     std::shared_ptr<Enemy> shared = bosses[0];
     std::unique_ptr<Enemy> owned = std::make_unique<Enemy>();
     std::unique_ptr<int[]> cells{new int[4]{}};
+    std::shared_ptr<Enemy> rules = std::make_shared<Enemy>(), remade = std::make_shared<Enemy>();
+    std::shared_ptr<Enemy> before, held = std::make_shared<Enemy>(), after;
+    Enemy* lone = new Enemy;
+    int* gold = new int(5);
     int stats[2] = {100, 100}, &health = stats[0], *stat = stats;
     std::reference_wrapper<int> wrapped = stats[0];""", """
     head->type = event.heal.amount = n < 70 ? 5 : -5;
     for (int i = 0; i < 2 && n == 30; ++i) ++enemies[i].hp, ++strays[i]->hp, ++bosses[i]->hp;
+    if (n == 30) before = after = held;
     if (n != 70) return;
+    rules->hp = lone->hp = held->hp = *gold = 0;
+    remade.reset(), remade = std::make_shared<Enemy>(), remade->hp = 50;
     plain = &enemies[1], stray = strays[1], shared = bosses[1], owned = std::make_unique<Enemy>();
     health -= 10, ++stat, cells[0] = 1;""", """
     struct Head { int type; };
@@ -67,10 +74,28 @@ def test_a_pointer_keeps_its_path_though_its_target_is_read_too(find):
                 CHECK_FAILED)["step"] == 70
 
 
+SAME_TEXT = "local now = tostring(w.{}) if step.number > {} then expect(now == last) end last = now"
+SHOWS_CONTENTS = pytest.mark.xfail(strict=True, reason="it prints its target's contents")
+
+
 @pytest.mark.parametrize("name", ["plain", "shared", "stray"])
+def test_a_pointers_text_changes_with_a_target_that_looks_alike(find, name):
+    assert find(SAME_TEXT.format(name, 30), CHECK_FAILED)["step"] == 70
+
+
+@pytest.mark.parametrize("name", ["plain", pytest.param("shared", marks=SHOWS_CONTENTS),
+                                  pytest.param("stray", marks=SHOWS_CONTENTS)])
 def test_a_pointers_text_changes_with_its_target_and_not_with_the_contents(find, name):
-    body = f"local now = tostring(w.{name}) expect(now == (last or now)) last = now"
-    assert find(body, CHECK_FAILED)["step"] == 70
+    assert find(SAME_TEXT.format(name, 1), CHECK_FAILED)["step"] == 70
+
+
+@pytest.mark.parametrize("name", ["rules", "lone", "gold", "remade", "held"])
+def test_an_owners_text_changes_with_the_contents_and_not_with_other_owners(find, name):
+    assert find(SAME_TEXT.format(name, 1), CHECK_FAILED)["step"] == 70
+
+
+def test_an_owned_number_prints_as_itself(find):
+    assert find('expect(tostring(w.gold) == "5")', CHECK_FAILED)["step"] == 70
 
 
 def test_an_owned_arrays_text_changes_with_its_contents(find):

@@ -44,10 +44,6 @@ std::optional<lua::Value> entry_named(const lua::Reader& reader, lua::Value tabl
   return std::nullopt;
 }
 
-std::string as_pointer(const std::string& name) {
-  return name.starts_with("0x") ? "&(" + name + ", outside the world)" : "&" + name;
-}
-
 template <typename Character>
 std::string as_utf8(BytesView bytes) {
   std::basic_string<Character> text(bytes.size() / sizeof(Character), 0);
@@ -279,11 +275,8 @@ Scalar Value::scalar() const {
   if (target == 0) return {};
   if (is_function) return "a std::function";
   if (is_text()) return std::string(*world.text_at(target));
-  return as_pointer(shared_->places().name_of_target(target, type_->element));
-}
-
-std::string Value::path() const {
-  return as_pointer(shared_->places().name_of_target(address_, type_));
+  const std::string name = shared_->places().name_of_target(target, type_->element);
+  return name.starts_with("0x") ? "&(" + name + ", outside the world)" : "&" + name;
 }
 
 // Those of the game's own whose types are known. All but the constants if none is `wanted`.

@@ -41,8 +41,6 @@ class Value {
 
   // The kind of the smart pointer that it is the target of and stands for, or else kOpaque.
   Kind holder() const { return holder_; }
-  // Such as "&enemies[3]": how a pointer to it reads.
-  std::string path() const;
 
   // For kScalar and kPointer.
   Scalar scalar() const;

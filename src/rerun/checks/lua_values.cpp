@@ -304,7 +304,9 @@ int length_of_part(lua_State* lua) {
   return 1;
 }
 
-bool may_be_named_by_its_pointer(const Part& part) {
+// Whether it prints its target's contents, which another target may have too.
+bool is_printed_as_its_target(const Part& part) {
+  if (part.object.type().is_pointer() || scalar_behind(part.object)) return false;
   if (!part.pointer) return part.object.holder() == types::Kind::kShared;
   const types::Type& type = part.pointer->type();
   const bool is_a_unique_array = type.points_to_array && type.kind == types::Kind::kPointer;
@@ -313,13 +315,9 @@ bool may_be_named_by_its_pointer(const Part& part) {
 
 int part_as_text(lua_State* lua) {
   const Part& part = first_argument(lua);
-  if (may_be_named_by_its_pointer(part)) {
-    // Its path would stay the same whatever it pointed to.
-    const Value target = part.pointer ? part.pointer->first_target() : part.object;
-    PushScalar{lua}(fmt::format("{} at {:#x}", printable(target.path()), target.address()));
-  } else {
-    PushScalar{lua}(part.pointer.value_or(part.object).text());
-  }
+  std::string text = part.pointer.value_or(part.object).text();
+  if (is_printed_as_its_target(part)) text += fmt::format(" at {:#x}", part.object.address());
+  PushScalar{lua}(text);
   return 1;
 }
 
