@@ -119,3 +119,8 @@ def test_a_kept_pointer_or_number_shows_the_change(find, path):
 def test_reading_does_not_use_up_a_checks_memory(find):
     find("""for _ = 1, 5000 do local hp = w.enemies[1].hp end
             expect(collectgarbage("count") < 4096)""", OK)
+
+
+def test_a_kept_key_is_not_missed_in_silence(find):
+    body = "local t = {[w.plain] = 1} expect(not (last and t[last])) last = next(t)"
+    assert "is from step" in find(body, COULD_NOT_RUN)["error"]

@@ -84,6 +84,7 @@ std::string_view advice_on(Sort sort) {
 
 // Given a table, and a key that it lacks. Its upvalue is the table of spellings.
 int refuse_key_of_other_spelling(lua_State* lua) {
+  refuse_old_part(lua, 2);
   lua_pushvalue(lua, 2);
   if (lua_rawget(lua, lua_upvalueindex(1)) == LUA_TNIL) return 1;
   constexpr int kOthers = 3, kOther = 4, kItsSort = 5;

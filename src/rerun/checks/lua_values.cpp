@@ -191,6 +191,7 @@ bool is_unnamed_key(lua_State* lua, int key) {
 
 int look_up_unnamed_key(lua_State* lua) {
   const Part& table = first_argument(lua);
+  refuse_old_part(lua, 2);
   const std::optional<Value> value = table.object.look_up([&](const Value& key) {
     push_value(lua, key, table.step);
     const bool is_wanted = are_raw_equal(lua, 2, -1);
@@ -576,6 +577,11 @@ bool is_true(lua_State* lua, int condition) {
          "pointer");
   }
   return lua_toboolean(lua, condition) != 0;
+}
+
+void refuse_old_part(lua_State* lua, int argument) {
+  const auto* const part = static_cast<Part*>(luaL_testudata(lua, argument, kPartType));
+  if (part != nullptr && part->step != current_step(lua)) current_part(lua, argument);
 }
 
 size_t refuse_old_keys(lua_State* lua) {

@@ -19,6 +19,9 @@ void push_world_and_step(lua_State* lua, const types::Value& root, const Sight& 
 // key. Returns how many entries it has looked at.
 size_t refuse_old_keys(lua_State* lua);
 
+// Throws kInvalid if that is a part of an earlier step's world.
+void refuse_old_part(lua_State* lua, int argument);
+
 // lua_call(), which the watchdog may abandon.
 inline void call_watched(lua_State* lua, int arguments, int results) {
   const Abandonable yes(true);
