@@ -14,6 +14,6 @@ A model tester then showed that a sum, as in `w.due[w.now + w.delay]`, is a plai
 That missed the tester's own case, whose key equals the size: a loop over positions stops there. It is now an error too if the keys are durations and the check calculates with such.
 Any other index up to the size is still a position. Refusing those was weighed, but `w.due[0].first - w.now` is a right check, and a sum is a plain number that nothing tells from its 0.
 
-**Cost.** One more registry write for each `[]` in a check, and a search of the map for each index past its end.
+**Cost.** One more registry write for each `[]` in a check, and one walk of a map in each step that indexes past its end. A walk for each such index ran a check out of time, as a model tester showed.
 
 **Test.** `tests/e2e/test_check_meanings.py::test_a_key_or_a_letter_of_another_type_is_no_pass` and `test_a_count_is_an_index_and_a_variants_pointer_is_no_number`, seen to fail without the fix. `test_a_key_below_a_maps_size_is_no_pass` is expected to fail.

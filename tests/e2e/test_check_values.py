@@ -171,3 +171,12 @@ def test_a_pointer_to_a_number_converts_to_it(shop, hero):
     check = shop.check("expect(tonumber(w.held) ~= 0 and tonumber('z', 36) == 35) "
                        "expect(not tonumber(w))")
     assert shop.json("find", hero, *check, code=CHECK_FAILED)["step"] == 70
+
+
+def test_many_misses_in_a_large_map_keep_to_a_checks_time(shop):
+    game = world("std::map<int, int> ids;", """
+        for (int i = 0; n == 1 && i < 20000; ++i) ids[i] = 1;
+        if (n == 5) ids[30007] = 1;""", headers=["map"])
+    check = shop.check("for i = 30000, 50000 do expect(not w.ids[i]) end")
+    found = shop.json("find", shop.play(shop.build(game), 10), *check, code=COULD_NOT_RUN)
+    assert "step 5" in found["error"] and "has that key" in found["error"]

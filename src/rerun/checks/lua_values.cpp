@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "game/types/fingerprint.hpp"
 #include "rerun/checks/identity.hpp"
 #include "rerun/checks/lua_durations.hpp"
 #include "rerun/checks/lua_equality.hpp"
@@ -25,6 +26,7 @@ using types::Value;
 constexpr const char* kPartType = "tickrec.part";
 constexpr const char* kCurrentStep = "tickrec.step";
 constexpr const char* kKeysOfThisStep = "tickrec.keys";
+constexpr const char* kKeysOfMaps = "tickrec.map_keys";  // Of this step.
 // The count of the duration that the last `[]` had for its key, if it had one.
 constexpr const char* kLastDurationKey = "tickrec.duration_key";
 // In percent. A dead part counts as alive for one more cycle, since it has a finaliser. At Lua's
@@ -225,24 +227,41 @@ void refuse_duration_as_index(lua_State* lua, int index) {
   lua_pop(lua, 1);
 }
 
+// Pushes a table that has each of its keys that is a whole number, and whether that is a duration.
+void push_keys_of(lua_State* lua, const Value& map) {
+  const auto identity =
+      static_cast<lua_Integer>(types::mix(map.address(), reinterpret_cast<uintptr_t>(&map.type())));
+  lua_getfield(lua, LUA_REGISTRYINDEX, kKeysOfMaps);
+  if (lua_rawgeti(lua, -1, identity) != LUA_TNIL) return;
+  lua_newtable(lua);
+  for (uint64_t position = 0; position < map.size(); ++position) {
+    std::optional<Value> key = map.element(position);
+    if (key && &map.type().key() != map.type().element) key = key->field("first");
+    std::string_view unit;
+    if (key) key = unwrapped(*key, &unit);
+    if (!key || !key->type().is_number()) break;
+    const types::Scalar number = key->scalar();
+    const auto* const whole = std::get_if<int64_t>(&number);
+    const auto* const bits = std::get_if<uint64_t>(&number);
+    if (whole == nullptr && bits == nullptr) continue;
+    lua_pushboolean(lua, static_cast<int>(!unit.empty()));
+    lua_rawseti(lua, -2, whole != nullptr ? *whole : static_cast<lua_Integer>(*bits));
+  }
+  lua_pushvalue(lua, -1);
+  lua_rawseti(lua, -4, identity);
+}
+
 // For an index past the end. A loop over positions may stop at the first of those, but in a check
 // that calculates with durations a count is likelier.
 void refuse_key_as_position(lua_State* lua, const Value& list, uint64_t index) {
   if (!list.type().is_table()) return;
-  for (uint64_t position = 0; position < list.size(); ++position) {
-    std::optional<Value> key = list.element(position);
-    if (key && &list.type().key() != list.type().element) key = key->field("first");
-    std::string_view unit;
-    if (key) key = unwrapped(*key, &unit);
-    if (!key || !key->type().is_number()) return;
-    if (index == list.size() && (unit.empty() || !has_calculated_with_durations(lua))) return;
-    if (key->scalar() != types::Scalar(index) &&
-        key->scalar() != types::Scalar(static_cast<int64_t>(index)))
-      continue;
-    fail(Cause::kInvalid,
-         "this map or set of the game's has that key, but an index is a position in it; search "
-         "it with `each`");
-  }
+  push_keys_of(lua, list);
+  if (lua_rawgeti(lua, -1, static_cast<lua_Integer>(index)) == LUA_TNIL) return;
+  const bool is_a_count = lua_toboolean(lua, -1) != 0 && has_calculated_with_durations(lua);
+  if (index == list.size() && !is_a_count) return;
+  fail(Cause::kInvalid,
+       "this map or set of the game's has that key, but an index is a position in it; search "
+       "it with `each`");
 }
 
 int index_part(lua_State* lua) {
@@ -601,6 +620,8 @@ void push_world_and_step(lua_State* lua, const Value& root, const Sight& sight) 
   lua_setfield(lua, LUA_REGISTRYINDEX, kCurrentStep);
   push_weak_table(lua);
   lua_setfield(lua, LUA_REGISTRYINDEX, kKeysOfThisStep);
+  lua_newtable(lua);
+  lua_setfield(lua, LUA_REGISTRYINDEX, kKeysOfMaps);
   forget_texts(lua);
   push_value(lua, root, step);
   push_step(lua, sight);
