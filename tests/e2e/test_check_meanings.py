@@ -327,6 +327,8 @@ def test_an_enum_or_a_char_is_not_missed_as_a_key(find_by_keys, body, words):
 @pytest.mark.parametrize("body", [
     "expect(not ({Run = true})[w.anim])", "expect(not ({a = true})[string.char(w.grade)])",
     "expect(not rawget({[1] = true}, w.anim) and w.anim == 'Idle')",
+    pytest.param("local counts = {n = 0} expect(not counts[w.tile] and not w.is_on)",
+                 marks=pytest.mark.xfail(strict=True, reason="the byte may be a letter")),
     "local listed = {'Idle', Idle = true} expect(listed[w.anim])",
     "local list = {5, 6} expect(w.anim == 'Idle' or list.count)",
     "local ids = {n = 1, [109] = true} expect(ids[w.tile])",
