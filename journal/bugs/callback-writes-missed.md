@@ -1,5 +1,5 @@
 # State that a callback writes was taken for a constant
-Kind: verdict. State: fixed.
+Kind: verdict. State: partly fixed.
 
 **Found by** a model tester, on the fix of [writes that were followed too far](lua-writes-followed-too-far.md).
 
@@ -9,8 +9,11 @@ And `DEFS.boss.hp` could not be tuned if `state.boss.hp` is written and a `resta
 **Cause.** Which parameter a callback gets a table in was guessed from the call alone. Any assignment made a name one that moves between tables.
 
 **Fix.** `pcall` and `xpcall` are calls of their first argument. The helper's own code says whether it passes a table's elements, and whether after their keys. One that passes none may pass its further arguments from the first place on.
-These only add writes to those that were known. A name that is given only new tables and constants does not move.
+These only add writes to those that were known.
+A helper that walks `self.units`, or passes its first argument on, counts as passing elements; a second tester found constants that could not be tuned without that.
 
-**Cost.** A constant cannot be tuned on a late mark if it is passed just after a callback that writes a field of that name through its first parameter, to a function that walks no table.
+To take a name that is given only new tables for one that does not move was built and undone: that tester had a false proof through `level = {door = d}`. So the `restart` case is open.
 
-**Test.** `test_state_that_a_callback_sets_is_no_constant` and the test after it, in `tests/e2e/test_reloads.py`, seen to fail without the fix.
+**Cost.** A constant cannot be tuned on a late mark if it is passed just after a callback that writes a field of that name through its first parameter, to a function that is not seen to pass the callback something else first.
+
+**Test.** `test_state_that_a_callback_sets_is_no_constant` and the two tests after it, in `tests/e2e/test_reloads.py`, each seen to fail without its fix. The next is expected to fail.

@@ -238,15 +238,28 @@ def test_a_kept_function_is_not_stale_because_a_slot_gets_another(shop):
     ("function idle() BODY end AI = { medic = idle, grunt = idle }",
      "for _, key in ipairs({ 'think' }) do state[key] = AI.medic end",
      ("medic = idle", "medic = function() state.hp = 1 end")),
+    ("function idle() BODY end AI = { medic = { think = idle }, grunt = { think = idle } }",
+     "for key, value in pairs(AI.medic) do state[key] = value end",
+     ("medic = { think = idle", "medic = { think = function() state.hp = 1 end")),
     ("function idle() BODY end AI = { idle, idle }", "state.think = AI[1]",
      ("{ idle,", "{ function() state.hp = 1 end,")),
-], ids=["wrapped", "shared", "computed_key", "row"])
+], ids=["wrapped", "shared", "computed_key", "copied", "row"])
 def test_it_is_if_it_may_have_come_from_that_slot(shop, top, keep, edit):
     script = RULES % (top, f"if n == 5000 then {keep} end if n == 36900 then state.think() end")
     original, patch = shop.build_scripts(*(
         edited(text, "BODY", "state.x = 1") for text in (script, edited(script, *edit))))
     report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=INCONCLUSIVE)
     assert "the world keeps the old script's function" in report["reason"], report
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/kept-function-from-a-changed-slot.md")
+def test_but_not_if_a_setter_has_kept_it(shop):
+    script = RULES % ("function walk() return 1 end function run() return 2 end GAITS = { walk } "
+                      "local function set(one, gait) one.gait = gait end",
+                      "if n == 100 then set(state, walk) end "
+                      "if n == 36900 then state.x = GAITS[1]() end")
+    original, patch = shop.build_scripts(script, edited(script, "{ walk }", "{ run }"))
+    shop.json("rerun", shop.play(original, 37001), "--build", patch, code=DIFFERS)
 
 
 def test_a_function_that_has_always_tested_two_values_can_be_edited(shop):
@@ -353,6 +366,33 @@ def test_state_that_a_callback_sets_is_no_constant(shop, call):
     assert proof["verdict"] == "inconclusive" and "is the game's state" in proof["reason"], proof
 
 
+@pytest.mark.parametrize("call", ["each_unit(2, heal, POTION)", "Squad.each(state, heal, POTION)",
+                                  "apply(state.units[1], heal, POTION)"])
+def test_what_a_callback_gets_second_is_not_taken_for_its_first(shop, call):
+    script = RULES % ("""local POTION, Squad = { hp = 5 }, {}
+        state.units = state.units or { { hp = 1 } }
+        local function heal(unit, potion) unit.hp = unit.hp + potion.hp end
+        local function each_unit(r, act, ...) for _, u in pairs(state.units) do act(u, ...) end end
+        function Squad:each(act, ...) for _, u in pairs(self.units) do act(u, ...) end end
+        local function apply(unit, act, ...) act(unit, ...) end""",
+                      f"if n == 36900 then {call} end")
+    original, patch = shop.build_scripts(script, edited(script, "hp = 5", "hp = 6"))
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=DIFFERS)
+    assert report["first_difference"]["step"] == 36900
+
+
+def test_state_that_is_written_through_a_new_table_is_no_constant(shop):
+    script = RULES % ("local DEFS = { door = { stuck = true } } level = level or { door = {} } "
+                      "local function start(way) level = { door = way } end", """
+        if n == 100 or n == 36000 then start(DEFS.door) end
+        if n == 101 or n == 36001 then level.door.stuck = n > 101 level = { door = {} } end
+        state.x = DEFS.door.stuck and n > 36800 and n % 40 == 0 and 1 or 0""")
+    original, patch = shop.build_scripts(script, edited(script, "true }", "false }"))
+    proof = shop.prove(shop.play(original, 37001), patch, *shop.check("expect(w.lua.state.x == 0)"))
+    assert proof["verdict"] == "inconclusive", proof
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/callback-writes-missed.md")
 def test_a_constant_can_be_tuned_though_a_function_makes_the_state_anew(shop):
     script = RULES % ("local DEFS = { boss = { hp = 5 } } function restart() state = { x = 0 } end",
                       "if n == 10 then state.boss = {} end if n == 20 then state.boss.hp = 2 end "
@@ -373,6 +413,13 @@ def test_a_patch_may_test_a_kept_function_against_an_entry(shop):
     original, patch = shop.build_scripts(script, edited(script, "n < 0", HAS_SNAPPED))
     report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=INCONCLUSIVE)
     assert "may compare it with the reloaded one" in report["reason"]
+
+
+def test_or_make_an_old_such_test_matter(shop):
+    script = RULES % (STACK, "if n == 36900 and boss.stack[1] == ALL[1] then state.x = 1 end")
+    original, patch = shop.build_scripts(edited(script, "n == 36900", "n < 0"), script)
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=INCONCLUSIVE)
+    assert "may compare it with the reloaded one" in report["reason"], report
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/reload-changes-function-identity.md")

@@ -66,8 +66,8 @@ bool StaleClosures::may_be_from_changed_place(lua::Value closure) const {
     for (const auto& [key, sources] : assignments.sources) {
       if (!key.empty() && !kept->second.contains(key)) continue;
       for (const std::string& source : sources) {
-        if (key.empty() ? !source.empty() && changed->second.contains(source)
-                        : changed->second.contains(source) || !renewed_places_.contains(source))
+        if (source.empty() || changed->second.contains(source) ||
+            (!key.empty() && !renewed_places_.contains(source)))
           return true;
       }
     }
@@ -75,34 +75,52 @@ bool StaleClosures::may_be_from_changed_place(lua::Value closure) const {
   return false;
 }
 
-std::set<std::string> StaleClosures::identified_names() const {
+// An empty table does not show what it is for.
+bool StaleClosures::holds_no_function(const Tables& tables, const std::string& name) const {
+  const auto named = tables.find(name);
+  if (named == tables.end()) return false;
+  bool has_any = false;
+  for (const lua::Value table : named->second) {
+    for (const lua::Entry& entry : original_.entries(table)) {
+      if (entry.value.is_function()) return false;
+      has_any = true;
+    }
+  }
+  return has_any;
+}
+
+std::set<std::string> StaleClosures::identified_names(const Tables& tables) const {
   std::set<std::string> names;
   std::set<std::string> passed;
   std::set<uint64_t> traced;
-  std::multiset<uint64_t> tests, old_tests;
+  bool has_tests = false;
+  const auto may_be_of_functions = [&](const auto& test) {
+    return !holds_no_function(tables, test.first) && !holds_no_function(tables, test.second);
+  };
   for (const lua::Value function : patched_functions_) {
-    if (!traced.insert(patched_.code_hash(function)).second) continue;
+    const uint64_t code = patched_.code_hash(function);
+    if (!traced.insert(code).second) continue;
     lua::Assignments found = lua::assignments_of(patched_.prototype(function));
-    tests.merge(found.nameless_tests);
+    has_tests = has_tests || !found.nameless_tests.empty();
+    // No reload of the original tries edited code, so such a test there may be of any function. An
+    // empty name says so.
+    if (!old_assignments().contains(code) &&
+        std::ranges::any_of(found.nameless_tests, may_be_of_functions))
+      names.emplace();
     names.merge(found.identified);
     for (const lua::Argument& argument : found.arguments) passed.insert(argument.table.name);
   }
-  if (tests.empty()) return names;
-  // A test of two values that have no names may be of any argument. A new one, which no reload of
-  // the original tries, may be of any function, and an empty name says so.
+  // Anywhere, it may be of any argument.
   passed.erase("");
-  names.merge(passed);
-  for (const auto& [code, assignments] : old_assignments())
-    old_tests.insert(assignments.nameless_tests.begin(), assignments.nameless_tests.end());
-  if (!std::ranges::includes(old_tests, tests)) names.emplace();
+  if (has_tests) names.merge(passed);
   return names;
 }
 
-std::optional<std::string> StaleClosures::find(const Names& names) const {
+std::optional<std::string> StaleClosures::find(const Names& names, const Tables& tables) const {
   if (replaced_.empty()) return std::nullopt;
   std::optional<std::set<std::string>> identified;
   const auto is_identified = [&](lua::Value closure) {
-    if (!identified) identified = identified_names();
+    if (!identified) identified = identified_names(tables);
     const auto known = names.find(closure);
     return keys_.contains(closure) || identified->contains("") ||
            (known != names.end() && std::ranges::any_of(known->second, [&](const auto& name) {

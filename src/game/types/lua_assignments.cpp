@@ -79,6 +79,7 @@ struct Origin {
   uint64_t rough = 0;
   bool is_shared = false;
   bool is_nil = false;
+  bool is_number = false;
   bool is_literal = false;           // A constant, or a table that is made there.
   std::optional<std::string> text;   // If it is a constant one.
   uint64_t slot = 0;                 // That it was read from.
@@ -87,6 +88,7 @@ struct Origin {
   std::string inner;                 // Stands for the name of a function that this code makes.
 
   std::string name() const { return route.depth == 0 ? route.name : ""; }
+  std::string list() const { return route.depth == 1 ? route.name : ""; }
   std::string as_callee() const { return inner.empty() ? name() : inner; }
 };
 
@@ -183,7 +185,11 @@ class Tracer {
   }
   Origin get(size_t index) { return at(index); }
   Origin constant(size_t index) const { return of_constant(checked(function_.constants, index)); }
-  static Origin integer(size_t value) { return simple(kLoadInteger, value); }
+  static Origin integer(size_t value) {
+    Origin origin = simple(kLoadInteger, value);
+    origin.is_number = true;
+    return origin;
+  }
 
   void merge(Registers other) {
     while (other.size() < registers_.size()) other.push_back(parameter(other.size()));
@@ -205,7 +211,7 @@ class Tracer {
   void note_equality_test(const Origin& one, const Origin& other) {
     if (no_functions_.contains(one.exact) || no_functions_.contains(other.exact)) return;
     if (one.name().empty() && other.name().empty())
-      found_.nameless_tests.insert(mix(one.exact, other.exact));
+      found_.nameless_tests.emplace(one.list(), other.list());
     note_identified(one);
     note_identified(other);
   }
@@ -215,15 +221,12 @@ class Tracer {
     return origin;
   }
 
-  void note_source(const std::string& name, const Origin& value) {
-    if (!value.is_literal) found_.sources[name].insert(value.name());
-  }
-
   void store(const Origin& table, const Origin& key, const Origin& value) {
     note_identified(key);
     if (table.route.is_known()) found_.writes.insert({table.route, key.text});
     if (key.text == value.name()) found_.aliased.insert(*key.text);
-    note_source(key.text.value_or(""), value);
+    if (!key.is_number && !value.is_number && !value.is_literal)
+      found_.sources[key.text.value_or("")].insert(value.name());
     if (value.is_nil) return;
     note_possible_key(key);
     note_possible_key(value);
@@ -260,7 +263,7 @@ class Tracer {
         return;
       case kSetUpvalue:
         found_.upvalues.insert(checked(function_.upvalues, b).name);
-        return note_source(function_.upvalues[b].name, get(a));
+        return;
       case kGetOfUpvalue:
         at(a) = entry_of(checked(upvalues_, b), constant(c));
         return;
@@ -293,6 +296,7 @@ class Tracer {
         return;
       default:
         at(a) = simple(opcode, wide);
+        at(a).is_number = opcode == kLoadInteger;
         no_functions_.insert(at(a).exact);
     }
   }
@@ -305,6 +309,7 @@ class Tracer {
                        opcode >= kFirstWithRegister ? operand(c)
                        : has_constant               ? constant(c)
                                                     : integer(c));
+      at(a).is_number = true;
     } else if (opcode >= kNegate && opcode <= kLength) {
       at(a) = combined(opcode, opcode == kNegate || opcode == kLength ? operand(b) : get(b),
                        integer(0));
@@ -355,7 +360,10 @@ class Tracer {
     for (size_t i = 1; i < call.size(); ++i) {
       const TableRoute& table = call[i].route;
       note(call[0].as_callee(), i - 1, table);
-      if (call[0].route.parameter && call[0].route.depth == 0 && table.parameter && table.depth > 0)
+      const std::optional<size_t>& callee = call[0].route.parameter;
+      const bool is_subject = i == 1 && table.parameter && table.parameter < callee;
+      if (callee && call[0].route.depth == 0 &&
+          (is_subject || (table.is_known() && table.depth > 0)))
         found_.passed_elements.insert(i - 1);
       // A callback gets a table or its element, and then any further arguments. With none of those,
       // the element may come after its key.
@@ -389,6 +397,7 @@ class Tracer {
       last_call_ = a;
     } else if (opcode == kStartCount) {
       at(a + kCountRegisters) = combined(opcode, get(a), get(a + 1));
+      at(a + kCountRegisters).is_number = true;
       no_functions_.insert(at(a + kCountRegisters).exact);
     } else if (opcode == kStartIteration) {
       // A generic loop seldom has more variables.

@@ -61,7 +61,6 @@ bool ends_with_name(std::string_view path, const std::string& name) {
 WrittenPaths::WrittenPaths(const std::vector<Function>& functions) {
   PassedElements passed;
   for (const auto& [names, assignments] : functions) {
-    for (const auto& [name, sources] : assignments.sources) moving_.insert(name);
     for (const size_t position : assignments.passed_elements) {
       for (const std::string& name : names) passed[name].insert(position);
     }
@@ -90,10 +89,9 @@ WrittenPaths::WrittenPaths(const std::vector<Function>& functions) {
 
 bool WrittenPaths::has(std::string_view path, const IsElsewhere& is_elsewhere) const {
   const auto is_variable = [&](const std::string& name) { return ends_with_name(path, name); };
-  // It may then lead to other old tables than it does in a new room.
+  // It may then lead to other tables than it does in a new room.
   const auto is_assigned = [&](const std::string& name) {
-    return moving_.contains(name) &&
-           (variables_.contains(name) || std::ranges::count(writes_, name, &Write::key) > 0);
+    return variables_.contains(name) || std::ranges::count(writes_, name, &Write::key) > 0;
   };
   const auto is_written = [&](const Write& write) {
     if (write.key && !ends_with_name(path, *write.key)) return false;

@@ -26,8 +26,7 @@ class WrittenPaths {
  private:
   std::set<std::string> variables_;
   std::set<std::string> aliased_;
-  std::set<std::string> moving_;  // Names that are given more than constants and new tables.
-  std::set<Write> writes_;        // To tables with names.
+  std::set<Write> writes_;  // To tables with names.
 };
 
 }  // namespace tickrec::types::lua
