@@ -7,7 +7,7 @@ Kind: verdict. State: fixed.
 
 **Cause.** Equal texts were equal pointers, before their symbols were looked at.
 
-**Fix.** Two places in one array of `char`, which the patch leaves alone, differ. At first the rests of any two tables were compared, so that one text in two constants differed. Then none were, and a model tester got "No difference" for another row of `{{0, 0, 1, 1}, {0, 0, 9, 9}}`. Now the rests of the two rows are, without their last zeros, unless one row is a plain text. A span or a `string_view` of a constant still goes by its elements.
+**Fix.** Two places in one array of `char`, which the patch leaves alone, differ. At first the rests of any two tables were compared, so that one text in two constants differed. Then none were, and a model tester got "No difference" for another row of `{{0, 0, 1, 1}, {0, 0, 9, 9}}`. Now the rests of the two rows are, without their last zeros, unless one row is a plain text. That holds if the patch's build has dropped the first table too, which a second tester found missed. A span or a `string_view` of a constant still goes by its elements.
 
 **Cost.** A pointer that moves to the same text in another pack of texts differs, if other texts follow there.
 

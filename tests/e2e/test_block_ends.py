@@ -142,6 +142,24 @@ def test_another_row_of_characters_differs_though_it_starts_alike(shop, table, f
     assert outcome(shop.try_patch(game, f"wave = {first}", f"wave = {second}")) == ("differs", 80)
 
 
+@pytest.mark.parametrize("table, first, second", [
+    ("const char kEasy[] = {0, 0, 1, 1}, kHard[] = {0, 0, 9, 9};", "kEasy", "kHard"),
+    ("const char kWaves[2][4] = {{1, 1, 0, 0}, {1, 1, 0, 9}};", "kWaves[0]", "kWaves[1]")],
+    ids=["gone", "tail"])
+def test_nor_is_it_the_same_if_the_first_is_gone_or_shorter(shop, table, first, second):
+    game = world("const char* wave = nullptr;", f"if (n == 80) wave = {first};", table)
+    report = shop.try_patch(game, f"wave = {first}", f"wave = {second}")
+    assert report["verdict"] in ("differs", "inconclusive"), report
+
+
+def test_a_pointer_to_a_base_in_a_variant_is_not_an_end(shop):
+    ring, slot = "Shot ring[4];", "std::variant<Big, int> slot;"
+    game = world(f"{ring} {slot} Shot* aim = &std::get<0>(slot); int score = 0;",
+                 "score += n == 80;", SHOT + "struct Big : Shot { int more = 0; };", ["variant"])
+    report = shop.try_patch(game, f"{ring} {slot}", f"{slot} {ring}", "n == 80", "n == 81")
+    assert outcome(report) == ("differs", 80) and report["from_step_0"] is None, report
+
+
 def try_end(shop, following, steps):
     game = world(f"Shot ring[4]; {following} long kills[4] = {{}}; long spare[4] = {{}};"
                  "Shot* end = nullptr; int count = 0, score = 0;",

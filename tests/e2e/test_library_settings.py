@@ -97,6 +97,12 @@ def test_what_leaves_the_same_settings_is_no_difference(shop, step, edit):
     assert try_step(shop, step, *edit)["verdict"] == "identical"
 
 
+@pytest.mark.xfail(strict=True, reason="the world does not say whether the server had the variable")
+def test_nor_is_a_variable_that_is_set_and_removed_again(shop):
+    report = try_step(shop, "/**/", "/**/", 'if (n == 80) { SET(UNUSED, 1) unsetenv("UNUSED"); }')
+    assert report["verdict"] == "identical"
+
+
 def test_a_setting_hides_no_later_difference(shop):
     report = try_step(shop, "if (n == 60) SET(A, 1) if (n == 100) score = 5;",
                       "A, 1", "A, 2", "= 5", "= 6")

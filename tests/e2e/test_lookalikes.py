@@ -226,16 +226,19 @@ def test_an_order_by_a_pointer_within_a_key_settles_nothing(shop):
 
 
 @pytest.mark.parametrize("queued, edit", [
-    (0, ("n + 500", "n + 600")), (0, ('"spawn"', '"leave"')), (3, ("n + 500", "n + 600"))],
-    ids=["delay", "pointer", "among_others"])
+    (0, ("n + 500", "n + 600")), (0, ('"spawn"', '"leave"')), (3, ("n + 500", "n + 600")),
+    (3, ('"spawn", 5', '"spawn", 6')), pytest.param(3, ('"spawn"', '"old"'), marks=(
+        pytest.mark.xfail(strict=True, reason="journal/bugs/event-queue-doubted.md")))],
+    ids=["delay", "pointer", "among_others", "payload", "pointer_among_others"])
 def test_another_event_in_a_queue_differs_though_it_has_a_pointer(shop, queued, edit):
     game = world("std::multiset<Event> queue;",
                  f'if (n <= {queued}) queue.insert({{n, "old"}});'
-                 'if (n == 80) queue.insert({n + 500, "spawn"});', """struct Event {
+                 'if (n == 80) queue.insert({n + 500, "spawn", 5});', """struct Event {
                    uint64_t at;
                    const char* what;
+                   std::optional<int> damage;
                    bool operator<(const Event& other) const { return at < other.at; }
-                 };""", ["set"])
+                 };""", ["optional", "set"])
     report = shop.try_patch(game, *edit)
     assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 80), report
 

@@ -254,16 +254,37 @@ class ContainerComparer {
   bool may_go_by_addresses_in_keys() const {
     const std::string& ordering = match_.original().ordering;
     const auto is_pointer = [](const Field& field) { return field.type->is_pointer(); };
-    return (ordering == "less" || ordering == "greater") &&
-           std::ranges::any_of(key().original().fields, is_pointer) && common_ > 1 &&
-           !have_keys_in_one_order() &&
-           (walk_.may_ignore_within() || plain_prints(kOriginal) == plain_prints(kPatched));
+    if ((ordering != "less" && ordering != "greater") || common_ <= 1 ||
+        std::ranges::none_of(key().original().fields, is_pointer) || have_keys_in_one_order())
+      return false;
+    const Prints plain = for_both([&](Side side) { return plain_prints(side); });
+    if (plain[kOriginal] == plain[kPatched]) return !have_alike_pointers();
+    return walk_.may_ignore_within() || is_reordered(plain);
+  }
+
+  // In each pair of keys.
+  bool have_alike_pointers() const {
+    for (const Match::Member& member : key().members) {
+      for (uint64_t i = 0;
+           member.match->is_compatible && member.match->original().is_pointer() && i < common_;
+           ++i) {
+        const auto pointers = for_both([&](Side side) {
+          const Field& field = *member.fields[side];
+          return pointer_at(walk_.worlds[side], *field.type,
+                            elements_[side].address(i) + field.offset);
+        });
+        if (!walk_.builds.are_alike(pointers[kOriginal], pointers[kPatched],
+                                    walk_.worlds[kPatched]))
+          return false;
+      }
+    }
+    return true;
   }
 
   // Of each element without its key's pointers.
-  std::multiset<uint64_t> plain_prints(Side side) const {
+  std::vector<uint64_t> plain_prints(Side side) const {
     const bool is_map = &key() != match_.element;
-    std::multiset<uint64_t> prints;
+    std::vector<uint64_t> prints;
     for (uint64_t i = 0; i < elements_[side].count; ++i) {
       uint64_t print = 0;
       const auto add = [&](const Match::Member& member) {
@@ -273,7 +294,7 @@ class ContainerComparer {
       };
       std::ranges::for_each(key().members, add);
       if (is_map && match_.element->members.size() > 1) add(match_.element->members.back());
-      prints.insert(print);
+      prints.push_back(print);
     }
     return prints;
   }

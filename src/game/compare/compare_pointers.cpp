@@ -65,7 +65,7 @@ bool are_more_than_texts(BuildPair& builds, Both<const elf::Symbol*> tables,
   };
   const elf::Symbol& ours = *tables[kOriginal];
   const elf::Symbol* kept = builds.relocation().counterpart(ours);
-  if (kept == nullptr ||
+  if (kept != nullptr &&
       bytes(kOriginal, ours.address, ours.size) != bytes(kPatched, kept->address, kept->size))
     return false;
   if (kept == tables[kPatched] && declared[kOriginal]->type->kind == Kind::kText) return true;
@@ -76,12 +76,11 @@ bool are_more_than_texts(BuildPair& builds, Both<const elf::Symbol*> tables,
     return rest.substr(0, rest.find_last_not_of('\0') + 1);
   });
   // A variable's bytes are not those of the file. A plain text stands for any that starts alike.
-  return std::ranges::all_of(
-             kSides,
-             [&](Side side) {
-               return values[side] < ingame::kRuntimeAddress &&
-                      (rests[side].empty() || rests[side].find('\0') != BytesView::npos);
-             }) &&
+  return std::ranges::all_of(kSides,
+                             [&](Side side) {
+                               return values[side] < ingame::kRuntimeAddress &&
+                                      (rests[side].empty() || !is_text(rests[side]));
+                             }) &&
          rests[kOriginal] != rests[kPatched];
 }
 
