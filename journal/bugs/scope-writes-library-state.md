@@ -1,5 +1,5 @@
 # Work in an `OutsideWorld` scope reached the world through libc and libstdc++
-Kind: re-run. State: fixed.
+Kind: re-run. State: partly fixed.
 
 **Found by** a model tester, and `errno` by reading.
 
@@ -7,8 +7,10 @@ Kind: re-run. State: fixed.
 
 **Cause.** The pool's free lists and the standard streams' pointers had been moved into the world, and a scope used the same ones. A scope and the step share one `errno`.
 
-**Fix.** Scopes and other threads have a second set of free lists. A scope that points one standard stream at another changes it only for scopes. To change it for the whole process was tried first, and a later step that set or kept `stderr` then diverged. The next fix held only for a stream that was still its own as the scope began, and not in jobs. Now the step gets back whatever it had chosen, and a parallel loop counts as one scope. The outermost scope gives `errno` back as it found it.
+**Fix.** Scopes and other threads have a second set of free lists. A scope that points one standard stream at another changes it only for scopes. To change it for the whole process was tried first, and a later step that set or kept `stderr` then diverged. The next fix held only for a stream that was still its own as the scope began, and not in jobs. Now the step gets back the standard stream that it had chosen, later scopes get theirs, and a parallel loop counts as one scope. The outermost scope gives `errno` back as it found it.
+
+Still open: a scope that runs only live, and points a stream away from one of the world's files. To give the step its file back was tried, and later scopes then printed into the world. Nor may a step copy a stream that a scope has pointed at a log. That pointer stays so that the step's lines reach the log.
 
 **Cost.** A game cannot read a scope's `errno` after that scope, and a scope's `stderr = stdout` does not move what a step prints. Nor does a job's.
 
-**Test.** `tests/e2e/test_library_state.py::test_a_scope_leaves_it_alone` and `test_nor_does_the_world_whatever_they_were_before`, seen to fail without the fix.
+**Test.** `tests/e2e/test_library_state.py::test_a_scope_leaves_it_alone` and `test_nor_does_the_world_whatever_they_were_before`, seen to fail without the fix, as was `test_a_scope_keeps_its_own_log_whatever_the_step_chose`. The cases `copied` and `worlds_file` are expected to fail.

@@ -65,19 +65,36 @@ def live_only(work):
 
 
 TO_A_LOG = 'stderr = fopen("/dev/null", "a")'
+SCOPE_LEAKS = pytest.mark.xfail(strict=True, reason="journal/bugs/scope-writes-library-state.md")
 
 
 @pytest.mark.parametrize("first, later", [
     (live_only(TO_A_LOG), live_only("stderr = stdout")),
     ("stderr = stdout;", live_only("stderr = stdin")),
     ("stderr = stdout;", live_only(TO_A_LOG)),
-    ("", f'tickrec::parallel_for(4, [](size_t) {{ {live_only("stderr = stdout")} }});')],
-    ids=["after_a_log", "after_a_step", "log_after_a_step", "in_jobs"])
+    ("", f'tickrec::parallel_for(4, [](size_t) {{ {live_only("stderr = stdout")} }});'),
+    pytest.param(live_only(TO_A_LOG), "stdout = stderr;", marks=SCOPE_LEAKS),
+    pytest.param(TO_A_LOG + ";", live_only("stderr = stdout"), marks=SCOPE_LEAKS)],
+    ids=["after_a_log", "after_a_step", "log_after_a_step", "in_jobs", "copied", "worlds_file"])
 def test_nor_does_the_world_whatever_they_were_before(shop, first, later):
     game = shop.build(world("", f"if (n == 2) {{ {first} }} if (n == 70) {{ {later} }}",
                             headers=HEADERS))
     shop.env["LIVE"] = "1"
     file = shop.play(game, 100, lead=50)
+    for start in (0, 50):
+        assert shop.json("rerun", file, "--from", start)["verdict"] == "identical"
+
+
+@pytest.mark.parametrize("steps", ["stdout", 'fopen("game.log", "w")'], ids=["console", "file"])
+def test_a_scope_keeps_its_own_log_whatever_the_step_chose(shop, tmp_path, monkeypatch, steps):
+    monkeypatch.chdir(tmp_path)
+    game = shop.build(world("", f"""
+        if (n == 2) stderr = {steps};
+        tickrec::OutsideWorld outside;
+        if (n == 4) stderr = fopen("profile.log", "w");
+        if (n == 70 && stderr) fputs("slow", stderr), fflush(stderr);""", headers=HEADERS))
+    file = shop.play(game, 100, lead=50)
+    assert (tmp_path / "profile.log").read_text() == "slow"
     for start in (0, 50):
         assert shop.json("rerun", file, "--from", start)["verdict"] == "identical"
 

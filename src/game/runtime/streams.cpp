@@ -65,8 +65,8 @@ namespace {
 constexpr int kStandardStreams = 3;
 static_assert(STREAM_COUNT == kStandardStreams + FileHandle::kCount);
 constexpr FILE** kStandardFiles[] = {&__wrap_stdin, &__wrap_stdout, &__wrap_stderr};
-// The stand-in that each has in a scope, unless the world has pointed it elsewhere.
-int scopes_stand_ins[] = {0, 1, 2};
+// What each is in a scope, if a scope has chosen, and unless it is one of the world's files.
+FILE* scopes_files[kStandardStreams];
 // What each was before the last scope, and what that scope was given.
 FILE* steps_files[kStandardStreams];
 FILE* given_files[kStandardStreams];
@@ -291,22 +291,26 @@ void note_standard_files_before_scope() {
   note_standard_files_before_jobs();
   for (int which = 0; which < kStandardStreams; ++which) {
     FILE*& now = *kStandardFiles[which];
-    if (now == &tickrec_stream_stand_ins[which].file)
-      given_files[which] = now = &tickrec_stream_stand_ins[scopes_stand_ins[which]].file;
+    if (slot_of(now) < 0 && scopes_files[which] != nullptr)
+      given_files[which] = now = scopes_files[which];
   }
 }
 
-// One of the world's files stays, since whatever is printed to it changes the world.
+// A change to or from one of the world's files is the world's, as whatever is printed there is.
 void note_standard_files_after_scope() {
   for (int which = 0; which < kStandardStreams; ++which) {
     FILE*& now = *kStandardFiles[which];
     FILE* const own = &tickrec_stream_stand_ins[which].file;
-    if (is_files(now)) continue;
-    if (is_stand_in(steps_files[which]) && steps_files[which] != own) {
-      now = steps_files[which];
-    } else if (is_stand_in(now)) {
-      if (now != given_files[which]) scopes_stand_ins[which] = slot_of(now) + kStandardStreams;
-      now = own;
+    FILE* const steps = steps_files[which];
+    if (is_files(now) || is_files(steps)) continue;
+    FILE* const back = is_stand_in(steps) ? steps : own;
+    if (now == given_files[which]) {
+      now = steps;
+    } else if (back == own && !is_stand_in(now)) {
+      scopes_files[which] = nullptr;  // It is a log, to which steps print too.
+    } else {
+      scopes_files[which] = now != back ? now : nullptr;
+      now = back;
     }
   }
 }
