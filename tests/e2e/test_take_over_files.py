@@ -179,7 +179,7 @@ def test_a_server_may_start_where_it_cannot_keep_files(shop, monkeypatch, start)
     assert "found bold1" in done.stdout and save.read_text() == "gold"
 
 
-@pytest.mark.parametrize("start, own", [("/proc", "self"), ("/", "proc")],
+@pytest.mark.parametrize("start, own", [("/proc", "self"), ("/", "save")],
                          ids=["read_only", "root"])
 def test_it_then_finds_the_recorded_files_by_relative_paths_too(shop, monkeypatch, start, own):
     game = shop.build(world("std::string home = fs::current_path();", f"""
@@ -196,6 +196,35 @@ def test_it_then_finds_the_recorded_files_by_relative_paths_too(shop, monkeypatc
     done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server", game,
                         "", shop.new_folder(), 65)
     assert "found gold!gold!goldgold" in done.stdout and files_in(live) == before
+
+
+def test_and_a_folder_that_both_have_shows_the_files_of_each(shop, monkeypatch):
+    game = shop.build(world("", """
+        if (n == 1) put("sys/save");
+        std::set<std::string> names;
+        if (n == 60) for (auto& entry : fs::directory_iterator(".")) names.insert(entry.path());
+        if (n == 60) say(all("sys/save"), fs::exists("sys/kernel"), names.count("./uptime"));
+        """, HELPERS, [*HEADERS, "set"]))
+    monkeypatch.chdir(shop.new_folder())
+    file = shop.play(game, 50, lead=20)
+    shop.env["TMPDIR"] = str(shop.new_folder())
+    monkeypatch.chdir("/proc")
+    done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server", game,
+                        "", shop.new_folder(), 65)
+    assert "found gold11" in done.stdout
+
+
+def test_a_variable_may_name_the_folder_around_both_servers(shop, monkeypatch):
+    game = shop.build(world("std::string root = fs::current_path().parent_path();", """
+        if (n == 1) setenv("ROOT", root.c_str(), 1), put("../save");
+        if (n == 60) std::fstream("../save") << "b";
+        if (n == 61) say(all(root + "/save"));""", HELPERS, HEADERS))
+    monkeypatch.chdir(shop.new_folder())
+    file = shop.play(game, 50, lead=20)
+    monkeypatch.chdir(shop.new_folder())
+    done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server", game,
+                        "", shop.new_folder(), 65)
+    assert "found bold" in done.stdout
 
 
 def test_a_reader_of_a_database_does_not_hold_up_the_live_rooms_writers(shop, monkeypatch):

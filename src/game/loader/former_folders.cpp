@@ -130,6 +130,8 @@ const Path& FormerFolders::take_over_from(const std::vector<std::string>& starts
       layers_.insert(layers_.begin(), {folder, read_gone(folder)});
     }
   }
+  // Its files show as they would if it could be written.
+  if (unwritable_.has_relative_path()) layers_.insert(layers_.begin(), {unwritable_, {}});
   if (goes_on_here) gone_ = read_gone(here_);
   if (!goes_on_here) fs::remove(elsewhere_ / kGoneList, none);
   return here_;
@@ -193,7 +195,8 @@ std::optional<FormerFolders::Places> FormerFolders::stand_in_of(const Path& whol
 std::optional<FormerFolders::Places> FormerFolders::known_places_of(const Path& whole,
                                                                     bool was_absolute) const {
   // This room's folder may lie in a former one, which the game cannot mean by "..".
-  const bool has_climbed = !was_absolute && stand_ins_.contains(here_.parent_path()) &&
+  const bool has_climbed = !was_absolute && starts_.contains(here_.parent_path()) &&
+                           stand_ins_.contains(here_.parent_path()) &&
                            is_within(whole, here_.parent_path()) && !is_within(whole, here_) &&
                            is_within(real("."), here_);
   if (auto places = stand_in_of(whole); places && places->own != whole && !has_climbed)
@@ -205,12 +208,11 @@ std::optional<FormerFolders::Places> FormerFolders::known_places_of(const Path& 
   return std::nullopt;
 }
 
-// The server stays in a folder that will not do, and what that has still shows.
+// The server stays in a folder that will not do.
 Path FormerFolders::base_of(const Path& relative) const {
   Path working = real(".");
-  if (working != unwritable_) return working;
-  const Path first = *relative.lexically_normal().begin();
-  return first != "." && type_of(working / first) != 0 ? working : here_;
+  if (working != unwritable_ || *relative.lexically_normal().begin() == "..") return working;
+  return here_;
 }
 
 Path FormerFolders::in_plain_folder(const Path& path, bool& was_absolute) const {
