@@ -7,9 +7,9 @@ Kind: loss. State: fixed.
 
 **Cause.** To save a copy, a lock on a range was taken on the original. A reader's lock stops every other process's writer.
 
-**Fix.** The file is copied before any lock, as it was at first. To take no lock on the original would need no copy, but the live room could then rewrite the pages under an open query.
+**Fix.** The file is copied before any lock, as it was at first. Only a descriptor's first lock looks at its path. To take no lock on the original would need no copy, but the live room could then rewrite the pages under an open query.
 
-With the copy alone, a tester's queries failed 61 times in 400: the live room's journal still showed, and SQLite took it for a crashed writer's. So once a room has its own database it sees no other room's journal. The copy is made between two commits, and made again if one came meanwhile. It takes a dead writer's journal with it.
+With the copy alone, a tester's queries failed 61 times in 400: the live room's journal still showed, and SQLite took it for a crashed writer's. A connection that writes played it back, and spoilt the copy for good. So once a room has its own database it sees no other room's journal. The copy is made between two commits, and made again if one came meanwhile. It takes a dead writer's journal with it.
 
 **Cost.** The first query copies its whole database within the step, even one that nobody writes. That can wait 2 s for a writer. A database that is written more often than it can be copied may still be copied in the middle of a commit, as it always could for a connection that writes. The test that forbade that copy is replaced by this one.
 

@@ -83,7 +83,7 @@ void MachineFiles::move_readers(const std::string& original, const std::string& 
 // A lock on the original would hold up the recorded room, and not this one's writers.
 int MachineFiles::own_descriptor(const char* path, const Handle& file) {
   descriptor(path, file);
-  if (former_.is_in_use()) {
+  if (former_.is_in_use() && !std::exchange(opened_.at(file.slot).is_own, true)) {
     const std::string target = former_.followed(path);
     const std::string before = former_.to_read(target.c_str());
     if (leads_to(before, opened_.at(file.slot).fd))

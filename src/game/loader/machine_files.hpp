@@ -70,6 +70,7 @@ class MachineFiles {
     Fd fd;
     uint64_t number = 0;  // A duplicate has its original's.
     int write_error = 0;
+    bool is_own = false;  // It is known not to be of a former room's file.
   };
 
   // A room that took a world over has files open that this process has not.
