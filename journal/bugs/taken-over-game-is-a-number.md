@@ -7,8 +7,8 @@ Kind: promise. State: fixed.
 
 **Cause.** The name is that of the library's file, and a served library is opened by a descriptor's path.
 
-**Fix.** Such a session has the name that the game gives itself.
+**Fix.** Such a session is named after the library that its server asked for, or else by the game itself.
 
-**Cost.** That may differ from the recorded session's, which is its file's.
+**Cost.** None.
 
 **Test.** `test_a_session_that_took_over_has_its_games_name` in `tests/e2e/test_serving.py`, seen to fail without the fix.

@@ -55,13 +55,15 @@ def test_a_session_that_was_taken_over_at_step_0_is_like_itself(shared_cluster):
     assert report["verdict"] == "identical"
 
 
-def test_a_session_that_took_over_has_its_games_name(shared_cluster):
+@pytest.mark.parametrize("asked, name", [("", "duel"), ("games/libduel.so", "libduel")])
+def test_a_session_that_took_over_has_its_games_name(shared_cluster, asked, name):
     parent = record_in(shared_cluster)
-    done = shared_cluster.tickrec("rerun", parent.mark, "--take-over", "--", *SERVER)
+    done = shared_cluster.tickrec("rerun", parent.mark, "--take-over", "--", SERVER[0], asked,
+                                  *SERVER[2:])
     child = read_output(done.stdout)
     wait_until(lambda: shared_cluster.tickrec("show", child.mark, code=None).returncode == 0,
                "it is listed")
-    assert shared_cluster.json("show", child.mark)["game"] == "duel"
+    assert shared_cluster.json("show", child.mark)["game"] == name
 
 
 def test_a_window_of_over_ten_minutes_is_served_to_its_end(desk):

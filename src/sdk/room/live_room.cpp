@@ -123,7 +123,8 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
   game::MarkedCode::suspend();  // Only steps need marks, and only they watch for a debugger.
   shared_memory::SessionStart& start = recording.start;
   step_ = start.first_step;
-  if (resume_) start.game_path = game_.name() + ".so";  // Its own is a descriptor's number.
+  // A served library's path ends in a descriptor's number.
+  if (resume_) start.game_path = text_of(asked.game).empty() ? game_.name() + ".so" : asked.game;
 
   opened_ = {start.started_unix_ms * 1000,
              static_cast<int64_t>(start.first_step.number() * 1'000'000 / start.steps_per_second)};
