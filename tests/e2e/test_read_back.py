@@ -93,10 +93,17 @@ def test_a_folder_that_others_remove_is_no_guard(shop):
     assert proof["verdict"] == "proved", proof["proof"]
 
 
-@pytest.mark.parametrize("folder", ["out", "out/"])
-def test_a_folder_that_others_make_is_not_missing_for_good(shop, folder):
+PART = '("out/part" + std::to_string(saves))'
+SAVE_PART = f"need(bool(std::ofstream{PART} << n))"
+
+
+@pytest.mark.parametrize("folder, save", [
+    ("out", SAVE_PART), ("out/", SAVE_PART), ("./out", SAVE_PART),
+    ("out", f'std::ofstream("new").close(), need(rename("new", {PART}.c_str()) == 0)')],
+    ids=["plain", "slash", "dot", "rename"])
+def test_a_folder_that_others_make_is_not_missing_for_good(shop, folder, save):
     proof = proof_of_fix(
-        shop, 'if (n > 700) need(bool(std::ofstream("out/part" + std::to_string(saves)) << n));',
+        shop, f"if (n > 700) {save};",
         each_step=f"""if (n == 500) mode = access("{folder}", F_OK) == 0;
                       if (tickrec::OutsideWorld outside; n == 600) mkdir("out", 0700);""")
     assert proof["verdict"] == "proved", proof["proof"]

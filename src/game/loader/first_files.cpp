@@ -43,9 +43,13 @@ BytesView name_of(BytesView path) {
   return path.substr(path.rfind('/') + 1);
 }
 
-bool is_below(BytesView path, BytesView folder) {
-  return path.size() > folder.size() && path.starts_with(folder) &&
-         (folder.ends_with('/') || path[folder.size()] == '/');
+// A rename's path is two, so there the folder may come anywhere.
+bool leads_through(const Reading& reading, BytesView folder) {
+  std::vector<BytesView> parts = parts_of(reading.path), wanted = parts_of(folder);
+  std::erase(parts, "."), std::erase(wanted, ".");
+  const auto found = std::ranges::search(parts, wanted);
+  return !found.empty() && found.end() != parts.end() &&
+         (found.begin() == parts.begin() || reading.kind == kRename);
 }
 
 bool makes(const Reading& reading) {
@@ -67,8 +71,13 @@ class OthersFinder {
   void note_step(std::span<const Reading> readings) {
     // A step logs only the first time that it makes a file.
     Names made;
+    made_by_name_.clear();
     for (const Reading& reading : readings) {
       if (makes(reading)) made.insert(name_of(reading.path));
+      if (makes(reading) || is_opaque(reading)) made_by_name_.insert(name_of(reading.path));
+      if (reading.kind == kChanged)
+        std::ranges::copy(parts_of(reading.path),
+                          std::inserter(made_by_name_, made_by_name_.end()));
       if (is_opaque(reading))
         std::ranges::copy(parts_of(reading.path), std::inserter(made, made.end()));
     }
@@ -85,13 +94,14 @@ class OthersFinder {
   void note(const Reading& reading, const Names& made) {
     const BytesView name = name_of(reading.path);
     if (reading.kind == kChangeFolder) is_there_.clear(), sizes_and_times_.clear();
+    if (reading.kind == kRename && reading.error == 0) note_folders_of(reading);
     if (is_opaque(reading)) {
       for (const BytesView part : parts_of(reading.path)) is_there_.erase(part);
     }
     if (reading.kind == kStatus && FileChanges::is_untouched(reading.version)) note_status(reading);
     const std::optional<bool> was = was_there(reading);
     if (!was && !makes(reading)) return;
-    if (was == true || makes(reading)) note_folders_of(reading.path, made);
+    if (was == true || makes(reading)) note_folders_of(reading);
     std::map<BytesView, bool>& namesakes = is_there_[name];
     if (const auto known = namesakes.find(reading.path);
         was && known != namesakes.end() && known->second != *was) {
@@ -106,12 +116,12 @@ class OthersFinder {
   }
 
   // They are there, even if they were last seen missing.
-  void note_folders_of(BytesView path, const Names& made) {
-    for (const BytesView name : parts_of(path)) {
+  void note_folders_of(const Reading& reading) {
+    for (const BytesView name : parts_of(reading.path)) {
       const auto namesakes = is_there_.find(name);
-      if (namesakes == is_there_.end() || made.contains(name)) continue;
+      if (namesakes == is_there_.end() || made_by_name_.contains(name)) continue;
       for (const auto& [folder, is_there] : namesakes->second) {
-        if (!is_there && is_below(path, folder)) files_.changed_by_others.emplace(name);
+        if (!is_there && leads_through(reading, folder)) files_.changed_by_others.emplace(name);
       }
     }
   }
@@ -138,6 +148,7 @@ class OthersFinder {
 
   FirstFiles& files_;
   Names ever_made_;
+  Names made_by_name_;  // In this step. A rename does not make the folders in its paths.
   ByNameAndPath<bool> is_there_;
   ByNameAndPath<std::pair<uint64_t, int64_t>> sizes_and_times_;
 };
