@@ -13,6 +13,7 @@ Still open. These were only reasoned about, since each cure changes how every pa
 
 - Two hard links get a copy each. Every look would have to go by inode, in each earlier room's folder too.
 - A file that was open at the marked step is opened again by its path, when it is first used. By then that may lead to another file, or to none. For the runtime to use each open file before a rename would add readings that older marks lack, and their patches would get no verdict. A reader also stays on the original if its folder is renamed.
+- `..` may mean what lies beside the new server's folder, or beside the old one's, so its copy goes by the new one's path.
 - The start folder and one that the game entered have one stand-in, as the manual says, so namesakes in the two share a copy.
 
 **Cost.** A take-over needs the folders of the rooms before it. Each part of a path takes a few system calls.

@@ -313,8 +313,10 @@ def test_a_take_over_may_return_to_an_earlier_ones_folder(shop, monkeypatch, fir
     ('file = fopen("a", "w"), std::ofstream("new") << "bold"',
      'rename("new", "a"), fputs("stale", file), fflush(file), say(all("a"))'),
     (f'put("a"), put({ELSEWHERE} / "a"), home = fs::current_path(), fs::current_path({ELSEWHERE})',
-     'std::fstream("a") << "b"; std::fstream(home + "/a") << "t"; say(all("a"))')],
-    ids=["hard_link", "renamed_folder", "replaced", "namesakes"])
+     'std::fstream("a") << "b"; std::fstream(home + "/a") << "t"; say(all("a"))'),
+    ('home = fs::current_path().parent_path(), put("../a")',
+     'std::fstream("../a") << "b"; say(all(home + "/a"))')],
+    ids=["hard_link", "renamed_folder", "replaced", "namesakes", "above"])
 def test_a_copy_is_the_same_file_by_every_name(shop, monkeypatch, first, later):
     assert found_after_taking_over(shop, monkeypatch, '""', first, later) == "bold"
 
