@@ -9,7 +9,7 @@ Kind: re-run. State: partly fixed.
 
 **Fix.** Scopes and other threads have a second set of free lists. A scope that points one standard stream at another changes it only for scopes. To change it for the whole process was tried first, and a later step that set or kept `stderr` then diverged. The next fix held only for a stream that was still its own as the scope began, and not in jobs. Now the step gets back the standard stream that it had chosen, later scopes get theirs, and a parallel loop counts as one scope. The outermost scope gives `errno` back as it found it.
 
-Still open: a scope that runs only live, and points a stream away from one of the world's files. To give the step its file back was tried, and later scopes then printed into the world. Nor may a step copy a stream that a scope has pointed at a log. That pointer stays so that the step's lines reach the log, and it is the live process's alone. This case re-ran in e554561, whose world had none of these streams. No cure for it was tried: steps would need to see only stand-ins, and a logger's other threads assign the same variables.
+Still open: a scope that runs only live, and points a stream away from one of the world's files. To give the step its file back was tried, and later scopes then printed into the world. Nor may a step copy a stream that a scope has pointed at a log. That pointer stays so that the step's lines reach the log, and it is the live process's alone. This case re-ran in e554561, whose world had none of these streams. Looking at the pointers afterwards cannot cure it: if the scope gave both streams one log, the step's `stderr = stdout` changes nothing live, and does in a re-run. Steps would have to see only stand-ins. That was not tried, since a logger's own threads close and assign the same variables.
 
 **Cost.** A game cannot read a scope's `errno` after that scope, and a scope's `stderr = stdout` does not move what a step prints. Nor does a job's.
 
