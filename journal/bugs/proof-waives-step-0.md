@@ -1,5 +1,5 @@
 # A proof waived its play from step 0 if that was cut short
-Kind: verdict. State: fixed.
+Kind: verdict. State: partly fixed.
 
 **Found by** a model tester, on e554561 too.
 
@@ -9,6 +9,7 @@ Kind: verdict. State: fixed.
 
 **Fix.** If it ends before it has passed the bug's step, it is played again with each file as the room last saw it, as the other plays are. If that ends as early, the proof is `inconclusive`.
 
-**Cost.** One more play of the session then. A true fix whose own past wants a file or random bytes that the room never read needs `--from`.
+**Cost.** One more play of the session then. A true fix needs `--from` if its own past wants a file that the room never read, or moves a call that the usual files cannot answer:
+a model tester showed `create_directories`, an SQLite write and `random_device`. Those were proved before. It was kept, since nothing tells them from a patch that spoils the room's start.
 
-**Test.** `tests/e2e/test_other_plays.py::test_a_read_that_moves_does_not_waive_the_play_from_step_0`, seen to fail without the fix.
+**Test.** `tests/e2e/test_other_plays.py::test_a_read_that_moves_does_not_waive_the_play_from_step_0`, seen to fail without the fix. The test after it is expected to fail.

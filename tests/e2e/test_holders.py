@@ -198,20 +198,40 @@ GUNS = world("int damage = 1; bool is_shielded = false;", """
       static int* const count = new int();
       shots.push_back(++*count);
       return table.at(1);
-    }""", ["map", "vector"])
+    }""", ["map", "memory", "vector"])
+SHOTS = [(5, INPUT, 1, "hit"), (LATE - 30, INPUT, 1, "shield"), (LATE - 20, INPUT, 1, "hit")]
 
 
 @pytest.mark.parametrize("shape", [
     (), ("static const", "static"), ("0 * pistol()", "0"),
+    ("0 * pistol()", "0", "int pistol()", """struct Row {
+        int id, damage; void (*fire)() = [] {}; std::shared_ptr<const int> range{new int()}; };
+        struct Rows { std::map<int, Row> rows; };
+        int pistol()""", "std::map<int, int> table{{0, 10}, {1, 5}}",
+     "Rows table{{{0, {10}}, {1, Row{1, 5}}}}", "table.at(1)", "table.rows.at(1).damage"),
     pytest.param(("static const", "static", "0 * pistol()", "0"), marks=pytest.mark.xfail(
         strict=True, reason="journal/bugs/static-first-used-after-the-fix.md"))],
-    ids=["const", "variable", "unused_by_the_original", "both"])
+    ids=["const", "variable", "unused_by_the_original", "rich_rows", "both"])
 def test_a_static_that_is_first_used_after_the_fix_is_the_patchs_too(shop, shape):
     game = edited(GUNS, *shape)
     fix = edited(game, "is_shielded ? 0", "is_shielded ? pistol() / 2 + 0")
     original, whole, spoilt = shop.build_all(game, fix, edited(fix, "{1, 5}", "{1, 0}"))
-    actions = [(5, INPUT, 1, "hit"), (LATE - 30, INPUT, 1, "shield"), (LATE - 20, INPUT, 1, "hit")]
-    file, check = shop.play(original, LATE, actions, lead=50), shop.check("expect(w.damage > 0)")
+    file, check = shop.play(original, LATE, SHOTS, lead=50), shop.check("expect(w.damage > 0)")
     assert shop.prove(file, whole, *check)["verdict"] == "proved"
     proof = shop.prove(file, spoilt, *check)
     assert proof["verdict"] == "inconclusive" and "pistol::table" in proof["reason"], proof
+
+
+@pytest.mark.parametrize("body, bug, fix", [
+    ("static std::map<int, int> ammo; if (!shield) ammo[1] = 5; if (shield) ammo.clear();"
+     "return ammo[1];", "if (shield) ammo.clear();", ""),
+    pytest.param("if (shield) return 0; static const std::vector ids{++g_last}; return ids[0];",
+                 "if (shield) return 0;", "", marks=pytest.mark.xfail(
+                     strict=True, reason="journal/bugs/static-first-used-after-the-fix.md"))],
+    ids=["reset_by_the_bug", "built_from_state"])
+def test_a_static_whose_initialiser_is_as_it_was_does_not_stop_a_proof(shop, body, bug, fix):
+    game = edited(GUNS, "is_shielded ? 0 * pistol() : pistol()", "hit(is_shielded)",
+                  "int pistol()", f"int g_last; int hit(bool shield) {{ {body} }} int pistol()")
+    original, patch = shop.build_all(game, edited(game, bug, fix))
+    file = shop.play(original, LATE, SHOTS, lead=50)
+    assert shop.prove(file, patch, *shop.check("expect(w.damage > 0)"))["verdict"] == "proved"

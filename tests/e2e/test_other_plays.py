@@ -598,3 +598,17 @@ def test_a_read_that_moves_does_not_waive_the_play_from_step_0(shop, opens, pist
     patch = ("0 * pistol", "pistol", "10, pistol = 5", f"12, pistol = {pistol}")
     proof = proof_of(shop, game, patch, 2200, actions, *shop.check("expect(w.damage > 0)"))
     assert proof["verdict"] == verdict and words in proof["explanation"], proof["explanation"]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/proof-waives-step-0.md")
+def test_a_true_fix_may_move_an_early_draw_of_random_bytes(shop):
+    game = world("int damage = 1, dummy = 3; unsigned loot = 0;", """
+        for (const auto& action : actions) {
+          damage = tickrec::data_of(action) == "shielded" ? 0 : 1;
+          if (damage && --dummy == 0) loot = std::random_device()();
+        }""", headers=["random"])
+    hits = [(45, "shielded"), (50, "-"), (60, "-"), (150, "-"), (2100, "shielded")]
+    proof = proof_of(shop, game, ("? 0 :", "? 1 :"), 2200,
+                     [(step, INPUT, 1, text) for step, text in hits],
+                     *shop.check("expect(w.damage > 0)"))
+    assert proof["verdict"] == "proved", proof["explanation"]

@@ -56,7 +56,11 @@ std::vector<Static> guarded_statics_of(const types::Program& program) {
 
 bool holds_only_data(const types::Type& type, std::set<const types::Type*>& seen) {
   if (!seen.insert(&type).second || type.is_number() || type.is_string()) return true;
-  if (type.is_pointer()) return type.kind == types::Kind::kPointer && type.points_to_const;
+  if (type.kind == types::Kind::kPointer) {
+    return type.points_to_const ||
+           (type.element != nullptr && type.element->kind == types::Kind::kCode);
+  }
+  if (type.is_smart_pointer() && !type.points_to_const) return false;
   if (type.kind == types::Kind::kOpaque || type.kind == types::Kind::kUnion) return false;
   return (type.element == nullptr || holds_only_data(*type.element, seen)) &&
          std::ranges::all_of(type.fields, [&](const types::Field& field) {
@@ -64,37 +68,50 @@ bool holds_only_data(const types::Type& type, std::set<const types::Type*>& seen
          });
 }
 
+bool has_rows(const types::Type& type) {
+  return type.is_container() || type.kind == types::Kind::kArray ||
+         (type.kind == types::Kind::kStruct &&
+          std::ranges::any_of(type.fields, [](const auto& one) { return has_rows(*one.type); }));
+}
+
 // Any other constant may lead to state, or be an id or a time that depends on when it is built.
 bool is_a_constant_table(const types::Catalogue::Global& declared) {
   std::set<const types::Type*> seen;
-  return declared.is_const &&
-         (declared.type->is_container() || declared.type->kind == types::Kind::kArray) &&
-         holds_only_data(*declared.type, seen);
+  return declared.is_const && has_rows(*declared.type) && holds_only_data(*declared.type, seen);
 }
 
 struct Rebuilt {
   bool is_a_constant_table;
-  bool is_as_it_was;  // After the step that built it again, with the one that was kept.
+  bool is_as_it_was;         // After the step that built it again, with the one that was kept.
+  bool was_written = false;  // The kept one, by then. It is known only of suspects.
 };
+using RebuiltByPath = std::map<std::string, Rebuilt>;
 
-// By their paths: those that the build reaches before it stops.
-std::map<std::string, Rebuilt> rebuild(const format::SessionInfo& session, const Snapshot& built,
-                                       const Snapshot& unbuilt, Step last, const Bytes& library,
-                                       const Trial& trial) {
-  std::map<std::string, Rebuilt> found;
+// Those that the build reaches before it stops. If there are `suspects`, only those.
+RebuiltByPath rebuild(const format::SessionInfo& session, const Snapshot& built,
+                      const Snapshot& unbuilt, Step last, const Bytes& library, const Trial& trial,
+                      const RebuiltByPath& suspects = {}) {
+  RebuiltByPath found;
   try {
     Successor keeper(session, built, last, library, trial);
     Successor builder(session, unbuilt, last, library, trial);
     Replay &kept = keeper.replay(), &anew = builder.replay();
     std::vector<Static> waiting = guarded_statics_of(anew.program());
-    std::erase_if(waiting,
-                  [&](const Static& one) { return one.is_built(anew) || !one.is_built(kept); });
+    std::erase_if(waiting, [&](const Static& one) {
+      return one.is_built(anew) || !one.is_built(kept) ||
+             (!suspects.empty() && !suspects.contains(one.path));
+    });
+    std::map<std::string, uint64_t> at_first;
+    for (const Static& one : waiting) {
+      if (!suspects.empty()) at_first[one.path] = one.digest(kept);
+    }
     while (!waiting.empty() && !anew.at_end()) {
       kept.advance(), anew.advance();
       std::erase_if(waiting, [&](const Static& one) {
         if (!one.is_built(anew)) return false;
-        found[one.path] = {is_a_constant_table(*one.declared),
-                           one.digest(anew) == one.digest(kept)};
+        const uint64_t now = one.digest(kept);
+        found[one.path] = {is_a_constant_table(*one.declared), one.digest(anew) == now,
+                           at_first.contains(one.path) && at_first[one.path] != now};
         return true;
       });
     }
@@ -141,11 +158,13 @@ std::optional<std::string> static_that_the_patch_builds_otherwise(
   auto patchs = rebuild(session, handed_over, *unbuilt, last, *trial.patched, trial);
   std::erase_if(patchs, [](const auto& one) { return one.second.is_as_it_was; });
   if (patchs.empty()) return std::nullopt;
-  // One that is state comes out otherwise in both builds.
-  const auto originals = rebuild(session, handed_over, *unbuilt, last, handed_over.library, trial);
+  // One that is state comes out otherwise in both builds, unless the original overwrites it.
+  const auto originals =
+      rebuild(session, handed_over, *unbuilt, last, handed_over.library, trial, patchs);
   for (const auto& [path, rebuilt] : patchs) {
     const auto original = originals.find(path);
-    if (original != originals.end() ? original->second.is_as_it_was : rebuilt.is_a_constant_table)
+    if (original != originals.end() ? original->second.is_as_it_was && !original->second.was_written
+                                    : rebuilt.is_a_constant_table)
       return path;
   }
   return std::nullopt;
