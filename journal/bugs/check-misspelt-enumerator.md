@@ -7,7 +7,7 @@ Kind: verdict. State: partly fixed.
 
 **Cause.** An enum reads as a text, and Lua finds two texts unequal.
 
-**Fix.** A name with its scope is an error in the steps where C++ would find it equal. Any other text stays unequal, since right checks compare with names that the enum lacks.
+**Fix.** A name with its scope is an error in the steps where C++ would find it equal, unless the step has read that text from the world; a model tester showed that two of the game's own strings were refused at first. Any other text stays unequal, since right checks compare with names that the enum lacks.
 One check runs on both builds of a proof, and may name a value that only the patch has, such as `Phase3` beside `Phase2`; so nearness tells nothing either.
 A check may also start `last` as "none", and a text does not say whether it came from an enum.
 

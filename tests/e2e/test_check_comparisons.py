@@ -14,7 +14,9 @@ GAME = world("""
     char grade = 'a';
     Unit unit, *target = &unit;
     std::variant<int, Unit> slot = 5;
-    std::string name = "ana";
+    std::string name = "ana", scoped = "Goal::Idle", plain = "Idle";
+    char* buffer = new char[8]{'a'};
+    void* raw = buffer;
     std::atomic<std::shared_ptr<Unit>> boss;
     std::shared_ptr<Unit> pet = std::make_shared<Unit>();
     std::atomic<std::weak_ptr<Unit>> seen{pet};
@@ -60,7 +62,7 @@ def test_a_field_that_cannot_be_read_is_not_nil(find, condition, words):
 
 @pytest.mark.parametrize("condition, words", [
     ("w.goal ~= 1", "compare names"), ("1 ~= w.aim", "compare names"),
-    ('w.goal ~= "Goal::Chase"', "without a scope"),
+    ("w.raw ~= w.buffer", "another such"), ('w.goal ~= "Goal::Chase"', "without a scope"),
     pytest.param('w.goal ~= "Chsae"', "Chsae",
                  marks=pytest.mark.xfail(strict=True, reason="it may be another build's name")),
     ("w.is_dead ~= 1", "only C"), ("w.is_lost ~= true", "only C"),
@@ -87,6 +89,7 @@ def test_a_wrapped_value_compares_as_what_it_holds(find, condition):
     "w.door and w.door == w.blob and w.name:upper() == 'ANA' and not string.absent",
     "w.goal ~= 7 and w.name ~= 1 and w.slot ~= 6 and w.unit ~= false and w.is_dead ~= 2",
     'w.goal ~= "none" and w.name ~= "Player::ana"',
+    "w.goal and w.scoped ~= w.plain and w.buffer == 'a' and w.raw ~= w.blob",
     "w.link == w.blob and w.link ~= w.handle",
     "w.held ~= w.other and not ({[w.held] = 1})[w.other]"])
 def test_what_is_unequal_in_any_reading_is_no_error(find, condition):

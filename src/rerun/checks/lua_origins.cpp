@@ -1,6 +1,7 @@
 #include "rerun/checks/lua_origins.hpp"
 
 #include <array>
+#include <cstring>
 
 #include "base/error.hpp"
 #include "base/text.hpp"
@@ -17,7 +18,7 @@ constexpr const char* kTexts = "tickrec.texts";
 constexpr const char* kNumbersRead = "tickrec.numbers";
 constexpr size_t kShownBytes = 80;
 
-enum class Origin : uint8_t { kOther, kScript, kUnknownType };
+enum class Origin : uint8_t { kOther, kScript, kUnknownType, kCharPointer, kScopedText };
 
 // Of the game's C or C++, in any step so far.
 struct NumbersRead {
@@ -56,7 +57,8 @@ Origin origin_of(const types::Value& text) {
   if (type.kind == Kind::kLuaState) return text.is_text() ? Origin::kScript : Origin::kOther;
   const bool leads_to_unknown =
       type.is_pointer() && (type.element == nullptr || type.element->kind == Kind::kForeign);
-  return leads_to_unknown && !text.is_text() ? Origin::kUnknownType : Origin::kOther;
+  if (leads_to_unknown) return text.is_text() ? Origin::kOther : Origin::kUnknownType;
+  return type.is_pointer() && type.element->is_character ? Origin::kCharPointer : Origin::kOther;
 }
 
 std::string_view text_at(lua_State* lua, int index) {
@@ -132,8 +134,14 @@ void note_origin(lua_State* lua, const types::Value& value) {
     note_truth_value(lua, read.scripts);
     if (!lua_isboolean(lua, -1)) note_truth_value(lua, read.scripts_numbers);
   }
-  const Origin origin = lua_type(lua, -1) == LUA_TSTRING ? origin_of(value) : Origin::kOther;
-  if (origin == Origin::kOther) return;
+  if (lua_type(lua, -1) != LUA_TSTRING) return;
+  Origin origin = origin_of(value);
+  if (origin == Origin::kOther && std::strstr(lua_tostring(lua, -1), "::") != nullptr)
+    origin = Origin::kScopedText;
+  // The last two do not replace what is known of an equal text.
+  if (origin == Origin::kOther ||
+      (origin >= Origin::kCharPointer && origin_at(lua, lua_gettop(lua)) != Origin::kOther))
+    return;
   lua_getfield(lua, LUA_REGISTRYINDEX, kTexts);
   lua_pushvalue(lua, -2);
   lua_pushinteger(lua, static_cast<lua_Integer>(origin));
@@ -143,6 +151,16 @@ void note_origin(lua_State* lua, const types::Value& value) {
 
 bool is_pointer_to_unknown(lua_State* lua, int index) {
   return lua_type(lua, index) == LUA_TSTRING && origin_at(lua, index) == Origin::kUnknownType;
+}
+
+bool is_char_pointer(lua_State* lua, int index) {
+  return lua_type(lua, index) == LUA_TSTRING && origin_at(lua, index) == Origin::kCharPointer;
+}
+
+bool is_games_scoped_text(lua_State* lua, int index) {
+  return lua_type(lua, index) == LUA_TSTRING &&
+         std::strstr(lua_tostring(lua, index), "::") != nullptr &&
+         origin_at(lua, index) != Origin::kOther;
 }
 
 void refuse_other_spelling(lua_State* lua, int one, int other) {

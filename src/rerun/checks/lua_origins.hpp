@@ -17,6 +17,9 @@ void forget_texts(lua_State* lua);
 void note_origin(lua_State* lua, const types::Value& value);
 // Whether that is the text as which this step has read a `void*` or its like.
 bool is_pointer_to_unknown(lua_State* lua, int index);
+bool is_char_pointer(lua_State* lua, int index);
+// Whether this step has read that text from the world, and it has a "::".
+bool is_games_scoped_text(lua_State* lua, int index);
 // For two plain values that Lua finds unequal. Throws kInvalid if the game might find them equal.
 void refuse_other_spelling(lua_State* lua, int one, int other);
 

@@ -376,10 +376,12 @@ void refuse_struct_as_plain_value(lua_State* lua, int operand, int other) {
 
 // The pointer would be followed, and its number or text compared with the other's path.
 void refuse_pointer_against_unknown(lua_State* lua, int operand, int other) {
-  if (luaL_testudata(lua, operand, kPartType) == nullptr || !is_pointer_to_unknown(lua, other))
-    return;
-  const std::optional<Value> end = scalar_behind(current_part(lua, operand).object);
-  if (!end || end->type().is_pointer()) return;
+  if (!is_pointer_to_unknown(lua, other)) return;
+  if (!is_char_pointer(lua, operand)) {
+    if (luaL_testudata(lua, operand, kPartType) == nullptr) return;
+    const std::optional<Value> end = scalar_behind(current_part(lua, operand).object);
+    if (!end || end->type().is_pointer()) return;
+  }
   fail(Cause::kInvalid, "a pointer to void or to an unknown type compares only with another such");
 }
 
@@ -393,7 +395,8 @@ int equals_plain_value(lua_State* lua) {
     refuse_struct_as_plain_value(lua, 1, 2);
     refuse_struct_as_plain_value(lua, 2, 1);
     refuse_other_spelling(lua, 1, 2);
-    refuse_scoped_name(lua, 1, 2);
+    if (!is_games_scoped_text(lua, 1) && !is_games_scoped_text(lua, 2))
+      refuse_scoped_name(lua, 1, 2);
   }
   lua_pushboolean(lua, static_cast<int>(are_equal));
   return 1;
