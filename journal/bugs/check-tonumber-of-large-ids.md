@@ -9,6 +9,6 @@ Kind: verdict. State: fixed.
 
 **Fix.** `tonumber` reads a text as the check's own numerals are read, and follows a pointer as an operator does. `type` says "number".
 
-**Cost.** The `math` library does not take what `tonumber` now gives for such digits.
+**Cost.** Of the `math` library only `abs`, `ceil` and `floor` take what `tonumber` now gives for such digits; the rest need `+ 0.0`. A model tester showed that at first none did.
 
 **Test.** The last two tests of `tests/e2e/test_check_values.py`, seen to fail without the fix.

@@ -160,6 +160,7 @@ def test_an_object_that_is_kept_as_a_key_is_an_error(shop, squad):
 @pytest.mark.parametrize("condition", [
     "type(w.units[0].id) ~= 'number' or w.bits == 0",
     "tonumber('11400714819323198485') ~= w.bits",
+    "math.floor(tonumber('18446744073709551615')) ~= math.abs(math.ceil(w.units[0].owner))",
     "not ({[w.units[0].owner] = 1})[tonumber('0xffffffffffffffff')]",
     "tonumber(w.units[0].owner) ~= 0xffffffffffffffff"])
 def test_a_large_id_is_a_number(shop, file, condition):

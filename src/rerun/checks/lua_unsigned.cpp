@@ -150,6 +150,13 @@ int to_number(lua_State* lua) {
   return 1;
 }
 
+// For a function of `math` that gives back any whole number above zero.
+int keep_large(lua_State* lua) {
+  if (!large_unsigned(lua, 1)) return call_original(lua);
+  lua_settop(lua, 1);
+  return 1;
+}
+
 void replace_by_bits(lua_State* lua, int argument) {
   lua_pushinteger(lua, static_cast<lua_Integer>(bits_argument(lua, argument)));
   lua_replace(lua, argument);
@@ -244,6 +251,8 @@ void open_unsigned_library(lua_State* lua) {
   push_weak_table(lua);
   lua_setfield(lua, LUA_REGISTRYINDEX, kObjectsByBits);
   lua_register(lua, kLiteralFunction, literal);
+  for (const char* name : {"abs", "ceil", "floor"})
+    replace_function(lua, LUA_MATHLIBNAME, name, keep_large);
   replace_function(lua, LUA_GNAME, "tonumber", to_number);
   replace_function(lua, LUA_STRLIBNAME, "format", format);
   replace_function(lua, LUA_STRLIBNAME, "pack", pack);
