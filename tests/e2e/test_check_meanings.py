@@ -243,6 +243,15 @@ def test_nor_is_one_that_is_calculated_from_a_number_of_c(tmp_path):
     shop.tickrec("find", file, *shop.check("expect(w.flags > 0 and w.lua.paused ~= 0)"))
 
 
+@pytest.mark.xfail(strict=True, reason="the 0 may have been calculated from C's number")
+def test_a_scripts_false_is_not_zero_though_a_number_of_c_is_read_after_it(tmp_path):
+    shop = Workshop(tmp_path)
+    host = edited(LUA_HOST, "lua_State* lua =", "int players = 2; lua_State* lua =")
+    file = shop.play(shop.build(host, "target = false function on_step(n) end"), 20)
+    check = shop.check("local target = w.lua.target expect(w.players > 0 and target ~= 0)")
+    shop.tickrec("find", file, *check)
+
+
 @pytest.mark.parametrize("key", ["7", "true", "s.squad"])
 def test_a_scripts_table_inherits_every_sort_of_key(find_in_script, key):
     assert find_in_script(f"not s.heir[{key}]")["step"] == 70
