@@ -273,17 +273,18 @@ def test_and_one_that_is_only_the_quicker_way_to_the_bug(shop, period):
     assert proof["verdict"] == "inconclusive" and "repeats the actions" in proof["reason"]
 
 
-def test_a_player_who_may_only_have_moved_the_dice_comes_back(shop):
+@pytest.mark.parametrize("join", [JOIN, BACKEND], ids=["if_it_can", "or_is_seen_to_have_left"])
+def test_a_player_who_may_only_have_moved_the_dice_comes_back(shop, join):
     game = world("std::map<uint32_t, int> players; uint32_t dice = 1; bool is_armed = false;", f"""
         for (const auto& action : actions) {{
-          if (action.kind == {JOIN}) players[action.client] = 0;
+          if (action.kind == {join}) players[action.client] = 0;
           ++players.at(action.client);
           if (action.kind == {CUSTOM}) players.erase(action.client);
           if (tickrec::data_of(action) == "arm") is_armed = true;
         }}
         for (auto& player : players) dice = dice * 1664525 + 1013904223;
         if (is_armed && (dice >> 16) % 50 == 7) abort();""", headers=["cstdlib", "map"])
-    actions = [(1, JOIN, 1, "-"), (2, JOIN, 2, "-"), (1500, CUSTOM, 2, "-"),
+    actions = [(1, join, 1, "-"), (2, join, 2, "-"), (1500, CUSTOM, 2, "-"),
                *[(step, INPUT, 2, "move") for step in range(9, 1500, 40)], (2000, INPUT, 1, "arm")]
     proof = proof_of(shop, game, ("abort()", "is_armed = false"), 2400, sorted(actions),
                      lead=900, crashes=True)
