@@ -222,13 +222,25 @@ def test_a_static_that_is_first_used_after_the_fix_is_the_patchs_too(shop, shape
     assert proof["verdict"] == "inconclusive" and "pistol::table" in proof["reason"], proof
 
 
+@pytest.mark.parametrize("bug", ["0 * pistol()", "0"])
+def test_a_changed_table_that_crashes_the_patch_is_not_missed(shop, bug):
+    game = edited(GUNS, "0 * pistol()", bug)
+    fix = edited(game, f"? {bug}", "? pistol()", "{1, 5}", "{2, 5}")
+    original, patch = shop.build_all(game, fix)
+    file = shop.play(original, LATE, SHOTS, lead=50)
+    proof = shop.prove(file, patch, *shop.check("expect(w.damage > 0)"))
+    assert proof["verdict"] == "inconclusive" and "a constant table" in proof["reason"], proof
+
+
 @pytest.mark.parametrize("body, bug, fix", [
+    ("if (shield) return 0; static std::vector<int> ammo; if (!shield) ammo = {5};"
+     "return ammo.at(0);", "if (shield) return 0;", ""),
     ("static std::map<int, int> ammo; if (!shield) ammo[1] = 5; if (shield) ammo.clear();"
      "return ammo[1];", "if (shield) ammo.clear();", ""),
     pytest.param("if (shield) return 0; static const std::vector ids{++g_last}; return ids[0];",
                  "if (shield) return 0;", "", marks=pytest.mark.xfail(
                      strict=True, reason="journal/bugs/static-first-used-after-the-fix.md"))],
-    ids=["reset_by_the_bug", "built_from_state"])
+    ids=["needed_state", "reset_by_the_bug", "built_from_state"])
 def test_a_static_whose_initialiser_is_as_it_was_does_not_stop_a_proof(shop, body, bug, fix):
     game = edited(GUNS, "is_shielded ? 0 * pistol() : pistol()", "hit(is_shielded)",
                   "int pistol()", f"int g_last; int hit(bool shield) {{ {body} }} int pistol()")

@@ -80,6 +80,16 @@ bool is_a_constant_table(const types::Catalogue::Global& declared) {
   return declared.is_const && has_rows(*declared.type) && holds_only_data(*declared.type, seen);
 }
 
+std::vector<uint64_t> of_constant_tables(const std::vector<uint64_t>& guards,
+                                         const types::Program& program) {
+  std::vector<uint64_t> found;
+  for (const Static& one : guarded_statics_of(program)) {
+    if (std::ranges::count(guards, one.guard) > 0 && is_a_constant_table(*one.declared))
+      found.push_back(one.guard);
+  }
+  return found;
+}
+
 struct Rebuilt {
   bool is_a_constant_table;
   bool is_as_it_was;         // After the step that built it again, with the one that was kept.
@@ -87,11 +97,16 @@ struct Rebuilt {
 };
 using RebuiltByPath = std::map<std::string, Rebuilt>;
 
-// Those that the build reaches before it stops. If there are `suspects`, only those.
-RebuiltByPath rebuild(const format::SessionInfo& session, const Snapshot& built,
-                      const Snapshot& unbuilt, Step last, const Bytes& library, const Trial& trial,
-                      const RebuiltByPath& suspects = {}) {
-  RebuiltByPath found;
+struct Outcome {
+  RebuiltByPath reached;
+  bool stops_only_if_rebuilt = false;
+};
+
+// If there are `suspects`, only those are looked at.
+Outcome rebuild(const format::SessionInfo& session, const Snapshot& built, const Snapshot& unbuilt,
+                Step last, const Bytes& library, const Trial& trial,
+                const RebuiltByPath& suspects = {}) {
+  Outcome found;
   try {
     Successor keeper(session, built, last, library, trial);
     Successor builder(session, unbuilt, last, library, trial);
@@ -106,12 +121,18 @@ RebuiltByPath rebuild(const format::SessionInfo& session, const Snapshot& built,
       if (!suspects.empty()) at_first[one.path] = one.digest(kept);
     }
     while (!waiting.empty() && !anew.at_end()) {
-      kept.advance(), anew.advance();
+      kept.advance();
+      try {
+        anew.advance();
+      } catch (const Stopped&) {
+        found.stops_only_if_rebuilt = true;
+        break;
+      }
       std::erase_if(waiting, [&](const Static& one) {
         if (!one.is_built(anew)) return false;
         const uint64_t now = one.digest(kept);
-        found[one.path] = {is_a_constant_table(*one.declared), one.digest(anew) == now,
-                           at_first.contains(one.path) && at_first[one.path] != now};
+        found.reached[one.path] = {is_a_constant_table(*one.declared), one.digest(anew) == now,
+                                   at_first.contains(one.path) && at_first[one.path] != now};
         return true;
       });
     }
@@ -155,11 +176,11 @@ std::optional<std::string> static_that_the_patch_builds_otherwise(
     const std::vector<uint64_t>& guards, Step last, const Trial& trial) {
   const std::optional<Snapshot> unbuilt = with_statics_unbuilt(handed_over, guards);
   if (!unbuilt || last <= handed_over.step) return std::nullopt;
-  auto patchs = rebuild(session, handed_over, *unbuilt, last, *trial.patched, trial);
+  auto [patchs, stops] = rebuild(session, handed_over, *unbuilt, last, *trial.patched, trial);
   std::erase_if(patchs, [](const auto& one) { return one.second.is_as_it_was; });
-  if (patchs.empty()) return std::nullopt;
+  if (patchs.empty() && !stops) return std::nullopt;
   // One that is state comes out otherwise in both builds, unless the original overwrites it.
-  const auto originals =
+  const auto [originals, original_stops] =
       rebuild(session, handed_over, *unbuilt, last, handed_over.library, trial, patchs);
   for (const auto& [path, rebuilt] : patchs) {
     const auto original = originals.find(path);
@@ -167,7 +188,14 @@ std::optional<std::string> static_that_the_patch_builds_otherwise(
                                     : rebuilt.is_a_constant_table)
       return path;
   }
-  return std::nullopt;
+  if (!stops) return std::nullopt;
+  // The loss of state may have stopped it.
+  const std::vector<uint64_t> tables =
+      of_constant_tables(guards, types::Program(handed_over.library));
+  if (tables.size() < guards.size())
+    return static_that_the_patch_builds_otherwise(session, handed_over, tables, last, trial);
+  if (original_stops) return std::nullopt;
+  return "a constant table, with which the patch crashes or hangs,";
 }
 
 }  // namespace tickrec::rerun
