@@ -104,3 +104,12 @@ def test_a_proof_does_not_rest_on_a_new_use_of_the_originals_call(shop, when):
 @pytest.mark.parametrize("when", ["true", "n == 279"])
 def test_nor_on_one_in_a_step_in_which_the_original_makes_it(shop, when):
     assert prove_with_own_call(shop, when, *USES_THE_RESULT)["verdict"] != "proved"
+
+
+@pytest.mark.xfail(strict=True, reason="a room of e554561 may have allowed any call that it made")
+def test_nor_on_a_session_that_does_not_say_what_its_room_allowed(shop):
+    cure = "if (number == 180 && getpriority(PRIO_PROCESS, 0) == -1) health = 1; if (int ends"
+    patch = shop.build(edited((OLDER / "caller.cpp").read_text(), "if (int ends", cure),
+                       options=["-O2", "-fvisibility=hidden"])
+    check = shop.check("expect(step.number ~= 180 or w.health ~= 100)")
+    assert shop.prove(OLDER / "caller.tickrec", patch, *check)["verdict"] != "proved"
