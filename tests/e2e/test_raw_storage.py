@@ -52,3 +52,11 @@ def test_other_bytes_in_a_string_differ_though_a_struct_changes(shop, at):
                  f"if (n == 80) flags[{at}] = 1;", SHOT, ["string"])
     report = shop.try_patch(game, "int unused = 0;", "", "] = 1", "] = 0")
     assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 80), report
+
+
+def test_so_they_do_if_the_struct_has_a_view(shop):
+    game = world("std::string packet = std::string(64, 1); Kind kind;",
+                 "if (n == 80) packet[3] = 2;",
+                 "struct Kind { std::string_view name; int unused = 0; int hp = 1; };", ["string"])
+    report = shop.try_patch(game, "int unused = 0;", "", "] = 2", "] = 3")
+    assert report["verdict"] == "differs" and report["first_difference"]["step"] == 80, report

@@ -167,6 +167,16 @@ def test_nor_does_it_if_the_patch_brings_the_hook(shop, host, script, patched):
     assert proof["verdict"] == "inconclusive" and "changes play by itself" in proof["reason"], proof
 
 
+@pytest.mark.parametrize("step", [36900, 36980])
+def test_nor_if_its_code_changes_something_else_too(shop, step):
+    count = ("lua_State* lua =", "int count = 0; lua_State* lua =",
+             "lua_getglobal(", f"count += n == {step} ? 1 : 0; lua_getglobal(")
+    file = shop.play(shop.build(edited(NO_HOOK, *count), CLAIMS), 37001)
+    patch = shop.build(edited(LUA_HOST, *count, "? 1", "? 2"), CLAIMS + "\n-- Only a comment.")
+    proof = shop.prove(file, patch, *shop.check("expect(w.lua.state.x ~= 37)"))
+    assert proof["verdict"] != "proved"
+
+
 @pytest.mark.parametrize("script_edit, host_edit", [
     (("36900 then state.x = 1", "36900 then state.x = 2"), ()),
     (("local HIT", "-- A comment.\nlocal HIT"), ("(lua, n)", "(lua, n + (n == 36900))"))],

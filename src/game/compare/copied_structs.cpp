@@ -1,6 +1,7 @@
 // A game may copy structs into a std::string. Nothing declares that, but the two strings show it.
 #include <algorithm>
 
+#include "base/error.hpp"
 #include "game/compare/walk.hpp"
 #include "game/types/fingerprint.hpp"
 
@@ -30,10 +31,15 @@ bool are_copies_of(Walk& walk, const Match& match, Both<uint64_t> first, Both<By
     if (offsets[kOriginal] >= used[kOriginal] && offsets[kPatched] >= used[kPatched])
       return is_shown;
     if (i == std::min(counts[kOriginal], counts[kPatched])) return false;
-    const auto prints = for_both([&](Side side) {
-      return fingerprint_of(walk.worlds[side], match, side, first[side] + offsets[side]);
-    });
-    if (prints[kOriginal] != prints[kPatched]) return false;
+    try {
+      const auto prints = for_both([&](Side side) {
+        return fingerprint_of(walk.worlds[side], match, side, first[side] + offsets[side]);
+      });
+      if (prints[kOriginal] != prints[kPatched]) return false;
+    } catch (const Error& error) {
+      if (error.cause() != Cause::kDamaged) throw;
+      return false;  // As that struct, the bytes would have a view of nothing.
+    }
     is_shown = is_shown || has_moved_value(match, bytes[kOriginal].substr(offsets[kOriginal]));
   }
 }

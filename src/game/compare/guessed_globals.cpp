@@ -17,12 +17,19 @@ std::string function_of(const BuildPair& builds, Side side, const elf::Symbol& g
   return declared != nullptr ? declared->function : "";
 }
 
+// Whether it is of a template that a macro numbers.
+bool is_numbered(const BuildPair& builds, const elf::Symbol& symbol) {
+  return std::ranges::any_of(builds.types(kOriginal).numbered_templates(), [&](const auto& name) {
+    return symbol.name.find(fmt::format("{}{}I", name.size(), name)) != std::string_view::npos;
+  });
+}
+
 // It is the same for the statics that only numbers tell apart.
 std::string family_of(const BuildPair& builds, const elf::Symbol& global) {
   std::string name = family_name(global);
   if (name.empty()) name = stem_of(global);
   // A macro may give a template its line or a count.
-  if (is_function_static(global) || builds.types(kOriginal).numbers_templates())
+  if (is_function_static(global) || is_numbered(builds, global))
     name = without_int_arguments(name).value_or(name);
   const std::string function = function_of(builds, kOriginal, global);
   return fmt::format("{} {} {}", global.source, function.substr(0, function.find('<')), name);
@@ -70,12 +77,13 @@ void find_users(const elf::File& file, Users& users) {
 }
 
 // A numbered function may be unchanged, while another of a macro's uses now calls it.
-void add_callers_of_numbered(const elf::File& file, Users& users) {
+void add_callers_of_numbered(const BuildPair& builds, Users& users) {
+  const elf::File& file = builds.program(kOriginal).file();
   constexpr size_t kCallBytes = 5;
   std::multimap<const elf::Symbol*, const elf::Symbol*> callers;
   std::map<uint64_t, const elf::Symbol*> numbered;
   for (const elf::Symbol& symbol : file.symbols()) {
-    if (symbol.kind == elf::Symbol::Kind::kFunction && without_int_arguments(symbol.name))
+    if (symbol.kind == elf::Symbol::Kind::kFunction && is_numbered(builds, symbol))
       numbered[symbol.address] = file.symbol_at(symbol.address);
   }
   for (const elf::Segment& segment : file.segments()) {
@@ -89,7 +97,7 @@ void add_callers_of_numbered(const elf::File& file, Users& users) {
     }
   }
   for (auto& [global, functions] : users) {
-    if (!without_int_arguments(global->name)) continue;
+    if (!is_numbered(builds, *global)) continue;
     for (std::vector pending(functions.begin(), functions.end()); !pending.empty();) {
       auto [next, last] = callers.equal_range(pending.back());
       for (pending.pop_back(); next != last; ++next) {
@@ -116,8 +124,7 @@ std::vector<size_t> find_guessed_globals(BuildPair& builds) {
   }
   if (users.empty()) return {};
   find_users(builds.program(kOriginal).file(), users);
-  if (builds.types(kOriginal).numbers_templates())
-    add_callers_of_numbered(builds.program(kOriginal).file(), users);
+  if (!builds.types(kOriginal).numbered_templates().empty()) add_callers_of_numbered(builds, users);
 
   std::map<const elf::Symbol*, bool> changed;
   const auto is_changed = [&](const elf::Symbol* function) {

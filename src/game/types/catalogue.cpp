@@ -133,7 +133,7 @@ Catalogue::Catalogue(const elf::File& library, uint64_t schema_address, const Ty
   place_tables(library, index, reader);
   read_root_candidates(library, index, reader);
   reader.finish();
-  named_numbers_ = read_named_numbers(index, numbers_templates_);
+  named_numbers_ = read_named_numbers(index, numbered_templates_);
   if (schema != nullptr) choose_root(library, schema_address, *schema);
 }
 

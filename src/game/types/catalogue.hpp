@@ -53,8 +53,8 @@ class Catalogue {
   // What lambdas capture, by the plain name of the function that they are written in.
   const TypesByName& closures() const { return closures_; }
   const NamedNumbers& named_numbers() const { return named_numbers_; }
-  // Whether a macro is seen to give a template __COUNTER__ or __LINE__.
-  bool numbers_templates() const { return numbers_templates_; }
+  // Those that a macro is seen to give __COUNTER__ or __LINE__.
+  const std::set<std::string>& numbered_templates() const { return numbered_templates_; }
 
  private:
   using SymbolKey = std::pair<std::string_view, std::string_view>;
@@ -77,7 +77,7 @@ class Catalogue {
   std::vector<const Type*> unnamed_enums_;
   TypesByName closures_;
   NamedNumbers named_numbers_;
-  bool numbers_templates_ = false;
+  std::set<std::string> numbered_templates_;
 };
 
 }  // namespace tickrec::types

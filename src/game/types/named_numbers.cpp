@@ -1,6 +1,7 @@
 #include "game/types/named_numbers.hpp"
 
 #include <algorithm>
+#include <cctype>
 #include <cstdlib>
 #include <set>
 #include <utility>
@@ -35,25 +36,27 @@ std::optional<int64_t> integer_in_macro(const char* text) {
   return value && *text == '\0' ? std::optional(static_cast<int64_t>(*value)) : std::nullopt;
 }
 
-// As in "Tally<__COUNTER__>" or "every<int, __LINE__>", and not "cerr << __LINE__".
-bool numbers_a_template(std::string_view macro) {
+// As "Tally" in "Tally<__COUNTER__>", or "every" in "every<int, __LINE__>".
+void add_numbered_templates(std::string_view macro, std::set<std::string>& names) {
   constexpr std::string_view kBounds = "<>;{}";
   for (const std::string_view number : {"__COUNTER__", "__LINE__"}) {
     for (size_t at = macro.find(number); at != macro.npos; at = macro.find(number, at + 1)) {
-      const std::string_view before = macro.substr(0, macro.find_last_of(kBounds, at) + 1);
-      const size_t after = macro.find_first_of(kBounds, at);
-      if (before.ends_with('<') && !before.ends_with("<<") && after != macro.npos &&
-          macro[after] == '>' && macro[after - 1] != '-')
-        return true;
+      const size_t open = macro.find_last_of(kBounds, at), close = macro.find_first_of(kBounds, at);
+      if (open == macro.npos || close == macro.npos || macro[open] != '<' || macro[close] != '>')
+        continue;
+      size_t start = open;
+      while (start > 0 &&
+             (std::isalnum(static_cast<uint8_t>(macro[start - 1])) != 0 || macro[start - 1] == '_'))
+        --start;
+      if (start < open) names.emplace(macro.substr(start, open - start));
     }
   }
-  return false;
 }
 
 class MacroReader {
  public:
-  MacroReader(NamedNumbers& found, bool& numbers_templates)
-      : found_(found), numbers_templates_(numbers_templates) {}
+  MacroReader(NamedNumbers& found, std::set<std::string>& numbered_templates)
+      : found_(found), numbered_templates_(numbered_templates) {}
 
   void read(Dwarf_Die unit) {
     debug_info_ = dwarf_cu_getdwarf(unit.cu);
@@ -83,7 +86,7 @@ class MacroReader {
       return;
     // Those of the compiler's command line have no line, and their order makes no list.
     if (Dwarf_Word line = 0; dwarf_macro_param1(macro, &line) != 0 || line == 0) return;
-    numbers_templates_ = numbers_templates_ || numbers_a_template(text);
+    add_numbered_templates(text, numbered_templates_);
     const std::string_view name =
         std::string_view(text).substr(0, std::string_view(text).find(' '));
     if (const std::optional<int64_t> value = integer_in_macro(text + name.size()))
@@ -91,7 +94,7 @@ class MacroReader {
   }
 
   NamedNumbers& found_;
-  bool& numbers_templates_;
+  std::set<std::string>& numbered_templates_;
   Dwarf* debug_info_ = nullptr;
   std::set<Dwarf_Word> imported_;
   int depth_ = 0;
@@ -99,9 +102,10 @@ class MacroReader {
 
 }  // namespace
 
-NamedNumbers read_named_numbers(const DebugIndex& index, bool& numbers_templates) {
+NamedNumbers read_named_numbers(const DebugIndex& index,
+                                std::set<std::string>& numbered_templates) {
   NamedNumbers found;
-  MacroReader macros(found, numbers_templates);
+  MacroReader macros(found, numbered_templates);
   for (const Dwarf_Die unit : index.units) macros.read(unit);
 
   std::map<std::tuple<std::string_view, uint64_t, uint64_t, std::string_view>, int64_t> constants;

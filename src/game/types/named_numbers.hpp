@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,7 +17,7 @@ struct NamedNumber {
 using NamedNumbers = std::vector<NamedNumber>;
 
 // Those that are declared together are listed together, in their order. Only gcc's -g3 keeps
-// macros. Sets `numbers_templates` if one gives a template its line or a count.
-NamedNumbers read_named_numbers(const DebugIndex& index, bool& numbers_templates);
+// macros. `numbered_templates` gets the names of those to which one gives its line or a count.
+NamedNumbers read_named_numbers(const DebugIndex& index, std::set<std::string>& numbered_templates);
 
 }  // namespace tickrec::types

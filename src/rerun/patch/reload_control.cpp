@@ -49,7 +49,10 @@ std::optional<Doubt> try_reload_alone(const format::SessionInfo& session, const 
   if (!own.has_hook) {
     // The rest of the patch's code has come with its hook, and may be what plays otherwise.
     const Attempt code_alone = try_reload(session, start, last, *trial.patched, {}, trial);
-    if (code_alone.departure && code_alone.departure->what == departure->what) return std::nullopt;
+    if (code_alone.departure && code_alone.departure->what == departure->what &&
+        std::ranges::equal(code_alone.departure->fields, departure->fields, {},
+                           &types::Difference::patched, &types::Difference::patched))
+      return std::nullopt;
   }
   return Doubt{
       fmt::format("reloading the script changes play by itself. With no patch, but reloaded, the "
