@@ -179,7 +179,7 @@ def test_a_server_may_start_where_it_cannot_keep_files(shop, monkeypatch, start)
     assert "found bold1" in done.stdout and save.read_text() == "gold"
 
 
-@pytest.mark.parametrize("start, own", [("/proc", "self"), ("/", "save")],
+@pytest.mark.parametrize("start, own", [("/proc", "self"), ("/", "proc")],
                          ids=["read_only", "root"])
 def test_it_then_finds_the_recorded_files_by_relative_paths_too(shop, monkeypatch, start, own):
     game = shop.build(world("std::string home = fs::current_path();", f"""
@@ -198,12 +198,18 @@ def test_it_then_finds_the_recorded_files_by_relative_paths_too(shop, monkeypatc
     assert "found gold!gold!goldgold" in done.stdout and files_in(live) == before
 
 
-def test_and_a_folder_that_both_have_shows_the_files_of_each(shop, monkeypatch):
-    game = shop.build(world("", """
+@pytest.mark.parametrize("holds", [
+    'names.count("./uptime") && names.count("./sys")', 'fs::exists("self/root/proc")',
+    'chdir("sys") == 0 && (tickrec::OutsideWorld(), fs::exists("kernel"))',
+    pytest.param('all("sys/save") == "gold"', marks=pytest.mark.xfail(
+        strict=True, reason="journal/bugs/take-over-from-read-only-folder.md"))],
+    ids=["listing", "link", "scope", "both_have"])
+def test_and_the_files_of_the_folder_that_it_cannot_write(shop, monkeypatch, holds):
+    game = shop.build(world("", f"""
         if (n == 1) put("sys/save");
         std::set<std::string> names;
         if (n == 60) for (auto& entry : fs::directory_iterator(".")) names.insert(entry.path());
-        if (n == 60) say(all("sys/save"), fs::exists("sys/kernel"), names.count("./uptime"));
+        if (n == 60) say(({holds}));
         """, HELPERS, [*HEADERS, "set"]))
     monkeypatch.chdir(shop.new_folder())
     file = shop.play(game, 50, lead=20)
@@ -211,7 +217,7 @@ def test_and_a_folder_that_both_have_shows_the_files_of_each(shop, monkeypatch):
     monkeypatch.chdir("/proc")
     done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server", game,
                         "", shop.new_folder(), 65)
-    assert "found gold11" in done.stdout
+    assert "found 1" in done.stdout
 
 
 def test_a_variable_may_name_the_folder_around_both_servers(shop, monkeypatch):

@@ -130,7 +130,7 @@ const Path& FormerFolders::take_over_from(const std::vector<std::string>& starts
       layers_.insert(layers_.begin(), {folder, read_gone(folder)});
     }
   }
-  // Its files show as they would if it could be written.
+  // So that a listing has its files too.
   if (unwritable_.has_relative_path()) layers_.insert(layers_.begin(), {unwritable_, {}});
   if (goes_on_here) gone_ = read_gone(here_);
   if (!goes_on_here) fs::remove(elsewhere_ / kGoneList, none);
@@ -208,11 +208,12 @@ std::optional<FormerFolders::Places> FormerFolders::known_places_of(const Path& 
   return std::nullopt;
 }
 
-// The server stays in a folder that will not do.
+// The server stays in a folder that will not do, and a path into what that has leads from there.
 Path FormerFolders::base_of(const Path& relative) const {
   Path working = real(".");
-  if (working != unwritable_ || *relative.lexically_normal().begin() == "..") return working;
-  return here_;
+  if (working != unwritable_) return working;
+  const Path first = *relative.lexically_normal().begin();
+  return first != "." && type_of(working / first) != 0 ? working : here_;
 }
 
 Path FormerFolders::in_plain_folder(const Path& path, bool& was_absolute) const {
