@@ -1,5 +1,5 @@
 # A take-over's query made the live room's writes fail
-Kind: loss. State: fixed.
+Kind: loss. State: partly fixed.
 
 **Found by** a model tester of the change that caused it.
 
@@ -9,8 +9,10 @@ Kind: loss. State: fixed.
 
 **Fix.** The file is copied before any lock, as it was at first. Only a descriptor's first lock looks at its path. To take no lock on the original would need no copy, but the live room could then rewrite the pages under an open query.
 
-With the copy alone, a tester's queries failed 61 times in 400: the live room's journal still showed, and SQLite took it for a crashed writer's. A connection that writes played it back, and spoilt the copy for good. So once a room has its own database it sees no other room's journal. The copy is made between two commits, and made again if one came meanwhile. It takes a dead writer's journal with it.
+With the copy alone, a tester's queries failed 61 times in 400: the live room's journal still showed, and SQLite took it for a crashed writer's. A connection that writes played it back, and spoilt the copy for good. So once a room has its own database it sees no other room's journal. The copy is made between two commits, and made again if one came meanwhile. It takes a dead writer's journal with it. A read-only connection cannot play a journal back, so it is told that the database is locked until the live writer is done.
 
-**Cost.** The first query copies its whole database within the step, even one that nobody writes. That can wait 2 s for a writer. A database that is written more often than it can be copied may still be copied in the middle of a commit, as it always could for a connection that writes. The test that forbade that copy is replaced by this one.
+Still open, with the live room's files unharmed. A database that is written more often than it can be copied is copied torn, with a warning: a model tester saw that at 60 MB with a commit in each step, and not at 30 MB. Only a lock on the original would stop that writer, whose writes then fail. And a `-wal` is copied at the first query, so a checkpoint since the database was opened spoils the copy. To copy the two together was not tried.
 
-**Test.** `test_a_reader_of_a_database_does_not_hold_up_the_live_rooms_writers` in `tests/e2e/test_take_over_files.py`, and the case `prepares` of `test_it_does_not_meet_a_live_writers_journal`, both seen to fail without the fixes.
+**Cost.** The first query copies its whole database within the step, even one that nobody writes. That can wait 2 s for a writer. The test that forbade that copy is replaced by this one.
+
+**Test.** `test_a_reader_of_a_database_does_not_hold_up_the_live_rooms_writers` in `tests/e2e/test_take_over_files.py`, and the case `prepares` of `test_it_does_not_meet_a_live_writers_journal`, and `test_a_reader_is_told_to_wait_for_a_live_writer`, all seen to fail without the fixes. The two after that are expected to fail.

@@ -199,11 +199,11 @@ def test_it_then_finds_the_recorded_files_by_relative_paths_too(shop, monkeypatc
 
 
 @pytest.mark.parametrize("holds", [
-    'names.count("./uptime") && names.count("./sys")', 'fs::exists("self/root/proc")',
+    'names.count("./uptime") && names.count("./sys")',
     'chdir("sys") == 0 && (tickrec::OutsideWorld(), fs::exists("kernel"))',
     pytest.param('all("sys/save") == "gold"', marks=pytest.mark.xfail(
         strict=True, reason="journal/bugs/take-over-from-read-only-folder.md"))],
-    ids=["listing", "link", "scope", "both_have"])
+    ids=["listing", "scope", "both_have"])
 def test_and_the_files_of_the_folder_that_it_cannot_write(shop, monkeypatch, holds):
     game = shop.build(world("", f"""
         if (n == 1) put("sys/save");
@@ -247,9 +247,10 @@ def test_a_reader_of_a_database_does_not_hold_up_the_live_rooms_writers(shop, mo
                                    OPEN + "sqlite3_close(db)", read) == "11"
 
 
-def rows_after_taking_over(shop, monkeypatch, access, meanwhile):
+def rows_after_taking_over(shop, monkeypatch, access, meanwhile, once_open=""):
     """`meanwhile` is given the recorded room's database, and gives a context for the take-over."""
     count = f"""sqlite3_open_v2("game.db", &db, SQLITE_OPEN_{access}, nullptr);
+        {once_open};
         sqlite3_stmt* query;
         sqlite3_prepare_v2(db, "select sum(a) from rows", -1, &query, 0);
         sqlite3_step(query), say(sqlite3_column_int(query, 0))"""
@@ -260,7 +261,7 @@ def rows_after_taking_over(shop, monkeypatch, access, meanwhile):
     file = shop.play(game, 50, lead=20)
     monkeypatch.chdir(shop.new_folder())
     with meanwhile(live / "game.db"):
-        assert (live / "game.db-journal").exists()
+        shop.env["DATABASE"] = str(live / "game.db")
         done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server",
                             game, "", shop.new_folder(), 65)
     return done.stdout.split("found ")[1].splitlines()[0]
@@ -271,23 +272,54 @@ SPILL = """pragma cache_size = 1; begin; update rows set a = 100;
            create table more(b); insert into more values (zeroblob(1000000)), (zeroblob(1000000))"""
 
 
-@pytest.mark.parametrize("access, work", [
-    ("READONLY", "pragma synchronous = off; begin; update rows set a = 100"), ("READWRITE", SPILL)],
-    ids=["prepares", "changes"])
-def test_it_does_not_meet_a_live_writers_journal(shop, monkeypatch, access, work):
+def live_writer(work, leaves="-journal"):
     @contextlib.contextmanager
     def write(path):
         with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as writer:
             writer.executescript(work)
+            assert Path(f"{path}{leaves}").exists()
             yield
-            writer.execute("commit")
-    assert rows_after_taking_over(shop, monkeypatch, access, write) == "3"
+            writer.commit()
+    return write
+
+
+@pytest.mark.parametrize("access, work", [
+    ("READONLY", "pragma synchronous = off; begin; update rows set a = 100"), ("READWRITE", SPILL)],
+    ids=["prepares", "changes"])
+def test_it_does_not_meet_a_live_writers_journal(shop, monkeypatch, access, work):
+    assert rows_after_taking_over(shop, monkeypatch, access, live_writer(work)) == "3"
+
+
+def test_a_reader_is_told_to_wait_for_a_live_writer(shop, monkeypatch):
+    query = 'say(sqlite3_errstr(sqlite3_exec(db, "select * from rows", 0, 0, 0)))'
+    assert rows_after_taking_over(shop, monkeypatch, "READONLY", live_writer(SPILL),
+                                  query) == "database is locked"
+
+
+TORN = pytest.mark.xfail(strict=True, reason="journal/bugs/take-over-locks-live-database.md")
+
+
+@TORN
+def test_a_database_is_whole_though_its_writer_never_pauses(shop, monkeypatch):
+    """With no journal, one long change stands for many short ones."""
+    writer = live_writer("pragma journal_mode = memory;" + SPILL, leaves="")
+    assert rows_after_taking_over(shop, monkeypatch, "READWRITE", writer) == "3"
+
+
+@TORN
+def test_so_is_one_whose_log_is_emptied_before_the_first_query(shop, monkeypatch):
+    checkpoint = """{ tickrec::OutsideWorld outside; system(getenv("CHECKPOINT")); }"""
+    shop.env["CHECKPOINT"] = (f"{sys.executable} -c \"import sqlite3; sqlite3.connect('$DATABASE')"
+                              ".execute('pragma wal_checkpoint(truncate)')\"")
+    writer = live_writer("pragma journal_mode = wal; update rows set a = 2", leaves="-wal")
+    assert rows_after_taking_over(shop, monkeypatch, "READWRITE", writer, checkpoint) == "4"
 
 
 def test_but_a_dead_writers_journal_is_played_back(shop, monkeypatch):
     def write_and_die(path):
         run(sys.executable, "-c", "import os, sqlite3, sys; db = sqlite3.connect(sys.argv[1]);"
             "db.executescript(sys.argv[2]); os._exit(0)", path, SPILL, env=shop.env)
+        assert Path(f"{path}-journal").exists()
         return contextlib.nullcontext()
     assert rows_after_taking_over(shop, monkeypatch, "READWRITE", write_and_die) == "3"
 

@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "base/fd.hpp"
+#include "base/log.hpp"
 
 namespace tickrec::game {
 namespace {
@@ -63,7 +64,10 @@ bool copy_database(const fs::path& former, const fs::path& own) {
     const bool is_preparing = has_writer(file, kReservedByte);
     const bool is_changing = has_writer(file, kSharedByte);
     if (is_preparing && !is_changing) fs::remove(journal_of(own), none);
-    if (is_last_try || (!is_changing && fs::last_write_time(former, none) == before)) return true;
+    if (!is_changing && fs::last_write_time(former, none) == before) return true;
+    if (!is_last_try) continue;
+    log::warning("a database was being written, so its copy may be damaged", "copy", own.string());
+    return true;
   }
 }
 

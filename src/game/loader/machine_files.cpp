@@ -222,7 +222,15 @@ MachineFiles::Result MachineFiles::lock_range(const char* path, const Handle& fi
                     .l_whence = static_cast<int16_t>(range.whence),
                     .l_start = range.start,
                     .l_len = range.length};
-  Result result = outcome(TEMP_FAILURE_RETRY(fcntl(own_descriptor(path, file), command, &lock)));
+  // A reader could not undo half a change in its copy, so it waits for the original's writer.
+  struct flock other = lock;
+  const bool must_wait =
+      former_.is_in_use() && !opened_.at(file.slot).is_own && command == F_SETLK &&
+      lock.l_type == F_RDLCK && (file.flags & O_ACCMODE) == O_RDONLY &&
+      fcntl(descriptor(path, file), F_GETLK, &other) == 0 && other.l_type != F_UNLCK;
+  Result result =
+      must_wait ? Result{EAGAIN}
+                : outcome(TEMP_FAILURE_RETRY(fcntl(own_descriptor(path, file), command, &lock)));
   ByteWriter(result.bytes)
       .fixed(ingame::LockedRange{lock.l_type, lock.l_whence, lock.l_start, lock.l_len, lock.l_pid});
   return result;
