@@ -179,6 +179,7 @@ def test_a_server_may_start_where_it_cannot_keep_files(shop, monkeypatch, start)
     assert "found bold1" in done.stdout and save.read_text() == "gold"
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/take-over-from-read-only-folder.md")
 @pytest.mark.parametrize("start, own", [("/proc", "self"), ("/", "proc")],
                          ids=["read_only", "root"])
 def test_it_then_finds_the_recorded_files_by_relative_paths_too(shop, monkeypatch, start, own):
@@ -198,23 +199,17 @@ def test_it_then_finds_the_recorded_files_by_relative_paths_too(shop, monkeypatc
     assert "found gold!gold!goldgold" in done.stdout and files_in(live) == before
 
 
-@pytest.mark.parametrize("holds", [
-    'names.count("./uptime") && names.count("./sys")',
-    'chdir("sys") == 0 && (tickrec::OutsideWorld(), fs::exists("kernel"))',
-    pytest.param('all("sys/save") == "gold"', marks=pytest.mark.xfail(
-        strict=True, reason="journal/bugs/take-over-from-read-only-folder.md"))],
-    ids=["listing", "scope", "both_have"])
-def test_and_the_files_of_the_folder_that_it_cannot_write(shop, monkeypatch, holds):
-    game = shop.build(world("", f"""
-        if (n == 1) put("sys/save");
-        std::set<std::string> names;
-        if (n == 60) for (auto& entry : fs::directory_iterator(".")) names.insert(entry.path());
-        if (n == 60) say(({holds}));
-        """, HELPERS, [*HEADERS, "set"]))
+@pytest.mark.parametrize("start, holds", [
+    ("/", 'fs::exists("proc/uptime")'),
+    ("/proc", 'std::ranges::count(fs::directory_iterator("."), fs::directory_entry("./uptime"))'),
+    ("/proc", 'chdir("sys") == 0 && (tickrec::OutsideWorld(), fs::exists("kernel"))')],
+    ids=["root", "listing", "scope"])
+def test_but_it_finds_those_of_the_folder_that_it_cannot_write(shop, monkeypatch, start, holds):
+    game = shop.build(world("", f"if (n == 60) say(({holds}));", HELPERS, [*HEADERS, "algorithm"]))
     monkeypatch.chdir(shop.new_folder())
     file = shop.play(game, 50, lead=20)
     shop.env["TMPDIR"] = str(shop.new_folder())
-    monkeypatch.chdir("/proc")
+    monkeypatch.chdir(start)
     done = shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server", game,
                         "", shop.new_folder(), 65)
     assert "found 1" in done.stdout

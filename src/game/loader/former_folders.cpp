@@ -111,7 +111,6 @@ const Path& FormerFolders::take_over_from(const std::vector<std::string>& starts
   } else if (probe) {
     fs::remove(*probe, none);
   } else if (const auto spare = new_folder_in(fs::temp_directory_path(none))) {
-    if (!is_former && !has_moved_in && starts.front() != "/") unwritable_ = here_;
     here_ = real(*spare);
     log::info("this room cannot keep its files where it started", "in", here_.string());
   }
@@ -130,8 +129,6 @@ const Path& FormerFolders::take_over_from(const std::vector<std::string>& starts
       layers_.insert(layers_.begin(), {folder, read_gone(folder)});
     }
   }
-  // So that a listing has its files too.
-  if (unwritable_.has_relative_path()) layers_.insert(layers_.begin(), {unwritable_, {}});
   if (goes_on_here) gone_ = read_gone(here_);
   if (!goes_on_here) fs::remove(elsewhere_ / kGoneList, none);
   return here_;
@@ -208,17 +205,9 @@ std::optional<FormerFolders::Places> FormerFolders::known_places_of(const Path& 
   return std::nullopt;
 }
 
-// The server stays in a folder that will not do, and a path into what that has leads from there.
-Path FormerFolders::base_of(const Path& relative) const {
-  Path working = real(".");
-  if (working != unwritable_) return working;
-  const Path first = *relative.lexically_normal().begin();
-  return first != "." && type_of(working / first) != 0 ? working : here_;
-}
-
 Path FormerFolders::in_plain_folder(const Path& path, bool& was_absolute) const {
   was_absolute = path.is_absolute();
-  Path whole = was_absolute ? "/" : base_of(path);
+  Path whole = was_absolute ? "/" : real(".");
   std::vector<Path> rest(path.begin(), path.end());
   std::ranges::reverse(rest);
   for (int links = 0; !rest.empty();) {

@@ -65,7 +65,6 @@ class FormerFolders {
   std::optional<Places> places_of(const Path& path) const;
   // As that, of a path whose folders are no links.
   std::optional<Places> places_of_plain(Path whole, bool was_absolute) const;
-  Path base_of(const Path& relative) const;
   // Follows the links among its folders, as the game sees them.
   Path in_plain_folder(const Path& path, bool& was_absolute) const;
   std::set<Path> read_gone(const Path& folder) const;
@@ -76,8 +75,7 @@ class FormerFolders {
   void copy(const Places& places, Content content);
 
   Path here_;
-  Path unwritable_;  // Where the server started, if `here_` is a temporary folder instead.
-  Path elsewhere_;   // The root's stand-in.
+  Path elsewhere_;  // The root's stand-in.
   bool has_written_elsewhere_ = false;
   std::set<Path> starts_;
   std::map<Path, Path> stand_ins_;
