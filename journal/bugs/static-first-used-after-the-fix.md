@@ -10,11 +10,12 @@ Kind: verdict. State: partly fixed.
 **Fix.** For a proof, a check or a patched world that is shown, the patch also plays the whole window twice, with its statics kept and built again. If one comes out otherwise, the original is tried in the same way.
 A static that the original builds as it was is then the patch's doing, and so is a `const` table of plain data that the original does not reach. One that is state differs in both, and is let be.
 Taking every `const` static for such a table refused true fixes, for a singleton's pointer, an id or a `std::regex`.
-A model tester then showed state that the bug resets, which the original so builds as it was: one that the original writes is now let be too.
+A model tester then showed state that the bug resets, which the original so builds as it was: it is doubted all the same.
+To let be any that the original writes was tried and undone: a changed table was proved again if the game so much as read a missing key of it with `[]`.
 A table's rows may have pointers to functions and `shared_ptr`s to `const`, and it may be in a struct.
 A crash with the statics built again was dropped at first. It now counts if the patch has it with only its constant tables built again, and the original does not.
 
-**Cost.** Two or four more plays of the window, if a static was built after step 0. A `const` table that depends on when it is built, and that only the patch reaches, makes a late mark `inconclusive`.
+**Cost.** Two or four more plays of the window, if a static was built after step 0. A late mark is `inconclusive` for a `const` table, or a struct with one, that depends on when it is built and that only the patch reaches, and for a fix to a static that the bug resets.
 A changed static is still missed there if it is also state, if only the patch reaches it and it is no such table, or if only a proof's other plays do.
 
-**Test.** `tests/e2e/test_holders.py::test_a_static_that_is_first_used_after_the_fix_is_the_patchs_too`, seen to fail without the fix. Its last case is expected to fail, as is that of the last test in that file.
+**Test.** `tests/e2e/test_holders.py::test_a_static_that_is_first_used_after_the_fix_is_the_patchs_too`, seen to fail without the fix. Its last case is expected to fail, as are three of the last test in that file.

@@ -199,19 +199,22 @@ GUNS = world("int damage = 1; bool is_shielded = false;", """
       shots.push_back(++*count);
       return table.at(1);
     }""", ["map", "memory", "vector"])
+OPEN = pytest.mark.xfail(strict=True, reason="journal/bugs/static-first-used-after-the-fix.md")
 SHOTS = [(5, INPUT, 1, "hit"), (LATE - 30, INPUT, 1, "shield"), (LATE - 20, INPUT, 1, "hit")]
 
 
 @pytest.mark.parametrize("shape", [
     (), ("static const", "static"), ("0 * pistol()", "0"),
+    ("static const", "static", "table.at(1)", "table[1] + (g_is_late ? table[2] : 0)",
+     "int pistol()", "bool g_is_late; int pistol()", "is_shielded = true",
+     "g_is_late = is_shielded = true"),
     ("0 * pistol()", "0", "int pistol()", """struct Row {
         int id, damage; void (*fire)() = [] {}; std::shared_ptr<const int> range{new int()}; };
         struct Rows { std::map<int, Row> rows; };
         int pistol()""", "std::map<int, int> table{{0, 10}, {1, 5}}",
      "Rows table{{{0, {10}}, {1, Row{1, 5}}}}", "table.at(1)", "table.rows.at(1).damage"),
-    pytest.param(("static const", "static", "0 * pistol()", "0"), marks=pytest.mark.xfail(
-        strict=True, reason="journal/bugs/static-first-used-after-the-fix.md"))],
-    ids=["const", "variable", "unused_by_the_original", "rich_rows", "both"])
+    pytest.param(("static const", "static", "0 * pistol()", "0"), marks=OPEN)],
+    ids=["const", "variable", "unused_by_the_original", "written", "rich_rows", "both"])
 def test_a_static_that_is_first_used_after_the_fix_is_the_patchs_too(shop, shape):
     game = edited(GUNS, *shape)
     fix = edited(game, "is_shielded ? 0", "is_shielded ? pistol() / 2 + 0")
@@ -235,12 +238,14 @@ def test_a_changed_table_that_crashes_the_patch_is_not_missed(shop, bug):
 @pytest.mark.parametrize("body, bug, fix", [
     ("if (shield) return 0; static std::vector<int> ammo; if (!shield) ammo = {5};"
      "return ammo.at(0);", "if (shield) return 0;", ""),
-    ("static std::map<int, int> ammo; if (!shield) ammo[1] = 5; if (shield) ammo.clear();"
-     "return ammo[1];", "if (shield) ammo.clear();", ""),
+    pytest.param("static std::map<int, int> ammo; if (shield) ammo.clear(); else ammo[1] = 5;"
+                 "return ammo[1];", "if (shield) ammo.clear(); else", "if (!shield)", marks=OPEN),
+    pytest.param("if (shield) return 0; struct Log { int id, sizes[2]; };"
+                 "static const Log log{++g_last, {4, 5}}; return log.sizes[0];",
+                 "if (shield) return 0;", "", marks=OPEN),
     pytest.param("if (shield) return 0; static const std::vector ids{++g_last}; return ids[0];",
-                 "if (shield) return 0;", "", marks=pytest.mark.xfail(
-                     strict=True, reason="journal/bugs/static-first-used-after-the-fix.md"))],
-    ids=["needed_state", "reset_by_the_bug", "built_from_state"])
+                 "if (shield) return 0;", "", marks=OPEN)],
+    ids=["needed_state", "reset_by_the_bug", "with_an_id", "built_from_state"])
 def test_a_static_whose_initialiser_is_as_it_was_does_not_stop_a_proof(shop, body, bug, fix):
     game = edited(GUNS, "is_shielded ? 0 * pistol() : pistol()", "hit(is_shielded)",
                   "int pistol()", f"int g_last; int hit(bool shield) {{ {body} }} int pistol()")

@@ -92,34 +92,24 @@ std::vector<uint64_t> of_constant_tables(const std::vector<uint64_t>& guards,
 
 struct Rebuilt {
   bool is_a_constant_table;
-  bool is_as_it_was;         // After the step that built it again, with the one that was kept.
-  bool was_written = false;  // The kept one, by then. It is known only of suspects.
+  bool is_as_it_was;  // After the step that built it again, with the one that was kept.
 };
-using RebuiltByPath = std::map<std::string, Rebuilt>;
 
 struct Outcome {
-  RebuiltByPath reached;
+  std::map<std::string, Rebuilt> reached;  // By path.
   bool stops_only_if_rebuilt = false;
 };
 
-// If there are `suspects`, only those are looked at.
 Outcome rebuild(const format::SessionInfo& session, const Snapshot& built, const Snapshot& unbuilt,
-                Step last, const Bytes& library, const Trial& trial,
-                const RebuiltByPath& suspects = {}) {
+                Step last, const Bytes& library, const Trial& trial) {
   Outcome found;
   try {
     Successor keeper(session, built, last, library, trial);
     Successor builder(session, unbuilt, last, library, trial);
     Replay &kept = keeper.replay(), &anew = builder.replay();
     std::vector<Static> waiting = guarded_statics_of(anew.program());
-    std::erase_if(waiting, [&](const Static& one) {
-      return one.is_built(anew) || !one.is_built(kept) ||
-             (!suspects.empty() && !suspects.contains(one.path));
-    });
-    std::map<std::string, uint64_t> at_first;
-    for (const Static& one : waiting) {
-      if (!suspects.empty()) at_first[one.path] = one.digest(kept);
-    }
+    std::erase_if(waiting,
+                  [&](const Static& one) { return one.is_built(anew) || !one.is_built(kept); });
     while (!waiting.empty() && !anew.at_end()) {
       kept.advance();
       try {
@@ -130,9 +120,8 @@ Outcome rebuild(const format::SessionInfo& session, const Snapshot& built, const
       }
       std::erase_if(waiting, [&](const Static& one) {
         if (!one.is_built(anew)) return false;
-        const uint64_t now = one.digest(kept);
-        found.reached[one.path] = {is_a_constant_table(*one.declared), one.digest(anew) == now,
-                                   at_first.contains(one.path) && at_first[one.path] != now};
+        found.reached[one.path] = {is_a_constant_table(*one.declared),
+                                   one.digest(anew) == one.digest(kept)};
         return true;
       });
     }
@@ -179,13 +168,13 @@ std::optional<std::string> static_that_the_patch_builds_otherwise(
   auto [patchs, stops] = rebuild(session, handed_over, *unbuilt, last, *trial.patched, trial);
   std::erase_if(patchs, [](const auto& one) { return one.second.is_as_it_was; });
   if (patchs.empty() && !stops) return std::nullopt;
-  // One that is state comes out otherwise in both builds, unless the original overwrites it.
+  // One that is state comes out otherwise in both builds. One that the original resets does not,
+  // and is doubted.
   const auto [originals, original_stops] =
-      rebuild(session, handed_over, *unbuilt, last, handed_over.library, trial, patchs);
+      rebuild(session, handed_over, *unbuilt, last, handed_over.library, trial);
   for (const auto& [path, rebuilt] : patchs) {
     const auto original = originals.find(path);
-    if (original != originals.end() ? original->second.is_as_it_was && !original->second.was_written
-                                    : rebuilt.is_a_constant_table)
+    if (original != originals.end() ? original->second.is_as_it_was : rebuilt.is_a_constant_table)
       return path;
   }
   if (!stops) return std::nullopt;

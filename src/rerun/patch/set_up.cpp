@@ -211,7 +211,8 @@ void SetUpTest::vouch_for(Report& report, const std::set<std::string>& guesses,
     report.doubt =
         doubt_of("a static's initialiser: with statics built again, it " + departure->what);
   } else if (const auto path = static_changed_after_departure(rooms, report)) {
-    report.doubt = doubt_of(fmt::format("a static's initialiser: {} is built otherwise", *path));
+    report.doubt = doubt_of(fmt::format(
+        "a static's initialiser, or what it keeps there: {} is built otherwise", *path));
   } else if (const auto earlier = departs ? std::nullopt : try_earlier_steps(rooms, report)) {
     report.doubt = doubt_of(fmt::format("nothing in {}, but it does change the room's start: it {}",
                                         report.steps, earlier->what));
