@@ -10,10 +10,10 @@ And `DEFS.boss.hp` could not be tuned if `state.boss.hp` is written and a `resta
 
 **Fix.** `pcall` and `xpcall` are calls of their first argument. The helper's own code says whether it passes a table's elements, and whether after their keys. One that passes none may pass its further arguments from the first place on.
 These only add writes to those that were known.
-A helper that walks `self.units`, or passes its first argument on, counts as passing elements; a second tester found constants that could not be tuned without that.
+To count a helper that walks `self.units`, or passes its first argument on, as passing elements was built and undone: a helper with a second callback then hid the first one's writes.
 
-To take a name that is given only new tables for one that does not move was built and undone: that tester had a false proof through `level = {door = d}`. So the `restart` case is open.
+To take a name that is given only new tables for one that does not move was built and undone: a model tester had a false proof through `level = {door = d}`. So the `restart` case is open.
 
-**Cost.** A constant cannot be tuned on a late mark if it is passed just after a callback that writes a field of that name through its first parameter, to a function that is not seen to pass the callback something else first.
+**Cost.** A constant cannot be tuned on a late mark if it is passed just after a callback that writes a field of that name through its first parameter, to a function that is not seen to pass it the elements of a parameter.
 
-**Test.** `test_state_that_a_callback_sets_is_no_constant` and the two tests after it, in `tests/e2e/test_reloads.py`, each seen to fail without its fix. The next is expected to fail.
+**Test.** `test_state_that_a_callback_sets_is_no_constant` and `test_state_that_is_written_through_a_new_table_is_no_constant` in `tests/e2e/test_reloads.py`, each seen to fail without its fix. The test after each is expected to fail.

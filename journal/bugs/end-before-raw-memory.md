@@ -11,8 +11,8 @@ Kind: verdict. State: partly fixed.
 For other raw memory both readings stand. If the patch parts them, the hand-over is refused and the comparison is `inconclusive`.
 
 It is open where a value of the pointer's own type follows the array, or bytes follow bytes. The pointer is then the same word whichever the game means. To refuse those was built for unions and variants, and took the right answer from
-a tester's games that point to such a member, which is the commoner thing.
+a tester's games that point to such a member, which is the commoner thing. To take a pointer for a base of what a variant declares was built and undone, since a true end before such a variant then differed.
 
 **Cost.** A patch that parts an array from the raw memory after it is `inconclusive`, if the world points to that place with the array's type.
 
-**Test.** The two tests from `test_an_end_before_raw_memory_is_not_taken_for_that` on, in `tests/e2e/test_block_ends.py`. Five of their six cases were seen to fail without the fix. The next is expected to fail.
+**Test.** The two tests from `test_an_end_before_raw_memory_is_not_taken_for_that` on, in `tests/e2e/test_block_ends.py`. Five of their six cases were seen to fail without the fix. The next is expected to fail, as is `test_a_pointer_to_a_base_in_a_variant_is_not_an_end`.

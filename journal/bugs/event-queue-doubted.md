@@ -9,6 +9,6 @@ Kind: verdict. State: partly fixed.
 
 **Fix.** Addresses can only put the same elements in another order. So there is no doubt if the table has one element, or if the elements differ as a set when their keys' pointers are left out. Nor is there any if the pointers and what a print sees are alike row by row: a model tester showed that a print skips an `optional` or a `variant`.
 
-**Cost.** None. A patch that changes only a key's pointer, among several events, is still `inconclusive`, since another order by addresses looks the same.
+**Cost.** None. A patch that changes only a key's pointer, among several events, is still `inconclusive`, since another order by addresses looks the same. So is one that changes only a payload which prints skip, if the heaps have parted.
 
 **Test.** `tests/e2e/test_lookalikes.py::test_another_event_in_a_queue_differs_though_it_has_a_pointer`. Three of its cases were seen to fail without the fix, and the last is expected to fail.

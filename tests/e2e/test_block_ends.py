@@ -152,12 +152,20 @@ def test_nor_is_it_the_same_if_the_first_is_gone_or_shorter(shop, table, first, 
     assert report["verdict"] in ("differs", "inconclusive"), report
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/end-before-raw-memory.md")
 def test_a_pointer_to_a_base_in_a_variant_is_not_an_end(shop):
     ring, slot = "Shot ring[4];", "std::variant<Big, int> slot;"
     game = world(f"{ring} {slot} Shot* aim = &std::get<0>(slot); int score = 0;",
                  "score += n == 80;", SHOT + "struct Big : Shot { int more = 0; };", ["variant"])
     report = shop.try_patch(game, f"{ring} {slot}", f"{slot} {ring}", "n == 80", "n == 81")
     assert outcome(report) == ("differs", 80) and report["from_step_0"] is None, report
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/cursor-in-constant-table.md")
+def test_one_text_in_a_renamed_pack_is_no_difference(shop):
+    game = world("const char* mood = nullptr;", "if (n == 80) mood = kMoods;",
+                 r'const char kMoods[] = "idle\0walk";')
+    assert shop.try_patch(game, "kMoods", "kAll", "walk", r"walk\0run")["verdict"] == "identical"
 
 
 def try_end(shop, following, steps):

@@ -251,9 +251,13 @@ def test_a_kept_function_is_not_stale_because_a_slot_gets_another(shop):
     ("function idle() BODY end AI = { medic = { think = idle }, grunt = { think = idle } }",
      "for key, value in pairs(AI.medic) do state[key] = value end",
      ("medic = { think = idle", "medic = { think = function() state.hp = 1 end")),
+    ("function idle() BODY end AI = { medic = idle, grunt = idle } "
+     "local function join(key, request) state[key] = request.brain end",
+     "join('think', { brain = AI.medic })",
+     ("medic = idle", "medic = function() state.hp = 1 end")),
     ("function idle() BODY end AI = { idle, idle }", "state.think = AI[1]",
      ("{ idle,", "{ function() state.hp = 1 end,")),
-], ids=["wrapped", "shared", "computed_key", "copied", "row"])
+], ids=["wrapped", "shared", "computed_key", "copied", "relayed", "row"])
 def test_it_is_if_it_may_have_come_from_that_slot(shop, top, keep, edit):
     script = RULES % (top, f"if n == 5000 then {keep} end if n == 36900 then state.think() end")
     original, patch = shop.build_scripts(*(
@@ -272,6 +276,7 @@ def test_but_not_if_a_setter_has_kept_it(shop):
     shop.json("rerun", shop.play(original, 37001), "--build", patch, code=DIFFERS)
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/reload-changes-function-identity.md")
 def test_a_function_that_has_always_tested_two_values_can_be_edited(shop):
     script = RULES % ("""function chase() end
         state.think, state.ids = state.think or chase, state.ids or { 7, 8 }
@@ -361,13 +366,15 @@ def test_a_table_that_a_callback_only_reads_can_be_tuned(shop, call):
 
 @pytest.mark.parametrize("call", [
     "timed('doors', jam, DOORS.cellar, n)", "each_pair(DOORS, jam_pair, n)",
-    "pcall(each, DOORS, jam, n)", "xpcall(jam, print, DOORS.cellar, n)"])
+    "pcall(each, DOORS, jam, n)", "xpcall(jam, print, DOORS.cellar, n)",
+    "tell('ann', jam, DOORS.cellar, n)"])
 def test_state_that_a_callback_sets_is_no_constant(shop, call):
     script = RULES % ("""local DOORS = { cellar = { stuck = true } }
         local function jam(door, n) door.stuck = n > 100 end
         local function jam_pair(name, door, n) door.stuck = n > 100 end
         local function each(list, act, ...) for _, one in pairs(list) do act(one, ...) end end
         local function each_pair(all, act, ...) for k, v in pairs(all) do act(k, v, ...) end end
+        local function tell(who, act, door, n, done) act(door, n) if done then done(who) end end
         local function timed(label, act, ...) return act(...) end""", f"""
         if n == 100 or n == 36000 then {call} end
         state.x = DOORS.cellar.stuck and n > 36800 and n % 40 == 0 and 1 or 0""")
@@ -376,6 +383,7 @@ def test_state_that_a_callback_sets_is_no_constant(shop, call):
     assert proof["verdict"] == "inconclusive" and "is the game's state" in proof["reason"], proof
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/callback-writes-missed.md")
 @pytest.mark.parametrize("call", ["each_unit(2, heal, POTION)", "Squad.each(state, heal, POTION)",
                                   "apply(state.units[1], heal, POTION)"])
 def test_what_a_callback_gets_second_is_not_taken_for_its_first(shop, call):
@@ -423,6 +431,16 @@ def test_a_patch_may_test_a_kept_function_against_an_entry(shop):
     original, patch = shop.build_scripts(script, edited(script, "n < 0", HAS_SNAPPED))
     report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=INCONCLUSIVE)
     assert "may compare it with the reloaded one" in report["reason"]
+
+
+def test_even_one_of_a_list_that_gets_it_only_later(shop):
+    script = RULES % (STACK + " state.queue = state.queue or { 'idle' }",
+                      "if n == 36890 then state.queue[1] = boss.stack[1] end "
+                      "if n < 0 then state.x = 1 end")
+    original, patch = shop.build_scripts(
+        script, edited(script, "n < 0", "n == 36900 and state.queue[1] ~= ALL[1]"))
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=INCONCLUSIVE)
+    assert "may compare it with the reloaded one" in report["reason"], report
 
 
 def test_or_make_an_old_such_test_matter(shop):

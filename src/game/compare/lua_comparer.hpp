@@ -26,9 +26,7 @@ class LuaComparer {
   // What has differed from the start, and has now been written.
   std::vector<Finding> written_definitions() const;
   // After the first walk of a world that was handed over.
-  std::optional<std::string> stale_closure() const {
-    return stale_.find(function_names_, tables_by_name_);
-  }
+  std::optional<std::string> stale_closure() const { return stale_.find(function_names_); }
   const Redefinitions& redefinitions() const { return redefinitions_; }
   // The main threads that any walk has met.
   const std::set<Both<uint64_t>>& states() const { return states_; }
@@ -104,7 +102,7 @@ class LuaComparer {
   bool has_put_off_values_ = false;
   std::set<lua::Value> old_functions_;
   StaleClosures::Names function_names_;
-  StaleClosures::Tables tables_by_name_;                    // At the start.
+  std::map<std::string, std::set<lua::Value>, std::less<>> tables_by_name_;  // At the start.
   std::map<uint64_t, std::set<uint64_t>> tables_on_paths_;  // By the key in `redefinitions_`.
 };
 

@@ -66,47 +66,26 @@ bool StaleClosures::may_be_from_changed_place(lua::Value closure) const {
     for (const auto& [key, sources] : assignments.sources) {
       if (!key.empty() && !kept->second.contains(key)) continue;
       for (const std::string& source : sources) {
-        if (source.empty() || changed->second.contains(source) ||
-            (!key.empty() && !renewed_places_.contains(source)))
-          return true;
+        if (changed->second.contains(source) || !renewed_places_.contains(source)) return true;
       }
     }
   }
   return false;
 }
 
-// An empty table does not show what it is for.
-bool StaleClosures::holds_no_function(const Tables& tables, const std::string& name) const {
-  const auto named = tables.find(name);
-  if (named == tables.end()) return false;
-  bool has_any = false;
-  for (const lua::Value table : named->second) {
-    for (const lua::Entry& entry : original_.entries(table)) {
-      if (entry.value.is_function()) return false;
-      has_any = true;
-    }
-  }
-  return has_any;
-}
-
-std::set<std::string> StaleClosures::identified_names(const Tables& tables) const {
+std::set<std::string> StaleClosures::identified_names() const {
   std::set<std::string> names;
   std::set<std::string> passed;
   std::set<uint64_t> traced;
   bool has_tests = false;
-  const auto may_be_of_functions = [&](const auto& test) {
-    return !holds_no_function(tables, test.first) && !holds_no_function(tables, test.second);
-  };
   for (const lua::Value function : patched_functions_) {
     const uint64_t code = patched_.code_hash(function);
     if (!traced.insert(code).second) continue;
     lua::Assignments found = lua::assignments_of(patched_.prototype(function));
-    has_tests = has_tests || !found.nameless_tests.empty();
+    has_tests = has_tests || found.has_nameless_test;
     // No reload of the original tries edited code, so such a test there may be of any function. An
     // empty name says so.
-    if (!old_assignments().contains(code) &&
-        std::ranges::any_of(found.nameless_tests, may_be_of_functions))
-      names.emplace();
+    if (found.has_nameless_test && !old_assignments().contains(code)) names.emplace();
     names.merge(found.identified);
     for (const lua::Argument& argument : found.arguments) passed.insert(argument.table.name);
   }
@@ -116,11 +95,11 @@ std::set<std::string> StaleClosures::identified_names(const Tables& tables) cons
   return names;
 }
 
-std::optional<std::string> StaleClosures::find(const Names& names, const Tables& tables) const {
+std::optional<std::string> StaleClosures::find(const Names& names) const {
   if (replaced_.empty()) return std::nullopt;
   std::optional<std::set<std::string>> identified;
   const auto is_identified = [&](lua::Value closure) {
-    if (!identified) identified = identified_names(tables);
+    if (!identified) identified = identified_names();
     const auto known = names.find(closure);
     return keys_.contains(closure) || identified->contains("") ||
            (known != names.end() && std::ranges::any_of(known->second, [&](const auto& name) {

@@ -26,12 +26,10 @@ class StaleClosures {
   void note_key(lua::Value original);
   // As a clause, if there is one. `names` are those under which the original has its functions.
   using Names = std::map<lua::Value, std::set<std::string>>;
-  using Tables = std::map<std::string, std::set<lua::Value>, std::less<>>;  // By their names.
-  std::optional<std::string> find(const Names& names, const Tables& tables) const;
+  std::optional<std::string> find(const Names& names) const;
 
  private:
-  std::set<std::string> identified_names(const Tables& tables) const;
-  bool holds_no_function(const Tables& tables, const std::string& name) const;
+  std::set<std::string> identified_names() const;
   bool may_be_from_changed_place(lua::Value closure) const;
   const std::map<uint64_t, lua::Assignments>& old_assignments() const;  // By the hash of the code.
 

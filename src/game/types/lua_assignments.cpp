@@ -88,7 +88,6 @@ struct Origin {
   std::string inner;                 // Stands for the name of a function that this code makes.
 
   std::string name() const { return route.depth == 0 ? route.name : ""; }
-  std::string list() const { return route.depth == 1 ? route.name : ""; }
   std::string as_callee() const { return inner.empty() ? name() : inner; }
 };
 
@@ -210,8 +209,7 @@ class Tracer {
 
   void note_equality_test(const Origin& one, const Origin& other) {
     if (no_functions_.contains(one.exact) || no_functions_.contains(other.exact)) return;
-    if (one.name().empty() && other.name().empty())
-      found_.nameless_tests.emplace(one.list(), other.list());
+    if (one.name().empty() && other.name().empty()) found_.has_nameless_test = true;
     note_identified(one);
     note_identified(other);
   }
@@ -360,10 +358,7 @@ class Tracer {
     for (size_t i = 1; i < call.size(); ++i) {
       const TableRoute& table = call[i].route;
       note(call[0].as_callee(), i - 1, table);
-      const std::optional<size_t>& callee = call[0].route.parameter;
-      const bool is_subject = i == 1 && table.parameter && table.parameter < callee;
-      if (callee && call[0].route.depth == 0 &&
-          (is_subject || (table.is_known() && table.depth > 0)))
+      if (call[0].route.parameter && call[0].route.depth == 0 && table.parameter && table.depth > 0)
         found_.passed_elements.insert(i - 1);
       // A callback gets a table or its element, and then any further arguments. With none of those,
       // the element may come after its key.

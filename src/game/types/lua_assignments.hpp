@@ -52,8 +52,7 @@ struct Assignments {
   // By key, the names of the values that it assigns, unless those are plainly no old functions. A
   // computed key that may be a text, or a value with no name, has an empty one.
   std::map<std::string, std::set<std::string>> sources;
-  // The positions at which it passes a table's element to a parameter that it calls. An earlier
-  // parameter that it passes first counts as one.
+  // The positions at which it passes an element of one parameter to another, which it calls.
   std::set<size_t> passed_elements;
   // The slots in which it may put a key that was not there, with the name if it spells that out.
   std::map<uint64_t, std::optional<std::string>> keys;
@@ -66,8 +65,7 @@ struct Assignments {
   // The names of what may be functions whose identity matters: it tests them for equality, or uses
   // them as keys.
   std::set<std::string> identified;
-  // Its tests of two values that have no names: of which named table each is an element, if any.
-  std::set<std::pair<std::string, std::string>> nameless_tests;
+  bool has_nameless_test = false;  // Of two values that have no names.
 };
 
 // Throws kDamaged.

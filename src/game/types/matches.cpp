@@ -175,10 +175,7 @@ Match::Place::Holds Match::Place::holds(const Type* wanted) const {
   if (wanted == nullptr || wanted->is_byte()) return Holds::kYes;
   const auto is_it = [&](const Field& field) {
     const Type& member = *field.type;
-    const auto is_first_base = [&](const Field& base) {
-      return base.offset == 0 && is_same_type(*base.type, *wanted);
-    };
-    return is_same_type(member, *wanted) || std::ranges::any_of(member.bases, is_first_base) ||
+    return is_same_type(member, *wanted) ||
            (member.kind == Kind::kArray && is_same_type(*member.element, *wanted));
   };
   const auto is_scalar = [](const Field& field) {
