@@ -7,8 +7,8 @@ Kind: loss. State: fixed.
 
 **Cause.** A machine counted as soon as any of its recorders had granted the claim.
 
-**Fix.** It counts once most of them have.
+**Fix.** Its recorders share its vote. The first version counted a machine once most of its recorders had granted, and a model tester showed that two dead disks on three machines then stopped releases by filter.
 
-**Cost.** While a holder is silent, a machine with one of two recorders down does not count towards edits with `was`, or releases by filter.
+**Cost.** A machine with one of two recorders down has half a vote.
 
-**Test.** `Changes.TwoGatewaysDoNotBothClaimMachinesThatHaveTwoRecorders`, seen to fail without the fix.
+**Test.** `Changes.TwoGatewaysDoNotBothClaimMachinesThatHaveTwoRecorders`, seen to fail without the fix, and `NorDoesADeadRecorderOnEachOfHalfOfThemStopAClaim`, seen to fail with the first version.

@@ -429,6 +429,16 @@ TEST_F(Changes, TwoGatewaysDoNotBothClaimMachinesThatHaveTwoRecorders) {
   EXPECT_TRUE(ask(edit));
 }
 
+TEST_F(Changes, NorDoesADeadRecorderOnEachOfHalfOfThemStopAClaim) {
+  for (const char* name : {"a-2", "b-2", "c-2", "d-2", "e-2", "f-2"}) start_recorder(name);
+  const std::string mark = settled_mark();
+  for (const char* name : {"a", "d", "e"}) running.erase(name);
+  universe.run_for(1min);
+  protocol::MarkFilter filter;
+  filter.set_mark(mark);
+  EXPECT_EQ(release_if(mark, filter).released_size(), 1);
+}
+
 TEST_F(Changes, OfTwoEditsOfAMarkWhoseOnlyCopyIsSilentOneWins) {
   const std::string mark = save_mark({"a"});
   universe.run_for(kSettle);

@@ -12,7 +12,8 @@ namespace {
 
 using protocol::ClaimMarks;
 
-constexpr auto kFirstRetry = 10ms;  // About as long as an edit takes.
+constexpr auto kFirstRetry = 10ms;            // About as long as an edit takes.
+constexpr uint64_t kVoteOfMachine = 720'720;  // Up to 16 recorders divide it evenly.
 
 os::Task<> end_claim(os::Host& host, os::Address holder, ClaimMarks claim) {
   claim.set_time_ms(0);
@@ -127,30 +128,30 @@ class MarkLocks::Claims {
   }
 
   // Only holders need to remember a release that broke off, so this claim is not said to be for
-  // one. A machine grants it when most of its recorders do, or it could grant two at once.
+  // one. A machine's recorders share its vote, or it could grant two claims at once.
   os::Task<bool> take_at_most_machines(ClaimMarks claim) {
     os::Host& host = locks_.host_;
-    std::map<std::string, size_t> machines;  // With how many recorders each has.
-    std::map<os::Address, std::string> machine_at;
+    std::map<std::string_view, uint64_t> recorders_on;
+    for (const auto& [id, recorder] : locks_.index_.fleet().all())
+      recorders_on[recorder.info.machine()] += recorder.retired ? 0 : 1;
+    uint64_t all_votes = 0;
+    std::map<os::Address, uint64_t> vote_at;
     Calls calls(host.loop);
     for (const auto& [id, recorder] : locks_.index_.fleet().all()) {
       if (recorder.retired) continue;
       const os::Address& address = recorder.info.address();
-      ++machines[recorder.info.machine()];
+      const uint64_t vote = kVoteOfMachine / recorders_on.at(recorder.info.machine());
+      all_votes += vote;
       if (!recorder.up()) continue;
-      machine_at[address] = recorder.info.machine();
+      vote_at[address] = vote;
       sent_.try_emplace(address, claim);
       calls.add(address, protocol::call(host, address, claim, kFreshReportTime));
     }
-    std::map<std::string, size_t> grants;
-    std::set<std::string> granting;
-    while (2 * granting.size() <= machines.size()) {
+    for (uint64_t votes = 0; 2 * votes <= all_votes;) {
       auto finished = co_await calls.next();
       if (!finished) co_return true;
       if (finished->outcome && !finished->outcome->granted()) co_return false;
-      const std::string& machine = machine_at.at(finished->key);
-      if (has_answered(finished->outcome) && 2 * ++grants[machine] > machines.at(machine))
-        granting.insert(machine);
+      if (has_answered(finished->outcome)) votes += std::exchange(vote_at.at(finished->key), 0);
     }
     for (const Bytes& mark : claim.marks()) locks_.locked_.at(MarkId(mark)).is_sole = true;
     co_return true;
