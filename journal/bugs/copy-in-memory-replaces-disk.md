@@ -7,8 +7,8 @@ Kind: loss. State: fixed.
 
 **Cause.** Any new copy removed all earlier ones.
 
-**Fix.** One in memory removes only those in memory.
+**Fix.** One in memory removes only those in memory. Another model tester showed that only the newer of the two was then left to the sender when a refused hang's steps left the spool. Now both are.
 
 **Cost.** The earlier copy is sent too, with any press that has since been refused.
 
-**Test.** `Unsent.ACopyInMemoryDoesNotReplaceOneOnTheDisk`, seen to fail without the fix.
+**Test.** `Unsent.ACopyInMemoryDoesNotReplaceOneOnTheDisk` and `NorDoesALaterOneThatLacksTheSteps`, each seen to fail without the fix.

@@ -133,11 +133,13 @@ void UnsentFolder::remove(const LiveSession& session) {
   if (!copies.empty()) remove_sign_if_empty();
 }
 
-void UnsentFolder::disown(const Copy& copy, const LiveSession& session) {
-  std::string name = copy.path.filename();
+void UnsentFolder::disown(const LiveSession& session) {
   const std::string id = session.id().hex();
-  name.replace(name.find(id), id.size(), session.host.random.id<SessionId>().hex());
-  disk_.rename(copy.path, copy.path.parent_path() / name);
+  for (const os::Path& path : copies_of(session)) {
+    std::string name = path.filename();
+    name.replace(name.find(id), id.size(), session.host.random.id<SessionId>().hex());
+    disk_.rename(path, path.parent_path() / name);
+  }
 }
 
 os::Path UnsentFolder::sign() const { return fmt::format("{}.{}", index_.native(), cluster_); }

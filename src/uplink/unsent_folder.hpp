@@ -29,8 +29,8 @@ class UnsentFolder {
   // sessions that have no mark to save. Throws the first folder's error if none takes it.
   os::Task<Copy> keep(const LiveSession& session, Content content);
   void remove(const LiveSession& session);
-  // From now on it passes for another session's, so those two leave it.
-  void disown(const Copy& copy, const LiveSession& session);
+  // From now on its copies pass for another session's, so those two leave them.
+  void disown(const LiveSession& session);
 
   // This writer's: those with marks first, and then the oldest.
   std::vector<os::Path> sessions() const;

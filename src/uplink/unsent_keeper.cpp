@@ -63,7 +63,7 @@ os::Task<bool> UnsentKeeper::copy() {
                kept.error().what());
     co_return false;
   }
-  copy_ = *kept;
+  copy_ = kept->file;
   outlasted_steps_at_copy_ = outlasted_steps;
   has_copy_of_end_ = had_ended;
   marks_completed_at_copy_ = completed;
@@ -74,8 +74,9 @@ os::Task<bool> UnsentKeeper::copy() {
 
 // No later copy could stand in for it, so it is left to the machine's sender.
 void UnsentKeeper::give_away_copy_of_lost_steps() try {
-  if (!copy_.file || marker_.outlasted_steps() == outlasted_steps_at_copy_) return;
-  folder_.disown(std::exchange(copy_, {}), session_);
+  if (!copy_ || marker_.outlasted_steps() == outlasted_steps_at_copy_) return;
+  const std::shared_ptr<os::File> locked = std::exchange(copy_, nullptr);
+  folder_.disown(session_);
 } catch (const Error& error) {
   log::warning("a refused mark's steps may be lost", "why", error.what());
 }
@@ -84,7 +85,7 @@ void UnsentKeeper::give_away_copy_of_lost_steps() try {
 void UnsentKeeper::remove() try {
   give_away_copy_of_lost_steps();
   if (is_enabled() && !session_.options.is_from_unsent_file) folder_.remove(session_);
-  copy_ = {};
+  copy_.reset();
 } catch (const Error& error) {
   log::debug("unsent copy not removed", "error", error.what());
 }

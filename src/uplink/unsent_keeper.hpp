@@ -34,8 +34,8 @@ class UnsentKeeper {
   const Marker& marker_;
   const ClientPieces& clients_;
   UnsentFolder folder_;
-  UnsentFolder::Copy copy_;  // Locked, so that nobody else sends it meanwhile.
-  bool has_copy_of_end_;     // One that was made after the room had ended.
+  std::shared_ptr<os::File> copy_;  // Locked, so that nobody else sends it meanwhile.
+  bool has_copy_of_end_;            // One that was made after the room had ended.
   uint64_t marks_completed_at_copy_ = 0;
   uint64_t outlasted_steps_at_copy_ = 0;
   os::Scope task_;

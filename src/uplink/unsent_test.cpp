@@ -425,6 +425,31 @@ TEST_F(Unsent, ACopyInMemoryDoesNotReplaceOneOnTheDisk) {
   EXPECT_THAT(files(), testing::SizeIs(2));
 }
 
+TEST_F(Unsent, NorDoesALaterOneThatLacksTheSteps) {
+  recorder_options.mark_share = 1e-5;
+  options.unsent_bytes = 1'000'000;
+  options.spare_unsent = {"memory"};
+  options.volatile_unsent = "memory";
+  options.put_off_s = 300;
+  start_all(3);
+  play(5s);
+  room.end(Phase::kHung);
+  universe.run_for(60s);
+  leave_file("1-theirs.marks", 1'000'000);
+  room.end(Phase::kRunning);
+  play(30s);
+  disk().remove("unsent/1-theirs.marks");
+  play(600s);
+  end(Phase::kExited, 0);
+  kill_uplink();
+  for (const std::string& name : disk().list("memory")) disk().remove("memory/" + name);
+  recorder_options.mark_share = 0.5;
+  for (const os::Address& address : options.recorders) wipe_recorder(address);
+  EXPECT_TRUE(send_all());
+  ASSERT_FALSE(holds(Hold::WINDOW).empty());
+  expect_held(holds(Hold::WINDOW)[0]);
+}
+
 TEST_F(Unsent, ARefusedMarkThatFitsNowhereStaysInMemoryUntilThereIsRoom) {
   recorder_options.mark_share = 1e-5;
   options.unsent_bytes = 1'000'000;
