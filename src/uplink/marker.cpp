@@ -30,11 +30,18 @@ void Marker::poll(const shared_memory::RoomState& state) {
   for (const shared_memory::Press& waiting : session_.room.read_presses()) press(waiting);
   if (state.phase == Phase::kCrashed || state.phase == Phase::kHung) mark_failure(state);
   note_steps_that_left();
+  for (const auto& [id, job] : jobs_) {
+    if (job.is_answered()) oldest_runs_.erase(id);
+    if (job.has_waited(kGraceOfPress) && !oldest_runs_.contains(id))
+      oldest_runs_.emplace(id, oldest_run_for(job));
+  }
 }
 
 // Runs leave the spool oldest first, and a base after its run.
-std::optional<uint64_t> Marker::oldest_run_for(Step step) const {
-  const Entry* base = context_.history.latest(format::Piece::BASE, step);
+std::optional<uint64_t> Marker::oldest_run_for(const MarkJob& job) const {
+  Wants wants;
+  job.add_wants(wants);
+  const Entry* base = context_.history.latest(format::Piece::BASE, wants.from);
   if (base == nullptr) return std::nullopt;
   for (const auto& [number, entry] : context_.history.resident()) {
     if (entry.kind() == format::Piece::LOG && entry.steps().last >= base->steps().first)
@@ -44,11 +51,12 @@ std::optional<uint64_t> Marker::oldest_run_for(Step step) const {
 }
 
 void Marker::note_steps_that_left() {
-  for (auto& [id, mark] : put_off_) {
-    if (!mark.oldest_run || context_.history.resident().contains(*mark.oldest_run)) continue;
-    mark.oldest_run.reset();
-    ++outlasted_steps_;
-  }
+  const auto has_left = [&](const auto& entry) {
+    return entry.second && !context_.history.resident().contains(*entry.second);
+  };
+  if (std::ranges::none_of(oldest_runs_, has_left)) return;
+  for (auto& [id, run] : oldest_runs_) run.reset();
+  ++outlasted_steps_;
 }
 
 void Marker::try_put_off_again() {
@@ -177,14 +185,14 @@ os::Task<> Marker::run(MarkId id) {
   co_await jobs_.at(id).run();
   if (const auto& refusal = jobs_.at(id).put_off_by()) {
     const PutOff first{.step = jobs_.at(id).step(), .since = session_.now()};
-    const auto [entry, is_new] = put_off_.try_emplace(id, first);
-    PutOff& mark = entry->second;
+    PutOff& mark = put_off_.try_emplace(id, first).first->second;
     mark.next_try = session_.now() + kPauseAfterRefusal;
     mark.refusal = *refusal;
     jobs_.at(id).add_wants(mark.wants);
-    if (is_new) mark.oldest_run = oldest_run_for(mark.wants.from);
+    oldest_runs_.try_emplace(id, oldest_run_for(jobs_.at(id)));
   } else {
     note_steps_that_left();
+    oldest_runs_.erase(id);
     put_off_.erase(id);
     ++completed_;
   }

@@ -25,7 +25,8 @@ class Marker {
   std::vector<shared_memory::Answer> put_off() const;
   // The last steps of their windows and of their aftermaths, as far as those are in the log.
   std::set<Step> logged_ends_of_put_off() const;
-  // How many marks have had steps leave the spool while they were put off.
+  // How often an unsaved mark's steps have left the spool. Each time counts for all the marks that
+  // were waiting then, since one copy on the disk has them all.
   uint64_t outlasted_steps() const { return outlasted_steps_; }
   // How many marks have left the spool.
   uint64_t completed() const { return completed_; }
@@ -38,14 +39,13 @@ class Marker {
   struct PutOff {
     Step step;
     os::Time since;
-    std::optional<uint64_t> oldest_run;  // Its number in the history, while it is resident.
     os::Time next_try;
     shared_memory::Answer refusal;
     Wants wants;  // The next try, and the copy on the disk, are made from the spool.
   };
 
   void resume(BytesView spool_key);
-  std::optional<uint64_t> oldest_run_for(Step step) const;
+  std::optional<uint64_t> oldest_run_for(const MarkJob& job) const;
   void note_steps_that_left();
   void press(const shared_memory::Press& press);
   void mark_failure(const shared_memory::RoomState& state);
@@ -58,6 +58,8 @@ class Marker {
   std::map<MarkId, MarkJob> jobs_;
   std::map<MarkId, PutOff> put_off_;
   uint64_t completed_ = 0;
+  // Of unsaved marks, by their numbers in the history, until they have counted.
+  std::map<MarkId, std::optional<uint64_t>> oldest_runs_;
   uint64_t outlasted_steps_ = 0;
   PressRates press_rates_;
   os::Scope tasks_;

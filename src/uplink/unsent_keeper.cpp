@@ -13,8 +13,6 @@ using namespace std::chrono_literals;
 // are saved by then, and a machine whose rooms all end at once is spared the writes.
 constexpr os::Duration kGraceWithMarks = 250ms;
 constexpr os::Duration kGraceWithoutMarks = 2s;
-// Nearly every press is answered long before this, and so costs no copy.
-constexpr os::Duration kGraceOfPress = 1s;
 // After each copy of a live session it rests this many times as long, so that a flood of presses
 // in an outage leaves the disk to others.
 constexpr int kRestPerCopyTime = 4;
@@ -78,7 +76,7 @@ void UnsentKeeper::give_away_copy_of_lost_steps() try {
   const std::shared_ptr<os::File> locked = std::exchange(copy_, nullptr);
   folder_.disown(session_);
 } catch (const Error& error) {
-  log::warning("a refused mark's steps may be lost", "why", error.what());
+  log::warning("an unsaved mark's steps may be lost", "why", error.what());
 }
 
 // A copy that stays is only sent again.

@@ -255,6 +255,27 @@ TEST_F(Unsent, AnUnpacedRoomDoesNotFillItsSpoolAfterARefusedHang) {
   EXPECT_EQ(answer_to(press(), 30s).reason, "share_full");
 }
 
+TEST_F(Unsent, PressesKeepTheirStepsThroughAnOutageThatFillsTheLogsBuffer) {
+  options.log_buffer_bytes = 200'000;
+  start_all(3);
+  universe.wires.isolate("room");
+  play(5s);
+  std::set<Bytes> unsaved;
+  for (int presses = 0; presses < 4; ++presses) {
+    unsaved.insert(press().bytes());
+    play(5s);
+  }
+  play(600s);
+  room.end(Phase::kExited, 0);
+  universe.run_for(3s);
+  kill_uplink();
+  EXPECT_THAT(files(), testing::SizeIs(2));
+  universe.wires.heal();
+  EXPECT_TRUE(send_all());
+  for (const auto& held : holds(Hold::WINDOW)) unsaved.erase(held.hold.mark().id());
+  EXPECT_THAT(unsaved, IsEmpty());
+}
+
 // It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
 TEST_F(Unsent, DISABLED_ASenderReturnsThoughALiveRoomHasARefusedHang) {
   recorder_options.mark_share = 1e-5;
