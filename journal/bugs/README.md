@@ -9,17 +9,19 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A hang's mark was dropped on a full share](hang-mark-dropped-on-full-share.md): **partly fixed**
 - [A release by filter that broke off could take a mark that was reopened afterwards](interrupted-release-takes-reopened.md): **partly fixed**
 - [A mark held no screenshot if its room and uplink were killed in the 10 s after it](killed-pod-mark-keeps-no-screenshots.md): **partly fixed**
-- [With no gateway, a mark that had been moved lost its edits](moved-marks-lose-edits.md): **partly fixed**
 - [Nothing was repaired while every gateway was down, and rot could stay unseen for 35 hours](no-repair-without-a-gateway.md): **partly fixed**
 - [Pending presses and the crash mark went when a room was killed with its uplink](room-and-uplink-killed.md): **partly fixed**
 - [A take-over of a taken-over session lost what the first had written](second-take-over-loses-files.md): **partly fixed**
 - [A release by age took a young mark whose room and holders still had slow clocks](slow-holders-age-a-mark.md): **partly fixed**
+- [A take-over's query made the live room's writes fail](take-over-locks-live-database.md): **partly fixed**
 - [A release by filter took a mark whose last disk was only not mounted](absent-disk-lets-filter-release.md)
 - [A descriptor that appends had the wrong position, and could overwrite its file](append-offsets.md)
+- [A release by a text of only a form feed took every mark](blank-text-matches-all.md)
 - [If a mark's holders stalled for 2.6 s, two changes that exclude each other both won](blip-voids-claims.md)
 - [Two edits with one `was` both won if their gateways reached different holders](claims-at-different-holders.md)
 - [A recorder that starts with descriptor 2 closed logs into its own data](closed-stderr-recorder.md)
 - [Three recorders in containers on one machine acknowledged a mark as three machines](containers-count-as-machines.md)
+- [A copy in memory replaced one on the disk, and a reboot lost the mark](copy-in-memory-replaces-disk.md)
 - [A crash got no mark when the shares had no room for it, though its id was logged](crash-mark-refused.md)
 - [A refused crash mark was thrown away if a crash reporter was still running](crash-reporter-loses-refused-mark.md)
 - [A restarted uplink emptied a folder recording that it could not read, saved marks and all](damaged-start-empties-recording.md)
@@ -42,12 +44,14 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`export -o` and `batch --junit` replaced a recording, or the only copy of a released mark](export-replaces-a-recording.md)
 - [`export` replaced the only good copy of a mark if another copy was listed but could not be read](export-trusts-unreadable-copy.md)
 - [The crash mark of a game that failed in a server that lived on was dropped if it was refused](failed-game-loses-refused-mark.md)
+- [After its sender had met a damaged file, an uplink started no other](failed-sender-stops-later-ones.md)
 - [A release by filter took marks whose edit its gateway had not seen](filter-takes-edited-mark.md)
 - [Unsent presses of a tester who had pressed often were dropped if the share was full](flooders-presses-dropped-as-sent.md)
 - [A game's fsync did nothing](fsync-does-nothing.md)
 - [A release by age took a new mark when a gateway shared a fast machine with a recorder](gateway-clock-votes-twice.md)
 - [A wiped disk's marks were never repaired if the last gateway died just after hearing of it](gateway-dies-before-repair.md)
 - [A disk that hangs counts as a copy for ever](hung-disk-counts-as-copy.md)
+- [With one disk hung, `release --state short` destroyed healthy marks](hung-disk-releases-short-marks.md)
 - [`init` overwrote a cluster's settings if its key had been moved away](init-overwrites-settings.md)
 - [`--junit /dev/stdout >> log` replaced the log](junit-replaces-redirected-log.md)
 - [A refused press that was kept for later lost its steps from the unsent file](kept-press-loses-its-steps.md)
@@ -56,17 +60,23 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A later edit, or the undo of a drain, lost to an earlier one made through another gateway](later-edit-lost.md)
 - [A release by filter took a mark whose last holder was only silent, after a gateway's restart](loss-note-lets-filter-release.md)
 - [A mark by command that raced eviction was saved without its own step](mark-races-eviction.md)
+- [With no gateway, a mark that had been moved lost its edits](moved-marks-lose-edits.md)
 - [A call through a null pointer got no crash mark if the server's handler called `exit` or `finish`](null-call-loses-crash-mark.md)
 - [During an upgrade, an old room's sender deleted a new room's refused crash mark](old-room-drops-new-crash-mark.md)
 - [An unsent session of e554561 was called damaged after the upgrade, and its marks were never saved](old-unsent-files-called-damaged.md)
 - [copy_file onto the same file emptied it](one-file-two-names.md)
+- [In an outage that filled the log's buffer, a press that was safe on the disk was replaced by a copy without its steps](outage-replaces-a-waiting-press.md)
+- [The page replaced an edit that was made while its question was open, and with one of two zones down never asked](page-question-loses-an-edit.md)
+- [`import` exited 0 though part of the file was not saved](partial-import-exits-0.md)
 - [A gateway that stalled for a moment stored an old edit again, over a later one](paused-gateway-redoes-edit.md)
 - [One lost page in a checkpoint that followed a saved mark made the mark unusable](power-cut-hole-in-shortcut.md)
 - [A power cut made a whole folder recording unreadable, saved marks too](power-cut-spoils-folder.md)
 - [One read error set a sound unsent session aside for good, and `--send-unsent` then exited 0](read-error-strands-crash-mark.md)
 - [A crash in an outage lost its mark if the home was read-only or the disk was full](read-only-home.md)
 - [A mark that had waited for room was released by age as soon as it was saved](refused-mark-born-old.md)
+- [A mark that a full share refused was lost if the unsent folder was full too](refused-mark-on-full-home.md)
 - [`release --machine X` ignored the option, and released every machine's marks](release-ignores-machine.md)
+- [With no gateway, a release or an edit was lost with its three disks, however far apart they died](releases-forgotten-with-no-gateway.md)
 - [An edit was acknowledged while another gateway released its mark by the old status](reopened-during-release.md)
 - [A backup that is started beside its cluster joins it, and takes live marks with it](restore-drill-takes-marks.md)
 - [F8 said "saved" though the room's folder recording had been deleted](saved-to-a-removed-file.md)
@@ -83,13 +93,16 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A game corrupted a database that another process also wrote](stale-read-under-lock.md)
 - [A release that waited on stalled disks took a mark that was reopened meanwhile](stalled-disk-release-takes-reopened.md)
 - [One recorder's crash just after F8 left the mark with none of its screenshots](stored-screenshot-lost.md)
+- [A take-over overwrote the live room's files if its server changed folder](take-over-after-chdir.md)
 - [A room that took a world over lost rows of a database that it had only read](take-over-after-read-lock-loses-rows.md)
 - [A room that took a world over overwrote the live room's files](take-over-enters-live-folder.md)
 - [A room that took a world over lost an SQLite database's commits, or corrupted it](take-over-loses-wal-commits.md)
 - [A room that took over wrote the live room's file through a link](take-over-writes-through-link.md)
 - [`release --text verified` took every mark that a worker had verified](text-matches-proof.md)
+- [Two gateways could both claim a mark, on machines with two recorders each](two-recorders-grant-two-claims.md)
 - [Two slow clocks made a release by age take a new mark](two-slow-clocks-release.md)
 - [After `drain --undo` of a zone, a running room saves marks in one zone](undone-zone-is-not-needed.md)
+- [A recorder whose volume was unmounted for a moment wrote intact objects off, and then deleted them](unmounted-volume-is-written-off.md)
 - [A release by filter took healthy or reopened marks that a paused or cut-off gateway had chosen](unreachable-releases-all.md)
 - [`--send-unsent` exited 0 with a crash mark unsent](unsent-after-new-init.md)
 - [`up` overwrote a cluster's server.toml, and remembered a budget that it refused](up-overwrites-or-remembers-settings.md)
@@ -107,6 +120,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A restored engine's static asked what its step had not](own-memory-lazy-static.md): **partly fixed**
 - [An engine that owns its memory never re-ran if it kept a file open](own-memory-open-file.md): **partly fixed**
 - [One more rdtsc than the room ran shifted the readings that the world keeps](rdtsc-saved-but-diverges.md): **partly fixed**
+- [Work in an `OutsideWorld` scope reached the world through libc and libstdc++](scope-writes-library-state.md): **partly fixed**
 - [An action that `on_hash` added was applied and not logged, or dropped; and a throw from it doubled a step's inputs](add-from-on-hash.md)
 - [What a game assigned to `stderr` was outside its world](assigned-stderr-is-outside.md)
 - [A library that was rebuilt while its room opened was stored in place of the one that ran](build-replaced-while-opening.md)
@@ -123,6 +137,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A world that grew past about 2.4 GiB could not be re-run, and a grown one cost screenshots](grown-world-cannot-rerun.md)
 - [After a step stalled for 10 s, the hang's half-made record stood in for the real one](hang-mark-shadows-finished-step.md)
 - [A step that hung and then crashed opened wrongly once its mark was widened](hang-then-crash.md)
+- [A hang's mark that was saved after its step had finished did not re-run without `--step-timeout`](late-saved-hang-needs-a-flag.md)
 - [No uplink could start again for a folder whose name is not UTF-8](latin1-folder-crash-loop.md)
 - [A level load, or an unpaced room, made gaps with no fault](level-load-makes-gap.md)
 - [A name that was a link only in the second working folder of a step never re-ran](link-after-chdir.md)
@@ -139,7 +154,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [After a large level load a room never recorded again, and a press at a dropped step was never answered](ring-full-of-dropped-steps.md)
 - [A mark diverged if both a scope and the world set a terminate handler](scope-and-world-set-handler.md)
 - [A re-run crashed or diverged if one side of a scope filled a cache of the other's locale](scope-prints-money.md)
-- [Work in an `OutsideWorld` scope reached the world through libc and libstdc++](scope-writes-library-state.md)
 - [A server's fflush(NULL) lost lines of the game's log, and its marks diverged](server-flushes-all.md)
 - [In a server that had called `mlockall`, the game's stack was not wiped](server-locks-memory.md)
 - [A game that read past a short action did not re-run](short-packet-does-not-rerun.md)
@@ -156,26 +170,35 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
-- [A check's table misses an enum by its number, and a char by its letter](check-keys-of-another-spelling.md): **open**
-- [Static members of a counted class template are paired by their number](counted-static-members.md): **open**
 - [A patch that tests a new field of a dead value for one number can be proved](made-up-field-of-a-dead-value.md): **open**
-- [A reshaped struct differs if its bytes are kept in a string or in wider numbers](struct-copied-into-text.md): **open**
 - [What a union's other member left behind is a difference](union-stale-bytes.md): **open**
 - [A widening that was never acknowledged shows as its mark's window](unsaved-widening-is-shown.md): **open**
 - [A change in a block that only an offset leads to could be missed](block-behind-an-offset.md): **partly fixed**
 - [A patch that only puts a bug off, or makes it far rarer, is proved](bug-put-off.md): **partly fixed**
+- [State that a callback writes was taken for a constant](callback-writes-missed.md): **partly fixed**
+- [A misspelt name of an enum's value is unequal in silence](check-misspelt-enumerator.md): **partly fixed**
+- [`tostring` of a pointer gave its target's contents](check-pointer-text-is-no-path.md): **partly fixed**
+- [Static members of a counted class template are paired by their number](counted-static-members.md): **partly fixed**
 - [A difference or a crash that only the hand-over caused was put down to the patch](difference-that-the-hand-over-made.md): **partly fixed**
+- [A duration was taken for a position in the game's map](duration-key-taken-for-position.md): **partly fixed**
+- [An array's end was taken for the raw memory that follows it](end-before-raw-memory.md): **partly fixed**
+- [A changed event in a queue was inconclusive if events have a pointer](event-queue-doubted.md): **partly fixed**
+- [A kept Lua function was not seen to be stale if its code lived on elsewhere](kept-function-from-a-changed-slot.md): **partly fixed**
 - [What a library keeps for the game is not all compared](library-settings-not-compared.md): **partly fixed**
 - [A mark whose copies were all destroyed was no longer listed once the gateways restarted](lists-that-mislead.md): **partly fixed**
 - [Following a script's writes missed a moving variable, and took reads for writes](lua-writes-followed-too-far.md): **partly fixed**
+- [A pointer to the member after an array was taken for that array's end](next-member-taken-for-an-end.md): **partly fixed**
 - [A game that orders by address made a scratch allocation a difference](ordered-by-address.md): **partly fixed**
 - [A patch may use the result of a call that the original throws away](patch-uses-originals-call.md): **partly fixed**
 - [A proof's plays took a file from before the window not to be there](plays-forget-older-files.md): **partly fixed**
 - [A proof's plays met files and locks that were not there](plays-meet-guards-that-are-not-there.md): **partly fixed**
+- [A proof waived its play from step 0 if that was cut short](proof-waives-step-0.md): **partly fixed**
 - [A patch that only adds a comment was proved, since a reload changed which function is which](reload-changes-function-identity.md): **partly fixed**
 - [A comment was proved, since a reload changed the order of `pairs()`](reload-changes-order.md): **partly fixed**
 - [A script's state that is set by an index passed for a constant](reload-resets-by-index.md): **partly fixed**
 - [A number whose meaning a patch changes was a difference](renumbered-define.md): **partly fixed**
+- [A changed static was missed if it was first used at or after the first difference](static-first-used-after-the-fix.md): **partly fixed**
+- [A reshaped struct differs if its bytes are kept in a string or in wider numbers](struct-copied-into-text.md): **partly fixed**
 - [A tag in a typed pointer to zeros was not seen](tag-in-typed-pointer.md): **partly fixed**
 - [A wide literal was known by its first letter](wide-literal-known-by-first-letter.md): **partly fixed**
 - [An aliasing shared_ptr undid --ignore](alias-undoes-ignore.md)
@@ -190,13 +213,19 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Checks misread atomics, durations, an enum's other names and Lua's objects](check-atomic-is-always-true.md)
 - [In a check, a reference to a `bool` was always true](check-bool-reference-is-true.md)
 - [A check that indexed a `char` array read `nil`, and passed](check-char-array-index.md)
+- [A check read one member of a union as another](check-confuses-union-members.md)
 - [An alias in one enum made two names equal in every enum and text](check-enum-alias-leaks.md)
+- [A reference that a check kept for the next step was always equal](check-kept-reference-always-equal.md)
+- [A check's table missed an enum by its number, and a char by its letter](check-keys-of-another-spelling.md)
 - [Checks passed on broken worlds when an id was 2^63 or more](check-large-id-as-key.md)
 - [A check could not tell a script's handles apart, or use them as keys](check-lua-handles.md)
 - [A check misread inherited keys and rare numbers](check-misreads-more-values.md)
 - [Checks misread texts and pointers](check-misreads-text-and-pointers.md)
 - [Checks lost hashes that wrap round, signed ids, and what pointers used to do](check-numerals-do-not-wrap.md)
 - [Checks passed on broken worlds when they used the world's objects as keys, or compared or unpacked them](check-object-as-key.md)
+- [What a check had read changed when it read the same place in another way](check-reads-depend-on-each-other.md)
+- [`tonumber` gave nil for a large id or a reference, and rounded a large id's digits](check-tonumber-of-large-ids.md)
+- [A `void*` was never equal to a pointer to a number](check-void-pointer-never-equal.md)
 - [A static that Clang keeps as a flag was compared as that flag](clang-flag-hides-value.md)
 - [The web page said "identical" where the command said "Differs"](compare-says-identical.md)
 - [A check's comparison was false for how its values read](comparison-of-unlike-values-is-false.md)
@@ -215,7 +244,6 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [The doctor called a game unsafe for using another file's thread_local](doctor-extern-thread-local.md)
 - [The doctor called a diverging mark's game safe](doctor-like-says-safe.md)
 - [A crash in `draw` was blamed on a step](draw-crash-blamed-on-step.md)
-- [A duration was taken for a position in the game's map](duration-key-taken-for-position.md)
 - [A check compared durations of different units by their counts](durations-compare-by-count.md)
 - [A check took a pointer into an array for a list of one](each-sees-one-element.md)
 - [`build=` with no value answered `identical` for the recorded build](empty-build-parameter.md)
@@ -226,6 +254,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A re-run or export right after a widening lacked it](export-outruns-widening.md)
 - [A failure after a player's last action was missed or dropped](failure-after-last-action-dropped.md)
 - [In a check, every field of a struct of unknown type was nil](field-of-a-text-is-nil.md)
+- [`find --to` skipped its mark if a gap came after it](find-skips-mark-before-gap.md)
 - [A dead Lua coroutine passed for one that had yet to start](finished-coroutine-not-seen.md)
 - [Half a fix was proved if the game's guard was a folder or a link](folder-guard-always-free.md)
 - [`rerun FILE` opened an earlier mark, and could hide a crash](folder-opens-earlier-mark.md)
@@ -266,12 +295,12 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A patch that only adds a destructor was said to crash](new-destructor-crashes-hand-over.md)
 - [A new field or global was handed the value of a removed one](new-field-takes-removed-ones-value.md)
 - [A patch that added a string field changed what a stale index read](new-string-field-cures-a-stale-index.md)
-- [A pointer to the member after an array was taken for that array's end](next-member-taken-for-an-end.md)
 - [The web page showed one step's or path's values as another's](old-values-shown-as-current.md)
 - [A patch that e554561 built was said to differ on a newer build's mark](older-patch-differs.md)
 - [With `--step`, "No difference" was said though earlier steps were untried](one-step-skips-earlier-ones.md)
 - [An opaque struct with a namesake was unknown if its functions were in a namespace or a class](opaque-struct-functions-in-a-scope.md)
 - [An opaque struct was read as its namesake in another file](opaque-struct-namesake.md)
+- [With `-flto`, an opaque struct with a namesake was unknown](opaque-struct-with-lto.md)
 - [With an option before the command, an empty option still swallowed the next](option-before-command-swallows.md)
 - [Every patch was inconclusive if the game itself made an unrecordable call](own-call-blamed-on-patch.md)
 - [A saved state of another length was no difference, if the patch changed any type](own-memory-longer-state.md)
@@ -287,9 +316,14 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A pointer stayed behind when a subclass's zeroed members were swapped](pointer-into-zeroed-subclass.md)
 - [A set of pointers to values that look alike was a false difference](pointer-keys-that-look-alike.md)
 - [A press from the playable client was saved in the room's next session](press-lands-in-the-next-session.md)
+- [A proof and a batch did not test the hand-over](proof-skips-the-hand-over-test.md)
+- [A patch was "proved in 0 other plays"](proved-in-no-other-play.md)
 - [A patch that crashes, or whose check errs, in other plays was proved](proved-though-it-crashes.md)
 - ["No difference" when a multiset's equal keys changed their order](queue-order-not-compared.md)
+- [A check's `next` and `rawget` missed entries](raw-access-misses-keys.md)
 - [Raw storage that shrinks with its value was said to lose elements](raw-storage-shrinks.md)
+- [A room's own file was taken for an export, and got "No difference"](recording-taken-for-an-export.md)
+- [A refused hang whose room was later killed with its uplink had no aftermath, and was said to have died there](refused-hang-has-no-aftermath.md)
 - [`release` said that it had kept a mark which it had released](release-says-kept.md)
 - [An edited Lua function went on running if another had its old code](reload-keeps-twin-closure.md)
 - [A reload that reset a script's state was put down to the patch](reload-resets-script-state.md)
@@ -309,6 +343,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Whether two Lua closures share an upvalue was not compared](shared-upvalue-not-compared.md)
 - [What a shortened array lost was not compared](shortened-array-not-compared.md)
 - [A slow step before the window hid a hang of the patch](slow-step-hides-a-hang.md)
+- [Half a fix was proved if the bug could also come by a slower way](slower-way-hides-a-trigger.md)
 - [Only the first element of a small heap array was compared, or handed over](small-array-not-compared.md)
 - [A hand-over left a small subclass or a comparator in its old layout](small-subclass-hand-over.md)
 - [A small subclass with no vtable was not compared](small-subclass-not-compared.md)
@@ -320,6 +355,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A build differed from itself, in a session that was taken over at step 0](take-over-at-step-0-differs.md)
 - [A room that took a world over lost the game's folder and variables, and its clock leapt](take-over-forgets-surroundings.md)
 - [`--take-over` gave the server step 0's world, and named the marked step](take-over-serves-step-0.md)
+- [A patched take-over got a world that had not been converted](take-over-with-failed-hand-over.md)
 - [Globals whose symbols start with `__` or `_ZG` were never compared](unnamed-globals-not-compared.md)
 - [A verdict rested on a call that failed only in the sandbox](unrecordable-patch-gets-verdict.md)
 - [A subclass that no block held stopped a hand-over](unused-subclass-blocks-hand-over.md)
@@ -366,11 +402,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A loop that waited on clock() never ended](clock-budget-hangs.md)
 - [After most clocks had jumped years ahead for a moment, gateways refused every token until they restarted](clock-glitch-locks-out-for-good.md)
 - [Recorders that start together on copies of one folder never meet](clones-never-meet.md)
+- [A former unsent folder that could no longer be read kept all of a user's sessions from being sent](closed-folder-stops-sending.md)
 - [A tiny room's core dump took 5.7 GB](core-dump-holds-five-gigabytes.md)
 - [A dead name server stops F8 unless DNS is the last source of names](dead-name-server-forgets.md)
 - [A debugger that attaches during a parallel loop could send a job thread astray](debugger-misleads-job-thread.md)
 - [A debugger test failed now and then, and a debugger that attached in the timer's handler was noticed late](debugger-names-the-timers-signal.md)
 - [A drain never ends beside a full zone](drain-waits-for-full-zone.md)
+- [A drain that could not go on did not say why](drain-waits-in-silence.md)
 - [Releases fail once edits have filled the reserve](edits-fill-the-reserve.md)
 - [One empty screenshot stopped all of a room's client uploads](empty-screenshot.md)
 - [A server whose signal handler called `exit` died of SIGSEGV](exit-in-signal-handler-crashes.md)
@@ -389,8 +427,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An old folder brought back a replaced disk, and with it a retired zone](old-disk-revives-retired-zone.md)
 - [A drain that no command waited for hides marks later](old-drain-hides-marks.md)
 - [A restored or upgraded cluster stopped as a backup when its old machines came back](old-site-stops-restored-cluster.md)
+- [One session of another user in a shared `unsent` folder kept all others from being sent](other-users-file-stops-sending.md)
 - [Two drains at once could leave too few machines for F8](parallel-drains-stop-f8.md)
+- [A session in a folder that had turned read-only kept all others from being sent](read-only-folder-stops-sending.md)
 - [realloc(p, 0) kept its block, until the room ended](realloc-to-zero-leaks.md)
+- [After a refused hang, an unpaced room filled its spool, and its uplink crashed again and again](refused-hang-fills-the-spool.md)
 - [F8 stops for good once a zone is drained or renamed](retired-zone-stops-f8.md)
 - [A server that kept a handle of its game died opening its second room](second-room-after-dlsym-crashes.md)
 - [With a revoked token, `--send-unsent` never ended if a session with no mark was waiting](send-unsent-hangs-on-refused-token.md)
@@ -411,6 +452,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Other promises
 
+- [A check's count by a byte is an error if the table has a one-letter field](check-byte-taken-for-a-letter.md): **open**
 - [An engine's steady clock can go back in a room that is opened from a `world_file`](engine-clock-goes-back.md): **open**
 - [A heavy step goes unhashed if the room has no idle time after it](heavy-steps-go-unhashed.md): **open**
 - [A step that reads over 48 MiB cannot be marked, and a room's later crashes get no mark](large-read-is-a-gap.md): **open**
@@ -418,14 +460,20 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An import that a room of e554561 allowed ends a proof's plays](older-room-allowed-unseen-call.md): **open**
 - [A game's own way to join is still repeated if the failing step has one](own-join-in-the-failing-step.md): **open**
 - [A game's own way to leave is still repeated if the failing step has one](own-leave-fails-later.md): **open**
+- [Other padding in an array behind a plain pointer hides a later difference](padding-hides-a-difference.md): **open**
 - [Searches stayed slow after a fleet's faults had ended](searches-slow-after-overload.md): **open**
 - [What a client drops is listed nowhere if it never reaches the uplink again](unreached-client-drops-unlisted.md): **open**
+- [No patch could be tried on a game with a global that is aligned to 2 MiB](aligned-global-blocks-patches.md): **partly fixed**
+- [Two sound checks are errors](check-refuses-plain-lua.md): **partly fixed**
 - [Pages of the manual contradicted each other, and some tests passed without running](manual-contradictions.md): **partly fixed**
 - [Write marks could add over 2 ms to a step by design](marks-pass-two-ms-by-design.md): **partly fixed**
 - [A proof's fifth long play repeated a game's own way to leave](own-leave-repeated.md): **partly fixed**
 - [A fault from which the server recovered made a crash mark of its clean end](recovered-fault-makes-crash-mark.md): **partly fixed**
+- [A script's 0 could not be compared with false](scripts-zero-refused-beside-false.md): **partly fixed**
 - [A press is refused as "share full" while the shares are under 80% full in all](share-full-with-room-elsewhere.md): **partly fixed**
 - [A room that took over found its files cut short, missing or read-only](take-over-copies-are-not-whole.md): **partly fixed**
+- [A room that took over from a read-only folder could write nothing](take-over-from-read-only-folder.md): **partly fixed**
+- [A root with spare room in its block could not be handed over once any struct changed](zeros-after-the-root.md): **partly fixed**
 - [The manual's alerts on the share stayed quiet while every F8 was refused](alerts-quiet-while-f8-refused.md)
 - [A game with a zeroed global that is aligned to 64 KiB could not open a room](aligned-global-refused.md)
 - [A game's streams gave wrong positions, or lost bytes](append-position.md)
@@ -442,6 +490,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A constant that views a variable was taken for written](const-view-counts-as-written.md)
 - [The original's constructors had less scratch than the patch's](constructor-scratch-blocks-hand-over.md)
 - [A game's constructors acted on the disk twice](constructors-run-twice.md)
+- [The doctor called a game safe whose every F8 was answered `cannot_rerun`](doctor-misses-raw-syscall.md)
+- [The doctor said `safe` for a step that leaves a gap, and for a config that it had not tried](doctor-safe-for-what-it-did-not-try.md)
 - [`down` from another container kills unrelated processes](down-kills-a-stranger.md)
 - [A duplicate was given the bytes of the file that it replaced](dup-gets-closed-files-bytes.md)
 - [An ended room's uplink kept the port that the next room's clients were sent to](ended-uplink-keeps-forwarded-port.md)
@@ -451,6 +501,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A game's rounding mode was forgotten after each step](float-mode-forgotten.md)
 - [No port that is forwarded to or from loopback connects](forwarded-port-never-connects.md)
 - [Once edits filled their part of the recorders, edited marks were never repaired](full-edits-stop-repair.md)
+- [A gateway that could not reach its own advertised address could not mark or widen over HTTP](gateway-cannot-reach-itself.md)
 - [A hang's mark had no backtrace](hang-mark-without-backtrace.md)
 - [`batch --workers` and the API split a path to ignore at its comma](ignore-with-a-comma.md)
 - [A large export could never be imported over a slow link](import-gives-up-on-slow-link.md)
@@ -483,19 +534,19 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A press that was sent again was refused, though its mark was held](repeated-press-refused.md)
 - [Nothing warned when the setting `recorders` named only retired machines](retired-recorders-in-settings.md)
 - [A new build's sample was lost with its worker](sample-lost-with-worker.md)
-- [A script's 0 could not be compared with false](scripts-zero-refused-beside-false.md)
 - [`--serve` ended before the marked step of a long window](serve-ends-before-marked-step.md)
 - [`--serve` could not start a server that becomes a daemon](serve-in-daemon.md)
 - [The manual left out a step of the upgrade, and a library that the tarball needs](set-up-steps-left-out.md)
 - [Some settings were silently taken for something else](settings-misread.md)
 - [`--short-without` said that nothing would be short, given an address or a mistyped name](short-without-address.md)
+- [A slow step set off the server's own handler of SIGURG](sigurg-reaches-the-server.md)
 - [A slow F8's screenshot was left out of its mark](slow-f8-screenshot-not-held.md)
 - [A game got wrong answers about its files](stale-file-answers.md)
 - [A sender with former addresses kept a crash's mark on the disk](stale-sender-keeps-crash-mark.md)
 - [Constants after a call that does not return were patched as code](table-after-abort-patched.md)
 - [A room that took over had an empty `tmpfile()`](take-over-empties-tmpfile.md)
-- [A room that took over from a read-only folder could write nothing](take-over-from-read-only-folder.md)
 - [`--take-over` was refused for a lock that was not held](take-over-refused-for-dropped-lock.md)
+- [A session that took over named its game "3"](taken-over-game-is-a-number.md)
 - [`status` is quiet while every F8 is refused](uneven-shares-no-warning.md)
 - [`status` was quiet while no recorder could be called](unreachable-recorders-no-warning.md)
 - [`up` erases edits to its settings, and overwrites a studio's](up-discards-settings.md)
