@@ -461,6 +461,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A game's own way to join is still repeated if the failing step has one](own-join-in-the-failing-step.md): **open**
 - [A game's own way to leave is still repeated if the failing step has one](own-leave-fails-later.md): **open**
 - [Other padding in an array behind a plain pointer hides a later difference](padding-hides-a-difference.md): **open**
+- [After a take-over, a path through a missing folder finds a recorded file](path-through-a-missing-folder.md): **open**
 - [Searches stayed slow after a fleet's faults had ended](searches-slow-after-overload.md): **open**
 - [What a client drops is listed nowhere if it never reaches the uplink again](unreached-client-drops-unlisted.md): **open**
 - [No patch could be tried on a game with a global that is aligned to 2 MiB](aligned-global-blocks-patches.md): **partly fixed**

@@ -7,7 +7,7 @@ Kind: re-run. State: fixed.
 
 **Cause.** A re-run knew a hang's own step only by its unfinished record, and the later try had stored the finished one.
 
-**Fix.** It also knows it by the mark's origin and step. A first version changed only the re-run, and `prove` then said that the original does not fail. An import of such a mark has another origin, and still needs the flag.
+**Fix.** It also knows it by the mark's origin and step. A first version changed only the re-run, and `prove` then said that the original does not fail. The report also said that the live room never finished the step, and now says that it had not. An import of such a mark has another origin, and still needs the flag.
 
 **Cost.** None.
 

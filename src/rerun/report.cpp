@@ -138,7 +138,7 @@ std::string findings(const Report& report) {
   std::string text;
   if (report.patched) text += patch_lines(report);
   if (report.original.stop) {
-    text += fmt::format("The recorded build {}, which the live room never finished either.\n",
+    text += fmt::format("The recorded build {}, which the live room had not finished either.\n",
                         report.original.stop->how);
   }
   text += unverified_lines(report.unverified);

@@ -53,5 +53,5 @@ def test_so_it_is_if_the_stalls_mark_was_refused_and_saved_later(tmp_path, make_
     run(BIN / "tickrec", "uplink", "--send-unsent", env=room.env)
     hang, = wait_until(lambda: [mark["id"] for mark in cluster.json("marks")["marks"]
                                 if mark["origin"] == "hang"], "the stall is marked")
-    cluster.tickrec("rerun", hang, "--step-timeout", "3s")
+    assert "had not finished" in cluster.tickrec("rerun", hang, "--step-timeout", "3s").stdout
     cluster.tickrec("prove", hang, "--build", fix, "--step-timeout", "3s")

@@ -173,6 +173,14 @@ def test_a_rerun_passes_a_breakpoint_whose_handler_came_after_the_room_opened(sh
     assert shop.json("rerun", shop.play(game, 100, lead=50), code=None)["verdict"] == "identical"
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/outlived-signal-ends-rerun.md")
+def test_or_one_that_is_an_int1(shop):
+    game = shop.build(world(HANDLED, 'if (n == 70) asm volatile(".byte 0xf1");',
+                            headers=TRAP_HEADERS))
+    shop.env["LIVE"] = "1"
+    assert shop.json("rerun", shop.play(game, 100, lead=50), code=None)["verdict"] == "identical"
+
+
 def test_a_zeroed_global_may_be_aligned_to_more_than_a_page(shop):
     source = world("", "arena[n] += 1 + *size + ++count;",
                    "alignas(65536) char arena[1 << 20]; int count = 5, *size = &count;")

@@ -354,6 +354,12 @@ def test_a_copy_is_the_same_file_by_every_name(shop, monkeypatch, first, later):
     assert found_after_taking_over(shop, monkeypatch, '""', first, later) == "bold"
 
 
+@pytest.mark.xfail(strict=True, reason="journal/bugs/path-through-a-missing-folder.md")
+def test_no_path_leads_through_a_missing_folder(shop, monkeypatch):
+    later = 'say(fs::exists("missing/../a") ? "it" : "nothing")'
+    assert found_after_taking_over(shop, monkeypatch, '""', 'put("a")', later) == "nothing"
+
+
 def test_a_lock_that_another_descriptor_dropped_is_no_reason_to_refuse(shop, monkeypatch):
     overlap = """sqlite3_open("game.db", &other);
         sqlite3_stmt *one, *two;
