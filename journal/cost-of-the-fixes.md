@@ -34,6 +34,19 @@ The same method, with 68969b5d, gave these. The host kept the machine waiting in
 | Processor time added to a step, p99.9, µs | 2,690; 2,850; 240 | 483; 171; 228 |
 | Steps with over 2 ms added | 569; 538; 0 | 97; 0; 1 |
 
+With a5f5564e, no run waited for its host for over 1.4 s. The machine used 13% more processor time.
+
+| | e554561 | a5f5564e |
+|---|--:|--:|
+| Patched re-run, p99, ms | 859; 867; 890 | 8,850; 8,800; 8,850 |
+| Its median | 754; 760; 754 | 4,520; 4,580; 4,610 |
+| F8-to-rerun, p99 of ordinary presses, ms | 1,020; 960; 961 | 1,130; 948; 1,020 |
+| Acknowledgement, p99, ms | 20; 62; 20 | 22; 24; 107 |
+| Unmarked moment restored, p99, ms | 1,610; 2,150; 1,820 | 2,210; 2,090; 2,110 |
+| Its median | 559; 612; 508 | 774; 781; 694 |
+| Processor time added to a step, p99.9, µs | 205; 174; 185 | 200; 184; 215 |
+| Steps with over 2 ms added | 2; 0; 0 | 0; 0; 0 |
+
 Two costs lie outside this workload. Built games are larger, with their macros and more of the runtime: the export of a young synthetic room grew
 from 872 to 986 kB. An import test's share of 1 MB no longer held it, and is now 2 MB, which still does not hold its wider window.
 And "No difference" now replays the session from step 0: one run on a two-minute Ashfall mark took 4.7 s, where it took 1.1 s.
