@@ -14,6 +14,9 @@ FS_IOC_SHUTDOWN, WITHOUT_FLUSHING_THE_JOURNAL = 0x8004587D, 2
 DISK_BYTES = 2 << 30
 NETWORK = "10.0.0"
 ONE_WAY = {"mute": ("output", "oif"), "deaf": ("input", "iif")}
+# Uplinks note their folders there, so one machine's sender would open another's unsent sessions.
+WITH_OWN_VAR_TMP = ["unshare", "--mount", "--propagation", "slave", "sh", "-c",
+                    'mkdir -p "$0/var-tmp" && mount --bind "$0/var-tmp" /var/tmp && exec "$@"']
 
 
 def shell(*lines: str | list[str | Path]) -> None:
@@ -39,13 +42,15 @@ class IsolatedMachine(LocalMachine):
               f"ip -n {name} link set eth0 up", f"ip -n {name} link set lo up")
         data.mkdir(parents=True)
         self.make_disk()
-        super().__init__(["nsenter", f"--net=/run/netns/{name}", *command], index, data)
+        super().__init__(["nsenter", f"--net=/run/netns/{name}", *WITH_OWN_VAR_TMP, data, *command],
+                         index, data)
 
     @staticmethod
     def make_network() -> str:
         """A machine is plugged into one of two switches, or into none."""
         os.makedirs("/run/netns", exist_ok=True)
-        shell("mount -t tmpfs none /run/netns", "mount -t tmpfs none /dev/shm",
+        shell("mount --make-rshared /",  # So that a disk is unmounted for every machine.
+              "mount -t tmpfs none /run/netns", "mount -t tmpfs none /dev/shm",
               "ip link add name main up type bridge", "ip link add name apart up type bridge")
         return NETWORK
 
