@@ -105,6 +105,7 @@ void Connection::read_available() {
   if (error == asio::error::would_block) return;
   if (error == asio::error::eof) fail(Cause::kUnavailable, "it closed the connection");
   if (error) fail(Cause::kUnavailable, "{}", error.message());
+  if (ignoring_) return;
   const std::chrono::milliseconds waited(info.tcpi_last_data_recv);
   if (!tls_) return take_frames({raw.data(), count}, waited);
   decrypted.clear();
@@ -114,7 +115,7 @@ void Connection::read_available() {
 
 void Connection::take_frames(BytesView plain, Duration waited) {
   waited_ += waited;
-  while (!closed_ && fill(header_, sizeof(Header), plain)) {
+  while (!closed_ && !ignoring_ && fill(header_, sizeof(Header), plain)) {
     const auto header = ByteReader(header_).fixed<Header>();
     if (header.size > frame_limit_) {
       fail(Cause::kUnavailable, "it does not speak tickrec's protocol");

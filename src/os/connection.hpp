@@ -61,6 +61,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void limit_frames(uint64_t bytes) { frame_limit_ = bytes; }
   // Reading stops while wants_more() is false. This asks again.
   void resume_reading();
+  // From now on, reading only notices that the peer has gone.
+  void ignore_frames() { ignoring_ = true; }
 
  private:
   struct Header {
@@ -87,6 +89,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool closed_ = false;
 
   bool reading_ = false;
+  bool ignoring_ = false;
   Duration waited_{};
   uint64_t frame_limit_ = 0;
   Bytes header_;

@@ -74,7 +74,6 @@ class TcpNetwork::TcpListener : public Listener {
   struct Client {
     std::shared_ptr<Connection> connection;
     std::optional<std::string> token;
-    bool refused = false;
     size_t in_progress = 0;
     Timer greeting_deadline;
   };
@@ -102,7 +101,7 @@ class TcpNetwork::TcpListener : public Listener {
             [this, place](uint32_t id, Bytes frame) { on_frame(*place, id, std::move(frame)); },
             [this, place](const Error&) { drop(place); },
             [&client] {
-              return !client.refused && client.in_progress < kCallsInProgress &&
+              return client.in_progress < kCallsInProgress &&
                      client.connection->queued_bytes() < kQueuedReplyBytes;
             },
             std::bind_front(&ServerTls::open, &tls_)});
@@ -122,12 +121,13 @@ class TcpNetwork::TcpListener : public Listener {
     if (client->token) {
       ++client->in_progress;
       answers_.spawn(answer(client, id, std::move(frame), client->connection->waited()));
-    } else if (!client->refused) {
+    } else {
       greet(*client, id, frame);
     }
   }
 
-  // A refused client is left open until its deadline, since closing could discard the reason.
+  // A refused client is left open until it goes or its deadline comes, since closing could discard
+  // the reason.
   void greet(Client& client, uint32_t id, BytesView greeting) {
     client.connection->limit_frames(limits::kMessageBytes);
     try {
@@ -136,7 +136,7 @@ class TcpNetwork::TcpListener : public Listener {
       client.token = std::move(token);
       client.greeting_deadline = {};
     } catch (const Error& error) {
-      client.refused = true;
+      client.connection->ignore_frames();
       client.connection->send(kGreetingId, error.what());
     }
   }

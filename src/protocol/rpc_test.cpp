@@ -2,9 +2,13 @@
 
 #include <gmock/gmock.h>
 
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read.hpp>
+#include <boost/asio/write.hpp>
 #include <thread>
 
 #include "base/limits.hpp"
+#include "os/address.hpp"
 #include "os/real_host.hpp"
 #include "os/scope.hpp"
 #include "os/signal.hpp"
@@ -145,6 +149,30 @@ TEST(Rpc, TurnsAwayWrongRolesAndBadTokens) {
   EXPECT_THAT([] { Echo(Role::kEngineer, 1).ask("x"); }, fails_with("has expired"));
   EXPECT_THAT([] { Echo(Role::kOperator, INT64_MAX, os::make_authority()).ask("x"); },
               fails_with("not from this cluster"));
+}
+
+TEST(Rpc, ARefusedCallerThatHasGoneKeepsNoConnection) {
+  using boost::asio::ip::tcp;
+  Echo echo(Role::kEngineer);
+  boost::asio::io_context io;
+  tcp::socket stranger(io);
+  stranger.connect(
+      {boost::asio::ip::address_v4::loopback(), os::split_address(echo.server.address()).port});
+  const auto let_the_server_read = [&] {
+    for (int turn = 0; turn < 5; ++turn) echo.ask("x");
+  };
+  boost::asio::write(stranger, boost::asio::buffer(Bytes(8, '\0')));  // An empty greeting.
+  let_the_server_read();
+  boost::asio::write(stranger, boost::asio::buffer(Bytes(100, 'x')));
+  stranger.shutdown(tcp::socket::shutdown_send);
+  let_the_server_read();
+
+  stranger.non_blocking(true);
+  Bytes heard;
+  boost::system::error_code end;
+  boost::asio::read(stranger, boost::asio::dynamic_buffer(heard), end);
+  EXPECT_THAT(heard, HasSubstr("this is a tickrec server"));
+  EXPECT_EQ(end, boost::asio::error::eof);
 }
 
 TEST(Rpc, RevokingATokenEndsItsOpenConnectionsRights) {
