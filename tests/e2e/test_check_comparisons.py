@@ -51,6 +51,15 @@ def find(shop, request):
                                              code=code)
 
 
+@pytest.mark.parametrize("condition", [
+    'w.goal ~= "Chase2" and w.goal ~= "Chased" and w.goal ~= "Phase" and w.goal ~= "Chose"',
+    'w.goal == "IDLE" or w.goal == "Idle" or w.goal == "CHASE" or w.goal == "Chase"',
+    '(function() local last = "idle" return last == "idle" and w.goal ~= last end)()',
+    'w.goal and w.plain ~= "idle"', 'not rawequal(w.goal, "chase")'])
+def test_a_text_that_an_enum_lacks_may_be_meant(find, condition):
+    assert find(f"({condition}) and w.hp == 1", CHECK_FAILED)["step"] == 70
+
+
 @pytest.mark.parametrize("condition, words", [
     ("w.door.angle ~= 90", "is not known"), ("w.door.len ~= 90", "is not known"),
     ("not w.blob.angle", "is not known"), ("not w.link.angle", "is not known"),
@@ -63,7 +72,9 @@ def test_a_field_that_cannot_be_read_is_not_nil(find, condition, words):
 @pytest.mark.parametrize("condition, words", [
     ("w.goal ~= 1", "compare names"), ("1 ~= w.aim", "compare names"),
     ("w.raw ~= w.buffer", "another such"), ('w.goal ~= "Goal::Chase"', "without a scope"),
-    pytest.param('w.goal ~= "Chsae"', "Chsae",
+    ('w.goal ~= "Chsae"', "Chsae"), ('"chase" ~= w.aim', "misspelling"),
+    ("w.goal ~= 'Chse'", "misspelling"), ('w.goal ~= "kChase"', "misspelling"),
+    pytest.param('w.goal ~= "Hunt"', "Hunt",
                  marks=pytest.mark.xfail(strict=True, reason="it may be another build's name")),
     ("w.is_dead ~= 1", "only C"), ("w.is_lost ~= true", "only C"),
     ('w.grade ~= "b"', "string.byte"), ("w.unit ~= 9", "no number or text"),

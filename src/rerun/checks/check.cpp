@@ -3,6 +3,7 @@
 #include "base/files.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
+#include "rerun/checks/lua_misspellings.hpp"
 #include "rerun/checks/lua_source.hpp"
 #include "rerun/checks/lua_values.hpp"
 
@@ -108,6 +109,7 @@ int Check::load(lua_State* lua) {
     if (luaL_loadbufferx(lua, text.data(), text.size(), name.c_str(), "t") != LUA_OK)
       return lua_error(lua);
   }
+  note_written_texts(lua, source.lua);
   call_watched(lua, 0, 0);
   if (lua_getglobal(lua, "check") != LUA_TFUNCTION) {
     fail(Cause::kInvalid, "{} must define function check(world, step)", source.name);

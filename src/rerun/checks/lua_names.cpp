@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "rerun/checks/lua_misspellings.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -44,6 +45,7 @@ void note_enum(lua_State* lua, const types::Type& type) {
   lua_rawsetp(lua, -3, &type);
   lua_pop(lua, 2);
   if (!is_new) return;
+  note_enums_names(lua, type);
   for (const auto& [name, number] : type.enumerators) {
     const std::string& first = *type.enumerator_name(number);
     if (first == name) continue;
@@ -71,6 +73,7 @@ void complete_name(lua_State* lua, const types::Value& value, std::string& name)
   if (value.type().kind == types::Kind::kLuaState && !value.is_text())
     name += fmt::format("{}{:x}", kBeforeAddress, value.address());
   if (has_been_a_text(lua, name.c_str()) == false) note_shared_name(lua, name, true);
+  note_worlds_text(lua, name);
 }
 
 bool are_names_of_one_value(lua_State* lua, int one, int other) {

@@ -49,6 +49,12 @@ size_t token_length(std::string_view source) {
   return length;
 }
 
+bool is_space_or_comment(std::string_view token) {
+  return std::isspace(static_cast<unsigned char>(token[0])) != 0 || token.starts_with("--");
+}
+
+bool is_equality(std::string_view token) { return token == "==" || token == "~="; }
+
 // Whether a table after that token, in a source that compiles, is a call's argument: `f{...}`.
 bool ends_a_callee(std::string_view token) {
   constexpr auto kBeforeAValue = std::to_array<std::string_view>(
@@ -67,7 +73,7 @@ std::string adapted_source(std::string_view source) {
   std::vector<bool> are_arguments;  // Of the tables that are open.
   while (!source.empty()) {
     const std::string_view token = source.substr(0, token_length(source));
-    if (token == "==" || token == "~=") {
+    if (is_equality(token)) {
       adapted.append(">").append(token == "==" ? kEqualsMark : kDiffersMark).append("<");
     } else if (token == "[") {
       adapted.append(token).append(kKeyFunction).append("(");
@@ -82,11 +88,26 @@ std::string adapted_source(std::string_view source) {
     } else {
       adapted += as_large_numeral(token).value_or(std::string(token));
     }
-    if (std::isspace(static_cast<unsigned char>(token[0])) == 0 && !token.starts_with("--"))
-      previous = token;
+    if (!is_space_or_comment(token)) previous = token;
     source.remove_prefix(token.size());
   }
   return adapted;
+}
+
+std::vector<QuotedText> quoted_texts(std::string_view source) {
+  const auto is_quoted = [](std::string_view token) { return token.find_first_of("\"'") == 0; };
+  std::vector<QuotedText> texts;
+  std::string_view previous;
+  while (!source.empty()) {
+    const std::string_view token = source.substr(0, token_length(source));
+    source.remove_prefix(token.size());
+    if (is_space_or_comment(token)) continue;
+    if (is_quoted(token))
+      texts.push_back({token.substr(1, token.size() - 2), is_equality(previous)});
+    if (is_quoted(previous) && is_equality(token)) texts.back().is_compared = true;
+    previous = token;
+  }
+  return texts;
 }
 
 }  // namespace tickrec::rerun

@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 namespace tickrec::rerun {
 
@@ -12,5 +13,11 @@ constexpr const char* kKeyFunction = "tickrec_key";
 // `~=` as lua_equality.hpp does, its tables as lua_own_tables.hpp does, and its keys as above.
 // Every line is where it was.
 std::string adapted_source(std::string_view source);
+
+struct QuotedText {
+  std::string_view text;  // As it is written between its quotes.
+  bool is_compared;       // Whether it stands beside `==` or `~=`.
+};
+std::vector<QuotedText> quoted_texts(std::string_view source);
 
 }  // namespace tickrec::rerun

@@ -9,6 +9,7 @@
 #include "rerun/checks/lua_durations.hpp"
 #include "rerun/checks/lua_equality.hpp"
 #include "rerun/checks/lua_kept_keys.hpp"
+#include "rerun/checks/lua_misspellings.hpp"
 #include "rerun/checks/lua_names.hpp"
 #include "rerun/checks/lua_origins.hpp"
 #include "rerun/checks/lua_own_tables.hpp"
@@ -395,6 +396,7 @@ int equals_plain_value(lua_State* lua) {
     refuse_struct_as_plain_value(lua, 1, 2);
     refuse_struct_as_plain_value(lua, 2, 1);
     refuse_other_spelling(lua, 1, 2);
+    refuse_misspelt_name(lua, 1, 2);
     if (!is_games_scoped_text(lua, 1) && !is_games_scoped_text(lua, 2))
       refuse_scoped_name(lua, 1, 2);
   }
