@@ -12,8 +12,9 @@ The variant's exemption was looked for on the pointer's target.
 **Fix.** The last key is noted if it was a duration, and the game's lists refuse it. The letter is compared both ways, and the pointer is asked too.
 A model tester then showed that a sum, as in `w.due[w.now + w.delay]`, is a plain number. So an index past the end of a map or a set is an error if it is one of its keys, as an id may be.
 That missed the tester's own case, whose key equals the size: a loop over positions stops there. It is now an error too if the keys are durations and the check calculates with such.
-Any other index up to the size is still a position. Refusing those was weighed, but `w.due[0].first - w.now` is a right check, and a sum is a plain number that nothing tells from its 0.
+An index that is written as a field, as in `w.scores[hit.id]`, is an error wherever a key and a position would find different entries, since a game seldom keeps a position in a map.
+Any other index up to the size is still a position. Refusing those was weighed, but `w.due[0].first - w.now` is a right check, and a sum is a plain number that nothing tells from its 0. Nor is a variable that holds an id told from a loop's counter.
 
-**Cost.** One more registry write for each `[]` in a check, and one walk of a map in each step that indexes past its end. A walk for each such index ran a check out of time, as a model tester showed.
+**Cost.** A field that is a position in a map needs `+ 0`. Two more registry writes for each `[]` in a check, and one walk of a map in each step that indexes past its end. A walk for each such index ran a check out of time, as a model tester showed.
 
-**Test.** `tests/e2e/test_check_meanings.py::test_a_key_or_a_letter_of_another_type_is_no_pass` and `test_a_count_is_an_index_and_a_variants_pointer_is_no_number`, seen to fail without the fix. `test_a_key_below_a_maps_size_is_no_pass` is expected to fail.
+**Test.** `tests/e2e/test_check_meanings.py::test_a_key_or_a_letter_of_another_type_is_no_pass`, `test_a_count_is_an_index_and_a_variants_pointer_is_no_number` and `test_an_id_is_not_taken_for_a_position`, seen to fail without their fixes. `test_a_key_below_a_maps_size_is_no_pass` is expected to fail.

@@ -297,6 +297,37 @@ def test_a_count_is_an_index_and_a_variants_pointer_is_no_number(find_in_timers,
     assert find_in_timers(body, CHECK_FAILED)["step"] == 70
 
 
+@pytest.fixture(scope="module")
+def find_by_ids(tmp_path_factory):
+    shop = Workshop(tmp_path_factory.mktemp("shop"))
+    game = world("""
+        std::map<int, int> scores{{1, 10}, {2, 20}, {3, 30}}, seats{{0, 10}, {1, 20}, {2, 30}};
+        std::unordered_set<uint64_t> banned{7, 9};
+        std::map<std::string, int> names{{"ana", 1}, {"bo", 2}};
+        struct { int first = 0, id = 1, last = 3, stranger = 50; } hits[1];
+        bool is_on = false;""", "if (n == 70) is_on = true;",
+                 headers=["map", "string", "unordered_set"])
+    file = shop.play(shop.build(game), 100)
+    return lambda condition, code: shop.json(
+        "find", file, *shop.check(f"local hit = w.hits[0] expect({condition} and not w.is_on)"),
+        code=code)
+
+
+@pytest.mark.parametrize("condition", [
+    "w.scores[hit.id].second > 0", "w.scores[hit.last] == nil", "w.banned[ w.hits[1 - 1].id ]"])
+def test_an_id_is_not_taken_for_a_position(find_by_ids, condition):
+    assert "search it with `each`" in find_by_ids(condition, COULD_NOT_RUN)["error"]
+
+
+@pytest.mark.parametrize("condition", [
+    "w.seats[hit.id].second == 20", "not w.seats[hit.last]", "not w.scores[hit.stranger]",
+    "w.scores[hit.id + 0].first == 2", "w.scores[#w.scores - hit.id].first == 3",
+    "w.scores[1.0].first == 2", "w.names[hit.id].second == 2",
+    "not ({})[hit.first] and table.unpack(w.scores).first == 1"])
+def test_a_position_in_a_map_is_still_one(find_by_ids, condition):
+    assert find_by_ids(condition, CHECK_FAILED)["step"] == 70
+
+
 @pytest.mark.parametrize("found", [
     "local t = {[w.now] = true} found = rawget(t, w.now)",
     "local t = {} rawset(t, w.now, true) found = t[w.now]",

@@ -55,6 +55,16 @@ bool is_space_or_comment(std::string_view token) {
 
 bool is_equality(std::string_view token) { return token == "==" || token == "~="; }
 
+bool is_word(std::string_view token) {
+  return std::isalpha(static_cast<unsigned char>(token[0])) != 0 || token[0] == '_' ||
+         (token[0] == '.' && token != "..");
+}
+
+// A duration's count is the way to use that as a position.
+bool names_a_field(std::string_view word) {
+  return is_word(word) && word.find('.') != word.npos && !word.ends_with(".__r");
+}
+
 // Whether a table after that token, in a source that compiles, is a call's argument: `f{...}`.
 bool ends_a_callee(std::string_view token) {
   constexpr auto kBeforeAValue = std::to_array<std::string_view>(
@@ -71,14 +81,21 @@ std::string adapted_source(std::string_view source) {
   std::string adapted = fmt::format("local {0} = {0};", fmt::join(kHelpers, ","));
   std::string_view previous;        // Neither a space nor a comment.
   std::vector<bool> are_arguments;  // Of the tables that are open.
+  std::vector<bool> are_paths;      // Of the keys that are open, as far as they have come.
   while (!source.empty()) {
     const std::string_view token = source.substr(0, token_length(source));
+    if (!are_paths.empty() && token != "[" && token != "]" && !is_space_or_comment(token) &&
+        !is_word(token))
+      are_paths.back() = false;
     if (is_equality(token)) {
       adapted.append(">").append(token == "==" ? kEqualsMark : kDiffersMark).append("<");
     } else if (token == "[") {
       adapted.append(token).append(kKeyFunction).append("(");
-    } else if (token == "]") {
+      are_paths.push_back(true);
+    } else if (token == "]" && !are_paths.empty()) {
+      if (are_paths.back() && names_a_field(previous)) adapted.append(",").append(kKeyFunction);
       adapted += ")]";
+      are_paths.pop_back();
     } else if (token == "{") {
       are_arguments.push_back(ends_a_callee(previous));
       adapted.append(are_arguments.back() ? "(" : "").append(kBeforeOwnTable).append(token);

@@ -7,6 +7,7 @@
 namespace tickrec::rerun {
 
 // Lua asks no metamethod what an object is as a key, so `t[key]` is compiled as `t[THIS(key)]`.
+// A key that is written as a field, as `hit.enemy` is, gets THIS itself as a second argument.
 constexpr const char* kKeyFunction = "tickrec_key";
 
 // A check as it is compiled: with its large numerals as lua_unsigned.hpp has them, its `==` and

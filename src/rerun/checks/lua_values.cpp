@@ -30,6 +30,8 @@ constexpr const char* kKeysOfThisStep = "tickrec.keys";
 constexpr const char* kKeysOfMaps = "tickrec.map_keys";  // Of this step.
 // The count of the duration that the last `[]` had for its key, if it had one.
 constexpr const char* kLastDurationKey = "tickrec.duration_key";
+// Whether the last `[]` had its key written as a field.
+constexpr const char* kLastKeyWasAField = "tickrec.field_key";
 // In percent. A dead part counts as alive for one more cycle, since it has a finaliser. At Lua's
 // own 200, a loop that only reads would therefore grow without end.
 constexpr int kCollectorsPause = 150;
@@ -228,6 +230,20 @@ void refuse_duration_as_index(lua_State* lua, int index) {
   lua_pop(lua, 1);
 }
 
+std::optional<Value> key_at(const Value& map, uint64_t position, std::string_view* unit) {
+  std::optional<Value> key = map.element(position);
+  if (key && &map.type().key() != map.type().element) key = key->field("first");
+  if (key) key = unwrapped(*key, unit);
+  return key && key->type().is_number() ? key : std::nullopt;
+}
+
+std::optional<uint64_t> whole_number_in(const Value& key) {
+  const types::Scalar number = key.scalar();
+  if (const auto* const whole = std::get_if<int64_t>(&number)) return *whole;
+  if (const auto* const bits = std::get_if<uint64_t>(&number)) return *bits;
+  return std::nullopt;
+}
+
 // Pushes a table that has each of its keys that is a whole number, and whether that is a duration.
 void push_keys_of(lua_State* lua, const Value& map) {
   const auto identity =
@@ -236,30 +252,47 @@ void push_keys_of(lua_State* lua, const Value& map) {
   if (lua_rawgeti(lua, -1, identity) != LUA_TNIL) return;
   lua_newtable(lua);
   for (uint64_t position = 0; position < map.size(); ++position) {
-    std::optional<Value> key = map.element(position);
-    if (key && &map.type().key() != map.type().element) key = key->field("first");
     std::string_view unit;
-    if (key) key = unwrapped(*key, &unit);
-    if (!key || !key->type().is_number()) break;
-    const types::Scalar number = key->scalar();
-    const auto* const whole = std::get_if<int64_t>(&number);
-    const auto* const bits = std::get_if<uint64_t>(&number);
-    if (whole == nullptr && bits == nullptr) continue;
+    const std::optional<Value> key = key_at(map, position, &unit);
+    if (!key) break;
+    const std::optional<uint64_t> number = whole_number_in(*key);
+    if (!number) continue;
     lua_pushboolean(lua, static_cast<int>(!unit.empty()));
-    lua_rawseti(lua, -2, whole != nullptr ? *whole : static_cast<lua_Integer>(*bits));
+    lua_rawseti(lua, -2, static_cast<lua_Integer>(*number));
   }
   lua_pushvalue(lua, -1);
   lua_rawseti(lua, -4, identity);
 }
 
-// For an index past the end. A loop over positions may stop at the first of those, but in a check
-// that calculates with durations a count is likelier.
+// Lua's own functions index a list too, and have no `[]`.
+bool is_index_a_field(lua_State* lua) {
+  lua_rawgetp(lua, LUA_REGISTRYINDEX, kLastKeyWasAField);
+  const bool was_a_field = lua_toboolean(lua, -1) != 0;
+  lua_pop(lua, 1);
+  lua_Debug caller;
+  return was_a_field && lua_getstack(lua, 1, &caller) != 0 && lua_getinfo(lua, "S", &caller) != 0 &&
+         std::strcmp(caller.what, "C") != 0;
+}
+
+// For an index before the end. A field, such as an id, is far likelier to be a key than a position.
+void refuse_field_as_position(lua_State* lua, const Value& list, uint64_t index) {
+  if (!list.type().is_table() || !is_index_a_field(lua)) return;
+  std::string_view unit;
+  const std::optional<Value> key = key_at(list, index, &unit);
+  if (!key || whole_number_in(*key).value_or(index) == index) return;
+  fail(Cause::kInvalid,
+       "an index is a position in this map or set of the game's, and the key there is another; "
+       "search it with `each`, or add `+ 0` if a position is meant");
+}
+
+// For an index past the end. A loop over positions may stop at the first of those, but a field is
+// likelier to be a key, and so is a count in a check that calculates with durations.
 void refuse_key_as_position(lua_State* lua, const Value& list, uint64_t index) {
   if (!list.type().is_table()) return;
   push_keys_of(lua, list);
   if (lua_rawgeti(lua, -1, static_cast<lua_Integer>(index)) == LUA_TNIL) return;
   const bool is_a_count = lua_toboolean(lua, -1) != 0 && has_calculated_with_durations(lua);
-  if (index == list.size() && !is_a_count) return;
+  if (index == list.size() && !is_a_count && !is_index_a_field(lua)) return;
   fail(Cause::kInvalid,
        "this map or set of the game's has that key, but an index is a position in it; search "
        "it with `each`");
@@ -273,6 +306,7 @@ int index_part(lua_State* lua) {
     if (list.object.form() != Value::Form::kTable) refuse_duration_as_index(lua, 2);
     const uint64_t index = large ? *large : luaL_checkinteger(lua, 2);
     const std::optional<Value> element = list.as_list().element(index);
+    if (element) refuse_field_as_position(lua, list.as_list(), index);
     if (!element) refuse_key_as_position(lua, list.as_list(), index);
     push_value(lua, element, list.step);
     return 1;
@@ -406,6 +440,8 @@ int equals_plain_value(lua_State* lua) {
 
 // A table finds an object by its identity, which is not what a duration or a reference means.
 int as_key(lua_State* lua) {
+  lua_pushboolean(lua, static_cast<int>(lua_tocfunction(lua, 2) == guarded<as_key>));
+  lua_rawsetp(lua, LUA_REGISTRYINDEX, kLastKeyWasAField);
   lua_settop(lua, 1);
   lua_pushnil(lua);
   lua_rawsetp(lua, LUA_REGISTRYINDEX, kLastDurationKey);
