@@ -9,6 +9,8 @@ Kind: verdict. State: fixed.
 
 **Fix.** It takes the mark of the latest step.
 
-**Cost.** None.
+**Cost.** `rerun FILE` may open another mark than e554561 did. The audit's engines run once failed on that, since it held today's answer
+to the release's: the release had opened a press at step 400, and today's the crash at 450. It now asks both for each of a recording's marks by name, and holds
+today's default to the release's answer for the last.
 
 **Test.** `FileRecording.OpensTheMarkOfTheLatestStepWhicheverHoldCameLast`.

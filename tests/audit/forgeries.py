@@ -9,7 +9,8 @@ IDENTICAL = {**WINDOW, "verdict": "identical", "hashes": HASHES[30 * 8:], "full_
 SHOT = {"client": 1, "step": 5, "image": "picture"}
 LISTED = {"kind": "listed", "session": "s", "step": 60, "origin": "press", "state": "held",
           "holders": HOLDERS, "proof": "verified", "ticket": "new"}
-STATUS = {"kind": "status", "held_bytes": 9, "share_bytes": 10, "evicted_bytes": 1}
+STATUS = {"kind": "status", "held_bytes": 9, "share_bytes": 10, "evicted_bytes": 1,
+          "copied_holds": 1}
 LIST = {"kind": "list", "silent": 0, "marks": "kept", "out_of_reach": [], "not_held": {}}
 RERUN = {"kind": "rerun", "mark": "kept", "began": 21, "t": 22, "code": 0, "got": IDENTICAL}
 
@@ -268,8 +269,8 @@ HONEST_OUTAGE = {
     **HONEST, **TIMES,
     "boot": {"plan": {"size_name": "outage", "machines": 12, "seed": 1},
              "hosts": ["one", "two", "four", "five", "three"]},
-    "status": {**STATUS, "copied_holds": 0},
-    "calm again": {**STATUS, "copied_holds": 0, "t": 90},
+    "status": STATUS,
+    "calm again": {**STATUS, "t": 90},
     "alone": ALONE,
     "full alone": {**HONEST["full"], "press": 2, "t": 171},
     "all back": {**STATUS, "held_bytes": 54, "share_bytes": 100, "t": 173},
@@ -311,7 +312,7 @@ OUTAGE_LIES = [
     *((name, "rerun 90", lie) for lie in ({"t": 90.126}, {"code": 2})
       for name in ("an_overload_ends_with_its_cause",
                    "commands_are_no_slower_after_thousands_of_releases")),
-    ("an_overload_orders_no_copy", "calm again", {"copied_holds": 1}),
+    ("an_overload_orders_no_copy", "calm again", {"copied_holds": 2}),
     ("servers_keep_no_connections_of_callers_that_have_gone", "gateway after", {"connections": 61}),
     ("a_room_calls_under_half_the_fleet", "uplink", {"peers": 12}),
     *(("a_crash_in_an_outage_outlives_its_uplink", "stranded", {"marks": marks})

@@ -134,10 +134,15 @@ def commands_are_no_slower_after_thousands_of_releases(evidence: Evidence) -> Ca
 @about_time
 @met_only_in("outage")
 def an_overload_orders_no_copy(evidence: Evidence) -> Cases:
-    """Until the recorders are wiped, none is away for as long as repair waits."""
-    for status in evidence["status"] if evidence.plan.is_outage else ():
-        if evidence.plan.fault("storm").at_s < status["t"] < evidence.plan.fault("wipe").at_s:
-            yield status, unless(not status["copied_holds"], "holds were copied")
+    """From the storm until the wipe, no recorder is away for as long as repair waits."""
+    if not evidence.plan.is_outage:
+        return
+    storm_s, wipe_s = (evidence.plan.fault(kind).at_s for kind in ("storm", "wipe"))
+    before = max((status["copied_holds"] for status in evidence["status"]
+                  if status["t"] <= storm_s), default=0)
+    for status in evidence["status"]:
+        if storm_s < status["t"] < wipe_s:
+            yield status, unless(status["copied_holds"] <= before, "holds were copied")
 
 
 def footprints_in(events: list[Event], span_s: tuple[float, float]) -> list[Event]:

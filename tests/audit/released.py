@@ -78,8 +78,14 @@ class Version:
             patiently(lambda: self.tickrec("marks").get("silent_recorders") == 0)
             yield
 
-    def rerun(self, target: object) -> Event:
-        report = self.tickrec("rerun", target, "--hashes", "--full-hash")
+    def marks_in(self, file: Path) -> list[str]:
+        """In the order of their steps. A refused `--mark` lists them."""
+        listed = self.run("tickrec", "rerun", file, "--mark", "none").stderr.partition("[")[2]
+        return sorted(re.findall(r"\w+", listed), key=lambda mark: self.tickrec(
+            "rerun", file, "--mark", mark)["last_step"])
+
+    def rerun(self, *target: object) -> Event:
+        report = self.tickrec("rerun", *target, "--hashes", "--full-hash")
         hashes = enumerate(report.get("hashes") or [], report.get("first_step", 0))
         return {**only(report, "code", "verdict", "full_hash"),
                 "hashes": {str(step): value for step, value in hashes}}
@@ -166,8 +172,13 @@ def open_what_it_stored(machine: Machine, old: Version, new: Version) -> None:
         for mark in marks:
             old.tickrec("export", mark, "-o", f"{mark}.tickrec")
             stored[f"the facts of {mark}"] = lambda version, mark=mark: version.describe(mark)
-        for target in (*marks, *old.home.glob("*.tickrec"), *old.home.glob("recordings/*")):
+        for target in (*marks, *old.home.glob("*.tickrec")):
             stored[f"a re-run of {target}"] = lambda version, target=target: version.rerun(target)
+        recordings = {file: old.marks_in(file) for file in old.home.glob("recordings/*")}
+        for file, held in recordings.items():
+            for mark in held:
+                stored[f"a re-run of {mark} in {file}"] = (
+                    lambda version, file=file, mark=mark: version.rerun(file, "--mark", mark))
         manual = tutorials_questions(old, reported)
         for words in (["marks"], ["sessions"], ["status"], ["show", reported], ["show", session],
                       ["rerun", reported]):
@@ -179,6 +190,10 @@ def open_what_it_stored(machine: Machine, old: Version, new: Version) -> None:
         for kind, group in questions.items():
             for name, ask in group.items():
                 machine.note(kind, what=name, then=answers[name], now=ask(new))
+        # Its manual promises the last mark, but the release may open an earlier one.
+        for file, held in recordings.items():
+            machine.note("heirloom", what=f"a re-run of {file}", now=new.rerun(file),
+                         then=answers[f"a re-run of {held[-1]} in {file}"])
         for mark in marks:
             imported = new.tickrec("import", f"{mark}.tickrec").get("mark")
             machine.note("heirloom", what=f"an import of {mark}", now=new.rerun(imported),
