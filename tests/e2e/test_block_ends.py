@@ -180,7 +180,8 @@ def try_end(shop, following, steps):
 
 
 @pytest.mark.parametrize("steps", [100, LATE])
-@pytest.mark.parametrize("following", ['char name[16] = "Ann";', "uint8_t flags[16] = {};"])
+@pytest.mark.parametrize("following", ['char name[16] = "Ann";', "uint8_t flags[16] = {};",
+                                       "std::variant<int, Shot> held;"])
 def test_an_end_before_raw_memory_is_not_taken_for_that(shop, following, steps):
     assert try_end(shop, following, steps) in (("inconclusive", None), ("differs", steps - 20))
 
@@ -191,8 +192,19 @@ def test_an_end_before_a_variant_of_numbers_is_an_end(shop, steps):
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/end-before-raw-memory.md")
-def test_an_end_before_a_value_of_its_type_is_not_taken_for_that(shop):
-    assert try_end(shop, "Shot boss;", LATE) in (("inconclusive", None), ("differs", LATE - 20))
+@pytest.mark.parametrize("following", ["Shot boss;", "std::variant<Shot, int> held;"])
+def test_an_end_before_a_value_of_its_type_is_not_taken_for_that(shop, following):
+    assert try_end(shop, following, LATE) in (("inconclusive", None), ("differs", LATE - 20))
+
+
+def test_a_pointer_to_what_a_variant_holds_is_no_end(shop):
+    ring, slot = "Shot ring[4];", "std::variant<int, Shot> slot;"
+    game = world(f"{ring} {slot} Shot* aim = nullptr; int score = 0;",
+                 "if (n == 5000) aim = &slot.emplace<Shot>(); if (aim) ++aim->damage;"
+                 f"if (n == {LATE - 20}) score = 5;", SHOT, ["variant"])
+    report = shop.try_patch(game, f"{ring} {slot}", f"{slot} {ring}", "score = 5", "score = 7",
+                            steps=LATE)
+    assert outcome(report) == ("differs", LATE - 20), report
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/next-member-taken-for-an-end.md")

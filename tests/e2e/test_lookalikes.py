@@ -212,7 +212,8 @@ def test_a_difference_that_no_pairing_would_remove_is_named(shop, members, step,
 def try_litter(shop, before, members, step, *edits, flags=()):
     """The patch also allocates otherwise."""
     game = world(members, f"/* litter */ if (n >= 60 && n < 90) {{ {step} }}",
-                 "struct Foe { int hp = 0; };" + before, ["map", "memory", "string", "vector"])
+                 "struct Foe { int hp = 0; };" + before,
+                 ["map", "memory", "set", "string", "variant", "vector"])
     litter = "std::string line(20 + n * 37 % 200, 'x'); char* volatile kept = line.data();"
     return shop.try_patch(game, "/* litter */", litter, *edits, flags=flags)
 
@@ -241,6 +242,19 @@ def test_another_event_in_a_queue_differs_though_it_has_a_pointer(shop, queued, 
                  };""", ["optional", "set"])
     report = shop.try_patch(game, *edit)
     assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 80), report
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/event-queue-doubted.md")
+def test_so_does_another_payload_if_the_patch_also_allocates(shop):
+    report = try_litter(
+        shop, """struct Event {
+          uint64_t at;
+          std::shared_ptr<Foe> foe;
+          std::variant<int, float> damage;
+          bool operator<(const Event& other) const { return at < other.at; }
+        };""", "std::multiset<Event> queue;",
+        "queue.insert({n, std::make_shared<Foe>(), n == 80 ? 5 : 1});", "? 5", "? 6")
+    assert report["verdict"] == "differs" and report["first_difference"]["step"] == 80, report
 
 
 def test_an_ignored_field_does_not_pair_lookalikes(shop):

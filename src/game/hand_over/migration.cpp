@@ -192,12 +192,19 @@ std::optional<uint64_t> Migration::translate(uint64_t address, const Type* targe
   const Type* wanted = target != &Census::kVoid ? target : nullptr;
   const auto place = region.match->place_of(offset, wanted);
   using enum Match::Place::Holds;
-  const auto holds = address < region.end() && place ? place->holds(wanted) : kNo;
-  if (wanted != nullptr && address > region.address && holds != kYes) {
+  auto holds = address < region.end() && place ? place->holds(wanted) : kNo;
+  const bool is_by_variant = holds == kYes && wanted != nullptr && !wanted->is_byte() &&
+                             !place->is_wanted && place->match->original().kind == Kind::kVariant;
+  if (wanted != nullptr && address > region.address && (holds != kYes || is_by_variant)) {
     // It may be just past an array, which then ends in the element before if this one starts here.
     const uint64_t holder = offset > 0 ? start : start - region.match->size(kPatched);
     const auto end = region.match->end_of_array_at(offset > 0 ? offset : region.stride(), *wanted);
-    if (end && end->of_array == end->after_as_many) {
+    if (end && is_by_variant) {
+      // A pointer may be left from when it held one.
+      const Field* const held = alternative_of(original_, place->match->original(), address);
+      if (held == nullptr || !is_one_or_array_of(*held->type, *wanted)) holds = kPerhaps;
+    }
+    if (end && end->of_array == end->after_as_many && holds != kYes) {
       // A pointer to bytes may as well mean the member that starts there, and any pointer may mean
       // what raw memory holds.
       const bool may_mean_next = address < region.end() && place && !place->is_padding &&

@@ -168,16 +168,17 @@ bool Match::has_part_at(Both<uint64_t> offsets) const {
   });
 }
 
+bool is_one_or_array_of(const Type& type, const Type& wanted) {
+  return is_same_type(type, wanted) ||
+         (type.kind == Kind::kArray && is_same_type(*type.element, wanted));
+}
+
 Match::Place::Holds Match::Place::holds(const Type* wanted) const {
   const Type& type = match->original();
   if (is_wanted) return Holds::kYes;
   if (!type.is_storage() && type.kind != Kind::kVariant) return Holds::kNo;
   if (wanted == nullptr || wanted->is_byte()) return Holds::kYes;
-  const auto is_it = [&](const Field& field) {
-    const Type& member = *field.type;
-    return is_same_type(member, *wanted) ||
-           (member.kind == Kind::kArray && is_same_type(*member.element, *wanted));
-  };
+  const auto is_it = [&](const Field& field) { return is_one_or_array_of(*field.type, *wanted); };
   const auto is_scalar = [](const Field& field) {
     return field.type->is_number() || field.type->is_pointer();
   };

@@ -71,6 +71,8 @@ struct Match {
   std::optional<End> end_of_array_at(uint64_t offset, const Type& wanted) const;
 };
 
+bool is_one_or_array_of(const Type& type, const Type& wanted);
+
 // For a control: the structs that count as changed though they are not, each with its `must_move`.
 using MockChanges = std::map<std::string, bool>;
 
