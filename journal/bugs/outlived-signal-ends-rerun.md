@@ -9,10 +9,10 @@ Kind: re-run. State: partly fixed.
 
 **Fix.** A room logs that `raise` returned, and a re-run of that step then leaves the signal out, unless the game has its own handler there. At first that handler was skipped too. One that a scope installed before the checkpoint is [outside state](known-2-state-outside.md), and does not run.
 
-A breakpoint instruction is no call. The SDK's handler notes it, and it is logged if the step ends all the same. A re-run handles SIGTRAP in just those steps.
+A breakpoint instruction is no call. The SDK's handler notes it, and it is logged if the step ends all the same. A re-run handles SIGTRAP in just those steps. A model tester found that an `int1` was missed, as the kernel gives its signal another code. Both codes now count.
 
-Still open: one that the SDK's handler never sees, since a debugger or a later handler takes it, and one in a step that then crashes. That crash cannot be told from a crash reporter's own `abort`. To pass every breakpoint in a step that the room finished would cure the first, but would also pass a patch's failed assertion, and prove that patch. A model tester also found that an `int1` is not passed, and no fix for that was tried.
+Still open: one that the SDK's handler never sees, since a debugger or a later handler takes it, and one in a step that then crashes. That crash cannot be told from a crash reporter's own `abort`. To pass every breakpoint in a step that the room finished would cure the first, but would also pass a patch's failed assertion, and prove that patch.
 
 **Cost.** Games must be rebuilt. A debugger does not stop at such a `raise` in a re-run. A breakpoint in an older mark is not cured.
 
-**Test.** `tests/e2e/test_library_state.py::test_a_signal_that_the_room_outlived_does_not_end_its_rerun`, `test_a_rerun_passes_a_breakpoint_that_the_room_passed` and `test_so_does_a_patch_but_only_in_that_step`, all seen to fail without the fix. `test_a_rerun_passes_a_breakpoint_whose_handler_came_after_the_room_opened` and `test_or_one_that_is_an_int1` are expected to fail.
+**Test.** `tests/e2e/test_library_state.py::test_a_signal_that_the_room_outlived_does_not_end_its_rerun`, `test_a_rerun_passes_a_breakpoint_that_the_room_passed`, `test_a_rerun_passes_an_int1` and `test_so_does_a_patch_but_only_in_that_step`, all seen to fail without the fix. `test_a_rerun_passes_a_breakpoint_whose_handler_came_after_the_room_opened` is expected to fail.

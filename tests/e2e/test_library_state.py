@@ -173,8 +173,7 @@ def test_a_rerun_passes_a_breakpoint_whose_handler_came_after_the_room_opened(sh
     assert shop.json("rerun", shop.play(game, 100, lead=50), code=None)["verdict"] == "identical"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/outlived-signal-ends-rerun.md")
-def test_or_one_that_is_an_int1(shop):
+def test_a_rerun_passes_an_int1(shop):
     game = shop.build(world(HANDLED, 'if (n == 70) asm volatile(".byte 0xf1");',
                             headers=TRAP_HEADERS))
     shop.env["LIVE"] = "1"

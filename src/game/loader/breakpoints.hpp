@@ -8,6 +8,11 @@ namespace tickrec::game {
 // instruction in that step.
 constexpr const char* kBreakpointSubject = "its breakpoint";
 
+// Whether a SIGTRAP came from an int3 or an int1.
+inline bool is_from_breakpoint(const siginfo_t& info) {
+  return info.si_code == SI_KERNEL || info.si_code == TRAP_BRKPT;
+}
+
 // While this lives, the process plays on after such an instruction. A SIGTRAP that is sent to it
 // still ends it.
 class PassedBreakpoints {
@@ -15,7 +20,7 @@ class PassedBreakpoints {
   PassedBreakpoints() {
     struct sigaction action{};
     action.sa_sigaction = [](int signal, siginfo_t* info, void* /*context*/) {
-      if (info->si_code == SI_KERNEL) return;
+      if (is_from_breakpoint(*info)) return;
       std::signal(signal, SIG_DFL);
       std::raise(signal);
     };

@@ -10,6 +10,7 @@
 #include <cstdlib>
 #include <mutex>
 
+#include "game/loader/breakpoints.hpp"
 #include "game/loader/game.hpp"
 #include "game/loader/job_scheduler.hpp"
 #include "game/loader/marked_code.hpp"
@@ -175,7 +176,7 @@ void on_signal(int signal, siginfo_t* info, void* context) {
   if (shared != nullptr && is_fatal) {
     last_fault.note(next_instruction(context), __builtin_return_address(0));
     shared->signal = signal;
-    if (signal == SIGTRAP && info->si_code == SI_KERNEL && is_playing_step(*shared))
+    if (signal == SIGTRAP && game::is_from_breakpoint(*info) && is_playing_step(*shared))
       game::Game::note_breakpoint();
     log_unfinished_results(*shared);
     const bool is_at_no_code = signal == SIGSEGV && info->si_code > 0 &&
