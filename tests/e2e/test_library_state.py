@@ -73,14 +73,31 @@ SCOPE_LEAKS = pytest.mark.xfail(strict=True, reason="journal/bugs/scope-writes-l
     ("stderr = stdout;", live_only("stderr = stdin")),
     ("stderr = stdout;", live_only(TO_A_LOG)),
     ("", f'tickrec::parallel_for(4, [](size_t) {{ {live_only("stderr = stdout")} }});'),
-    pytest.param(live_only(TO_A_LOG), "stdout = stderr;", marks=SCOPE_LEAKS),
+    (live_only(TO_A_LOG), "stdout = stderr;"),
+    (live_only(TO_A_LOG), f'stdout = stderr; {live_only("stdout = tmpfile()")}'),
+    (live_only(TO_A_LOG) + "stdout = stderr;", live_only("stdout = stdin")),
+    (live_only(TO_A_LOG), "std::swap(stdout, stderr);"),
+    pytest.param(live_only("stdout = " + TO_A_LOG), "stdout = stderr;", marks=SCOPE_LEAKS),
     pytest.param(TO_A_LOG + ";", live_only("stderr = stdout"), marks=SCOPE_LEAKS)],
-    ids=["after_a_log", "after_a_step", "log_after_a_step", "in_jobs", "copied", "worlds_file"])
+    ids=["after_a_log", "after_a_step", "log_after_a_step", "in_jobs", "copied", "copy_moved",
+         "copy_left", "swapped", "one_log", "worlds_file"])
 def test_nor_does_the_world_whatever_they_were_before(shop, first, later):
     game = shop.build(world("", f"if (n == 2) {{ {first} }} if (n == 70) {{ {later} }}",
                             headers=HEADERS))
     shop.env["LIVE"] = "1"
     file = shop.play(game, 100, lead=50)
+    for start in (0, 50):
+        assert shop.json("rerun", file, "--from", start)["verdict"] == "identical"
+
+
+def test_a_step_prints_to_the_log_that_it_copied(shop, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    game = shop.build(world("", """
+        if (tickrec::OutsideWorld outside; n == 2) stderr = fopen("game.log", "w");
+        if (n == 60) stdout = stderr;
+        if (n == 70) fputs("hit", stdout), fflush(stdout);""", headers=HEADERS))
+    file = shop.play(game, 100, lead=50)
+    assert (tmp_path / "game.log").read_text() == "hit"
     for start in (0, 50):
         assert shop.json("rerun", file, "--from", start)["verdict"] == "identical"
 
