@@ -7,8 +7,8 @@ Kind: re-run. State: fixed.
 
 **Cause.** A re-run knew a hang's own step only by its unfinished record, and the later try had stored the finished one.
 
-**Fix.** It also knows it by the mark's origin and step. A first version changed only the re-run, and `prove` then said that the original does not fail. The report also said that the live room never finished the step, and now says that it had not. An import of such a mark has another origin, and still needs the flag.
+**Fix.** It also knows it by the mark's origin and step. A first version changed only the re-run, and `prove` then said that the original does not fail. The report also said that the live room never finished the step, and now says that it had not. An import of such a mark has another origin, so it now notes that it was a hang. One that an older `tickrec` imported needs the flag, or a new import.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_controls.py::test_so_it_is_if_the_stalls_mark_was_refused_and_saved_later`, seen to fail without the fix.
+**Test.** `tests/e2e/test_controls.py::test_so_it_is_if_the_stalls_mark_was_refused_and_saved_later`, seen to fail without the fix, and at its import without the note.

@@ -98,6 +98,7 @@ Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copie
   for (Hold& hold : holds_to_move(file, Extent::kEverything)) {
     hold.mutable_mark()->set_id(imported.mark.bytes());
     hold.mutable_mark()->clear_salt();
+    if (hold.mark().origin() == format::MarkInfo::HANG) hold.mutable_mark()->set_was_a_hang(true);
     hold.mutable_mark()->set_origin(format::MarkInfo::IMPORT);
     hold.mutable_mark()->set_is_from_a_recording(file.archive().kind() !=
                                                  format::ArchiveKind::kExport);

@@ -143,8 +143,8 @@ class TrialRun {
     const format::MarkInfo* const mark = recording_.mark();
     if (mark == nullptr || mark->origin() == format::MarkInfo::CRASH) return false;
     // One that was refused at first may have been saved with the step as it ended.
-    return ends_unfinished() ||
-           (mark->origin() == format::MarkInfo::HANG && Step(mark->step()) == trial_.steps.last);
+    const bool is_hang = mark->origin() == format::MarkInfo::HANG || mark->was_a_hang();
+    return ends_unfinished() || (is_hang && Step(mark->step()) == trial_.steps.last);
   }
 
   bool ends_unfinished() const {

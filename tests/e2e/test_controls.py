@@ -55,3 +55,8 @@ def test_so_it_is_if_the_stalls_mark_was_refused_and_saved_later(tmp_path, make_
                                 if mark["origin"] == "hang"], "the stall is marked")
     assert "had not finished" in cluster.tickrec("rerun", hang, "--step-timeout", "3s").stdout
     cluster.tickrec("prove", hang, "--build", fix, "--step-timeout", "3s")
+
+    cluster.tickrec("export", hang, "-o", tmp_path / "hang.tickrec")
+    imported = cluster.json("import", tmp_path / "hang.tickrec")["mark"]
+    cluster.tickrec("rerun", imported, "--step-timeout", "3s")
+    cluster.tickrec("prove", imported, "--build", fix, "--step-timeout", "3s")
