@@ -1,14 +1,14 @@
-# After a take-over, a path through a missing folder finds a recorded file
-Kind: promise. State: open.
+# After a take-over, a path through a missing folder found a recorded file
+Kind: promise. State: fixed.
 
 **Found by** a model, while fixing take-overs' paths.
 
-**How it showed.** `missing/../a` exists for the game, where the kernel would say that it does not.
+**How it showed.** `missing/../a` existed for the game, where the kernel would say that it does not.
 
-**Cause.** Not traced. A path is probably made plain before it is looked for in the recorded folder.
+**Cause.** A path is made plain part by part, and `..` dropped the part before it without a look.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** `..` goes back only out of a folder that the game can see. Otherwise the path goes on below the missing name, where every call fails. To leave such a path to the kernel was rejected: a folder that the game has removed is still there for the live room, so the call would reach that room's file.
 
-**Cost.** None.
+**Cost.** A few system calls for each `..`. Through a recorded file that has no copy yet, a write fails with `ENOENT`, where the kernel says `ENOTDIR`.
 
-**Test.** `tests/e2e/test_take_over_files.py::test_no_path_leads_through_a_missing_folder`, expected to fail.
+**Test.** `test_no_path_leads_through_a_missing_folder` and `test_nor_through_a_file_or_a_removed_folder_but_through_any_other` in `tests/e2e/test_take_over_files.py`, seen to fail without the fix.

@@ -1,5 +1,7 @@
 """A room that takes over in a folder of its own finds the game's files as they were."""
 import contextlib
+import re
+import shutil
 import sqlite3
 import sys
 from pathlib import Path
@@ -354,10 +356,43 @@ def test_a_copy_is_the_same_file_by_every_name(shop, monkeypatch, first, later):
     assert found_after_taking_over(shop, monkeypatch, '""', first, later) == "bold"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/path-through-a-missing-folder.md")
 def test_no_path_leads_through_a_missing_folder(shop, monkeypatch):
     later = 'say(fs::exists("missing/../a") ? "it" : "nothing")'
     assert found_after_taking_over(shop, monkeypatch, '""', 'put("a")', later) == "nothing"
+
+
+@HOMES
+def test_nor_through_a_file_or_a_removed_folder_but_through_any_other(shop, monkeypatch, home):
+    found = found_after_taking_over(
+        shop, monkeypatch, home,
+        'put(home + "/a"), put(home + "/old/d/b"), put(home + "/gone/b")',
+        """fs::remove_all(home + "/gone"), mkdir((home + "/new").c_str(), 0700);
+           const auto error = [&](const char* path) {
+             return open((home + path).c_str(), O_RDWR | O_CREAT, 0600) < 0 ? errno : 0;
+           };
+           say(error("/gone/../a") == ENOENT, error("/a/../a") != 0,
+               error("/gone/../gone/../c") == ENOENT, all(home + "/old/d/../../a"),
+               all(home + "/new/../old/./../a"))""")
+    assert found == "111goldgold"
+
+
+def test_only_the_first_lock_looks_for_the_files_copy(shop, monkeypatch, tmp_path):
+    if shutil.which("strace") is None or run("strace", "true", env=None, code=None).returncode != 0:
+        pytest.skip("strace cannot run here")
+    game = shop.build(world("int file;", """
+        if (n == 1) put("save");
+        if (n == 60) file = open("save", O_RDONLY);
+        for (int i = 0; n == 60 && i < 10; ++i) flock(file, LOCK_SH), flock(file, LOCK_UN);
+        """, HELPERS, HEADERS))
+    monkeypatch.chdir(shop.new_folder())
+    file = shop.play(game, 50, lead=20)
+    monkeypatch.chdir(shop.new_folder())
+    shop.tickrec("rerun", file, "--take-over", "--trust", "--", "strace", "-y", "-o",
+                 tmp_path / "calls", "-e", "trace=flock,%file", BIN / "duel-server", game, "",
+                 shop.new_folder(), 65)
+    calls = [line.partition("(")[0] for line in (tmp_path / "calls").read_text().splitlines()
+             if re.search('save[">]', line)]
+    assert calls[calls.index("flock"):][:20] == ["flock"] * 20
 
 
 def test_a_lock_that_another_descriptor_dropped_is_no_reason_to_refuse(shop, monkeypatch):

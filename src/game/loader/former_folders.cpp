@@ -210,16 +210,22 @@ Path FormerFolders::in_plain_folder(const Path& path, bool& was_absolute) const 
   Path whole = was_absolute ? "/" : real(".");
   std::vector<Path> rest(path.begin(), path.end());
   std::ranges::reverse(rest);
+  const auto shown = [&](const Path& plain) {
+    const auto places = places_of_plain(plain, was_absolute);
+    return places ? visible(*places) : plain;
+  };
+  bool is_named = false;  // By the part before.
   for (int links = 0; !rest.empty();) {
     const Path part = std::move(rest.back());
     rest.pop_back();
     if (part.empty() || part == ".") continue;
+    // There is no way back out of what is no folder. Any name below it fails as ".." would.
+    if (part == ".." && is_named && type_of(shown(whole), stat) != S_IFDIR) part = "up";
     const Path next = part == ".." ? whole.parent_path() : whole / part;
     Path target;
-    if (std::error_code is_no_link; !rest.empty() && part != ".." && links < kMostLinks) {
-      const auto places = places_of_plain(next, was_absolute);
-      target = fs::read_symlink(places ? visible(*places) : next, is_no_link);
-    }
+    if (std::error_code is_no_link; !rest.empty() && part != ".." && links < kMostLinks)
+      target = fs::read_symlink(shown(next), is_no_link);
+    is_named = target.empty() && part != "..";
     if (target.empty()) {
       whole = next;
       continue;
