@@ -293,23 +293,25 @@ def test_a_reader_is_told_to_wait_for_a_live_writer(shop, monkeypatch):
                                   query) == "database is locked"
 
 
-TORN = pytest.mark.xfail(strict=True, reason="journal/bugs/take-over-locks-live-database.md")
-
-
-@TORN
+@pytest.mark.xfail(strict=True, reason="journal/bugs/take-over-locks-live-database.md")
 def test_a_database_is_whole_though_its_writer_never_pauses(shop, monkeypatch):
     """With no journal, one long change stands for many short ones."""
     writer = live_writer("pragma journal_mode = memory;" + SPILL, leaves="")
     assert rows_after_taking_over(shop, monkeypatch, "READWRITE", writer) == "3"
 
 
-@TORN
 def test_so_is_one_whose_log_is_emptied_before_the_first_query(shop, monkeypatch):
     checkpoint = """{ tickrec::OutsideWorld outside; system(getenv("CHECKPOINT")); }"""
     shop.env["CHECKPOINT"] = (f"{sys.executable} -c \"import sqlite3; sqlite3.connect('$DATABASE')"
                               ".execute('pragma wal_checkpoint(truncate)')\"")
     writer = live_writer("pragma journal_mode = wal; update rows set a = 2", leaves="-wal")
     assert rows_after_taking_over(shop, monkeypatch, "READWRITE", writer, checkpoint) == "4"
+
+
+def test_a_log_that_the_game_has_removed_does_not_come_with_its_database(shop, monkeypatch):
+    later = """fs::remove("game.db-wal"), std::fstream("game.db"), say(fs::exists("game.db-wal"))"""
+    first = OPEN + 'sqlite3_close(db), put("game.db-wal")'
+    assert found_after_taking_over(shop, monkeypatch, '""', first, later) == "0"
 
 
 def test_but_a_dead_writers_journal_is_played_back(shop, monkeypatch):

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <chrono>
+#include <string>
 #include <string_view>
 #include <thread>
 
@@ -19,6 +20,9 @@ using namespace std::chrono_literals;
 
 constexpr std::string_view kHeader = "SQLite format 3";
 constexpr std::string_view kJournal = "-journal";
+constexpr std::string_view kLog = "-wal";
+// They change whenever a writer starts the log again from its beginning.
+constexpr size_t kLogHeaderBytes = 32;
 // A writer locks the first from when it starts a journal, and the second while it changes the file.
 constexpr off_t kReservedByte = 0x4000'0001;
 constexpr off_t kSharedByte = kReservedByte + 1;
@@ -34,11 +38,22 @@ bool has_writer(const Fd& file, off_t byte) {
 
 fs::path journal_of(fs::path database) { return database += kJournal; }
 
+// Of a journal or a log.
 fs::path database_of(const fs::path& journal) {
-  return journal.native().substr(0, journal.native().size() - kJournal.size());
+  return journal.native().substr(0, journal.native().rfind('-'));
+}
+
+// Empty if it has no log.
+std::string log_header_of(const fs::path& database) {
+  std::string header(kLogHeaderBytes, '\0');
+  if (std::error_code unknown; !fs::is_regular_file(log_of(database), unknown)) return "";
+  const ssize_t count = read(open_to_read(log_of(database)).get(), header.data(), header.size());
+  return count == std::ssize(header) ? header : "";
 }
 
 }  // namespace
+
+fs::path log_of(fs::path database) { return database += kLog; }
 
 bool is_database(const fs::path& former) {
   if (std::error_code unknown; !fs::is_regular_file(former, unknown)) return false;
@@ -47,7 +62,7 @@ bool is_database(const fs::path& former) {
          std::string_view(start.data(), start.size()) == kHeader;
 }
 
-bool copy_database(const fs::path& former, const fs::path& own) {
+bool copy_database(const fs::path& former, const fs::path& own, bool with_log) {
   std::error_code none;
   // The game is in the middle of a change of its own.
   if (fs::exists(journal_of(own), none)) return fs::copy_file(former, own, none);
@@ -56,15 +71,20 @@ bool copy_database(const fs::path& former, const fs::path& own) {
        std::this_thread::sleep_for(1ms)) {
     const bool is_last_try = std::chrono::steady_clock::now() > end;
     const fs::file_time_type before = fs::last_write_time(former, none);
+    const std::string log_header = log_header_of(former);
     if (!is_last_try && has_writer(file, kSharedByte)) continue;
+    if (with_log) fs::remove(log_of(own), none);
     fs::remove(own, none);
     fs::remove(journal_of(own), none);
     if (!fs::copy_file(former, own, none)) return false;
     fs::copy_file(journal_of(former), journal_of(own), none);
+    if (with_log) fs::copy_file(log_of(former), log_of(own), none);
     const bool is_preparing = has_writer(file, kReservedByte);
     const bool is_changing = has_writer(file, kSharedByte);
     if (is_preparing && !is_changing) fs::remove(journal_of(own), none);
-    if (!is_changing && fs::last_write_time(former, none) == before) return true;
+    if (!is_changing && fs::last_write_time(former, none) == before &&
+        log_header_of(former) == log_header)
+      return true;
     if (!is_last_try) continue;
     log::warning("a database was being written, so its copy may be damaged", "copy", own.string());
     return true;
@@ -73,8 +93,10 @@ bool copy_database(const fs::path& former, const fs::path& own) {
 
 bool is_others_journal(const fs::path& former, const fs::path& own) {
   std::error_code unknown;
-  return former.native().ends_with(kJournal) && own.native().ends_with(kJournal) &&
-         fs::exists(database_of(own), unknown) &&
+  const auto both_end_in = [&](std::string_view ending) {
+    return former.native().ends_with(ending) && own.native().ends_with(ending);
+  };
+  return (both_end_in(kJournal) || both_end_in(kLog)) && fs::exists(database_of(own), unknown) &&
          !fs::equivalent(database_of(former), database_of(own), unknown) &&
          is_database(database_of(former));
 }

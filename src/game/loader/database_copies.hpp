@@ -6,13 +6,16 @@
 
 namespace tickrec::game {
 
+// Its write-ahead log, which makes sense only with the database as it was at the same time.
+std::filesystem::path log_of(std::filesystem::path database);
 // Closing the file drops this process's locks on it, so these are never given a room's own file as
 // `former`.
 bool is_database(const std::filesystem::path& former);
 // As it is between two commits, if such a time comes soon. A dead writer's journal goes with it.
-bool copy_database(const std::filesystem::path& former, const std::filesystem::path& own);
-// Whether this is the journal of a database of which the room has its own. SQLite would play it
-// back into that.
+bool copy_database(const std::filesystem::path& former, const std::filesystem::path& own,
+                   bool with_log);
+// Whether this is the journal or log of a database of which the room has its own. SQLite would play
+// it back into that.
 bool is_others_journal(const std::filesystem::path& former, const std::filesystem::path& own);
 
 }  // namespace tickrec::game

@@ -216,7 +216,7 @@ Path FormerFolders::in_plain_folder(const Path& path, bool& was_absolute) const 
   };
   bool is_named = false;  // By the part before.
   for (int links = 0; !rest.empty();) {
-    const Path part = std::move(rest.back());
+    Path part = std::move(rest.back());
     rest.pop_back();
     if (part.empty() || part == ".") continue;
     // There is no way back out of what is no folder. Any name below it fails as ".." would.
@@ -312,6 +312,10 @@ FormerFolders::Identity FormerFolders::identity_of(Identity own) const {
   return found != originals_.end() ? found->second : own;
 }
 
+bool FormerFolders::is_untouched(const Path& own) const {
+  return type_of(own) == 0 && !gone_.contains(own);
+}
+
 void FormerFolders::copy(const Places& places, Content content) {
   const std::vector<Path> formers = formers_of(places);
   if (formers.empty() || formers.front() == here_) return;
@@ -323,7 +327,7 @@ void FormerFolders::copy(const Places& places, Content content) {
     fs::create_directory(own, left_to_the_call);
   } else if (type_of(former) == S_IFLNK) {
     fs::copy_symlink(former, own, left_to_the_call);
-  } else if (is_database(former) ? copy_database(former, own)
+  } else if (is_database(former) ? copy_database(former, own, is_untouched(log_of(own)))
                                  : fs::copy_file(former, own, left_to_the_call)) {
     fs::last_write_time(own, fs::last_write_time(former, left_to_the_call), left_to_the_call);
   }

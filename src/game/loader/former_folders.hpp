@@ -72,6 +72,8 @@ class FormerFolders {
   std::vector<Path> formers_of(const Places& places) const;
   Path visible(const Places& places) const;
   Entries former_entries(const Places& places) const;
+  // Whether this room has neither made nor removed it.
+  bool is_untouched(const Path& own) const;
   void copy(const Places& places, Content content);
 
   Path here_;
