@@ -183,7 +183,14 @@ os::Task<> Editor::store_edit(std::string by, MarkRef mark, const EditMark& requ
   for (const auto& [key, value] : in_order(request.facts())) {
     *records.add_facts() = new_fact(mark->id, key, value, by, request.nonce());
   }
-  co_await store_records(host_, index_, std::move(records));
+  co_await store_records(host_, index_, std::move(records), claim.until);
+  // A report leaves out an edit that is not synced yet, so another change may have overlooked it.
+  if (host_.loop.now() > claim.until) {
+    fail(Cause::kUnavailable,
+         "the edit of mark {} was slow to be stored, and another change may have overtaken it; try "
+         "again",
+         mark->id);
+  }
 }
 
 os::Task<> Editor::set_cluster_fact(std::string key, std::string value, std::string by,

@@ -306,7 +306,7 @@ class Recorder::Service {
     check(caller, request);
     const uint64_t uptime_ms = duplicate_id_check_.uptime() / 1ms;
     if (request.until_uptime_ms() != 0 && uptime_ms > request.until_uptime_ms())
-      fail(Cause::kUnavailable, "the release came too late, and its marks may have changed");
+      fail(Cause::kUnavailable, "the change came too late, and another may have overtaken it");
     revocations_->hear(request);
     directory_->note_releases(request);
     require_working_disk();
