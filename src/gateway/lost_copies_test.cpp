@@ -26,6 +26,26 @@ struct LostCopies : SmallCluster {
     for (const char* name : {"east", "west"}) start_gateway(name);
     universe.run_for(kGrace);
   }
+  void store_owner(const std::string& mark, std::initializer_list<const char*> addresses) {
+    protocol::Append edit;
+    format::Fact& fact = *edit.add_facts();
+    fact.set_mark(from_hex(mark));
+    fact.set_id("edit");
+    fact.set_key("owner");
+    fact.set_value("ana");
+    sim::Process gateway(universe, "east");
+    for (const char* to : addresses) gateway.run(protocol::call(gateway.host(), to, edit, 10s));
+  }
+  // From each other server, of those that have this text.
+  void lose_first_call(const std::string& recorder, const char* text) {
+    sim::Wires::Receiver& receiver = universe.wires.receivers.at(recorder + ":1");
+    receiver = [text, deliver = receiver, callers = std::set<std::string>{"desk"}](
+                   const auto& request, const auto& respond) mutable {
+      if (request.payload.find(text) == Bytes::npos || !callers.insert(request.from).second)
+        return deliver(request, respond);
+      respond(Error(Cause::kUnavailable, "the connection was reset"));
+    };
+  }
   // By their own word.
   std::vector<std::string> recorders_with(const std::string& mark) {
     auto question = about<protocol::ListHolds>(from_hex(mark));
@@ -126,15 +146,7 @@ TEST_F(LostCopies, OfAnEditThatItsMarksHoldersMissedAreHandedToThemWithNoGateway
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(kSettle);
   stop({"east", "west"});
-  protocol::Append edit;
-  format::Fact& fact = *edit.add_facts();
-  fact.set_mark(from_hex(mark));
-  fact.set_id("edit");
-  fact.set_key("owner");
-  fact.set_value("ana");
-  sim::Process gateway(universe, "east");
-  for (const char* other : {"d:1", "e:1", "f:1"})
-    gateway.run(protocol::call(gateway.host(), other, edit, 10s));
+  store_owner(mark, {"d:1", "e:1", "f:1"});
   for (const char* name : {"d", "e", "f"}) {
     wipe({name});
     universe.run_for(1min);
@@ -172,6 +184,28 @@ TEST_F(LostCopies, OfAReleaseAreReplacedThoughAnotherRecorderKeepsCrashing) {
     universe.run_for(10s);
   }
   EXPECT_THAT(recorders_with_tombstone(mark), SizeIs(::testing::Ge(3)));
+}
+
+TEST_F(LostCopies, OfAReleaseAreReplacedThoughTheOnlyTakersMissOneQuestion) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(kSettle);
+  ASSERT_TRUE(release(mark));
+  stop({"east", "west", "a"});
+  for (const char* name : {"d", "e", "f"}) lose_first_call(name, "protocol.ListTombstones");
+  universe.run_for(2min);
+  EXPECT_THAT(recorders_with_tombstone(mark), SizeIs(3));
+}
+
+TEST_F(LostCopies, OfAnEditAreHandedToHoldersThatMissTheFirstTry) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(kSettle);
+  stop({"east", "west"});
+  for (const char* name : {"a", "b", "c"}) lose_first_call(name, "owner");
+  store_owner(mark, {"d:1"});
+  universe.run_for(2min);
+  wipe({"d"});
+  start_gateways();
+  EXPECT_TRUE(ask(about<protocol::DescribeMark>(mark))->summary().facts().contains("owner"));
 }
 
 TEST_F(LostCopies, AreReplacedWhileTheGatewaysAreFrozenThoughTwoGoAtOnce) {

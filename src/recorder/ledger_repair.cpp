@@ -45,6 +45,7 @@ os::Task<> LedgerRepair::attend(os::Duration grace) {
   }
   // A few that are cut off together would copy all that they have to each other.
   if (host_.loop.now() < due_ || 2 * (others.size() + 1) < known.size() + 1) co_return;
+  const size_t at_roll_call = others.size();
   for (MarkId first; is_pending();) {
     const Archive::Found page = co_await store_.ledger.list(first, last_mark_id(), kMarksInPage);
     co_await copy_tombstones(page, others);
@@ -52,8 +53,11 @@ os::Task<> LedgerRepair::attend(os::Duration grace) {
     first = MarkId(page.next());
     co_await os::sleep(host_.loop, kPagePause);
   }
-  co_await hand_over_edits();
-  due_ = os::kNever;
+  const bool has_handed_all = co_await hand_over_edits();
+  // One that missed a call may answer every roll call, and then no change would bring another pass.
+  const bool is_done = !is_pending() || (has_handed_all && others.size() == at_roll_call);
+  first_change_ = host_.loop.now();
+  due_ = is_done ? os::kNever : host_.loop.now() + grace;
 }
 
 // Those that could store a record now, in the order given.
@@ -122,8 +126,9 @@ LedgerRepair::Copies LedgerRepair::plan_copies(const Archive::Found& page,
   return copies;
 }
 
-// From then on they are copied with the mark.
-os::Task<> LedgerRepair::hand_over_edits() {
+// From then on they are copied with the mark. False if a holder missed the call.
+os::Task<bool> LedgerRepair::hand_over_edits() {
+  bool has_handed_all = true;
   const std::vector<MarkId> with_facts = store_.ledger.marks_with_facts();
   for (const MarkId& mark : std::set(with_facts.begin(), with_facts.end())) {
     if (!is_pending()) break;
@@ -132,8 +137,12 @@ os::Task<> LedgerRepair::hand_over_edits() {
     for (format::Fact& fact : store_.ledger.facts_of(mark)) *edits.add_facts() = std::move(fact);
     const std::vector<os::Address> holders =
         co_await directory_.others_with(protocol::subject_of(mark.hex(), protocol::Subject::MARK));
-    for (const os::Address& holder : holders) co_await os::attempt(ask(host_, holder, edits));
+    for (const os::Address& holder : holders) {
+      const auto handed = co_await os::attempt(ask(host_, holder, edits));
+      if (!handed && handed.error().cause() == Cause::kUnavailable) has_handed_all = false;
+    }
   }
+  co_return has_handed_all;
 }
 
 }  // namespace tickrec::recorder

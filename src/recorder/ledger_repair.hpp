@@ -17,7 +17,8 @@ class LedgerRepair {
       : host_(host), store_(store), self_(self), directory_(directory), copies_(copies) {}
 
   // Call it regularly. It goes through the ledger once the recorders that answer have been the same
-  // for `grace`, or have kept changing for twice that, and again only after they have changed.
+  // for `grace`, or have kept changing for twice that, and again only after they have changed, or
+  // one has missed a call.
   os::Task<> attend(os::Duration grace);
   // Whether attend() has yet to do that.
   bool is_pending() const { return due_ != os::kNever; }
@@ -33,7 +34,7 @@ class LedgerRepair {
   os::Task<> copy_tombstones(Archive::Found page, Recorders& others);
   Copies plan_copies(const Archive::Found& page, const std::vector<Archive::Found>& theirs,
                      const Recorders& others) const;
-  os::Task<> hand_over_edits();
+  os::Task<bool> hand_over_edits();
 
   os::Host& host_;
   Store& store_;
