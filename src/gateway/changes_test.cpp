@@ -439,6 +439,23 @@ TEST_F(Changes, NorDoesADeadRecorderOnEachOfHalfOfThemStopAClaim) {
   EXPECT_EQ(release_if(mark, filter).released_size(), 1);
 }
 
+TEST_F(Changes, NorDoReplacedDisksThatAreAnotherMarksLastHope) {
+  settled_mark();
+  for (const char* name : {"a", "b", "c"}) {
+    running.erase(name);
+    universe.storage(name) = {};
+    start_recorder(name);
+  }
+  universe.run_for(kGrace);
+  const std::string mark = save_mark({"d", "e", "f"});
+  universe.run_for(kSettle);
+  for (const char* name : {"d", "e"}) running.erase(name);
+  universe.run_for(1min);
+  protocol::MarkFilter filter;
+  filter.set_mark(mark);
+  EXPECT_EQ(release_if(mark, filter).released_size(), 1);
+}
+
 TEST_F(Changes, OfTwoEditsOfAMarkWhoseOnlyCopyIsSilentOneWins) {
   const std::string mark = save_mark({"a"});
   universe.run_for(kSettle);

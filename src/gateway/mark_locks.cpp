@@ -131,18 +131,22 @@ class MarkLocks::Claims {
   // one. A machine's recorders share its vote, or it could grant two claims at once.
   os::Task<bool> take_at_most_machines(ClaimMarks claim) {
     os::Host& host = locks_.host_;
+    // A replaced disk's id may still be known, but claims go to whoever has its address now.
+    std::map<os::Address, const Recorder*> voters;
+    for (const auto& [id, recorder] : locks_.index_.fleet().all()) {
+      if (recorder.retired) continue;
+      const Recorder*& voter = voters[recorder.info.address()];
+      if (voter == nullptr || recorder.up()) voter = &recorder;
+    }
     std::map<std::string_view, uint64_t> recorders_on;
-    for (const auto& [id, recorder] : locks_.index_.fleet().all())
-      recorders_on[recorder.info.machine()] += recorder.retired ? 0 : 1;
+    for (const auto& [address, recorder] : voters) ++recorders_on[recorder->info.machine()];
     uint64_t all_votes = 0;
     std::map<os::Address, uint64_t> vote_at;
     Calls calls(host.loop);
-    for (const auto& [id, recorder] : locks_.index_.fleet().all()) {
-      if (recorder.retired) continue;
-      const os::Address& address = recorder.info.address();
-      const uint64_t vote = kVoteOfMachine / recorders_on.at(recorder.info.machine());
+    for (const auto& [address, recorder] : voters) {
+      const uint64_t vote = kVoteOfMachine / recorders_on.at(recorder->info.machine());
       all_votes += vote;
-      if (!recorder.up()) continue;
+      if (!recorder->up()) continue;
       vote_at[address] = vote;
       sent_.try_emplace(address, claim);
       calls.add(address, protocol::call(host, address, claim, kFreshReportTime));
