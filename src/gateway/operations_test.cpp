@@ -239,6 +239,35 @@ TEST_F(Operations, AMarkIsNotOldIfItsHoldersAreEvenSlowerThanItsRoom) {
   EXPECT_EQ(older_than(kMonth), 0);
 }
 
+struct FastCalendars : Operations {
+  FastCalendars() {
+    start_seventh_recorder();
+    user.calendar_error = running.at("a").calendar_error = kError;
+    for (const char* gateway : {"east", "west"}) running.erase(gateway);
+    save_mark({"a", "b", "c"});
+    for (const char* name : {"b", "c"}) wipe(name);  // With the only notes of the right time.
+    for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+    user.calendar_error = running.at("a").calendar_error = {};
+    universe.run_for(5min);
+  }
+};
+
+TEST_F(FastCalendars, DoNotKeepAMarkNew) { EXPECT_EQ(newer_than(20s), 0); }
+
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(FastCalendars, DISABLED_DoNotMakeItNewOnceTheirReadingHasComeTrue) {
+  move_every_calendar(kError);
+  EXPECT_EQ(newer_than(1h), 0);
+}
+
+TEST_F(Operations, OldMarksAreNotNewOnceEveryCalendarIsPutBack) {
+  save_mark({"a", "b", "c"});
+  universe.run_for(5min);
+  for (auto& [name, process] : running) process.calendar_error = -kError;
+  universe.run_for(kSettle);
+  EXPECT_EQ(newer_than(20s), 0);
+}
+
 // It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
 TEST_F(Operations, DISABLED_AMarkIsNotOldOnceItsSlowHoldersHaveBeenReplaced) {
   user.calendar_error = -kError;

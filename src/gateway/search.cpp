@@ -7,6 +7,7 @@
 #include "base/limits.hpp"
 #include "base/prefix.hpp"
 #include "gateway/summaries.hpp"
+#include "protocol/calendar_note.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -143,8 +144,11 @@ class MarkMatcher {
     const AgreedTime made = agreed_making(mark, now_);
     const uint64_t least_ms = std::max<int64_t>(now_.earliest_unix_ms - made.latest_unix_ms, 0);
     const uint64_t most_ms = std::max<int64_t>(now_.latest_unix_ms - made.earliest_unix_ms, 0);
+    // If it was made in the future, a calendar is wrong, and it may have any age.
+    const bool is_dated =
+        made.earliest_unix_ms <= now_.latest_unix_ms + protocol::kCalendarToleranceMs;
     return least_ms >= filter_.older_than_ms() &&
-           (filter_.newer_than_ms() == 0 || most_ms <= filter_.newer_than_ms());
+           (filter_.newer_than_ms() == 0 || (is_dated && most_ms <= filter_.newer_than_ms()));
   }
   // "diverged" finds "diverged: at step 7". A user's "none" arrives empty, and finds itself too.
   bool has_facts(const Mark& mark) const {
