@@ -372,6 +372,14 @@ TEST_F(LoweredBudget, LeavesNoMarkInOneZone) {
   for (const std::string& mark : marks) EXPECT_THAT(holders_of(mark), Contains("f"));
 }
 
+TEST_F(Membership, StatusWarnsWhileOnlySomeRecordersNameAZone) {
+  put_in_zone("north", {"a", "b"});
+  put_in_zone("south", {"c", "d"});
+  EXPECT_THAT(warnings(), ElementsAre(HasSubstr("2 of 6 recorders name no zone")));
+  put_in_zone("south", {"e", "f"});
+  EXPECT_THAT(warnings(), IsEmpty());
+}
+
 struct TwoZones : Membership {
   TwoZones() {
     put_in_zone("north", {"a", "b", "c", "d"});

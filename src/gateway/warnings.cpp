@@ -120,6 +120,18 @@ void warn_of_small_disks(GetStatus::Reply& status, const Fleet& fleet) {
       small.size() > 1 ? fmt::format(", and {} more disks are too small", small.size() - 1) : ""));
 }
 
+// A copy on one that names no zone adds none, as it may be in any.
+void warn_of_unnamed_zones(GetStatus::Reply& status, const Fleet& fleet) {
+  const auto names_none = [](const Recorder* recorder) { return recorder->info.zone().empty(); };
+  const auto first = std::ranges::find_if(fleet.ring(), names_none);
+  if (fleet.zones() == 0 || first == fleet.ring().end()) return;
+  status.add_warnings(fmt::format(
+      "{} of {} recorders name no zone, such as the one at {}, so their copies count towards none; "
+      "set 'zone' on all or on none",
+      std::ranges::count_if(fleet.ring(), names_none), fleet.ring().size(),
+      (*first)->info.address()));
+}
+
 void warn_of_withheld_marks(GetStatus::Reply& status, const Index& index) {
   if (index.knows_releases() && index.marks().doubts().ids.empty()) return;
   const auto withheld = std::ranges::count_if(index.marks().all(), [&](const auto& entry) {
@@ -152,6 +164,7 @@ void warn_of_index(GetStatus::Reply& status, const Index& index, os::Time now) {
   warn_of_room(status, index);
   warn_of_silence(status, index);
   warn_of_small_disks(status, index.fleet());
+  warn_of_unnamed_zones(status, index.fleet());
   for (const auto& [id, recorder] : index.fleet().all()) warn_of_recorder(status, recorder, now);
 }
 
