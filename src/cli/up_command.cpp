@@ -26,10 +26,18 @@ struct Up {
   }
 
   Exit run(Context& context) const {
+    for (const char* key : {"machine", "listen", "advertise", "http", "data"}) {
+      if (!context.flags().contains(key)) continue;
+      fail(Cause::kInvalid,
+           "'tickrec up' takes no {}, since each of its servers has its own; --dir chooses their "
+           "folder, and --port their ports",
+           protocol::setting_flag(key));
+    }
     const local_cluster::Layout layout(std::filesystem::absolute(folder), port, recorders);
     local_cluster::Cluster cluster(os::RealHost().host(), layout, context.flags());
 
     os::RealHost real(protocol::load_settings({{"config", layout.user_settings()}}).credentials);
+    real.stop_with_terminal();
     real.run(serve(real, context, layout, cluster));
     return Exit::kOk;
   }

@@ -104,6 +104,16 @@ struct RealHost::Parts {
   const std::unique_ptr<Disk> disk = make_real_disk(loop);
   Host host{loop, random, network, *disk};
 
+  asio::signal_set& catch_stop_signals() {
+    if (stop_signals) return *stop_signals;
+    stop_signals.emplace(loop.io(), SIGINT, SIGTERM);
+    stop_signals->async_wait([this](const auto& /*error*/, int /*signal*/) {
+      stopping = true;
+      stopped.notify();
+    });
+    return *stop_signals;
+  }
+
   std::optional<asio::signal_set> stop_signals;
   bool stopping = false;
   Signal stopped{loop};
@@ -125,15 +135,14 @@ Task<> RealHost::readable(int fd) { return wait_for_fd(parts_->loop, fd, Descrip
 Task<> RealHost::writable(int fd) { return wait_for_fd(parts_->loop, fd, Descriptor::wait_write); }
 
 Task<> RealHost::stop_requested() {
-  Parts& parts = *parts_;
-  if (!parts.stop_signals) {
-    parts.stop_signals.emplace(io(), SIGINT, SIGTERM);
-    parts.stop_signals->async_wait([&parts](const auto& /*error*/, int /*signal*/) {
-      parts.stopping = true;
-      parts.stopped.notify();
-    });
-  }
-  while (!parts.stopping) co_await parts.stopped.wait();
+  parts_->catch_stop_signals();
+  while (!parts_->stopping) co_await parts_->stopped.wait();
+}
+
+void RealHost::stop_with_terminal() {
+  struct sigaction before = {};
+  ::sigaction(SIGHUP, nullptr, &before);
+  if (before.sa_handler != SIG_IGN) parts_->catch_stop_signals().add(SIGHUP);
 }
 
 }  // namespace tickrec::os

@@ -31,6 +31,8 @@ class RealHost {
 
   // Ends at SIGINT or SIGTERM. From the first call on, they no longer kill the process.
   Task<> stop_requested();
+  // Has it end at SIGHUP too, unless that is ignored, as under nohup.
+  void stop_with_terminal();
   // Ends when `fd` can be read without blocking, or has hung up.
   Task<> readable(int fd);
   Task<> writable(int fd);

@@ -2,13 +2,14 @@
 import json
 import re
 import shutil
+import signal
 import socket
 import subprocess
 import tomllib
 
 import pytest
 
-from harness import BIN, OK, REFUSED, clean_environment, run, wait_until
+from harness import BIN, COULD_NOT_RUN, OK, REFUSED, clean_environment, run, wait_until
 
 PORTS = 2 * (3 + 4 + 1)
 
@@ -139,3 +140,29 @@ def test_it_leaves_the_settings_of_init_though_the_operators_were_moved(desk):
     before = (desk.folder / "server.toml").read_text()
     desk.up(code=REFUSED)
     assert (desk.folder / "server.toml").read_text() == before
+
+
+@pytest.mark.parametrize("launcher, stops", [(["env", "--default-signal=HUP"], True),
+                                             (["nohup"], False)])
+def test_it_stops_with_its_terminal_unless_that_is_ignored(desk, launcher, stops):
+    words = [word for word in desk.up_words() if word != "--detach"]
+    with subprocess.Popen([*launcher, BIN / "tickrec", *words, "--budget", "100MB"], env=desk.env,
+                          stdout=subprocess.PIPE, text=True) as up:
+        try:
+            assert "is running" in up.stdout.readline()
+            up.send_signal(signal.SIGHUP)
+            if not stops:
+                assert [r["up"] for r in desk.recorders()] == [True] * 4
+                up.terminate()
+            assert up.wait(60) == OK
+        finally:
+            up.kill()
+    assert "No cluster is running" in desk.tickrec("down").stdout
+
+
+@pytest.mark.parametrize("flag, value", [("--data", "data"), ("--machine", "desk"),
+                                         ("--listen", "127.0.0.1:1"), ("--http", "127.0.0.1:1"),
+                                         ("--advertise", "127.0.0.1:1")])
+def test_it_refuses_a_setting_that_each_server_needs_its_own_of(desk, flag, value):
+    assert f"takes no {flag}" in desk.up(flag, value, code=COULD_NOT_RUN).stderr
+    assert not desk.folder.exists()
