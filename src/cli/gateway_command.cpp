@@ -1,3 +1,7 @@
+#include <netinet/in.h>
+#include <sys/socket.h>
+
+#include "base/fd.hpp"
 #include "base/files.hpp"
 #include "base/log.hpp"
 #include "base/process.hpp"
@@ -5,6 +9,7 @@
 #include "gateway/api/routes.hpp"
 #include "os/address.hpp"
 #include "os/signing.hpp"
+#include "os/tls.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -21,20 +26,41 @@ os::Address http_address(const protocol::Settings& settings, const os::Address& 
   return os::join_address(parts);
 }
 
+// Such a machine may have no ::1. On any other, 127.0.0.1 at the same port would be a stranger.
+bool ipv6_listeners_take_ipv4() {
+  const Fd socket(::socket(AF_INET6, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket");
+  int is_ipv6_only = 1;
+  socklen_t size = sizeof is_ipv6_only;
+  ::getsockopt(socket.get(), IPPROTO_IPV6, IPV6_V6ONLY, &is_ipv6_only, &size);
+  return is_ipv6_only == 0;
+}
+
 // Its own machine may have no way to the address that a server advertises.
 os::Address local_address(const os::Address& listening) {
   os::HostAndPort parts = os::split_address(listening);
   if (parts.host == "0.0.0.0") parts.host = "127.0.0.1";
-  if (parts.host == "::") parts.host = "::1";
+  if (parts.host == "::") parts.host = ipv6_listeners_take_ipv4() ? "127.0.0.1" : "::1";
   return os::join_address(parts);
+}
+
+// On loopback the page is served in plain as well, so a bad file stops only HTTPS.
+os::Credentials read_web_identity(const fs::path& file) {
+  const Bytes pem = read_file(file);
+  const os::Credentials identity{.certificate = pem, .private_key = pem};
+  try {
+    const os::TlsContext tried(os::TlsContext::Side::kServer, identity);
+  } catch (const Error& error) {
+    log::warning("HTTPS needs a certificate and its key, not encrypted, in this file", "file",
+                 file.native(), "why", error.what());
+  }
+  return identity;
 }
 
 // Browsers do not accept the cluster's kind of certificate. An operator can replace this file.
 os::Credentials web_identity(const protocol::Settings& settings, const os::Address& advertised) {
   const fs::path file = settings.data / "web.pem";
   const bool kept = !settings.data.empty();
-  if (kept && fs::exists(file))
-    return {.certificate = read_file(file), .private_key = read_file(file)};
+  if (kept && fs::exists(file)) return read_web_identity(file);
   const os::Identity made = os::make_web_identity(os::split_address(advertised).host);
   if (kept) {
     fs::create_directories(settings.data);

@@ -31,7 +31,9 @@ Owned<X509> read_certificate(std::string_view pem) {
 }
 
 Owned<EVP_PKEY> read_private_key(std::string_view pem) {
-  Owned<EVP_PKEY> key(PEM_read_bio_PrivateKey(reader_of(pem).get(), nullptr, nullptr, nullptr));
+  // Otherwise OpenSSL would wait at the terminal for an encrypted key's pass phrase.
+  pem_password_cb* const no_phrase = [](char*, int, int, void*) { return -1; };
+  Owned<EVP_PKEY> key(PEM_read_bio_PrivateKey(reader_of(pem).get(), nullptr, no_phrase, nullptr));
   check(key != nullptr, "read a private key from the settings");
   return key;
 }
