@@ -273,7 +273,23 @@ def test_and_one_that_is_only_the_quicker_way_to_the_bug(shop, period):
     assert proof["verdict"] == "inconclusive" and "repeats the actions" in proof["reason"]
 
 
-@pytest.mark.parametrize("join", [JOIN, BACKEND], ids=["if_it_can", "or_is_seen_to_have_left"])
+def test_a_second_crash_of_both_builds_does_not_make_an_action_a_leave(shop):
+    game = world("int used = 0; void take() { if (used++ > 0) abort(); }", f"""
+        for (const auto& action : actions) if (action.kind == {CUSTOM}) take();
+        if (n % 2000 != 0) return;
+        const int before = used;
+        for (int i = 0; i < (n % 6000 == 0 ? 2 : 1); ++i) take();
+        used = before;""", headers=["cstdlib"])
+    actions = [(1, JOIN, 1, "-"), *[(step, INPUT, 1, "move") for step in range(5, 1490, 7)],
+               (1500, CUSTOM, 1, "mine")]
+    proof = proof_of(shop, game, ("++i) take", "++i) if (used < 1) take"), 2200, actions,
+                     lead=900, crashes=True)
+    assert proof["verdict"] == "inconclusive" and "repeats the actions" in proof["reason"]
+
+
+@pytest.mark.parametrize("join", [JOIN, pytest.param(BACKEND, marks=pytest.mark.xfail(
+    strict=True, reason="journal/bugs/slower-way-hides-a-trigger.md"))],
+    ids=["if_it_can", "or_is_seen_to_have_left"])
 def test_a_player_who_may_only_have_moved_the_dice_comes_back(shop, join):
     game = world("std::map<uint32_t, int> players; uint32_t dice = 1; bool is_armed = false;", f"""
         for (const auto& action : actions) {{

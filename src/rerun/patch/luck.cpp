@@ -366,27 +366,23 @@ class Plays {
           !(is_leave ? fails_on_second_leave(lane.original, repeat, result.patched.kind)
                      : fails_if_repeated(lane.original, repeat, kStopped, 1)))
         continue;
-      if (is_leave)
-        return try_with_comebacks(lane, number, std::move(meanings), {repeat}, result)
-            .value_or(result);
+      if (is_leave) return try_with_comebacks(lane, number, std::move(meanings), {repeat}, result);
       taken.join_kinds.insert(repeat.kind);
       return try_long_play(lane, number, std::move(meanings));
     }
     return result;
   }
 
-  // The player comes back for each lap, so that what its leaves use up still runs out. Nothing if
-  // it cannot.
-  std::optional<Result> try_with_comebacks(Contenders& lane, size_t number, Meanings meanings,
-                                           const std::vector<Action>& leaves,
-                                           const Result& without) const {
+  // The player comes back for each lap, so that what its leaves use up still runs out.
+  Result try_with_comebacks(Contenders& lane, size_t number, Meanings meanings,
+                            const std::vector<Action>& leaves, const Result& without) const {
     meanings.stays.joins = own_stays_.joins;
     meanings.stays.join_kinds = own_stays_.join_kinds;
     for (const Action& leave : leaves) meanings.stays.leave_kinds.insert(leave.kind);
     // It cannot if its join is not known. The last lap may end before one play's leave.
     const Play play = long_play(number, meanings);
     for (const Action& leave : leaves) {
-      if (count_of(leave, play) + 1 < count_of(leave, without.play)) return std::nullopt;
+      if (count_of(leave, play) + 1 < count_of(leave, without.play)) return without;
     }
     Result with = try_long_play(lane, number, std::move(meanings));
     return with.patched.kind == kFinished ? with : without;
@@ -461,15 +457,7 @@ class Plays {
       std::ranges::copy_if(unpack_actions(record.actions), std::back_inserter(leaves),
                            [&](const Action& one) { return doubtful_kinds_.contains(one.kind); });
     }
-    if (auto with = try_with_comebacks(lane, kLongPlays, {.repeated_kinds = trigger_kinds_}, leaves,
-                                       result))
-      return *std::move(with);
-    // An action that neither build lives through twice is a leave, and half a fix would.
-    const bool are_leaves = std::ranges::all_of(leaves, [&](const Action& leave) {
-      return fails_on_second_leave(lane.original, leave, kStopped) &&
-             fails_on_second_leave(lane.patched, leave, kStopped);
-    });
-    return are_leaves ? Result() : result;
+    return try_with_comebacks(lane, kLongPlays, {.repeated_kinds = trigger_kinds_}, leaves, result);
   }
 
   // No room could leap so, and the world's timers all run out. So it counts only if both builds
