@@ -235,9 +235,66 @@ def test_a_changed_table_that_crashes_the_patch_is_not_missed(shop, bug):
     assert proof["verdict"] == "inconclusive" and "a constant table" in proof["reason"], proof
 
 
+def test_nor_is_one_that_is_not_const(shop):
+    game = edited(GUNS, "const std::map", "std::map")
+    original, patch = shop.build_all(game, edited(game, "0 * pistol", "pistol", "{1, 5}", "{2, 5}"))
+    file = shop.play(original, LATE, SHOTS, lead=50)
+    proof = shop.prove(file, patch, *shop.check("expect(w.damage > 0)"))
+    assert proof["verdict"] == "inconclusive" and "pistol::table" in proof["reason"], proof
+
+
+def beside(bystander):
+    return edited(GUNS, "for (const auto& action", f"{bystander} for (const auto& action",
+                  "bool is_shielded", "int seen = 0; bool is_shielded",
+                  "#include <map>", "#include <cstdlib>\n#include <map>")
+
+
+BYSTANDERS = ['static const bool is_loud = getenv("LOUD"); seen = is_loud;',
+              "static std::map<int, int> kept; if (n == 1) kept[0] = 1; seen = kept.at(0);"]
+
+
+@pytest.mark.parametrize("bystander", BYSTANDERS, ids=["reading", "state"])
+def test_a_static_that_cannot_be_built_again_hides_no_other(shop, bystander):
+    game = edited(beside(bystander), "const std::map", "std::map")
+    fix = edited(game, "is_shielded ? 0", "is_shielded ? pistol() / 2 + 0")
+    original, whole, spoilt = shop.build_all(game, fix, edited(fix, "{1, 5}", "{1, 0}"))
+    file, check = shop.play(original, LATE, SHOTS, lead=50), shop.check("expect(w.damage > 0)")
+    assert shop.prove(file, whole, *check)["verdict"] == "proved"
+    proof = shop.prove(file, spoilt, *check)
+    assert proof["verdict"] == "inconclusive" and "pistol::table" in proof["reason"], proof
+
+
+@pytest.mark.parametrize("bystander", BYSTANDERS, ids=["reading", "state"])
+def test_nor_does_it_while_the_builds_agree(shop, bystander):
+    game = beside(bystander)
+    original, patch = shop.build_all(game, edited(game, "{1, 5}", "{1, 6}"))
+    file = shop.play(original, LATE, [(5000, INPUT, 1, "hit"), SHOTS[-1]], lead=50)
+    report = shop.json("rerun", file, "--build", patch, "--from", str(LATE - 50), code=None)
+    assert report["verdict"] == "inconclusive" and "static" in report["reason"], report
+
+
+@OPEN
+@pytest.mark.parametrize("shape", [("{0, 10}", '{0, getenv("HARD") ? 20 : 10}'),
+                                   ("static const", "static thread_local const")],
+                         ids=["reading", "thread_local"])
+def test_a_changed_static_that_is_not_built_again_is_not_missed(shop, shape):
+    game = edited(beside(""), *shape)
+    original, spoilt = shop.build_all(game, edited(
+        game, "is_shielded ? 0", "is_shielded ? pistol() / 2 + 0", "{1, 5}", "{1, 0}"))
+    file = shop.play(original, LATE, SHOTS, lead=50)
+    assert shop.prove(file, spoilt, *shop.check("expect(w.damage > 0)"))["verdict"] != "proved"
+
+
 @pytest.mark.parametrize("body, bug, fix", [
     ("if (shield) return 0; static std::vector<int> ammo; if (!shield) ammo = {5};"
      "return ammo.at(0);", "if (shield) return 0;", ""),
+    ("if (shield) return 0; static std::map<int, int> ammo; if (!shield) ammo[0] = 5;"
+     "return ammo.at(0);", "if (shield) return 0;", ""),
+    pytest.param("static std::map<int, int> memo; const int key = 5;"
+                 "return memo.try_emplace(key, key).first->second - 5 * shield;",
+                 "key = 5", "key = 5 + 3 * shield", marks=OPEN),
+    pytest.param("if (shield) return 0; static const std::vector ids{g_last++ ? throw 1 : 5};"
+                 "return ids[0];", "if (shield) return 0;", "", marks=OPEN),
     pytest.param("static std::map<int, int> ammo; if (shield) ammo.clear(); else ammo[1] = 5;"
                  "return ammo[1];", "if (shield) ammo.clear(); else", "if (!shield)", marks=OPEN),
     pytest.param("if (shield) return 0; struct Log { int id, sizes[2]; };"
@@ -245,7 +302,8 @@ def test_a_changed_table_that_crashes_the_patch_is_not_missed(shop, bug):
                  "if (shield) return 0;", "", marks=OPEN),
     pytest.param("if (shield) return 0; static const std::vector ids{++g_last}; return ids[0];",
                  "if (shield) return 0;", "", marks=OPEN)],
-    ids=["needed_state", "reset_by_the_bug", "with_an_id", "built_from_state"])
+    ids=["needed_state", "needed_entry", "cache", "built_only_once", "reset_by_the_bug",
+         "with_an_id", "built_from_state"])
 def test_a_static_whose_initialiser_is_as_it_was_does_not_stop_a_proof(shop, body, bug, fix):
     game = edited(GUNS, "is_shielded ? 0 * pistol() : pistol()", "hit(is_shielded)",
                   "int pistol()", f"int g_last; int hit(bool shield) {{ {body} }} int pistol()")

@@ -80,16 +80,6 @@ bool is_a_constant_table(const types::Catalogue::Global& declared) {
   return declared.is_const && has_rows(*declared.type) && holds_only_data(*declared.type, seen);
 }
 
-std::vector<uint64_t> of_constant_tables(const std::vector<uint64_t>& guards,
-                                         const types::Program& program) {
-  std::vector<uint64_t> found;
-  for (const Static& one : guarded_statics_of(program)) {
-    if (std::ranges::count(guards, one.guard) > 0 && is_a_constant_table(*one.declared))
-      found.push_back(one.guard);
-  }
-  return found;
-}
-
 struct Rebuilt {
   bool is_a_constant_table;
   bool is_as_it_was;  // After the step that built it again, with the one that was kept.
@@ -97,7 +87,12 @@ struct Rebuilt {
 
 struct Outcome {
   std::map<std::string, Rebuilt> reached;  // By path.
-  bool stops_only_if_rebuilt = false;
+  // How the play ends, only with the statics built again, before it has reached the rest.
+  bool stops = false;
+  bool wants_a_reading = false;
+  std::map<std::string, bool> unreached;  // If it stops: whether each is a constant table.
+
+  bool ends_early() const { return stops || wants_a_reading; }
 };
 
 Outcome rebuild(const format::SessionInfo& session, const Snapshot& built, const Snapshot& unbuilt,
@@ -115,7 +110,12 @@ Outcome rebuild(const format::SessionInfo& session, const Snapshot& built, const
       try {
         anew.advance();
       } catch (const Stopped&) {
-        found.stops_only_if_rebuilt = true;
+        found.stops = true;
+        for (const Static& one : waiting)
+          found.unreached[one.path] = is_a_constant_table(*one.declared);
+        break;
+      } catch (const Unrecorded&) {
+        found.wants_a_reading = true;
         break;
       }
       std::erase_if(waiting, [&](const Static& one) {
@@ -165,26 +165,36 @@ std::optional<std::string> static_that_the_patch_builds_otherwise(
     const std::vector<uint64_t>& guards, Step last, const Trial& trial) {
   const std::optional<Snapshot> unbuilt = with_statics_unbuilt(handed_over, guards);
   if (!unbuilt || last <= handed_over.step) return std::nullopt;
-  auto [patchs, stops] = rebuild(session, handed_over, *unbuilt, last, *trial.patched, trial);
-  std::erase_if(patchs, [](const auto& one) { return one.second.is_as_it_was; });
-  if (patchs.empty() && !stops) return std::nullopt;
+  Outcome patchs = rebuild(session, handed_over, *unbuilt, last, *trial.patched, trial);
+  std::erase_if(patchs.reached, [](const auto& one) { return one.second.is_as_it_was; });
+  if (patchs.reached.empty() && !patchs.ends_early()) return std::nullopt;
+  const auto test_apart = [&] {
+    return test_halves(guards, [&](const std::vector<uint64_t>& half) {
+      return static_that_the_patch_builds_otherwise(session, handed_over, half, last, trial);
+    });
+  };
+  if (patchs.reached.empty() && guards.size() > 1) return test_apart();
   // One that is state comes out otherwise in both builds. One that the original resets does not,
   // and is doubted.
-  const auto [originals, original_stops] =
+  const Outcome originals =
       rebuild(session, handed_over, *unbuilt, last, handed_over.library, trial);
-  for (const auto& [path, rebuilt] : patchs) {
-    const auto original = originals.find(path);
-    if (original != originals.end() ? original->second.is_as_it_was : rebuilt.is_a_constant_table)
+  for (const auto& [path, rebuilt] : patchs.reached) {
+    const auto original = originals.reached.find(path);
+    if (original != originals.reached.end() ? original->second.is_as_it_was
+                                            : rebuilt.is_a_constant_table)
       return path;
   }
-  if (!stops) return std::nullopt;
+  if (guards.size() > 1)
+    return patchs.ends_early() || originals.ends_early() ? test_apart() : std::nullopt;
+  if (!patchs.stops || originals.stops) return std::nullopt;
   // The loss of state may have stopped it.
-  const std::vector<uint64_t> tables =
-      of_constant_tables(guards, types::Program(handed_over.library));
-  if (tables.size() < guards.size())
-    return static_that_the_patch_builds_otherwise(session, handed_over, tables, last, trial);
-  if (original_stops) return std::nullopt;
-  return "a constant table, with which the patch crashes or hangs,";
+  for (const auto& [path, is_a_constant_table] : patchs.unreached) {
+    const auto original = originals.reached.find(path);
+    if (is_a_constant_table) return "a constant table, with which the patch crashes or hangs,";
+    if (original != originals.reached.end() && original->second.is_as_it_was)
+      return path + ", with which the patch crashes or hangs,";
+  }
+  return std::nullopt;
 }
 
 }  // namespace tickrec::rerun

@@ -253,8 +253,15 @@ std::optional<Departure> SetUpTest::departure_with_statics_rebuilt(
     const std::vector<uint64_t>& guards, Step last) const {
   std::optional<Snapshot> start = with_statics_unbuilt(handed_over_, guards);
   if (!start || last <= start->step) return std::nullopt;
-  Replay original(session_, *std::move(start), last, options_for(trial_), &*trial_.patched);
-  return first_departure(original, *trial_.patched, trial_.ignored_paths);
+  {
+    Replay original(session_, *std::move(start), last, options_for(trial_), &*trial_.patched);
+    auto departure = first_departure(original, *trial_.patched, trial_.ignored_paths);
+    // The last step may be the one in which the room crashed.
+    if (departure || original.step() + 1 >= last) return departure;
+  }
+  return test_halves(guards, [&](const std::vector<uint64_t>& half) {
+    return departure_with_statics_rebuilt(half, last);
+  });
 }
 
 // Only if the steps from then on are relied on.
