@@ -7,11 +7,11 @@ Kind: verdict. State: partly fixed.
 
 **Cause.** An enum reads as a text, and Lua finds two texts unequal.
 
-**Fix.** A name with its scope is an error in the steps where C++ would find it equal, unless the step has read that text from the world; a model tester showed that two of the game's own strings were refused at first. So is a slip for the name: another case, other underscores or `k`, or two letters swapped or one added or dropped inside it. The check must have the text only beside `==` or `~=`, and nowhere the right name, and neither may be a text of the game's.
+**Fix.** A name with its scope is an error in the steps where C++ would find it equal, unless the step has read that text from the world; a model tester showed that two of the game's own strings were refused at first. In such a step nothing tells the enum's name from a text of the game's, so the scoped name is unequal there. So is a slip for the name: another case, other underscores or `k`, or two letters swapped or one added or dropped inside it. The check must have the text only beside `==` or `~=`, and nowhere the right name, and neither may be a text of the game's.
 
 Any other text stays unequal, since right checks compare with names that the enum lacks. One check runs on both builds of a proof, and may name a value that only the patch has, such as `Phase3` beside `Phase2`,
 or both names of one that the patch renames. It may also start `last` as "none" beside an enum's `None`. Nothing in the check or the build that it runs on tells those from a mistake.
 
 **Cost.** A check needs `rawequal` for a value that only another build has, if its name is such a slip for one that this build has, as `Flight` is for `Fight`.
 
-**Test.** `tests/e2e/test_check_comparisons.py::test_a_comparison_that_cannot_be_made_is_an_error`. The scoped name and `Chsae` were seen to fail without their fixes, and `Hunt` is expected to fail. `test_a_text_that_an_enum_lacks_may_be_meant` guards the other side.
+**Test.** `tests/e2e/test_check_comparisons.py::test_a_comparison_that_cannot_be_made_is_an_error`. The scoped name and `Chsae` were seen to fail without their fixes, and `Hunt` and the scoped name beside the game's own are expected to fail. `test_a_text_that_an_enum_lacks_may_be_meant` guards the other side.

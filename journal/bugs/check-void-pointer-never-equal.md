@@ -8,7 +8,7 @@ Kind: verdict. State: fixed.
 **Cause.** The first was followed to its number, and the second reads as the text of its path.
 
 **Fix.** It is an error, as it already was for a pointer to a struct. Comparing paths would not do: a `void*` is named after the outermost thing at its place.
-The first fix missed a `char*`, which reads as a text, as a model tester showed.
+The first fix missed a `char*`, which reads as a text, and the second a `char` array, as model testers showed.
 
 **Cost.** The error comes for two different places too.
 

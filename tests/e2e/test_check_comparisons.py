@@ -16,7 +16,8 @@ GAME = world("""
     std::variant<int, Unit> slot = 5;
     std::string name = "ana", scoped = "Goal::Idle", plain = "Idle";
     char* buffer = new char[8]{'a'};
-    void* raw = buffer;
+    char word[8] = "hi";
+    void *raw = buffer, *text = word;
     std::atomic<std::shared_ptr<Unit>> boss;
     std::shared_ptr<Unit> pet = std::make_shared<Unit>();
     std::atomic<std::weak_ptr<Unit>> seen{pet};
@@ -72,6 +73,9 @@ def test_a_field_that_cannot_be_read_is_not_nil(find, condition, words):
 @pytest.mark.parametrize("condition, words", [
     ("w.goal ~= 1", "compare names"), ("1 ~= w.aim", "compare names"),
     ("w.raw ~= w.buffer", "another such"), ('w.goal ~= "Goal::Chase"', "without a scope"),
+    ("w.text ~= w.word", "another such"),
+    pytest.param('w.scoped and w.goal ~= "Goal::Idle"', "without a scope",
+                 marks=pytest.mark.xfail(strict=True, reason="both may be texts of the game's")),
     ('w.goal ~= "Chsae"', "Chsae"), ('"chase" ~= w.aim', "misspelling"),
     ("w.goal ~= 'Chse'", "misspelling"), ('w.goal ~= "kChase"', "misspelling"),
     pytest.param('w.goal ~= "Hunt"', "Hunt",

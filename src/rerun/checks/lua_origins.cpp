@@ -58,6 +58,7 @@ Origin origin_of(const types::Value& text) {
   const bool leads_to_unknown =
       type.is_pointer() && (type.element == nullptr || type.element->kind == Kind::kForeign);
   if (leads_to_unknown) return text.is_text() ? Origin::kOther : Origin::kUnknownType;
+  if (type.kind == Kind::kText) return Origin::kCharPointer;  // As an array is, to C.
   return type.is_pointer() && type.element->is_character ? Origin::kCharPointer : Origin::kOther;
 }
 
