@@ -10,9 +10,10 @@ Kind: verdict. State: partly fixed.
 **Fix.** Before a departure is put down to a patch that edits an asset, the original takes its own world over and reloads its own script. If it then plays otherwise, the patch starts from
 step 0. If the original has no hook for that asset, the patch's code takes over and is served the old script. What it then does otherwise counts, unless it does just the same
 without a reload. A model tester suspected that hole, and a comment was indeed proved through it. At first only the first field of the two was compared, and another tester hid the reload behind a counter of the same step.
+A third hid it behind 64 values, so two lists that are full no longer count as the same.
 
 An original that loses state by a reload shows nothing, so there the bug is open on a late mark. No old script can be reloaded, and to doubt those would refuse every patch that first makes its script safe.
 
-**Cost.** One more play of the window for a script's patch that differs, and up to two more if it brings the hook.
+**Cost.** One more play of the window for a script's patch that differs, and up to two more if it brings the hook. Such a patch needs `--from 0` on a late mark if its code first changes 32 values or more at once.
 
-**Test.** `tests/e2e/test_reloads.py::test_an_order_that_a_reload_changes_proves_nothing`, `test_nor_does_it_if_the_patch_brings_the_hook` and the test after that, each seen to fail without its fix. `test_nor_does_it_if_only_the_patch_is_safe_to_reload` is expected to fail.
+**Test.** `tests/e2e/test_reloads.py::test_an_order_that_a_reload_changes_proves_nothing`, `test_nor_does_it_if_the_patch_brings_the_hook` and the two tests after that, each seen to fail without its fix. `test_nor_does_it_if_only_the_patch_is_safe_to_reload` is expected to fail.

@@ -177,6 +177,15 @@ def test_nor_if_its_code_changes_something_else_too(shop, step):
     assert proof["verdict"] != "proved"
 
 
+def test_nor_if_that_is_more_than_a_report_lists(shop):
+    count = ("lua_State* lua =", "int counts[64] = {}; lua_State* lua =",
+             "lua_getglobal(", "for (int& one : counts) one += n == 36980 ? 1 : 0; lua_getglobal(")
+    file = shop.play(shop.build(edited(NO_HOOK, *count), CLAIMS), 37001)
+    patch = shop.build(edited(LUA_HOST, *count, "? 1", "? 2"), CLAIMS + "\n-- Only a comment.")
+    proof = shop.prove(file, patch, *shop.check("expect(w.lua.state.x ~= 37)"))
+    assert proof["verdict"] == "inconclusive" and "too many other values" in proof["reason"], proof
+
+
 @pytest.mark.parametrize("script_edit, host_edit", [
     (("36900 then state.x = 1", "36900 then state.x = 2"), ()),
     (("local HIT", "-- A comment.\nlocal HIT"), ("(lua, n)", "(lua, n + (n == 36900))"))],
@@ -255,9 +264,12 @@ def test_a_kept_function_is_not_stale_because_a_slot_gets_another(shop):
      "local function join(key, request) state[key] = request.brain end",
      "join('think', { brain = AI.medic })",
      ("medic = idle", "medic = function() state.hp = 1 end")),
+    ("function idle() BODY end AI = { medic = idle, grunt = idle } DEFAULTS = { brain = idle } "
+     "local function join(request) state.think = request.brain end", "join({ brain = AI.medic })",
+     ("medic = idle", "medic = function() state.hp = 1 end")),
     ("function idle() BODY end AI = { idle, idle }", "state.think = AI[1]",
      ("{ idle,", "{ function() state.hp = 1 end,")),
-], ids=["wrapped", "shared", "computed_key", "copied", "relayed", "row"])
+], ids=["wrapped", "shared", "computed_key", "copied", "relayed", "relayed_by_a_known_name", "row"])
 def test_it_is_if_it_may_have_come_from_that_slot(shop, top, keep, edit):
     script = RULES % (top, f"if n == 5000 then {keep} end if n == 36900 then state.think() end")
     original, patch = shop.build_scripts(*(
@@ -429,6 +441,17 @@ HAS_SNAPPED = "n == 36900 and boss.stack[#boss.stack] ~= ALL[1]"
 def test_a_patch_may_test_a_kept_function_against_an_entry(shop):
     script = RULES % (STACK, "if n < 0 then state.x = 1 end")
     original, patch = shop.build_scripts(script, edited(script, "n < 0", HAS_SNAPPED))
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=INCONCLUSIVE)
+    assert "may compare it with the reloaded one" in report["reason"]
+
+
+def test_or_have_an_old_helper_do_so(shop):
+    script = RULES % (STACK + """
+        local function has(list, wanted)
+          for _, one in ipairs(list) do if one == wanted then return true end end
+        end""", "if has(state, -1) or n < 0 then state.x = 1 end")
+    original, patch = shop.build_scripts(
+        script, edited(script, "n < 0", "n == 36900 and not has(ALL, boss.stack[1])"))
     report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=INCONCLUSIVE)
     assert "may compare it with the reloaded one" in report["reason"]
 

@@ -62,18 +62,46 @@ bool StaleClosures::may_be_from_changed_place(lua::Value closure) const {
   const auto kept = kept_as_.find(closure);
   if (!renewed_as_.contains(closure) || kept == kept_as_.end() || kept->second.contains(""))
     return true;
-  for (const auto& [code, assignments] : old_assignments()) {
-    for (const auto& [key, sources] : assignments.sources) {
-      if (!key.empty() && !kept->second.contains(key)) continue;
-      for (const std::string& source : sources) {
-        if (changed->second.contains(source) || !renewed_places_.contains(source)) return true;
+  // A place is known only by its name, which a table that passes the function on may have too.
+  std::set<std::string> keys = kept->second;
+  for (size_t known = 0; known < keys.size();) {
+    known = keys.size();
+    for (const auto& [code, assignments] : old_assignments()) {
+      for (const auto& [key, sources] : assignments.sources) {
+        if (!key.empty() && !keys.contains(key)) continue;
+        for (const std::string& source : sources) {
+          if (changed->second.contains(source) || !renewed_places_.contains(source)) return true;
+          keys.insert(source);
+        }
       }
     }
   }
   return false;
 }
 
-std::set<std::string> StaleClosures::identified_names() const {
+// Whether edited code gives such a test of an old function a value that no name follows there, as
+// the old code did not.
+bool StaleClosures::gives_a_test_new_values(const lua::Assignments& edited,
+                                            const Names& names) const {
+  const auto is_new = [&](const lua::Argument& argument) {
+    return std::ranges::none_of(old_assignments(), [&](const auto& old) {
+      return old.second.arguments.contains(argument);
+    });
+  };
+  for (const lua::Value function : old_functions_) {
+    const auto known = names.find(function);
+    if (known == names.end() ||
+        !old_assignments().at(original_.code_hash(function)).has_nameless_test)
+      continue;
+    for (const lua::Argument& argument : edited.arguments) {
+      const bool is_nameless = argument.table.name.empty() || argument.table.depth > 0;
+      if (is_nameless && known->second.contains(argument.callee) && is_new(argument)) return true;
+    }
+  }
+  return false;
+}
+
+std::set<std::string> StaleClosures::identified_names(const Names& functions) const {
   std::set<std::string> names;
   std::set<std::string> passed;
   std::set<uint64_t> traced;
@@ -85,7 +113,9 @@ std::set<std::string> StaleClosures::identified_names() const {
     has_tests = has_tests || found.has_nameless_test;
     // No reload of the original tries edited code, so such a test there may be of any function. An
     // empty name says so.
-    if (found.has_nameless_test && !old_assignments().contains(code)) names.emplace();
+    if (!old_assignments().contains(code) &&
+        (found.has_nameless_test || gives_a_test_new_values(found, functions)))
+      names.emplace();
     names.merge(found.identified);
     for (const lua::Argument& argument : found.arguments) passed.insert(argument.table.name);
   }
@@ -99,7 +129,7 @@ std::optional<std::string> StaleClosures::find(const Names& names) const {
   if (replaced_.empty()) return std::nullopt;
   std::optional<std::set<std::string>> identified;
   const auto is_identified = [&](lua::Value closure) {
-    if (!identified) identified = identified_names();
+    if (!identified) identified = identified_names(names);
     const auto known = names.find(closure);
     return keys_.contains(closure) || identified->contains("") ||
            (known != names.end() && std::ranges::any_of(known->second, [&](const auto& name) {

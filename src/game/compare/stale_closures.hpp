@@ -29,7 +29,8 @@ class StaleClosures {
   std::optional<std::string> find(const Names& names) const;
 
  private:
-  std::set<std::string> identified_names() const;
+  bool gives_a_test_new_values(const lua::Assignments& edited, const Names& names) const;
+  std::set<std::string> identified_names(const Names& functions) const;
   bool may_be_from_changed_place(lua::Value closure) const;
   const std::map<uint64_t, lua::Assignments>& old_assignments() const;  // By the hash of the code.
 

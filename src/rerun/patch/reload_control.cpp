@@ -51,8 +51,13 @@ std::optional<Doubt> try_reload_alone(const format::SessionInfo& session, const 
     const Attempt code_alone = try_reload(session, start, last, *trial.patched, {}, trial);
     if (code_alone.departure && code_alone.departure->what == departure->what &&
         std::ranges::equal(code_alone.departure->fields, departure->fields, {},
-                           &types::Difference::patched, &types::Difference::patched))
-      return std::nullopt;
+                           &types::Difference::patched, &types::Difference::patched)) {
+      if (departure->fields.size() < types::Differences::kMostListed) return std::nullopt;
+      return Doubt{fmt::format(
+          "the patch brings its own reload hook, and its code {}, among too many other values to "
+          "tell whether reloading the script changes play by itself.",
+          departure->what)};
+    }
   }
   return Doubt{
       fmt::format("reloading the script changes play by itself. With no patch, but reloaded, the "
