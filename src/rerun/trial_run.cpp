@@ -139,12 +139,16 @@ class TrialRun {
   bool is_handed_over() const { return trial_.steps.first != Step(0); }
 
   // The live room's hash of a step that it came out of would hide that the original hangs in it.
-  bool ends_in_a_stall() const {
+  std::optional<Step> stalled_step() const {
     const format::MarkInfo* const mark = recording_.mark();
-    if (mark == nullptr || mark->origin() == format::MarkInfo::CRASH) return false;
+    if (mark == nullptr || mark->origin() == format::MarkInfo::CRASH) return std::nullopt;
     // One that was refused at first may have been saved with the step as it ended.
     const bool is_hang = mark->origin() == format::MarkInfo::HANG || mark->was_a_hang();
-    return ends_unfinished() || (is_hang && Step(mark->step()) == trial_.steps.last);
+    const Step marked(mark->step()), last = trial_.steps.last;
+    // The mark may have been widened. Only the hang's own proof can do without the original there.
+    if (is_hang && trial_.prove && !trial_.check && trial_.steps.first < marked && marked < last)
+      return marked;
+    return ends_unfinished() || (is_hang && marked == last) ? std::optional(last) : std::nullopt;
   }
 
   bool ends_unfinished() const {
@@ -153,7 +157,7 @@ class TrialRun {
 
   void start() {
     const bool watch = trial_.patched || trial_.check;
-    const bool mimics = way_ == Way::kQuick && trial_.patched && !ends_in_a_stall();
+    const bool mimics = way_ == Way::kQuick && trial_.patched && !stalled_step();
     ReplayOptions options{
         .player = trial_.player,
         .watch = watch,
@@ -285,7 +289,8 @@ class TrialRun {
     if (stop == nullptr || stop->kind == Stop::Kind::kDiverged || !finished_live) return;
     if (stop->kind == Stop::Kind::kHung) {
       // The mark is of this hang, though the live room came out of it in the end.
-      if (stop->step == trial_.steps.last && (ends_unfinished() || ends_in_a_stall())) return;
+      if (stop->step == stalled_step() || (stop->step == trial_.steps.last && ends_unfinished()))
+        return;
       fail(Cause::kUnavailable, "the game {}; allow it longer with --step-timeout", stop->how);
     }
     *stop = {Stop::Kind::kDiverged, stop->step, stop->how + ", which the live room finished"};
