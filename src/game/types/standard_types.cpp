@@ -2,6 +2,7 @@
 // between nodes, counts of references. elements.cpp reads their values.
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include "game/runtime/layout.hpp"
 #include "game/types/elements.hpp"
@@ -168,9 +169,12 @@ bool TypeReader::fill_standard(Type& type, Dwarf_Die entry) {
     return true;
   }
   if (kind == Kind::kOptional) {
-    type.element = &read(*first);
-    type.alignment = type.element->alignment;
-    return type.element->size > 0 && type.element->size < type.size;
+    const std::optional<Dwarf_Die> payload = type_of_member(entry, "_M_payload");
+    const Type& value =
+        fitted(&read(*first), payload ? offset_of_member(*payload, "_M_engaged").value_or(0) : 0);
+    type.alignment = value.alignment;
+    if (value.size > 0 && value.size < type.size) type.element = &value;
+    return type.element != nullptr;
   }
   if (const std::optional<Dwarf_Die> table = type_of_member(entry, "_M_h"))
     type.keeps_hashes = keeps_hashes(name_of(*table));
@@ -213,8 +217,8 @@ bool TypeReader::fill_variant(Type& type, Dwarf_Die entry) {
     const std::optional<Dwarf_Die> held =
         named.empty() ? type_of_member(holder, "_M_storage") : plain_type_of(named.front());
     if (!held || read(*held).size > which.offset) return false;
-    alternatives.push_back({spelling_of(index_, held), 0, &read(*held)});
-    type.alignment = std::max(type.alignment, read(*held).alignment);
+    alternatives.push_back({spelling_of(index_, held), 0, &fitted(&read(*held), which.offset)});
+    type.alignment = std::max(type.alignment, alternatives.back().type->alignment);
   }
   if (alternatives.empty() || !which.type->is_number() || which.offset >= type.size) return false;
   type.kind = Kind::kVariant;
@@ -223,9 +227,34 @@ bool TypeReader::fill_variant(Type& type, Dwarf_Die entry) {
   return true;
 }
 
+// A class that the debug information only declares has no size. It stands for all the `room` that
+// its holder has for it, as a struct of which no member is known.
+const Type& TypeReader::fitted(const Type* type, uint64_t room) {
+  if (type->kind != Kind::kForeign || room == 0) return *type;
+  return types_.emplace_back(Type{.kind = Kind::kStruct,
+                                  .size = room,
+                                  .alignment = std::gcd(room, sizeof(void*)),
+                                  .name = type->name,
+                                  .is_partial = true,
+                                  .has_destructor = true});
+}
+
 // If no code makes such a `pair`, no map has one, and its members' alignments will do.
 const Type& TypeReader::pair_of(const Type& first, const Type& second,
                                 std::optional<Dwarf_Die> pair) {
+  if (pair && (first.kind == Kind::kForeign || second.kind == Kind::kForeign)) {
+    const Type& real = read(*pair);
+    const uint64_t offset = offset_of_member(*pair, "second").value_or(0);
+    if (offset > 0 && offset < real.size) {
+      const Type& key = fitted(&first, offset);
+      const Type& value = fitted(&second, real.size - offset);
+      return types_.emplace_back(
+          Type{.kind = Kind::kStruct,
+               .size = real.size,
+               .alignment = std::max({real.alignment, key.alignment, value.alignment}),
+               .fields = {{"first", 0, &key}, {"second", offset, &value}}});
+    }
+  }
   uint64_t alignment = std::max(first.alignment, second.alignment);
   uint64_t offset = ingame::round_up(first.size, second.alignment);
   uint64_t size = ingame::round_up(offset + second.size, alignment);

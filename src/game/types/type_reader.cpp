@@ -264,6 +264,9 @@ void TypeReader::fill_enum(Type& type, Dwarf_Die entry) {
 // A flexible array has a size of zero.
 void TypeReader::fill_array(Type& type, Dwarf_Die entry) {
   const Type* element = read_type_of(entry);
+  // Unless it is a std::array, nothing then gives its size.
+  if (element != nullptr && element->kind == Kind::kForeign && type.size == 0)
+    type.kind = Kind::kForeign;
   const std::vector<Dwarf_Die> dimensions = children_of(entry, DW_TAG_subrange_type);
   for (size_t i = dimensions.size(); i-- > 0 && element != nullptr && element->size > 0;) {
     const uint64_t length = has(dimensions[i], DW_AT_upper_bound)

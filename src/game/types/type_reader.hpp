@@ -35,6 +35,7 @@ class TypeReader {
   bool is_known_abseil_table(Dwarf_Die entry) const;
   bool fill_variant(Type& type, Dwarf_Die entry);
   void fill_elements(Type& container, Dwarf_Die first, std::optional<Dwarf_Die> value);
+  const Type& fitted(const Type* type, uint64_t room);
   const Type& pair_of(const Type& first, const Type& second, std::optional<Dwarf_Die> pair);
 
   const DebugIndex& index_;
