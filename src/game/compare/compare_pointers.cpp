@@ -283,19 +283,13 @@ class TargetComparer {
       const Part& part = graph.part(id);
       const uint64_t size = part.count * (part.match != nullptr ? part.match->size(kOriginal) : 1);
       if (at_[kOriginal] - part.at[kOriginal] > size && part.form == Form::kValues &&
-          !is_storage_at(part, kPatched))
+          part.match->is_declared_in_patch(
+              (at_[kPatched] - part.at[kPatched]) % part.match->size(kPatched),
+              match_ != nullptr ? &match_->original() : nullptr))
         known.rival = id;
     });
     if (known.ended != PartGraph::kNone && !known.may_start_value) known.typed = known.ended;
     return known;
-  }
-
-  bool is_storage_at(const Part& part, Side side) const {
-    const std::optional<Match::Place> place =
-        part.match->same_bytes
-            ? part.match->place_of((at_[side] - part.at[side]) % part.match->size(side))
-            : std::nullopt;
-    return !part.match->same_bytes || (place && place->match->original().is_storage());
   }
 
   // Its target is then state, even if a constant leads there too.

@@ -224,6 +224,30 @@ std::optional<Match::Place> Match::place_of(uint64_t offset, const Type* wanted)
   return Place{this, offset, !type.is_partial};
 }
 
+bool Match::is_declared_in_patch(uint64_t offset, const Type* wanted) const {
+  const Type& type = original();
+  if (same_bytes) {
+    const std::optional<Place> place = place_of(offset, wanted);
+    return !place || place->is_wanted || !place->match->original().is_storage();
+  }
+  if (wanted != nullptr && offset == 0 && is_same_type(type, *wanted)) return true;
+  if (!is_compatible || type.is_storage() || type.is_pool) return false;
+  if (type.kind == Kind::kArray)
+    return element->is_declared_in_patch(offset % element->size(kPatched), wanted);
+  if (type.kind == Kind::kOptional && offset < element->size(kPatched))
+    return element->is_declared_in_patch(offset, wanted);
+  if (type.kind != Kind::kStruct) return type.is_number();
+  const auto is_wanted_base = [&](const Field& base) {
+    return wanted != nullptr && base.offset == offset && base.type->name == wanted->name;
+  };
+  return std::ranges::any_of(patched().bases, is_wanted_base) ||
+         std::ranges::any_of(members, [&](const Member& member) {
+           const uint64_t within = offset - member.fields[kPatched]->offset;
+           return within < member.match->size(kPatched) &&
+                  member.match->is_declared_in_patch(within, wanted);
+         });
+}
+
 std::optional<Match::End> Match::end_of_array_at(uint64_t offset, const Type& wanted) const {
   if (!is_compatible || offset == 0 || offset > size(kOriginal)) return std::nullopt;
   const auto within = [&](const Match& part, uint64_t from, uint64_t to) {

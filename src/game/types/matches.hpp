@@ -67,6 +67,9 @@ struct Match {
   // Descends to the byte at `offset`, and stops early at a value of type `wanted` that starts
   // there. Nothing if the patch has no such part.
   std::optional<Place> place_of(uint64_t offset, const Type* wanted = nullptr) const;
+  // Whether the byte at this offset of the patch's value is of a declared type that both have,
+  // and not in raw memory. `wanted` is as for place_of().
+  bool is_declared_in_patch(uint64_t offset, const Type* wanted) const;
   // If an array of `wanted` ends at that offset of the original's, at any depth.
   std::optional<End> end_of_array_at(uint64_t offset, const Type& wanted) const;
 };
