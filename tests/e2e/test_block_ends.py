@@ -215,3 +215,46 @@ def test_the_fields_of_a_header_that_ends_in_one_byte_may_change_places(shop):
     report = shop.try_patch(game, "int length; int kind;", "int kind; int length;",
                             "n == 80", "n == 81")
     assert outcome(report) == ("differs", 80), report
+
+
+ARMS = "struct Arm { int damage, range, ammo, reload, weight, cost, noise, spread; };"
+IN_ORDER = ["-fno-toplevel-reorder"]
+
+
+def try_arms(shop, constants, first, second, beside="long unused[2] = {};"):
+    """The patch declares kNew at NEW, and picks `second` in place of `first`."""
+    game = world(f"const Arm* arm = nullptr; {beside} const void* used[2] = {{&kFirst, &kLast}};",
+                 f"if (n == 80) arm = {first};", ARMS + constants)
+    return shop.try_patch(game, f"arm = {first}", f"arm = {second}",
+                          "/*NEW*/", "const Arm kNew{7};", options=IN_ORDER)
+
+
+@pytest.mark.parametrize("constants, first", [
+    ("const Arm kFirst{1}; /*NEW*/ const Arm kLast{2};", "&kLast"),
+    ("const Arm kFirst[2]{{1}}; /*NEW*/ const Arm kLast{2};", "&kLast"),
+    ("const Arm kFirst[2]{{1}}; /*NEW*/ const long kLast[4]{2};", "kFirst + 2"),
+    pytest.param("alignas(256) const Arm kFirst[2]{{1}}; /*NEW*/ alignas(256) const int kLast{2};",
+                 "kFirst + 2", marks=pytest.mark.xfail(
+                     strict=True, reason="journal/bugs/new-constant-taken-for-an-end.md"))],
+    ids=["neighbour", "after_a_table", "end", "end_before_padding"])
+def test_a_new_constant_is_not_taken_for_the_end_of_the_last(shop, constants, first):
+    report = try_arms(shop, constants, first, "&kNew")
+    assert report["verdict"] == "inconclusive", report
+    assert "step 80" in report["reason"] and "kNew" in report["reason"], report
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/new-constant-taken-for-an-end.md")
+def test_nor_is_it_beside_a_pointer_to_the_last_table(shop):
+    report = try_arms(shop, "const Arm kFirst[2]{{1}}; /*NEW*/ const Arm kLast{2};", "&kLast",
+                      "&kNew", beside="const Arm* spare = kFirst;")
+    assert report["verdict"] in ("differs", "inconclusive"), report
+
+
+def test_the_end_of_a_constant_table_is_the_same_whatever_other_type_follows(shop):
+    game = world("const Arm* end = nullptr; const void* used = &kLast;",
+                 "if (n == 80) end = kFirst + 2;",
+                 ARMS + "const Arm kFirst[2]{{1}}; const long kLast[4]{2};")
+    report = shop.try_patch(game, "const long", "const float kNew[8]{3}; const long",
+                            "if (n == 80)", "if (n == 999) used = kNew; if (n == 80)",
+                            options=IN_ORDER)
+    assert report["verdict"] == "identical", report

@@ -1,6 +1,7 @@
 // Compares pointers by what they lead to, wherever that was allocated. Two pointers to one thing
 // must lead to one thing in the other world too.
 #include <algorithm>
+#include <array>
 
 #include "game/compare/walk.hpp"
 #include "game/types/lua_state.hpp"
@@ -84,6 +85,59 @@ bool are_more_than_texts(BuildPair& builds, Both<const elf::Symbol*> tables,
          rests[kOriginal] != rests[kPatched];
 }
 
+// The original's symbol, if both are just past it.
+const elf::Symbol* constant_ending_at(BuildPair& builds, Both<uint64_t> values) {
+  const elf::Symbol* ours = builds.program(kOriginal).file().symbol_at(values[kOriginal] - 1);
+  if (ours == nullptr || ours->kind != elf::Symbol::Kind::kObject ||
+      values[kOriginal] != ours->address + ours->size)
+    return nullptr;
+  const elf::Symbol* theirs = builds.relocation().counterpart(*ours);
+  return theirs != nullptr && values[kPatched] == theirs->address + theirs->size ? ours : nullptr;
+}
+
+bool starts_with(const Type& type, const Type& wanted) {
+  const auto leads_to_it = [&](const Field& part) {
+    return part.offset == 0 && starts_with(*part.type, wanted);
+  };
+  const bool embeds =
+      type.kind == Kind::kArray || type.kind == Kind::kText || type.kind == Kind::kOptional;
+  return is_same_type(type, wanted) || (embeds && starts_with(*type.element, wanted)) ||
+         std::ranges::any_of(type.fields, leads_to_it) ||
+         std::ranges::any_of(type.bases, leads_to_it);
+}
+
+// Whether the original has a start or a cursor in `table` beside the pointer at `address`.
+bool is_in_range_over(Walk& walk, uint64_t address, const elf::Symbol& table) {
+  return std::ranges::any_of(std::array<int64_t, 4>{-16, -8, 8, 16}, [&](int64_t distance) {
+    const uint64_t at = address + distance;
+    if (!walk.worlds[kOriginal].has(at, sizeof at)) return false;
+    walk.graph.reads(at, sizeof at);
+    return walk.worlds[kOriginal].read(at) - table.address < table.size;
+  });
+}
+
+// Whether pointers just past `before` mean its end. If another constant starts there, their type
+// must fit an array that ends there, and either not fit that constant or be part of a range.
+bool are_ends_of(Walk& walk, const elf::Symbol& before, const Match* pointer, uint64_t address,
+                 Both<uint64_t> values) {
+  BuildPair& builds = walk.builds;
+  const auto next =
+      for_both([&](Side side) { return builds.program(side).file().symbol_at(values[side]); });
+  if (next[kOriginal] == nullptr && next[kPatched] == nullptr) return true;
+  const Catalogue::Global* ended = builds.types(kOriginal).global(before);
+  const Match* target = pointer != nullptr ? pointer->element : nullptr;
+  if (ended == nullptr || target == nullptr ||
+      !builds.match(*ended->type, *ended->type)
+           .end_of_array_at(ended->type->size, target->original()))
+    return false;
+  const auto fits_next = [&](Side side) {
+    const Catalogue::Global* declared =
+        next[side] != nullptr ? builds.types(side).global(*next[side]) : nullptr;
+    return declared != nullptr && starts_with(*declared->type, *target->types[side]);
+  };
+  return std::ranges::none_of(kSides, fits_next) || is_in_range_over(walk, address, before);
+}
+
 // At least one of them is to code or to a constant.
 void compare_constant_pointers(Walk& walk, const Match* pointer, uint64_t address,
                                Both<uint64_t> values) {
@@ -105,12 +159,10 @@ void compare_constant_pointers(Walk& walk, const Match* pointer, uint64_t addres
   if (symbols[kOriginal] != nullptr && builds.lambdas().may_be_renumbered(*symbols[kOriginal]))
     return walk.is_unsettled(
         "the patch adds, removes or reorders lambdas, which have only numbers for names", texts);
-  const elf::Symbol* before = builds.program(kOriginal).file().symbol_at(values[kOriginal] - 1);
-  if (const elf::Symbol* other =
-          before != nullptr ? builds.relocation().counterpart(*before) : nullptr;
-      other != nullptr && before->kind == elf::Symbol::Kind::kObject &&
-      values == Both<uint64_t>{before->address + before->size, other->address + other->size}) {
-    return;  // Both are just past one table.
+  if (const elf::Symbol* before = constant_ending_at(builds, values)) {
+    if (are_ends_of(walk, *before, pointer, address, values)) return;
+    return walk.is_unsettled("it may mean the end of a constant, or the one that follows that",
+                             texts);
   }
   // The patch may only have renamed it, or kept the same thing in another way.
   const bool is_gone = !builds.program(kOriginal).holds(values[kOriginal]) ||

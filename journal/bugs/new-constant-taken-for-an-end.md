@@ -1,0 +1,20 @@
+# A pointer to a new constant was taken for the end of the one before it
+Kind: verdict. State: partly fixed.
+
+**Found by** a model tester.
+
+**How it showed.** A patch declares `kCarbine` between `kRifle` and `kPistol`, and picks it in place of `kPistol`. The verdict was "No difference", or named the later step in which the weapon was fired.
+
+**Cause.** Two pointers that were each just past one symbol counted as the end of one table, though each was also the start of another constant of the pointer's type.
+
+**Fix.** They are equal only if no constant starts at either, or if the pointer's type fits an array that ends there, and either does not fit the constant that follows or has a start or cursor in that array within two words of it. Otherwise the verdict is `inconclusive`, and names both.
+"Differs" would be wrong for a game that keeps `&kRifle + 1`, which is the same address.
+
+Open: a pointer to the constant after a table is still taken for an end if its neighbour points into that table, since a range looks just the same.
+Doubting those too was tried, and made the harmless patch `sentry_new_table` of `tests/e2e/test_patches.py` `inconclusive`.
+Also open: the original points to a table's end, which padding follows, and the patch points to a new constant that it puts at that very place. A true end that the patch leaves alone has the same two values.
+A test for a new constant there was tried, and dropped: the two worlds' words are then alike, so they are never compared by their types, and doubting all such words would doubt every end that a patch puts a constant after.
+
+**Cost.** A true end that is kept apart from its cursor is `inconclusive` if the patch changes what follows its table, and that is a constant of the same type in either build. So is an end of no declared type before any constant.
+
+**Test.** `test_a_new_constant_is_not_taken_for_the_end_of_the_last` in `tests/e2e/test_block_ends.py`, seen to fail without the fix. Its case `end_before_padding`, and `test_nor_is_it_beside_a_pointer_to_the_last_table`, are expected to fail.
