@@ -22,6 +22,8 @@ using protocol::Drain;
 using protocol::EditMark;
 
 constexpr size_t kFactsOnMark = 1000;
+// To allow for more would refuse the page's edits whenever one machine stays off after a power cut.
+constexpr size_t kOldDisks = 1;
 
 std::map<std::string, std::string> in_order(
     const google::protobuf::Map<std::string, std::string>& facts) {
@@ -85,6 +87,19 @@ void require_one_side(const FreshReports& reports, const Mark& mark) {
        sides.away, sides.here + sides.away, mark.id);
 }
 
+// The web page knows this refusal by its words, and offers to go on without `was`.
+void require_all_edits(const FreshReports& reports, const MarkLocks::Claim& claim, const Mark& mark,
+                       unsigned copies) {
+  if (claim.is_sole && reports.is_complete_despite(kOldDisks)) return;
+  std::string unheard = "machines that have been silent since another restarted";
+  if (!reports.is_complete()) unheard = fmt::format("{} machines or more", copies);
+  if (!claim.is_sole) unheard = "a holder and half the machines";
+  fail(Cause::kUnavailable,
+       "nothing was changed: {} cannot be heard, and may have a newer edit of mark {}; see "
+       "'tickrec status'",
+       unheard, mark.id);
+}
+
 // Refuses an edit that would replace a value which its maker has not seen.
 void require_unchanged(const Mark& mark, const EditMark& edit) {
   for (const auto& [key, was] : in_order(edit.was())) {
@@ -143,7 +158,11 @@ os::Task<> Editor::store_edit(std::string by, MarkRef mark, const EditMark& requ
   const MarkLocks::Claim& claim = locks_.claim_on(mark->id);
   co_await reports.ask_about(mark);
   // A holder may have missed an edit, and so may all who got their copies from it.
-  if (!request.was().empty()) co_await reports.ask_all();
+  if (!request.was().empty()) {
+    co_await reports.ask_all();
+    if (reports.is_complete() && !reports.is_complete_despite(kOldDisks))
+      co_await reports.wait_for_stragglers();
+  }
   if (claim.may_be_released) {
     co_await reports.ask_all();
     co_await reports.wait_for_stragglers();
@@ -170,15 +189,7 @@ os::Task<> Editor::store_edit(std::string by, MarkRef mark, const EditMark& requ
     fail(Cause::kInvalid, "a mark takes up to {} edits", kFactsOnMark);
   }
   require_unchanged(*mark, request);
-  // The web page knows this refusal by its words, and offers to go on without `was`.
-  if (!request.was().empty() && (!reports.is_complete() || !claim.is_sole)) {
-    fail(Cause::kUnavailable,
-         "nothing was changed: {} cannot be heard, and may have a newer edit of mark {}; see "
-         "'tickrec status'",
-         claim.is_sole ? fmt::format("{} machines or more", index_.copies())
-                       : "a holder and half the machines",
-         mark->id);
-  }
+  if (!request.was().empty()) require_all_edits(reports, claim, *mark, index_.copies());
   protocol::Append records;
   for (const auto& [key, value] : in_order(request.facts())) {
     *records.add_facts() = new_fact(mark->id, key, value, by, request.nonce());

@@ -39,13 +39,15 @@ struct Recorder {
   bool long_gone = false;  // For kLongSilence.
   bool failing = false;    // It reports, but says that its disk fails. It is not up.
   bool draining = false;
-  bool retired = false;   // Its drain was finished, or an operator has given it up for lost.
-  bool in_touch = false;  // As in its inventories, while they keep coming.
+  bool retired = false;      // Its drain was finished, or an operator has given it up for lost.
+  bool in_touch = false;     // As in its inventories, while they keep coming.
+  bool has_met_all = false;  // As in its inventories.
   os::Time started;  // Its process, by this gateway's clock. A late inventory makes it too late.
   os::Duration uptime_lead{};  // Of its uptime over this gateway's clock, or a little less.
   os::Time up_since;
   os::Time last_up;
   os::Time last_heard;
+  os::Time known_until = os::Time::min();  // The index has all that it had stored by then.
   os::Duration slowed_by{};  // How much longer than kHeartbeat it takes between reports.
 
   // Our place in its inventories.

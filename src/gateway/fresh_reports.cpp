@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "gateway/old_disks.hpp"
 #include "gateway/timing.hpp"
 #include "protocol/rpc.hpp"
 
@@ -67,13 +68,24 @@ bool FreshReports::is_missed(const Recorder& recorder) const {
   return !heard_.contains(recorder.id) && !recorder.is_given_up();
 }
 
-bool FreshReports::is_complete() const {
+bool FreshReports::misses_fewer_than(size_t machines) const {
   Spread missed;
   for (const auto& [id, recorder] : index_.fleet().all()) {
     if (is_missed(recorder)) missed.add(recorder.info);
-    if (missed.machines() >= index_.copies()) return false;
+    if (missed.machines() >= machines) return false;
   }
   return true;
+}
+
+bool FreshReports::is_complete() const { return misses_fewer_than(index_.copies()); }
+
+bool FreshReports::is_complete_despite(size_t old_disks) const {
+  Spread doubted;
+  const auto is_unheard = [this](const Recorder& recorder) { return is_missed(recorder); };
+  for (const Recorder* recorder : doubted_recorders(index_.fleet(), is_unheard))
+    doubted.add(recorder->info);
+  const size_t copies = index_.copies();
+  return misses_fewer_than(copies - std::min({old_disks, doubted.machines(), copies - 1}));
 }
 
 bool FreshReports::has_heard_all() const {

@@ -32,6 +32,8 @@ class FreshReports {
 
   // Whatever was acknowledged is on `copies` machines, and fewer than that are unheard.
   bool is_complete() const;
+  // The same, even if so many of those that have lately restarted have an old or empty disk.
+  bool is_complete_despite(size_t old_disks) const;
   bool has_heard_all() const;
   // Nor are any copies left uncounted for a disk that fails, and may yet come back.
   bool counts_all_copies() const;
@@ -54,6 +56,7 @@ class FreshReports {
   // False if the deadline came first, or nobody is left to wait for.
   os::Task<bool> take_one(os::Time deadline);
   bool is_missed(const Recorder& recorder) const;
+  bool misses_fewer_than(size_t machines) const;
 
   os::Host& host_;
   const Index& index_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.hpp"
+#include "gateway/old_disks.hpp"
 #include "gateway/timing.hpp"
 
 namespace tickrec::gateway {
@@ -71,6 +72,8 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
   reply.set_caught_up(caught_up && recorder.listed && named_all);
   reply.set_vouched(reply.caught_up() && vouches_for(recorder));
   reply.set_marks_are_short(marks_.count(protocol::MarkSummary::SHORT) > 0);
+  reply.set_has_met_all(reply.caught_up() &&
+                        std::max(all_up_since_, recorder.started) <= loop_.now() - kRecordsRepair);
   reply.set_draining(recorder.draining);
   if (const format::Fact* drain = drain_fact(recorder.id);
       drain != nullptr && protocol::wins_over(*drain, inventory.drain()))
@@ -95,6 +98,7 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
   recorder.uptime_lead =
       std::chrono::milliseconds(std::min(inventory.uptime_ms(), kLongestUptimeMs)) -
       loop_.now().time_since_epoch();
+  recorder.has_met_all = inventory.has_met_all();
   recorder.slowed_by = protocol::heartbeat_of(inventory) - kHeartbeat;
   fleet_.describe(recorder, inventory.recorder(), inventory.usage());
   marks_.set_in_touch(recorder, inventory.in_touch());
@@ -120,6 +124,7 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
     recorder.closed_at = recorder.reports + kReportsToClose;
   if (!inventory.more()) {
     ++recorder.reports;
+    if (recorder.reports >= recorder.current_at) recorder.known_until = loop_.now();
     recorder.ticket = inventory.ticket();
     recorder.losses_at_report = losses_;
   }
@@ -177,6 +182,15 @@ bool Index::knows_marks_of(const Recorder& recorder) const {
     if (silent.machines() + lost_since >= copies_) return false;
   }
   return true;
+}
+
+bool Index::may_have_new_disk(const Recorder& recorder) const {
+  return successors_.contains(recorder.id.hex()) ||
+         std::ranges::any_of(fleet_.all(), [&](const auto& entry) {
+           const protocol::RecorderInfo& other = entry.second.info;
+           return !entry.second.up() && (other.machine() == recorder.info.machine() ||
+                                         other.address() == recorder.info.address());
+         });
 }
 
 const format::Fact* Index::drain_fact(const RecorderId& id) const {
@@ -277,6 +291,7 @@ void Index::check_presence(bool behind) {
   settle();
   marks_.forget_old();
   forget_departed();
+  all_up_since_ = all_up_since(fleet_, copies_);
 }
 
 void Index::set_presence(Recorder& recorder, Presence presence) {
@@ -302,14 +317,14 @@ void Index::set_presence(Recorder& recorder, Presence presence) {
 // smaller side of a split into a whole cluster.
 void Index::forget_departed() {
   if (fleet_.silent() == 0) return;
-  std::set<std::string_view> answering;
+  std::map<std::string_view, RecorderId> answering;
   std::set<std::string_view> zones_up;
   std::set<std::string_view> machines;
   std::set<std::string_view> machines_up;
   for (const auto& [id, recorder] : fleet_.all()) {
     if (!recorder.is_given_up()) machines.insert(recorder.info.machine());
     if (!recorder.up()) continue;
-    answering.insert(recorder.info.address());
+    answering.emplace(recorder.info.address(), id);
     if (!recorder.draining && !recorder.info.zone().empty()) zones_up.insert(recorder.info.zone());
     machines_up.insert(recorder.info.machine());
   }
@@ -332,7 +347,10 @@ void Index::forget_departed() {
     Recorder& recorder = *fleet_.find(id);
     set_presence(recorder, Presence::kGone);
     if (!recorder.closed() && !is_only_hearsay(recorder)) ++losses_;
-    if (!recorder.retired && !forgotten_.contains(id.hex())) just_forgotten_.insert(id);
+    const auto successor = answering.find(recorder.info.address());
+    const std::string value = successor != answering.end() ? successor->second.hex() : "yes";
+    successors_.insert(value);
+    if (!recorder.retired && !forgotten_.contains(id.hex())) just_forgotten_[id] = value;
     ++recorder.listing;
     drop_unlisted(recorder);
     fleet_.erase(id);
@@ -346,8 +364,7 @@ bool Index::is_only_hearsay(const Recorder& recorder) const {
 }
 
 std::map<RecorderId, std::string> Index::unstored_forgettings() const {
-  std::map<RecorderId, std::string> values;
-  for (const RecorderId& id : just_forgotten_) values[id] = "yes";
+  std::map<RecorderId, std::string> values = just_forgotten_;
   for (const auto& [id, recorder] : fleet_.all()) {
     if (recorder.up() && !forgotten_.empty() && forgotten_.contains(id.hex())) values[id] = "";
   }
@@ -378,10 +395,11 @@ void Index::apply_cluster_facts() {
       forgotten_.erase(id);
     } else {
       forgotten_.insert(std::move(id));
+      successors_.insert(fact.record.value());
     }
   }
   std::erase_if(just_forgotten_,
-                [&](const RecorderId& id) { return forgotten_.contains(id.hex()); });
+                [&](const auto& entry) { return forgotten_.contains(entry.first.hex()); });
   for (auto& [id, recorder] : fleet_.all()) apply_drain_state(recorder);
 }
 

@@ -57,6 +57,8 @@ class Index {
 
   // False if it is silent, and may hold an acknowledged mark that this gateway has never heard of.
   bool knows_marks_of(const Recorder& recorder) const;
+  // Whether it may have been started in the place of another, and without what that knew.
+  bool may_have_new_disk(const Recorder& recorder) const;
   // The winning fact of its kDrainingKey, or null, and the value of that.
   const format::Fact* drain_fact(const RecorderId& id) const;
   std::string_view drain_state(const RecorderId& id) const;
@@ -104,12 +106,15 @@ class Index {
   Marks marks_;
   Sessions sessions_;
   std::set<std::string> revoked_tokens_;
-  std::set<std::string> forgotten_;      // Ids in hex, by the cluster's facts.
-  std::set<RecorderId> just_forgotten_;  // By this gateway, until there is a fact of it.
+  std::set<std::string> forgotten_;  // Ids in hex, by the cluster's facts.
+  // By this gateway, each with the value for its fact, until there is one.
+  std::map<RecorderId, std::string> just_forgotten_;
+  std::set<std::string> successors_;  // Ids in hex, that have taken a forgotten one's address.
   bool knows_releases_ = false;
   uint64_t losses_ = 0;  // Recorders that were forgotten without having been drained.
   bool has_heard_of_archive_ = false;
   os::Time last_check_;
+  os::Time all_up_since_ = os::kNever;  // At that check.
   os::Signal changed_;
 };
 

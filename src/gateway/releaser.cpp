@@ -41,8 +41,7 @@ bool asks_about_edits(const MarkFilter& filter) {
 bool is_sure_match(const Mark& mark, const MarkFilter& filter, const FreshReports& reports,
                    unsigned copies) {
   const size_t heard = reports.holders_heard(mark);
-  // A holder may have missed an edit, and so may all who got their copies from it.
-  if ((heard < copies || asks_about_edits(filter)) && !reports.is_complete()) return false;
+  if (heard < copies && !reports.is_complete()) return false;
   // A note of its loss does not say who had it, so a disk that this gateway never met may.
   if (mark.is_known_only_by_note) return false;
   // Any silent recorder may have been given a copy since it last reported.
@@ -93,6 +92,9 @@ os::Task<> Releaser::release_if_matching(std::string by, std::vector<MarkRef> ma
   co_await reports.wait_for_stragglers();
   reports.require_recent();
   const auto matches = matcher_for(index_, filter, agreed_now(index_.fleet(), host_.loop));
+  // A holder may have missed an edit, and so may all who got their copies from it.
+  const bool may_miss_edits =
+      asks_about_edits(filter) && !reports.is_complete_despite(index_.copies());
   std::vector<MarkRef> chosen;
   for (const MarkRef& mark : marks) {
     const bool is_repeat = mark->release() != nullptr;
@@ -100,8 +102,8 @@ os::Task<> Releaser::release_if_matching(std::string by, std::vector<MarkRef> ma
         reports.holders_heard(*mark) > 0 && !locks_.claim_on(mark->id).is_sole;
     if (!is_repeat && !matches(*mark)) {
       reply.add_changed(mark->id.bytes());
-    } else if (!is_repeat &&
-               (may_be_changing || !is_sure_match(*mark, filter, reports, index_.copies()))) {
+    } else if (!is_repeat && (may_be_changing || may_miss_edits ||
+                              !is_sure_match(*mark, filter, reports, index_.copies()))) {
       reply.add_unconfirmed(mark->id.bytes());
     } else {
       reply.add_released(mark->id.bytes());

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "gateway/old_disks.hpp"
 #include "gateway/timing.hpp"
 #include "os/scope.hpp"
 #include "protocol/retry.hpp"
@@ -34,6 +35,26 @@ std::map<std::string, RecorderInfo> witnesses_in(const Fleet& fleet) {
 
 size_t most_of(size_t witnesses) { return witnesses / 2 + 1; }
 
+// Enough to meet two that have synced a revocation, if one may since have got a new disk. A restart
+// alone raises no doubt, or a bare majority could give nobody up after a power cut.
+size_t answers_needed(const Index& index, const std::map<std::string, RecorderInfo>& witnesses,
+                      const std::set<std::string>& unheard) {
+  const auto is_missed = [&](const Recorder& recorder) {
+    return !recorder.retired && unheard.contains(recorder.info.machine());
+  };
+  const auto is_new_witness = [&](const Recorder* recorder) {
+    return recorder->up() && witnesses.contains(recorder->info.machine()) &&
+           index.may_have_new_disk(*recorder);
+  };
+  const size_t all = witnesses.size();
+  if (std::ranges::none_of(doubted_recorders(index.fleet(), is_missed), is_new_witness))
+    return most_of(all);
+  // Unless the witnesses are only some of the machines, they also have its fact's copies.
+  const size_t aware =
+      std::max<size_t>(all + 1 - most_of(all), all < kMostWitnesses ? index.copies() : 0);
+  return std::clamp(all + 2 - std::min(aware, all), most_of(all), all);
+}
+
 // Ends only with an answer that has the tokens in `question`. An older recorder does not take them
 // from it, but soon hears of them from a gateway.
 os::Task<ListRevocations::Reply> keep_asking(os::Host& host, os::Address recorder,
@@ -62,16 +83,24 @@ os::Task<> learn_revocations(os::Host& host, Index& index) {
   const os::Time deadline = host.loop.now() + kAnswerTime;
   const std::map<std::string, RecorderInfo> witnesses = witnesses_in(index.fleet());
   Answers answers(host.loop);
-  for (const auto& [machine, witness] : witnesses)
+  std::set<std::string> unheard;
+  for (const auto& [machine, witness] : witnesses) {
+    unheard.insert(machine);
     answers.add(witness, keep_asking(host, witness.address(), {}));
-  for (size_t answered = 0; answered < most_of(witnesses.size()); ++answered) {
+  }
+  for (size_t answered = 0; answered < witnesses.size(); ++answered) {
+    const size_t most = most_of(witnesses.size());
+    const size_t needed = answered < most ? most : answers_needed(index, witnesses, unheard);
+    if (answered >= needed) break;
     auto answer = co_await answers.next(deadline);
     if (!answer) {
       fail(Cause::kUnavailable,
            "nothing was changed: {} of {} machines must confirm that the token has not been "
-           "revoked, and {} answered; see 'tickrec status'",
-           most_of(witnesses.size()), witnesses.size(), answered);
+           "revoked{}, and {} answered; see 'tickrec status'",
+           needed, witnesses.size(),
+           needed > most ? ", since a disk was replaced while the rest were silent" : "", answered);
     }
+    unheard.erase(answer->key.machine());
     for (const std::string& token_id : answer->outcome->revoked_tokens()) index.revoke(token_id);
   }
 }

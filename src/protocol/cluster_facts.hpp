@@ -17,7 +17,8 @@ inline const std::string kDraining = "yes";
 inline const std::string kDrained = "done";
 inline const std::string kLost = "lost";
 // Then the id of a recorder that was replaced, or long silent. While it has a value, an old folder
-// that names that recorder does not bring it back.
+// that names that recorder does not bring it back. The value is the id of the one that took its
+// address, or "yes".
 inline const std::string kForgottenKey = "forgotten/";
 
 inline bool wins_over(const format::Fact& fact, const format::Fact& other) {

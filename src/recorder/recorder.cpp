@@ -440,6 +440,7 @@ class Recorder::Service {
     inventory.set_in_touch(reporters_->in_touch_at() >
                            host_.loop.now() -
                                protocol::longest_out_of_touch(options_.tombstone_recency));
+    inventory.set_has_met_all(reporters_->has_met_all());
     inventory.set_ticket(boot_ + times_hurried_);
     *inventory.mutable_usage() = usage();
     return inventory;

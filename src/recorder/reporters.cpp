@@ -77,6 +77,7 @@ bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Rep
   if (whole && reply.caught_up() && !std::exchange(caught_up_, true)) {
     log::info("caught up on releases", "gateway", gateway);
   }
+  if (whole && reply.has_met_all()) has_met_all_ = true;
   if (whole && reply.in_touch()) in_touch_at_ = host_.loop.now();
   if (whole && reply.caught_up() && reply.vouched()) {
     vouched_at_ = host_.loop.now();

@@ -31,6 +31,8 @@ class Reporters : Reporter::Owner {
   os::Time vouched_at() const { return vouched_at_; }
   // The next word of that kind is overdue.
   bool unattended() const { return host_.loop.now() >= vouched_until_; }
+  // As in Inventory.
+  bool has_met_all() const { return has_met_all_; }
   // By the word of a gateway that is too old to send the fact of it.
   bool draining() const { return !draining_.empty(); }
   // Every gateway has been tried, and the last inventory to each got no reply.
@@ -58,6 +60,7 @@ class Reporters : Reporter::Owner {
   std::set<os::Address> draining_;  // The gateways that say so.
   std::set<os::Address> failing_;   // Or set aside.
   bool caught_up_;
+  bool has_met_all_ = false;
   os::Time in_touch_at_ = os::Time::min();
   os::Time vouched_at_ = os::Time::min();
   os::Time vouched_until_ = os::Time::min();

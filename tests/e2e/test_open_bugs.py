@@ -12,6 +12,8 @@ from harness import BIN, run
     ("gateway_test", "InterruptedRelease.DISABLED_StopsThemThoughTheOtherHoldersHaveRestarted"),
     ("gateway_test", "Operations.DISABLED_AMarkIsNotOldOnceItsSlowHoldersHaveBeenReplaced"),
     ("gateway_test", "FastCalendars.DISABLED_DoNotMakeItNewOnceTheirReadingHasComeTrue"),
+    ("gateway_test", "OldDisks.DISABLED_TwoLetNoEditOverlookIt"),
+    ("gateway_test", "OldDisks.DISABLED_NorDoesOneFromBeforeTheRevocation"),
     ("gateway_test", "Membership.DISABLED_ADrillsGatewayWithTheLiveSettingsReleasesNoLiveMark"),
     ("gateway_test", "Membership.DISABLED_ADrainIsUndoneThoughMostMachinesAreDead"),
     ("gateway_test", "Changes.DISABLED_AWideningIsNotShownBeforeItIsSaved"),
