@@ -7,8 +7,8 @@ Kind: hang. State: fixed.
 
 **Cause.** The hang's steps were kept for six hours by the clock, and slots go by seconds of steps.
 
-**Fix.** They are kept for six hours by either.
+**Fix.** They are kept for six hours by either. A model tester found that a hang which is saved after that had no aftermath: the uplink asked the recorders only for the window's pieces. It now asks for the aftermath's too.
 
 **Cost.** An unpaced room gives a refused hang's steps up sooner.
 
-**Test.** `Unsent.AnUnpacedRoomDoesNotFillItsSpoolAfterARefusedHang`, seen to fail without the fix.
+**Test.** `Unsent.AnUnpacedRoomDoesNotFillItsSpoolAfterARefusedHang` and `AHangThatIsSavedHoursLaterHasItsAftermath`, each seen to fail without the fix.

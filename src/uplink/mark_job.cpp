@@ -164,7 +164,8 @@ os::Task<> MarkJob::recall_distant_past() {
 
   protocol::ListPieces request;
   request.set_session(session_.info.id());
-  *request.mutable_steps() = record_.asked();
+  // A hang that was put off for hours has its aftermath that far back too.
+  *request.mutable_steps() = format::to_steps(with_aftermath(session_, record_));
   os::Group<os::Address, protocol::ListPieces::Reply> calls(session_.loop());
   for (const os::Address& to : context_.pool.used())
     calls.add(to, protocol::call(session_.host, to, request, kRecallWait));

@@ -326,6 +326,23 @@ TEST_F(Unsent, OrItsRoomPlaysOnForHoursAndThenFindsThemEvicted) {
   EXPECT_THAT(files(), IsEmpty());
 }
 
+TEST_F(Unsent, AHangThatIsSavedHoursLaterHasItsAftermath) {
+  recorder_options.mark_share = 1e-5;
+  options.put_off_s = 300;
+  options.lead_up_s = 30;
+  start_all(3);
+  play(5s);
+  room.end(Phase::kHung);
+  universe.run_for(60s);
+  room.end(Phase::kRunning);
+  play(600s);
+  recorder_options.mark_share = 0.5;
+  for (const os::Address& address : options.recorders) start_recorder(address);
+  play(300s);
+  ASSERT_EQ(holds(Hold::AFTERMATH).size(), 1);
+  EXPECT_EQ(holds(Hold::AFTERMATH)[0].hold.steps().last(), 150);
+}
+
 TEST_F(Unsent, ARefusedHangOutlivesItsRoomAndUplinkTogether) {
   recorder_options.mark_share = 1e-5;
   start_all(3);
