@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/step_set.hpp"
 #include "uplink/spooled.pb.h"
 
 namespace tickrec::uplink {
@@ -194,6 +195,21 @@ uint64_t History::resident_log_bytes_after(Step step) const {
       bytes += entry.charged_bytes();
   }
   return bytes;
+}
+
+std::vector<StepRange> History::resident_stretches() const {
+  StepSet logged;
+  std::set<Step> bases;
+  for (const auto& [number, entry] : resident_) {
+    if (entry.kind() == format::Piece::LOG) logged.add(entry.steps());
+    if (entry.kind() == format::Piece::BASE) bases.insert(entry.steps().first);
+  }
+  std::vector<StepRange> stretches;
+  for (const StepRange steps : logged.ranges()) {
+    const auto base = bases.lower_bound(steps.first);
+    if (base != bases.end() && *base <= steps.last) stretches.push_back({*base, steps.last});
+  }
+  return stretches;
 }
 
 }  // namespace tickrec::uplink

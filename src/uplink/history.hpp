@@ -84,6 +84,8 @@ class History {
   std::function<Bytes()> reader(const ObjectId& id) const;
   uint64_t resident_bytes(Kind kind) const;
   uint64_t resident_log_bytes_after(Step step) const;
+  // What can be re-run from the resident bases and log alone, in order.
+  std::vector<StepRange> resident_stretches() const;
 
   // The steps at the end of the log that have no gap. Nothing before the first run.
   std::optional<StepRange> unbroken_log() const { return unbroken_log_; }

@@ -14,6 +14,7 @@ class MarkJob {
   // Ends by taking the mark out of the spool, unless it is put off.
   os::Task<> run();
   Step step() const { return Step(record_.mark().step()); }
+  StepRange asked() const { return format::to_range(record_.asked()); }
   bool is_answered() const { return !record_.answer().empty(); }
   // A refusal that may pass, and that nobody was left to hear. The mark then stays unanswered, to
   // be tried again.

@@ -15,6 +15,15 @@ using Phase = shared_memory::RoomState::Phase;
 
 constexpr std::string_view kLastFailureKey = "last failure";
 
+// The end of `window` that one of `stretches` has. A step that hangs is not in the log.
+std::optional<StepRange> part_within(const std::vector<StepRange>& stretches, StepRange window) {
+  const auto found = std::ranges::find_if(stretches, [&](StepRange steps) {
+    return steps.first <= window.last && window.last <= steps.last + 1;
+  });
+  if (found == stretches.end()) return std::nullopt;
+  return StepRange{std::max(window.first, found->first), window.last};
+}
+
 }  // namespace
 
 Marker::Marker(MarkContext& context)
@@ -29,33 +38,35 @@ void Marker::resume(BytesView spool_key) {
 void Marker::poll(const shared_memory::RoomState& state) {
   for (const shared_memory::Press& waiting : session_.room.read_presses()) press(waiting);
   if (state.phase == Phase::kCrashed || state.phase == Phase::kHung) mark_failure(state);
-  note_steps_that_left();
-  for (const auto& [id, job] : jobs_) {
-    if (job.is_answered()) oldest_runs_.erase(id);
-    if (job.has_waited(kGraceOfPress) && !oldest_runs_.contains(id))
-      oldest_runs_.emplace(id, oldest_run_for(job));
-  }
 }
 
-// Runs leave the spool oldest first, and a base after its run.
-std::optional<uint64_t> Marker::oldest_run_for(const MarkJob& job) const {
-  Wants wants;
-  job.add_wants(wants);
-  const Entry* base = context_.history.latest(format::Piece::BASE, wants.from);
-  if (base == nullptr) return std::nullopt;
-  for (const auto& [number, entry] : context_.history.resident()) {
-    if (entry.kind() == format::Piece::LOG && entry.steps().last >= base->steps().first)
-      return number;
+Marker::Windows Marker::windows_in_spool() const {
+  const std::vector<StepRange> stretches = context_.history.resident_stretches();
+  Windows windows;
+  for (const MarkId& id : waiting_for(os::Duration::zero())) {
+    const StepRange asked = jobs_.contains(id) ? jobs_.at(id).asked() : put_off_.at(id).asked;
+    if (const auto part = part_within(stretches, asked)) windows.emplace(id, *part);
   }
-  return std::nullopt;
+  return windows;
+}
+
+void Marker::note_copied(const Windows& windows) {
+  copied_.insert(windows.begin(), windows.end());
+  note_steps_that_left();
 }
 
 void Marker::note_steps_that_left() {
+  std::erase_if(copied_, [&](const auto& entry) {
+    const auto job = jobs_.find(entry.first);
+    return job != jobs_.end() ? job->second.is_answered() : !put_off_.contains(entry.first);
+  });
+  if (copied_.empty()) return;
+  const std::vector<StepRange> stretches = context_.history.resident_stretches();
   const auto has_left = [&](const auto& entry) {
-    return entry.second && !context_.history.resident().contains(*entry.second);
+    return entry.second && part_within(stretches, *entry.second) != entry.second;
   };
-  if (std::ranges::none_of(oldest_runs_, has_left)) return;
-  for (auto& [id, run] : oldest_runs_) run.reset();
+  if (std::ranges::none_of(copied_, has_left)) return;
+  for (auto& [id, window] : copied_) window.reset();
   ++outlasted_steps_;
 }
 
@@ -78,7 +89,7 @@ std::set<Step> Marker::logged_ends_of_put_off() const {
   std::set<Step> ends;
   for (const auto& [id, mark] : put_off_) {
     for (const Step end :
-         {mark.step, mark.step + session_.steps_in(session_.options.aftermath_s)}) {
+         {mark.asked.last, mark.asked.last + session_.steps_in(session_.options.aftermath_s)}) {
       if (context_.history.has_logged(end)) ends.insert(end);
     }
   }
@@ -109,8 +120,9 @@ Wants Marker::wants() const {
   for (const auto& [id, mark] : put_off_) {
     // A slow room's log grows by the clock, and an unpaced one's by its steps.
     const uint32_t kept_s = session_.options.put_off_s;
-    const bool is_long_ago = session_.now() >= mark.since + std::chrono::seconds(kept_s) ||
-                             context_.history.has_logged(mark.step + session_.steps_in(kept_s));
+    const bool is_long_ago =
+        session_.now() >= mark.since + std::chrono::seconds(kept_s) ||
+        context_.history.has_logged(mark.asked.last + session_.steps_in(kept_s));
     if (!session_.ended && is_long_ago) continue;
     wants.from = std::min(wants.from, mark.wants.from);
     wants.shortcuts.insert(mark.wants.shortcuts.begin(), mark.wants.shortcuts.end());
@@ -184,15 +196,12 @@ void Marker::start(SpooledMark record) {
 os::Task<> Marker::run(MarkId id) {
   co_await jobs_.at(id).run();
   if (const auto& refusal = jobs_.at(id).put_off_by()) {
-    const PutOff first{.step = jobs_.at(id).step(), .since = session_.now()};
+    const PutOff first{.asked = jobs_.at(id).asked(), .since = session_.now()};
     PutOff& mark = put_off_.try_emplace(id, first).first->second;
     mark.next_try = session_.now() + kPauseAfterRefusal;
     mark.refusal = *refusal;
     jobs_.at(id).add_wants(mark.wants);
-    oldest_runs_.try_emplace(id, oldest_run_for(jobs_.at(id)));
   } else {
-    note_steps_that_left();
-    oldest_runs_.erase(id);
     put_off_.erase(id);
     ++completed_;
   }

@@ -11,6 +11,8 @@ namespace tickrec::uplink {
 // unfinished.
 class Marker {
  public:
+  using Windows = std::map<MarkId, StepRange>;
+
   explicit Marker(MarkContext& context);
 
   // Call it after the log has been read.
@@ -25,8 +27,14 @@ class Marker {
   std::vector<shared_memory::Answer> put_off() const;
   // The last steps of their windows and of their aftermaths, as far as those are in the log.
   std::set<Step> logged_ends_of_put_off() const;
-  // How often an unsaved mark's steps have left the spool. Each time counts for all the marks that
-  // were waiting then, since one copy on the disk has them all.
+  // What a copy of the spool would have of each waiting mark, if anything.
+  Windows windows_in_spool() const;
+  // Such a copy is on the disk.
+  void note_copied(const Windows& windows);
+  // Call it whenever the history has been trimmed.
+  void note_steps_that_left();
+  // How often the spool has come to have less of an unsaved mark than the disk. Each time counts
+  // for all the marks that were copied by then, since one copy has them all.
   uint64_t outlasted_steps() const { return outlasted_steps_; }
   // How many marks have left the spool.
   uint64_t completed() const { return completed_; }
@@ -37,7 +45,7 @@ class Marker {
 
  private:
   struct PutOff {
-    Step step;
+    StepRange asked;
     os::Time since;
     os::Time next_try;
     shared_memory::Answer refusal;
@@ -45,8 +53,6 @@ class Marker {
   };
 
   void resume(BytesView spool_key);
-  std::optional<uint64_t> oldest_run_for(const MarkJob& job) const;
-  void note_steps_that_left();
   void press(const shared_memory::Press& press);
   void mark_failure(const shared_memory::RoomState& state);
   SpooledMark record_for(const Bytes& salt, Step step, uint64_t lead_steps) const;
@@ -58,8 +64,8 @@ class Marker {
   std::map<MarkId, MarkJob> jobs_;
   std::map<MarkId, PutOff> put_off_;
   uint64_t completed_ = 0;
-  // Of unsaved marks, by their numbers in the history, until they have counted.
-  std::map<MarkId, std::optional<uint64_t>> oldest_runs_;
+  // What the disk has of each unsaved mark, until it has counted.
+  std::map<MarkId, std::optional<StepRange>> copied_;
   uint64_t outlasted_steps_ = 0;
   PressRates press_rates_;
   os::Scope tasks_;

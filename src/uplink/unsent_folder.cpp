@@ -138,7 +138,11 @@ void UnsentFolder::disown(const LiveSession& session) {
   for (const os::Path& path : copies_of(session)) {
     std::string name = path.filename();
     name.replace(name.find(id), id.size(), session.host.random.id<SessionId>().hex());
-    disk_.rename(path, path.parent_path() / name);
+    try {
+      disk_.rename(path, path.parent_path() / name);
+    } catch (const Error& error) {
+      log::warning("an unsaved mark's steps may be lost", "why", error.what());
+    }
   }
 }
 

@@ -20,7 +20,7 @@ constexpr os::Duration kRetryInterval = 10s;
 
 }  // namespace
 
-UnsentKeeper::UnsentKeeper(MarkContext& context, const Marker& marker, const ClientPieces& clients)
+UnsentKeeper::UnsentKeeper(MarkContext& context, Marker& marker, const ClientPieces& clients)
     : context_(context),
       session_(context.session),
       marker_(marker),
@@ -55,6 +55,7 @@ os::Task<bool> UnsentKeeper::copy() {
   const bool had_ended = session_.ended;
   const uint64_t completed = marker_.completed();
   const uint64_t outlasted_steps = marker_.outlasted_steps();
+  const Marker::Windows windows = marker_.windows_in_spool();
   auto kept = co_await os::attempt(folder_.keep(session_, content));
   if (!kept) {
     log::error("what is unsent is in memory alone", "session", session_.id(), "why",
@@ -63,6 +64,7 @@ os::Task<bool> UnsentKeeper::copy() {
   }
   copy_ = kept->file;
   outlasted_steps_at_copy_ = outlasted_steps;
+  marker_.note_copied(windows);
   has_copy_of_end_ = had_ended;
   marks_completed_at_copy_ = completed;
   log::info(had_ended ? "what is unsent is on the disk too" : "a waiting mark was copied to disk",
@@ -71,12 +73,10 @@ os::Task<bool> UnsentKeeper::copy() {
 }
 
 // No later copy could stand in for it, so it is left to the machine's sender.
-void UnsentKeeper::give_away_copy_of_lost_steps() try {
+void UnsentKeeper::give_away_copy_of_lost_steps() {
   if (!copy_ || marker_.outlasted_steps() == outlasted_steps_at_copy_) return;
   const std::shared_ptr<os::File> locked = std::exchange(copy_, nullptr);
   folder_.disown(session_);
-} catch (const Error& error) {
-  log::warning("an unsaved mark's steps may be lost", "why", error.what());
 }
 
 // A copy that stays is only sent again.

@@ -10,7 +10,7 @@ namespace tickrec::uplink {
 // its uplink may be killed together, and once the room has ended with anything unsent.
 class UnsentKeeper {
  public:
-  UnsentKeeper(MarkContext& context, const Marker& marker, const ClientPieces& clients);
+  UnsentKeeper(MarkContext& context, Marker& marker, const ClientPieces& clients);
 
   // Makes a copy now, if one is needed and there is none that is up to date.
   os::Task<> keep();
@@ -31,7 +31,7 @@ class UnsentKeeper {
 
   MarkContext& context_;
   LiveSession& session_;
-  const Marker& marker_;
+  Marker& marker_;
   const ClientPieces& clients_;
   UnsentFolder folder_;
   std::shared_ptr<os::File> copy_;  // Locked, so that nobody else sends it meanwhile.

@@ -44,6 +44,22 @@ class Unsent : public testing::Test, public TestRig {
     disk().open("unsent/" + name, os::Disk::IfMissing::kCreate)->write(0, Bytes(bytes, 'x'));
   }
 
+  // Ends the room in its outage, and then the outage.
+  void expect_saved_from_disk(const MarkId& mark) {
+    room.end(Phase::kExited, 0);
+    universe.run_for(3s);
+    kill_uplink();
+    universe.wires.heal();
+    universe.storage("room").frozen_folder.reset();
+    EXPECT_TRUE(send_all());
+    std::vector<Held> windows = holds(Hold::WINDOW);
+    std::erase_if(windows, [&](const Held& held) {
+      return held.hold.mark().id() != mark.view() || !held.hold.shortened().empty();
+    });
+    ASSERT_FALSE(windows.empty());
+    expect_held(windows[0]);
+  }
+
   void expect_the_crash_saved() {
     ASSERT_EQ(holds(Hold::WINDOW).size(), 1);
     EXPECT_EQ(holds(Hold::WINDOW)[0].hold.mark().signal(), SIGSEGV);
@@ -274,6 +290,43 @@ TEST_F(Unsent, PressesKeepTheirStepsThroughAnOutageThatFillsTheLogsBuffer) {
   EXPECT_TRUE(send_all());
   for (const auto& held : holds(Hold::WINDOW)) unsaved.erase(held.hold.mark().id());
   EXPECT_THAT(unsaved, IsEmpty());
+}
+
+TEST_F(Unsent, SoDoesOneWhoseOwnCheckpointWasShed) {
+  options.log_buffer_bytes = 12'000'000;
+  options.checkpoint_buffer_bytes = options.screenshot_buffer_bytes = 0;
+  start_all(3);
+  play(5s);
+  universe.wires.isolate("room");
+  play(1200s);
+  const MarkId mark = press();
+  play(2200s);
+  expect_saved_from_disk(mark);
+}
+
+TEST_F(Unsent, SoDoesOneWhoseWindowStartsBeforeTheSpool) {
+  options.log_buffer_bytes = 1'000'000;
+  start_all(3);
+  play(200s);
+  universe.wires.isolate("room");
+  play(2s);
+  const MarkId mark = press(180);
+  play(600s);
+  expect_saved_from_disk(mark);
+}
+
+TEST_F(Unsent, SoDoesOneWhoseEarlierCopyCannotBeRenamed) {
+  options.log_buffer_bytes = 200'000;
+  options.spare_unsent = {"spare"};
+  start_all(3);
+  universe.wires.isolate("room");
+  play(5s);
+  press();
+  play(5s);
+  universe.storage("room").frozen_folder = "unsent";
+  const MarkId mark = press();
+  play(600s);
+  expect_saved_from_disk(mark);
 }
 
 // It is expected to fail, and tests/e2e/test_open_bugs.py runs it.

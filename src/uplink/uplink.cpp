@@ -157,7 +157,7 @@ class Uplink::Parts {
     is_stopping_ = true;
     while (!session_.ended && has_ended(session_.room.state())) {
       poll();
-      retention_.trim(marker_.wants());
+      trim();
     }
     return unsent_.keep();
   }
@@ -190,12 +190,17 @@ class Uplink::Parts {
     return !has_backlog_;
   }
 
+  void trim() {
+    retention_.trim(marker_.wants());
+    marker_.note_steps_that_left();
+  }
+
   os::Task<> keep_polling() {
     os::Time next_trim = session_.now();
     while (true) {
       poll();
       if (session_.now() >= next_trim) {
-        retention_.trim(marker_.wants());
+        trim();
         next_trim = session_.now() + kTrimInterval;
       }
       co_await backlog_found_.wait_for(has_backlog_ ? kBacklogPollInterval : kPollInterval);

@@ -114,10 +114,15 @@ class Disk : public os::Disk {
     return found;
   }
   void make_folder(const os::Path& /*folder*/) override {}
-  void remove(const os::Path& path) override { names_.erase(path); }
+  void remove(const os::Path& path) override {
+    if (path.parent_path() == device_.storage.frozen_folder)
+      fail(Cause::kSystem, "could not change {}: Read-only file system", path.string());
+    names_.erase(path);
+  }
   void rename(const os::Path& from, const os::Path& to) override {
-    names_[to] = find(from);
-    names_.erase(from);
+    const auto inode = find(from);
+    remove(from);
+    names_[to] = inode;
   }
   os::Task<> sync_folder(os::Path folder) override {
     co_await device_.sync_delay();

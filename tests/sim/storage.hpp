@@ -56,7 +56,8 @@ class Storage {
   uint64_t capacity_bytes = UINT64_MAX / 2;
   unsigned syncs_to_fail = 0;  // Each forgets the file's unsynced writes, as Linux does.
   bool folder_syncs_fail = false;
-  bool read_only = false;  // Only open_to_read() opens a file, and writes fail.
+  bool read_only = false;                 // Only open_to_read() opens a file, and writes fail.
+  std::optional<os::Path> frozen_folder;  // Nothing in it can be renamed or removed.
   bool reads_fail = false;
   bool syncs_hang = false;
   // What free_bytes() says in place of the truth. It knows neither quotas nor what is kept for
