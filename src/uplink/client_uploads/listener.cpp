@@ -15,6 +15,7 @@ using namespace std::chrono_literals;
 
 constexpr size_t kMaxConnections = 512;
 constexpr auto kHandshakeTime = 10s;
+constexpr auto kPortRetryInterval = 500ms;
 // Small, so that a backlog stays at the client, which can reorder and drop it.
 constexpr int kReceiveBufferBytes = 96 << 10;
 constexpr size_t kMaxUnsentReceiptBytes = 64 << 10;
@@ -71,15 +72,33 @@ Listener::Listener(os::RealHost& real, shared_memory::RoomFeed& room, uplink::Cl
       os::split_address(settings.listen.empty() ? "127.0.0.1:0" : settings.listen);
   if (where.port == 0 && !room.intake_address().empty())
     where.port = os::split_address(room.intake_address()).port;
+  bool is_elsewhere = false;
   try {
     socket_ = listen_at(where);
   } catch (const Error& error) {
     // The room's log matters more than its clients' uploads, so the uplink carries on.
     log::warning("taking another port for uploads", "error", error.what());
     socket_ = listen_at({where.host, 0});
+    is_elsewhere = true;
   }
   room.set_intake_address(settings.advertised(os::join_address({where.host, port_of(socket_)})));
-  scope_.spawn(accept());
+  const bool tickets_miss_it = is_elsewhere && !settings.advertise.empty();
+  scope_.spawn(tickets_miss_it ? accept_once_free(where) : accept());
+}
+
+// The last room's uplink keeps its port for a while, for its own clients.
+os::Task<> Listener::accept_once_free(os::HostAndPort where) {
+  for (bool is_free = false; !is_free;) {
+    co_await os::sleep(real_.loop(), kPortRetryInterval);
+    try {
+      socket_ = listen_at(where);
+      is_free = true;
+    } catch (const Error& error) {
+      log::debug("the port for uploads is still taken", "error", error.what());
+    }
+  }
+  log::info("the port for uploads has come free", "port", where.port);
+  co_await accept();
 }
 
 os::Task<> Listener::drain(os::Duration patience) {

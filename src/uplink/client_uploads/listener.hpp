@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "os/address.hpp"
 #include "os/real_host.hpp"
 #include "os/scope.hpp"
 #include "protocol/settings.hpp"
@@ -44,6 +45,7 @@ class Listener {
   using Place = std::list<Connection>::iterator;
 
   os::Task<> accept();
+  os::Task<> accept_once_free(os::HostAndPort where);
   void make_room();
   os::Task<> serve(Place connection);
   os::Task<> read(Connection& connection);

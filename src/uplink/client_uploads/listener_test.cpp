@@ -274,6 +274,17 @@ TEST_F(UploadReceiverTest, AnEndedRoomLeavesItsPortToTheNext) {
   EXPECT_EQ(room_.address, address);
 }
 
+TEST_F(UploadReceiverTest, ARoomTakesItsAdvertisedPortOnceThatIsFree) {
+  const std::string address = room_.address;
+  FakeSink next_sink;
+  const Listener next(real_, room_, next_sink, {.listen = address, .advertise = address});
+  real_.run(listener_->drain(0s));
+  Client& client = connect(ticket(1));
+  client.screenshot(1, "image");
+  run_until_settled(client);
+  EXPECT_EQ(next_sink.offers.size(), 1);
+}
+
 TEST_F(UploadReceiverTest, AnUploadSentTwiceCountsOnce) {
   connect_raw(ticket(1));
   for (int repeat = 0; repeat < 2; ++repeat) {
