@@ -10,6 +10,7 @@ namespace {
 
 constexpr std::string_view kObjectPrefix = "object/";
 constexpr std::string_view kPiecePrefix = "piece/";
+constexpr std::string_view kForgottenKey = "uploads forgotten until";
 // Charged for each object at least, so that a bound on bytes also bounds the spool's slots.
 constexpr uint64_t kLeastObjectBytes = 4096;
 
@@ -32,6 +33,7 @@ History::History(os::Loop& loop, Spool& spool) : loop_(loop), spool_(spool), gre
       entry.uploads.push_back({saved.upload_clients(i), saved.upload_numbers(i)});
     insert(std::move(entry), saved.resident());
   }
+  uploads_forgotten_until_ = Step(std::stoull(spool_.get(kForgottenKey).value_or("0")));
   // The last uplink may have died between a piece's objects and its record.
   for (const Bytes& key : spool_.keys(kObjectPrefix)) {
     if (!objects_.contains(ObjectId(key.substr(kObjectPrefix.size())))) spool_.erase(key);
@@ -124,6 +126,10 @@ void History::only_remember(Entry& entry) {
 void History::forget(Entry& entry) {
   TICKREC_ASSERT(entry.pins == 0);
   const uint64_t number = entry.number;
+  if (entry.from_client() && entry.stored && !has_forgotten_uploads_from(entry.steps().last)) {
+    uploads_forgotten_until_ = entry.steps().last + 1;
+    spool_.put(kForgottenKey, std::to_string(uploads_forgotten_until_.number()));
+  }
   spool_.erase(piece_key(number));
   if (entry.kind() == format::Piece::LOG && unbroken_log_) {
     // The newest run stays, since it tells the next uplink where to resume.

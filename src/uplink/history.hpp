@@ -90,6 +90,8 @@ class History {
   // The steps at the end of the log that have no gap. Nothing before the first run.
   std::optional<StepRange> unbroken_log() const { return unbroken_log_; }
   bool has_logged(Step step) const { return unbroken_log_ && unbroken_log_->last >= step; }
+  // Whether a client's piece of this step or a later one was stored, and has been forgotten.
+  bool has_forgotten_uploads_from(Step step) const { return step < uploads_forgotten_until_; }
   // Notified when a piece is added.
   os::Signal& grew() { return grew_; }
 
@@ -116,6 +118,7 @@ class History {
   std::multiset<ObjectId> staged_;
   std::map<Kind, uint64_t> bytes_;
   std::optional<StepRange> unbroken_log_;
+  Step uploads_forgotten_until_;
   os::Signal grew_;
 };
 

@@ -19,6 +19,8 @@ using Result = protocol::HoldResult;
 constexpr os::Duration kSlowAnswer = 500ms;
 // A tester is waiting, so a window is shortened rather than wait longer for its oldest part.
 constexpr os::Duration kRecallWait = 1s;
+// Only other marks' frames and screenshots wait for this.
+constexpr os::Duration kUploadsRecallWait = 5s;
 // Nobody waits for this: the press has its answer, and a re-run can do without the shortcut.
 constexpr os::Duration kLateShortcutWait = 10s;
 // A press that takes longer is probably cut off, and gains nothing if others pause for it.
@@ -33,6 +35,11 @@ constexpr size_t kMaxQueuedClientHolds = 1024;
 const char* word_for(Result::Answer refusal) {
   if (refusal == Result::Answer::kShareFull) return "share_full";
   return refusal == Result::Answer::kDenied ? "denied" : "released";
+}
+
+// Several screenshots may have the same bytes.
+std::string name_of(const Piece& piece) {
+  return fmt::format("{} {} {}", piece.client(), piece.steps().first(), piece.objects(0));
 }
 
 }  // namespace
@@ -161,20 +168,38 @@ os::Task<> MarkJob::recall_distant_past() {
   const bool remembers_all =
       !runs.empty() && Step(runs.front().steps().first()) <= session_.first_step();
   if (remembers_all || plan().whole()) co_return;
+  const Recall take = [this](const protocol::ListPieces::Reply& listed) {
+    for (const Piece& piece : listed.pieces()) {
+      if (piece.kind() == Piece::LOG || piece.kind() == Piece::BASE) recalled_.push_back(piece);
+    }
+    return plan().whole();
+  };
+  co_await recall(kRecallWait, take);
+}
 
+// Each is on one recorder, so all are heard out.
+os::Task<> MarkJob::recall_uploads() {
+  if (!context_.history.has_forgotten_uploads_from(asked().first)) co_return;
+  const Recall take = [this](const protocol::ListPieces::Reply& listed) {
+    for (const Piece& piece : listed.pieces()) {
+      if (piece.kind() == Piece::FRAMES || piece.kind() == Piece::SCREENSHOT)
+        recalled_uploads_.emplace(name_of(piece), piece);
+    }
+    return false;
+  };
+  co_await recall(kUploadsRecallWait, take);
+}
+
+os::Task<> MarkJob::recall(os::Duration wait, Recall take) {
   protocol::ListPieces request;
   request.set_session(session_.info.id());
   // A hang that was put off for hours has its aftermath that far back too.
   *request.mutable_steps() = format::to_steps(with_aftermath(session_, record_));
   os::Group<os::Address, protocol::ListPieces::Reply> calls(session_.loop());
   for (const os::Address& to : context_.pool.used())
-    calls.add(to, protocol::call(session_.host, to, request, kRecallWait));
+    calls.add(to, protocol::call(session_.host, to, request, wait));
   while (auto listed = co_await calls.next()) {
-    if (!listed->outcome) continue;
-    for (const Piece& piece : listed->outcome->pieces()) {
-      if (piece.kind() == Piece::LOG || piece.kind() == Piece::BASE) recalled_.push_back(piece);
-    }
-    if (plan().whole()) break;
+    if (listed->outcome && take(*listed->outcome)) break;
   }
 }
 
@@ -273,7 +298,10 @@ os::Task<> MarkJob::hold_clients() {
   }
   queue.push_back(id());
   while (queue.front() != id()) co_await context_.clients_queue_moved.wait();
-  if (!is_at_late_screenshots(record_)) uploads_.note_those_to_come();
+  if (!is_at_late_screenshots(record_)) {
+    co_await recall_uploads();
+    uploads_.note_those_to_come();
+  }
   co_await settle_follow_up(Hold::CLIENTS);
   uploads_.note_those_out_of_reach();
   queue.pop_front();
@@ -327,8 +355,12 @@ std::vector<Piece> MarkJob::surviving_pieces() const {
     pieces.push_back(format::pack_run(format::decode_run(record_.unfinished_run())).piece);
   if (!record_.answer().empty()) {
     if (record_.has_shortcut()) pieces.push_back(record_.shortcut());
-    for (Piece& piece : context_.history.pieces({Piece::FRAMES, Piece::SCREENSHOT, Piece::REPORT}))
-      pieces.push_back(std::move(piece));
+    for (Piece& piece :
+         context_.history.pieces({Piece::FRAMES, Piece::SCREENSHOT, Piece::REPORT})) {
+      if (recalled_uploads_.empty() || !recalled_uploads_.contains(name_of(piece)))
+        pieces.push_back(std::move(piece));
+    }
+    for (const auto& [name, piece] : recalled_uploads_) pieces.push_back(piece);
   }
   std::erase_if(pieces, [&](const Piece& piece) { return attempts_.is_gone(piece); });
   return pieces;

@@ -28,10 +28,15 @@ class MarkJob {
   void add_wants(Wants& wants) const;
 
  private:
+  // Is given what a recorder has of the mark's steps, and says whether that is enough.
+  using Recall = std::function<bool(const protocol::ListPieces::Reply&)>;
+
   os::Task<> acknowledge();
   bool must_put_off(const protocol::HoldResult& result) const;
   os::Task<> wait_for_history();
   os::Task<> recall_distant_past();
+  os::Task<> recall_uploads();
+  os::Task<> recall(os::Duration wait, Recall take);
   os::Task<> find_shortcut(os::Duration wait);
   std::optional<format::Hold> draft_window();
   std::string reason_for(const format::WindowPlan& window) const;
@@ -59,6 +64,7 @@ class MarkJob {
   std::optional<Step> late_shortcut_;      // One that the answer did not wait for.
   std::optional<format::Piece> stand_in_;  // For a re-run that cannot wait for it either.
   std::vector<format::Piece> recalled_;  // From the recorders, for a window older than the history.
+  std::map<std::string, format::Piece> recalled_uploads_;
 };
 
 }  // namespace tickrec::uplink

@@ -492,6 +492,32 @@ TEST_F(Streaming, AMarkKeepsItsOwnScreenshotThoughItsMachineIsLostBeforeTheAfter
   EXPECT_EQ(sizes_of_held_screenshots(), std::multiset<uint64_t>{12'345});
 }
 
+TEST_F(Streaming, AMarkKeepsItsScreenshotsThoughItsPressWaitsForMinutes) {
+  start_all();
+  play(5s);
+  offer_screenshot(100);
+  play(2s);
+  universe.wires.isolate("room");
+  press();
+  play(200s);
+  universe.wires.heal();
+  play(60s);
+  EXPECT_EQ(sizes_of_held_screenshots(), std::multiset<uint64_t>{100});
+}
+
+TEST_F(Streaming, ALongWindowHasItsOldScreenshotsAndItsNewOnesOnce) {
+  start_all();
+  play(5s);
+  offer_screenshot(100);
+  play(200s);
+  start_uplink();
+  offer_screenshot(200);
+  play(2s);
+  press(300);
+  play(60s);
+  EXPECT_EQ(sizes_of_held_screenshots(), (std::multiset<uint64_t>{100, 200}));
+}
+
 // It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
 TEST_F(Streaming, DISABLED_AMarkKeepsRoutineScreenshotsThoughItsMachineIsLostBeforeTheAftermath) {
   start_all();
