@@ -28,6 +28,8 @@ void Retention::trim(const Wants& wants) {
   free_what_is_safe(anchor_for(std::min(recent, wants.from)));
   forget_used_shortcuts(wants.shortcuts);
   forget_the_distant_past(std::min(log->last, wants.from));
+  // A copy that was made between two trims is over the limits, but grows no more.
+  if (session_.options.is_from_unsent_file) return;
   shed_checkpoints(anchor_for(recent));
   shed_log();
 }

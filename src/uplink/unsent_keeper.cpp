@@ -74,7 +74,8 @@ os::Task<bool> UnsentKeeper::copy() {
 
 // No later copy could stand in for it, so it is left to the machine's sender.
 void UnsentKeeper::give_away_copy_of_lost_steps() {
-  if (!copy_ || marker_.outlasted_steps() == outlasted_steps_at_copy_) return;
+  const uint64_t outlasted_steps = marker_.outlasted_steps();
+  if (std::exchange(outlasted_steps_at_copy_, outlasted_steps) == outlasted_steps) return;
   const std::shared_ptr<os::File> locked = std::exchange(copy_, nullptr);
   folder_.disown(session_);
 }
@@ -111,6 +112,7 @@ os::Task<> UnsentKeeper::keep_while_marks_wait() {
   std::set<MarkId> copied;
   std::set<Step> copied_ends;
   bool may_have_copy = session_.room.stats().uplink_restarts > 0;
+  if (may_have_copy) marker_.note_copied(marker_.windows_in_spool());
   for (os::Time rested = session_.now(); !session_.ended;) {
     give_away_copy_of_lost_steps();
     if (!has_unsaved_marks() && std::exchange(may_have_copy, false)) remove();

@@ -329,6 +329,46 @@ TEST_F(Unsent, SoDoesOneWhoseEarlierCopyCannotBeRenamed) {
   expect_saved_from_disk(mark);
 }
 
+TEST_F(Unsent, SoDoesOneThatOnlyAnEarlierUplinkCouldCopy) {
+  options.log_buffer_bytes = 200'000;
+  start_all(3);
+  universe.wires.isolate("room");
+  play(5s);
+  const MarkId mark = press();
+  play(5s);
+  universe.storage("room").claimed_free_bytes = 0;
+  ++room.uplink_restarts;
+  start_uplink();
+  play(600s);
+  universe.storage("room").claimed_free_bytes.reset();
+  expect_saved_from_disk(mark);
+}
+
+TEST_F(Unsent, SoDoesOneThatWasCopiedOnlyAfterAnothersStepsHadLeft) {
+  options.log_buffer_bytes = 2'000'000;
+  start_all(3);
+  universe.wires.isolate("room");
+  play(5s);
+  press();
+  play(400s);
+  universe.storage("room").claimed_free_bytes = 0;
+  const MarkId mark = press();
+  play(150s);
+  universe.storage("room").claimed_free_bytes.reset();
+  play(600s);
+  expect_saved_from_disk(mark);
+}
+
+TEST_F(Unsent, ASenderShedsNothingOfACopyThatIsOverTheLogsBuffer) {
+  start_all(3);
+  universe.wires.isolate("room");
+  play(5s);
+  const MarkId mark = press();
+  play(100s);
+  options.log_buffer_bytes = 200'000;
+  expect_saved_from_disk(mark);
+}
+
 // It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
 TEST_F(Unsent, DISABLED_ASenderReturnsThoughALiveRoomHasARefusedHang) {
   recorder_options.mark_share = 1e-5;

@@ -24,7 +24,9 @@ class FakeRoom::Feed : public shared_memory::RoomFeed {
 
   const shared_memory::SessionStart& start() const override { return room_.start_; }
   shared_memory::RoomState state() override { return {room_.phase_, room_.step(), room_.signal_}; }
-  shared_memory::RoomStats stats() const override { return {.steps = room_.step().number()}; }
+  shared_memory::RoomStats stats() const override {
+    return {.steps = room_.step().number(), .uplink_restarts = room_.uplink_restarts};
+  }
   uint32_t step_cpu_us() const override { return room_.step_cpu_us; }
 
   std::vector<StepRecord> read_steps() override {

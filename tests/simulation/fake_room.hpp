@@ -63,6 +63,7 @@ class FakeRoom {
   size_t checkpoints_packed = 0;  // Or being packed.
   size_t bases_hurried = 0;
   uint32_t step_cpu_us = 0;
+  uint32_t uplink_restarts = 0;
   bool is_gone = false;             // Its process, which then hears no answer.
   bool keeps_unread_steps = false;  // And gives them a second at a time.
   uint64_t grown_bytes = 0;         // That its world has gained since its start.
