@@ -1,6 +1,8 @@
 """The moved copy of a game fails as the game does, so its addresses are not blamed."""
 import signal
 
+import pytest
+
 from harness import BIN, Program, run, wait_until
 from workshop import Workshop, edited, mark_in, world
 
@@ -39,19 +41,32 @@ def test_the_fix_of_a_stall_that_the_room_came_out_of_is_proved(tmp_path, make_c
     cluster.tickrec("prove", hang, "--build", fix, "--step-timeout", "3s")
 
 
-def test_so_it_is_once_its_mark_is_widened(tmp_path, make_cluster):
-    shop, cluster = Workshop(tmp_path), make_cluster(recorders=3, gateways=1)
-    game = world("int steps = 0;", "if (++steps == 20) sleep(15);", headers=["cstdlib", "unistd.h"])
-    original, fix, spoilt = shop.build_all(game, edited(game, "== 20", "== 0"),
-                                           edited(game, "20) sleep(15)", "60) abort()"))
-    mark_in(cluster, original, 100)
+STALLS = world("int steps = 0;", "if (++steps == 20) sleep(15);", headers=["cstdlib", "unistd.h"])
+
+
+def widened_stall(shop, cluster):
+    mark_in(cluster, shop.build(STALLS), 100)
     hang, = wait_until(lambda: [mark["id"] for mark in cluster.json("marks")["marks"]
                                 if mark["origin"] == "hang"], "the stall is marked")
     cluster.tickrec("mark", hang, "--after", "2s")
+    return hang
+
+
+def test_so_it_is_once_its_mark_is_widened(tmp_path, make_cluster):
+    shop, cluster = Workshop(tmp_path), make_cluster(recorders=3, gateways=1)
+    fix, spoilt = shop.build_all(edited(STALLS, "== 20", "== 0"),
+                                 edited(STALLS, "20) sleep(15)", "60) abort()"))
+    hang = widened_stall(shop, cluster)
     proofs = [cluster.json("prove", hang, "--build", patch, "--step-timeout", "3s", code=None)
               for patch in (fix, spoilt)]
     assert [(proof["verdict"], proof["last_step"]) for proof in proofs] == [("proved", 80),
                                                                             ("crashed", 80)]
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/widened-hang-not-reproduced.md")
+def test_such_a_mark_reruns_with_no_option(tmp_path, make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    cluster.tickrec("rerun", widened_stall(Workshop(tmp_path), cluster))
 
 
 def test_so_it_is_if_the_stalls_mark_was_refused_and_saved_later(tmp_path, make_cluster):
