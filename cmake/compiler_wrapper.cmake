@@ -5,7 +5,7 @@
 set(TICKREC_GAME_OPTIONS -g3 -gno-split-dwarf
   -ftrivial-auto-var-init=zero -ffp-contract=off -fno-stack-protector
   -ffunction-sections -fdata-sections -ftls-model=global-dynamic -mtls-dialect=gnu)
-set(TICKREC_GAME_CLANG_OPTIONS -fstandalone-debug)
+set(TICKREC_GAME_CLANG_OPTIONS -fstandalone-debug -fdebug-macro)
 
 function(tickrec_write_wrapper file headers linker_scripts runtime marker)
   list(JOIN TICKREC_GAME_OPTIONS " " compile_options)

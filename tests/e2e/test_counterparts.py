@@ -157,8 +157,7 @@ TALLY = """template <int> struct Tally { static inline long total = 0; };
            #define TALLY(amount) Tally<__COUNTER__>::total += amount;"""
 
 
-@pytest.mark.parametrize("compiler", ["g++", pytest.param("clang++-19", marks=pytest.mark.xfail(
-    strict=True, reason="Clang keeps no macros"))])
+@pytest.mark.parametrize("compiler", COMPILERS)
 def test_counted_static_members_that_change_places_are_no_difference(shop, compiler):
     report = try_patch(shop, TALLY, "", "TALLY(1) TALLY(10)", "TALLY(1) TALLY(10)",
                        "TALLY(10) TALLY(1)", compiler=compiler)

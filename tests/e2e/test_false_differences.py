@@ -99,9 +99,18 @@ def test_a_renumbered_name_settles_nothing(shop, declare, after):
     assert_doubts(report, "renumbers RUN")
 
 
-def test_a_tuned_number_is_a_difference(shop):
+def test_nor_does_it_in_a_build_by_clang(shop):
+    before = modes(DEFINE, {"IDLE": 0, "WALK": 1, "RUN": 2})
+    report = shop.try_patch(world("int mode = IDLE, x = 0;", MODE, before), before,
+                            modes(DEFINE, {"IDLE": 0, "WALK": 1, "JOG": 2, "RUN": 3}),
+                            compiler="clang++-19")
+    assert_doubts(report, "renumbers RUN")
+
+
+@pytest.mark.parametrize("compiler", ["g++", "clang++-19"])
+def test_a_tuned_number_is_a_difference(shop, compiler):
     game = world("int hp = 0;", "if (n == 80) hp = HEAL;", modes(DEFINE, {"BITE": 5, "HEAL": 5}))
-    report = shop.try_patch(game, "HEAL 5", "HEAL 6")
+    report = shop.try_patch(game, "HEAL 5", "HEAL 6", compiler=compiler)
     assert (report["first_difference"]["step"], report["from_step_0"]) == (80, None)
 
 

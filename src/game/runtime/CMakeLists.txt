@@ -55,6 +55,7 @@ target_include_directories(tickrec-ingame PRIVATE ${tickrec_SOURCE_DIR}/src
 target_compile_features(tickrec-ingame PUBLIC cxx_std_20)
 target_compile_options(tickrec-ingame PRIVATE -O2 -Wall -Wextra -ffp-contract=off -ffunction-sections
   INTERFACE ${TICKREC_GAME_OPTIONS}
+    "$<$<COMPILE_LANG_AND_ID:C,Clang>:${TICKREC_GAME_CLANG_OPTIONS}>"
     "$<$<COMPILE_LANG_AND_ID:CXX,Clang>:${TICKREC_GAME_CLANG_OPTIONS}>")
 
 if(TICKREC_DEVELOPER)

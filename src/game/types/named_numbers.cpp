@@ -80,10 +80,13 @@ class MacroReader {
       dwarf_getmacros_off(debug_info_, list, visit, this, DWARF_GETMACROS_START);
       --depth_;
     }
-    const char* text = nullptr;
-    if ((opcode != DW_MACRO_define && opcode != DW_MACRO_define_strp) ||
-        dwarf_macro_param2(macro, nullptr, &text) != 0 || text == nullptr || *text == '_')
+    Dwarf_Attribute definition;
+    if ((opcode != DW_MACRO_define && opcode != DW_MACRO_define_strp &&
+         opcode != DW_MACRO_define_strx) ||
+        dwarf_macro_param(macro, 1, &definition) != 0)
       return;
+    const char* const text = dwarf_formstring(&definition);
+    if (text == nullptr || *text == '_') return;
     // Those of the compiler's command line have no line, and their order makes no list.
     if (Dwarf_Word line = 0; dwarf_macro_param1(macro, &line) != 0 || line == 0) return;
     add_numbered_templates(text, numbered_templates_);
