@@ -250,6 +250,8 @@ os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {
          "those that are dead with --lost, or start another recorder on an empty folder",
          with_it.away, with_it.here + with_it.away);
   }
+  // Once it is retired, it may be forgotten at any time.
+  const os::Address address = drain_progress(id).recorder().address();
   const bool was_at_work = index_.drain_state(id).empty();
   if (const std::optional<std::string> state = drain_state_after(id, request.change())) {
     co_await set_drain(id, *state, by, request.nonce());
@@ -271,6 +273,13 @@ os::Task<Drain::Reply> Editor::drain(std::string by, Drain request) {
     protocol::Append records;
     *records.add_facts() = protocol::finished(*index_.drain_fact(id));
     co_await store_records(host_, index_, std::move(records));
+  }
+  // One that cannot call out, as when its token has expired, still takes rooms' marks.
+  if (const format::Fact* fact = index_.drain_fact(id);
+      fact != nullptr && !address.empty() && !reports.has_heard(id)) {
+    protocol::Append records;
+    *records.add_facts() = *fact;
+    co_await os::attempt(protocol::call(host_, address, records, kFreshReportTime));
   }
   co_return progress;
 }

@@ -35,6 +35,14 @@ struct Membership : SmallCluster {
   void stop(std::initializer_list<const char*> names) {
     for (const char* name : names) running.erase(name);
   }
+  // It still answers calls.
+  void mute(const char* name) {
+    for (auto& [address, receiver] : universe.wires.receivers) {
+      receiver = [name, deliver = receiver](const auto& request, const auto& respond) {
+        if (request.from != name) deliver(request, respond);
+      };
+    }
+  }
   void split(std::initializer_list<const char*> these, std::initializer_list<const char*> those) {
     for (const char* one : these) {
       for (const char* other : those) {
@@ -176,6 +184,23 @@ TEST_F(Membership, TheSmallerSideOfALongSplitDoesNotTakeItselfForTheCluster) {
   added.start<recorder::Recorder>(added.host(), options, added.gatekeeper());
   universe.run_for(1min);
   EXPECT_EQ(ask(about<protocol::LocateMark>(mark)).error().cause(), Cause::kUnavailable);
+}
+
+TEST_F(Membership, ARecorderThatCannotCallOutIsToldOfItsDrain) {
+  mute("a");
+  universe.run_for(2 * kSilence);
+  ASSERT_TRUE(drain("a"));
+  EXPECT_FALSE(takes_marks("a"));
+}
+
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(Membership, DISABLED_SoIsOneThatWasOffUntilItsDrainWasOver) {
+  stop({"a"});
+  ASSERT_TRUE(drain("a"));
+  mute("a");
+  start_recorder("a");
+  universe.run_for(1min);
+  EXPECT_FALSE(takes_marks("a"));
 }
 
 TEST_F(Membership, ARecorderThatWasDrainedWhileOffHearsOfItWithNoGateway) {
@@ -564,6 +589,14 @@ TEST_F(Membership, DISABLED_ADrillsGatewayWithTheLiveSettingsReleasesNoLiveMark)
   std::ignore = ask(request, "drill");
   universe.run_for(5s);
   EXPECT_TRUE(ask(about<protocol::LocateMark>(mark)));
+}
+
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(Membership, DISABLED_ADrillsRecorderWithTheLiveSettingsTakesNoLiveMark) {
+  universe.storage("drill") = universe.storage("a").copy();
+  start_recorder("drill");
+  universe.run_for(30s);
+  EXPECT_FALSE(takes_marks("drill"));
 }
 
 TEST_P(Drill, IsNotARecorderThatHasMovedThoughItsOldMachineStartsAgain) {

@@ -310,7 +310,10 @@ class Recorder::Service {
     revocations_->hear(request);
     directory_->note_releases(request);
     require_working_disk();
+    const bool may_be_drain =
+        std::ranges::count(request.facts(), protocol::kCluster.view(), &format::Fact::mark) > 0;
     co_await store_->append(std::move(request));
+    if (may_be_drain) drain_->review();
     protocol::Append::Reply reply;
     reply.set_draining(draining());
     co_return reply;

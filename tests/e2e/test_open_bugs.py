@@ -15,6 +15,8 @@ from harness import BIN, run
     ("gateway_test", "OldDisks.DISABLED_TwoLetNoEditOverlookIt"),
     ("gateway_test", "OldDisks.DISABLED_NorDoesOneFromBeforeTheRevocation"),
     ("gateway_test", "Membership.DISABLED_ADrillsGatewayWithTheLiveSettingsReleasesNoLiveMark"),
+    ("gateway_test", "Membership.DISABLED_ADrillsRecorderWithTheLiveSettingsTakesNoLiveMark"),
+    ("gateway_test", "Membership.DISABLED_SoIsOneThatWasOffUntilItsDrainWasOver"),
     ("gateway_test", "Membership.DISABLED_ADrainIsUndoneThoughMostMachinesAreDead"),
     ("gateway_test", "Changes.DISABLED_AWideningIsNotShownBeforeItIsSaved"),
     ("uplink_test", "Unsent.DISABLED_ASenderReturnsThoughALiveRoomHasARefusedHang"),
