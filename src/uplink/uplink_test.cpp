@@ -301,6 +301,17 @@ TEST_F(Streaming, SoDoesOneWhoseLinkTakesLongOverEachRun) {
   EXPECT_EQ(reports().rbegin()->second.log().gaps_size(), 0);
 }
 
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(Streaming, DISABLED_APressDoesNotWaitForAllTheLogThatARoomIsAhead) {
+  room.keeps_unread_steps = true;
+  start_all();
+  play(5s);
+  for (int count = 0; count < 30'000; ++count) room.advance();
+  const MarkId mark = press();
+  universe.run_for(2s);
+  EXPECT_TRUE(answers.contains(mark));
+}
+
 TEST_F(Streaming, InAnOutageSuchARoomIsStillRead) {
   options.log_buffer_bytes = 500'000;
   room.keeps_unread_steps = true;

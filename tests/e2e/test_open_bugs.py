@@ -20,6 +20,7 @@ from harness import BIN, run
     ("gateway_test", "Membership.DISABLED_ADrainIsUndoneThoughMostMachinesAreDead"),
     ("gateway_test", "Changes.DISABLED_AWideningIsNotShownBeforeItIsSaved"),
     ("uplink_test", "Unsent.DISABLED_ASenderReturnsThoughALiveRoomHasARefusedHang"),
+    ("uplink_test", "Streaming.DISABLED_APressDoesNotWaitForAllTheLogThatARoomIsAhead"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
 ])
