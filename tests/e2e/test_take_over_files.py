@@ -122,10 +122,13 @@ HOMES = pytest.mark.parametrize("home", ["fs::current_path()", '"."', ELSEWHERE]
     ('put(home + "/a"), file = fopen((home + "/a").c_str(), "r")', """char text[9] = {};
         pread(fileno(file), text, 8, 0), fs::rename(home + "/a", home + "/b");
         std::fstream(home + "/b") << "b"; pread(fileno(file), text, 8, 0), say(text)""", "bold"),
-    ('put(home + "/d/a")', 'say(bool(std::ofstream(home + "/d")), all(home + "/d/a"))', "0gold")],
+    ('put(home + "/d/a")', 'say(bool(std::ofstream(home + "/d")), all(home + "/d/a"))', "0gold"),
+    ('put(home + "/d/a"), file = fopen((home + "/d/a").c_str(), "r")', """char text[9] = {};
+        pread(fileno(file), text, 8, 0), fs::rename(home + "/d", home + "/e");
+        std::fstream(home + "/e/a") << "b"; pread(fileno(file), text, 8, 0), say(text)""", "bold")],
     ids=["append", "rename", "remove", "exclusive", "open", "entered", "new_link", "old_link",
          "reader", "listing", "folder_link", "time", "lock", "moved", "duplicate", "mode",
-         "rotated", "over_folder"])
+         "rotated", "over_folder", "renamed_folder"])
 def test_its_copies_are_whole(shop, monkeypatch, home, first, later, wanted):
     assert found_after_taking_over(shop, monkeypatch, home, first, later) == wanted
 
@@ -344,16 +347,13 @@ def test_a_take_over_may_return_to_an_earlier_ones_folder(shop, monkeypatch, fir
 @pytest.mark.xfail(strict=True, reason="journal/bugs/second-take-over-loses-files.md")
 @pytest.mark.parametrize("first, later", [
     ('put("a"), fs::create_hard_link("a", "b")', 'std::fstream("a") << "b"; say(all("b"))'),
-    ('put("d/a"), file = fopen("d/a", "r")', """char text[9] = {};
-        pread(fileno(file), text, 8, 0), rename("d", "e"), std::fstream("e/a") << "b";
-        pread(fileno(file), text, 8, 0), say(text)"""),
     ('file = fopen("a", "w"), std::ofstream("new") << "bold"',
      'rename("new", "a"), fputs("stale", file), fflush(file), say(all("a"))'),
     (f'put("a"), put({ELSEWHERE} / "a"), home = fs::current_path(), fs::current_path({ELSEWHERE})',
      'std::fstream("a") << "b"; std::fstream(home + "/a") << "t"; say(all("a"))'),
     ('home = fs::current_path().parent_path(), put("../a")',
      'std::fstream("../a") << "b"; say(all(home + "/a"))')],
-    ids=["hard_link", "renamed_folder", "replaced", "namesakes", "above"])
+    ids=["hard_link", "replaced", "namesakes", "above"])
 def test_a_copy_is_the_same_file_by_every_name(shop, monkeypatch, first, later):
     assert found_after_taking_over(shop, monkeypatch, '""', first, later) == "bold"
 

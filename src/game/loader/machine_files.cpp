@@ -195,8 +195,16 @@ MachineFiles::Result MachineFiles::remove(const char* path, int flags) {
 
 MachineFiles::Result MachineFiles::rename(const char* path, const char* new_path) {
   if (!former_.former_entries(new_path).empty()) return {ENOTEMPTY};
-  const std::string before = former_.to_read(path), from = former_.to_write(path, kAllBelow);
-  if (before != from && is_plain_file(before)) move_readers(before, from);
+  // Any file that is open may lie below it, and so get a copy now.
+  std::map<std::string, std::string> originals{{path, former_.to_read(path)}};
+  for (const Opened& opened : opened_) {
+    if (opened.fd && former_.is_in_use())
+      originals.emplace(opened.path, former_.to_read(opened.path.c_str()));
+  }
+  const std::string from = former_.to_write(path, kAllBelow);
+  for (const auto& [name, before] : originals) {
+    if (is_plain_file(before)) move_readers(before, former_.to_read(name.c_str()));
+  }
   Result result = outcome(::rename(from.c_str(), former_.to_write(new_path, kNotNeeded).c_str()));
   if (result.error == 0) former_.note_gone(path), former_.note_gone(new_path);
   return result;
