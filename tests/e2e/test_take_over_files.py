@@ -317,6 +317,17 @@ def test_a_log_that_the_game_has_removed_does_not_come_with_its_database(shop, m
     assert found_after_taking_over(shop, monkeypatch, '""', first, later) == "0"
 
 
+@pytest.mark.parametrize("later, last", [
+    ('fs::remove("game.db")', ""), ('fs::remove("game.db")', "second"), ("", "second")],
+    ids=["removed", "removed_earlier", "kept_earlier"])
+def test_nor_does_it_come_back_once_the_game_has_had_its_own(shop, monkeypatch, later, last):
+    first = OPEN + 'sqlite3_close(db), put("game.db-wal")'
+    later = f'std::fstream("game.db"), fs::remove("game.db-wal"); {later};'
+    look = 'say(fs::exists("game.db-wal"))'
+    assert found_after_taking_over(shop, monkeypatch, '""', first, later if last else later + look,
+                                   last=last and look) == "0"
+
+
 def test_but_a_dead_writers_journal_is_played_back(shop, monkeypatch):
     def write_and_die(path):
         run(sys.executable, "-c", "import os, sqlite3, sys; db = sqlite3.connect(sys.argv[1]);"

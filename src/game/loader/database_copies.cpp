@@ -38,11 +38,6 @@ bool has_writer(const Fd& file, off_t byte) {
 
 fs::path journal_of(fs::path database) { return database += kJournal; }
 
-// Of a journal or a log.
-fs::path database_of(const fs::path& journal) {
-  return journal.native().substr(0, journal.native().rfind('-'));
-}
-
 // Empty if it has no log.
 std::string log_header_of(const fs::path& database) {
   std::string header(kLogHeaderBytes, '\0');
@@ -54,6 +49,10 @@ std::string log_header_of(const fs::path& database) {
 }  // namespace
 
 fs::path log_of(fs::path database) { return database += kLog; }
+
+fs::path database_of(const fs::path& journal) {
+  return journal.native().substr(0, journal.native().rfind('-'));
+}
 
 bool is_database(const fs::path& former) {
   if (std::error_code unknown; !fs::is_regular_file(former, unknown)) return false;
@@ -91,12 +90,13 @@ bool copy_database(const fs::path& former, const fs::path& own, bool with_log) {
   }
 }
 
-bool is_others_journal(const fs::path& former, const fs::path& own) {
+bool is_others_journal(const fs::path& former, const fs::path& own, bool database_is_gone) {
   std::error_code unknown;
   const auto both_end_in = [&](std::string_view ending) {
     return former.native().ends_with(ending) && own.native().ends_with(ending);
   };
-  return (both_end_in(kJournal) || both_end_in(kLog)) && fs::exists(database_of(own), unknown) &&
+  return (both_end_in(kJournal) || both_end_in(kLog)) &&
+         (database_is_gone || fs::exists(database_of(own), unknown)) &&
          !fs::equivalent(database_of(former), database_of(own), unknown) &&
          is_database(database_of(former));
 }

@@ -285,8 +285,13 @@ void FormerFolders::note_gone(const char* path) {
 std::vector<Path> FormerFolders::formers_of(const Places& places) const {
   std::vector<Path> formers;
   if (!is_within(places.own, here_) || has_folder_of(gone_, places.own)) return formers;
+  // Where each room since a former one has it, and what that room has removed.
+  std::vector<std::pair<Path, const std::set<Path>*>> later{{places.own, &gone_}};
   const auto add = [&](const Path& former) {
-    if (former != places.own && type_of(former) != 0 && !is_others_journal(former, places.own))
+    const auto hides_it = [&](const auto& room) {
+      return is_others_journal(former, room.first, room.second->contains(database_of(places.own)));
+    };
+    if (former != places.own && type_of(former) != 0 && std::ranges::none_of(later, hides_it))
       formers.push_back(former);
   };
   const Path relative = places.own.lexically_relative(here_);
@@ -294,6 +299,7 @@ std::vector<Path> FormerFolders::formers_of(const Places& places) const {
   for (const Layer& layer : layers_) {
     const Path file = tidy(layer.folder / relative);
     add(file);
+    later.emplace_back(file, &layer.gone);
     if (has_folder_of(layer.gone, places.own)) return formers;
     if (file == first) first = start_ ? tidy(start_->former / relative) : places.own;
   }
