@@ -61,6 +61,20 @@ def test_a_text_that_an_enum_lacks_may_be_meant(find, condition):
     assert find(f"({condition}) and w.hp == 1", CHECK_FAILED)["step"] == 70
 
 
+@pytest.mark.parametrize("condition", [
+    'w.goal >= w.goal and w.name < "bo" and "10" < "9" and 1.5 > 1', "1 << 2 > 8 >> 2",
+    "1 | 2 < 4 | 1 and w.id >= 1 and 1 <= w.owner", "0xffffffffffffffff | 1 > w.hp and -w.hp < 0",
+    "1 < (2 > 1 and 3 or 0) == (2 >= 2)", "true == (1 < 2) and w.health <= w.hp",
+    "(function() local a <const>, b < close > = 1 return a<2 end)()",
+    "(function() local const = 2 return 1 < const and 3 > const end)()"])
+def test_other_values_keep_their_order(find, condition):
+    assert find(f"({condition}) and w.hp == 1", CHECK_FAILED)["step"] == 70
+
+
+def test_an_order_that_lua_refuses_names_its_line(find):
+    assert "check.lua:3: attempt to compare nil" in find("nil < w.hp", COULD_NOT_RUN)["error"]
+
+
 @pytest.mark.parametrize("condition, words", [
     ("w.door.angle ~= 90", "is not known"), ("w.door.len ~= 90", "is not known"),
     ("not w.blob.angle", "is not known"), ("not w.link.angle", "is not known"),
@@ -73,7 +87,8 @@ def test_a_field_that_cannot_be_read_is_not_nil(find, condition, words):
 @pytest.mark.parametrize("condition, words", [
     ("w.goal ~= 1", "compare names"), ("1 ~= w.aim", "compare names"),
     ("w.raw ~= w.buffer", "another such"), ('w.goal ~= "Goal::Chase"', "without a scope"),
-    ("w.text ~= w.word", "another such"),
+    ("w.text ~= w.word", "another such"), ('w.goal <= "Idle"', "alphabet"),
+    ('"Chase" > w.aim', "alphabet"),
     pytest.param('w.scoped and w.goal ~= "Goal::Idle"', "without a scope",
                  marks=pytest.mark.xfail(strict=True, reason="both may be texts of the game's")),
     ('w.goal ~= "Chsae"', "Chsae"), ('"chase" ~= w.aim', "misspelling"),

@@ -2,35 +2,26 @@
 
 #include <initializer_list>
 
+#include "rerun/checks/lua_plumbing.hpp"
 #include "rerun/checks/lua_unsigned.hpp"
 
 namespace tickrec::rerun {
 namespace {
 
 // Both halves have a stack of what has been noted, since the right operand may compare things too.
-// Its height is at index 0.
 constexpr int kNoted = lua_upvalueindex(1);
-
-lua_Integer move_top(lua_State* lua, lua_Integer by) {
-  lua_rawgeti(lua, kNoted, 0);
-  const lua_Integer before = lua_tointeger(lua, -1);
-  lua_pushinteger(lua, before + by);
-  lua_rawseti(lua, kNoted, 0);
-  lua_pop(lua, 1);
-  return before;
-}
 
 // Given the mark and the left operand. What it returns says whether they are to be equal.
 template <bool IsEquals>
 int note_left(lua_State* lua) {
-  lua_rawseti(lua, kNoted, move_top(lua, 1) + 1);
+  lua_rawseti(lua, kNoted, move_top(lua, kNoted, 1) + 1);
   lua_pushboolean(lua, static_cast<int>(IsEquals));
   return 1;
 }
 
 // Given that, and the right operand.
 int compare_with_left(lua_State* lua) {
-  const lua_Integer top = move_top(lua, -1);
+  const lua_Integer top = move_top(lua, kNoted, -1);
   if (top <= 0 || !lua_isboolean(lua, 1))
     return luaL_error(lua, "attempt to compare a boolean by its size");
   lua_rawgeti(lua, kNoted, top);

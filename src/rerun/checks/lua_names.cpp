@@ -122,6 +122,24 @@ void refuse_scoped_name(lua_State* lua, int one, int other) {
   lua_pop(lua, 1);
 }
 
+void refuse_order_of_names(lua_State* lua, int one, int other) {
+  if (lua_type(lua, one) != LUA_TSTRING || lua_type(lua, other) != LUA_TSTRING) return;
+  const std::string_view first = lua_tostring(lua, one), second = lua_tostring(lua, other);
+  luaL_getsubtable(lua, LUA_REGISTRYINDEX, kEnums);
+  for (lua_pushnil(lua); lua_next(lua, -2) != 0; lua_pop(lua, 1)) {
+    const auto* const type = static_cast<const types::Type*>(lua_touserdata(lua, -2));
+    const int64_t* const ours = type->enumerator_value(first);
+    const int64_t* const theirs = type->enumerator_value(second);
+    if (ours == nullptr || theirs == nullptr || (*ours <=> *theirs) == (first <=> second)) continue;
+    fail(
+        Cause::kInvalid,
+        "'{}' and '{}' are in another order in {} than in the alphabet: an enum reads as its name, "
+        "so look its rank up in a table of your own",
+        printable(first), printable(second), printable(type->name));
+  }
+  lua_pop(lua, 1);
+}
+
 bool is_name_of(lua_State* lua, std::string_view name, int64_t number) {
   bool is_found = false;
   luaL_getsubtable(lua, LUA_REGISTRYINDEX, kEnums);

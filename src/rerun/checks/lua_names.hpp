@@ -19,6 +19,9 @@ bool are_names_of_one_value(lua_State* lua, int one, int other);
 // For two different values. Throws kInvalid if one is an enum's name, and the other is that name
 // with its scope, as C++ writes it.
 void refuse_scoped_name(lua_State* lua, int one, int other);
+// For two values that are to be ordered. Throws kInvalid if they are names of an enum whose values
+// are not in the order of the alphabet.
+void refuse_order_of_names(lua_State* lua, int one, int other);
 // Whether an enum that the check has read reads as that name when it is that number.
 bool is_name_of(lua_State* lua, std::string_view name, int64_t number);
 

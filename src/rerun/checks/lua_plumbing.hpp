@@ -13,6 +13,16 @@ inline void push_weak_table(lua_State* lua) {
   lua_setmetatable(lua, -2);
 }
 
+// Of a table that is used as a stack, and has its height at index 0. Returns the old height.
+inline lua_Integer move_top(lua_State* lua, int stack, lua_Integer by) {
+  lua_rawgeti(lua, stack, 0);
+  const lua_Integer before = lua_tointeger(lua, -1);
+  lua_pushinteger(lua, before + by);
+  lua_rawseti(lua, stack, 0);
+  lua_pop(lua, 1);
+  return before;
+}
+
 // Puts `function` in the place of one of a library's, which it can reach by call_original().
 inline void replace_function(lua_State* lua, const char* library, const char* name,
                              lua_CFunction function) {

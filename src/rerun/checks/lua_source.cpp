@@ -8,13 +8,15 @@
 #include <vector>
 
 #include "rerun/checks/lua_equality.hpp"
+#include "rerun/checks/lua_order.hpp"
 #include "rerun/checks/lua_own_tables.hpp"
 #include "rerun/checks/lua_unsigned.hpp"
 
 namespace tickrec::rerun {
 namespace {
 
-constexpr std::array kHelpers = {kKeyFunction, kEqualsMark, kDiffersMark, kLiteralFunction};
+constexpr std::array kHelpers = {kKeyFunction, kEqualsMark, kDiffersMark,
+                                 kLeftMark,    kRightMark,  kLiteralFunction};
 
 // The length of the text or comment in long brackets that `source` starts with, or 0.
 size_t long_bracket_length(std::string_view source) {
@@ -30,7 +32,7 @@ size_t token_length(std::string_view source) {
     const size_t length = long_bracket_length(source.substr(2));
     return length > 0 ? 2 + length : source.find_first_of("\r\n");
   }
-  for (const char* const pair : {"..", "==", "~=", "<=", ">="}) {
+  for (const char* const pair : {"..", "==", "~=", "<=", ">=", "<<", ">>"}) {
     if (source.starts_with(pair)) return 2;
   }
   if (const size_t length = long_bracket_length(source)) return length;
@@ -54,6 +56,25 @@ bool is_space_or_comment(std::string_view token) {
 }
 
 bool is_equality(std::string_view token) { return token == "==" || token == "~="; }
+
+// Takes it off `source`. Empty at the end.
+std::string_view next_in_code(std::string_view& source) {
+  while (!source.empty()) {
+    const std::string_view token = source.substr(0, token_length(source));
+    source.remove_prefix(token.size());
+    if (!is_space_or_comment(token)) return token;
+  }
+  return {};
+}
+
+// Of the `<const>` or `<close>` that `source` starts with, or 0.
+size_t attribute_length(std::string_view source) {
+  std::string_view rest = source;
+  if (!source.starts_with('<') || next_in_code(rest) != "<") return 0;
+  const std::string_view name = next_in_code(rest);
+  const bool is_one = (name == "const" || name == "close") && next_in_code(rest) == ">";
+  return is_one ? source.size() - rest.size() : 0;
+}
 
 bool is_word(std::string_view token) {
   return std::isalpha(static_cast<unsigned char>(token[0])) != 0 || token[0] == '_' ||
@@ -83,12 +104,15 @@ std::string adapted_source(std::string_view source) {
   std::vector<bool> are_arguments;  // Of the tables that are open.
   std::vector<bool> are_paths;      // Of the keys that are open, as far as they have come.
   while (!source.empty()) {
-    const std::string_view token = source.substr(0, token_length(source));
+    const std::string_view token =
+        source.substr(0, std::max(token_length(source), attribute_length(source)));
     if (!are_paths.empty() && token != "[" && token != "]" && !is_space_or_comment(token) &&
         !is_word(token))
       are_paths.back() = false;
     if (is_equality(token)) {
       adapted.append(">").append(token == "==" ? kEqualsMark : kDiffersMark).append("<");
+    } else if (token == "<" || token == ">" || token == "<=" || token == ">=") {
+      adapted += fmt::format("|{}{}{}|", kLeftMark, token, kRightMark);
     } else if (token == "[") {
       adapted.append(token).append(kKeyFunction).append("(");
       are_paths.push_back(true);
@@ -115,10 +139,7 @@ std::vector<QuotedText> quoted_texts(std::string_view source) {
   const auto is_quoted = [](std::string_view token) { return token.find_first_of("\"'") == 0; };
   std::vector<QuotedText> texts;
   std::string_view previous;
-  while (!source.empty()) {
-    const std::string_view token = source.substr(0, token_length(source));
-    source.remove_prefix(token.size());
-    if (is_space_or_comment(token)) continue;
+  for (std::string_view token; !(token = next_in_code(source)).empty();) {
     if (is_quoted(token))
       texts.push_back({token.substr(1, token.size() - 2), is_equality(previous)});
     if (is_quoted(previous) && is_equality(token)) texts.back().is_compared = true;

@@ -11,8 +11,8 @@ namespace tickrec::rerun {
 constexpr const char* kKeyFunction = "tickrec_key";
 
 // A check as it is compiled: with its large numerals as lua_unsigned.hpp has them, its `==` and
-// `~=` as lua_equality.hpp does, its tables as lua_own_tables.hpp does, and its keys as above.
-// Every line is where it was.
+// `~=` as lua_equality.hpp does, its `<` and the like as lua_order.hpp does, its tables as
+// lua_own_tables.hpp does, and its keys as above. Every line is where it was.
 std::string adapted_source(std::string_view source);
 
 struct QuotedText {

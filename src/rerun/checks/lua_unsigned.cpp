@@ -220,6 +220,15 @@ int unpack(lua_State* lua) {
   return lua_gettop(lua) - 1;
 }
 
+// The second operand may be a mark of lua_order.hpp, which Lua would ask only after the first.
+int bitwise_or(lua_State* lua) {
+  if (!lua_istable(lua, 2) || luaL_getmetafield(lua, 2, "__bor") == LUA_TNIL)
+    return combine_bits<std::bit_or<>>(lua);
+  lua_insert(lua, 1);
+  lua_call(lua, 2, 1);
+  return 1;
+}
+
 }  // namespace
 
 void open_unsigned_library(lua_State* lua) {
@@ -234,7 +243,7 @@ void open_unsigned_library(lua_State* lua) {
                                    {"__idiv", calculate<FloorDivision>},
                                    {"__unm", negate},
                                    {"__band", combine_bits<std::bit_and<>>},
-                                   {"__bor", combine_bits<std::bit_or<>>},
+                                   {"__bor", bitwise_or},
                                    {"__bxor", combine_bits<std::bit_xor<>>},
                                    {"__shl", combine_bits<Shift<true>>},
                                    {"__shr", combine_bits<Shift<false>>},

@@ -11,6 +11,7 @@
 #include "rerun/checks/lua_kept_keys.hpp"
 #include "rerun/checks/lua_misspellings.hpp"
 #include "rerun/checks/lua_names.hpp"
+#include "rerun/checks/lua_order.hpp"
 #include "rerun/checks/lua_origins.hpp"
 #include "rerun/checks/lua_own_tables.hpp"
 #include "rerun/checks/lua_plumbing.hpp"
@@ -509,6 +510,7 @@ void require_numbers_or_texts(lua_State* lua, Operation operation) {
 template <int Operator>
 int order_targets(lua_State* lua) {
   require_numbers_or_texts(lua, Operation::kComparison);
+  refuse_order_of_names(lua, 1, 2);
   lua_pushboolean(lua, lua_compare(lua, 1, 2, Operator));
   return 1;
 }
@@ -614,6 +616,7 @@ void open_world_library(lua_State* lua) {
   open_texts(lua);
   open_unsigned_library(lua);
   open_equality(lua, guarded<equals_plain_value>);
+  open_order(lua);
   open_own_tables(lua);
   open_steps(lua);
   lua_register(lua, kKeyFunction, guarded<as_key>);

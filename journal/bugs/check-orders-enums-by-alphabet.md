@@ -1,0 +1,15 @@
+# A check ordered two enums by the alphabet
+Kind: verdict. State: fixed.
+
+**Found by** a model tester, on e554561 too.
+
+**How it showed.** With `enum class Phase { kWarmUp, kMatch }`, `expect(world.phase >= last)` passed when the phase went back, and failed on a sound game.
+
+**Cause.** An enum reads as a text, and Lua orders two texts with no metamethod.
+
+**Fix.** Each operand of `<` and the like passes a mark that looks at it. Two names of an enum that the check has read are an error if the alphabet orders them otherwise than their values.
+To order them by value was not chosen, since a text does not say whether it came from an enum, and the game's own strings may have those names.
+
+**Cost.** About 0.15 µs for each such comparison. Two strings of the game's that are such names cannot be ordered either.
+
+**Test.** The cases with "alphabet" of `tests/e2e/test_check_comparisons.py::test_a_comparison_that_cannot_be_made_is_an_error`, seen to fail without the fix. `test_other_values_keep_their_order` guards the other side.
