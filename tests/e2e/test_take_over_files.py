@@ -125,10 +125,14 @@ HOMES = pytest.mark.parametrize("home", ["fs::current_path()", '"."', ELSEWHERE]
     ('put(home + "/d/a")', 'say(bool(std::ofstream(home + "/d")), all(home + "/d/a"))', "0gold"),
     ('put(home + "/d/a"), file = fopen((home + "/d/a").c_str(), "r")', """char text[9] = {};
         pread(fileno(file), text, 8, 0), fs::rename(home + "/d", home + "/e");
-        std::fstream(home + "/e/a") << "b"; pread(fileno(file), text, 8, 0), say(text)""", "bold")],
+        std::fstream(home + "/e/a") << "b"; pread(fileno(file), text, 8, 0), say(text)""", "bold"),
+    ('put(home + "/d/a"), put(home + "/f"), mkdir((home + "/empty").c_str(), 0700)',
+     """const int over_file = rename((home + "/d").c_str(), (home + "/f").c_str());
+        const int over_folder = rename((home + "/d/a").c_str(), (home + "/empty").c_str());
+        say(over_file, over_folder, all(home + "/f"), all(home + "/d/a"))""", "-1-1goldgold")],
     ids=["append", "rename", "remove", "exclusive", "open", "entered", "new_link", "old_link",
          "reader", "listing", "folder_link", "time", "lock", "moved", "duplicate", "mode",
-         "rotated", "over_folder", "renamed_folder"])
+         "rotated", "over_folder", "renamed_folder", "other_kind"])
 def test_its_copies_are_whole(shop, monkeypatch, home, first, later, wanted):
     assert found_after_taking_over(shop, monkeypatch, home, first, later) == wanted
 
@@ -363,8 +367,9 @@ def test_a_take_over_may_return_to_an_earlier_ones_folder(shop, monkeypatch, fir
     (f'put("a"), put({ELSEWHERE} / "a"), home = fs::current_path(), fs::current_path({ELSEWHERE})',
      'std::fstream("a") << "b"; std::fstream(home + "/a") << "t"; say(all("a"))'),
     ('home = fs::current_path().parent_path(), put("../a")',
-     'std::fstream("../a") << "b"; say(all(home + "/a"))')],
-    ids=["hard_link", "replaced", "namesakes", "above"])
+     'std::fstream("../a") << "b"; say(all(home + "/a"))'),
+    ('put("../a")', 'std::error_code bad; fs::canonical("../a", bad); say(bad ? "no" : "bold")')],
+    ids=["hard_link", "replaced", "namesakes", "above", "canonical"])
 def test_a_copy_is_the_same_file_by_every_name(shop, monkeypatch, first, later):
     assert found_after_taking_over(shop, monkeypatch, '""', first, later) == "bold"
 

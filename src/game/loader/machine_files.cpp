@@ -35,6 +35,11 @@ bool is_plain_file(const std::string& path) {
   return lstat(path.c_str(), &found) == 0 && S_ISREG(found.st_mode);
 }
 
+bool is_folder(const std::string& path) {
+  struct stat found{};
+  return lstat(path.c_str(), &found) == 0 && S_ISDIR(found.st_mode);
+}
+
 }  // namespace
 
 MachineFiles::Result MachineFiles::outcome(int64_t returned) { return {returned < 0 ? errno : 0}; }
@@ -205,7 +210,10 @@ MachineFiles::Result MachineFiles::rename(const char* path, const char* new_path
   for (const auto& [name, before] : originals) {
     if (is_plain_file(before)) move_readers(before, former_.to_read(name.c_str()));
   }
-  Result result = outcome(::rename(from.c_str(), former_.to_write(new_path, kNotNeeded).c_str()));
+  // Only a folder may replace a folder, and the kernel must see both to say so.
+  const bool differ = is_folder(from) != is_folder(former_.to_read(new_path));
+  const std::string to = former_.to_write(new_path, differ ? kNeeded : kNotNeeded);
+  Result result = outcome(::rename(from.c_str(), to.c_str()));
   if (result.error == 0) former_.note_gone(path), former_.note_gone(new_path);
   return result;
 }
