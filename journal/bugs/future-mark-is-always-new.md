@@ -7,8 +7,8 @@ Kind: loss. State: partly fixed.
 
 **Cause.** The notes of the right time died with two disks, before they were copied. An age below zero counted as zero.
 
-**Fix.** A mark whose earliest time is over two minutes ahead has no known age, and no filter by age takes it. Once that time has come, nothing stored tells it from a new mark, as with [slow clocks](every-calendar-slow.md), so it matches for as long as a new one would.
+**Fix.** A mark whose every reading is over two minutes ahead has no known age, and no filter by age takes it. The first version went by the median, and a model tester showed that two fast holders then hid a right room's new mark. Once that time has come, nothing stored tells it from a new mark, as with [slow clocks](every-calendar-slow.md), so it matches for as long as a new one would.
 
 **Cost.** A new mark does not match `--newer-than` if its room and all its holders have fast clocks.
 
-**Test.** `FastCalendars.DoNotKeepAMarkNew` and `Operations.OldMarksAreNotNewOnceEveryCalendarIsPutBack`, seen to fail without the fix. Expected to fail: `FastCalendars.DISABLED_DoNotMakeItNewOnceTheirReadingHasComeTrue`.
+**Test.** `FastCalendars.DoNotKeepAMarkNew`, `Operations.AMarkOfARightRoomIsNewThoughTwoOfItsHoldersWereFast` and `Operations.OldMarksAreNotNewOnceEveryCalendarIsPutBack`, seen to fail without the fix. Expected to fail: `FastCalendars.DISABLED_DoNotMakeItNewOnceTheirReadingHasComeTrue`.

@@ -77,6 +77,12 @@ AgreedTime agreed_making(const Mark& mark, AgreedTime now) {
       readings[fact.record.by()] = fact.record.unix_ms();
   }
   AgreedTime made = median_of(mark.info.made_unix_ms(), readings);
+  // A time in the future is wrong, however many read it.
+  if (made.earliest_unix_ms > now.latest_unix_ms + protocol::kCalendarToleranceMs) {
+    made.earliest_unix_ms = mark.info.made_unix_ms();
+    for (const auto& [machine, unix_ms] : readings)
+      made.earliest_unix_ms = std::min(made.earliest_unix_ms, unix_ms);
+  }
   // Any number of calendars may be slow together, and no mark may seem older than it is. Only a
   // reading that still lies in the future is known to be wrong.
   const auto allow_for = [&](int64_t unix_ms) {

@@ -260,6 +260,17 @@ TEST_F(FastCalendars, DISABLED_DoNotMakeItNewOnceTheirReadingHasComeTrue) {
   EXPECT_EQ(newer_than(1h), 0);
 }
 
+TEST_F(Operations, AMarkOfARightRoomIsNewThoughTwoOfItsHoldersWereFast) {
+  start_seventh_recorder();
+  for (const char* name : {"a", "b"}) running.at(name).calendar_error = 1h;
+  save_mark({"a", "b", "c"});
+  for (const char* name : {"a", "b"}) running.at(name).calendar_error = {};
+  universe.run_for(kSettle);
+  EXPECT_EQ(newer_than(20s), 1);
+  universe.run_for(5min);
+  EXPECT_EQ(newer_than(20s), 0);
+}
+
 TEST_F(Operations, OldMarksAreNotNewOnceEveryCalendarIsPutBack) {
   save_mark({"a", "b", "c"});
   universe.run_for(5min);
