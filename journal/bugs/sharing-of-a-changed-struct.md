@@ -9,7 +9,8 @@ Kind: verdict. State: fixed.
 A struct that starts with an array of characters did too, changed or not.
 
 **Fix.** `Match::is_declared_in_patch` finds the place by the patch's offsets, and stops at a value of the pointer's own type. A new field still counts as raw memory: the patch may keep there what the original allocated.
+The first version turned `inconclusive` into "Differs" where a stale pointer met a resized struct in a reused block. A plain pointer that has not changed, or that leads to freed memory, now shows no sharing of a changed struct.
 
 **Cost.** None measured. The 90 everyday patches have 88 right answers and 2 refusals, before and after.
 
-**Test.** `tests/e2e/test_sharing.py`, whose nine cases of sharing were seen to fail without the fix.
+**Test.** `tests/e2e/test_sharing.py`, whose nine cases of sharing were seen to fail without the fix. Its test of a stale pointer has a game that the first version was seen to get wrong.

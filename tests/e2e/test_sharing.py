@@ -37,3 +37,29 @@ def test_new_sharing_of_a_changed_struct_differs(shop, case, fields, shares):
 @pytest.mark.parametrize("case", KITS)
 def test_new_sharing_of_a_struct_that_starts_with_a_text_differs(shop, case):
     assert try_kit(shop, case, True, fields='char name[8] = "kit";') == ("differs", 80)
+
+
+def test_a_stale_pointer_that_meets_a_resized_struct_does_not_share_it(shop):
+    game = world("std::deque<Kit*> kits; std::vector<void*> seen;",
+                 "kits.push_back(new Kit); if (n % 7 == 0) seen.push_back(kits.back());"
+                 "while (kits.size() > 2 + n % 5) delete kits.front(), kits.pop_front();",
+                 "struct Kit { int ammo = 30; short grenades = 2; double weight = 1.5; };",
+                 ["deque", "vector"])
+    report = shop.try_patch(game, "int ammo", "long spare = 0; int ammo", flags=["--from", "0"],
+                            steps=300)
+    assert report["verdict"] in ("identical", "inconclusive"), report
+
+
+@pytest.mark.parametrize("members, tiles", [
+    ("std::span<Chunk> active; std::vector<Chunk> chunks{8};"
+     "bool is_set = (active = std::span(chunks).subspan(2, 3), true);", "chunks[3].tiles"),
+    ("std::variant<int, Chunk> zone = Chunk(); Chunk* current = &std::get<1>(zone);",
+     "std::get<1>(zone).tiles")], ids=["span", "variant"])
+@pytest.mark.parametrize("tile, verdict", [(7, "differs"), (1, "identical")])
+def test_the_bytes_of_a_changed_struct_are_compared_though_two_routes_lead_there(
+        shop, members, tiles, tile, verdict):
+    game = world(members, f"if (n == 80) {tiles}[9] = 1;",
+                 "struct Chunk { int visits = 0; uint8_t tiles[64] = {}; };",
+                 ["span", "variant", "vector"])
+    report = shop.try_patch(game, "int visits", "long visits", "[9] = 1", f"[9] = {tile}")
+    assert report["verdict"] == verdict, report

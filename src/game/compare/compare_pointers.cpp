@@ -324,6 +324,11 @@ class TargetComparer {
   bool may_dangle() const { return is_plain() && walk_.graph.was_reached(walk_.id()); }
   bool is_plain() const { return pointer_ == nullptr || !pointer_->original().is_smart_pointer(); }
 
+  bool may_be_stale() const {
+    return may_dangle() || (is_plain() && at_[kOriginal] >= heap_begin() &&
+                            !walk_.worlds[kOriginal].blocks().target_of(at_[kOriginal]));
+  }
+
   // Heaps that have it at one address would have used it again alike.
   bool may_be_reused() const { return may_dangle() && values_[kOriginal] != values_[kPatched]; }
 
@@ -334,7 +339,9 @@ class TargetComparer {
     graph.for_each_claim(kPatched, at_[kPatched], 1, [&](Id id) {
       const Part& part = graph.part(id);
       const uint64_t size = part.count * (part.match != nullptr ? part.match->size(kOriginal) : 1);
+      // Values of another size reuse other blocks, so a stale pointer meets them by chance.
       if (at_[kOriginal] - part.at[kOriginal] > size && part.form == Form::kValues &&
+          (part.match->same_bytes || !may_be_stale()) &&
           part.match->is_declared_in_patch(
               (at_[kPatched] - part.at[kPatched]) % part.match->size(kPatched),
               match_ != nullptr ? &match_->original() : nullptr))
