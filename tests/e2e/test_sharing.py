@@ -45,8 +45,7 @@ def test_a_stale_pointer_that_meets_a_resized_struct_does_not_share_it(shop):
                  "while (kits.size() > 2 + n % 5) delete kits.front(), kits.pop_front();",
                  "struct Kit { int ammo = 30; short grenades = 2; double weight = 1.5; };",
                  ["deque", "vector"])
-    report = shop.try_patch(game, "int ammo", "long spare = 0; int ammo", flags=["--from", "0"],
-                            steps=300)
+    report = shop.try_patch(game, "int ammo", "long ammo", flags=["--from", "0"])
     assert report["verdict"] in ("identical", "inconclusive"), report
 
 

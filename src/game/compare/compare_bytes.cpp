@@ -94,21 +94,40 @@ class ByteComparer {
   }
 
   // Whether a typed value, which is compared for itself, lies here in a pool.
-  bool is_typed(Side side, uint64_t address) const {
+  bool is_typed(uint64_t address) const {
     bool found = false;
-    walk_.graph.for_each_claim(side, address, 1, [&](PartGraph::Id id) {
+    walk_.graph.for_each_claim(kOriginal, address, 1, [&](PartGraph::Id id) {
       const Part& values = walk_.graph.part(id);
       if (values.form != Form::kValues || is_holder(id)) return;
       // Such an array starts in what would be its struct's padding.
-      const Field* open_end = values.count == 1 ? open_end_of(*values.match->types[side]) : nullptr;
-      if (open_end != nullptr && address - values.at[side] >= open_end->offset) return;
-      const auto place =
-          values.match->same_bytes
-              ? values.match->place_of((address - values.at[side]) % values.match->size(side))
-              : std::nullopt;
-      found = found || !place || !place->match->original().is_storage();
+      const Field* open_end = values.count == 1 ? open_end_of(values.match->original()) : nullptr;
+      if (open_end != nullptr && address - values.at[kOriginal] >= open_end->offset) return;
+      found = found || !may_hold_storage(values, address);
     });
     return found;
+  }
+
+  // Whether `values` leave that byte to be compared as storage. Those that have all of this storage
+  // in them do not lie in it, though another route has led here.
+  bool may_hold_storage(const Part& values, uint64_t address) const {
+    const Match& match = *values.match;
+    const Part& storage = whole();
+    const uint64_t size = values.count * match.size(kOriginal);
+    const uint64_t start = storage.at[kOriginal] - values.at[kOriginal];
+    const bool has_all = start < size && storage.count <= size - start;
+    if (!match.same_bytes && !has_all) return false;
+    const auto place = match.place_of((address - values.at[kOriginal]) % match.size(kOriginal));
+    if (place && place->match->original().is_storage()) return true;
+    return has_all && size > storage.count &&
+           (!place || place->match->original().kind == Kind::kVariant);
+  }
+
+  // The storage of which this part may be a piece.
+  const Part& whole() const {
+    PartGraph::Id id = walk_.id();
+    while (walk_.graph.part(walk_.graph.route(id).from).form == Form::kBytes)
+      id = walk_.graph.route(id).from;
+    return walk_.graph.part(id);
   }
 
   bool is_holder(PartGraph::Id values) const {
@@ -121,12 +140,9 @@ class ByteComparer {
     return false;
   }
 
-  // Whether any does, here or in the pages around.
+  // Whether any typed value lies here or in the pages around.
   bool is_pool() const {
-    PartGraph::Id whole = walk_.id();
-    while (walk_.graph.part(walk_.graph.route(whole).from).form == Form::kBytes)
-      whole = walk_.graph.route(whole).from;
-    const Part& storage = walk_.graph.part(whole);
+    const Part& storage = whole();
     bool found = false;
     walk_.graph.for_each_claim(
         kOriginal, storage.at[kOriginal], storage.count, [&](PartGraph::Id id) {
@@ -164,7 +180,7 @@ class ByteComparer {
     const uint64_t first_byte = words[kOriginal] == words[kPatched]
                                     ? 0
                                     : std::countr_zero(words[kOriginal] ^ words[kPatched]) / 8;
-    if (is_typed(kOriginal, address + first_byte)) return;
+    if (is_typed(address + first_byte)) return;
     const int64_t first_index = std::max<int64_t>(walk_.graph.route(walk_.id()).first_index, 0);
     {
       const Walk::Within word(walk_, PathPart{.index = first_index + static_cast<int64_t>(offset)});
