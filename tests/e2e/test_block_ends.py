@@ -221,12 +221,13 @@ ARMS = "struct Arm { int damage, range, ammo, reload, weight, cost, noise, sprea
 IN_ORDER = ["-fno-toplevel-reorder"]
 
 
-def try_arms(shop, constants, first, second, beside="long unused[2] = {};"):
+def try_arms(shop, constants, first, second, beside="long unused[2] = {};",
+             new="const Arm kNew{7};"):
     """The patch declares kNew at NEW, and picks `second` in place of `first`."""
     game = world(f"const Arm* arm = nullptr; {beside} const void* used[2] = {{&kFirst, &kLast}};",
                  f"if (n == 80) arm = {first};", ARMS + constants)
     return shop.try_patch(game, f"arm = {first}", f"arm = {second}",
-                          "/*NEW*/", "const Arm kNew{7};", options=IN_ORDER)
+                          "/*NEW*/", new, options=IN_ORDER)
 
 
 @pytest.mark.parametrize("constants, first", [
@@ -258,3 +259,17 @@ def test_the_end_of_a_constant_table_is_the_same_whatever_other_type_follows(sho
                             "if (n == 80)", "if (n == 999) used = kNew; if (n == 80)",
                             options=IN_ORDER)
     assert report["verdict"] == "identical", report
+
+
+def test_a_new_global_is_not_taken_for_the_end_of_the_last(shop):
+    report = try_arms(shop, "Arm kFirst{1}; /*NEW*/ Arm kLast{2};", "&kLast", "&kNew",
+                      new="Arm kNew{7};")
+    assert report["verdict"] == "inconclusive" and "step 80" in report["reason"], report
+
+
+@pytest.mark.parametrize("order", ["red{1}, blue{2}", "blue{2}, red{1}"])
+def test_a_global_that_takes_the_place_of_a_dropped_one_is_not_that(shop, order):
+    game = world("Arm* arm = nullptr; Arm* used = &red;", "if (n == 80) arm = &blue;",
+                 ARMS + f"static Arm {order};")
+    report = shop.try_patch(game, "&blue", "&red")
+    assert report["verdict"] in ("differs", "inconclusive"), report

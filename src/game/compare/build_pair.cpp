@@ -444,7 +444,9 @@ bool BuildPair::are_alike(uint64_t original, uint64_t patched, const WorldView& 
 bool BuildPair::is_replaced(uint64_t address, const WorldView& patched_world) {
   const auto [known, is_new] = replaced_.try_emplace(address, false);
   bool& answer = known->second;
-  if (!is_new || address >= ingame::kRuntimeAddress || relocation_.translate(address))
+  const bool is_global = address >= ingame::kGlobalsAddress;
+  if (!is_new || (address >= ingame::kRuntimeAddress && !is_global) ||
+      relocation_.translate(address))
     return answer;
   const auto symbols = for_both([&](Side side) { return program(side).file().symbol_at(address); });
   const elf::Symbol* ours = symbols[kOriginal];
@@ -452,6 +454,10 @@ bool BuildPair::is_replaced(uint64_t address, const WorldView& patched_world) {
   if (ours == nullptr || relocation_.counterpart(*ours) != nullptr ||
       (is_code && address != ours->address))
     return false;
+  // One that the original has too is no new name for it.
+  if (is_global)
+    return answer = symbols[kPatched] != nullptr && !relocation_.has_namesakes(*ours) &&
+                    !relocation_.is_new(*symbols[kPatched]);
   if (symbols[kPatched] == nullptr || ours->source == elf::kGatesSymbol) return answer = true;
   const auto bytes = for_both([&](Side side) {
     return program(side).file().from(symbols[side]->address).substr(0, symbols[side]->size);

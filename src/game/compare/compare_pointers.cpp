@@ -95,6 +95,13 @@ const elf::Symbol* constant_ending_at(BuildPair& builds, Both<uint64_t> values) 
   return theirs != nullptr && values[kPatched] == theirs->address + theirs->size ? ours : nullptr;
 }
 
+// Null if there is none, or it has no debug information.
+const Type* type_of_symbol_at(BuildPair& builds, Side side, uint64_t address) {
+  const elf::Symbol* symbol = builds.program(side).file().symbol_at(address);
+  const auto* declared = symbol != nullptr ? builds.types(side).global(*symbol) : nullptr;
+  return declared != nullptr ? declared->type : nullptr;
+}
+
 bool starts_with(const Type& type, const Type& wanted) {
   const auto leads_to_it = [&](const Field& part) {
     return part.offset == 0 && starts_with(*part.type, wanted);
@@ -131,9 +138,8 @@ bool are_ends_of(Walk& walk, const elf::Symbol& before, const Match* pointer, ui
            .end_of_array_at(ended->type->size, target->original()))
     return false;
   const auto fits_next = [&](Side side) {
-    const Catalogue::Global* declared =
-        next[side] != nullptr ? builds.types(side).global(*next[side]) : nullptr;
-    return declared != nullptr && starts_with(*declared->type, *target->types[side]);
+    const Type* type = type_of_symbol_at(builds, side, values[side]);
+    return type != nullptr && starts_with(*type, *target->types[side]);
   };
   return std::ranges::none_of(kSides, fits_next) || is_in_range_over(walk, address, before);
 }
@@ -187,6 +193,7 @@ struct Acquaintance {
   Id typed = PartGraph::kNone;  // A part that has them at one place, with the type that is wanted.
   bool agrees = false;          // Some part has them at one place, or ends at both.
   bool is_in_storage = false;   // A pool or an arena, which hands its places out as it likes.
+  bool is_past_global = false;  // No array of their type. Another global of that type follows.
   bool is_owned = false;
   bool is_in_union = false;
   Id ended = PartGraph::kNone;   // A part in which both are just past one array.
@@ -215,6 +222,9 @@ class TargetComparer {
     if (known.ended != PartGraph::kNone && known.may_be_in_next && !known.may_start_value)
       return walk_.is_unsettled("it may mean the end of an array, or what follows that", texts());
     if (known.typed != PartGraph::kNone) return walk_.graph.leads_to(known.typed);
+    if (known.is_past_global && !known.agrees && known.rival != PartGraph::kNone)
+      return walk_.is_unsettled("it may mean the end of a global, or the one that follows that",
+                                texts());
     if (known.rival != PartGraph::kNone && !known.agrees) return report_rival(known);
     const bool is_in_values = known.agrees && !known.is_in_storage;
     // Pairing a block anew for each stale pointer would end by pairing it with every other.
@@ -384,6 +394,10 @@ class TargetComparer {
       if (start == at_[kPatched] && !walk_.worlds[kOriginal].object_at(at_[kOriginal]) &&
           at_[kOriginal] >= heap_begin() && is_end_of_block(part))
         known.typed = id;
+      if (start == at_[kPatched] && known.ended != id && starts_global()) {
+        known.is_past_global = true;
+        return;
+      }
       known.agrees = known.agrees || start == at_[kPatched];
       return;
     }
@@ -422,6 +436,14 @@ class TargetComparer {
         part.match->end_of_array_at(offset - index * part.match->size(kOriginal), *element);
     const uint64_t patched = at_[kPatched] - part.at[kPatched] - index * part.match->size(kPatched);
     return end && (patched == end->of_array || patched == end->after_as_many);
+  }
+
+  // Whether either leads to a global that starts with a value of its type.
+  bool starts_global() const {
+    return match_ != nullptr && std::ranges::any_of(kSides, [&](Side side) {
+             const Type* next = type_of_symbol_at(walk_.builds, side, at_[side]);
+             return next != nullptr && starts_with(*next, *match_->types[side]);
+           });
   }
 
   uint64_t heap_begin() const {
