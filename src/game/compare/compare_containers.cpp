@@ -174,8 +174,12 @@ class ContainerComparer {
            (ordering == "less" || ordering == "greater" || ordering == "hash");
   }
 
+  // Keys of one print are paired in their order, which only two trees have in common.
   uint64_t print(Side side, uint64_t index) const {
-    return fingerprint_of(walk_.worlds[side], key(), side, elements_[side].address(index));
+    const bool are_trees =
+        match_.original().kind == Kind::kTree && match_.patched().kind == Kind::kTree;
+    return (are_trees ? fingerprint_of : full_fingerprint_of)(walk_.worlds[side], key(), side,
+                                                              elements_[side].address(index));
   }
 
   // What tells each key from the others, as far as anything does.

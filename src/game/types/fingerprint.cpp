@@ -1,14 +1,23 @@
 #include "game/types/fingerprint.hpp"
 
+#include "game/types/address_search.hpp"
 #include "game/types/elements.hpp"
 #include "game/types/number.hpp"
 
 namespace tickrec::types {
 namespace {
 
+// Even with a tag in its top bits.
+bool may_be_address(uint64_t word) {
+  constexpr uint64_t kMask = (uint64_t{1} << 8 * kAddressBytes) - 1;
+  return (word & kMask) >> 33 == ingame::kWorldAddress >> 33;
+}
+
 class Fingerprint {
  public:
-  Fingerprint(const WorldView& world, Side side) : world_(world), side_(side) {}
+  // It looks into `depth` containers and variants within one another.
+  Fingerprint(const WorldView& world, Side side, int depth = 0)
+      : world_(world), side_(side), depth_(depth) {}
 
   uint64_t value() const { return hash_; }
 
@@ -33,10 +42,46 @@ class Fingerprint {
     } else if (type.kind == Kind::kArray && match.original().length() == match.patched().length()) {
       for (uint64_t at = 0; at < type.size; at += type.element->size)
         add(*match.element, address + at, follows_pointers);
+    } else if (depth_ > 0 && follows_pointers) {
+      add_contents(match, address);
     }
   }
 
  private:
+  void add_contents(const Match& match, uint64_t address) {
+    const Type& type = *match.types[side_];
+    if (type.kind == Kind::kUnion || type.kind == Kind::kOpaque) {
+      if (match.same_bytes) add_all_but_addresses(address, type.size);
+    } else if (type.kind == Kind::kVariant) {
+      const Field* held = alternative_of(world_, type, address);
+      for (size_t i = 0; i < match.members.size(); ++i) {
+        if (match.members[i].fields[side_] == held)
+          mix(i + print_of(*match.members[i].match, address));
+      }
+    } else if (type.kind == Kind::kOptional || type.is_container()) {
+      const Elements elements = elements_of(world_, type, address);
+      uint64_t sum = 0;
+      for (uint64_t i = 0; i < elements.count; ++i)
+        sum += types::mix(type.is_table() ? 0 : i, print_of(*match.element, elements.address(i)));
+      mix(sum);
+    }
+  }
+
+  uint64_t print_of(const Match& match, uint64_t address) const {
+    Fingerprint inner(world_, side_, depth_ - 1);
+    inner.add(match, address, true);
+    return inner.value();
+  }
+
+  void add_all_but_addresses(uint64_t address, uint64_t size) {
+    for (uint64_t at = 0; at < size; at += sizeof at) {
+      uint64_t word = 0;
+      world_.bytes(address + at, std::min(sizeof at, size - at))
+          .copy(reinterpret_cast<char*>(&word), sizeof word);
+      if (!may_be_address(word)) mix(word);
+    }
+  }
+
   void add_target(const Match& pointer, uint64_t target) {
     const Type* type = pointer.types[side_]->element;
     if (const elf::Symbol* symbol = world_.program().file().symbol_at(target)) {
@@ -53,6 +98,7 @@ class Fingerprint {
 
   const WorldView& world_;
   const Side side_;
+  const int depth_;
   uint64_t hash_ = 0;
 };
 
@@ -60,6 +106,14 @@ class Fingerprint {
 
 uint64_t fingerprint_of(const WorldView& world, const Match& match, Side side, uint64_t address) {
   Fingerprint fingerprint(world, side);
+  fingerprint.add(match, address, true);
+  return fingerprint.value();
+}
+
+uint64_t full_fingerprint_of(const WorldView& world, const Match& match, Side side,
+                             uint64_t address) {
+  constexpr int kDeepest = 4;
+  Fingerprint fingerprint(world, side, kDeepest);
   fingerprint.add(match, address, true);
   return fingerprint.value();
 }

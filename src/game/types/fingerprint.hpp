@@ -15,5 +15,8 @@ constexpr uint64_t mix(uint64_t hash, uint64_t number) {
 // A number that is the same for equal values in either build, wherever they are. It pairs the keys
 // of two hash tables, or the rows of two tables, which are then compared in full. Throws kDamaged.
 uint64_t fingerprint_of(const WorldView& world, const Match& match, Side side, uint64_t address);
+// Takes in unions, optionals, variants and containers too, unless a pointer leads to them.
+uint64_t full_fingerprint_of(const WorldView& world, const Match& match, Side side,
+                             uint64_t address);
 
 }  // namespace tickrec::types

@@ -1,0 +1,15 @@
+# A hash table keyed by a union, a variant, an optional or a container was paired by its order
+Kind: verdict. State: fixed.
+
+**Found by** a model tester.
+
+**How it showed.** "Differs" for a patch that only calls `reserve()` on such a table, which also hid a patch's true first step.
+
+**Cause.** Entries are paired by their keys' fingerprints, which left those kinds out. So all keys had one print, and were paired as they came.
+
+**Fix.** A hash table's keys get a print that takes them in, four levels deep. A union counts by its words, but for those that may be addresses.
+Two trees keep the short print, since their order already pairs them, and so do the other users of prints.
+
+**Cost.** Such keys are read once more in a step in which two tables' orders differ. Keys that differ only in a union which the patch changes, or in a union's pointer, are still paired by order.
+
+**Test.** `tests/e2e/test_table_keys.py`, whose five cases were seen to fail without the fix.
