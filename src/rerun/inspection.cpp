@@ -33,8 +33,10 @@ Json Sight::json(std::string_view path, uint64_t most_values, uint64_t most_byte
 
 bool Follower::has_changed(const types::WorldView& world, const StepRecord& record) {
   if (!record.hash) unverified_.add({record.step, record.step});
-  value_ = types::Value::root(world).find(path_);
-  const uint64_t digest = value_ ? value_->digest() : 0;
+  using types::Value;
+  value_ = Value::root(world).find(path_);
+  const uint64_t digest =
+      value_ ? value_->digest(Value::Views::kByContents, Value::Pointers::kByAddressToo) : 0;
   return std::exchange(digest_, digest) != digest;
 }
 

@@ -53,6 +53,17 @@ def test_each_change_is_listed_and_a_move_is_not(shop, file, path):
     assert steps_of(shop, file, path) == [40, 70]
 
 
+@pytest.mark.parametrize("path", ["target", "turn"])
+def test_a_new_target_is_listed_though_it_has_the_path_of_the_last(shop, path):
+    game = world("""
+        std::list<int> order{1, 2, 3};
+        std::list<int>::iterator turn = order.begin();
+        int* target = &order.front();""",
+                 "if (n == 70) ++turn, order.pop_front(), target = &order.front();",
+                 headers=["list"])
+    assert steps_of(shop, shop.play(shop.build(game), 100, lead=60), path) == [40, 70]
+
+
 def test_a_scripts_classes_and_functions_are_followed(shop):
     game, = shop.build_scripts("""
         local Idle, Chase = {}, {}

@@ -84,7 +84,9 @@ class Value {
   // Of all that text() would show if it left nothing out, and of what it cannot show: an object's
   // class, a variant's alternative and a function's code. Only for comparing one build's values.
   enum class Views : uint8_t { kByContents, kByPlace };  // Spans and string_views of globals.
-  uint64_t digest(Views views = Views::kByContents) const;
+  // Another object may come to have the path of a pointer's last target.
+  enum class Pointers : uint8_t { kByPath, kByAddressToo };
+  uint64_t digest(Views views = Views::kByContents, Pointers pointers = Pointers::kByPath) const;
 
   // Frees what it and its relatives have remembered of this step. They can still be read.
   void forget_step() const;

@@ -22,7 +22,7 @@ bool is_flat(const Type& type) {
 // It keeps a stack of its own, since a chain may have any number of links.
 class Value::Digester {
  public:
-  explicit Digester(Views views) : views_(views) {}
+  Digester(Views views, Pointers pointers) : views_(views), pointers_(pointers) {}
 
   uint64_t of(const Value& whole) {
     add(whole);
@@ -106,6 +106,8 @@ class Value::Digester {
       add_number(std::hash<Scalar>()(scalar));
     }
     if (value.lua_) return add_lua_object(value.world(), *value.lua_);
+    if (pointers_ == Pointers::kByAddressToo && value.type().is_pointer() && !value.is_text())
+      add_number(pointer_at(value.world(), value.type(), value.address()));
     if (value.type().kind == Kind::kOpaque)
       add_bytes(value.world().bytes(value.address(), value.type().size));
     if (value.type().points_to_const && value.type().element == nullptr) add_untyped_target(value);
@@ -151,12 +153,15 @@ class Value::Digester {
   }
 
   const Views views_;
+  const Pointers pointers_;
   uint64_t digest_ = 0;
   std::vector<std::pair<Value, std::optional<uint64_t>>>
       pending_;  // Or a list, from that index on.
   std::map<std::pair<uint64_t, const Type*>, uint64_t> met_;
 };
 
-uint64_t Value::digest(Views views) const { return Digester(views).of(*this); }
+uint64_t Value::digest(Views views, Pointers pointers) const {
+  return Digester(views, pointers).of(*this);
+}
 
 }  // namespace tickrec::types
