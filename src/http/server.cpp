@@ -206,6 +206,9 @@ class Conversation {
     }
     while (!parser.is_done()) co_await parse_more(parser, body_deadline);
     request.body = std::move(parser.get().body());
+    // It may have waited out a pause or a partition, and its sender has since tried elsewhere.
+    if (request.method != "GET" && request.method != "HEAD" && stream_.has_peer_hung_up())
+      fail(Cause::kUnavailable, "nothing was done, since the sender has closed its connection");
     request.has_hung_up = [this] { return stream_.has_peer_hung_up(); };
     co_return co_await handler_.answer(std::move(request));
   }

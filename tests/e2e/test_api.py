@@ -1,6 +1,7 @@
 """The HTTP API: its routes, and who may use them."""
 import http.client
 import json
+import signal
 import socket
 
 import pytest
@@ -130,6 +131,35 @@ def test_a_server_that_has_just_started_refuses_a_revoked_token(make_cluster):
         server.kill()
         server.start()
         assert wait_until(lambda: first_status(server, path), f"{server.name} listens") == 401
+
+
+def test_an_edit_that_was_given_up_does_not_undo_a_later_one(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=2)
+    mark, = Recorded(cluster, 100, steps=200).marks
+    paused, other = Client(cluster), Client(cluster, gateway=1)
+    paused.json("GET", f"marks/{mark}")
+    cluster.gateways[0].signal(signal.SIGSTOP)
+    paused.connection.request("PATCH", f"/api/v1/marks/{mark}", '{"status": "fixed"}',
+                              {"Authorization": f"Bearer {paused.token}"})
+    paused.connection.sock.shutdown(socket.SHUT_WR)  # A close, as far as the gateway can tell.
+    other.json("PATCH", f"marks/{mark}", {"status": "reopened"})
+    cluster.gateways[0].signal(signal.SIGCONT)
+    answer = paused.connection.getresponse()
+    assert answer.status == 503 and b"nothing was done" in answer.read()
+    assert other.json("GET", f"marks/{mark}")["facts"]["status"] == "reopened"
+
+
+@pytest.mark.xfail(strict=True, reason="a request does not say when it was sent")
+def test_an_edit_that_the_network_delays_does_not_undo_a_later_one(cluster):
+    mark, = Recorded(cluster, 100, steps=200).marks
+    late, other = Client(cluster), Client(cluster)
+    body = b'{"status": "fixed"}'
+    late.connection.request("PATCH", f"/api/v1/marks/{mark}", None,
+                            {"Authorization": f"Bearer {late.token}", "Content-Length": len(body)})
+    other.json("PATCH", f"marks/{mark}", {"status": "reopened"})
+    late.connection.send(body)  # Its sender's close is still on its way.
+    late.connection.getresponse().read()
+    assert other.json("GET", f"marks/{mark}")["facts"]["status"] == "reopened"
 
 
 def test_bad_requests_get_clear_refusals(cluster):
