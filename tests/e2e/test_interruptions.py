@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import BIN, COULD_NOT_RUN, DIFFERS, PATIENCE_S, Program, run, wait_until
+from harness import BIN, COULD_NOT_RUN, DIFFERS, OK, PATIENCE_S, Program, run, wait_until
 from test_api import Client
 from workshop import Workshop, edited, mark_in, world
 
@@ -177,3 +177,21 @@ def test_a_worker_neither_stores_nor_remembers_a_kill(shop, make_cluster):
     kill_the_sleeping_player()
     api.connection.getresponse().read()
     assert api.json("GET", view)["value"] == 100
+
+
+def test_a_world_that_the_machine_will_not_let_grow_has_not_diverged(shop):
+    game = shop.build(world("std::vector<char> pile;", "if (n == 50) pile.reserve(1'500'000'000);",
+                            headers=["vector"]))
+    file = shop.play(game, 100)
+    done = run("prlimit", "--data=1200000000", BIN / "tickrec", "rerun", file, env=shop.env,
+               code=COULD_NOT_RUN)
+    assert "no memory for its world" in done.stderr and "says nothing of the game" in done.stderr
+
+
+def test_no_limit_on_memory_makes_a_game_fail_to_load(shop):
+    game = shop.build(world("uint64_t cycles = 0;", "cycles = __builtin_ia32_rdtsc();"))
+    file = shop.play(game, 10)
+    for megabytes in range(40, 200, 4):
+        done = run("prlimit", f"--data={megabytes << 20}", BIN / "tickrec", "rerun", file,
+                   env=shop.env, code=None)
+        assert done.returncode in (OK, COULD_NOT_RUN), done.stderr

@@ -110,6 +110,12 @@ std::string occasion_of(Call call) {
   return "while loading";
 }
 
+// As the runtime words a failure that another machine need not have.
+bool is_the_machines(std::string_view failure) {
+  return failure.starts_with("the machine has no memory") ||
+         failure == "something is mapped where its imports' stack goes";
+}
+
 }  // namespace
 
 void Game::log_unfinished_results() { the_surroundings->log_unfinished_results(); }
@@ -210,7 +216,8 @@ uint64_t Library::call(Call call, uint64_t first, uint64_t second, uint64_t thir
     throw Unrecorded(fmt::format("{}, {}", *what, occasion_of(call)));
   if (call == Call::kCreate || call == Call::kStep) surroundings_.end_step();
   if (shared.failure[0] != '\0') {
-    fail(Cause::kRefused, "the game failed {}: {}", occasion_of(call), printable(shared.failure));
+    fail(is_the_machines(shared.failure) ? Cause::kSystem : Cause::kRefused,
+         "the game failed {}: {}", occasion_of(call), printable(shared.failure));
   }
   return shared.result;
 }

@@ -43,14 +43,13 @@ const tickrec_game& game = tickrec_game_definition;
 // to constructors move nothing else.
 constexpr uint64_t kReserveEndBytes = 2 << 20;
 
-const char* gate_failure = nullptr;
 bool has_measured = false;  // And has not made its world since.
 
 // As the library is loaded: the loader then takes the globals' first values, and some are imports.
 [[gnu::constructor(101)]] void prepare_process() {
   prepare_stand_ins();
   tickrec_prepare_streams();
-  gate_failure = close_gates();
+  if (const char* const why = close_gates()) load_failure = why;
 }
 
 // A loader that refuses the game, or whose game has failed, unloads it with no call.
@@ -78,7 +77,7 @@ void fill_character_caches(const void* locale) {
 void load(uint64_t answer_request, uint64_t schedule_jobs) {
   meet_scheduler(schedule_jobs);
   meet_loader(answer_request);
-  if (gate_failure != nullptr) fail_call("%s", gate_failure);
+  if (load_failure != nullptr) fail_call("%s", load_failure);
   fill_error_texts();
   char unused = 0;
   if (_ZNSt8ios_base4InitC1Ev != nullptr) {
@@ -234,6 +233,8 @@ void carry_out(Exchange& call) {
 }
 
 }  // namespace
+
+const char* load_failure = nullptr;
 
 void fail_call(const char* format, ...) {
   take_turn();  // So that of several jobs that fail, the first gives the reason.

@@ -153,7 +153,10 @@ void log() {
 [[gnu::constructor(101)]] void make_lanes() {
   lanes = static_cast<LaneResults*>(std::calloc(kLanes, sizeof(LaneResults)));
   logged = static_cast<uint8_t*>(std::malloc(kMostLoggedBytes));
-  if (lanes == nullptr || logged == nullptr) std::abort();
+  if (lanes == nullptr || logged == nullptr) {
+    load_failure = "the machine has no memory for its instructions' results";
+    return;
+  }
   recall_instruction_results = recall;
   log_instruction_results = log;
 }

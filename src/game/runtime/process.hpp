@@ -101,7 +101,10 @@ inline bool must_be_reproducible() {
   return process.is_playing && lane().outside_depth == 0 && (owns_its_memory() || is_in_call());
 }
 
-// Abandons the game's stack, and makes the loader throw.
+// For a constructor of the library, which cannot fail. The first call then does, with this text.
+extern const char* load_failure;
+// Abandons the game's stack, and makes the loader throw. What starts with "the machine has no
+// memory" is not held against the game.
 [[noreturn, gnu::format(printf, 1, 2)]] void fail_call(const char* format, ...);
 // The same, once the failure has its text.
 [[noreturn]] void abandon_call();
