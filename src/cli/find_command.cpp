@@ -1,5 +1,6 @@
 #include <nlohmann/json.hpp>
 
+#include "cli/table.hpp"
 #include "cli/target.hpp"
 
 namespace tickrec::cli {
@@ -56,6 +57,15 @@ struct Find {
     const std::optional<Step> found = report.original.check->first_failure;
     const Outcome outcome = report.original.check->outcome();
     Context::progress("");
+    if (!target.choice.from && recording->has_missed_steps()) {
+      if (!found) {
+        fail(Cause::kUnavailable,
+             "the check does not fail in {}, but a recorder that may have earlier steps cannot be "
+             "heard. See `tickrec status`, or search only those with --from {}",
+             report.steps, report.steps.first);
+      }
+      warn_of_silence(std::max(recording->silent_recorders(), 1U));
+    }
     if (context.json()) {
       Json json = to_json(report);
       json["verdict"] = verdict_of(outcome);

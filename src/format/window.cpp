@@ -236,6 +236,15 @@ WindowPlan plan_window(const std::vector<Piece>& pieces, StepRange asked,
   return Planner(pieces, asked, account).plan();
 }
 
+bool is_cut_by_eviction(const std::vector<Piece>& pieces, StepRange asked,
+                        const SessionInfo& session, const LogAccount& account) {
+  const std::optional<StepRange> runnable = plan_window(pieces, asked).runnable;
+  if (runnable && runnable->first <= std::max(asked.first, Step(session.first_step())))
+    return false;
+  const Step lacking = runnable ? runnable->first - 1 : asked.last;
+  return plan_window(pieces, {lacking, asked.last}, account).evicted;
+}
+
 Hold hold_for(const WindowPlan& plan) {
   if (!plan.runnable)
     fail(Cause::kRefused, "step {} cannot be re-run: {}", plan.asked.last, plan.shortfall);

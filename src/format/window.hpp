@@ -54,6 +54,10 @@ struct WindowPlan {
 WindowPlan plan_window(const std::vector<Piece>& pieces, StepRange asked,
                        const LogAccount& account = {});
 
+// Whether more of `asked` might re-run with the pieces of a recorder that has evicted less.
+bool is_cut_by_eviction(const std::vector<Piece>& pieces, StepRange asked,
+                        const SessionInfo& session, const LogAccount& account);
+
 // A hold of the plan's pieces, with its steps and shortfall. The caller adds the id, purpose, mark
 // and session. Throws kRefused with the shortfall if the plan is not runnable.
 Hold hold_for(const WindowPlan& plan);

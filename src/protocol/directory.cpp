@@ -47,15 +47,23 @@ os::Task<LocateMark::Reply> Directory::locate(LocateMark request) {
 os::Task<LocateSteps::Reply> Directory::locate(LocateSteps request) {
   LocateSteps::Reply reply = co_await first_of(ask_recorders(request), gateways_.call(request));
   const std::vector<format::Piece> pieces(reply.pieces().begin(), reply.pieces().end());
-  if (reply.log().from() != UINT64_MAX ||
-      format::plan_window(pieces, format::to_range(request.steps())).whole())
-    co_return reply;
+  const StepRange steps = format::to_range(request.steps());
+  if (format::plan_window(pieces, steps).whole()) co_return reply;
   // The room's reports were evicted with its log. A gateway may remember which steps it logged.
-  DescribeSession question;
-  question.set_session(to_hex(reply.session().id()));
-  auto described = co_await os::attempt(gateways_.call(question, kTimeToExplain));
-  if (described && described->summary().report().has_log())
-    *reply.mutable_log() = described->summary().report().log();
+  if (reply.log().from() == UINT64_MAX) {
+    DescribeSession question;
+    question.set_session(to_hex(reply.session().id()));
+    auto described = co_await os::attempt(gateways_.call(question, kTimeToExplain));
+    if (described && described->summary().report().has_log())
+      *reply.mutable_log() = described->summary().report().log();
+  }
+  // Only a gateway knows whether a silent recorder has the session.
+  if (reply.silent_holders() == 0 && reply.silent_strangers() > 0 &&
+      format::is_cut_by_eviction(pieces, steps, reply.session(), reply.log())) {
+    auto known = co_await os::attempt(gateways_.call(request, kSurveyInDoubt + kTimeToExplain));
+    if (known) co_return std::move(*known);
+    reply.set_silent_holders(reply.silent_strangers());
+  }
   co_return reply;
 }
 

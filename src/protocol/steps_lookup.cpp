@@ -136,8 +136,9 @@ os::Task<LocateSteps::Reply> look_up_steps(Seeds& seeds, Findings found, LocateS
     fail(Cause::kUnavailable,
          "session {} is unreachable: none of its recorders answers; see 'tickrec status'", id);
   }
-  // Steps are stored on `copies` machines, so fewer silent strangers than that hide none.
+  // Steps are stored on `copies` machines, so fewer silent ones hide only what others have evicted.
   const unsigned silent = surveyed ? silent_in(*surveyed, seeds.copies()) : seeds.copies();
+  if (caller == Locating::kCommand) listing.reply.set_silent_strangers(silent);
   if (silent >= seeds.copies())
     listing.reply.set_silent_holders(std::max(listing.reply.silent_holders(), silent));
   co_return std::move(listing.reply);

@@ -242,12 +242,18 @@ StepSet Recording::unhashed(StepRange steps) {
 }
 
 bool Recording::reaches(StepRange steps) {
-  return format::plan_window(pieces_, steps).whole() ||
-         format::plan_window(pieces_around(steps), steps).whole();
+  return format::plan_window(pieces_, steps).whole() || look_for_runnable(steps) == steps;
+}
+
+std::optional<StepRange> Recording::look_for_runnable(StepRange steps) {
+  const auto runnable = format::plan_window(pieces_around(steps), steps).runnable;
+  if (out_of_reach_ && !is_an_excerpt())
+    has_missed_steps_ |= format::is_cut_by_eviction(pieces_, steps, session_, log_account_);
+  return runnable;
 }
 
 StepRange Recording::runnable_end_of(StepRange steps) {
-  const auto runnable = format::plan_window(pieces_around(steps), steps).runnable;
+  const auto runnable = look_for_runnable(steps);
   return runnable ? *runnable : plan(steps).asked;
 }
 

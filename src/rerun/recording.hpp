@@ -64,6 +64,8 @@ class Recording {
   bool reaches(StepRange steps);
   // As much of the end of `steps` as can be re-run. Throws as plan() does if that is nothing.
   StepRange runnable_end_of(StepRange steps);
+  // Whether one of those two has had to leave out steps that a silent recorder may have.
+  bool has_missed_steps() const { return has_missed_steps_; }
 
   // As protocol::Fetcher::fetch.
   virtual std::vector<ObjectId> fetch(std::vector<protocol::Wanted> wanted,
@@ -114,6 +116,7 @@ class Recording {
   StepRange last_stretch();
   const std::optional<StepRecord>& unfinished_step();
   bool add_pieces(StepRange steps);
+  std::optional<StepRange> look_for_runnable(StepRange steps);
 
   std::vector<format::Hold> holds_;
   std::vector<format::Fact> facts_;
@@ -125,6 +128,7 @@ class Recording {
   bool has_read_last_step_ = false;
   bool has_waited_ = false;
   bool out_of_reach_ = false;
+  bool has_missed_steps_ = false;
 };
 
 }  // namespace tickrec::rerun

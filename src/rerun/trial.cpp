@@ -20,6 +20,19 @@ Trial from_the_step_before(Recording& recording, Trial trial) {
   fail(Cause::kRefused, "a patch cannot play step {}: the step before it is not kept", step);
 }
 
+// The patch might fail in steps that it would have played with every recorder up.
+void doubt_missed_steps(const Recording& recording, const Trial& trial, Report& report) {
+  if (!report.proof || report.proof->verdict != Verdict::kProved || trial.first_step_is_chosen ||
+      !recording.has_missed_steps())
+    return;
+  report.proof = {
+      Verdict::kInconclusive,
+      "the patch passes so far, but a recorder that may have earlier steps cannot be heard.",
+      fmt::format("Try again when `tickrec status` shows it up. With --from {} the verdict is on "
+                  "the later steps alone.",
+                  trial.steps.first)};
+}
+
 }  // namespace
 
 Report run_trial(Recording& recording, const Trial& trial) {
@@ -31,6 +44,7 @@ Report run_trial(Recording& recording, const Trial& trial) {
   Report report = despite_interruptions([&] { return run(recording, trial, stage_times); });
   if (report.verdict() == Verdict::kDiverged) explain_divergence(recording, trial.player, report);
   if (!trial.prove && !trial.shown) doubt_untried_steps(recording, trial, report);
+  doubt_missed_steps(recording, trial, report);
   stage_times.end("finish");
   report.stage_times = stage_times;
   return report;

@@ -1,0 +1,84 @@
+"""Recorders evict by themselves, so old steps may be left on one. Its silence is not their loss."""
+import pytest
+
+from harness import COULD_NOT_RUN, OK, REFUSED, Cluster, wait_until
+from workshop import Workshop, edited, mark_in, world
+
+GAME = world("int early = 0, late = 0;", "early = n == 50; late += n == 34950; /* more */")
+FIX = edited(GAME, "late += n == 34950;", "")
+HALF_A_FIX = edited(FIX, "/* more */", "if (n == 50) __builtin_trap();")
+
+
+@pytest.fixture(scope="module")
+def shop(tmp_path_factory):
+    return Workshop(tmp_path_factory.mktemp("shop"))
+
+
+def record_and_evict(shop, cluster, absent=None):
+    """A mark whose session's start the recorders have evicted, but for one that is then down.
+
+    A mark holds the log from the base before its lead-up, which is step 0's if the room has outrun
+    its uplink. Another room is then recorded.
+    """
+    game = shop.build(GAME)
+    present = ",".join(each.listen for each in cluster.recorders if each is not absent)
+    for _ in range(100):
+        mark = mark_in(cluster, game, 35_000)
+        session = cluster.json("show", mark)["session"]
+        wait_until(lambda: "lead-up" in str(cluster.json("show", mark)["holds"]), "it is all held")
+        wait_until(lambda: not cluster.json("show", session)["live"], "the room has ended")
+        if absent:
+            absent.stop()
+        assert cluster.spawn("recorder-load", "fill", 60_000_000, TICKREC_RECORDERS=present,
+                             TICKREC_CONFIG=str(cluster.config)).wait() == 0
+        if cluster.tickrec("rerun", session, "--step", 50, code=None).returncode != OK:
+            return cluster, mark, session
+        if absent:
+            absent.start()
+            cluster.wait_ready()
+        cluster.tickrec("release", mark)
+    pytest.fail("no session's start was evicted")
+
+
+def prove(shop, studio, patch, *flags):
+    cluster, mark, _ = studio
+    return cluster.json("prove", mark, "--build", shop.build(patch),
+                        *shop.check("expect(w.late == 0)"), *flags, code=None)
+
+
+@pytest.fixture(scope="module")
+def silenced(shop, tmp_path_factory):
+    """Only the first recorder still has the start of the mark's session, and it is down."""
+    cluster = Cluster(tmp_path_factory.mktemp("cluster"), recorders=3, gateways=1, budget="30MB")
+    try:
+        yield record_and_evict(shop, cluster.start(), absent=cluster.recorders[0])
+    finally:
+        cluster.close()
+
+
+def test_steps_on_a_silent_recorder_are_not_called_evicted(silenced):
+    cluster, _, session = silenced
+    said = cluster.tickrec("rerun", session, "--from", 10, "--to", 20, code=COULD_NOT_RUN).stderr
+    assert "in reach" in said
+
+
+def test_find_does_not_pass_over_them(shop, silenced):
+    cluster, mark, _ = silenced
+    find = ["find", mark, "--to", 18_000, *shop.check("expect(w.early ~= 1)")]
+    assert "cannot be heard" in cluster.tickrec(*find, code=COULD_NOT_RUN).stderr
+    cluster.tickrec(*find, "--from", 17_900, code=OK)
+
+
+def test_no_proof_rests_on_their_absence(shop, silenced):
+    report = prove(shop, silenced, HALF_A_FIX)
+    assert report["verdict"] == "inconclusive" and "cannot be heard" in str(report)
+    assert prove(shop, silenced, FIX, "--from", report["first_step"])["verdict"] == "proved"
+
+
+def test_a_silent_recorder_that_never_had_the_session_changes_nothing(make_cluster, shop):
+    cluster = make_cluster(recorders=3, gateways=1, budget="30MB")
+    _, _, session = record_and_evict(shop, cluster)
+    cluster.recorders.append(cluster.add("recorder").start())
+    cluster.wait_ready()
+    cluster.recorders[-1].stop()
+    cluster.tickrec("rerun", session, "--from", 10, "--to", 20, code=REFUSED)
