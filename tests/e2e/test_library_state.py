@@ -78,9 +78,11 @@ SCOPE_LEAKS = pytest.mark.xfail(strict=True, reason="journal/bugs/scope-writes-l
     (live_only(TO_A_LOG) + "stdout = stderr;", live_only("stdout = stdin")),
     (live_only(TO_A_LOG), "std::swap(stdout, stderr);"),
     pytest.param(live_only("stdout = " + TO_A_LOG), "stdout = stderr;", marks=SCOPE_LEAKS),
+    pytest.param(live_only(TO_A_LOG), f"""FILE* saved = stderr;
+        {live_only("stdout = stderr, " + TO_A_LOG)} stderr = saved;""", marks=SCOPE_LEAKS),
     pytest.param(TO_A_LOG + ";", live_only("stderr = stdout"), marks=SCOPE_LEAKS)],
     ids=["after_a_log", "after_a_step", "log_after_a_step", "in_jobs", "copied", "copy_moved",
-         "copy_left", "swapped", "one_log", "worlds_file"])
+         "copy_left", "swapped", "one_log", "restored", "worlds_file"])
 def test_nor_does_the_world_whatever_they_were_before(shop, first, later):
     game = shop.build(world("", f"if (n == 2) {{ {first} }} if (n == 70) {{ {later} }}",
                             headers=HEADERS))
