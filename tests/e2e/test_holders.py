@@ -264,6 +264,20 @@ def test_a_static_that_cannot_be_built_again_hides_no_other(shop, bystander):
     assert proof["verdict"] == "inconclusive" and "pistol::table" in proof["reason"], proof
 
 
+@pytest.mark.parametrize("bystander, row", [("", "{2, 5}"), (BYSTANDERS[0], "{2, 5}"),
+                                            (BYSTANDERS[0], "{1, 0}")],
+                         ids=["crash", "crash_beside_another", "value_beside_another"])
+def test_a_table_that_another_is_built_from_is_not_missed(shop, bystander, row):
+    table = "static const std::map<int, int> table{{0, 10}, {1, 5}};"
+    game = edited(beside(bystander), table, "static const std::vector table{0, base().at(1)};",
+                  "int pistol()", f"const auto& base() {{ {table} return table; }} int pistol()")
+    original, patch = shop.build_all(game, edited(
+        game, "is_shielded ? 0", "is_shielded ? pistol() / 2 + 0", "{1, 5}", row))
+    file = shop.play(original, LATE, SHOTS, lead=50)
+    proof = shop.prove(file, patch, *shop.check("expect(w.damage > 0)"))
+    assert proof["verdict"] == "inconclusive" and "static" in proof["reason"], proof
+
+
 @pytest.mark.parametrize("bystander", BYSTANDERS, ids=["reading", "state"])
 def test_nor_does_it_while_the_builds_agree(shop, bystander):
     game = beside(bystander)

@@ -80,6 +80,16 @@ bool is_a_constant_table(const types::Catalogue::Global& declared) {
   return declared.is_const && has_rows(*declared.type) && holds_only_data(*declared.type, seen);
 }
 
+std::vector<uint64_t> of_constant_tables(const std::vector<uint64_t>& guards,
+                                         const types::Program& program) {
+  std::vector<uint64_t> found;
+  for (const Static& one : guarded_statics_of(program)) {
+    if (std::ranges::count(guards, one.guard) > 0 && is_a_constant_table(*one.declared))
+      found.push_back(one.guard);
+  }
+  return found;
+}
+
 struct Rebuilt {
   bool is_a_constant_table;
   bool is_as_it_was;  // After the step that built it again, with the one that was kept.
@@ -90,7 +100,7 @@ struct Outcome {
   // How the play ends, only with the statics built again, before it has reached the rest.
   bool stops = false;
   bool wants_a_reading = false;
-  std::map<std::string, bool> unreached;  // If it stops: whether each is a constant table.
+  std::map<std::string, Rebuilt> unreached;  // Only if it stops.
 
   bool ends_early() const { return stops || wants_a_reading; }
 };
@@ -112,7 +122,7 @@ Outcome rebuild(const format::SessionInfo& session, const Snapshot& built, const
       } catch (const Stopped&) {
         found.stops = true;
         for (const Static& one : waiting)
-          found.unreached[one.path] = is_a_constant_table(*one.declared);
+          found.unreached[one.path] = {is_a_constant_table(*one.declared), false};
         break;
       } catch (const Unrecorded&) {
         found.wants_a_reading = true;
@@ -133,6 +143,42 @@ Outcome rebuild(const format::SessionInfo& session, const Snapshot& built, const
     if (error.cause() != Cause::kRefused) throw;
   }
   return found;
+}
+
+std::optional<std::string> test_statics(const format::SessionInfo& session,
+                                        const Snapshot& handed_over,
+                                        const std::vector<uint64_t>& guards, Step last,
+                                        const Trial& trial, bool& ends_early) {
+  const std::optional<Snapshot> unbuilt = with_statics_unbuilt(handed_over, guards);
+  if (!unbuilt || last <= handed_over.step) return std::nullopt;
+  Outcome patchs = rebuild(session, handed_over, *unbuilt, last, *trial.patched, trial);
+  std::erase_if(patchs.reached, [](const auto& one) { return one.second.is_as_it_was; });
+  ends_early = patchs.ends_early();
+  const auto is_a_table = [](const auto& one) { return one.second.is_a_constant_table; };
+  // Otherwise the loss of some state may have stopped it.
+  const bool stops_by_tables = patchs.stops && std::ranges::all_of(patchs.reached, is_a_table) &&
+                               std::ranges::all_of(patchs.unreached, is_a_table);
+  const bool stops_by_one = patchs.stops && guards.size() == 1;
+  if (patchs.reached.empty() && !stops_by_tables && !stops_by_one) return std::nullopt;
+  // One that is state comes out otherwise in both builds. One that the original resets does not,
+  // and is doubted.
+  const Outcome originals =
+      rebuild(session, handed_over, *unbuilt, last, handed_over.library, trial);
+  for (const auto& [path, rebuilt] : patchs.reached) {
+    const auto original = originals.reached.find(path);
+    if (original != originals.reached.end() ? original->second.is_as_it_was
+                                            : rebuilt.is_a_constant_table)
+      return path;
+  }
+  ends_early = ends_early || originals.ends_early();
+  if (originals.stops) return std::nullopt;
+  if (stops_by_tables) return "a constant table, with which the patch crashes or hangs,";
+  for (const auto& [path, rebuilt] : patchs.unreached) {
+    const auto original = originals.reached.find(path);
+    if (stops_by_one && original != originals.reached.end() && original->second.is_as_it_was)
+      return path + ", with which the patch crashes or hangs,";
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -163,38 +209,16 @@ std::optional<Snapshot> with_statics_unbuilt(Snapshot start, const std::vector<u
 std::optional<std::string> static_that_the_patch_builds_otherwise(
     const format::SessionInfo& session, const Snapshot& handed_over,
     const std::vector<uint64_t>& guards, Step last, const Trial& trial) {
-  const std::optional<Snapshot> unbuilt = with_statics_unbuilt(handed_over, guards);
-  if (!unbuilt || last <= handed_over.step) return std::nullopt;
-  Outcome patchs = rebuild(session, handed_over, *unbuilt, last, *trial.patched, trial);
-  std::erase_if(patchs.reached, [](const auto& one) { return one.second.is_as_it_was; });
-  if (patchs.reached.empty() && !patchs.ends_early()) return std::nullopt;
-  const auto test_apart = [&] {
-    return test_halves(guards, [&](const std::vector<uint64_t>& half) {
-      return static_that_the_patch_builds_otherwise(session, handed_over, half, last, trial);
-    });
+  const auto test = [&](const std::vector<uint64_t>& some, bool& ends_early) {
+    return test_statics(session, handed_over, some, last, trial, ends_early);
   };
-  if (patchs.reached.empty() && guards.size() > 1) return test_apart();
-  // One that is state comes out otherwise in both builds. One that the original resets does not,
-  // and is doubted.
-  const Outcome originals =
-      rebuild(session, handed_over, *unbuilt, last, handed_over.library, trial);
-  for (const auto& [path, rebuilt] : patchs.reached) {
-    const auto original = originals.reached.find(path);
-    if (original != originals.reached.end() ? original->second.is_as_it_was
-                                            : rebuilt.is_a_constant_table)
-      return path;
-  }
-  if (guards.size() > 1)
-    return patchs.ends_early() || originals.ends_early() ? test_apart() : std::nullopt;
-  if (!patchs.stops || originals.stops) return std::nullopt;
-  // The loss of state may have stopped it.
-  for (const auto& [path, is_a_constant_table] : patchs.unreached) {
-    const auto original = originals.reached.find(path);
-    if (is_a_constant_table) return "a constant table, with which the patch crashes or hangs,";
-    if (original != originals.reached.end() && original->second.is_as_it_was)
-      return path + ", with which the patch crashes or hangs,";
-  }
-  return std::nullopt;
+  bool ends_early = false;
+  if (auto path = test(guards, ends_early); path || !ends_early) return path;
+  const std::vector<uint64_t> tables =
+      of_constant_tables(guards, types::Program(handed_over.library));
+  if (auto path = tables.size() < guards.size() ? test(tables, ends_early) : std::nullopt)
+    return path;
+  return test_apart(guards, test);
 }
 
 }  // namespace tickrec::rerun

@@ -251,17 +251,18 @@ void SetUpTest::test_made_up_fields(Report& report, const std::set<std::string>&
 // which had agreed as far as `last`. One that is not reached by then has no effect by then.
 std::optional<Departure> SetUpTest::departure_with_statics_rebuilt(
     const std::vector<uint64_t>& guards, Step last) const {
-  std::optional<Snapshot> start = with_statics_unbuilt(handed_over_, guards);
-  if (!start || last <= start->step) return std::nullopt;
-  {
+  const auto test = [&](const std::vector<uint64_t>& some,
+                        bool& ends_early) -> std::optional<Departure> {
+    std::optional<Snapshot> start = with_statics_unbuilt(handed_over_, some);
+    if (!start || last <= start->step) return std::nullopt;
     Replay original(session_, *std::move(start), last, options_for(trial_), &*trial_.patched);
     auto departure = first_departure(original, *trial_.patched, trial_.ignored_paths);
-    // The last step may be the one in which the room crashed.
-    if (departure || original.step() + 1 >= last) return departure;
-  }
-  return test_halves(guards, [&](const std::vector<uint64_t>& half) {
-    return departure_with_statics_rebuilt(half, last);
-  });
+    ends_early = original.step() + 1 < last;  // The room may have crashed in the last.
+    return departure;
+  };
+  bool ends_early = false;
+  if (auto departure = test(guards, ends_early); departure || !ends_early) return departure;
+  return test_apart(guards, test);
 }
 
 // Only if the steps from then on are relied on.
