@@ -181,3 +181,11 @@ def test_many_misses_in_a_large_map_keep_to_a_checks_time(shop):
     check = shop.check("for i = 30000, 50000 do expect(not w.ids[i]) end")
     found = shop.json("find", shop.play(shop.build(game), 10), *check, code=COULD_NOT_RUN)
     assert "step 5" in found["error"] and "has that key" in found["error"]
+
+
+def test_a_large_id_that_is_an_enum_is_positive(shop):
+    file = shop.play(shop.build(world("Id id{0x9e3779b97f4a7c15};", "",
+                                      "enum class Id : uint64_t {};", ["cstdint"])), 100)
+    assert str(shop.json("inspect", file, "id", "--step", 80)["value"]) == str(0x9e3779b97f4a7c15)
+    check = shop.check("expect(w.id > 0 and ({[0x9e3779b97f4a7c15] = 1})[w.id])")
+    shop.tickrec("find", file, *check)

@@ -132,7 +132,7 @@ Scalar decode_number(const Type& type, BytesView bytes) {
   const Wide value = integer_in(type, bytes);
   if (type.kind == Kind::kBool && value <= 1) return value == 1;
   if (const std::string* name = type.enumerator_name(static_cast<int64_t>(value))) return *name;
-  if (type.kind == Kind::kUint) return static_cast<uint64_t>(value);
+  if (type.kind == Kind::kUint || value > INT64_MAX) return static_cast<uint64_t>(value);
   return static_cast<int64_t>(value);
 }
 
