@@ -62,3 +62,23 @@ def test_the_bytes_of_a_changed_struct_are_compared_though_two_routes_lead_there
                  ["span", "variant", "vector"])
     report = shop.try_patch(game, "int visits", "long visits", "[9] = 1", f"[9] = {tile}")
     assert report["verdict"] == verdict, report
+
+
+def try_shield(shop, step, *edits):
+    """The patch's temporary gives the shield another address."""
+    game = world("Shield* shield = nullptr; std::string* volatile label = nullptr;",
+                 f"if (n == 60) {{ /*FIRST*/ shield = new Shield; }} {step}",
+                 "struct Shield { int charge = 75; double angle = 1, radius = 3, heat = 4; };",
+                 ["string"])
+    first = "Shield* volatile spare = new Shield; shield = new Shield; delete spare; return;"
+    return shop.try_patch(game, "/*FIRST*/", first, *edits)
+
+
+def test_an_object_that_only_the_patch_frees_is_not_passed(shop):
+    report = try_shield(shop, "/*HIT*/", "/*HIT*/", "if (n == 80) delete shield;")
+    assert report["verdict"] == "inconclusive" and "step 80" in report["reason"], report
+
+
+def test_one_that_both_free_is(shop):
+    report = try_shield(shop, "if (n == 80) delete shield;")
+    assert report["verdict"] == "identical", report

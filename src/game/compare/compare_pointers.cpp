@@ -242,6 +242,9 @@ class TargetComparer {
     }
     if (!is_in_values) compare_padding(blocks[kOriginal], known);
     if (!blocks[kOriginal] || !blocks[kPatched]) return compare_outside_blocks(blocks, known);
+    if (is_plain() && !known.is_owned && !known.agrees && !known.is_in_storage &&
+        values_[kOriginal] != values_[kPatched])
+      walk_.plainly_held[values_[kOriginal]] = values_[kPatched];
     if (compare_as_view_of_constant({*blocks[kOriginal], *blocks[kPatched]})) return;
     for (const Side side : kSides) {
       walk_.graph.reads(blocks[side]->header(), sizeof(ingame::Block));
@@ -464,7 +467,7 @@ class TargetComparer {
 
   void report_rival(const Acquaintance& known) {
     if (walk_.graph.route(known.rival).is_owned && is_plain()) {
-      if (may_dangle()) return;
+      if (may_dangle()) return note_as_stale();
       // It may have been there all along: no part is kept while the worlds are alike.
       if (values_[kOriginal] == values_[kPatched])
         return walk_.is_unsettled("it may point to memory that was freed and used again", texts());
@@ -495,8 +498,19 @@ class TargetComparer {
     }
     // Freed memory holds nothing, but it may be used again.
     walk_.reads(at_, {1, 1});
-    if ((blocks[kOriginal] || blocks[kPatched]) && !may_be_reused())
+    if (!blocks[kOriginal] && !blocks[kPatched]) return note_as_stale();
+    if (was_plainly_held() || !may_be_reused())
       walk_.is_unsettled("it points to freed memory in one world", texts());
+  }
+
+  // If so, a block that only one world has is not one that was freed in both and used again.
+  bool was_plainly_held() const {
+    const auto held = walk_.plainly_held.find(values_[kOriginal]);
+    return held != walk_.plainly_held.end() && held->second == values_[kPatched];
+  }
+
+  void note_as_stale() {
+    if (was_plainly_held()) walk_.plainly_held.erase(values_[kOriginal]);
   }
 
   bool fits(Side side) const {

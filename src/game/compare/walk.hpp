@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <set>
+#include <unordered_map>
 
 #include "game/compare/build_pair.hpp"
 #include "game/compare/findings.hpp"
@@ -47,6 +48,8 @@ class Walk {
   PartGraph graph;
   LateConstants late_constants;
   std::set<Both<uint64_t>> constant_bytes;  // Where constant strings and vectors keep theirs.
+  // By the original's address, the patch's for what plain pointers alone have held in both worlds.
+  std::unordered_map<uint64_t, uint64_t> plainly_held;
   const bool is_strict;
 
   // Only a full walk explains itself, with paths and findings.
