@@ -36,7 +36,6 @@ std::optional<uint64_t> number(const Query& query, const std::string& name) {
 
 std::string report_view(const Query& query, rerun::Recording& recording, rerun::Trial trial) {
   if (const std::string lua = text(query, "check"); !lua.empty()) trial.check = {"check", lua};
-  trial.first_step_is_chosen = number(query, "from").has_value();
   trial.jobs = kJobsForAProof;
   return to_line(rerun::full_report(recording, std::move(trial)));
 }
@@ -136,6 +135,7 @@ std::string Views::answer(const Query& query, const Bench& bench) {
                     : recording().steps(choice);
   trial.ignored_paths = rerun::split_paths(text(query, "ignore"));
   trial.player.afresh = number(query, "afresh").value_or(0) != 0;
+  trial.first_step_is_chosen = choice.from && number(query, "whole").value_or(0) == 0;
   trial.progress = bench.progress;
   const std::string build = choose_build(query, trial);
 
@@ -145,7 +145,8 @@ std::string Views::answer(const Query& query, const Bench& bench) {
 
   Recent<Played>& recent = trial.steps.count() == 1 ? single_steps_ : timelines_;
   const auto played =
-      recent.find_or_keep(fmt::format("{} {} {} {} {}", to_hex(mark.mark().session()), trial.steps,
+      recent.find_or_keep(fmt::format("{} {} {} {} {} {}", to_hex(mark.mark().session()),
+                                      trial.steps, trial.patched && trial.first_step_is_chosen,
                                       build, trial.player.afresh, text(query, "ignore")),
                           std::make_shared<Played>());
   std::unique_lock lock(played->mutex, std::defer_lock);

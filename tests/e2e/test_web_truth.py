@@ -1,6 +1,8 @@
 """What the page and the playable client show is true, or is marked as not yet known."""
+import json
 import signal
 
+import pytest
 from selenium.webdriver import Keys
 
 import test_web
@@ -9,6 +11,7 @@ from browser import sign_in
 from duel import Desk, build, record_in
 from harness import BUILD, DIFFERS, wait_until
 from recordings import Recorded
+from test_api import Client
 from test_endings import Server
 from test_web import compare, drive_and_press_f8, mark_in, shows_step, step_on_screen
 from workshop import LUA_HOST, Workshop, edited, world
@@ -32,6 +35,21 @@ def test_a_comparison_has_the_commands_verdict(cluster, browser, tmp_path):
     browser.find(".difference")
     assert browser.texts(".difference h2") == [
         f"First difference: step {report['first_difference']['step']}"]
+
+
+@pytest.mark.parametrize("steps, health", [("", 100), ("&from=900&to=1200", 90)])
+def test_a_comparison_shows_the_play_that_its_verdict_is_of(cluster, browser, tmp_path, steps,
+                                                            health):
+    shop, source = Workshop(tmp_path), world("int health = 100;", "if (n == 50) health -= 10;")
+    game, patch = shop.build_all(source, edited(source, "-= 10", "-= 0"))
+    mark, api = workshop_mark(cluster, game, 1200), Client(cluster)
+    api.connection.request("POST", f"/api/v1/marks/{mark}/rerun/report?{steps}", patch.read_bytes(),
+                           {"Authorization": f"Bearer {api.token}"})
+    report = json.load(api.connection.getresponse())
+    assert (report["verdict"] == "identical") == (health == 90)
+    open_mark(cluster, browser, mark, f"?build={report['build']}&step=1100&path=health{steps}")
+    wait_until(lambda: f"value 90 {health}" in " ".join(browser.find("body").text.split()),
+               "both values are shown")
 
 
 def test_a_comparison_leaves_out_the_aftermath_as_the_command_does(cluster, browser):

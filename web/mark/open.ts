@@ -164,7 +164,10 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
   const patched =
     build &&
     report.verdict !== "inconclusive" &&
-    new Film(new Rerun({ ...options, build, afresh }), playhead.step);
+    new Film(
+      new Rerun({ ...options, build, afresh, whole: chosen ? undefined : 1 }),
+      playhead.step,
+    );
   const lostFrom = steps.first === mark.window.first ? mark.asked.first : steps.first;
   const scene: Scene = {
     mark: new Watched(mark),

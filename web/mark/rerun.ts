@@ -11,6 +11,8 @@ export interface RerunOptions {
   /** A patched build that the worker already has. */
   build?: string;
   afresh?: 1;
+  /** The steps are only those to show: nobody has chosen that the patch takes over there. */
+  whole?: 1;
   /** The step that is wanted first. */
   opening: number;
   signal: AbortSignal;
@@ -75,8 +77,8 @@ export class Rerun {
   }
 
   private ask<T>(getter: typeof getExact, view: string, params: Params): Promise<T> {
-    const { mark, steps, build, afresh, signal } = this.options;
-    const all = { from: steps.first, to: steps.last, build, afresh, ...params };
+    const { mark, steps, build, afresh, whole, signal } = this.options;
+    const all = { from: steps.first, to: steps.last, build, afresh, whole, ...params };
     return getter<T>(`marks/${mark}/rerun/${view}`, all, signal);
   }
 }

@@ -204,7 +204,7 @@ void add_recording_routes(http::Site& site, const Backend& backend) {
 
   const auto builds = std::make_shared<Builds>(kMostBuilds);
   const auto add_view = [&](const std::string& view, std::vector<std::string> parameters) {
-    parameters.insert(parameters.end(), {"from", "to", "build", "ignore", "afresh"});
+    parameters.insert(parameters.end(), {"from", "to", "build", "ignore", "afresh", "whole"});
     const std::string path = "/api/v1/marks/*/rerun/" + view;
     const auto rerun = std::bind_front(ask_worker, backend, builds, view);
     site.add({"GET", path, kReaders, rerun, parameters});
