@@ -164,6 +164,14 @@ def test_counted_static_members_that_change_places_are_no_difference(shop, compi
     assert report["verdict"] == "inconclusive" or outcome(report)[1] == 80
 
 
+@pytest.mark.parametrize("spelling", ["Tally <", pytest.param("Tal##ly<", marks=pytest.mark.xfail(
+    strict=True, reason="a macro's text is not expanded"))])
+def test_however_the_macro_spells_the_template(shop, spelling):
+    report = try_patch(shop, edited(TALLY, "Tally<", spelling), "", "TALLY(1) TALLY(10)",
+                       "TALLY(1) TALLY(10)", "TALLY(10) TALLY(1)")
+    assert report["verdict"] == "inconclusive" or outcome(report)[1] == 80
+
+
 COUNTED_MEMBER = """template <int> struct Timer { static inline int t = 0; };
     template <int N> bool every(int steps) { return ++Timer<N>::t == steps && !(Timer<N>::t = 0); }
     #define EVERY(steps, what) if (every<__COUNTER__>(steps)) what"""

@@ -289,8 +289,11 @@ def test_nor_does_it_while_the_builds_agree(shop, bystander):
 
 @OPEN
 @pytest.mark.parametrize("shape", [("{0, 10}", '{0, getenv("HARD") ? 20 : 10}'),
-                                   ("static const", "static thread_local const")],
-                         ids=["reading", "thread_local"])
+                                   ("static const", "static thread_local const"),
+                                   ("const std::map<int, int> table{{0, 10}, {1, 5}};",
+                                    "std::map<int, int> table; static bool is_filled;"
+                                    "if (!is_filled) is_filled = true, table = {{1, 5}};")],
+                         ids=["reading", "thread_local", "filled_once"])
 def test_a_changed_static_that_is_not_built_again_is_not_missed(shop, shape):
     game = edited(beside(""), *shape)
     original, spoilt = shop.build_all(game, edited(

@@ -44,11 +44,12 @@ void add_numbered_templates(std::string_view macro, std::set<std::string>& names
       const size_t open = macro.find_last_of(kBounds, at), close = macro.find_first_of(kBounds, at);
       if (open == macro.npos || close == macro.npos || macro[open] != '<' || macro[close] != '>')
         continue;
-      size_t start = open;
+      const size_t end = open > 0 && macro[open - 1] == ' ' ? open - 1 : open;
+      size_t start = end;
       while (start > 0 &&
              (std::isalnum(static_cast<uint8_t>(macro[start - 1])) != 0 || macro[start - 1] == '_'))
         --start;
-      if (start < open) names.emplace(macro.substr(start, open - start));
+      if (start < end) names.emplace(macro.substr(start, end - start));
     }
   }
 }
