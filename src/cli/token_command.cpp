@@ -76,6 +76,11 @@ struct Token {
     for (const protocol::SettingLine& line : old_settings(of)) {
       if (line.key != key) continue;
       const std::vector<os::Address> old = protocol::restore_settings({{key, line.value}}).*list;
+      if (!old.empty() && !addresses.empty() && std::ranges::none_of(old, is_listed)) {
+        fmt::print(stderr,
+                   "Left out {}, since {}.toml's {} have none in common with server.toml's.\n",
+                   printable(fmt::to_string(fmt::join(old, ", "))), protocol::role_name(of), key);
+      }
       if (std::ranges::none_of(old, is_listed)) continue;
       for (const os::Address& address : old) {
         if (is_listed(address)) continue;

@@ -55,7 +55,9 @@ def test_a_rooms_new_file_has_the_addresses_that_were_added_to_the_old_one(tmp_p
     assert renewed() == (["gw1:7400", "gw2:7400"], ["rec1:7410", "rec2:7410"])
     server.write_text(server.read_text().replace("gw1:", "moved:"))
     assert renewed()[0] == ["moved:7400"]
-    assert "Kept rec2:7410" in tickrec("token", "room", "--role", "room", "--dir", tmp_path).stderr
+    said = tickrec("token", "room", "--role", "room", "--dir", tmp_path).stderr
+    assert "Kept rec2:7410" in said
+    assert "Left out gw1:7400, gw2:7400" in said
 
 
 def test_init_leaves_the_settings_of_a_cluster_whose_key_is_kept_elsewhere(tmp_path):

@@ -178,3 +178,23 @@ def test_reruns_and_batches_go_to_the_one_worker_that_is_left(make_cluster, numb
                            clients, marks)
         assert [report["verdict"] for report in reports] == len(marks) * ["identical"]
         assert batch.result()["passed"] == len(marks)
+
+
+@pytest.mark.xfail(strict=True, reason="it works only through the gateways of its settings")
+def test_a_worker_verifies_marks_once_its_only_configured_gateway_is_retired(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=2)
+    old, new = cluster.gateways
+    cluster.add("worker", gateways=old.listen).start()
+    wait_until(lambda: cluster.json("status", "--gateways", new.listen)["workers"],
+               "it has heard of the other")
+    old.kill()
+    mark = record_in(cluster).mark
+    wait_until(lambda: cluster.json("show", mark)["proof"] == "verified", "it is verified", 20)
+
+
+@pytest.mark.xfail(strict=True, reason="gateways try only recorders' addresses")
+def test_status_warns_of_a_worker_that_cannot_be_called(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    cluster.add("worker", advertise=f"{cluster.ip}:20999").start()
+    wait_until(lambda: cluster.json("status")["workers"], "it has enlisted")
+    wait_until(lambda: "20999" in str(cluster.json("status")["warnings"]), "it warns", 20)
