@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import BIN, CHECK_FAILED, COULD_NOT_RUN
-from workshop import Workshop, world
+from workshop import LUA_HOST, Workshop, world
 
 GAME = world("std::vector<Unit> units{{0x9e3779b97f4a7c15, 3, 100}, {42, 3, 100}};"
              "int64_t bits = 0, slot = 0;", """
@@ -189,3 +189,16 @@ def test_a_large_id_that_is_an_enum_is_positive(shop):
     assert str(shop.json("inspect", file, "id", "--step", 80)["value"]) == str(0x9e3779b97f4a7c15)
     check = shop.check("expect(w.id > 0 and ({[0x9e3779b97f4a7c15] = 1})[w.id])")
     shop.tickrec("find", file, *check)
+
+
+def test_a_scripts_key_may_have_a_zero_byte(shop):
+    game = shop.build(LUA_HOST, r'banned = {["a\0b"] = 1, a = 2} function on_step() end')
+    check = shop.check(r'expect(w.lua.banned["a\0b"] == 1 and w.lua.banned["a\0c"] == nil)')
+    shop.tickrec("find", shop.play(game, 100), *check)
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/pointer-to-wide-text-in-a-check.md")
+def test_a_pointer_to_a_wide_text_is_not_unequal_to_that_text(shop):
+    file = shop.play(shop.build(world('const wchar_t* state = L"dead";', "")), 100)
+    done = shop.tickrec("find", file, *shop.check('expect(w.state ~= "dead")'), code=None)
+    assert done.returncode != 0

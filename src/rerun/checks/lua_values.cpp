@@ -313,8 +313,9 @@ int index_part(lua_State* lua) {
     return 1;
   }
   const Part& part = first_argument(lua);
-  const char* const name = luaL_checkstring(lua, 2);
-  const std::optional<Value> field = part.object.field(name);
+  size_t length = 0;
+  const char* const name = luaL_checklstring(lua, 2, &length);
+  const std::optional<Value> field = part.object.field({name, length});
   // A misspelt field must not read as nil. This throws, and lists the fields that there are.
   if (!field) part.object.check_path(name);
   if (!field && part.object.form() != Value::Form::kTable) {
