@@ -1,5 +1,5 @@
 # A hash table keyed by a union, a variant, an optional or a container was paired by its order
-Kind: verdict. State: fixed.
+Kind: verdict. State: partly fixed.
 
 **Found by** a model tester.
 
@@ -9,7 +9,8 @@ Kind: verdict. State: fixed.
 
 **Fix.** A hash table's keys get a print that takes them in, four levels deep. A union counts by its words, but for those that may be addresses.
 Two trees keep the short print, since their order already pairs them, and so do the other users of prints.
+Open: keys that differ only in a union which the patch changes, or in a union's pointer, are still paired by order. Nothing says which member is in use, so no print of them is the same in both builds.
 
-**Cost.** Such keys are read once more in a step in which two tables' orders differ. Keys that differ only in a union which the patch changes, or in a union's pointer, are still paired by order.
+**Cost.** Such keys are read once more in a step in which two tables' orders differ.
 
-**Test.** `tests/e2e/test_table_keys.py`, whose five cases were seen to fail without the fix.
+**Test.** `tests/e2e/test_table_keys.py`, whose five kinds of key were seen to fail without the fix. Its test of unions of pointers is expected to fail.

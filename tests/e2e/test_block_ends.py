@@ -273,3 +273,10 @@ def test_a_global_that_takes_the_place_of_a_dropped_one_is_not_that(shop, order)
                  ARMS + f"static Arm {order};")
     report = shop.try_patch(game, "&blue", "&red")
     assert report["verdict"] in ("differs", "inconclusive"), report
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/pointer-to-another-instance.md")
+def test_a_pointer_to_another_instance_of_a_template_is_not_the_same(shop):
+    game = world("long (*shoot)(long) = nullptr;", "if (n == 80) shoot = fire<3>;",
+                 "template <int kDamage> long fire(long hp) { return hp - kDamage; }")
+    assert shop.try_patch(game, "fire<3>", "fire<5>")["verdict"] != "identical"

@@ -32,3 +32,15 @@ def test_another_order_hides_no_later_difference(shop, case):
                             "i == 5", "i == 99")
     difference = report["first_difference"]
     assert (difference["step"], len(difference["fields"])) == (80, 1), report
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/table-keys-paired-by-order.md")
+def test_keys_that_are_unions_of_pointers_are_not_paired_by_order(shop):
+    game = world("int units[40] = {}; std::unordered_map<Key, int, Hash> table;",
+                 "for (int i = 0; n == 70 && i < 40; ++i) table[Key{units + i}] = i;",
+                 "union Key { int* unit; long* prop; };"
+                 "bool operator==(Key a, Key b) { return a.unit == b.unit; }"
+                 "struct Hash { size_t operator()(Key key) const { return (size_t)key.unit; } };",
+                 ["unordered_map"])
+    report = shop.try_patch(game, "for (int i", "if (n == 60) table.reserve(999); for (int i")
+    assert report["verdict"] != "differs", report
