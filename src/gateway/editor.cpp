@@ -340,9 +340,10 @@ Drain::Reply Editor::drain_progress(const RecorderId& id) const {
   reply.set_draining(!state.empty());
   if (recorder != nullptr) {
     *reply.mutable_recorder() = recorder->info;
-    reply.set_marks_left(std::ranges::count_if(recorder->marks, [&](const MarkId& mark) {
+    const size_t reported = std::ranges::count_if(recorder->marks, [&](const MarkId& mark) {
       return !is_safe_from_drain(index_, *index_.marks().find(mark), *recorder);
-    }));
+    });
+    reply.set_marks_left(reported + marks_it_may_have_unreported(index_, *recorder));
     reply.set_sessions_left(history_.sessions_left(id) + recorder->streams.size());
   }
   const bool up = recorder != nullptr && recorder->up();

@@ -186,6 +186,15 @@ TEST_F(Membership, TheSmallerSideOfALongSplitDoesNotTakeItselfForTheCluster) {
   EXPECT_EQ(ask(about<protocol::LocateMark>(mark)).error().cause(), Cause::kUnavailable);
 }
 
+TEST_F(Membership, ADrainWaitsForAMarkThatItsRecorderTookUnheard) {
+  split({"a"}, {"east", "west"});
+  universe.run_for(2 * kSilence);
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(2s);
+  ASSERT_TRUE(drain("a"));
+  EXPECT_EQ(holders_of(mark).size(), 3);
+}
+
 TEST_F(Membership, ARecorderThatCannotCallOutIsToldOfItsDrain) {
   mute("a");
   universe.run_for(2 * kSilence);

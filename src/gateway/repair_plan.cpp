@@ -282,6 +282,22 @@ bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& dr
   return safe;
 }
 
+size_t marks_it_may_have_unreported(const Index& index, const Recorder& draining) {
+  const format::Fact* const drain = index.drain_fact(draining.id);
+  if (drain == nullptr || draining.up() || draining.closed()) return 0;
+  const std::vector<KnownFact>& facts = index.marks().find(MarkId(drain->mark()))->facts;
+  const auto is_drain = [&](const KnownFact& fact) { return &fact.record == drain; };
+  const os::Time told = std::ranges::find_if(facts, is_drain)->first_seen + kSilence;
+  const auto lacks_a_copy = [&](const KnownHold& hold) {
+    return hold.is_window() && !hold.ended && hold.first_seen > draining.last_heard &&
+           hold.first_seen <= told && !hold.copies.empty() && hold.copies.size() < index.copies();
+  };
+  return std::ranges::count_if(index.marks().all(), [&](const auto& entry) {
+    return !draining.marks.contains(entry.first) &&
+           std::ranges::any_of(entry.second.holds, lacks_a_copy);
+  });
+}
+
 Wish wish_for(const Index& index, const Mark& mark, unsigned attempt) {
   Wish wish{mark.holders(), mark.batch(), attempt};
   const auto add_holders = [&](const Replicated& stored) {

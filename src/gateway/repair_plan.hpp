@@ -40,6 +40,9 @@ RepairPlan plan_repair(const Index& index, const Mark& mark, os::Time now, unsig
 
 // Whether the mark would have all its copies without the recorders that are draining.
 bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& draining);
+// The marks of which a silent recorder may have taken a copy since its last report, and before it
+// could hear of its drain: fewer copies of them are known than an acknowledged one has.
+size_t marks_it_may_have_unreported(const Index& index, const Recorder& draining);
 
 struct Wish {
   // They already have some of the bytes, and come first. Then come those near them on the ring,
