@@ -185,6 +185,19 @@ TEST_F(Changes, OfTwoEditsThroughGatewaysThatReachNoHolderInCommonOneWins) {
   }
 }
 
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(Changes, DISABLED_SoDoesOneOnRecordersThatAreTooOldToKnowOfClaims) {
+  const std::string mark = settled_mark();
+  for (auto& [address, receiver] : universe.wires.receivers) {
+    receiver = [deliver = receiver](auto request, const auto& respond) {
+      if (const size_t name = request.payload.find("ClaimMarks"); name != Bytes::npos)
+        request.payload[name] = 'X';
+      deliver(request, respond);
+    };
+  }
+  EXPECT_EQ(winners_of_race(mark), 1);
+}
+
 TEST_F(Changes, AReleaseByFilterKeepsAMarkThatWasReopenedOutOfItsGatewaysHearing) {
   const std::string mark = settled_mark();
   ASSERT_TRUE(ask(setting(mark, "status", "fixed")));

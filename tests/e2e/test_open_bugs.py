@@ -18,6 +18,7 @@ from harness import BIN, run
     ("gateway_test", "Membership.DISABLED_ADrillsRecorderWithTheLiveSettingsTakesNoLiveMark"),
     ("gateway_test", "Membership.DISABLED_SoIsOneThatWasOffUntilItsDrainWasOver"),
     ("gateway_test", "Membership.DISABLED_ADrainIsUndoneThoughMostMachinesAreDead"),
+    ("gateway_test", "Changes.DISABLED_SoDoesOneOnRecordersThatAreTooOldToKnowOfClaims"),
     ("gateway_test", "Changes.DISABLED_AWideningIsNotShownBeforeItIsSaved"),
     ("uplink_test", "Unsent.DISABLED_ASenderReturnsThoughALiveRoomHasARefusedHang"),
     ("uplink_test", "Streaming.DISABLED_APressDoesNotWaitForAllTheLogThatARoomIsAhead"),
