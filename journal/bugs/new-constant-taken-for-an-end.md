@@ -16,5 +16,7 @@ Also open: the original points to a table's end, which padding follows, and the 
 A test for a new constant there was tried, and dropped: the two worlds' words are then alike, so they are never compared by their types, and doubting all such words would doubt every end that a patch puts a constant after.
 
 **Cost.** A true end that is kept apart from its cursor is `inconclusive` if the patch changes what follows its table, and that is a constant of the same type in either build. So is an end of no declared type before any constant.
+A second model tester met this with a cursor that has run to its table's end, which was answered rightly before. Its two values are those of a pointer that the patch gives the new constant, so undoing the doubt brings back the false "No difference".
+That it was in the table a step before would not tell them apart either: so is a pointer that goes from one table to the next.
 
-**Test.** `test_a_new_constant_is_not_taken_for_the_end_of_the_last` in `tests/e2e/test_block_ends.py`, seen to fail without the fix. Its case `end_before_padding`, and `test_nor_is_it_beside_a_pointer_to_the_last_table`, are expected to fail.
+**Test.** `test_a_new_constant_is_not_taken_for_the_end_of_the_last` in `tests/e2e/test_block_ends.py`, seen to fail without the fix. Its case `end_before_padding`, `test_nor_is_it_beside_a_pointer_to_the_last_table` and `test_a_cursor_that_has_run_to_its_tables_end_is_not_in_doubt` are expected to fail.

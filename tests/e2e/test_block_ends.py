@@ -280,3 +280,13 @@ def test_a_pointer_to_another_instance_of_a_template_is_not_the_same(shop):
     game = world("long (*shoot)(long) = nullptr;", "if (n == 80) shoot = fire<3>;",
                  "template <int kDamage> long fire(long hp) { return hp - kDamage; }")
     assert shop.try_patch(game, "fire<3>", "fire<5>")["verdict"] != "identical"
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/new-constant-taken-for-an-end.md")
+def test_a_cursor_that_has_run_to_its_tables_end_is_not_in_doubt(shop):
+    game = world("const Arm* next = kFirst; long unused[2] = {}; const Arm* used = &kLast;",
+                 "if (n == 70 || n == 80) ++next;",
+                 ARMS + "const Arm kFirst[2]{{1}}; /*NEW*/ const Arm kLast{2};")
+    report = shop.try_patch(game, "/*NEW*/", "const Arm kNew{7};",
+                            "++next;", "++next; if (n == 999) used = &kNew;", options=IN_ORDER)
+    assert report["verdict"] == "identical", report
