@@ -9,6 +9,6 @@ Kind: hang. State: fixed.
 
 **Fix.** Such repair stops at 80% of a share, or 85% for a last copy. Needing more than half the recorders was tried too, and taken out: three that are left of six must still repair.
 
-**Cost.** With no gateway, marks stay short on recorders that are fuller than that.
+**Cost.** With no gateway, marks stay short [for five minutes](full-shares-stop-gatewayless-repair.md) on recorders that are fuller than that.
 
 **Test.** `LostCopies.LeaveRoomForAPressWhileNobodyDropsSpares`, seen to fail without the fix.

@@ -328,5 +328,41 @@ TEST_F(LostCopies, LeaveRoomForAPressWhileNobodyDropsSpares) {
   save_mark({"d", "e", "f"}, 200'000);
 }
 
+// Every share is nearly as full as presses can make it.
+struct FullShares : LostCopies {
+  FullShares() {
+    for (int count = 0; count < 44; ++count) {
+      marks.push_back(save_mark({"a", "b", "c"}, 200'000));
+      save_mark({"d", "e", "f"}, 200'000);
+    }
+    stop({"east", "west"});
+  }
+  size_t short_marks() {
+    return std::ranges::count_if(
+        marks, [this](const std::string& mark) { return recorders_with(mark).size() < 3; });
+  }
+
+  std::vector<std::string> marks;
+};
+
+TEST_F(FullShares, DoNotStopTheRepairOfReplacedDisksWithNoGateway) {
+  wipe({"b", "c"});
+  universe.run_for(80s);
+  EXPECT_EQ(short_marks(), 0U);
+}
+
+TEST_F(FullShares, NorOfAMachineThatStaysDown) {
+  stop({"c"});
+  universe.run_for(6min);
+  EXPECT_EQ(short_marks(), 0U);
+}
+
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(FullShares, DISABLED_NorDoTheyDelayThat) {
+  stop({"c"});
+  universe.run_for(80s);
+  EXPECT_EQ(short_marks(), 0U);
+}
+
 }  // namespace
 }  // namespace tickrec::gateway::testing

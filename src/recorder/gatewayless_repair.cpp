@@ -28,8 +28,9 @@ constexpr os::Duration kAlarmLife = 3 * kCountPeriod;
 constexpr os::Duration kPeerTimeout = 3s;
 constexpr size_t kHoldsAskedAtOnce = 2000;  // So that a call fits in a socket's buffer.
 constexpr size_t kSessionsAtOnce = 16;      // Half of what the repairer takes at once.
-// Nobody drops spare copies meanwhile, so they must not take the room of new marks, which
-// may fill 95%.
+// Nobody drops spare copies meanwhile, so while a holder may yet come back they must not take the
+// room of new marks, which may fill 95%.
+constexpr os::Duration kLongestAbsence = 5min;
 constexpr uint32_t kMostSharePercent = 80;
 constexpr uint32_t kMostSharePercentForALastCopy = 85;
 
@@ -222,8 +223,10 @@ os::Task<> GatewaylessRepair::add_copy(const Lack& lack, std::vector<RecorderInf
       targets, [&](const RecorderInfo& target) { return !spread.has_zone(target); });
   protocol::CopyHolds order;
   order.add_holds(lack.hold.bytes());
-  order.set_up_to_percent(spread.machines() > 1 ? kMostSharePercent
-                                                : kMostSharePercentForALastCopy);
+  if (answering_.size() < asked_.size() && host_.loop.now() < lack.since + kLongestAbsence) {
+    order.set_up_to_percent(spread.machines() > 1 ? kMostSharePercent
+                                                  : kMostSharePercentForALastCopy);
+  }
   for (const RecorderInfo& target : targets) {
     *order.mutable_to() = target;
     const auto copied = co_await os::attempt(repairer_.copy_holds(order));
