@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/small_cluster.hpp"
+#include "protocol/directory.hpp"
 
 namespace tickrec::gateway::testing {
 namespace {
@@ -326,6 +327,26 @@ TEST_F(LostCopies, LeaveRoomForAPressWhileNobodyDropsSpares) {
   stop({"east", "west", "b", "c"});
   universe.run_for(3min);
   save_mark({"d", "e", "f"}, 200'000);
+}
+
+TEST_F(LostCopies, AreNotMadeUpForByFollowUpsWhenALookUpRulesOutARelease) {
+  protocol::Keep keep = keep_of_new_mark();
+  for (const char* holder : {"a", "b", "c"}) ASSERT_TRUE(ask(keep, holder));
+  universe.run_for(kSettle);
+  stop({"east", "west", "b", "c", "f"});
+  start_recorder("a");
+  keep.mutable_hold()->set_id(user.host().random.id<HoldId>().bytes());
+  keep.mutable_hold()->set_purpose(format::Hold::AFTERMATH);
+  for (const char* other : {"d", "e"}) ASSERT_TRUE(ask(keep, other));
+  universe.run_for(kSettle);
+  protocol::Settings settings;
+  settings.recorders = {"d:1"};
+  protocol::Gateways none(user.host(), {});
+  protocol::Directory directory(user.host(), none, settings);
+  const auto question = about<protocol::LocateMark>(to_hex(keep.hold().mark().id()));
+  const auto located = user.run(os::attempt(directory.locate(question)));
+  ASSERT_FALSE(located);
+  EXPECT_THAT(located.error().what(), ::testing::HasSubstr("may have been released"));
 }
 
 // Every share is nearly as full as presses can make it.

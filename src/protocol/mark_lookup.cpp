@@ -141,7 +141,12 @@ class MarkLookup {
   // if the mark was released, a holder missed that, and more machines were told.
   bool may_open() const {
     std::set<std::string_view> machines;
-    for (const ListHolds::Reply& answer : answers_) machines.insert(answer.recorder().machine());
+    for (const ListHolds::Reply& answer : answers_) {
+      // Follow-ups may come even after a release, to machines that were never told of it.
+      if (std::ranges::any_of(answer.holds(), is_window) ||
+          std::ranges::any_of(answer.damaged(), is_window))
+        machines.insert(answer.recorder().machine());
+    }
     const bool would_know = !witnesses_.empty() || machines.size() >= seeds_.copies();
     return is_vouched_for() || !could_miss_release_ || (would_know && !could_miss_wide_release_);
   }
