@@ -1,5 +1,5 @@
 # A check ordered two enums by the alphabet
-Kind: verdict. State: fixed.
+Kind: verdict. State: partly fixed.
 
 **Found by** a model tester, on e554561 too.
 
@@ -9,7 +9,9 @@ Kind: verdict. State: fixed.
 
 **Fix.** Each operand of `<` and the like passes a mark that looks at it. Two names of an enum that the check has read are an error if the alphabet orders them otherwise than their values.
 To order them by value was not chosen, since a text does not say whether it came from an enum, and the game's own strings may have those names.
+The next model tester showed that sorted strings of the game's were then refused, and that heavy checks were 8 to 13 times slower. So a text that the step has read as a string is ordered by the alphabet, though it may be the enum's too.
+And a comparison beside a numeral or a sum is left as it is.
 
-**Cost.** About 0.15 µs for each such comparison. Two strings of the game's that are such names cannot be ordered either.
+**Cost.** About 0.15 µs for each other comparison. Texts that a check makes itself cannot be ordered if they are such names, nor can the names where any order would do.
 
-**Test.** The cases with "alphabet" of `tests/e2e/test_check_comparisons.py::test_a_comparison_that_cannot_be_made_is_an_error`, seen to fail without the fix. `test_other_values_keep_their_order` guards the other side.
+**Test.** The cases with "alphabet" of `tests/e2e/test_check_comparisons.py::test_a_comparison_that_cannot_be_made_is_an_error`, seen to fail without the fix. `test_other_values_keep_their_order` guards the other side. One case of each is expected to fail.

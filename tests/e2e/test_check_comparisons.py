@@ -63,6 +63,9 @@ def test_a_text_that_an_enum_lacks_may_be_meant(find, condition):
 
 @pytest.mark.parametrize("condition", [
     'w.goal >= w.goal and w.name < "bo" and "10" < "9" and 1.5 > 1', "1 << 2 > 8 >> 2",
+    'w.goal and w.plain > "Chase"', "w.hp * w.hp < w.hp + w.hp and -w.hp < w.hp and #w.name > w.hp",
+    pytest.param('w.goal and "Idle" > ("Chased"):sub(1, 5)', marks=pytest.mark.xfail(
+        strict=True, reason="journal/bugs/check-orders-enums-by-alphabet.md")),
     "1 | 2 < 4 | 1 and w.id >= 1 and 1 <= w.owner", "0xffffffffffffffff | 1 > w.hp and -w.hp < 0",
     "1 < (2 > 1 and 3 or 0) == (2 >= 2)", "true == (1 < 2) and w.health <= w.hp",
     "(function() local a <const>, b < close > = 1 return a<2 end)()",
@@ -89,6 +92,8 @@ def test_a_field_that_cannot_be_read_is_not_nil(find, condition, words):
     ("w.raw ~= w.buffer", "another such"), ('w.goal ~= "Goal::Chase"', "without a scope"),
     ("w.text ~= w.word", "another such"), ('w.goal <= "Idle"', "alphabet"),
     ('"Chase" > w.aim', "alphabet"),
+    pytest.param('w.plain and w.goal <= "Idle"', "alphabet", marks=pytest.mark.xfail(
+        strict=True, reason="journal/bugs/check-orders-enums-by-alphabet.md")),
     pytest.param('w.scoped and w.goal ~= "Goal::Idle"', "without a scope",
                  marks=pytest.mark.xfail(strict=True, reason="both may be texts of the game's")),
     ('w.goal ~= "Chsae"', "Chsae"), ('"chase" ~= w.aim', "misspelling"),

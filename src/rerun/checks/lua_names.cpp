@@ -13,6 +13,9 @@ namespace {
 constexpr const char* kEnums = "tickrec.enums";
 // Their names that share a value with another, and for each whether a text has been that too.
 constexpr const char* kSharedNames = "tickrec.names";
+// The texts that this step has read and that are no enum's, if they are short enough to be a name.
+constexpr const char* kPlainTexts = "tickrec.plain_texts";
+constexpr size_t kLongestName = 64;
 constexpr std::string_view kBeforeAddress = ": 0x";
 // How the texts of a script's handles start, and their types.
 constexpr auto kHandles =
@@ -54,6 +57,13 @@ void note_enum(lua_State* lua, const types::Type& type) {
   }
 }
 
+bool is_plain_text(lua_State* lua, const char* text) {
+  luaL_getsubtable(lua, LUA_REGISTRYINDEX, kPlainTexts);
+  const bool is_one = lua_getfield(lua, -1, text) != LUA_TNIL;
+  lua_pop(lua, 2);
+  return is_one;
+}
+
 bool is_handle_with_address(std::string_view handle, std::string_view without) {
   return type_of_handle(handle) != nullptr &&
          handle.substr(0, handle.rfind(kBeforeAddress)) == without;
@@ -74,6 +84,16 @@ void complete_name(lua_State* lua, const types::Value& value, std::string& name)
     name += fmt::format("{}{:x}", kBeforeAddress, value.address());
   if (has_been_a_text(lua, name.c_str()) == false) note_shared_name(lua, name, true);
   note_worlds_text(lua, name);
+  if (name.size() > kLongestName) return;
+  luaL_getsubtable(lua, LUA_REGISTRYINDEX, kPlainTexts);
+  lua_pushboolean(lua, 1);
+  lua_setfield(lua, -2, name.c_str());
+  lua_pop(lua, 1);
+}
+
+void forget_plain_texts(lua_State* lua) {
+  lua_pushnil(lua);
+  lua_setfield(lua, LUA_REGISTRYINDEX, kPlainTexts);
 }
 
 bool are_names_of_one_value(lua_State* lua, int one, int other) {
@@ -125,6 +145,8 @@ void refuse_scoped_name(lua_State* lua, int one, int other) {
 void refuse_order_of_names(lua_State* lua, int one, int other) {
   if (lua_type(lua, one) != LUA_TSTRING || lua_type(lua, other) != LUA_TSTRING) return;
   const std::string_view first = lua_tostring(lua, one), second = lua_tostring(lua, other);
+  if (is_plain_text(lua, lua_tostring(lua, one)) || is_plain_text(lua, lua_tostring(lua, other)))
+    return;
   luaL_getsubtable(lua, LUA_REGISTRYINDEX, kEnums);
   for (lua_pushnil(lua); lua_next(lua, -2) != 0; lua_pop(lua, 1)) {
     const auto* const type = static_cast<const types::Type*>(lua_touserdata(lua, -2));

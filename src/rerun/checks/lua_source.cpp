@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cctype>
+#include <utility>
 #include <vector>
 
 #include "rerun/checks/lua_equality.hpp"
@@ -81,6 +82,20 @@ bool is_word(std::string_view token) {
          (token[0] == '.' && token != "..");
 }
 
+// Whether the tokens on either side of a comparison show that an operand is a number.
+bool compares_a_number(std::string_view before_left, std::string_view left, std::string_view rest) {
+  const auto is_numeral = [](std::string_view token) {
+    return token.find_first_of("0123456789") == 0;
+  };
+  const auto calculates = [](std::string_view token) {
+    return token.find_first_of("+-*/%^#") == 0;
+  };
+  const std::string_view right = next_in_code(rest);
+  if (left.empty() || right.empty()) return false;
+  return is_numeral(left) || (is_word(left) && calculates(before_left)) || is_numeral(right) ||
+         calculates(right) || (is_word(right) && calculates(next_in_code(rest)));
+}
+
 // A duration's count is the way to use that as a position.
 bool names_a_field(std::string_view word) {
   return is_word(word) && word.find('.') != word.npos && !word.ends_with(".__r");
@@ -100,9 +115,9 @@ bool ends_a_callee(std::string_view token) {
 std::string adapted_source(std::string_view source) {
   // As locals, so that they are found whatever the check makes of `_ENV`.
   std::string adapted = fmt::format("local {0} = {0};", fmt::join(kHelpers, ","));
-  std::string_view previous;        // Neither a space nor a comment.
-  std::vector<bool> are_arguments;  // Of the tables that are open.
-  std::vector<bool> are_paths;      // Of the keys that are open, as far as they have come.
+  std::string_view previous, before_previous;  // Neither a space nor a comment.
+  std::vector<bool> are_arguments;             // Of the tables that are open.
+  std::vector<bool> are_paths;  // Of the keys that are open, as far as they have come.
   while (!source.empty()) {
     const std::string_view token =
         source.substr(0, std::max(token_length(source), attribute_length(source)));
@@ -112,7 +127,9 @@ std::string adapted_source(std::string_view source) {
     if (is_equality(token)) {
       adapted.append(">").append(token == "==" ? kEqualsMark : kDiffersMark).append("<");
     } else if (token == "<" || token == ">" || token == "<=" || token == ">=") {
-      adapted += fmt::format("|{}{}{}|", kLeftMark, token, kRightMark);
+      adapted += compares_a_number(before_previous, previous, source.substr(token.size()))
+                     ? std::string(token)
+                     : fmt::format("|{}{}{}|", kLeftMark, token, kRightMark);
     } else if (token == "[") {
       adapted.append(token).append(kKeyFunction).append("(");
       are_paths.push_back(true);
@@ -129,7 +146,7 @@ std::string adapted_source(std::string_view source) {
     } else {
       adapted += as_large_numeral(token).value_or(std::string(token));
     }
-    if (!is_space_or_comment(token)) previous = token;
+    if (!is_space_or_comment(token)) before_previous = std::exchange(previous, token);
     source.remove_prefix(token.size());
   }
   return adapted;

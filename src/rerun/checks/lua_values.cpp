@@ -668,6 +668,7 @@ void push_world_and_step(lua_State* lua, const Value& root, const Sight& sight) 
   lua_newtable(lua);
   lua_setfield(lua, LUA_REGISTRYINDEX, kKeysOfMaps);
   forget_texts(lua);
+  forget_plain_texts(lua);
   push_value(lua, root, step);
   push_step(lua, sight);
 }
