@@ -82,3 +82,12 @@ def test_an_object_that_only_the_patch_frees_is_not_passed(shop):
 def test_one_that_both_free_is(shop):
     report = try_shield(shop, "if (n == 80) delete shield;")
     assert report["verdict"] == "identical", report
+
+
+def test_a_pointer_into_a_structs_own_text_leaves_its_reorder_harmless(shop):
+    game = world("Player* player = new Player; const char* leader = player->name;",
+                 "player->score += n;",
+                 'struct Player { int hp = 9, team = 1; char name[16] = "ann"; long score = 0; };')
+    report = shop.try_patch(game, 'char name[16] = "ann"; long score = 0;',
+                            'long score = 0; char name[16] = "ann";')
+    assert report["verdict"] == "identical", report

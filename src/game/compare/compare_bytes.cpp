@@ -111,10 +111,12 @@ class ByteComparer {
   // in them do not lie in it, though another route has led here.
   bool may_hold_storage(const Part& values, uint64_t address) const {
     const Match& match = *values.match;
-    const Part& storage = whole();
+    const Part& storage = walk_.graph.part(whole());
     const uint64_t size = values.count * match.size(kOriginal);
     const uint64_t start = storage.at[kOriginal] - values.at[kOriginal];
-    const bool has_all = start < size && storage.count <= size - start;
+    // A block that a pointer has led to is no member of theirs, even if they fill it.
+    const bool is_block = walk_.graph.part(walk_.graph.route(whole()).from).form == Form::kTarget;
+    const bool has_all = !is_block && start < size && storage.count <= size - start;
     if (!match.same_bytes && !has_all) return false;
     const auto place = match.place_of((address - values.at[kOriginal]) % match.size(kOriginal));
     if (place && place->match->original().is_storage()) return true;
@@ -123,11 +125,11 @@ class ByteComparer {
   }
 
   // The storage of which this part may be a piece.
-  const Part& whole() const {
+  PartGraph::Id whole() const {
     PartGraph::Id id = walk_.id();
     while (walk_.graph.part(walk_.graph.route(id).from).form == Form::kBytes)
       id = walk_.graph.route(id).from;
-    return walk_.graph.part(id);
+    return id;
   }
 
   bool is_holder(PartGraph::Id values) const {
@@ -142,7 +144,7 @@ class ByteComparer {
 
   // Whether any typed value lies here or in the pages around.
   bool is_pool() const {
-    const Part& storage = whole();
+    const Part& storage = walk_.graph.part(whole());
     bool found = false;
     walk_.graph.for_each_claim(
         kOriginal, storage.at[kOriginal], storage.count, [&](PartGraph::Id id) {
