@@ -98,7 +98,9 @@ os::Task<> learn_revocations(os::Host& host, Index& index) {
            "nothing was changed: {} of {} machines must confirm that the token has not been "
            "revoked{}, and {} answered; see 'tickrec status'",
            needed, witnesses.size(),
-           needed > most ? ", since a disk was replaced while the rest were silent" : "", answered);
+           needed > most ? ", since one where a disk was replaced, lately or not, has restarted"
+                         : "",
+           answered);
     }
     unheard.erase(answer->key.machine());
     for (const std::string& token_id : answer->outcome->revoked_tokens()) index.revoke(token_id);

@@ -83,15 +83,15 @@ os::Task<Bytes> Gateways::ask(Bytes request, os::Duration timeout, os::Duration 
          "no gateway is known; start a cluster with 'tickrec up', or name one with --config");
   }
   const os::Time deadline = host_.loop.now() + timeout;
-  const size_t first = preferred_ % addresses_.size();
+  const std::vector<os::Address> addresses = addresses_;  // They may be set anew meanwhile.
+  const size_t first = preferred_ % addresses.size();
   Failures failed;
   const std::function<os::Task<Bytes>(size_t)> ask_one = [&](size_t turn) {
-    return checked(host_.network.call(addresses_[(first + turn) % addresses_.size()], request,
+    return checked(host_.network.call(addresses[(first + turn) % addresses.size()], request,
                                       deadline - host_.loop.now(), os::Lane::kUrgent),
                    failed);
   };
-  auto [turn, outcome] =
-      co_await ask_any(host_.loop, addresses_.size(), ask_one, patience, budget_);
+  auto [turn, outcome] = co_await ask_any(host_.loop, addresses.size(), ask_one, patience, budget_);
   // One may say that nothing was changed, and another that something may have been.
   if (!outcome && outcome.error().cause() == Cause::kUnavailable)
     fail(Cause::kUnavailable, "no gateway could answer: {}", fmt::join(failed, ". Another: "));

@@ -83,6 +83,7 @@ class Gateways {
         ask(detail::encode_request(request, kTimeout), kTimeout, 2 * kTimeout, &failures));
   }
   const std::vector<os::Address>& addresses() const { return addresses_; }
+  void set_addresses(std::vector<os::Address> addresses) { addresses_ = std::move(addresses); }
 
  private:
   os::Task<Bytes> ask(Bytes request, os::Duration timeout, os::Duration patience,

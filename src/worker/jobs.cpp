@@ -14,9 +14,10 @@ os::Task<> Jobs::run(std::function<void(const Bench&)> job, const Wait& wait) {
 os::Task<> Jobs::run_on_a_thread(std::function<void(const Bench&)> job, const Wait& wait) {
   const Fd finished(eventfd(0, EFD_CLOEXEC), "start a job");
   std::optional<Error> failure;
+  const std::vector<os::Address> addresses = gateways_.addresses();
   std::jthread thread([&](const std::stop_token& cancelled) {
     try {
-      work(job, cancelled, wait);
+      work(job, addresses, cancelled, wait);
     } catch (const Error& error) {
       failure = error;
     } catch (const std::exception& error) {
@@ -29,10 +30,11 @@ os::Task<> Jobs::run_on_a_thread(std::function<void(const Bench&)> job, const Wa
   if (failure) throw Error(*failure);
 }
 
-void Jobs::work(const std::function<void(const Bench&)>& job, const std::stop_token& cancelled,
+void Jobs::work(const std::function<void(const Bench&)>& job,
+                const std::vector<os::Address>& addresses, const std::stop_token& cancelled,
                 const Wait& wait) const {
   os::RealHost real(settings_.credentials);
-  protocol::Gateways gateways(real.host(), settings_.gateways);
+  protocol::Gateways gateways(real.host(), addresses);
   protocol::Directory directory(real.host(), gateways, settings_);
   WorkTime worked(std::chrono::steady_clock::now());
   const auto keep_within_bounds = [&](Step /*reached*/, StepRange steps) {

@@ -31,9 +31,12 @@ class Jobs {
 
   static constexpr Wait kEndless{};
 
-  Jobs(os::RealHost& real, const protocol::Settings& settings, unsigned slots)
+  // A job calls whichever gateways `gateways` has as it starts.
+  Jobs(os::RealHost& real, const protocol::Settings& settings, const protocol::Gateways& gateways,
+       unsigned slots)
       : real_(real),
         settings_(settings),
+        gateways_(gateways),
         slots_(slots),
         turnstile_(real.loop(), "this worker is busy; try again soon", slots, kMostWaiting) {}
 
@@ -47,11 +50,12 @@ class Jobs {
 
  private:
   os::Task<> run_on_a_thread(std::function<void(const Bench&)> job, const Wait& wait);
-  void work(const std::function<void(const Bench&)>& job, const std::stop_token& cancelled,
-            const Wait& wait) const;
+  void work(const std::function<void(const Bench&)>& job, const std::vector<os::Address>& addresses,
+            const std::stop_token& cancelled, const Wait& wait) const;
 
   os::RealHost& real_;
   const protocol::Settings& settings_;
+  const protocol::Gateways& gateways_;
   const unsigned slots_;
   os::Turnstile turnstile_;
 };

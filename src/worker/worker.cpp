@@ -22,8 +22,9 @@ constexpr os::Duration kLongestCatchUp = 3 * kEnlistInterval;
 Worker::Worker(os::RealHost& real, const protocol::Settings& settings, unsigned slots)
     : host_(real.host()),
       gatekeeper_(host_.loop, settings.credentials.authority),
+      configured_(settings.gateways),
       gateways_(host_, settings.gateways),
-      jobs_(real, settings, slots),
+      jobs_(real, settings, gateways_, slots),
       prover_(host_, gateways_, jobs_, settings.copies),
       heard_(host_.loop),
       server_(host_, gatekeeper_, settings.listen.empty() ? kDefaultAddress : settings.listen),
@@ -61,6 +62,16 @@ void Worker::measure(http::Metrics& metrics) const {
 
 void Worker::enlist_with(const os::Address& gateway) {
   enlisted_.try_emplace(gateway, host_.loop).first->second.spawn(stay_enlisted(gateway));
+}
+
+// Every gateway of its settings may have been retired. It then calls those that it has learnt of.
+void Worker::note_answer(const os::Address& gateway, bool has_answered) {
+  answering_.erase(gateway);
+  if (has_answered) answering_.insert(gateway);
+  const auto answers = [this](const os::Address& address) { return answering_.contains(address); };
+  const bool needs_others = !answering_.empty() && std::ranges::none_of(configured_, answers);
+  gateways_.set_addresses(needs_others ? std::vector(answering_.begin(), answering_.end())
+                                       : configured_);
 }
 
 bool Worker::is_cut_off() const { return host_.loop.now() > last_heard_ + 2 * kEnlistTimeout; }
@@ -116,11 +127,16 @@ os::Task<> Worker::stay_enlisted(os::Address gateway) {
       for (const std::string& token : reply->revoked_tokens()) gatekeeper_.revoke(token);
       gatekeeper_.hear_agreed_time(reply->agreed_unix_ms());
       heard_.notify();
+      note_answer(gateway, true);
       prover_.take(*reply);
       const auto change = known_gateways_.hear(gateway, reply->gateways(), last_heard_);
-      for (const os::Address& other : change.gone) enlisted_.erase(other);
+      for (const os::Address& other : change.gone) {
+        enlisted_.erase(other);
+        note_answer(other, false);
+      }
       for (const os::Address& other : change.added) enlist_with(other);
     } else {
+      note_answer(gateway, false);
       log::debug("gateway not reached", "gateway", gateway, "error", reply.error().what());
     }
     co_await prover_.hungry().wait_for(kEnlistInterval);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "http/site.hpp"
 #include "os/signal.hpp"
@@ -28,9 +29,12 @@ class Worker {
   void measure(http::Metrics& metrics) const;
   void enlist_with(const os::Address& gateway);
   os::Task<> stay_enlisted(os::Address gateway);
+  void note_answer(const os::Address& gateway, bool has_answered);
 
   os::Host& host_;
   protocol::Gatekeeper gatekeeper_;
+  const std::vector<os::Address> configured_;
+  std::set<os::Address> answering_;  // The gateways with which its last enlisting succeeded.
   protocol::Gateways gateways_;
   Views views_;
   std::map<uint64_t, std::weak_ptr<int>> silences_;  // Of each query's caller, in seconds.

@@ -180,7 +180,6 @@ def test_reruns_and_batches_go_to_the_one_worker_that_is_left(make_cluster, numb
         assert batch.result()["passed"] == len(marks)
 
 
-@pytest.mark.xfail(strict=True, reason="it works only through the gateways of its settings")
 def test_a_worker_verifies_marks_once_its_only_configured_gateway_is_retired(make_cluster):
     cluster = make_cluster(recorders=3, gateways=2)
     old, new = cluster.gateways
@@ -188,8 +187,7 @@ def test_a_worker_verifies_marks_once_its_only_configured_gateway_is_retired(mak
     wait_until(lambda: cluster.json("status", "--gateways", new.listen)["workers"],
                "it has heard of the other")
     old.kill()
-    mark = record_in(cluster).mark
-    wait_until(lambda: cluster.json("show", mark)["proof"] == "verified", "it is verified", 20)
+    assert proof_of(cluster, record_in(cluster).mark)["proof"] == "verified"
 
 
 @pytest.mark.xfail(strict=True, reason="gateways try only recorders' addresses")
