@@ -137,6 +137,18 @@ TEST_F(OldDisks, AreNotSuspectedByANewGatewayIfNoRecorderHasRestarted) {
   EXPECT_TRUE(release(save_mark({"d", "e", "f"})));
 }
 
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(OldDisks, DISABLED_NorIsOneThatWasReplacedLongBefore) {
+  backups.at("a") = {};
+  restore({"a"});
+  universe.run_for(5min);
+  stop({"east", "west", "b", "c", "g"});
+  for (const char* name : {"a", "d", "e", "f"}) start_recorder(name);
+  start_gateways();
+  auto released = release(save_mark({"d", "e", "f"}));
+  EXPECT_TRUE(released) << released.error().what();
+}
+
 TEST_F(OldDisks, NorDuringARollingRestart) {
   for (const char* name : {"a", "b", "c"}) start_recorder(name);
   universe.run_for(kSettle);

@@ -239,6 +239,20 @@ TEST_F(Operations, AMarkIsNotOldIfItsHoldersAreEvenSlowerThanItsRoom) {
   EXPECT_EQ(older_than(kMonth), 0);
 }
 
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(Operations, DISABLED_AMarkIsNotOldIfItsOnlyReadingThatIsNotSlowIsFast) {
+  start_seventh_recorder();
+  for (const char* gateway : {"east", "west"}) running.erase(gateway);
+  user.calendar_error = -kError;
+  running.at("a").calendar_error = -3 * kError;
+  running.at("b").calendar_error = kError;
+  save_mark({"a", "b", "c"});
+  wipe("c");
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  universe.run_for(2 * kGrace);
+  EXPECT_EQ(older_than(kMonth), 0);
+}
+
 struct FastCalendars : Operations {
   FastCalendars() {
     start_seventh_recorder();
