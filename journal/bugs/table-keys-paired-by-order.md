@@ -10,7 +10,8 @@ Kind: verdict. State: partly fixed.
 **Fix.** A hash table's keys get a print that takes them in, four levels deep. A union counts by its words, but for those that may be addresses.
 Two trees keep the short print, since their order already pairs them, and so do the other users of prints.
 Open: keys that differ only in a union which the patch changes, or in a union's pointer, are still paired by order. Nothing says which member is in use, so no print of them is the same in both builds.
+So are `optional` pointers to equal values, which a second model tester found: only a key that is itself a pointer is told apart by its target's identity. There was no time to try that.
 
 **Cost.** Such keys are read once more in a step in which two tables' orders differ.
 
-**Test.** `tests/e2e/test_table_keys.py`, whose five kinds of key were seen to fail without the fix. Its test of unions of pointers is expected to fail.
+**Test.** `tests/e2e/test_table_keys.py`, whose five kinds of key were seen to fail without the fix. Its tests of unions of pointers and of optional pointers are expected to fail.

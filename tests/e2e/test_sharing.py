@@ -91,3 +91,24 @@ def test_a_pointer_into_a_structs_own_text_leaves_its_reorder_harmless(shop):
     report = shop.try_patch(game, 'char name[16] = "ann"; long score = 0;',
                             'long score = 0; char name[16] = "ann";')
     assert report["verdict"] == "identical", report
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/freed-in-one-world.md")
+def test_a_block_that_both_free_and_one_uses_again_at_once_is_no_difference(shop):
+    game = world("std::vector<Shield*> all; Shield* last = nullptr; std::string label;",
+                 "if (n >= 55 && n <= 60) all.push_back(last = new Shield);"
+                 "if (n == 80) delete last, all.pop_back(), label.resize(39);",
+                 "struct Shield { int charge = 75; long id = 1; double x = 0, unused[3]{}; };",
+                 ["string", "vector"])
+    report = shop.try_patch(game, ", unused[3]{}", "")
+    assert report["verdict"] == "identical", report
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/base-reached-first.md")
+def test_a_base_that_is_reached_before_its_subclass_may_be_reordered(shop):
+    game = world("std::vector<Unit*> units; std::vector<Boss*> bosses;",
+                 "if (n == 70) bosses.push_back(new Boss), units.push_back(bosses.back());",
+                 "struct Unit { long id = 3; long hp = 1; }; struct Boss : Unit { int rage = 2; };",
+                 ["vector"])
+    report = shop.try_patch(game, "long id = 3; long hp = 1;", "long hp = 1; long id = 3;")
+    assert report["verdict"] == "identical", report

@@ -44,3 +44,12 @@ def test_keys_that_are_unions_of_pointers_are_not_paired_by_order(shop):
                  ["unordered_map"])
     report = shop.try_patch(game, "for (int i", "if (n == 60) table.reserve(999); for (int i")
     assert report["verdict"] != "differs", report
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/table-keys-paired-by-order.md")
+def test_nor_are_optional_pointers_to_equal_values(shop):
+    game = world("int units[40] = {}; std::unordered_map<std::optional<int*>, int> table;",
+                 "for (int i = 0; n == 70 && i < 40; ++i) table[units + i] = i;",
+                 headers=["optional", "unordered_map"])
+    report = shop.try_patch(game, "for (int i", "if (n == 60) table.reserve(999); for (int i")
+    assert report["verdict"] != "differs", report
