@@ -18,6 +18,7 @@ A model tester showed that one static which wants a reading, or whose state is n
 Halving alone missed a table that another is built from, as the next tester showed. So the constant tables are tested together first, and all that got through at the end.
 
 **Cost.** Two or four more plays of the window, if a static was built after step 0, and as many again for each halving: a tester's proof with 60 statics that read `getenv` went from 6 s to 29 s. A late mark is `inconclusive` for a `const` table, or a struct with one, that depends on when it is built and that only the patch reaches, and for a fix to a static that the bug resets. So it is, as a model tester showed, for a fix that adds another key to a static cache, and for an unchanged table that only the patch reaches and that cannot be built twice. Both look just like a changed table, and the excuse for the first gave false proofs.
+A table that is built from another static's state is doubted too, and now also in a game whose `getenv` used to end the test.
 A changed static is still missed there if it is also state, as one that is filled under a flag is, if its own initialiser takes a reading, which the log has not, if it is `thread_local`, which was not tried, if only the patch reaches it and it is no such table, or if only a proof's other plays do.
 
-**Test.** `tests/e2e/test_holders.py::test_a_static_that_is_first_used_after_the_fix_is_the_patchs_too`, seen to fail without the fix. So were `test_nor_is_one_that_is_not_const` and the three tests after it. The first one's last case is expected to fail, as are `test_a_changed_static_that_is_not_built_again_is_not_missed` and five cases of the last test in that file.
+**Test.** `tests/e2e/test_holders.py::test_a_static_that_is_first_used_after_the_fix_is_the_patchs_too`, seen to fail without the fix. So were `test_nor_is_one_that_is_not_const` and the three tests after it. The first one's last case is expected to fail, as are `test_a_changed_static_that_is_not_built_again_is_not_missed` and six cases of the last test in that file.

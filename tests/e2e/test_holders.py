@@ -312,6 +312,9 @@ def test_a_changed_static_that_is_not_built_again_is_not_missed(shop, shape):
                  "key = 5", "key = 5 + 3 * shield", marks=OPEN),
     pytest.param("if (shield) return 0; static const std::vector ids{g_last++ ? throw 1 : 5};"
                  "return ids[0];", "if (shield) return 0;", "", marks=OPEN),
+    pytest.param("static std::map<int, int> config; if (!shield) return config[0] = 5;"
+                 "if (shield) return 0; static const std::vector rows{config[0] + 2};"
+                 "return rows[0];", "if (shield) return 0;", "", marks=OPEN),
     pytest.param("static std::map<int, int> ammo; if (shield) ammo.clear(); else ammo[1] = 5;"
                  "return ammo[1];", "if (shield) ammo.clear(); else", "if (!shield)", marks=OPEN),
     pytest.param("if (shield) return 0; struct Log { int id, sizes[2]; };"
@@ -319,8 +322,8 @@ def test_a_changed_static_that_is_not_built_again_is_not_missed(shop, shape):
                  "if (shield) return 0;", "", marks=OPEN),
     pytest.param("if (shield) return 0; static const std::vector ids{++g_last}; return ids[0];",
                  "if (shield) return 0;", "", marks=OPEN)],
-    ids=["needed_state", "needed_entry", "cache", "built_only_once", "reset_by_the_bug",
-         "with_an_id", "built_from_state"])
+    ids=["needed_state", "needed_entry", "cache", "built_only_once", "built_from_a_static",
+         "reset_by_the_bug", "with_an_id", "built_from_state"])
 def test_a_static_whose_initialiser_is_as_it_was_does_not_stop_a_proof(shop, body, bug, fix):
     game = edited(GUNS, "is_shielded ? 0 * pistol() : pistol()", "hit(is_shielded)",
                   "int pistol()", f"int g_last; int hit(bool shield) {{ {body} }} int pistol()")
