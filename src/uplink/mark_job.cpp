@@ -19,8 +19,6 @@ using Result = protocol::HoldResult;
 constexpr os::Duration kSlowAnswer = 500ms;
 // A tester is waiting, so a window is shortened rather than wait longer for its oldest part.
 constexpr os::Duration kRecallWait = 1s;
-// Only other marks' frames and screenshots wait for this.
-constexpr os::Duration kUploadsRecallWait = 5s;
 // Nobody waits for this: the press has its answer, and a re-run can do without the shortcut.
 constexpr os::Duration kLateShortcutWait = 10s;
 // A press that takes longer is probably cut off, and gains nothing if others pause for it.
@@ -174,7 +172,7 @@ os::Task<> MarkJob::recall_distant_past() {
     }
     return plan().whole();
   };
-  co_await recall(kRecallWait, take);
+  co_await recall(take);
 }
 
 // Each is on one recorder, so all are heard out.
@@ -187,17 +185,17 @@ os::Task<> MarkJob::recall_uploads() {
     }
     return false;
   };
-  co_await recall(kUploadsRecallWait, take);
+  co_await recall(take);
 }
 
-os::Task<> MarkJob::recall(os::Duration wait, Recall take) {
+os::Task<> MarkJob::recall(Recall take) {
   protocol::ListPieces request;
   request.set_session(session_.info.id());
   // A hang that was put off for hours has its aftermath that far back too.
   *request.mutable_steps() = format::to_steps(with_aftermath(session_, record_));
   os::Group<os::Address, protocol::ListPieces::Reply> calls(session_.loop());
   for (const os::Address& to : context_.pool.used())
-    calls.add(to, protocol::call(session_.host, to, request, wait));
+    calls.add(to, protocol::call(session_.host, to, request, kRecallWait));
   while (auto listed = co_await calls.next()) {
     if (listed->outcome && take(*listed->outcome)) break;
   }
@@ -290,6 +288,7 @@ os::Task<> MarkJob::follow_up(Hold::Purpose purpose) {
 }
 
 os::Task<> MarkJob::hold_clients() {
+  if (!is_at_late_screenshots(record_)) co_await recall_uploads();
   std::deque<MarkId>& queue = context_.clients_queue;
   if (queue.size() >= kMaxQueuedClientHolds) {
     log::warning("mark keeps no frames or screenshots", "mark", id(), "why",
@@ -298,10 +297,7 @@ os::Task<> MarkJob::hold_clients() {
   }
   queue.push_back(id());
   while (queue.front() != id()) co_await context_.clients_queue_moved.wait();
-  if (!is_at_late_screenshots(record_)) {
-    co_await recall_uploads();
-    uploads_.note_those_to_come();
-  }
+  if (!is_at_late_screenshots(record_)) uploads_.note_those_to_come();
   co_await settle_follow_up(Hold::CLIENTS);
   uploads_.note_those_out_of_reach();
   queue.pop_front();

@@ -36,7 +36,7 @@ class MarkJob {
   os::Task<> wait_for_history();
   os::Task<> recall_distant_past();
   os::Task<> recall_uploads();
-  os::Task<> recall(os::Duration wait, Recall take);
+  os::Task<> recall(Recall take);
   os::Task<> find_shortcut(os::Duration wait);
   std::optional<format::Hold> draft_window();
   std::string reason_for(const format::WindowPlan& window) const;

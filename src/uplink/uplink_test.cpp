@@ -516,6 +516,19 @@ TEST_F(Streaming, AMarkKeepsItsScreenshotsThoughItsPressWaitsForMinutes) {
   EXPECT_EQ(sizes_of_held_screenshots(), std::multiset<uint64_t>{100});
 }
 
+TEST_F(Streaming, SuchMarksDoNotWaitInTurnForASilentRecorder) {
+  start_all();
+  play(5s);
+  offer_screenshot(100);
+  play(200s);
+  universe.wires.isolate(machine_of(answer_to(press()).holders.at(0)));
+  play(30s);
+  offer_screenshot(200);
+  for (int presses = 0; presses < 8; ++presses) press(300);
+  play(14s);
+  EXPECT_EQ(sizes_of_held_screenshots().count(200), 8);
+}
+
 TEST_F(Streaming, ALongWindowHasItsOldScreenshotsAndItsNewOnesOnce) {
   start_all();
   play(5s);
