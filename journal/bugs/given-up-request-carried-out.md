@@ -7,7 +7,7 @@ Kind: loss. State: partly fixed.
 
 **Cause.** The command's calls carry a timeout and a nonce. An HTTP request has neither, and nothing looked whether its sender was still there.
 
-**Fix.** No request but a `GET` or a `HEAD` is begun if its sender has closed the connection. The tester's cases with a pause then pass. The one with a partition still fails: the kernel sends the request again, and its close only after that is acknowledged. Nothing in a request says when it was sent, so no server can tell it from a new one. An edit with `was` is refused then.
+**Fix.** No request but a `GET` or a `HEAD` is begun if its sender has closed the connection. The tester's cases with a pause then pass. The one with a partition still fails: the kernel sends the request again, and its close only after that is acknowledged. Nothing in a request says when it was sent, so no server can tell it from a new one. An edit with `was` is refused then. The tester showed it with the command too, whose link failed just after it had connected: a call's timeout counts from its arrival. A date from the caller would make edits rest on a laptop's clock, and was not built.
 
 **Cost.** A client that half closes before the answer, or does not wait for it, may get 503 with nothing done.
 

@@ -9,6 +9,6 @@ Kind: verdict. State: fixed.
 
 **Fix.** If steps look evicted and any recorder is silent, the command asks a gateway, which knows whether that one has the session. With no gateway it is taken to. The recording notes when it has left such steps out. A proof is then `inconclusive`, and a `find` that found nothing is unavailable. To refuse whenever any recorder is silent was not built, since in a large cluster one always is.
 
-**Cost.** While a recorder that has the session is down, and the session's start is evicted elsewhere, a proof needs `--from`. A failure still stands.
+**Cost.** While a recorder that has the session is down, and the session's start is evicted elsewhere, a proof needs `--from`. Another model tester showed that so it does if the dead one never had the session, but the gateways have restarted since: nobody then knows what it has. Giving it up ends that. A failure still stands.
 
-**Test.** `tests/e2e/test_silent_history.py`. Three of its four were seen to fail without the fix, and the last guards the other side.
+**Test.** `tests/e2e/test_silent_history.py`. The first three were seen to fail without the fix, and the fourth guards the other side. The last is expected to fail.

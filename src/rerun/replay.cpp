@@ -327,7 +327,7 @@ void Replay::arrive(Answer answer) {
 
 bool Replay::advance_like(const Replay* patched) {
   if (!options_.wait_at_first_step) return false;
-  if (patched != nullptr && world_guesser(*patched)) {
+  if (patched != nullptr && patched->options_.watch && world_guesser(*patched)) {
     Answer answer;
     answer.set_messages(patched->answer_.messages());
     answer.set_hash(static_cast<uint64_t>(*next_record().hash));

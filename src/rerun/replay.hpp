@@ -94,7 +94,7 @@ class Replay {
   void advance();
   // For an original that waits at its first step: advances without playing, if what `patched` has
   // just done shows the live room's next world. The first time that it does not, or `patched` is
-  // null, the game takes over from there, and this returns false ever after.
+  // null or no longer watched, the game takes over from there, and this returns false ever after.
   bool advance_like(const Replay* patched);
   // For such an original, once the patched build has stopped or has shown its world again: brings a
   // world that lags up to this step.

@@ -82,3 +82,11 @@ def test_a_silent_recorder_that_never_had_the_session_changes_nothing(make_clust
     cluster.wait_ready()
     cluster.recorders[-1].stop()
     cluster.tickrec("rerun", session, "--from", 10, "--to", 20, code=REFUSED)
+
+
+@pytest.mark.xfail(strict=True, reason="a silent holder is taken to have any step of its session")
+def test_nor_does_one_that_had_evicted_them_too(make_cluster, shop):
+    cluster = make_cluster(recorders=3, gateways=1, budget="30MB")
+    studio = record_and_evict(shop, cluster)
+    cluster.recorders[0].stop()
+    assert prove(shop, studio, FIX)["verdict"] == "proved"

@@ -7,7 +7,7 @@ from urllib.parse import quote
 
 import pytest
 
-from harness import BIN, OK, Program, wait_until
+from harness import BIN, DIFFERS, OK, Program, wait_until
 from recordings import wait_until_kept
 from test_api import Client
 from workshop import Workshop, edited, mark_in, world
@@ -116,6 +116,15 @@ def test_a_rerun_outlasts_a_pause_of_its_worker(shop, cluster):
     time.sleep(17)
     worker.signal(signal.SIGCONT)
     assert json.load(api.connection.getresponse()).get("verdict") == "identical"
+
+
+def test_a_patch_that_differs_in_step_0_is_reported(shop, cluster):
+    game, patch = shop.build_all(COUNTER, edited(COUNTER, "hp = 100", "hp = 70"))
+    mark, api = verified_mark(cluster, game), Client(cluster)
+    send(api, "POST", f"marks/{mark}/rerun/report", patch.read_bytes())
+    for report in (json.load(api.connection.getresponse()),
+                   cluster.json("rerun", mark, "--build", patch, "--hashes", code=DIFFERS)):
+        assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 0)
 
 
 def test_a_long_history_does_not_keep_a_worker_from_stopping(shop, cluster):
