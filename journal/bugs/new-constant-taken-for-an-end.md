@@ -18,5 +18,6 @@ A test for a new constant there was tried, and dropped: the two worlds' words ar
 **Cost.** A true end that is kept apart from its cursor is `inconclusive` if the patch changes what follows its table, and that is a constant of the same type in either build. So is an end of no declared type before any constant.
 A second model tester met this with a cursor that has run to its table's end, which was answered rightly before. Its two values are those of a pointer that the patch gives the new constant, so undoing the doubt brings back the false "No difference".
 That it was in the table a step before would not tell them apart either: so is a pointer that goes from one table to the next.
+If the cursor got there before the window, the answer is a false "Differs", as in e554561. The hand-over moves the cursor with the constant that followed, and the play from step 0, which would show that up, is now in doubt.
 
-**Test.** `test_a_new_constant_is_not_taken_for_the_end_of_the_last` in `tests/e2e/test_block_ends.py`, seen to fail without the fix. Its case `end_before_padding`, `test_nor_is_it_beside_a_pointer_to_the_last_table` and `test_a_cursor_that_has_run_to_its_tables_end_is_not_in_doubt` are expected to fail.
+**Test.** `test_a_new_constant_is_not_taken_for_the_end_of_the_last` in `tests/e2e/test_block_ends.py`, seen to fail without the fix. Its case `end_before_padding`, `test_nor_is_it_beside_a_pointer_to_the_last_table`, `test_a_cursor_that_has_run_to_its_tables_end_is_not_in_doubt` and `test_nor_does_it_differ_if_it_got_there_before_the_window` are expected to fail.

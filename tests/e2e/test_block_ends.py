@@ -290,3 +290,13 @@ def test_a_cursor_that_has_run_to_its_tables_end_is_not_in_doubt(shop):
     report = shop.try_patch(game, "/*NEW*/", "const Arm kNew{7};",
                             "++next;", "++next; if (n == 999) used = &kNew;", options=IN_ORDER)
     assert report["verdict"] == "identical", report
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/new-constant-taken-for-an-end.md")
+def test_nor_does_it_differ_if_it_got_there_before_the_window(shop):
+    game = world("const Arm* next = kFirst; int dealt = 0; const Arm* used = &kLast;",
+                 "if (n % 10 == 0 && next != kFirst + 2) dealt += next++->damage;",
+                 ARMS + "const Arm kFirst[2]{{1}}; /*NEW*/ const Arm kLast{2};")
+    report = shop.try_patch(game, "/*NEW*/", "const Arm kNew{7};", "if (n % 10",
+                            "if (n == 999) used = &kNew; if (n % 10", options=IN_ORDER)
+    assert report["verdict"] in ("identical", "inconclusive"), report

@@ -36,3 +36,12 @@ def test_one_that_stays_the_same_hides_no_other_difference(shop, case):
     report = shop.try_patch(game_of(case, 20), "score += n == 90;",
                             "score += std::to_string(n) == std::string(1, '9') + '1';")
     assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 90), report
+
+
+@pytest.mark.xfail(strict=True, reason="journal/bugs/declared-class-not-compared.md")
+def test_what_a_variants_last_value_left_beside_one_is_no_state(shop):
+    game = world("std::variant<Move, std::runtime_error> held;",
+                 'if (n == 70) held = Move{1, 2, 3, 4}; if (n == 80) held.emplace<1>("red");',
+                 "struct Move { long from, to, cost, turn; };", HEADERS)
+    report = shop.try_patch(game, "cost, turn;", "turn, cost;", "3, 4", "4, 3")
+    assert report["verdict"] == "identical", report
