@@ -1,14 +1,14 @@
-# A disk that was replaced long ago makes a restart count as a new disk
-Kind: hang. State: open.
+# A disk that was replaced long ago made a restart count as a new disk
+Kind: hang. State: fixed.
 
 **Found by** a model tester of [the fix](new-disk-hides-a-revocation.md) that caused it.
 
 **How it showed.** A disk of five machines was replaced, and all were up for 70 s. After a power cut three came back, and every release was refused.
 
-**Cause.** The fact that names a successor is permanent, and only the running recorder knows that it has met all the others.
+**Cause.** The fact that names a successor was permanent, and only the running recorder knew that it had met all the others.
 
-**Fix.** Only the message was mended: it had blamed a recent change. The fact should be rewritten once the successor has met all, which was too late to try. The earlier fix stays, since a revoked token's release is worse than this refusal.
+**Fix.** Once the successor has, a gateway stores the fact again without its name.
 
-**Cost.** None.
+**Cost.** One more fact for each replaced disk.
 
-**Test.** Expected to fail: `OldDisks.DISABLED_NorIsOneThatWasReplacedLongBefore`.
+**Test.** `OldDisks.NorIsOneThatWasReplacedLongBefore`, seen to fail without the fix.

@@ -11,6 +11,6 @@ Kind: loss. State: partly fixed.
 
 So `was` can still be fooled by two old disks, with the third machine silent. That looks exactly like a power cut after which one machine stays off, where the page would then refuse every edit. The replaced value stays in the mark's edits.
 
-**Cost.** With one machine silent and two restarted since, a release by status, owner or text keeps every mark until it is back, given up or forgotten. With two silent and one restarted, `was` is refused too. To a gateway that has never heard the silent ones, a recorder of e554561 is always in doubt.
+**Cost.** With one machine silent and two restarted since, a release by status, owner or text keeps every mark until it is back, given up or forgotten. With two silent and one restarted, `was` is refused too. A recorder that joins counts as restarted, since it may stand in for a wiped one. To a gateway that has never heard the silent ones, a recorder of e554561 is always in doubt.
 
 **Test.** `OldDisks.OneLetsNoFilterOrEditOverlookAReopening`, `NorDoesOneWhoseGatewayWasCutOffAndNeverRestarted` and `TwoLetNoFilterOverlookIt`, seen to fail without the fix. Expected to fail: `OldDisks.DISABLED_TwoLetNoEditOverlookIt`.

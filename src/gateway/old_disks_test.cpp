@@ -137,8 +137,7 @@ TEST_F(OldDisks, AreNotSuspectedByANewGatewayIfNoRecorderHasRestarted) {
   EXPECT_TRUE(release(save_mark({"d", "e", "f"})));
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
-TEST_F(OldDisks, DISABLED_NorIsOneThatWasReplacedLongBefore) {
+TEST_F(OldDisks, NorIsOneThatWasReplacedLongBefore) {
   backups.at("a") = {};
   restore({"a"});
   universe.run_for(5min);
