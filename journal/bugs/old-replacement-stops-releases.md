@@ -1,14 +1,14 @@
-# A disk that was replaced long ago made a restart count as a new disk
-Kind: hang. State: fixed.
+# A disk that was replaced long ago makes a restart count as a new disk
+Kind: hang. State: open.
 
 **Found by** a model tester of [the fix](new-disk-hides-a-revocation.md) that caused it.
 
 **How it showed.** A disk of five machines was replaced, and all were up for 70 s. After a power cut three came back, and every release was refused.
 
-**Cause.** The fact that names a successor was permanent, and only the running recorder knew that it had met all the others.
+**Cause.** The fact that names a successor is permanent, and only the running recorder knows that it has met all the others.
 
-**Fix.** Once the successor has, a gateway stores the fact again without its name.
+**Fix.** Only the message was mended: it had blamed a recent change. To store the fact again once the successor has met all passed this test and the simulation (864e162f), but came too late for a tester, and was taken out. The earlier fix stays, since a revoked token's release is worse than this refusal.
 
-**Cost.** One more fact for each replaced disk.
+**Cost.** None.
 
-**Test.** `OldDisks.NorIsOneThatWasReplacedLongBefore`, seen to fail without the fix.
+**Test.** Expected to fail: `OldDisks.DISABLED_NorIsOneThatWasReplacedLongBefore`.

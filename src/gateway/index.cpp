@@ -1,7 +1,6 @@
 #include "gateway/index.hpp"
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/log.hpp"
 #include "gateway/old_disks.hpp"
@@ -186,7 +185,7 @@ bool Index::knows_marks_of(const Recorder& recorder) const {
 }
 
 bool Index::may_have_new_disk(const Recorder& recorder) const {
-  return std::ranges::count(successors_ | std::views::values, recorder.id.hex()) > 0 ||
+  return successors_.contains(recorder.id.hex()) ||
          std::ranges::any_of(fleet_.all(), [&](const auto& entry) {
            const protocol::RecorderInfo& other = entry.second.info;
            return !entry.second.up() && (other.machine() == recorder.info.machine() ||
@@ -350,7 +349,7 @@ void Index::forget_departed() {
     if (!recorder.closed() && !is_only_hearsay(recorder)) ++losses_;
     const auto successor = answering.find(recorder.info.address());
     const std::string value = successor != answering.end() ? successor->second.hex() : "yes";
-    successors_.emplace(id.hex(), value);
+    successors_.insert(value);
     if (!recorder.retired && !forgotten_.contains(id.hex())) just_forgotten_[id] = value;
     ++recorder.listing;
     drop_unlisted(recorder);
@@ -366,12 +365,6 @@ bool Index::is_only_hearsay(const Recorder& recorder) const {
 
 std::map<RecorderId, std::string> Index::unstored_forgettings() const {
   std::map<RecorderId, std::string> values = just_forgotten_;
-  // A successor that has met all the others is a disk like any other.
-  for (const auto& [id, successor] : successors_) {
-    if (successor.size() != id.size() || !forgotten_.contains(id)) continue;
-    const Recorder* recorder = fleet_.find(RecorderId::parse(successor));
-    if (recorder != nullptr && recorder->has_met_all) values[RecorderId::parse(id)] = "yes";
-  }
   for (const auto& [id, recorder] : fleet_.all()) {
     if (recorder.up() && !forgotten_.empty() && forgotten_.contains(id.hex())) values[id] = "";
   }
@@ -401,8 +394,8 @@ void Index::apply_cluster_facts() {
     if (fact.record.value().empty()) {
       forgotten_.erase(id);
     } else {
-      successors_[id] = fact.record.value();
       forgotten_.insert(std::move(id));
+      successors_.insert(fact.record.value());
     }
   }
   std::erase_if(just_forgotten_,

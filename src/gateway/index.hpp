@@ -109,7 +109,7 @@ class Index {
   std::set<std::string> forgotten_;  // Ids in hex, by the cluster's facts.
   // By this gateway, each with the value for its fact, until there is one.
   std::map<RecorderId, std::string> just_forgotten_;
-  std::map<std::string, std::string> successors_;  // The values of those facts, by id in hex.
+  std::set<std::string> successors_;  // Ids in hex, that have taken a forgotten one's address.
   bool knows_releases_ = false;
   uint64_t losses_ = 0;  // Recorders that were forgotten without having been drained.
   bool has_heard_of_archive_ = false;

@@ -137,7 +137,8 @@ TEST_F(OldDisks, AreNotSuspectedByANewGatewayIfNoRecorderHasRestarted) {
   EXPECT_TRUE(release(save_mark({"d", "e", "f"})));
 }
 
-TEST_F(OldDisks, NorIsOneThatWasReplacedLongBefore) {
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(OldDisks, DISABLED_NorIsOneThatWasReplacedLongBefore) {
   backups.at("a") = {};
   restore({"a"});
   universe.run_for(5min);
