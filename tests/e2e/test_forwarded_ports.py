@@ -48,7 +48,8 @@ def test_https_works_where_a_machines_own_name_leads_to_loopback(server):
 def test_the_api_reaches_its_gateway_on_every_address_of_a_machine_with_no_ipv6_loopback(lan):
     machine = lan.add("server")
     machine.shell("ip address del ::1/128 dev lo; tickrec init . --gateways server:7400 --copies 1")
-    machine.start("tickrec gateway --config server.toml --listen [::]:7400 --advertise server:20999")
+    machine.start("tickrec gateway --config server.toml --listen [::]:7400 "
+                  "--advertise server:20999")
     machine.start("tickrec recorder --config server.toml --listen server:7410 --data /srv/recorder")
     machine.env["TICKREC_CONFIG"] = "operator.toml"
     unknown = "ab" * 10
