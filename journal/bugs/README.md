@@ -4,12 +4,20 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Lost data
 
+- [Backups that are tried with the unchanged live settings join the cluster, and take marks with them](drill-with-live-settings-joins.md): **open**
+- [A release by age takes a young mark whose readings are all slow or fast](fast-note-does-not-keep-a-mark.md): **open**
+- [Recorders of e554561 let two gateways change one mark at once](old-recorders-grant-every-claim.md): **open**
 - [A backup that was tried beside its cluster still joined it, in four ways](drill-joins-live-cluster.md): **partly fixed**
 - [A release by age takes a young mark if every clock that dated it was slow](every-calendar-slow.md): **partly fixed**
+- [With full shares and no gateway, marks were never repaired](full-shares-stop-gatewayless-repair.md): **partly fixed**
+- [`--newer-than` took an old mark that was dated in the future](future-mark-is-always-new.md): **partly fixed**
+- [A gateway carried out an HTTP request that had been given up, over later edits](given-up-request-carried-out.md): **partly fixed**
 - [A hang's mark was dropped on a full share](hang-mark-dropped-on-full-share.md): **partly fixed**
 - [A release by filter that broke off could take a mark that was reopened afterwards](interrupted-release-takes-reopened.md): **partly fixed**
 - [A mark held no screenshot if its room and uplink were killed in the 10 s after it](killed-pod-mark-keeps-no-screenshots.md): **partly fixed**
+- [A recorder that could not call out was "safe to stop", and went on taking marks](mute-drained-recorder-takes-marks.md): **partly fixed**
 - [Nothing was repaired while every gateway was down, and rot could stay unseen for 35 hours](no-repair-without-a-gateway.md): **partly fixed**
+- [A restored disk let a release by filter take a reopened mark](restored-disk-hides-an-edit.md): **partly fixed**
 - [Pending presses and the crash mark went when a room was killed with its uplink](room-and-uplink-killed.md): **partly fixed**
 - [A take-over of a taken-over session lost what the first had written](second-take-over-loses-files.md): **partly fixed**
 - [A release by age took a young mark whose room and holders still had slow clocks](slow-holders-age-a-mark.md): **partly fixed**
@@ -37,6 +45,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A recorder that was drained while it was off took marks if it was started with no gateway up](drained-while-off-takes-marks.md)
 - [A spare copy was dropped on the word of a recorder that was being drained](draining-keeper-confirms.md)
 - [An edit was acknowledged in one zone, and lost with it](edit-in-one-zone.md)
+- [A slow edit was acknowledged after a release by filter had taken its mark](edit-outlives-its-claim.md)
 - [Three recorders on one machine acknowledged a press if `machine` was empty](empty-machine-counts-thrice.md)
 - [`unsent = ""` silently turned keeping off](empty-unsent-loses-crash.md)
 - [An export that followed an edit left it out](export-lacks-last-edit.md)
@@ -58,11 +67,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A mark's last copy could wait for seconds that nothing needed](last-copy-waits.md)
 - [A mark never held its F8's own screenshot if the tester's link had stalled](late-f8-screenshot-not-kept.md)
 - [A later edit, or the undo of a drain, lost to an earlier one made through another gateway](later-edit-lost.md)
+- [With no gateway, one missed call left a release or an edit short of copies](ledger-repair-skips-a-recorder.md)
 - [A release by filter took a mark whose last holder was only silent, after a gateway's restart](loss-note-lets-filter-release.md)
 - [A mark by command that raced eviction was saved without its own step](mark-races-eviction.md)
 - [With no gateway, a mark that had been moved lost its edits](moved-marks-lose-edits.md)
 - [A call through a null pointer got no crash mark if the server's handler called `exit` or `finish`](null-call-loses-crash-mark.md)
 - [During an upgrade, an old room's sender deleted a new room's refused crash mark](old-room-drops-new-crash-mark.md)
+- [A mark held no screenshots or frames that were over three minutes old](old-screenshots-not-held.md)
 - [An unsent session of e554561 was called damaged after the upgrade, and its marks were never saved](old-unsent-files-called-damaged.md)
 - [copy_file onto the same file emptied it](one-file-two-names.md)
 - [In an outage that filled the log's buffer, a press that was safe on the disk was replaced by a copy without its steps](outage-replaces-a-waiting-press.md)
@@ -102,6 +113,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Two gateways could both claim a mark, on machines with two recorders each](two-recorders-grant-two-claims.md)
 - [Two slow clocks made a release by age take a new mark](two-slow-clocks-release.md)
 - [After `drain --undo` of a zone, a running room saves marks in one zone](undone-zone-is-not-needed.md)
+- [`drain` called a silent recorder safe while marks that it had not reported were short](unheard-recorder-safe-too-soon.md)
 - [A recorder whose volume was unmounted for a moment wrote intact objects off, and then deleted them](unmounted-volume-is-written-off.md)
 - [A release by filter took healthy or reopened marks that a paused or cut-off gateway had chosen](unreachable-releases-all.md)
 - [`--send-unsent` exited 0 with a crash mark unsent](unsent-after-new-init.md)
@@ -170,13 +182,17 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [A false "Differs" if a reordered base is reached before its subclass](base-reached-first.md): **open**
 - [A patch that tests a new field of a dead value for one number can be proved](made-up-field-of-a-dead-value.md): **open**
+- [A pointer to `fire<5>` passes for one to `fire<3>`](pointer-to-another-instance.md): **open**
+- [In a check, a pointer to a wide text is unequal to that text](pointer-to-wide-text-in-a-check.md): **open**
 - [What a union's other member left behind is a difference](union-stale-bytes.md): **open**
 - [A widening that was never acknowledged shows as its mark's window](unsaved-widening-is-shown.md): **open**
 - [A change in a block that only an offset leads to could be missed](block-behind-an-offset.md): **partly fixed**
 - [A patch that only puts a bug off, or makes it far rarer, is proved](bug-put-off.md): **partly fixed**
 - [State that a callback writes was taken for a constant](callback-writes-missed.md): **partly fixed**
 - [A misspelt name of an enum's value is unequal in silence](check-misspelt-enumerator.md): **partly fixed**
+- [A check ordered two enums by the alphabet](check-orders-enums-by-alphabet.md): **partly fixed**
 - [`tostring` of a pointer gave its target's contents](check-pointer-text-is-no-path.md): **partly fixed**
 - [Static members of a counted class template are paired by their number](counted-static-members.md): **partly fixed**
 - [A difference or a crash that only the hand-over caused was put down to the patch](difference-that-the-hand-over-made.md): **partly fixed**
@@ -187,6 +203,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [What a library keeps for the game is not all compared](library-settings-not-compared.md): **partly fixed**
 - [A mark whose copies were all destroyed was no longer listed once the gateways restarted](lists-that-mislead.md): **partly fixed**
 - [Following a script's writes missed a moving variable, and took reads for writes](lua-writes-followed-too-far.md): **partly fixed**
+- [A pointer to a new constant was taken for the end of the one before it](new-constant-taken-for-an-end.md): **partly fixed**
 - [A pointer to the member after an array was taken for that array's end](next-member-taken-for-an-end.md): **partly fixed**
 - [A game that orders by address made a scratch allocation a difference](ordered-by-address.md): **partly fixed**
 - [A patch may use the result of a call that the original throws away](patch-uses-originals-call.md): **partly fixed**
@@ -197,10 +214,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A comment was proved, since a reload changed the order of `pairs()`](reload-changes-order.md): **partly fixed**
 - [A script's state that is set by an index passed for a constant](reload-resets-by-index.md): **partly fixed**
 - [A number whose meaning a patch changes was a difference](renumbered-define.md): **partly fixed**
+- [Half a fix was proved if the bug could also come by a slower way](slower-way-hides-a-trigger.md): **partly fixed**
 - [A changed static was missed if it was first used at or after the first difference](static-first-used-after-the-fix.md): **partly fixed**
 - [A reshaped struct differs if its bytes are kept in a string or in wider numbers](struct-copied-into-text.md): **partly fixed**
+- [A hash table keyed by a union, a variant, an optional or a container was paired by its order](table-keys-paired-by-order.md): **partly fixed**
 - [A tag in a typed pointer to zeros was not seen](tag-in-typed-pointer.md): **partly fixed**
 - [A wide literal was known by its first letter](wide-literal-known-by-first-letter.md): **partly fixed**
+- [A hang's fix was no longer proved once its mark was widened](widened-hang-not-reproduced.md): **partly fixed**
 - [An aliasing shared_ptr undid --ignore](alias-undoes-ignore.md)
 - [A re-run's view ignored the parameters of the other views](api-ignores-parameters.md)
 - [The API's `inspect` showed another step than the command's](api-inspects-another-step.md)
@@ -208,6 +228,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A check compared an atomic duration by its count](atomic-duration-by-count.md)
 - [`batch` passed over a linked folder, and passed](batch-skips-linked-folder.md)
 - [Bytes after a C header were not all compared](bytes-after-a-header.md)
+- [A changed struct's array of bytes was not compared if two routes led to it](bytes-with-two-routes.md)
 - [A patch's unrecordable call hid behind one that its room allowed](call-hides-behind-allowed-import.md)
 - ["No difference" was said of a patch that changes steps before the window](change-before-the-window.md)
 - [Checks misread atomics, durations, an enum's other names and Lua's objects](check-atomic-is-always-true.md)
@@ -241,6 +262,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [The other plays left out custom kinds, leavers and the order of arrival](custom-kinds-not-nudged.md)
 - [Plays had a player act after the game's own way to leave](custom-leave-then-inputs.md)
 - [A patch that swapped two fields was proved to fix a read of a dead value](dead-values-lost-in-a-hand-over.md)
+- [An `optional`, `variant`, map or array of `ostringstream` or `runtime_error` was not compared](declared-class-not-compared.md)
 - [The doctor called a game unsafe for using another file's thread_local](doctor-extern-thread-local.md)
 - [The doctor called a diverging mark's game safe](doctor-like-says-safe.md)
 - [A crash in `draw` was blamed on a step](draw-crash-blamed-on-step.md)
@@ -258,6 +280,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A dead Lua coroutine passed for one that had yet to start](finished-coroutine-not-seen.md)
 - [Half a fix was proved if the game's guard was a folder or a link](folder-guard-always-free.md)
 - [`rerun FILE` opened an earlier mark, and could hide a crash](folder-opens-earlier-mark.md)
+- [An object that only the patch freed was passed over, once the heaps had parted](freed-in-one-world.md)
 - [A mark stayed "unreachable" after all its holders were given up](given-up-stays-unreachable.md)
 - [A pointer to a header hid the fields in its padding](header-pointer-hides-bytes.md)
 - [`history` missed changes](history-misses-changes.md)
@@ -267,8 +290,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Importing one mark gave its session's other marks a false "No difference"](import-turns-verdict.md)
 - [No other play had an input and a leave of one player in one step](input-then-leave-never-played.md)
 - [JSON kept one entry of a Lua table whose keys are handles](json-drops-lua-entries.md)
+- [In a check, a script's key with a zero byte was cut short](key-with-a-zero-byte.md)
 - [A re-run that was killed or paused from outside was blamed on the game](killed-player-diverged.md)
 - [A patch's new file was guessed to open, so a patch that crashes was proved](known-20-new-file-opens.md)
+- [An enum of 2^63 or more read as a negative number](large-enum-read-as-negative.md)
 - [A patch that raises `heap_bytes` was said to crash](larger-heap-still-crashes.md)
 - [In a split, one side undid a drain while the other called the recorder safe to stop](larger-side-says-safe.md)
 - [The action that crashed was taken for a leave, and left out of the long plays](last-action-taken-for-leave.md)
@@ -289,6 +314,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - ["No difference" for a script's patch that calls os.execute](lua-patch-calls-system.md)
 - [The values of a map were read at the wrong place if they were packed or held a SIMD vector](map-of-simd-or-packed.md)
 - [A mapped file kept a patch that changes a small struct from taking over](mapped-file-blocks-hand-over.md)
+- [A machine that refused memory made a good mark `diverged` or `failed`](memory-refusal-called-diverged.md)
 - [Statics and anonymous unions were paired by their order or a bare name](namesake-statics-and-unions.md)
 - [A leave that only moved the dice was repeated, and two that each set a bug off were not](needed-leave-misjudged.md)
 - [A patch that dropped a shared_ptr's deleter got no verdict](new-deleter-no-verdict.md)
@@ -315,6 +341,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A true fix was said to fail, in plays that no room could have](plays-that-cannot-happen.md)
 - [A pointer stayed behind when a subclass's zeroed members were swapped](pointer-into-zeroed-subclass.md)
 - [A set of pointers to values that look alike was a false difference](pointer-keys-that-look-alike.md)
+- [A pointer to another global passed as the same, if the patch added or dropped one](pointer-to-another-global.md)
 - [A press from the playable client was saved in the room's next session](press-lands-in-the-next-session.md)
 - [A proof and a batch did not test the hand-over](proof-skips-the-hand-over-test.md)
 - [A patch was "proved in 0 other plays"](proved-in-no-other-play.md)
@@ -341,9 +368,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [The vtable pointer of a second base kept its old offset](second-vtable-pointer.md)
 - [Moved fields in a `make_shared<T[]>` array were a difference](shared-array-differs.md)
 - [Whether two Lua closures share an upvalue was not compared](shared-upvalue-not-compared.md)
+- [New sharing was not seen if the patch also changed the shared struct](sharing-of-a-changed-struct.md)
 - [What a shortened array lost was not compared](shortened-array-not-compared.md)
+- [Steps on a silent recorder were taken for lost, and a proof did without them](silent-history-taken-for-lost.md)
 - [A slow step before the window hid a hang of the patch](slow-step-hides-a-hang.md)
-- [Half a fix was proved if the bug could also come by a slower way](slower-way-hides-a-trigger.md)
 - [Only the first element of a small heap array was compared, or handed over](small-array-not-compared.md)
 - [A hand-over left a small subclass or a comparator in its old layout](small-subclass-hand-over.md)
 - [A small subclass with no vtable was not compared](small-subclass-not-compared.md)
@@ -361,6 +389,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A subclass that no block held stopped a hand-over](unused-subclass-blocks-hand-over.md)
 - [The varargs of an edited Lua function were not compared while it waited](varargs-of-an-edited-function.md)
 - [A hand-over took one of a variant's alternatives for another](variant-alternatives-by-name.md)
+- [The page showed another play than its verdict was of](views-show-another-play.md)
 - [A patch of a Lua expression that waits got no verdict](waiting-expression-no-verdict.md)
 - [Equal texts differed by their capacity, or by what follows their end](wide-string-capacity.md)
 - [Memory was handed over in its old shape](widened-byte-array.md)
@@ -370,12 +399,14 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 - [Rooms whose tokens have one name can write each other's sessions, and fill the share](rooms-share-a-token.md): **open**
 - [An expired token released a mark through a slow clock, and a fast clock locked a good token out](expired-token.md): **partly fixed**
+- [A replaced disk let a revoked token release marks](new-disk-hides-a-revocation.md): **partly fixed**
 - [A released mark re-ran from a holder that had missed its release, and a held one was refused](released-reruns.md): **partly fixed**
 - [`--serve` ran a stranger's build outside the sandbox without asking](serve-trusts-released-import.md): **partly fixed**
 - [A check took gigabytes, past its limit](check-passes-memory-limit.md)
 - [A worker that heard no gateway re-ran marks for a revoked token, and `revoke` did not name it](cut-off-worker-takes-revoked-token.md)
 - [A drained recorder that still ran let half the machines release with a revoked token](drained-recorder-tips-the-vote.md)
 - [A server's expired token read and edited marks through a gateway with a slow clock](expired-server-token.md)
+- [A look-up took machines with only a mark's follow-ups for witnesses of its release](follow-ups-count-as-holders.md)
 - [Idle connections with no token stopped the HTTP port](idle-connections-stop-http.md)
 - [A released mark re-ran in a large fleet after restarts](large-fleet-released-reruns.md)
 - [A link held an operator's token, and a tab acted for someone who had signed out](link-holds-a-token.md)
@@ -390,6 +421,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Hangs and crashes
 
+- [A disk that was replaced long ago makes a restart count as a new disk](old-replacement-stops-releases.md): **open**
+- [F8 waits for a minute in a room that logs thousands of runs a second](press-waits-behind-an-unpaced-log.md): **open**
 - [Some stalls in fleet runs were never explained](unexplained-stalls.md): **open**
 - [A press waits for slow recorders while others are idle](slow-holders-stall-f8.md): **partly fixed**
 - [`drain --undo` is refused when it alone would let F8 go on](undo-refused-keeps-f8-down.md): **partly fixed**
@@ -441,6 +474,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [On a disk smaller than the budget, F8 hangs where it should be refused](small-disk-press-hangs.md)
 - [A recorder wedges on a small disk, a filled one or a lowered budget, and releases free nothing](small-disk-wedges.md)
 - [A server's own crash reporter did not run after a return from a smashed stack](smashed-return-skips-crash-reporter.md)
+- [One patch that differed in step 0 aborted every worker](step-0-difference-aborts-workers.md)
 - [A short lack of tasks deadlocks a recorder or an uplink](task-limit-deadlock.md)
 - [Two machines that outlived the rest could not give those up, and hid their marks](two-survivors-refuse-marks.md)
 - [Two `up` at once hang, and can leave a folder that never starts](two-ups-at-once.md)
@@ -461,8 +495,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A game's own way to join is still repeated if the failing step has one](own-join-in-the-failing-step.md): **open**
 - [A game's own way to leave is still repeated if the failing step has one](own-leave-fails-later.md): **open**
 - [Other padding in an array behind a plain pointer hides a later difference](padding-hides-a-difference.md): **open**
-- [After a take-over, a path through a missing folder finds a recorded file](path-through-a-missing-folder.md): **open**
 - [Searches stayed slow after a fleet's faults had ended](searches-slow-after-overload.md): **open**
+- [`status` does not warn of a worker that cannot be called](unreachable-worker-no-warning.md): **open**
 - [What a client drops is listed nowhere if it never reaches the uplink again](unreached-client-drops-unlisted.md): **open**
 - [No patch could be tried on a game with a global that is aligned to 2 MiB](aligned-global-blocks-patches.md): **partly fixed**
 - [Two sound checks are errors](check-refuses-plain-lua.md): **partly fixed**
@@ -475,6 +509,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A room that took over found its files cut short, missing or read-only](take-over-copies-are-not-whole.md): **partly fixed**
 - [A room that took over from a read-only folder could write nothing](take-over-from-read-only-folder.md): **partly fixed**
 - [A root with spare room in its block could not be handed over once any struct changed](zeros-after-the-root.md): **partly fixed**
+- [A room that restarted on its forwarded port never got a frame or a screenshot](advertised-port-taken-for-good.md)
 - [The manual's alerts on the share stayed quiet while every F8 was refused](alerts-quiet-while-f8-refused.md)
 - [A game with a zeroed global that is aligned to 64 KiB could not open a room](aligned-global-refused.md)
 - [A game's streams gave wrong positions, or lost bytes](append-position.md)
@@ -482,6 +517,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Two of the audit's checks rejected a right verdict](audit-rejects-crashed.md)
 - [A true fix was not proved in a game that looks for its folder, or uses `mkstemp`, as it saves](autosave-folder-blocks-proof.md)
 - [The one file that the manual says to back up could not make tokens](backed-up-key-is-not-enough.md)
+- [A gateway did not say that its `web.pem` was bad](bad-web-certificate-unnamed.md)
 - [`batch --workers` failed while the gateways were down](batch-workers-needs-gateway.md)
 - [A burst of rooms with no gateway put up to twice the average on one recorder](burst-makes-hot-spot.md)
 - [Three tests of capture had been loosened](capture-tests-were-loosened.md)
@@ -504,6 +540,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Once edits filled their part of the recorders, edited marks were never repaired](full-edits-stop-repair.md)
 - [A gateway that could not reach its own advertised address could not mark or widen over HTTP](gateway-cannot-reach-itself.md)
 - [A hang's mark had no backtrace](hang-mark-without-backtrace.md)
+- [`history` missed a pointer's new target if that had the old one's path](history-misses-new-target.md)
 - [`batch --workers` and the API split a path to ignore at its comma](ignore-with-a-comma.md)
 - [A large export could never be imported over a slow link](import-gives-up-on-slow-link.md)
 - [`init` ignored settings that were given as variables](init-ignores-variables.md)
@@ -524,8 +561,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [While three machines were silent, the web page could edit no mark](page-edits-stop-with-a-zone.md)
 - [On the web page, unsent edits looked saved, keys acted on another mark, and small things were untrue](page-untruths.md)
 - [Pages skipped a mark that was released between two of them](paging-skips-released.md)
+- [`status` said nothing when only some recorders named a zone](partly-named-zones.md)
+- [After a take-over, a path through a missing folder found a recorded file](path-through-a-missing-folder.md)
 - [With no home that could be written, crash marks had no limit](read-only-home-crash-flood.md)
 - [The simulation's referee reported the withdrawal of an acknowledged hold that was none](referee-credits-wrong-hold.md)
+- [A server kept the connection of a refused caller that had gone](refused-callers-keep-connections.md)
 - [A ticket that was given again could be the next to expire](reissued-ticket-expires.md)
 - [On a disk that something else had filled, a release no longer made room for a press](release-frees-no-share.md)
 - [A renewed room.toml lost a `recorders` line that had been added to it](renewed-room-token-drops-recorders.md)
@@ -533,6 +573,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A renewed room.toml kept a retired address in silence](renewed-settings-keep-retired-address.md)
 - [A renewed token's file lacked the cluster's settings](renewed-token-drops-settings.md)
 - [A press that was sent again was refused, though its mark was held](repeated-press-refused.md)
+- [A replaced disk's old id halved its machine's vote on a claim](replaced-disk-halves-a-vote.md)
 - [Nothing warned when the setting `recorders` named only retired machines](retired-recorders-in-settings.md)
 - [A new build's sample was lost with its worker](sample-lost-with-worker.md)
 - [`--serve` ended before the marked step of a long window](serve-ends-before-marked-step.md)
@@ -548,7 +589,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A room that took over had an empty `tmpfile()`](take-over-empties-tmpfile.md)
 - [`--take-over` was refused for a lock that was not held](take-over-refused-for-dropped-lock.md)
 - [A session that took over named its game "3"](taken-over-game-is-a-number.md)
+- [`token` replaced a room's list of servers without a word](token-drops-a-list-in-silence.md)
 - [`status` is quiet while every F8 is refused](uneven-shares-no-warning.md)
 - [`status` was quiet while no recorder could be called](unreachable-recorders-no-warning.md)
 - [`up` erases edits to its settings, and overwrites a studio's](up-discards-settings.md)
 - [`tickrec up` forgot its ports, so a folder and its copy could swap them](up-forgets-its-ports.md)
+- [`tickrec up` left its servers running when its terminal closed](up-outlives-its-terminal.md)
+- [`tickrec up --data` failed with "At Most 1 required but received 2"](up-rejects-flags-obscurely.md)
+- [A worker whose settings named only a retired gateway verified nothing](worker-calls-only-retired-gateway.md)

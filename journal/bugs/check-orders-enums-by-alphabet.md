@@ -12,6 +12,8 @@ To order them by value was not chosen, since a text does not say whether it came
 The next model tester showed that sorted strings of the game's were then refused, and that heavy checks were 8 to 13 times slower. So a text that the step has read as a string is ordered by the alphabet, though it may be the enum's too.
 And a comparison beside a numeral or a sum is left as it is.
 
+A later model tester showed that `math.max` and a plain `table.sort` compare inside Lua's library, past the rewritten operators. No fix was tried for those.
+
 **Cost.** About 0.15 µs for each other comparison. Texts that a check makes itself cannot be ordered if they are such names, nor can the names where any order would do.
 
 **Test.** The cases with "alphabet" of `tests/e2e/test_check_comparisons.py::test_a_comparison_that_cannot_be_made_is_an_error`, seen to fail without the fix. `test_other_values_keep_their_order` guards the other side. One case of each is expected to fail.

@@ -9,6 +9,6 @@ Kind: verdict. State: fixed.
 
 **Fix.** Any value that no `int64_t` can hold is unsigned.
 
-**Cost.** None.
+**Cost.** Such an enum has the limits of any large id: `table.concat` and most of `math` refuse it, which a model tester saw.
 
 **Test.** `test_a_large_id_that_is_an_enum_is_positive` in `tests/e2e/test_check_values.py`, seen to fail without the fix.

@@ -92,8 +92,9 @@ def test_a_field_that_cannot_be_read_is_not_nil(find, condition, words):
     ("w.raw ~= w.buffer", "another such"), ('w.goal ~= "Goal::Chase"', "without a scope"),
     ("w.text ~= w.word", "another such"), ('w.goal <= "Idle"', "alphabet"),
     ('"Chase" > w.aim', "alphabet"),
-    pytest.param('w.plain and w.goal <= "Idle"', "alphabet", marks=pytest.mark.xfail(
-        strict=True, reason="journal/bugs/check-orders-enums-by-alphabet.md")),
+    *(pytest.param(condition, "alphabet", marks=pytest.mark.xfail(
+        strict=True, reason="journal/bugs/check-orders-enums-by-alphabet.md"))
+      for condition in ('w.plain and w.goal <= "Idle"', 'math.max(w.goal, "Idle")')),
     pytest.param('w.scoped and w.goal ~= "Goal::Idle"', "without a scope",
                  marks=pytest.mark.xfail(strict=True, reason="both may be texts of the game's")),
     ('w.goal ~= "Chsae"', "Chsae"), ('"chase" ~= w.aim', "misspelling"),
