@@ -186,6 +186,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A patch that tests a new field of a dead value for one number can be proved](made-up-field-of-a-dead-value.md): **open**
 - [A pointer to `fire<5>` passes for one to `fire<3>`](pointer-to-another-instance.md): **open**
 - [In a check, a pointer to a wide text is unequal to that text](pointer-to-wide-text-in-a-check.md): **open**
+- [A gateway on the smaller side of a split shows what has since changed](smaller-side-shows-old-facts.md): **open**
 - [What a union's other member left behind is a difference](union-stale-bytes.md): **open**
 - [A widening that was never acknowledged shows as its mark's window](unsaved-widening-is-shown.md): **open**
 - [A change in a block that only an offset leads to could be missed](block-behind-an-offset.md): **partly fixed**
@@ -397,6 +398,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Access
 
+- [A holder that is restored from a backup opens a released mark](restored-holder-opens-a-released-mark.md): **open**
 - [Rooms whose tokens have one name can write each other's sessions, and fill the share](rooms-share-a-token.md): **open**
 - [An expired token released a mark through a slow clock, and a fast clock locked a good token out](expired-token.md): **partly fixed**
 - [A replaced disk let a revoked token release marks](new-disk-hides-a-revocation.md): **partly fixed**

@@ -7,7 +7,7 @@ Kind: loss. State: open.
 
 **Cause.** The median is a slow reading, and the one in the future is left out, as it is known to be wrong.
 
-**Fix.** None. To take a reading in the future as a sign of youth was [tried before](two-slow-clocks-release.md): a fast clock then kept its marks from ever ageing. Doing so only where no two readings agree was not tried, for lack of time.
+**Fix.** None. To take a reading in the future as a sign of youth was [tried before](two-slow-clocks-release.md): a fast clock then kept its marks from ever ageing. Doing so only where no two readings agree was not tried, for lack of time. Nor was correcting each note by how far its writer's clock is off now. Under a load with those wrong clocks and that loss, one release took 18 young marks.
 
 **Cost.** None.
 

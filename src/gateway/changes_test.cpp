@@ -526,6 +526,16 @@ TEST_F(Changes, InASplitAGatewaySaysThatAMarkMayHaveBeenWidened) {
   EXPECT_EQ(ask(about<LocateMark>(mark))->unheard(), 3U);
 }
 
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(Changes, DISABLED_InASplitAGatewayShowsNoOwnerThatHasBeenReplaced) {
+  start_seventh_recorder();
+  const std::string mark = settled_mark();
+  split();
+  ASSERT_TRUE(ask(setting(mark, "owner", "ana"), "west"));
+  auto shown = ask(about<DescribeMark>(mark), "east");
+  EXPECT_TRUE(!shown || shown->summary().facts().contains("owner"));
+}
+
 TEST_F(Changes, AGatewayOnAFastMachineDoesNotOutvoteAsManyThatAreRight) {
   for (const char* name : {"west", "a", "b", "c"}) running.at(name).calendar_error = kError;
   MarkFilter filter;

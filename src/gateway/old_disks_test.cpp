@@ -106,6 +106,15 @@ TEST_F(OldDisks, DISABLED_TwoLetNoEditOverlookIt) {
   EXPECT_FALSE(ask(replacing("fixed", "closed")));
 }
 
+// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+TEST_F(OldDisks, DISABLED_OneDoesNotOpenAReleasedMark) {
+  ASSERT_TRUE(release(mark));
+  stop({"east", "west", "a", "b", "c"});
+  restore({"a"});
+  start_gateways();
+  EXPECT_FALSE(ask(about<protocol::LocateMark>(mark)));
+}
+
 TEST_F(OldDisks, AnEmptyOneLetsNoRevokedTokenRelease) {
   revoke_and_stop_all();
   backups.at("a") = {};

@@ -22,6 +22,8 @@ from harness import BIN, run
     ("gateway_test", "Operations.DISABLED_AMarkIsNotOldIfItsOnlyReadingThatIsNotSlowIsFast"),
     ("gateway_test", "Membership.DISABLED_ADrainIsUndoneThoughMostMachinesAreDead"),
     ("gateway_test", "Changes.DISABLED_SoDoesOneOnRecordersThatAreTooOldToKnowOfClaims"),
+    ("gateway_test", "OldDisks.DISABLED_OneDoesNotOpenAReleasedMark"),
+    ("gateway_test", "Changes.DISABLED_InASplitAGatewayShowsNoOwnerThatHasBeenReplaced"),
     ("gateway_test", "Changes.DISABLED_AWideningIsNotShownBeforeItIsSaved"),
     ("uplink_test", "Unsent.DISABLED_ASenderReturnsThoughALiveRoomHasARefusedHang"),
     ("uplink_test", "Streaming.DISABLED_APressDoesNotWaitForAllTheLogThatARoomIsAhead"),
