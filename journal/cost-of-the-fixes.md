@@ -47,6 +47,25 @@ With a5f5564e, no run waited for its host for over 1.4 s. The machine used 13% m
 | Processor time added to a step, p99.9, µs | 205; 174; 185 | 200; 184; 215 |
 | Steps with over 2 ms added | 2; 0; 0 | 0; 0; 0 |
 
+With 4b068f9b, no run waited for its host for over 2.1 s. The machine used 13% more processor time, by the medians. All six runs exited 0, and every re-run was exact.
+
+| | e554561 | 4b068f9b |
+|---|--:|--:|
+| Patched re-run, p99, ms | 863; 846; 852 | 8,750; 8,890; 8,800 |
+| Its median | 759; 749; 748 | 4,560; 4,570; 4,580 |
+| F8-to-rerun, p99 of ordinary presses, ms | 1,020; 949; 995 | 977; 1,020; 955 |
+| The worst of 19 in the first 10 s | 4,550; 1,290; 2,480 | 1,790; 1,850; 1,550 |
+| Acknowledgement, p99, ms | 22; 25; 19 | 21; 61; 36 |
+| Unmarked moment restored, p99, ms | 2,120; 2,310; 1,730 | 2,220; 2,190; 1,930 |
+| Its median | 522; 721; 756 | 802; 747; 595 |
+| Processor time added to a step, p99.9, µs | 193; 221; 187 | 183; 207; 186 |
+| Steps with over 2 ms added | 2; 0; 0 | 2; 0; 0 |
+| Late steps | 35; 0; 2 | 1; 1; 0 |
+| Processor time of the machine, s | 2,004; 1,834; 1,869 | 2,095; 2,145; 2,108 |
+
+The Tick gate, which these runs did not enforce, failed in the second run of 4b068f9b: "longest sleep 927 us". Every run of 4b068f9b misses the patched re-run's target of 1,000 ms,
+which e554561 meets. All six miss 900 ms for ordinary presses, and the first and third of e554561 miss 2,000 ms in the first 10 s.
+
 Two costs lie outside this workload. Built games are larger, with their macros and more of the runtime: the export of a young synthetic room grew
 from 872 to 986 kB. An import test's share of 1 MB no longer held it, and is now 2 MB, which still does not hold its wider window.
 And "No difference" now replays the session from step 0: one run on a two-minute Ashfall mark took 4.7 s, where it took 1.1 s.
