@@ -205,6 +205,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A mark whose copies were all destroyed was no longer listed once the gateways restarted](lists-that-mislead.md): **partly fixed**
 - [Following a script's writes missed a moving variable, and took reads for writes](lua-writes-followed-too-far.md): **partly fixed**
 - [A pointer to a new constant was taken for the end of the one before it](new-constant-taken-for-an-end.md): **partly fixed**
+- [A look-up opened a widened mark with an earlier window](new-registrar-hides-a-widening.md): **partly fixed**
 - [A pointer to the member after an array was taken for that array's end](next-member-taken-for-an-end.md): **partly fixed**
 - [A game that orders by address made a scratch allocation a difference](ordered-by-address.md): **partly fixed**
 - [A patch may use the result of a call that the original throws away](patch-uses-originals-call.md): **partly fixed**

@@ -1,6 +1,7 @@
 #include "protocol/mark_lookup.hpp"
 
 #include <algorithm>
+#include <map>
 #include <set>
 
 #include "base/text.hpp"
@@ -134,7 +135,20 @@ class MarkLookup {
   // is new, or its holders have yet to miss their gateways.
   bool is_survey_due() const {
     return caller_ == Locating::kCommand && !silent_ && !is_new() &&
-           std::ranges::all_of(answers_, &ListHolds::Reply::unattended);
+           (std::ranges::all_of(answers_, &ListHolds::Reply::unattended) || has_unnamed_holders());
+  }
+
+  // A new registrar knows only some holders at first, and the others may have a wider window.
+  bool has_unnamed_holders() const {
+    if (pending_ > 0 || !failed_.empty()) return false;
+    std::map<Bytes, unsigned> copies;
+    for (const ListHolds::Reply& answer : answers_) {
+      for (const format::Hold& hold : answer.holds()) {
+        if (is_window(hold)) ++copies[hold.id()];
+      }
+    }
+    return std::ranges::any_of(copies,
+                               [&](const auto& entry) { return entry.second < seeds_.copies(); });
   }
 
   // A witness has kept every tombstone that it was sent, and among `copies` holders so has one. So

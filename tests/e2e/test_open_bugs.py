@@ -24,6 +24,7 @@ from harness import BIN, run
     ("gateway_test", "Changes.DISABLED_SoDoesOneOnRecordersThatAreTooOldToKnowOfClaims"),
     ("gateway_test", "OldDisks.DISABLED_OneDoesNotOpenAReleasedMark"),
     ("gateway_test", "Changes.DISABLED_InASplitAGatewayShowsNoOwnerThatHasBeenReplaced"),
+    ("gateway_test", "PartialRegistrar.DISABLED_NorIfItNamesJustTheFirstWindowsHolders"),
     ("gateway_test", "Changes.DISABLED_AWideningIsNotShownBeforeItIsSaved"),
     ("uplink_test", "Unsent.DISABLED_ASenderReturnsThoughALiveRoomHasARefusedHang"),
     ("uplink_test", "Streaming.DISABLED_APressDoesNotWaitForAllTheLogThatARoomIsAhead"),
