@@ -592,6 +592,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A room that took over had an empty `tmpfile()`](take-over-empties-tmpfile.md)
 - [`--take-over` was refused for a lock that was not held](take-over-refused-for-dropped-lock.md)
 - [A session that took over named its game "3"](taken-over-game-is-a-number.md)
+- [`./run test` hung for ten minutes on a machine without the C library's symbols](tests-need-libc-symbols.md)
 - [`token` replaced a room's list of servers without a word](token-drops-a-list-in-silence.md)
 - [`status` is quiet while every F8 is refused](uneven-shares-no-warning.md)
 - [`status` was quiet while no recorder could be called](unreachable-recorders-no-warning.md)
