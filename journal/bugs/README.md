@@ -503,6 +503,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [What a client drops is listed nowhere if it never reaches the uplink again](unreached-client-drops-unlisted.md): **open**
 - [No patch could be tried on a game with a global that is aligned to 2 MiB](aligned-global-blocks-patches.md): **partly fixed**
 - [Two sound checks are errors](check-refuses-plain-lua.md): **partly fixed**
+- [A test of the list's focus failed once under load](focus-test-failed-once.md): **partly fixed**
 - [Pages of the manual contradicted each other, and some tests passed without running](manual-contradictions.md): **partly fixed**
 - [Write marks could add over 2 ms to a step by design](marks-pass-two-ms-by-design.md): **partly fixed**
 - [A proof's fifth long play repeated a game's own way to leave](own-leave-repeated.md): **partly fixed**

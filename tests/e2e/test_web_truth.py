@@ -223,8 +223,12 @@ def test_keys_act_on_the_row_that_has_the_focus_and_on_no_earlier_search(cluster
     room = Recorded(cluster, 100, 150, steps=200)
     browser.driver.get(f"{sign_in(browser, cluster)}/?room={room.name}")
     wait_until(lambda: len(browser.all(".mark-row")) == 2, "both are listed")
-    browser.driver.execute_script("document.querySelectorAll('.ticket')[1].focus()")
-    assert "selected" in browser.attributes(".mark-row", "class")[1]
+    # A page gets no focus events until it has the focus itself. One script sees no redrawing.
+    wait_until(lambda: browser.driver.execute_script("return document.hasFocus()"), "it has focus")
+    assert "selected" in browser.driver.execute_script("""
+        const row = document.querySelectorAll('.mark-row')[1];
+        row.querySelector('.ticket').focus();
+        return row.className;""")
 
     browser.press(Keys.ESCAPE, "/", "no such mark", Keys.ENTER, Keys.ENTER)
     browser.expect("main", "No mark matches")
