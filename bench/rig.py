@@ -13,7 +13,7 @@ from contextlib import closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[1] / "tests" / "e2e"))
+sys.path.append(str(Path(__file__).resolve().parents[1] / "tests" / "e2e" / "support"))
 from harness import (BIN, BUILD, SOURCE, Cluster, Program, run,  # type: ignore  # noqa: E402
                      wait_until)
 

@@ -25,7 +25,7 @@ function(tickrec_add_game name)
     target_link_options(${name} PRIVATE --tickrec-own-memory)
   endif()
   add_dependencies(${name} tickrec::mark)
-  list(APPEND inputs $<TARGET_FILE:$<IF:$<TARGET_EXISTS:tickrec_marks>,tickrec_marks,tickrec::mark>>)
+  list(APPEND inputs $<TARGET_FILE:$<IF:$<TARGET_EXISTS:tickrec_instrument>,tickrec_instrument,tickrec::mark>>)
 
   foreach(path IN LISTS ARG_ASSETS)
     cmake_path(ABSOLUTE_PATH path)

@@ -4,8 +4,8 @@
 
 `./run build demo` took 42 minutes of processor time at a95e6c1, and the tree has grown since. Compiling fmt once (7cecc68) came first.
 
-Eight files of eight folders were then the sample: `uplink/mark_job`, `gateway/repair_plan`, `gateway/api/catalogue_routes`, `recorder/store`,
-`cli/status_command`, `rerun/replay`, `game/types/locator` and `sdk/capture/mirror`. Figures are their summed processor time with GCC 12, one run
+Eight files of eight folders were then the sample: `uplink/mark_job`, `gateway/repair/repair_plan`, `gateway/api/catalogue_routes`, `recorder/store/store`,
+`cli/status_command`, `rerun/replay/replay`, `state/types/locator` and `sdk/capture/mirror`. Figures are their summed processor time with GCC 12, one run
 each, on a machine that others were using. The same files took 60.5 and 64.6 s in two runs, so a difference of 5% means nothing.
 
 | Change, by itself unless it says "and" | Seconds |

@@ -46,7 +46,7 @@ The second was built. With it, offered = stored + dropped holds at the client an
 alike, across a crash of the uplink.
 
 At first a screenshot was one message, and only the client reported its own drops. The flood test
-(`tests/e2e/test_clients.py`) showed the hole: a client that left with a backlog had its last notice stuck
+(`tests/e2e/record/test_clients.py`) showed the hole: a client that left with a backlog had its last notice stuck
 behind megabytes in the kernel's buffers, and those screenshots were neither stored nor counted. Waiting
 longer would not help a client that crashes. Now each is announced at once, images travel in 16 KiB parts
 that anything small can pass, and the uplink counts what was announced and never came.

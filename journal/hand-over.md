@@ -9,7 +9,7 @@ compare garbage. Figures are from `hand-over-bench` on a shared, busy AMD EPYC v
 ## Read the schema as data
 
 The schema could have been functions that the game runs to list its fields. Instead it is constant
-tables, read from the library's file, and `src/game/types/elements.cpp` knows how libstdc++ lays out its
+tables, read from the library's file, and `src/state/types/elements.cpp` knows how libstdc++ lays out its
 containers. That ties games to libstdc++, which they link statically anyway. In return one process
 can read two builds' worlds, although both are linked at one address, and a damaged world cannot
 crash its reader.

@@ -13,5 +13,5 @@ timed out, so the queue only grew.
 A later name server's "no such name" decides nothing, since it is often a public one. A remembered answer is
 used only while the name servers are late or failing, so a name that moves is followed at once.
 
-`tests/e2e/test_names.py` has libc wait 30 s for a mock that never answers. Before, its press was unanswered when
+`tests/e2e/cluster/test_names.py` has libc wait 30 s for a mock that never answers. Before, its press was unanswered when
 the test gave up after 120 s. Now starting the room, the press and a re-run take 1.6 s together, on a shared machine.

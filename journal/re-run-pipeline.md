@@ -25,7 +25,7 @@ never waits.
 | With a check that reads 3,000 records a step | 1,286 to 1,474 ms | 791 to 831 ms |
 | Patched | 1,562 to 1,607 ms | 856 to 870 ms |
 
-The first column is `kStepsAhead = 1` in `src/rerun/replay.cpp`. It also makes the two builds take
+The first column is `kStepsAhead = 1` in `src/rerun/replay/replay.cpp`. It also makes the two builds take
 turns, which a careful lockstep would not, so the last row flatters the winner. The guess that
 running ahead would speed up a plain re-run was wrong: a wake-up for each step costs almost nothing.
 

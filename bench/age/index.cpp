@@ -4,7 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "os/real_host.hpp"
-#include "recorder/store.hpp"
+#include "recorder/store/store.hpp"
 
 namespace tickrec::recorder {
 namespace {

@@ -7,8 +7,8 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
-#include "game/compare/comparison.hpp"
 #include "game/loader/private_room.hpp"
+#include "state/compare/comparison.hpp"
 
 namespace tickrec {
 namespace {

@@ -7,7 +7,7 @@
 #include <thread>
 
 #include "gateway/gateway.hpp"
-#include "gateway/timing.hpp"
+#include "gateway/index/timing.hpp"
 #include "os/real_host.hpp"
 
 // What gateway-bench runs beside its fake fleet, which is often too busy to time anything.

@@ -8,10 +8,10 @@
 
 #include "base/error.hpp"
 #include "base/files.hpp"
-#include "game/compare/comparison.hpp"
-#include "game/hand_over/hand_over.hpp"
 #include "game/loader/private_room.hpp"
 #include "rerun/doctor/examination.hpp"
+#include "state/compare/comparison.hpp"
+#include "state/hand_over/hand_over.hpp"
 
 namespace tickrec {
 namespace {

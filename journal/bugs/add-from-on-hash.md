@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** Its exception comes one call later.
 
-**Test.** `tests/e2e/test_server_habits.py::test_an_action_that_on_hash_adds_is_logged_and_applied` and `tests/e2e/test_server_habits.py::test_no_action_is_applied_twice_when_on_hash_throws`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_server_habits.py::test_an_action_that_on_hash_adds_is_logged_and_applied` and `tests/e2e/record/test_server_habits.py::test_no_action_is_applied_twice_when_on_hash_throws`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_api.py::test_metrics_count_no_share_of_a_drained_recorder`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_api.py::test_metrics_count_no_share_of_a_drained_recorder`, seen to fail without the fix.

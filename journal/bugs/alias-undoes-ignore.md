@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_undeclared_state.py::test_an_alias_does_not_undo_what_is_ignored`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_undeclared_state.py::test_an_alias_does_not_undo_what_is_ignored`, seen to fail without the fix.

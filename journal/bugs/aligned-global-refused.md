@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_library_state.py::test_a_zeroed_global_may_be_aligned_to_more_than_a_page`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_library_state.py::test_a_zeroed_global_may_be_aligned_to_more_than_a_page`, seen to fail without the fix.

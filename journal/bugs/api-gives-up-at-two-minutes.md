@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** A client that closes its sending side and waits is taken to have gone.
 
-**Test.** `tests/e2e/test_http_connections.py::test_a_rerun_ends_when_its_caller_hangs_up`. No test waits out the two minutes; the tester's script did, and passes.
+**Test.** `tests/e2e/cluster/test_http_connections.py::test_a_rerun_ends_when_its_caller_hangs_up`. No test waits out the two minutes; the tester's script did, and passes.

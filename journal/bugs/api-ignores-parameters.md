@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A request that had such a parameter is now refused.
 
-**Test.** `tests/e2e/test_api.py::test_a_slip_in_a_request_is_refused_and_never_ignored`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_api.py::test_a_slip_in_a_request_is_refused_and_never_ignored`, seen to fail without the fix.

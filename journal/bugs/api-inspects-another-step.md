@@ -11,5 +11,5 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_worker_views.py::test_the_marked_step_is_inspected_though_the_window_goes_on`, seen to fail without the
+**Test.** `tests/e2e/cluster/test_worker_views.py::test_the_marked_step_is_inspected_though_the_window_goes_on`, seen to fail without the
 fix.

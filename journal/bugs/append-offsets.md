@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** Games must be rebuilt. Once a game has changed a descriptor's flags, each use of a file costs one more system call.
 
-**Test.** `tests/e2e/test_file_calls.py::test_random_calls_on_descriptors_give_what_they_give_a_plain_program`. Before the fix, 137 of 200 sequences like it differed.
+**Test.** `tests/e2e/replay/test_file_calls.py::test_random_calls_on_descriptors_give_what_they_give_a_plain_program`. Before the fix, 137 of 200 sequences like it differed.

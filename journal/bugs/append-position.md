@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** Games must be rebuilt.
 
-**Test.** `tests/e2e/test_file_calls.py::test_streams_have_their_positions_and_bytes` and `test_a_fortified_vdprintf_writes`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_file_calls.py::test_streams_have_their_positions_and_bytes` and `test_a_fortified_vdprintf_writes`, seen to fail without the fix.

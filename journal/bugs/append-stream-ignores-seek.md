@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_file_calls.py::test_a_stream_that_appends_tells_where_it_was_put`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_file_calls.py::test_a_stream_that_appends_tells_where_it_was_put`, seen to fail without the fix.

@@ -13,5 +13,5 @@ world's format, and do nothing for recorded marks.
 
 **Cost.** Such a check must loop up to the game's own count.
 
-**Test.** `tests/e2e/test_named_values.py::test_an_array_has_no_elements_that_only_its_block_has`, seen to fail without
+**Test.** `tests/e2e/replay/test_named_values.py::test_an_array_has_no_elements_that_only_its_block_has`, seen to fail without
 the fix.

@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** None known.
 
-**Test.** `test_a_game_may_assign_to_the_standard_streams` in `tests/e2e/test_restored_process.py`, seen to fail without the fix.
+**Test.** `test_a_game_may_assign_to_the_standard_streams` in `tests/e2e/replay/test_restored_process.py`, seen to fail without the fix.

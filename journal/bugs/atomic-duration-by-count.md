@@ -13,4 +13,4 @@ points were right.
 
 **Cost.** An atomic duration is no longer a Lua number: to print it or keep it for a later step, read `.__r`.
 
-**Test.** `tests/e2e/test_check_meanings.py::test_a_wrapped_value_keeps_its_meaning`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_check_meanings.py::test_a_wrapped_value_keeps_its_meaning`, seen to fail without the fix.

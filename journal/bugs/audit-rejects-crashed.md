@@ -13,4 +13,4 @@ stays: exit code 0 for a patch that leaves the crash in would read as a pass.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_audit.py::test_each_check_notices_a_forged_record`, with an honest record of it and two forged ones.
+**Test.** `tests/e2e/cluster/test_audit.py::test_each_check_notices_a_forged_record`, with an honest record of it and two forged ones.

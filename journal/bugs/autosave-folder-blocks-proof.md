@@ -13,5 +13,5 @@ A game that reads the size of a log which it writes still ends them: no size is 
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_other_plays.py::test_an_autosaves_folder_or_temporary_file_ends_no_play`, seen to fail without the
+**Test.** `tests/e2e/checks/test_other_plays.py::test_an_autosaves_folder_or_temporary_file_ends_no_play`, seen to fail without the
 fix.

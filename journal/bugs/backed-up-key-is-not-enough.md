@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_options.py::test_the_key_and_a_servers_settings_are_enough_to_make_tokens`, seen to fail without the fix.
+**Test.** `tests/e2e/install/test_options.py::test_the_key_and_a_servers_settings_are_enough_to_make_tokens`, seen to fail without the fix.

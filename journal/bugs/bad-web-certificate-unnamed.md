@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** A key's pass phrase cannot be typed at a terminal.
 
-**Test.** `tests/e2e/test_forwarded_ports.py::test_a_web_certificate_that_lacks_its_key_is_named_at_the_start`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_forwarded_ports.py::test_a_web_certificate_that_lacks_its_key_is_named_at_the_start`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: open.
 
 **Cost.** None.
 
-**Test.** `test_a_base_that_is_reached_before_its_subclass_may_be_reordered` in `tests/e2e/test_sharing.py`, which is expected to fail.
+**Test.** `test_a_base_that_is_reached_before_its_subclass_may_be_reordered` in `tests/e2e/patch/test_sharing.py`, which is expected to fail.

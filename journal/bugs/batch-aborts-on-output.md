@@ -12,4 +12,4 @@ exit code is 125.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_batch.py::test_junit_is_written_though_the_output_fails`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_batch.py::test_junit_is_written_though_the_output_fails`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_batch.py::test_a_soft_limit_on_files_is_raised`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_batch.py::test_a_soft_limit_on_files_is_raised`, seen to fail without the fix.

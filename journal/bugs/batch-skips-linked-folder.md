@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_batch.py::test_a_linked_folder_is_tested_once`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_batch.py::test_a_linked_folder_is_tested_once`, seen to fail without the fix.

@@ -12,5 +12,5 @@ wrong.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_worker.py::test_a_batch_does_without_workers_and_never_blames_the_build_for_an_error`, which had
+**Test.** `tests/e2e/cluster/test_worker.py::test_a_batch_does_without_workers_and_never_blames_the_build_for_an_error`, which had
 expected the 125. It now expects that only once the recorders are down too. Seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_options.py::test_a_text_of_no_words_releases_nothing`, seen to fail without the fix.
+**Test.** `tests/e2e/install/test_options.py::test_a_text_of_no_words_releases_nothing`, seen to fail without the fix.

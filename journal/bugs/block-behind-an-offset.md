@@ -19,6 +19,6 @@ swap shows only once the game reads them.
 
 **Cost.** With `--ignore`, a game that leaks may need `--ignore '(unreached)'` too.
 
-**Test.** `tests/e2e/test_compared_state.py::test_data_that_looks_like_an_address_does_not_hide_a_block`, seen to fail
+**Test.** `tests/e2e/patch/test_compared_state.py::test_data_that_looks_like_an_address_does_not_hide_a_block`, seen to fail
 without the fix. So were `test_blocks_behind_offsets_that_swap_contents_are_noticed` and
 `test_equal_offsets_from_other_places_lead_to_the_same_contents`, whose case `scaled` is expected to fail.

@@ -24,6 +24,6 @@ whether a patched step can reach the failure is whether a program reaches a line
 
 **Cost.** One more short play, and for a patch with new state one more replay up to the bug.
 
-**Test.** `tests/e2e/test_other_plays.py::test_a_patch_that_cures_the_bug_only_in_a_rooms_first_hours_is_not_proved` and
+**Test.** `tests/e2e/checks/test_other_plays.py::test_a_patch_that_cures_the_bug_only_in_a_rooms_first_hours_is_not_proved` and
 `test_a_patch_that_counts_its_cures_must_have_no_limit`, whose false fixes were seen to be proved before. The two after them are
 expected to fail.

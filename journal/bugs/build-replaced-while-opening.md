@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** The library is read once more as a room opens. The link's version is `trlink04`.
 
-**Test.** `tests/e2e/test_server_habits.py::test_the_build_that_ran_is_stored_though_another_took_its_place` and `tests/e2e/test_server_habits.py::test_a_room_does_not_open_if_its_build_was_changed_in_place`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_server_habits.py::test_the_build_that_ran_is_stored_though_another_took_its_place` and `tests/e2e/record/test_server_habits.py::test_a_room_does_not_open_if_its_build_was_changed_in_place`, seen to fail without the fix.

@@ -12,4 +12,4 @@ array that is only inferred is compared too, and a difference there is `inconclu
 
 **Cost.** A harmless patch is `inconclusive` if it leaves other stale padding in an array behind a plain pointer.
 
-**Test.** The first three tests of `tests/e2e/test_block_ends.py`, seen to fail without the fix.
+**Test.** The first three tests of `tests/e2e/patch/test_block_ends.py`, seen to fail without the fix.

@@ -12,4 +12,4 @@ The first version took a whole block for such storage too, so a pointer into a s
 
 **Cost.** None measured. The 90 everyday patches have 88 right answers and 2 refusals, before and after.
 
-**Test.** `test_the_bytes_of_a_changed_struct_are_compared_though_two_routes_lead_there` in `tests/e2e/test_sharing.py`, seen to fail without the fix. `test_a_pointer_into_a_structs_own_text_leaves_its_reorder_harmless` was seen to fail on the first version.
+**Test.** `test_the_bytes_of_a_changed_struct_are_compared_though_two_routes_lead_there` in `tests/e2e/patch/test_sharing.py`, seen to fail without the fix. `test_a_pointer_into_a_structs_own_text_leaves_its_reorder_harmless` was seen to fail on the first version.

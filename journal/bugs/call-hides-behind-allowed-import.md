@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A patch with a raw system call that no room records is `inconclusive`.
 
-**Test.** `tests/e2e/test_hidden_calls.py::test_after_the_first_call_of_an_import_that_the_room_allowed`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_hidden_calls.py::test_after_the_first_call_of_an_import_that_the_room_allowed`, seen to fail without the fix.

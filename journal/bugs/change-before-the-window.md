@@ -17,4 +17,4 @@ that differs.
 For a mark two minutes into an Ashfall room of 64 players, one run on a busy machine took 4.7 s where it had taken 1.1 s.
 On a later mark, `rerun` exits 5 and `batch` 125 where they exited 0.
 
-**Test.** `tests/e2e/test_earlier_steps.py`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_earlier_steps.py`, seen to fail without the fix.

@@ -15,5 +15,5 @@ function cannot be run on a recorded world.
 
 **Cost.** A check that read an atomic's `_M_i` must leave that out.
 
-**Test.** `tests/e2e/test_named_values.py::test_a_check_reads_a_value_as_the_game_does`. The tester's scripts were seen
+**Test.** `tests/e2e/replay/test_named_values.py::test_a_check_reads_a_value_as_the_game_does`. The tester's scripts were seen
 to fail without the fix.

@@ -12,4 +12,4 @@ otherwise. `expect` of one that points to `false` is an error, since it may mean
 
 **Cost.** `[0]` of such a reference no longer works.
 
-**Test.** `tests/e2e/test_check_meanings.py`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_check_meanings.py`, seen to fail without the fix.

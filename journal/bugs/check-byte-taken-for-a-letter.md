@@ -12,4 +12,4 @@ A table that has a number as a key is already let through, and nothing else tell
 
 **Cost.** Such a check needs `rawget`, as the error says.
 
-**Test.** One case of `tests/e2e/test_check_meanings.py::test_a_key_that_the_game_would_miss_too_is_no_error` is expected to fail.
+**Test.** One case of `tests/e2e/checks/test_check_meanings.py::test_a_key_that_the_game_would_miss_too_is_no_error` is expected to fail.

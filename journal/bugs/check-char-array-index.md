@@ -12,4 +12,4 @@ text, and the other kind of comparison would still have passed in silence.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_check_meanings.py`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_check_meanings.py`, seen to fail without the fix.

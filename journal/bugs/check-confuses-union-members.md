@@ -12,4 +12,4 @@ two classes with one base, and two arrays of one shape were one thing, with the 
 
 **Cost.** Members that start alike are one key.
 
-**Test.** `tests/e2e/test_check_meanings.py::test_a_unions_member_is_not_read_as_one_that_starts_alike`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_check_meanings.py::test_a_unions_member_is_not_read_as_one_that_starts_alike`, seen to fail without the fix.

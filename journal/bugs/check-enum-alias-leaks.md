@@ -13,4 +13,4 @@ A text cannot say where it was read: Lua keeps one copy of each, and an object i
 
 **Cost.** Such a check must compare with `rawequal`.
 
-**Test.** `tests/e2e/test_check_meanings.py`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_check_meanings.py`, seen to fail without the fix.

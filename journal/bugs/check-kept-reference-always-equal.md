@@ -12,4 +12,4 @@ A model tester then showed that a key which `pairs` had given back read nil in a
 
 **Cost.** Two structs of different steps that were both read without a pointer can no longer be compared for being one object.
 
-**Test.** `tests/e2e/test_check_places.py::test_a_kept_value_is_not_equal_for_having_one_place` and `test_a_kept_key_is_not_missed_in_silence`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_check_places.py::test_a_kept_value_is_not_equal_for_having_one_place` and `test_a_kept_key_is_not_missed_in_silence`, seen to fail without the fix.

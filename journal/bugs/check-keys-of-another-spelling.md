@@ -16,4 +16,4 @@ Giving the other entry was rejected, since a write would then go to a second key
 **Cost.** A table that keeps ids and an enum's names apart as keys needs `rawget`. Each table that is made, and each miss, costs a call.
 A write is not checked, so it can still add a second spelling beside the first.
 
-**Test.** `tests/e2e/test_check_meanings.py::test_an_enum_or_a_char_is_not_missed_as_a_key`, seen to fail without the fix. The two tests after it guard what worked.
+**Test.** `tests/e2e/checks/test_check_meanings.py::test_an_enum_or_a_char_is_not_missed_as_a_key`, seen to fail without the fix. The two tests after it guard what worked.

@@ -15,5 +15,5 @@ made `<` and `%d` silently wrong instead.
 
 **Cost.** The source of a check is rewritten. That [needed more](check-numerals-do-not-wrap.md).
 
-**Test.** `tests/e2e/test_check_values.py::test_a_large_id_is_a_key_and_equals_its_numeral` and
+**Test.** `tests/e2e/checks/test_check_values.py::test_a_large_id_is_a_key_and_equals_its_numeral` and
 `test_a_large_id_is_printed_and_packed_as_any_other`, seen to fail without the fix.

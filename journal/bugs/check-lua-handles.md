@@ -13,4 +13,4 @@ in the script.
 
 **Cost.** A look-up by such a key reads the whole table.
 
-**Test.** `tests/e2e/test_check_meanings.py`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_check_meanings.py`, seen to fail without the fix.

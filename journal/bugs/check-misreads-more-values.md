@@ -12,5 +12,5 @@ compared and handed over by its bytes.
 
 **Cost.** A `long double` is shown and checked as the nearest double.
 
-**Test.** `tests/e2e/test_check_meanings.py::test_rare_numbers_read_as_what_they_are` and `test_a_scripts_table_inherits_every_sort_of_key`,
+**Test.** `tests/e2e/checks/test_check_meanings.py::test_rare_numbers_read_as_what_they_are` and `test_a_scripts_table_inherits_every_sort_of_key`,
 seen to fail without the fix.

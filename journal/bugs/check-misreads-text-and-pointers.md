@@ -13,5 +13,5 @@ the scalar itself, which [broke other checks](check-numerals-do-not-wrap.md).
 
 **Cost.** A check cannot read past a zero in a `char` array.
 
-**Test.** `tests/e2e/test_check_values.py::test_a_text_ends_at_its_zero_and_a_pointer_is_what_it_points_to`, seen to fail without
+**Test.** `tests/e2e/checks/test_check_values.py::test_a_text_ends_at_its_zero_and_a_pointer_is_what_it_points_to`, seen to fail without
 the fix.

@@ -15,5 +15,5 @@ round.
 
 **Cost.** Two calls for each `==`.
 
-**Test.** `tests/e2e/test_check_values.py::test_a_large_number_equals_its_bits_and_wraps_round` and
+**Test.** `tests/e2e/checks/test_check_values.py::test_a_large_number_equals_its_bits_and_wraps_round` and
 `test_a_text_ends_at_its_zero_and_a_pointer_is_what_it_points_to`, seen to fail without the fix.

@@ -14,5 +14,5 @@ its step is an error instead. A pointer to a second base class equals its object
 
 **Cost.** A look through the check's own tables after each step, or less often if they are large.
 
-**Test.** `tests/e2e/test_check_values.py::test_an_object_is_one_however_it_is_reached` and
+**Test.** `tests/e2e/checks/test_check_values.py::test_an_object_is_one_however_it_is_reached` and
 `test_an_object_that_is_kept_as_a_key_is_an_error`, seen to fail without the fix.

@@ -16,4 +16,4 @@ A later model tester showed that `math.max` and a plain `table.sort` compare ins
 
 **Cost.** About 0.15 µs for each other comparison. Texts that a check makes itself cannot be ordered if they are such names, nor can the names where any order would do.
 
-**Test.** The cases with "alphabet" of `tests/e2e/test_check_comparisons.py::test_a_comparison_that_cannot_be_made_is_an_error`, seen to fail without the fix. `test_other_values_keep_their_order` guards the other side. One case of each is expected to fail.
+**Test.** The cases with "alphabet" of `tests/e2e/checks/test_check_comparisons.py::test_a_comparison_that_cannot_be_made_is_an_error`, seen to fail without the fix. `test_other_values_keep_their_order` guards the other side. One case of each is expected to fail.

@@ -11,4 +11,4 @@ Kind: access. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_check_values.py::test_indexing_a_large_map_keeps_to_a_checks_memory`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_check_values.py::test_indexing_a_large_map_keeps_to_a_checks_memory`, seen to fail without the fix.

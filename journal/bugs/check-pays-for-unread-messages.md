@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** A check that does read so many is still past its 256 MiB.
 
-**Test.** `test_a_check_pays_only_for_messages_that_it_reads` in `tests/e2e/test_check_comparisons.py`, seen to fail without the fix.
+**Test.** `test_a_check_pays_only_for_messages_that_it_reads` in `tests/e2e/checks/test_check_comparisons.py`, seen to fail without the fix.

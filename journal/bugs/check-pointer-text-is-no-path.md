@@ -14,5 +14,5 @@ The path of such a pointer is its own name, which moves when another pointer tak
 
 **Cost.** Two such objects with equal contents have different texts.
 
-**Test.** `tests/e2e/test_check_places.py::test_a_pointers_text_changes_with_a_target_that_looks_alike`, seen to fail without the fix. The test after it is expected to fail for an owner,
+**Test.** `tests/e2e/checks/test_check_places.py::test_a_pointers_text_changes_with_a_target_that_looks_alike`, seen to fail without the fix. The test after it is expected to fail for an owner,
 and the next three were seen to fail with the first fix.

@@ -14,4 +14,4 @@ A base class's field also read as the derived class's field of that name, once t
 **Cost.** An allocation for each struct that a check reads: 9 million reads took 7.2 s, and 4.4 s before, on a busy machine. A field of a derived class without a vtable is always an error behind a pointer to its base; it used to work if the step had read the derived object first.
 A key that `pairs` gives back cannot be read if it was a key as two members of a union.
 
-**Test.** `tests/e2e/test_check_places.py`. Its cases of the hidden field and the pointer's path were seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_check_places.py`. Its cases of the hidden field and the pointer's path were seen to fail without the fix.

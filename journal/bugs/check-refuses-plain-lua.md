@@ -12,4 +12,4 @@ and answering "false" there lets `w.is_on == 1` pass a check in silence. `rawequ
 
 **Cost.** A check has four fewer of Lua's 200 locals at its top level.
 
-**Test.** `tests/e2e/test_check_meanings.py::test_plain_lua_is_no_error`. Its first case was seen to fail without the fix, and its last is expected to fail.
+**Test.** `tests/e2e/checks/test_check_meanings.py::test_plain_lua_is_no_error`. Its first case was seen to fail without the fix, and its last is expected to fail.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** Of the `math` library only `abs`, `ceil` and `floor` take what `tonumber` now gives for such digits; the rest need `+ 0.0`. A model tester showed that at first none did.
 
-**Test.** The last two tests of `tests/e2e/test_check_values.py`, seen to fail without the fix.
+**Test.** The last two tests of `tests/e2e/checks/test_check_values.py`, seen to fail without the fix.

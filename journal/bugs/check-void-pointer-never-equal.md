@@ -12,4 +12,4 @@ The first fix missed a `char*`, which reads as a text, and the second a `char` a
 
 **Cost.** The error comes for two different places too.
 
-**Test.** `tests/e2e/test_check_comparisons.py::test_a_comparison_that_cannot_be_made_is_an_error`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_check_comparisons.py::test_a_comparison_that_cannot_be_made_is_an_error`, seen to fail without the fix.

@@ -12,5 +12,5 @@ patch cannot hold refuses the hand-over.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_compared_state.py::test_an_integer_that_clang_keeps_as_a_flag_is_compared_by_its_value`, seen
+**Test.** `tests/e2e/patch/test_compared_state.py::test_an_integer_that_clang_keeps_as_a_flag_is_compared_by_its_value`, seen
 to fail without the fix.

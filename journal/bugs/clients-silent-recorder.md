@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** They take 2 s longer while a recorder of the session is frozen.
 
-**Test.** `tests/e2e/test_client_evidence.py::test_a_list_of_screenshots_says_that_a_recorder_is_silent`, and `GatewayTest.ALookUpOfEveryPieceWaits…`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_client_evidence.py::test_a_list_of_screenshots_says_that_a_recorder_is_silent`, and `GatewayTest.ALookUpOfEveryPieceWaits…`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** A slow machine accepts an expired server's token for that much longer, as before.
 
-**Test.** `tests/e2e/test_clocks.py::test_calendars_that_were_past_the_servers_token_lock_nobody_out_afterwards`. The tester's script fails without the fix.
+**Test.** `tests/e2e/cluster/test_clocks.py::test_calendars_that_were_past_the_servers_token_lock_nobody_out_afterwards`. The tester's script fails without the fix.

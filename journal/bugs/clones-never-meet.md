@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_membership.py::test_recorders_that_start_together_on_copies_of_one_folder_meet`. Seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_membership.py::test_recorders_that_start_together_on_copies_of_one_folder_meet`. Seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** Each noted folder is listed twice.
 
-**Test.** `tests/e2e/test_unsent.py::test_a_former_folder_that_cannot_be_read_keeps_no_session_from_being_sent` and `test_root_fails_while_it_cannot_read_a_folder_that_another_user_has_had`, each seen to fail without the fix.
+**Test.** `tests/e2e/record/test_unsent.py::test_a_former_folder_that_cannot_be_read_keeps_no_session_from_being_sent` and `test_root_fails_while_it_cannot_read_a_folder_that_another_user_has_had`, each seen to fail without the fix.

@@ -12,5 +12,5 @@ command whose output is closed still fails.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_server_start.py::test_a_recorder_with_closed_descriptors_logs_into_none_of_its_files`, seen to fail
+**Test.** `tests/e2e/install/test_server_start.py::test_a_recorder_with_closed_descriptors_logs_into_none_of_its_files`, seen to fail
 without the fix.

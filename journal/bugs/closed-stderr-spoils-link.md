@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_server_habits.py::test_the_next_uplink_starts_in_a_server_without_standard_error`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_server_habits.py::test_the_next_uplink_starts_in_a_server_without_standard_error`, seen to fail without the fix.

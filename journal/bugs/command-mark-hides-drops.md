@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** One more small hold for such a mark.
 
-**Test.** `tests/e2e/test_client_evidence.py::test_a_mark_by_command_keeps_the_reports_that_name_drops`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_client_evidence.py::test_a_mark_by_command_keeps_the_reports_that_name_drops`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** The page waits for the same plays from step 0 as the command.
 
-**Test.** `tests/e2e/test_web_truth.py::test_a_comparison_has_the_commands_verdict` and `test_a_comparison_leaves_out_the_aftermath_as_the_command_does`, seen to fail without the fix.
+**Test.** `tests/e2e/web/test_web_truth.py::test_a_comparison_has_the_commands_verdict` and `test_a_comparison_leaves_out_the_aftermath_as_the_command_does`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A check's own variable that holds now a number and now a bool or a struct can raise that error; `rawequal` avoids it. Each index in brackets costs a call: a check that made 10 million took 0.6 s, and 0.4 s before. An atomic `shared_ptr` has no `_M_ptr` in paths.
 
-**Test.** `test_a_comparison_that_cannot_be_made_is_an_error` and `test_a_wrapped_value_compares_as_what_it_holds` in `tests/e2e/test_check_comparisons.py`, seen to fail without the fix.
+**Test.** `test_a_comparison_that_cannot_be_made_is_an_error` and `test_a_wrapped_value_compares_as_what_it_holds` in `tests/e2e/checks/test_check_comparisons.py`, seen to fail without the fix.

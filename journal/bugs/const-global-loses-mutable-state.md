@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** One more short process for each hand-over, in a game that has a constructed const global other than a number.
 
-**Test.** `tests/e2e/test_undeclared_state.py::test_a_constant_that_play_has_written_keeps_its_value` and the next two, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_undeclared_state.py::test_a_constant_that_play_has_written_keeps_its_value` and the next two, seen to fail without the fix.

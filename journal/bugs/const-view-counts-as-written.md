@@ -12,4 +12,4 @@ Leaving out a variable's heap block too was tried: the constant is then made ane
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_undeclared_state.py::test_a_constant_that_only_views_a_variable_is_not_written`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_undeclared_state.py::test_a_constant_that_only_views_a_variable_is_not_written`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_undeclared_state.py::test_a_constants_constructor_has_as_much_scratch_as_the_patchs`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_undeclared_state.py::test_a_constants_constructor_has_as_much_scratch_as_the_patchs`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** Games must be rebuilt.
 
-**Test.** `tests/e2e/test_file_calls.py::test_constructors_act_on_the_disk_once`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_file_calls.py::test_constructors_act_on_the_disk_once`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None measured. The everyday patches have 88 right answers, 2 refusals and no wrong one.
 
-**Test.** `tests/e2e/test_undeclared_state.py::test_subclasses_comparators_deleters_and_views_are_compared`, seen to fail without the fix, `test_spans_into_an_arena_make_no_array_of_it` and `test_another_position_in_a_file_settles_nothing`.
+**Test.** `tests/e2e/patch/test_undeclared_state.py::test_subclasses_comparators_deleters_and_views_are_compared`, seen to fail without the fix, `test_spans_into_an_arena_make_no_array_of_it` and `test_another_position_in_a_file_settles_nothing`.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** Such a recorder's name changes at a reboot. A trial cluster of containers on one computer must set `machine`. So must a computer with several such recorders, before its upgrade: a model tester showed that an old and a new one count as two. The changelog has both steps.
 
-**Test.** `tests/e2e/test_operations.py::test_containers_on_one_kernel_are_one_machine`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_operations.py::test_containers_on_one_kernel_are_one_machine`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** A dump does not show the log that was waiting.
 
-**Test.** `tests/e2e/test_server_habits.py::test_a_core_dump_leaves_out_what_is_shared_with_the_uplink`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_server_habits.py::test_a_core_dump_leaves_out_what_is_shared_with_the_uplink`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** Any patch of a suspended coroutine, or of a function that is inlined into it, starts from step 0, even a tuned number. On a late mark it needs `--from 0`.
 
-**Test.** `tests/e2e/test_counterparts.py::test_an_edited_coroutine_does_not_get_its_old_frame`, seen to fail without the fix. `test_a_coroutine_that_only_moves_keeps_its_frame` guards the other side.
+**Test.** `tests/e2e/patch/test_counterparts.py::test_an_edited_coroutine_does_not_get_its_old_frame`, seen to fail without the fix. `test_a_coroutine_that_only_moves_keeps_its_frame` guards the other side.

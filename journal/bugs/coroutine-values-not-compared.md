@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A patch that rearranges an expression in which a coroutine waits can be inconclusive, [if it still waits in the last step](waiting-expression-no-verdict.md).
 
-**Test.** `tests/e2e/test_undeclared_state.py::test_what_a_coroutine_holds_without_a_name_is_compared`, seen to fail without the fix, and `test_the_metatable_of_strings_is_compared`.
+**Test.** `tests/e2e/patch/test_undeclared_state.py::test_what_a_coroutine_holds_without_a_name_is_compared`, seen to fail without the fix, and `test_the_metatable_of_strings_is_compared`.

@@ -13,4 +13,4 @@ Only the macros' unexpanded texts are kept, so nothing ties those to the templat
 
 **Cost.** A late patch to code that uses such a static needs `--from 0`, unless a new room's first minute writes that static.
 
-**Test.** `test_counted_static_members_that_change_places_are_no_difference` and the two tests after it, in `tests/e2e/test_counterparts.py`, seen to fail without the fix. The cases of `##` and of another template are expected to fail. The next two guard the other side.
+**Test.** `test_counted_static_members_that_change_places_are_no_difference` and the two tests after it, in `tests/e2e/patch/test_counterparts.py`, seen to fail without the fix. The cases of `##` and of another template are expected to fail. The next two guard the other side.

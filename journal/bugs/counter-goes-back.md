@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** As there.
 
-**Test.** `tests/e2e/test_profilers.py::test_the_counter_never_goes_back`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_profilers.py::test_the_counter_never_goes_back`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** As with `cpuid`, a game that chose AVX2 needs it wherever it is re-run or taken over. An `OWN_MEMORY` engine's global constructors still get the machine's own answers.
 
-**Test.** `test_what_the_processor_supports_is_the_worlds_and_not_the_processes` in `tests/e2e/test_restored_process.py`, seen to fail without the fix.
+**Test.** `test_what_the_processor_supports_is_the_worlds_and_not_the_processes` in `tests/e2e/replay/test_restored_process.py`, seen to fail without the fix.

@@ -15,4 +15,4 @@ too, as far as they make sense.
 
 **Cost.** A true fix of such a crash needs `--from 0` on a late mark.
 
-**Test.** `tests/e2e/test_vanishing_crashes.py`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_vanishing_crashes.py`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** Refused crashes take space in the unsent folder, up to its limit, until marks are released.
 
-**Test.** `Unsent.ACrashThatFindsTheSharesFullIsSavedOnceThereIsRoom`. `tests/e2e/test_unsent.py::test_a_crash_of_a_room_whose_token_is_refused_is_saved_with_the_next` was seen to fail without the fix.
+**Test.** `Unsent.ACrashThatFindsTheSharesFullIsSavedOnceThereIsRoom`. `tests/e2e/record/test_unsent.py::test_a_crash_of_a_room_whose_token_is_refused_is_saved_with_the_next` was seen to fail without the fix.

@@ -14,5 +14,5 @@ play counts only if it gets a second past the bug, and the unmoved one must.
 
 **Cost.** Four more short plays. A patch that reads a new file within a second after the crash is `inconclusive`.
 
-**Test.** `tests/e2e/test_other_plays.py::test_a_crash_that_is_put_off_by_one_step_is_not_fixed` and
+**Test.** `tests/e2e/checks/test_other_plays.py::test_a_crash_that_is_put_off_by_one_step_is_not_fixed` and
 `test_a_patch_that_cannot_be_followed_past_the_crash_is_not_proved`, seen to fail without the fix.

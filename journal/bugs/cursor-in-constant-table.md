@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A pointer that moves to the same text in another pack of texts differs, if other texts follow there, and is `inconclusive` if the first pack is gone: `test_one_text_in_a_renamed_pack_is_no_difference` is expected to fail.
 
-**Test.** `tests/e2e/test_block_ends.py::test_a_cursor_in_a_constant_table_is_not_a_text` and `test_another_row_of_characters_differs_though_it_starts_alike`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_block_ends.py::test_a_cursor_in_a_constant_table_is_not_a_text` and `test_another_row_of_characters_differs_though_it_starts_alike`, seen to fail without the fix.

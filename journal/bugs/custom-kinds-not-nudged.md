@@ -15,5 +15,5 @@ unless the server always sorts them, and gaps in sequences are kept.
 
 **Cost.** None measured.
 
-**Test.** `tests/e2e/test_other_plays.py::test_actions_of_the_games_own_kinds_are_moved_against_each_other` and the two after it,
+**Test.** `tests/e2e/checks/test_other_plays.py::test_actions_of_the_games_own_kinds_are_moved_against_each_other` and the two after it,
 seen to fail without the fix.

@@ -13,4 +13,4 @@ first or last action, if it is the only one of its kind among several, also star
 
 **Cost.** Custom kinds move by 3 s at most, and do not go on in the 10 s after the recording.
 
-**Test.** `tests/e2e/test_other_plays.py::test_a_games_own_way_to_leave_ends_a_players_inputs`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_other_plays.py::test_a_games_own_way_to_leave_ends_a_players_inputs`, seen to fail without the fix.

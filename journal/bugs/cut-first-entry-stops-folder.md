@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_folder_recordings.py::test_an_uplink_goes_on_from_a_file_whose_first_entry_was_cut`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_folder_recordings.py::test_an_uplink_goes_on_from_a_file_whose_first_entry_was_cut`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: access. State: fixed.
 
 **Cost.** If every gateway stops during `batch --workers`, the batch runs the rest itself, as it does if none is up when it starts.
 
-**Test.** `tests/e2e/test_tokens.py::test_a_worker_that_missed_a_revocation_reruns_nothing_for_the_token`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_tokens.py::test_a_worker_that_missed_a_revocation_reruns_nothing_for_the_token`, seen to fail without the fix.

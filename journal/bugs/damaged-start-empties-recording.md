@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_folder_recordings.py::test_an_uplink_keeps_the_marks_of_a_file_whose_start_is_damaged`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_folder_recordings.py::test_an_uplink_keeps_the_marks_of_a_file_whose_start_is_damaged`, seen to fail without the fix.

@@ -11,5 +11,5 @@ Kind: hang. State: fixed.
 
 **Cost.** A name that was really removed is called at its old address for up to two days.
 
-**Test.** `tests/e2e/test_names.py::test_a_room_remembers_addresses_while_every_name_server_is_dead`, seen to fail without the
+**Test.** `tests/e2e/cluster/test_names.py::test_a_room_remembers_addresses_while_every_name_server_is_dead`, seen to fail without the
 fix.

@@ -19,4 +19,4 @@ would be corrected where the patch is not. Only a string's or a container's poin
 **Cost.** A stale read of a `variant`, or of a `deque` whose elements change their size, needs `--from 0` on a late mark. A pool that keeps
 words of its own in a free slot, after the first, loses them if an old field moves there.
 
-**Test.** `test_a_dead_value_still_crashes_a_patch_that_only_changes_its_type` in `tests/e2e/test_vanishing_crashes.py`, seen to fail without the fix.
+**Test.** `test_a_dead_value_still_crashes_a_patch_that_only_changes_its_type` in `tests/e2e/patch/test_vanishing_crashes.py`, seen to fail without the fix.

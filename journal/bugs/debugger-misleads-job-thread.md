@@ -13,4 +13,4 @@ The timer's signal can merge with an escape's, and the kernel may drop both if t
 
 **Cost.** A signal for each job thread, at most every 25 ms.
 
-**Test.** `tests/e2e/test_debugger.py::test_a_job_thread_goes_on_only_once_the_original_code_is_back`, which never gets to its breakpoint without the fix. It used `stepi`, which never returns once a handler has moved the thread, and now stops as the handler returns. `test_a_room_that_is_stopped_in_a_loop_of_short_calls_goes_on` uses breakpoints.
+**Test.** `tests/e2e/record/test_debugger.py::test_a_job_thread_goes_on_only_once_the_original_code_is_back`, which never gets to its breakpoint without the fix. It used `stepi`, which never returns once a handler has moved the thread, and now stops as the handler returns. `test_a_room_that_is_stopped_in_a_loop_of_short_calls_goes_on` uses breakpoints.

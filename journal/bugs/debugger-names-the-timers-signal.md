@@ -13,4 +13,4 @@ Reading that code showed a real race beside it. The room looks for a debugger as
 
 **Cost.** One more reading of the clock for each step and each look.
 
-**Test.** `tests/e2e/test_debugger.py::test_a_debugger_that_attaches_in_the_timers_handler_is_noticed_before_the_game_goes_on`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_debugger.py::test_a_debugger_that_attaches_in_the_timers_handler_is_noticed_before_the_game_goes_on`, seen to fail without the fix.

@@ -12,4 +12,4 @@ Kind: verdict. State: fixed.
 **Cost.** A difference in one is `inconclusive`, not "Differs", since it may be padding. So is a patch that changes the fields of a struct with a plain array of them, or a variant's size while it holds one.
 A second model tester found that a variant's room also has what a larger alternative left there. Nothing says where the class ends, so a patch that changes only those bytes is `inconclusive`, and was answered rightly before.
 
-**Test.** `tests/e2e/test_declared_classes.py`. The six cases of `test_another_text_in_one_is_not_passed` were seen to fail without the fix. `test_what_a_variants_last_value_left_beside_one_is_no_state` shows that cost, and is expected to fail.
+**Test.** `tests/e2e/patch/test_declared_classes.py`. The six cases of `test_another_text_in_one_is_not_passed` were seen to fail without the fix. `test_what_a_variants_last_value_left_beside_one_is_no_state` shows that cost, and is expected to fail.

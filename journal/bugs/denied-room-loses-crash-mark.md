@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_unsent.py::test_a_crash_of_a_room_whose_token_is_refused_is_saved_with_the_next`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_unsent.py::test_a_crash_of_a_room_whose_token_is_refused_is_saved_with_the_next`, seen to fail without the fix.

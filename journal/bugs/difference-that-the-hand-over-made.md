@@ -16,4 +16,4 @@ It is open on a late mark, for what a room's first minute does not need. Only pl
 **Cost.** A difference now takes about as long as "No difference": up to one play of the session by both builds, for a mark in its first 20 minutes. On a busy computer,
 `bench/reruns/run` has `rerun --build` at 3.3 s for the reference room, 3.6 s for Ashfall and 21 s for Brawl. Just before, they were 1.3, 1.0 and 3.7 s. Those are medians of three.
 
-**Test.** `tests/e2e/test_holders.py::test_what_a_world_of_the_patchs_own_does_not_show_is_not_reported`, seen to fail without the fix. The test after it is expected to fail.
+**Test.** `tests/e2e/patch/test_holders.py::test_what_a_world_of_the_patchs_own_does_not_show_is_not_reported`, seen to fail without the fix. The test after it is expected to fail.

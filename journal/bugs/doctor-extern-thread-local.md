@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_outside_state.py::test_the_doctor_accepts_another_files_thread_local`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_outside_state.py::test_the_doctor_accepts_another_files_thread_local`, seen to fail without the fix.

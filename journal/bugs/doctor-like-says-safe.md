@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_outside_state.py::test_the_doctor_restores_where_a_marks_rerun_does`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_outside_state.py::test_the_doctor_restores_where_a_marks_rerun_does`, seen to fail without the fix.

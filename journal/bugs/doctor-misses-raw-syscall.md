@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** A game whose rooms allow `syscall` or `rdtsc` needs the same word after `--allow`.
 
-**Test.** `tests/e2e/test_doctor_and_rooms.py::test_a_raw_system_call_is_a_fault_until_it_is_allowed`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_doctor_and_rooms.py::test_a_raw_system_call_is_a_fault_until_it_is_allowed`, seen to fail without the fix.

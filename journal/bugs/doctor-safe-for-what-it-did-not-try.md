@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** A script that gave those flags with `--like` must leave them out.
 
-**Test.** The last two tests of `tests/e2e/test_doctor_and_rooms.py`, seen to fail without the fix.
+**Test.** The last two tests of `tests/e2e/record/test_doctor_and_rooms.py`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_local_cluster.py::test_down_signals_no_pid_of_another_namespace`. Seen to fail without the fix.
+**Test.** `tests/e2e/install/test_local_cluster.py::test_down_signals_no_pid_of_another_namespace`. Seen to fail without the fix.

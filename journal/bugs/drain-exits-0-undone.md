@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** A drain's last poll asks every recorder.
 
-**Test.** `tests/e2e/test_membership.py::test_a_drain_that_someone_undoes_does_not_exit_as_if_it_were_done`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_membership.py::test_a_drain_that_someone_undoes_does_not_exit_as_if_it_were_done`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_membership.py::test_a_drain_that_stands_still_says_what_it_waits_for`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_membership.py::test_a_drain_that_stands_still_says_what_it_waits_for`, seen to fail without the fix.

@@ -12,4 +12,4 @@ gets further, the frames say that `draw` fails. That also covers a `draw` that c
 
 **Cost.** The views of a diverging mark, or of a patch that crashes, play twice.
 
-**Test.** `tests/e2e/test_worker_views.py::test_a_fault_in_draw_is_not_blamed_on_a_step`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_worker_views.py::test_a_fault_in_draw_is_not_blamed_on_a_step`, seen to fail without the fix.

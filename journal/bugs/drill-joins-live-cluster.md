@@ -11,4 +11,4 @@ Kind: loss. State: partly fixed.
 
 **Cost.** None.
 
-**Test.** `Drill.StopsIfAnEmptyRecorderJoinsItToTheLiveCluster`, seen to fail without the fix. `tests/e2e/test_open_bugs.py` expects that release to take a live mark.
+**Test.** `Drill.StopsIfAnEmptyRecorderJoinsItToTheLiveCluster`, seen to fail without the fix. `tests/e2e/cluster/test_open_bugs.py` expects that release to take a live mark.

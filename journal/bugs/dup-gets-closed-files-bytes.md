@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** One more reading for each such duplicate, and the log is then of version 3.
 
-**Test.** `test_a_duplicate_has_not_the_bytes_of_the_file_that_it_replaces` in `tests/e2e/test_restored_process.py`, seen to fail without the fix.
+**Test.** `test_a_duplicate_has_not_the_bytes_of_the_file_that_it_replaces` in `tests/e2e/replay/test_restored_process.py`, seen to fail without the fix.

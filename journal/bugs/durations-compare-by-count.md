@@ -12,4 +12,4 @@ calculates with durations and uses more than one unit is an error.
 
 **Cost.** Such a check must read the counts, and convert them itself.
 
-**Test.** `tests/e2e/test_check_meanings.py`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_check_meanings.py`, seen to fail without the fix.

@@ -13,4 +13,4 @@ A block that fits a struct which starts with such an array is that array only if
 
 **Cost.** A check that loops over a pointer to one small value on the heap is an error too: nothing tells it from an array.
 
-**Test.** `tests/e2e/test_check_meanings.py::test_a_pointer_into_an_array_is_no_list_of_one`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_check_meanings.py::test_a_pointer_into_an_array_is_no_list_of_one`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_http_connections.py::test_an_empty_parameter_of_a_rerun_is_refused`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_http_connections.py::test_an_empty_parameter_of_a_rerun_is_refused`, seen to fail without the fix.

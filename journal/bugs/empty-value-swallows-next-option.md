@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A value that is itself an option's name must follow an equals sign.
 
-**Test.** `tests/e2e/test_options.py::test_an_option_with_no_value_does_not_swallow_the_next`, seen to fail without the fix.
+**Test.** `tests/e2e/install/test_options.py::test_an_option_with_no_value_does_not_swallow_the_next`, seen to fail without the fix.

@@ -12,4 +12,4 @@ An iterator was compared as a struct, three of whose four members say only how t
 
 **Cost.** If the patch resizes a deque's elements, an iterator that differs is `inconclusive`, since an end may then lie in another block. It was always "Differs".
 
-**Test.** `test_an_end_is_not_followed` and `test_a_hand_over_keeps_an_end_with_its_array` in `tests/e2e/test_block_ends.py`, seen to fail without the fix in the cases of a member and of a deque that is resized.
+**Test.** `test_an_end_is_not_followed` and `test_a_hand_over_keeps_an_end_with_its_array` in `tests/e2e/patch/test_block_ends.py`, seen to fail without the fix in the cases of a member and of a deque that is resized.

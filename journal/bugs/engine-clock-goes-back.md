@@ -11,4 +11,4 @@ Kind: promise. State: open.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_restored_process.py::test_nor_in_a_room_that_is_opened_from_a_world_file`, expected to fail. The test after it shows why the attempt was undone.
+**Test.** `tests/e2e/replay/test_restored_process.py::test_nor_in_a_room_that_is_opened_from_a_world_file`, expected to fail. The test after it shows why the attempt was undone.

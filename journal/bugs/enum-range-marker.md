@@ -13,5 +13,5 @@ equal would have missed a patch that spawns the new first monster.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_false_differences.py::test_an_enumerator_is_not_known_by_the_marker_of_its_range`, seen to
+**Test.** `tests/e2e/patch/test_false_differences.py::test_an_enumerator_is_not_known_by_the_marker_of_its_range`, seen to
 fail without the fix.

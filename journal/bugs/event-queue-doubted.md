@@ -11,4 +11,4 @@ Kind: verdict. State: partly fixed.
 
 **Cost.** None. A patch that changes only a key's pointer, among several events, is still `inconclusive`, since another order by addresses looks the same. So is one that changes only a payload which prints skip, if the heaps have parted.
 
-**Test.** `tests/e2e/test_lookalikes.py::test_another_event_in_a_queue_differs_though_it_has_a_pointer`. Three of its cases were seen to fail without the fix, and the last is expected to fail. So is the test after it, of a payload.
+**Test.** `tests/e2e/patch/test_lookalikes.py::test_another_event_in_a_queue_differs_though_it_has_a_pointer`. Three of its cases were seen to fail without the fix, and the last is expected to fail. So is the test after it, of a payload.

@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_server_habits.py::test_a_handler_may_call_exit`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_server_habits.py::test_a_handler_may_call_exit`, seen to fail without the fix.

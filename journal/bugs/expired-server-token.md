@@ -11,4 +11,4 @@ Kind: access. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_clocks.py::test_nor_does_a_servers_expired_token_read_through_one`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_clocks.py::test_nor_does_a_servers_expired_token_read_through_one`, seen to fail without the fix.

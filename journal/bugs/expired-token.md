@@ -11,4 +11,4 @@ Kind: access. State: partly fixed.
 
 **Cost.** None. Gateways must be upgraded before it takes effect.
 
-**Test.** `tests/e2e/test_clocks.py`, whose first three tests were seen to fail without the fix. The last is expected to fail.
+**Test.** `tests/e2e/cluster/test_clocks.py`, whose first three tests were seen to fail without the fix. The last is expected to fail.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_output_files.py::test_a_link_is_followed` and `test_a_pipe_is_written_to`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_output_files.py::test_a_link_is_followed` and `test_a_pipe_is_written_to`, seen to fail without the fix.

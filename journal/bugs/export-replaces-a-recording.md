@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** One more look-up when the name is taken. A script that reuses a name for released marks must remove the file first, as the audit now does.
 
-**Test.** `tests/e2e/test_output_files.py`, whose tests of a recording and of an earlier export were seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_output_files.py`, whose tests of a recording and of an earlier export were seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** Replacing an export reads its mark once more.
 
-**Test.** `tests/e2e/test_output_files.py::test_an_export_is_not_replaced_if_its_recording_has_rotted`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_output_files.py::test_an_export_is_not_replaced_if_its_recording_has_rotted`, seen to fail without the fix.

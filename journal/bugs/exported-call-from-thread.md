@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** Such a game is tracked by page faults, which is slower.
 
-**Test.** `tests/e2e/test_cxx_state.py::test_another_thread_of_the_server_may[call]`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_cxx_state.py::test_another_thread_of_the_server_may[call]`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** Games must be rebuilt.
 
-**Test.** `tests/e2e/test_cxx_state.py::test_an_absurd_allocation_fails_and_the_room_plays_on`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_cxx_state.py::test_an_absurd_allocation_fails_and_the_room_plays_on`, seen to fail without the fix.

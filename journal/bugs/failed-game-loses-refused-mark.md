@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_unsent.py::test_so_is_a_game_that_fails_in_a_server_that_lives_on`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_unsent.py::test_so_is_a_game_that_fails_in_a_server_that_lives_on`, seen to fail without the fix.

@@ -15,5 +15,5 @@ play repeats the kind. Every failure of that play stands, since a crash at the n
 **Cost.** One more play of the original for each such kind. A true fix is [inconclusive](own-leave-fails-later.md) if a real leave sets the bug
 off, and the game crashes on the input of a player who has gone. One case that was proved is now expected to fail.
 
-**Test.** `tests/e2e/test_other_plays.py::test_a_last_action_that_sets_the_bug_off_later_is_repeated_too` and
+**Test.** `tests/e2e/checks/test_other_plays.py::test_a_last_action_that_sets_the_bug_off_later_is_repeated_too` and
 `test_a_new_crash_after_a_players_last_action_stands`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** Each text that a check reads from a script is noted for the step. A check that tells a variant's string from its struct by a nil field must use `type`.
 
-**Test.** `test_a_field_that_cannot_be_read_is_not_nil` and `test_a_scripts_values_keep_the_scripts_meaning` in `tests/e2e/test_check_comparisons.py`, seen to fail without the fix.
+**Test.** `test_a_field_that_cannot_be_read_is_not_nil` and `test_a_scripts_values_keep_the_scripts_meaning` in `tests/e2e/checks/test_check_comparisons.py`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** A room still needs the limit raised.
 
-**Test.** `tests/e2e/test_server_habits.py::test_a_limit_on_files_is_named_and_kills_no_server`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_server_habits.py::test_a_limit_on_files_is_named_and_kills_no_server`, seen to fail without the fix.

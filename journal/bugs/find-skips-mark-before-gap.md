@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_log.py::test_find_does_not_skip_its_mark_for_a_later_gap`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_log.py::test_find_does_not_skip_its_mark_for_a_later_gap`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_server_habits.py::test_finish_outlasts_an_uplink_that_is_killed_in_a_server_that_reaps_its_children`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_server_habits.py::test_finish_outlasts_an_uplink_that_is_killed_in_a_server_that_reaps_its_children`, seen to fail without the fix.

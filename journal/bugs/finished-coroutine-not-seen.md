@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_counterparts.py::test_a_dead_coroutine_is_not_one_that_has_yet_to_start`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_counterparts.py::test_a_dead_coroutine_is_not_one_that_has_yet_to_start`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** Games must be rebuilt. A game that set a mode now computes with it, so its rebuilt self may differ from its old marks.
 
-**Test.** `tests/e2e/test_cxx_state.py::test_floating_point_modes_stay_set`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_cxx_state.py::test_floating_point_modes_stay_set`, seen to fail without the fix.

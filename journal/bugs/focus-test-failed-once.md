@@ -11,4 +11,4 @@ Kind: promise. State: partly fixed.
 
 **Cost.** None.
 
-**Test.** `test_keys_act_on_the_row_that_has_the_focus_and_on_no_earlier_search` in `tests/e2e/test_web_truth.py`.
+**Test.** `test_keys_act_on_the_row_that_has_the_focus_and_on_no_earlier_search` in `tests/e2e/web/test_web_truth.py`.

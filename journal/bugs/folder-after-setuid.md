@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** One more descriptor in the server, and a sync of the folder as the room opens in place of one at each press.
 
-**Test.** `tests/e2e/test_server_habits.py::test_the_next_uplink_goes_on_with_a_folder_that_the_new_user_may_not_write`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_server_habits.py::test_the_next_uplink_goes_on_with_a_folder_that_the_new_user_may_not_write`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A folder that another program removes, but never within the window, is taken to stay.
 
-**Test.** The cases `folder` and `link` of `tests/e2e/test_locks.py::test_a_play_meets_the_games_own_guard`, seen to fail without the fix, and two in `test_read_back.py` for guards that are not there.
+**Test.** The cases `folder` and `link` of `tests/e2e/checks/test_locks.py::test_a_play_meets_the_games_own_guard`, seen to fail without the fix, and two in `test_read_back.py` for guards that are not there.

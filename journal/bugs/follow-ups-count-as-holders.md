@@ -1,7 +1,7 @@
 # A look-up took machines with only a mark's follow-ups for witnesses of its release
 Kind: access. State: fixed.
 
-**Found by** `tests/e2e/test_directory.py::test_a_last_holder_that_has_restarted_opens_only_the_steps`, which failed now and then on a busy machine.
+**Found by** `tests/e2e/cluster/test_directory.py::test_a_last_holder_that_has_restarted_opens_only_the_steps`, which failed now and then on a busy machine.
 
 **How it showed.** Two holders died just after a press, and the third restarted. The room put the mark's follow-ups on two others. The mark then opened, though the silent machines could have hidden its release.
 

@@ -13,4 +13,4 @@ reply tries once with TLS. Off loopback, plain is still refused.
 **Cost.** The first calls on a connection keep a copy of their request. Through a port that is forwarded from loopback, the token
 first crosses in plain, as it did before.
 
-**Test.** `tests/e2e/test_forwarded_ports.py`. Seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_forwarded_ports.py`. Seen to fail without the fix.

@@ -12,4 +12,4 @@ Kind: verdict. State: fixed.
 **Cost.** One entry in a hash table for each such object. A pointer that is kept after both free its object is `inconclusive` if, within that step, just one world uses the block again.
 A second model tester saw that in 2 of about 190 fuzzed runs, one of them as a false "Differs" whose cause is not known. The fix stays, since a false pass of a use after free is worse. Telling the two apart needs a record of each step's frees.
 
-**Test.** `test_an_object_that_only_the_patch_frees_is_not_passed` in `tests/e2e/test_sharing.py`, seen to fail without the fix. `test_a_block_that_both_free_and_one_uses_again_at_once_is_no_difference` shows the cost, and is expected to fail.
+**Test.** `test_an_object_that_only_the_patch_frees_is_not_passed` in `tests/e2e/patch/test_sharing.py`, seen to fail without the fix. `test_a_block_that_both_free_and_one_uses_again_at_once_is_no_difference` shows the cost, and is expected to fail.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** Games must be rebuilt. The step waits for the disk, as it would without tickrec.
 
-**Test.** `tests/e2e/test_file_calls.py::test_fsync_reaches_the_kernel_before_the_rename` and `test_fsync_tells_of_a_write_that_failed`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_file_calls.py::test_fsync_reaches_the_kernel_before_the_rename` and `test_fsync_tells_of_a_write_that_failed`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** Versions that disagree still diverge on a processor that lacks the room's.
 
-**Test.** `tests/e2e/test_restored_process.py::test_so_is_the_choice_among_a_functions_versions`, seen to fail without the fix. The emulated case now re-runs too.
+**Test.** `tests/e2e/replay/test_restored_process.py::test_so_is_the_choice_among_a_functions_versions`, seen to fail without the fix. The emulated case now re-runs too.

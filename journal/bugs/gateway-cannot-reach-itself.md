@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_api.py::test_a_gateway_that_cannot_reach_its_advertised_address_widens` and `test_forwarded_ports.py::test_the_api_reaches_its_gateway_on_every_address_of_a_machine_with_no_ipv6_loopback`, each seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_api.py::test_a_gateway_that_cannot_reach_its_advertised_address_widens` and `test_forwarded_ports.py::test_the_api_reaches_its_gateway_on_every_address_of_a_machine_with_no_ipv6_loopback`, each seen to fail without the fix.

@@ -13,4 +13,4 @@ again once the first fails or leads elsewhere.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_membership.py::test_a_gateway_behind_a_balancer_is_heard_again_after_a_restart` and `test_gateways_that_give_one_name_are_both_reported_to`. The one with a balancer was seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_membership.py::test_a_gateway_behind_a_balancer_is_heard_again_after_a_restart` and `test_gateways_that_give_one_name_are_both_reported_to`. The one with a balancer was seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: partly fixed.
 
 **Cost.** A client that half closes before the answer, or does not wait for it, may get 503 with nothing done.
 
-**Test.** `test_an_edit_that_was_given_up_does_not_undo_a_later_one` in `tests/e2e/test_api.py`, seen to fail without the fix. The next is expected to fail.
+**Test.** `test_an_edit_that_was_given_up_does_not_undo_a_later_one` in `tests/e2e/cluster/test_api.py`, seen to fail without the fix. The next is expected to fail.

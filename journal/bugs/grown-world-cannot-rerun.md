@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** A runaway build may reserve 18 GiB of addresses in a re-run, where a small game had 6.
 
-**Test.** `tests/e2e/test_growth.py::test_a_world_that_has_grown_to_gigabytes_reruns` and `Streaming.CheckpointsOfAWorldThatHasGrownTakeNoScreenshotsBuffer`, both seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_growth.py::test_a_world_that_has_grown_to_gigabytes_reruns` and `Streaming.CheckpointsOfAWorldThatHasGrownTakeNoScreenshotsBuffer`, both seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** One more look-up, when a one-step run is unfinished.
 
-**Test.** `tests/e2e/test_stalls.py`, seen to fail without the fix, and `Window.AHoldKeepsBothRunsOfAStepThatHungAndThenEnded`.
+**Test.** `tests/e2e/record/test_stalls.py`, seen to fail without the fix, and `Window.AHoldKeepsBothRunsOfAStepThatHungAndThenEnded`.

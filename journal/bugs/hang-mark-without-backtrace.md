@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** A spinning server that handles SIGURG itself gets its hang's mark 3 s later.
 
-**Test.** `tests/e2e/test_endings.py::test_a_hangs_mark_waits_for_a_thread_that_is_slow_to_give_its_backtrace`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_endings.py::test_a_hangs_mark_waits_for_a_thread_that_is_slow_to_give_its_backtrace`, seen to fail without the fix.

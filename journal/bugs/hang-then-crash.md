@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** One more small fetch for such a step.
 
-**Test.** `tests/e2e/test_stalls.py::test_a_step_may_crash_after_it_has_hung`.
+**Test.** `tests/e2e/record/test_stalls.py::test_a_step_may_crash_after_it_has_hung`.

@@ -13,4 +13,4 @@ name, in storage as on the heap. A difference there is `inconclusive`. Comparing
 
 **Cost.** A harmless patch can be inconclusive if it leaves other stale bytes in such padding. A struct that has only some of the header's fields is not tried.
 
-**Test.** `tests/e2e/test_undeclared_state.py::test_a_pointer_to_a_header_does_not_hide_what_is_in_its_padding`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_undeclared_state.py::test_a_pointer_to_a_header_does_not_hide_what_is_in_its_padding`, seen to fail without the fix.

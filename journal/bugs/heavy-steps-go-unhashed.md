@@ -11,4 +11,4 @@ Kind: promise. State: open.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_tick_and_hashes.py::test_heavy_steps_with_no_time_between_them_are_all_hashed`, expected to fail.
+**Test.** `tests/e2e/record/test_tick_and_hashes.py::test_heavy_steps_with_no_time_between_them_are_all_hashed`, expected to fail.

@@ -8,10 +8,10 @@ Kind: verdict. State: fixed.
 
 **Cause.** It compared printed text, which is cut and names no types.
 
-**Fix.** It compares a digest of the whole value (`src/game/types/value_digest.cpp`), with classes, alternatives, captures, and
+**Fix.** It compares a digest of the whole value (`src/state/types/value_digest.cpp`), with classes, alternatives, captures, and
 Lua's metatables, userdata and coroutines. A Lua function goes by its code alone: most upvalues are the script's own variables,
 and would list a change in every step.
 
 **Cost.** Two lines in a row can show the same text.
 
-**Test.** `tests/e2e/test_history.py`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_history.py`, seen to fail without the fix.

@@ -17,5 +17,5 @@ first, and hid a real array. In a check a pointer still compares and calculates 
 
 **Cost.** `inspect` shows a list where it showed one value. A pointer in doubt costs a search of the world's types in that step.
 
-**Test.** `tests/e2e/test_named_values.py::test_inspect_shows_all_of_a_value`, seen to fail without the fix, and
-`tests/e2e/test_hidden_parts.py`.
+**Test.** `tests/e2e/replay/test_named_values.py::test_inspect_shows_all_of_a_value`, seen to fail without the fix, and
+`tests/e2e/replay/test_hidden_parts.py`.

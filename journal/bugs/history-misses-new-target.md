@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** A pointer that is set again after its vector has grown is listed too, with the same text as before.
 
-**Test.** `test_a_new_target_is_listed_though_it_has_the_path_of_the_last` in `tests/e2e/test_history.py`, seen to fail without the fix.
+**Test.** `test_a_new_target_is_listed_though_it_has_the_path_of_the_last` in `tests/e2e/replay/test_history.py`, seen to fail without the fix.

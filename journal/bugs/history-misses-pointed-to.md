@@ -14,5 +14,5 @@ element.
 
 **Cost.** An overview may show such an array twice.
 
-**Test.** `tests/e2e/test_hidden_parts.py::test_history_follows_each_pointer_that_may_own_an_array`, seen to fail without the
+**Test.** `tests/e2e/replay/test_hidden_parts.py::test_history_follows_each_pointer_that_may_own_an_array`, seen to fail without the
 fix.

@@ -12,5 +12,5 @@ waited for its lock, each holding a slot.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_worker_views.py::test_a_long_history_does_not_keep_a_worker_from_stopping`, seen to fail without the
+**Test.** `tests/e2e/cluster/test_worker_views.py::test_a_long_history_does_not_keep_a_worker_from_stopping`, seen to fail without the
 fix.

@@ -11,4 +11,4 @@ Kind: access. State: fixed.
 
 **Cost.** At the limit, a browser may have to open its connection again.
 
-**Test.** `tests/e2e/test_http_connections.py::test_idle_connections_give_way_to_a_new_one`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_http_connections.py::test_idle_connections_give_way_to_a_new_one`, seen to fail without the fix.

@@ -16,5 +16,5 @@ constant's route. Under a function's constant, only what differs in the step tha
 **Cost.** A full comparison in a step that builds such a constant, or moves something out of an ignored holder. Such a
 constant also ends the short cut by which a patched build is checked against the live room's hashes.
 
-**Test.** `tests/e2e/test_compared_state.py::test_an_ignored_value_hides_only_what_it_alone_holds` and
+**Test.** `tests/e2e/patch/test_compared_state.py::test_an_ignored_value_hides_only_what_it_alone_holds` and
 `test_a_functions_constant_hides_no_state`, seen to fail without the fix.

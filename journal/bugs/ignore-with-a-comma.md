@@ -12,4 +12,4 @@ itself.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_worker_views.py::test_a_path_to_ignore_may_have_a_comma`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_worker_views.py::test_a_path_to_ignore_may_have_a_comma`, seen to fail without the fix.

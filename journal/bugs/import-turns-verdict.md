@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A session that the cluster knows only from an import, or a new mark in it, needs `--from` for "No difference".
 
-**Test.** `test_only_the_imported_mark_is_taken_to_ask_about_its_own_steps` in tests/e2e/test_imported_marks.py, seen to fail without the fix.
+**Test.** `test_only_the_imported_mark_is_taken_to_ask_about_its_own_steps` in tests/e2e/cluster/test_imported_marks.py, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_options.py::test_init_takes_its_settings_from_variables_too`, seen to fail without the fix.
+**Test.** `tests/e2e/install/test_options.py::test_init_takes_its_settings_from_variables_too`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** None.
 
-**Test.** `test_init_leaves_the_settings_of_a_cluster_whose_key_is_kept_elsewhere` in tests/e2e/test_tokens.py, seen to fail without the fix.
+**Test.** `test_init_leaves_the_settings_of_a_cluster_whose_key_is_kept_elsewhere` in tests/e2e/cluster/test_tokens.py, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_other_plays.py::test_a_player_may_act_and_leave_in_one_step`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_other_plays.py::test_a_player_may_act_and_leave_in_one_step`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** Each message is made into text twice.
 
-**Test.** `test_a_step_is_inspected_though_its_messages_do_not_fit_in_the_answer` in `tests/e2e/test_worker_views.py` and `Rpc.SaysThatAnAnswerIsTooLarge`, seen to fail without the fix.
+**Test.** `test_a_step_is_inspected_though_its_messages_do_not_fit_in_the_answer` in `tests/e2e/cluster/test_worker_views.py` and `Rpc.SaysThatAnAnswerIsTooLarge`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** For the rest of that one step, nothing bounds the marks.
 
-**Test.** `tests/e2e/test_jobs.py::test_no_signal_of_the_rooms_cuts_a_wait_in_a_jobs_scope_short`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_jobs.py::test_no_signal_of_the_rooms_cuts_a_wait_in_a_jobs_scope_short`, seen to fail without the fix.

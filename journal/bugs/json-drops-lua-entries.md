@@ -11,5 +11,5 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_hidden_parts.py::test_json_has_every_entry_of_a_table_that_is_keyed_by_objects`, seen to fail without
+**Test.** `tests/e2e/replay/test_hidden_parts.py::test_json_has_every_entry_of_a_table_that_is_keyed_by_objects`, seen to fail without
 the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_output_files.py::test_a_report_on_standard_output_joins_the_log_that_it_goes_to`.
+**Test.** `tests/e2e/replay/test_output_files.py::test_a_report_on_standard_output_joins_the_log_that_it_goes_to`.

@@ -12,4 +12,4 @@ and each function that assigns to those keys names an unchanged place. What the 
 
 **Cost.** A late patch that gives a slot another function is `inconclusive` if the state keeps the old one and the code does not plainly show where from: a list, a setter, `a and b or c`, or any store by a computed key anywhere in the script, which most scripts have. The world is the same whichever place it came from.
 
-**Test.** `tests/e2e/test_reloads.py::test_it_is_if_it_may_have_come_from_that_slot`, seen to fail without the fix. The test after it is expected to fail.
+**Test.** `tests/e2e/patch/test_reloads.py::test_it_is_if_it_may_have_come_from_that_slot`, seen to fail without the fix. The test after it is expected to fail.

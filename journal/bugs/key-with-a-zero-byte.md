@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `test_a_scripts_key_may_have_a_zero_byte` in `tests/e2e/test_check_values.py`, seen to fail without the fix.
+**Test.** `test_a_scripts_key_may_have_a_zero_byte` in `tests/e2e/checks/test_check_values.py`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_server_habits.py::test_a_kill_is_not_given_the_backtrace_of_an_earlier_hang`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_server_habits.py::test_a_kill_is_not_given_the_backtrace_of_an_earlier_hang`, seen to fail without the fix.

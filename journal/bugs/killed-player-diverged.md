@@ -11,7 +11,7 @@ a crash, and `batch` failed an unchanged build.
 the wall clock.
 
 **Fix.** Repeating every stop would double the cost of each crash, and a kill for memory may well repeat in one step. So the
-sender is found out instead (`src/rerun/interruption.hpp`). The player turns its own `raise` of such a signal into an exit code,
+sender is found out instead (`src/rerun/process/interruption.hpp`). The player turns its own `raise` of such a signal into an exit code,
 with the sandbox trapping SIGKILL, and a fault signal from another process into SIGTERM. A step's time counts only while the
 process runs or sleeps. A failed system call of the player's own is no crash either. The re-run starts again, and the third time
 it is an error that is never stored. A worker counts at most 30 s between two steps. Gateways take the words that earlier workers
@@ -20,5 +20,5 @@ stored for these cases as no proof, and offer those marks again. [What this miss
 **Cost.** An endless loop on a busy machine is reported after 10 s of processor time, which may be much longer. A game that kills
 itself is said to exit with code 137.
 
-**Test.** `tests/e2e/test_interruptions.py`, seen to fail without the fix. Also
+**Test.** `tests/e2e/cluster/test_interruptions.py`, seen to fail without the fix. Also
 `WorkersTest.AProofThatTellsOfAKillOrAPauseIsMadeAgain` and `WorkTime.CountsStepsAndNotAPause`.

@@ -11,4 +11,4 @@ Kind: loss. State: partly fixed.
 
 **Cost.** One more small hold for each press that has a screenshot.
 
-**Test.** `Streaming.AMarkKeepsItsOwnScreenshotThoughItsMachineIsLostBeforeTheAftermath`, seen to fail without the fix. `tests/e2e/test_open_bugs.py` expects the same of routine ones to fail.
+**Test.** `Streaming.AMarkKeepsItsOwnScreenshotThoughItsMachineIsLostBeforeTheAftermath`, seen to fail without the fix. `tests/e2e/cluster/test_open_bugs.py` expects the same of routine ones to fail.

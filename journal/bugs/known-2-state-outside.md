@@ -15,4 +15,4 @@ So the proof, and `tickrec rerun`, now name the suspects of a divergence: each p
 
 **Cost.** A divergence takes one more short replay to explain.
 
-**Test.** In `tests/e2e/test_outside_state.py`, `test_a_divergence_names_the_outside_state` and `test_a_window_that_does_not_use_the_outside_state_reruns`. `test_a_mark_that_is_called_saved_reruns` is expected to fail.
+**Test.** In `tests/e2e/replay/test_outside_state.py`, `test_a_divergence_names_the_outside_state` and `test_a_window_that_does_not_use_the_outside_state_reruns`. `test_a_mark_that_is_called_saved_reruns` is expected to fail.

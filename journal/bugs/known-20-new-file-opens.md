@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A patch that logs to a folder which the room never used needs `--afresh`.
 
-**Test.** `tests/e2e/test_file_calls.py::test_a_patchs_new_file_is_not_guessed_to_open_in_an_unknown_folder`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_file_calls.py::test_a_patchs_new_file_is_not_guessed_to_open_in_an_unknown_folder`, seen to fail without the fix.

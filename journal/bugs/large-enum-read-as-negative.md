@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** Such an enum has the limits of any large id: `table.concat` and most of `math` refuse it, which a model tester saw.
 
-**Test.** `test_a_large_id_that_is_an_enum_is_positive` in `tests/e2e/test_check_values.py`, seen to fail without the fix.
+**Test.** `test_a_large_id_that_is_an_enum_is_positive` in `tests/e2e/checks/test_check_values.py`, seen to fail without the fix.

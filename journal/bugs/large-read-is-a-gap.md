@@ -11,4 +11,4 @@ Kind: promise. State: open.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_tick_and_hashes.py::test_a_step_that_reads_a_very_large_file_can_be_marked`, expected to fail. `tests/e2e/test_unsent.py::test_a_crash_loop_gets_only_a_few_marks_though_the_home_cannot_be_written` shows the other limit.
+**Test.** `tests/e2e/record/test_tick_and_hashes.py::test_a_step_that_reads_a_very_large_file_can_be_marked`, expected to fail. `tests/e2e/record/test_unsent.py::test_a_crash_loop_gets_only_a_few_marks_though_the_home_cannot_be_written` shows the other limit.

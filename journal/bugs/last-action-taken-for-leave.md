@@ -13,4 +13,4 @@ failed in a step with such an action, [which was too little](failure-after-last-
 
 **Cost.** One more long play, for a failure in a step with an action of the game's own.
 
-**Test.** `tests/e2e/test_other_plays.py::test_the_action_that_crashes_is_not_taken_for_a_leave`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_other_plays.py::test_the_action_that_crashes_is_not_taken_for_a_leave`, seen to fail without the fix.

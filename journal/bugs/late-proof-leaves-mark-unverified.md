@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** One call to a gateway for each offer that is passed over.
 
-**Test.** `tests/e2e/test_widening.py::test_a_widened_mark_is_verified_again_if_an_earlier_windows_proof_is_stored_last`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_widening.py::test_a_widened_mark_is_verified_again_if_an_earlier_windows_proof_is_stored_last`, seen to fail without the fix.

@@ -15,5 +15,5 @@ as far as that step. A proof also read the missing `patched` part of such a repo
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_unrecordable_patches.py::test_a_difference_before_such_a_call_stands_and_no_check_passes` and
-`tests/e2e/test_web_truth.py::test_a_patch_is_shown_as_far_as_such_a_call`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_unrecordable_patches.py::test_a_difference_before_such_a_call_stands_and_no_check_passes` and
+`tests/e2e/web/test_web_truth.py::test_a_patch_is_shown_as_far_as_such_a_call`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** An answer's holder shows such bytes as escapes.
 
-**Test.** `tests/e2e/test_folder_recordings.py::test_a_folder_whose_name_is_not_utf8_outlives_its_uplink`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_folder_recordings.py::test_a_folder_whose_name_is_not_utf8_outlives_its_uplink`, seen to fail without the fix.

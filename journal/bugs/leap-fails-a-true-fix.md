@@ -14,5 +14,5 @@ fails either way.
 
 **Cost.** 25 more short plays, only for a patch that fails the leap.
 
-**Test.** `tests/e2e/test_other_plays.py::test_a_fix_is_not_failed_for_a_timer_whose_end_was_leapt_over`, seen to fail without the
+**Test.** `tests/e2e/checks/test_other_plays.py::test_a_fix_is_not_failed_for_a_timer_whose_end_was_leapt_over`, seen to fail without the
 fix.

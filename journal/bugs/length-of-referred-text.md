@@ -13,5 +13,5 @@ So is a `char (*)[16]` to a block of its own with room for one row. At first tha
 
 **Cost.** `#` of a plain pointer to the first string of a vector is now an error.
 
-**Test.** `tests/e2e/test_check_meanings.py::test_a_pointer_to_a_text_has_its_length` and `test_a_pointer_into_a_list_of_texts_has_neither`,
+**Test.** `tests/e2e/checks/test_check_meanings.py::test_a_pointer_to_a_text_has_its_length` and `test_a_pointer_into_a_list_of_texts_has_neither`,
 seen to fail without the fix.

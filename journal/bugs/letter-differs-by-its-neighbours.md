@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** An untyped pointer, or one to bytes, to a 16-bit literal that changes after its first letter is `inconclusive` too, where it was "Differs".
 
-**Test.** `test_a_letter_does_not_differ_by_the_letters_beside_it` in `tests/e2e/test_lookalikes.py`, and `test_a_wide_text_that_is_kept_as_bytes_is_not_its_first_letter`, seen to fail without the fix.
+**Test.** `test_a_letter_does_not_differ_by_the_letters_beside_it` in `tests/e2e/patch/test_lookalikes.py`, and `test_a_wide_text_that_is_kept_as_bytes_is_not_its_first_letter`, seen to fail without the fix.

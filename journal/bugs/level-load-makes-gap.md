@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** A room whose uplink is frozen can use 1 GiB for readings, not 64 MiB. An unpaced room runs no faster than its recording, and waits 15 s once for a frozen uplink. A paced room that reads over 1 GiB more than can be stored still has a gap, which the limits state.
 
-**Test.** `tests/e2e/test_log_backlog.py::test_a_level_that_is_read_faster_than_it_is_stored_makes_no_gap` and `tests/e2e/test_log_backlog.py::test_an_unpaced_room_waits_for_its_uplink`, seen to fail without the fix, and `Streaming.ABurstPastTheBufferIsLeftInARoomThatCanKeepIt`. By hand, 720 MiB of noise that was read in 1.1 s reached three recorders whole, and F8 was answered after 20 s.
+**Test.** `tests/e2e/record/test_log_backlog.py::test_a_level_that_is_read_faster_than_it_is_stored_makes_no_gap` and `tests/e2e/record/test_log_backlog.py::test_an_unpaced_room_waits_for_its_uplink`, seen to fail without the fix, and `Streaming.ABurstPastTheBufferIsLeftInARoomThatCanKeepIt`. By hand, 720 MiB of noise that was read in 1.1 s reached three recorders whole, and F8 was answered after 20 s.

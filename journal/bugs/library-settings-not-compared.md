@@ -16,4 +16,4 @@ So a doubt about the one is a doubt about every such print, which is rightly "No
 
 **Cost.** A patch that changes only such a setting is `inconclusive`, and on an early mark is played from step 0 first. One of the 1,017 re-runs of `bench/verdicts`, which makes the collector generational, lost its answer so. So is one that sets a variable and removes it again, as a model tester showed: that is a change if the server had the variable, which the recording does not say.
 
-**Test.** `tests/e2e/test_library_settings.py`. Its first two tests and nine cases of the later ones were seen to fail without the fix. Three are expected to fail.
+**Test.** `tests/e2e/patch/test_library_settings.py`. Its first two tests and nine cases of the later ones were seen to fail without the fix. Three are expected to fail.

@@ -12,4 +12,4 @@ Kind: promise. State: fixed.
 **Cost.** Up to about a dozen short plays of the original, when a long play fails at such a leave. The fix stays inconclusive if the bug needs no action,
 and comes before the player is erased.
 
-**Test.** `tests/e2e/test_other_plays.py::test_nor_if_the_player_lingers_or_left_just_before_the_bug`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_other_plays.py::test_nor_if_the_player_lingers_or_left_just_before_the_bug`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** Such a session has a log of version 3.
 
-**Test.** `tests/e2e/test_file_calls.py::test_a_name_may_be_a_link_in_one_working_folder_only`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_file_calls.py::test_a_name_may_be_a_link_in_one_working_folder_only`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: access. State: fixed.
 
 **Cost.** One more request for each view.
 
-**Test.** `tests/e2e/test_web_truth.py::test_the_link_to_a_new_mark_holds_no_token` and `test_a_tab_follows_another_that_signs_out_or_in`, seen to fail without the fix.
+**Test.** `tests/e2e/web/test_web_truth.py::test_the_link_to_a_new_mark_holds_no_token` and `test_a_tab_follows_another_that_signs_out_or_in`, seen to fail without the fix.

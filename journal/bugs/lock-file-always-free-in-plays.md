@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** Fewer plays of such a game run to their end.
 
-**Test.** `tests/e2e/test_locks.py::test_a_play_meets_the_games_own_guard`, whose first case was seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_locks.py::test_a_play_meets_the_games_own_guard`, whose first case was seen to fail without the fix.

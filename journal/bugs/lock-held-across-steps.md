@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** Games must be rebuilt. Each use of a lock in the world takes one more lock and unlock, but for a plain mutex. At first that did too, and a model tester found that 50,000 pairs in a step then took 4.3 ms, against 1.6 ms in e554561. glibc never reads a plain mutex's owner while it is held, so the id is now just overwritten, and they take 1.7 ms. Each figure is the fastest of 60 steps.
 
-**Test.** The first four cases of `tests/e2e/test_library_state.py::test_a_mark_reruns`. The first two were seen to fail without the fix. A run that had the others did not end.
+**Test.** The first four cases of `tests/e2e/replay/test_library_state.py::test_a_mark_reruns`. The first two were seen to fail without the fix. A run that had the others did not end.

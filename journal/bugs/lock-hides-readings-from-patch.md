@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** If another process did change that file at the lock, the patch sees it as it was, as it did in e554561.
 
-**Test.** `tests/e2e/test_locks.py`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_locks.py`, seen to fail without the fix.

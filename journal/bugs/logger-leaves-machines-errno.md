@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** Games must be rebuilt.
 
-**Test.** `tests/e2e/test_library_state.py::test_a_logger_leaves_nothing_of_the_machine`, seen to fail without the fix in all cases but `strftime`.
+**Test.** `tests/e2e/replay/test_library_state.py::test_a_logger_leaves_nothing_of_the_machine`, seen to fail without the fix in all cases but `strftime`.

@@ -15,5 +15,5 @@ laps. Requiring all 16 would refuse every fix in a game that loads its next map.
 
 **Cost.** A true fix is inconclusive in a game that reads back what it has written, within two laps.
 
-**Test.** `tests/e2e/test_other_plays.py::test_long_plays_go_on_past_an_autosave_or_prove_nothing` and
+**Test.** `tests/e2e/checks/test_other_plays.py::test_long_plays_go_on_past_an_autosave_or_prove_nothing` and
 `test_an_input_that_is_moved_still_finds_the_file_that_it_reads`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** To give up half the machines or more now takes the authority's key.
 
-**Test.** `tests/e2e/test_releases.py::test_marks_are_released_again_once_the_keys_owner_gives_most_machines_up`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_releases.py::test_marks_are_released_again_once_the_keys_owner_gives_most_machines_up`, seen to fail without the fix.

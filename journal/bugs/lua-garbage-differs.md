@@ -11,5 +11,5 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_false_differences.py::test_what_luas_own_library_notes_is_no_state` and
+**Test.** `tests/e2e/patch/test_false_differences.py::test_what_luas_own_library_notes_is_no_state` and
 `test_what_a_weak_table_loses_settles_nothing`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A difference deep behind several keys that look alike, and that nothing else leads to, is `inconclusive`.
 
-**Test.** `tests/e2e/test_counterparts.py::test_lua_keys_that_look_alike_are_not_paired_by_address` and `test_a_difference_behind_such_a_key_is_that_of_its_own_entry`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_counterparts.py::test_lua_keys_that_look_alike_are_not_paired_by_address` and `test_a_difference_behind_such_a_key_is_that_of_its_own_entry`, seen to fail without the fix.

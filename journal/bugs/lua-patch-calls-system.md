@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** On an older session a patch costs one more play of the original, and a part of another for each import that it calls. If such a room allowed an import that it did not call in those steps, a patch that does is `inconclusive` until `TICKREC_ALLOW_IMPORTS` names it.
 
-**Test.** `tests/e2e/test_unrecordable_patches.py::test_nor_does_one_that_calls_what_the_original_only_imports`, and for a session of e554561 `tests/e2e/test_hidden_calls.py::test_in_a_session_that_does_not_say_what_its_room_allowed`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_unrecordable_patches.py::test_nor_does_one_that_calls_what_the_original_only_imports`, and for a session of e554561 `tests/e2e/patch/test_hidden_calls.py::test_in_a_session_that_does_not_say_what_its_room_allowed`, seen to fail without the fix.

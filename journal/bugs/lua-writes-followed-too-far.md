@@ -12,4 +12,4 @@ It is open for `each(DEFS, function(a, b) b.hp = 1 end)`: `b` is the element if 
 
 **Cost.** None.
 
-**Test.** `test_state_that_is_written_through_a_moving_variable_is_no_constant` and `test_a_table_that_a_callback_only_reads_can_be_tuned` in `tests/e2e/test_reloads.py`, seen to fail without the fix. The last case is expected to fail.
+**Test.** `test_state_that_is_written_through_a_moving_variable_is_no_constant` and `test_a_table_that_a_callback_only_reads_can_be_tuned` in `tests/e2e/patch/test_reloads.py`, seen to fail without the fix. The last case is expected to fail.

@@ -13,4 +13,4 @@ comes after the patch has departed for another reason. A learnt first value woul
 
 **Cost.** None.
 
-**Test.** `test_a_new_field_of_a_dead_value_fixes_no_crash_by_being_zero[equal]` in `tests/e2e/test_vanishing_crashes.py`, expected to fail.
+**Test.** `test_a_new_field_of_a_dead_value_fixes_no_crash_by_being_zero[equal]` in `tests/e2e/patch/test_vanishing_crashes.py`, expected to fail.

@@ -11,4 +11,4 @@ Kind: promise. State: partly fixed.
 
 **Cost.** None.
 
-**Test.** None for the pages. `tests/e2e/test_load.py` reports the skips.
+**Test.** None for the pages. `tests/e2e/cluster/test_load.py` reports the skips.

@@ -14,5 +14,5 @@ element's place in its node changes.
 
 **Cost.** One search among the pairs and nodes for each container type.
 
-**Test.** `tests/e2e/test_compared_state.py::test_containers_of_aligned_and_packed_values_are_read_as_they_lie`, seen to
+**Test.** `tests/e2e/patch/test_compared_state.py::test_containers_of_aligned_and_packed_values_are_read_as_they_lie`, seen to
 fail without the fix.

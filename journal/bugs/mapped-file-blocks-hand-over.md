@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_undeclared_state.py::test_a_mapped_file_is_no_obstacle_to_a_hand_over`, and the tester's own case, which failed without the fix.
+**Test.** `tests/e2e/patch/test_undeclared_state.py::test_a_mapped_file_is_no_obstacle_to_a_hand_over`, and the tester's own case, which failed without the fix.

@@ -28,4 +28,4 @@ None of these can be bounded. No program runs while its machine is stalled. Byte
 
 **Cost.** An escape on a full core can cost hashes, unless the server calls `await_hash`. Job threads take SIGVTALRM.
 
-**Test.** `MarkAllowanceWithJobs.*`, which take 4 s, and did not end in a minute without the fix. `tests/e2e/test_tick_and_hashes.py::test_reading_a_large_file_adds_at_most_2_ms` is expected to fail.
+**Test.** `MarkAllowanceWithJobs.*`, which take 4 s, and did not end in a minute without the fix. `tests/e2e/record/test_tick_and_hashes.py::test_reading_a_large_file_adds_at_most_2_ms` is expected to fail.

@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** Games must be rebuilt.
 
-**Test.** `tests/e2e/test_cxx_state.py::test_large_globals_of_the_medium_code_model_are_in_the_world`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_cxx_state.py::test_large_globals_of_the_medium_code_model_are_in_the_world`, seen to fail without the fix.

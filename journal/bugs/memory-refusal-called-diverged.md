@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A worker with too little memory leaves such a mark as `saved`. An `OWN_MEMORY` engine's own failed `malloc` still counts as its doing.
 
-**Test.** `test_a_world_that_the_machine_will_not_let_grow_has_not_diverged` and `test_no_limit_on_memory_makes_a_game_fail_to_load` in `tests/e2e/test_interruptions.py`, each seen to fail without the fix.
+**Test.** `test_a_world_that_the_machine_will_not_let_grow_has_not_diverged` and `test_no_limit_on_memory_makes_a_game_fail_to_load` in `tests/e2e/cluster/test_interruptions.py`, each seen to fail without the fix.

@@ -13,4 +13,4 @@ Nor would noticing save the mark. A write from outside the game is in no log, so
 
 **Cost.** None.
 
-**Test.** `Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed`, which `tests/e2e/test_open_bugs.py` expects to fail.
+**Test.** `Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed`, which `tests/e2e/cluster/test_open_bugs.py` expects to fail.

@@ -12,5 +12,5 @@ The resolver then puts that address first. The client's uploader has its own con
 
 **Cost.** 50 ms for each silent address, once in a process.
 
-**Test.** `tests/e2e/test_names.py::test_a_host_whose_first_address_is_silent_is_reached_at_its_second`, seen to fail without the
+**Test.** `tests/e2e/cluster/test_names.py::test_a_host_whose_first_address_is_silent_is_reached_at_its_second`, seen to fail without the
 fix.

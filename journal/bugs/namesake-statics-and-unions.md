@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** Those patches are played once more. On a late mark they are `inconclusive` if a new room's first minute does not write the global before the patch differs there.
 
-**Test.** `tests/e2e/test_counterparts.py::test_statics_of_one_name_that_change_places_are_no_difference`, `test_a_new_static_does_not_get_the_value_of_another_functions` and `test_an_anonymous_union_goes_by_its_members`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_counterparts.py::test_statics_of_one_name_that_change_places_are_no_difference`, `test_a_new_static_does_not_get_the_value_of_another_functions` and `test_an_anonymous_union_goes_by_its_members`, seen to fail without the fix.

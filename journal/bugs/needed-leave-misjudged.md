@@ -13,5 +13,5 @@ singly are also left out together.
 
 **Cost.** Up to four more plays for each such kind, two of them long.
 
-**Test.** `tests/e2e/test_other_plays.py::test_a_leave_that_only_moves_the_dice_is_not_repeated` and `test_so_are_two_of_which_either_sets_it_off`,
+**Test.** `tests/e2e/checks/test_other_plays.py::test_a_leave_that_only_moves_the_dice_is_not_repeated` and `test_so_are_two_of_which_either_sets_it_off`,
 seen to fail without the fix.

@@ -12,4 +12,4 @@ doubt, which now says that it is another deleter.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_undeclared_state.py::test_a_deleter_that_only_one_build_has_is_no_obstacle`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_undeclared_state.py::test_a_deleter_that_only_one_build_has_is_no_obstacle`, seen to fail without the fix.

@@ -14,4 +14,4 @@ callable was worked out from the type's members, which missed a copy constructor
 
 **Cost.** On a late mark such a patch is `inconclusive` until `--from 0` is given. That goes for an array from `malloc` too, which looks the same.
 
-**Test.** `tests/e2e/test_holders.py`, the cases of arrays, callables and hashers, seen to fail without the fix. The hasher's failed only on a late mark.
+**Test.** `tests/e2e/patch/test_holders.py`, the cases of arrays, callables and hashers, seen to fail without the fix. The hasher's failed only on a late mark.

@@ -11,4 +11,4 @@ Kind: access. State: fixed.
 
 **Cost.** People's calls to a recorder that has just started wait up to half a second, if another is frozen.
 
-**Test.** `tests/e2e/test_tokens.py::test_a_new_disk_refuses_a_revoked_token_with_no_gateway_up`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_tokens.py::test_a_new_disk_refuses_a_revoked_token_with_no_gateway_up`, seen to fail without the fix.

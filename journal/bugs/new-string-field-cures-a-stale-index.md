@@ -19,4 +19,4 @@ Calling every such field new state was left out: most games have a vector that e
 [Some reads are still missed](made-up-field-of-a-dead-value.md).
 
 **Test.** `test_a_dead_value_reads_the_same_if_only_its_type_changes` and `test_a_new_field_of_a_dead_value_fixes_no_crash_by_being_zero` in
-`tests/e2e/test_vanishing_crashes.py`, seen to fail without the fix.
+`tests/e2e/patch/test_vanishing_crashes.py`, seen to fail without the fix.

@@ -14,4 +14,4 @@ So a swap of a true header's fields is `inconclusive`. Its block has the bytes t
 
 **Cost.** An end that is also the start of such a value goes with that value, as it did before. A `char*` to a member after an array of `char` can be `inconclusive` on a late mark.
 
-**Test.** The four tests from `test_a_pointer_to_the_next_member_is_not_taken_for_an_end` on, in `tests/e2e/test_block_ends.py`, seen to fail without the fixes. The last is of [a cursor](cursor-in-constant-table.md). `test_the_fields_of_a_header_that_ends_in_one_byte_may_change_places` is expected to fail.
+**Test.** The four tests from `test_a_pointer_to_the_next_member_is_not_taken_for_an_end` on, in `tests/e2e/patch/test_block_ends.py`, seen to fail without the fixes. The last is of [a cursor](cursor-in-constant-table.md). `test_the_fields_of_a_header_that_ends_in_one_byte_may_change_places` is expected to fail.

@@ -13,4 +13,4 @@ The scrub's pace follows what is stored, so that a pass takes six hours. That ti
 
 **Cost.** 23 MB/s of reading on 500 GB, where it was 4. With no gateway, a reboot of over 20 s can leave spare copies, in up to 85% of a share.
 
-**Test.** `LostCopies.AreReplaced…` in `src/gateway/lost_copies_test.cpp`, `InAnyFleet.RecordersReplaceLostCopiesWithinAMinuteByThemselves`, and `tests/e2e/test_repair_limits.py::test_a_wiped_disk_gets_its_marks_back_with_no_gateway`, which failed before. Expected to fail: `Scrub.DISABLED_ReadsALargeDiskWithinAMinute`, which checks the pace, since no test can fill such a disk.
+**Test.** `LostCopies.AreReplaced…` in `src/gateway/lost_copies_test.cpp`, `InAnyFleet.RecordersReplaceLostCopiesWithinAMinuteByThemselves`, and `tests/e2e/cluster/test_repair_limits.py::test_a_wiped_disk_gets_its_marks_back_with_no_gateway`, which failed before. Expected to fail: `Scrub.DISABLED_ReadsALargeDiskWithinAMinute`, which checks the pace, since no test can fill such a disk.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_server_habits.py::test_a_call_through_a_bad_pointer_is_marked_and_reaches_the_servers_handler`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_server_habits.py::test_a_call_through_a_bad_pointer_is_marked_and_reaches_the_servers_handler`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** A new version of the format.
 
-**Test.** `tests/e2e/test_unsent.py::test_a_new_session_has_a_version_that_e554561_leaves_alone`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_unsent.py::test_a_new_session_has_a_version_that_e554561_leaves_alone`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_unsent.py::test_a_session_that_e554561_left_is_sent`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_unsent.py::test_a_session_that_e554561_left_is_sent`, seen to fail without the fix.

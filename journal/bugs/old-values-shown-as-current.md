@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_web_truth.py::test_values_are_never_shown_under_another_path_or_step` and `test_a_patch_that_crashed_shows_no_values_for_later_steps`, seen to fail without the fix.
+**Test.** `tests/e2e/web/test_web_truth.py::test_values_are_never_shown_under_another_path_or_step` and `test_a_patch_that_crashed_shows_no_values_for_later_steps`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A late mark of such a game needs a patch from the newer tickrec, or `--from 0`.
 
-**Test.** `tests/e2e/test_older_builds.py`. Both false differences were seen with its game before the fix.
+**Test.** `tests/e2e/patch/test_older_builds.py`. Both false differences were seen with its game before the fix.

@@ -12,4 +12,4 @@ was dropped: a room that allowed nothing leaves the same recording, and a `pipe`
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_hidden_calls.py::test_a_proof_allows_what_such_a_room_allowed_and_never_called`, expected to fail. The test before it has the advice.
+**Test.** `tests/e2e/patch/test_hidden_calls.py::test_a_proof_allows_what_such_a_room_allowed_and_never_called`, expected to fail. The test before it has the advice.

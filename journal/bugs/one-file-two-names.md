@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** Games must be rebuilt.
 
-**Test.** `tests/e2e/test_file_calls.py::test_two_paths_of_one_file_are_one_file`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_file_calls.py::test_two_paths_of_one_file_are_one_file`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** As for any other "No difference": a replay from step 0, or `inconclusive` after 20 minutes.
 
-**Test.** `tests/e2e/test_earlier_steps.py::test_one_step_does_not_say_where_the_patch_takes_over`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_earlier_steps.py::test_one_step_does_not_say_where_the_patch_takes_over`, seen to fail without the fix.

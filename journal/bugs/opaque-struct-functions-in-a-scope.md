@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None. The struct stays unknown where the compiler describes no such function, as Clang may not for a class's. A check that reads it is then an error.
 
-**Test.** `test_functions_of_a_scope_say_which_struct_is_meant` in `tests/e2e/test_lookalikes.py`, seen to fail without the fix.
+**Test.** `test_functions_of_a_scope_say_which_struct_is_meant` in `tests/e2e/patch/test_lookalikes.py`, seen to fail without the fix.

@@ -12,4 +12,4 @@ If none does, it has no known type, as one of a library without debug informatio
 
 **Cost.** In that case the struct is compared as bytes, so a difference in it is mostly `inconclusive`, and `inspect` and checks do not see its fields. Renaming one of the structs ends that.
 
-**Test.** `tests/e2e/test_lookalikes.py::test_an_opaque_struct_is_not_read_as_its_namesake`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_lookalikes.py::test_an_opaque_struct_is_not_read_as_its_namesake`, seen to fail without the fix.

@@ -12,4 +12,4 @@ The first guess, that their declarations are missing, was wrong.
 
 **Cost.** With `-flto`, the struct stays unknown if its functions are all inlined and are defined in an included file.
 
-**Test.** `tests/e2e/test_lookalikes.py::test_functions_that_are_inlined_across_files_say_it_too`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_lookalikes.py::test_functions_that_are_inlined_across_files_say_it_too`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** Games must be rebuilt.
 
-**Test.** `tests/e2e/test_cxx_state.py::test_a_catch_block_may_be_open_as_a_step_ends`, seen to fail without the fix for a jump, a fibre and jobs.
+**Test.** `tests/e2e/replay/test_cxx_state.py::test_a_catch_block_may_be_open_as_a_step_ends`, seen to fail without the fix for a jump, a fibre and jobs.

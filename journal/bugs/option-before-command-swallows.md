@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_options.py::test_an_option_with_no_value_does_not_swallow_the_next` and `test_an_empty_yes_is_no_yes`. The tester's script fails without the fix.
+**Test.** `tests/e2e/install/test_options.py::test_an_option_with_no_value_does_not_swallow_the_next` and `test_an_empty_yes_is_no_yes`. The tester's script fails without the fix.

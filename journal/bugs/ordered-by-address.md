@@ -14,5 +14,5 @@ can do better: in the test's `sorted` case, a patch that really spawns the two e
 
 **Cost.** A real difference is inconclusive too, after such a table has changed its order.
 
-**Test.** `tests/e2e/test_false_differences.py::test_an_order_by_address_settles_nothing`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_false_differences.py::test_an_order_by_address_settles_nothing`, seen to fail without the fix.
 The case `sorted` is expected to fail.

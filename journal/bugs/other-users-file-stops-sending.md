@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** The folder's limit counts each user's files apart.
 
-**Test.** `tests/e2e/test_unsent.py::test_it_sends_its_own_from_a_folder_that_has_another_users_too`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_unsent.py::test_it_sends_its_own_from_a_folder_that_has_another_users_too`, seen to fail without the fix.

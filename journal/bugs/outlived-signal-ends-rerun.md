@@ -15,4 +15,4 @@ Still open: one that the SDK's handler never sees, since a debugger or a later h
 
 **Cost.** Games must be rebuilt. A debugger does not stop at such a `raise` in a re-run. A breakpoint in an older mark is not cured.
 
-**Test.** `tests/e2e/test_library_state.py::test_a_signal_that_the_room_outlived_does_not_end_its_rerun`, `test_a_rerun_passes_a_breakpoint_that_the_room_passed`, `test_a_rerun_passes_an_int1` and `test_so_does_a_patch_but_only_in_that_step`, all seen to fail without the fix. `test_a_rerun_passes_a_breakpoint_whose_handler_came_after_the_room_opened` is expected to fail.
+**Test.** `tests/e2e/replay/test_library_state.py::test_a_signal_that_the_room_outlived_does_not_end_its_rerun`, `test_a_rerun_passes_a_breakpoint_that_the_room_passed`, `test_a_rerun_passes_an_int1` and `test_so_does_a_patch_but_only_in_that_step`, all seen to fail without the fix. `test_a_rerun_passes_a_breakpoint_whose_handler_came_after_the_room_opened` is expected to fail.

@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** None for rooms.
 
-**Test.** `tests/e2e/test_cxx_state.py::test_a_logger_outside_the_world_seems_to_have_its_files_in_a_rerun`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_cxx_state.py::test_a_logger_outside_the_world_seems_to_have_its_files_in_a_rerun`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** On such a mark a patch costs one more play of the original, and a part of another for each import.
 
-**Test.** `tests/e2e/test_hidden_calls.py::test_the_originals_own_call_is_not_put_down_to_the_patch` and the test after it, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_hidden_calls.py::test_the_originals_own_call_is_not_put_down_to_the_patch` and the test after it, seen to fail without the fix.

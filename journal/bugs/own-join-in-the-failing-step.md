@@ -14,4 +14,4 @@ A game that uses the kinds for joins and leaves is not affected.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_other_plays.py::test_a_crash_in_what_looks_like_a_join_or_a_leave_can_be_proved_fixed`, expected to fail.
+**Test.** `tests/e2e/checks/test_other_plays.py::test_a_crash_in_what_looks_like_a_join_or_a_leave_can_be_proved_fixed`, expected to fail.

@@ -13,5 +13,5 @@ crashes too when it is given that action twice running, and the failing step [do
 
 **Cost.** As for [a leave](own-leave-repeated.md).
 
-**Test.** `tests/e2e/test_other_plays.py::test_a_games_own_way_to_join_is_not_repeated`, seen to fail without the fix. The two tests
+**Test.** `tests/e2e/checks/test_other_plays.py::test_a_games_own_way_to_join_is_not_repeated`, seen to fail without the fix. The two tests
 after it keep false fixes out.

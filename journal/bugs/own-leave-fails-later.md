@@ -14,4 +14,4 @@ A game that uses the kinds for joins and leaves is not affected.
 
 **Cost.** None.
 
-**Test.** Those marked `REPEATS_A_LEAVE` in `tests/e2e/test_other_plays.py`, expected to fail.
+**Test.** Those marked `REPEATS_A_LEAVE` in `tests/e2e/checks/test_other_plays.py`, expected to fail.

@@ -17,5 +17,5 @@ that the failing step lacks. The rest is [open](own-leave-fails-later.md).
 
 **Cost.** A proof that fails a late play, with actions of the game's own kinds, reads the kept log and makes those plays again.
 
-**Test.** `tests/e2e/test_other_plays.py::test_a_second_leave_is_not_held_against_the_fix_of_another_bug`.
+**Test.** `tests/e2e/checks/test_other_plays.py::test_a_second_leave_is_not_held_against_the_fix_of_another_bug`.
 `test_a_limit_that_a_join_resets_is_still_reached` keeps the false proofs out.

@@ -11,4 +11,4 @@ Kind: re-run. State: partly fixed.
 
 **Cost.** Up to 4 kB more in each step's log, before compression, for an engine that has asked for that much. Facts beyond that are not repeated.
 
-**Test.** `test_an_engines_static_may_ask_the_machine` in `tests/e2e/test_restored_process.py`, seen to fail without the fix. Its `file` and `random` cases are expected to fail.
+**Test.** `test_an_engines_static_may_ask_the_machine` in `tests/e2e/replay/test_restored_process.py`, seen to fail without the fix. Its `file` and `random` cases are expected to fail.

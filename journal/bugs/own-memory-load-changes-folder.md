@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_restored_process.py::test_an_engines_load_may_enter_its_folder_again`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_restored_process.py::test_an_engines_load_may_enter_its_folder_again`, seen to fail without the fix.

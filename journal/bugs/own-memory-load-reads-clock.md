@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** `srand` in `load` has no effect on later steps, in a room that takes over too.
 
-**Test.** `test_an_engines_load_may_use_the_clock_and_rand` in `tests/e2e/test_restored_process.py`, seen to fail without the fix.
+**Test.** `test_an_engines_load_may_use_the_clock_and_rand` in `tests/e2e/replay/test_restored_process.py`, seen to fail without the fix.

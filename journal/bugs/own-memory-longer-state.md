@@ -12,5 +12,5 @@ more.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_compared_state.py::test_a_longer_saved_state_is_noticed_though_a_type_changes`, seen to fail
+**Test.** `tests/e2e/patch/test_compared_state.py::test_a_longer_saved_state_is_noticed_though_a_type_changes`, seen to fail
 without the fix.

@@ -11,4 +11,4 @@ Kind: re-run. State: partly fixed.
 
 **Cost.** In each step, for each open file of such an engine, a reading and up to 32 KiB that are read and logged again. Marks that were saved before are not cured.
 
-**Test.** `tests/e2e/test_file_calls.py::test_an_engine_that_owns_its_memory_may_keep_files_open`, seen to fail without the fix. Its `header` case was expected to fail before, and its `whole` case is now.
+**Test.** `tests/e2e/replay/test_file_calls.py::test_an_engine_that_owns_its_memory_may_keep_files_open`, seen to fail without the fix. Its `header` case was expected to fail before, and its `whole` case is now.

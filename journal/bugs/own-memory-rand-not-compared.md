@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_restored_process.py::test_an_engines_patch_that_draws_one_more_number_differs`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_restored_process.py::test_an_engines_patch_that_draws_one_more_number_differs`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_package.py` looks for it.
+**Test.** `tests/e2e/install/test_package.py` looks for it.

@@ -12,4 +12,4 @@ Kind: promise. State: open.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_root_tails.py::test_padding_behind_a_plain_pointer_hides_no_later_difference`, expected to fail.
+**Test.** `tests/e2e/patch/test_root_tails.py::test_padding_behind_a_plain_pointer_hides_no_later_difference`, expected to fail.

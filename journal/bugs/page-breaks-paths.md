@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_web_truth.py::test_offered_commands_work_as_they_are`, seen to fail without the fix.
+**Test.** `tests/e2e/web/test_web_truth.py::test_offered_commands_work_as_they_are`, seen to fail without the fix.

@@ -12,4 +12,4 @@ against what the API writes, and no other part that can be `null` or absent is d
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_web_truth.py::test_a_patch_that_calls_what_no_room_records_is_explained`, seen to fail without the fix.
+**Test.** `tests/e2e/web/test_web_truth.py::test_a_patch_that_calls_what_no_room_records_is_explained`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** One question, and two requests for each edit meanwhile.
 
-**Test.** `tests/e2e/test_web_truth.py::test_with_three_machines_silent_the_page_asks_once_and_then_edits`, seen to fail without the fix.
+**Test.** `tests/e2e/web/test_web_truth.py::test_with_three_machines_silent_the_page_asks_once_and_then_edits`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** One more request.
 
-**Test.** `tests/e2e/test_web_truth.py::test_with_half_the_machines_silent_the_page_asks_and_keeps_an_edit_made_meanwhile`, seen to fail without the fix.
+**Test.** `tests/e2e/web/test_web_truth.py::test_with_half_the_machines_silent_the_page_asks_and_keeps_an_edit_made_meanwhile`, seen to fail without the fix.

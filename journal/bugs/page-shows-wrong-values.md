@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_web_truth.py::test_lists_tables_messages_and_untried_steps_are_shown_as_they_are`, seen to fail without the fix.
+**Test.** `tests/e2e/web/test_web_truth.py::test_lists_tables_messages_and_untried_steps_are_shown_as_they_are`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** An open mark is asked for every 3 s, where it was 20.
 
-**Test.** `tests/e2e/test_web_truth.py::test_an_edit_looks_unsaved_until_it_is_saved`, `test_keys_act_on_the_row_that_has_the_focus_and_on_no_earlier_search`, `test_the_lists_count_follows_the_cluster` and `test_offered_commands_work_as_they_are`, seen to fail without the fix. The frozen gateway, the released mark's words, the lit row, the kept path and "(absent)" have no test of their own.
+**Test.** `tests/e2e/web/test_web_truth.py::test_an_edit_looks_unsaved_until_it_is_saved`, `test_keys_act_on_the_row_that_has_the_focus_and_on_no_earlier_search`, `test_the_lists_count_follows_the_cluster` and `test_offered_commands_work_as_they_are`, seen to fail without the fix. The frozen gateway, the released mark's words, the lit row, the kept path and "(absent)" have no test of their own.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_export.py::test_an_import_names_only_the_window_that_had_room`, which now expects 3, and was seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_export.py::test_an_import_names_only_the_window_that_had_room`, which now expects 3, and was seen to fail without the fix.

@@ -16,4 +16,4 @@ A model tester showed that a session of e554561 gets no such test. It does not s
 **Cost.** Two more plays for each such import. A true fix is `inconclusive` until `TICKREC_ALLOW_IMPORTS` names the call, if it moves that to another step,
 or the original crashes in a step that has it and the step before has not.
 
-**Test.** `tests/e2e/test_hidden_calls.py::test_a_proof_does_not_rest_on_a_new_use_of_the_originals_call`, seen to fail without the fix. The tests after it are expected to fail.
+**Test.** `tests/e2e/patch/test_hidden_calls.py::test_a_proof_does_not_rest_on_a_new_use_of_the_originals_call`, seen to fail without the fix. The tests after it are expected to fail.

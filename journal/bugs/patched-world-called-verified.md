@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** It is false even for steps before the first difference.
 
-**Test.** `tests/e2e/test_worker_views.py::test_a_patched_world_is_not_called_verified`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_worker_views.py::test_a_patched_world_is_not_called_verified`, seen to fail without the fix.

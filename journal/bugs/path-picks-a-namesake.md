@@ -14,5 +14,5 @@ declares them.
 
 **Cost.** A path or an `--ignore` that used such a plain name must be changed.
 
-**Test.** `tests/e2e/test_named_values.py::test_statics_of_one_name_go_by_their_files` and
+**Test.** `tests/e2e/replay/test_named_values.py::test_statics_of_one_name_go_by_their_files` and
 `test_a_classs_own_member_hides_its_bases`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** A few system calls for each `..`. Through a recorded file that has no copy yet, a write fails with `ENOENT`, where the kernel says `ENOTDIR`.
 
-**Test.** `test_no_path_leads_through_a_missing_folder` and `test_nor_through_a_file_or_a_removed_folder_but_through_any_other` in `tests/e2e/test_take_over_files.py`, seen to fail without the fix.
+**Test.** `test_no_path_leads_through_a_missing_folder` and `test_nor_through_a_file_or_a_removed_folder_but_through_any_other` in `tests/e2e/replay/test_take_over_files.py`, seen to fail without the fix.

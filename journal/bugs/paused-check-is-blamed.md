@@ -14,6 +14,6 @@ has itself seen pass, and a caller that was paused asks again.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_interruptions.py::test_a_pause_is_not_a_checks_time`,
+**Test.** `tests/e2e/cluster/test_interruptions.py::test_a_pause_is_not_a_checks_time`,
 `test_a_game_that_waits_for_its_output_to_be_read_has_not_hung` and
-`tests/e2e/test_worker_views.py::test_a_rerun_outlasts_a_pause_of_its_worker`, seen to fail without the fix.
+`tests/e2e/cluster/test_worker_views.py::test_a_rerun_outlasts_a_pause_of_its_worker`, seen to fail without the fix.

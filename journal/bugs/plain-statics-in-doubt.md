@@ -14,5 +14,5 @@ macros. So the values decide: if both builds have the same instances, and no oth
 **Cost.** Such a difference is still `inconclusive` if the values only change places, or lie in a container. On a late mark the hand-over of such
 statics is still a guess, which needs `--from 0` if a new room's first minute does not write them.
 
-**Test.** `tests/e2e/test_counterparts.py::test_a_static_keeps_its_meaning_when_its_file_is_renamed` and
+**Test.** `tests/e2e/patch/test_counterparts.py::test_a_static_keeps_its_meaning_when_its_file_is_renamed` and
 `test_a_templates_static_with_a_new_value_is_a_difference`, seen to fail without the fix. The test after each guards the other side.

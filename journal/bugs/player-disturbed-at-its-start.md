@@ -17,5 +17,5 @@ after the last step that it has looked at.
 
 **Cost.** One more small message from each player.
 
-**Test.** `tests/e2e/test_interruptions.py::test_a_signal_before_the_game_is_loaded_is_not_its_crash`,
+**Test.** `tests/e2e/cluster/test_interruptions.py::test_a_signal_before_the_game_is_loaded_is_not_its_crash`,
 `test_a_player_that_its_cgroup_freezes_has_not_hung` and `test_a_view_of_the_world_outlasts_a_kill`, seen to fail without the fix.

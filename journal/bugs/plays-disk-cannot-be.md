@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A play ends where it reads a file earlier than the room changed it, if the window did not read it before that change.
 
-**Test.** In `tests/e2e/test_read_back.py`: `test_a_change_fails_for_what_the_play_has_removed`, `test_a_folder_that_others_make_is_not_missing_for_good`, `test_a_file_is_not_given_what_the_room_wrote_only_later`, and the cases `never_there`, `others_make` and `others_empty`. All were seen to fail without the fix.
+**Test.** In `tests/e2e/checks/test_read_back.py`: `test_a_change_fails_for_what_the_play_has_removed`, `test_a_folder_that_others_make_is_not_missing_for_good`, `test_a_file_is_not_given_what_the_room_wrote_only_later`, and the cases `never_there`, `others_make` and `others_empty`. All were seen to fail without the fix.

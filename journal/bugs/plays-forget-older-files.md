@@ -13,4 +13,4 @@ Still open: a file that is older, or whose step is no longer kept, or that got i
 
 **Cost.** Each proof reads up to 20 minutes more of the log.
 
-**Test.** `tests/e2e/test_locks.py::test_a_play_knows_what_was_made_before_the_window`. Without the fix, the games of `there` and `folder` were seen not to be proved, and that of `in_the_way` to be proved. The test after it is expected to fail.
+**Test.** `tests/e2e/checks/test_locks.py::test_a_play_knows_what_was_made_before_the_window`. Without the fix, the games of `there` and `folder` were seen not to be proved, and that of `in_the_way` to be proved. The test after it is expected to fail.

@@ -15,4 +15,4 @@ Still open: the log has only a digest of what a step wrote, so an old file's fir
 
 **Cost.** [An old file](plays-forget-older-files.md) that the window never uses may be taken not to be there. A play keeps up to 64 MiB of its files in memory. If another program changes a file, but never visibly within the window, the plays go on without that program.
 
-**Test.** `tests/e2e/test_locks.py::test_a_play_meets_no_guard_that_is_not_there`, the test after it, and `test_read_back.py::test_a_true_fix_is_proved`, seen to fail without their fixes but for the case `sqlite_wal`. The last test in that file is expected to fail.
+**Test.** `tests/e2e/checks/test_locks.py::test_a_play_meets_no_guard_that_is_not_there`, the test after it, and `test_read_back.py::test_a_true_fix_is_proved`, seen to fail without their fixes but for the case `sqlite_wal`. The last test in that file is expected to fail.

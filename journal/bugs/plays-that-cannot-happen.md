@@ -14,5 +14,5 @@ the messages that the build sent in it.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_other_plays.py::test_no_play_has_inputs_from_a_player_who_is_not_there` and the two after it, seen to
+**Test.** `tests/e2e/checks/test_other_plays.py::test_no_play_has_inputs_from_a_player_who_is_not_there` and the two after it, seen to
 fail without the fix.

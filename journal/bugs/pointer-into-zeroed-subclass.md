@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** On a late mark such a patch is `inconclusive`.
 
-**Test.** `tests/e2e/test_counterparts.py::test_a_pointer_to_a_member_of_such_a_subclass_is_an_obstacle`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_counterparts.py::test_a_pointer_to_a_member_of_such_a_subclass_is_an_obstacle`, seen to fail without the fix.

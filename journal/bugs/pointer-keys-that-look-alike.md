@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** Once such a table has another order in the two builds, a later difference is `inconclusive`, as it already was for keys that differ.
 
-**Test.** `test_keys_that_look_alike_are_paired_as_their_owners_are` and `test_keys_that_nothing_tells_apart_make_no_false_difference` in tests/e2e/test_lookalikes.py, seen to fail without the fix.
+**Test.** `test_keys_that_look_alike_are_paired_as_their_owners_are` and `test_keys_that_nothing_tells_apart_make_no_false_difference` in tests/e2e/patch/test_lookalikes.py, seen to fail without the fix.

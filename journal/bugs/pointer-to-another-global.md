@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A game that keeps `&one + 1` gets `inconclusive` if the patch changes which global of that type follows.
 
-**Test.** `test_a_new_global_is_not_taken_for_the_end_of_the_last` and `test_a_global_that_takes_the_place_of_a_dropped_one_is_not_that` in `tests/e2e/test_block_ends.py`, seen to fail without the fix, the second in one of its two orders.
+**Test.** `test_a_new_global_is_not_taken_for_the_end_of_the_last` and `test_a_global_that_takes_the_place_of_a_dropped_one_is_not_that` in `tests/e2e/patch/test_block_ends.py`, seen to fail without the fix, the second in one of its two orders.

@@ -12,4 +12,4 @@ As it is, the patch counts as an edit of that function, which shows in the step 
 
 **Cost.** None.
 
-**Test.** `test_a_pointer_to_another_instance_of_a_template_is_not_the_same` in `tests/e2e/test_block_ends.py`, which is expected to fail.
+**Test.** `test_a_pointer_to_another_instance_of_a_template_is_not_the_same` in `tests/e2e/patch/test_block_ends.py`, which is expected to fail.

@@ -11,4 +11,4 @@ Kind: verdict. State: open.
 
 **Cost.** None.
 
-**Test.** `test_a_pointer_to_a_wide_text_is_not_unequal_to_that_text` in `tests/e2e/test_check_values.py`, which is expected to fail.
+**Test.** `test_a_pointer_to_a_wide_text_is_not_unequal_to_that_text` in `tests/e2e/checks/test_check_values.py`, which is expected to fail.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** None while a file is whole. Damaged bytes are searched once as the file opens.
 
-**Test.** `tests/e2e/test_folder_recordings.py::test_a_saved_mark_outlives_what_a_power_cut_leaves_after_it`, seen to fail without the fix, and `ArchiveTest.AHoleInARecordingCostsOnlyWhatItTouches`.
+**Test.** `tests/e2e/record/test_folder_recordings.py::test_a_saved_mark_outlives_what_a_power_cut_leaves_after_it`, seen to fail without the fix, and `ArchiveTest.AHoleInARecordingCostsOnlyWhatItTouches`.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_web_truth.py::test_a_press_is_not_saved_in_the_rooms_next_session`, seen to fail without the fix.
+**Test.** `tests/e2e/web/test_web_truth.py::test_a_press_is_not_saved_in_the_rooms_next_session`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** Games must be rebuilt.
 
-**Test.** `tests/e2e/test_cxx_state.py::test_a_files_address_prints_the_same_in_a_rerun`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_cxx_state.py::test_a_files_address_prints_the_same_in_a_rerun`, seen to fail without the fix.

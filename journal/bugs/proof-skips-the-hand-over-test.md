@@ -13,4 +13,4 @@ with `--from`, or if the original passes, and `batch` and the API run every case
 
 **Cost.** Those cases take as long as `rerun --build` does. What a room's first minute does not show is still missed on a late mark.
 
-**Test.** `tests/e2e/test_holders.py::test_nor_does_it_prove_the_patch` and the test after it, seen to fail without the fix, but for the crash on a late mark.
+**Test.** `tests/e2e/patch/test_holders.py::test_nor_does_it_prove_the_patch` and the test after it, seen to fail without the fix, but for the crash on a late mark.

@@ -12,4 +12,4 @@ Kind: verdict. State: partly fixed.
 **Cost.** One more play of the session then. A true fix needs `--from` if its own past wants a file that the room never read, or moves a call that the usual files cannot answer:
 a model tester showed `create_directories`, an SQLite write and `random_device`. Those were proved before. It was kept, since nothing tells them from a patch that spoils the room's start.
 
-**Test.** `tests/e2e/test_other_plays.py::test_a_read_that_moves_does_not_waive_the_play_from_step_0`, seen to fail without the fix. The test after it is expected to fail.
+**Test.** `tests/e2e/checks/test_other_plays.py::test_a_read_that_moves_does_not_waive_the_play_from_step_0`, seen to fail without the fix. The test after it is expected to fail.

@@ -13,4 +13,4 @@ Asking for 48 plays in which it applies was rejected: that refuses true fixes of
 
 **Cost.** A true fix is `inconclusive` under a check that fits only the recording.
 
-**Test.** `tests/e2e/test_other_plays.py::test_a_check_that_applies_in_no_other_play_proves_nothing`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_other_plays.py::test_a_check_that_applies_in_no_other_play_proves_nothing`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A multiset whose own comparator orders by address now shares [the false difference of any such sort](ordered-by-address.md).
 
-**Test.** `test_the_order_of_a_queues_equal_keys_is_state` and `test_a_difference_that_no_pairing_would_remove_is_named` in tests/e2e/test_lookalikes.py, seen to fail without the fix.
+**Test.** `test_the_order_of_a_queues_equal_keys_is_state` and `test_a_difference_that_no_pairing_would_remove_is_named` in tests/e2e/patch/test_lookalikes.py, seen to fail without the fix.

@@ -12,4 +12,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** `next(step)` pays for the messages, as `pairs(step)` does.
 
-**Test.** `tests/e2e/test_check_meanings.py::test_raw_access_finds_what_brackets_do`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_check_meanings.py::test_raw_access_finds_what_brackets_do`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A patch that cuts a used array of bytes short, and also shrinks such a type, is `inconclusive` unless something else differs.
 
-**Test.** `test_a_shrunken_value_in_a_node_handle_is_no_difference` in `tests/e2e/test_raw_storage.py`, seen to fail without the fix.
+**Test.** `test_a_shrunken_value_in_a_node_handle_is_no_difference` in `tests/e2e/patch/test_raw_storage.py`, seen to fail without the fix.

@@ -17,4 +17,4 @@ What remains is one place that reads for both, more often in one process than in
 
 **Cost.** Games must be rebuilt, and `tickrec-mark` needs libdw. A reading takes 130 to 180 cycles longer, measured on a busy machine. A step with 100 zones logs 700 bytes where it logged 490, and one with 8,000 logs 1,900 where it logged 8,000. For that, the counter moves in strides after about 250 zones. Exact values cannot be had for less, as a room cannot know which of them the world keeps. A patch that strays is played once or twice more.
 
-**Test.** `tests/e2e/test_profilers.py`, seen to fail without the fix, and `tests/e2e/test_instructions.py::test_a_profiler_may_take_its_epoch_once_in_each_process`, which was expected to fail before. `test_one_place_may_read_for_both` is expected to fail.
+**Test.** `tests/e2e/replay/test_profilers.py`, seen to fail without the fix, and `tests/e2e/replay/test_instructions.py::test_a_profiler_may_take_its_epoch_once_in_each_process`, which was expected to fail before. `test_one_place_may_read_for_both` is expected to fail.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** None.
 
-**Test.** `Unsent.AFileThatCouldNotBeReadIsTriedAgain`, and `tests/e2e/test_unsent.py::test_it_fails_while_a_damaged_session_is_left`, which was seen to fail without the fix.
+**Test.** `Unsent.AFileThatCouldNotBeReadIsTriedAgain`, and `tests/e2e/record/test_unsent.py::test_it_fails_while_a_damaged_session_is_left`, which was seen to fail without the fix.

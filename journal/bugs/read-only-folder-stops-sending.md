@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** A file that cannot be removed is sent again by each new room, and `--send-unsent` exits 2 for it.
 
-**Test.** `tests/e2e/test_unsent.py::test_the_next_room_sends_every_session_of_a_folder_that_has_turned_read_only`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_unsent.py::test_the_next_room_sends_every_session_of_a_folder_that_has_turned_read_only`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_unsent.py::test_a_crash_loop_gets_only_a_few_marks_though_the_home_cannot_be_written`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_unsent.py::test_a_crash_loop_gets_only_a_few_marks_though_the_home_cannot_be_written`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** Up to 4 GiB more in each spare, and never over half of what is free.
 
-**Test.** `tests/e2e/test_unsent.py::test_a_crash_in_an_outage_is_kept_though_the_home_cannot_be_written`, seen to fail without the fix, and `Unsent.AMarkThatDoesNotFitGoesToASpareFolder`.
+**Test.** `tests/e2e/record/test_unsent.py::test_a_crash_in_an_outage_is_kept_though_the_home_cannot_be_written`, seen to fail without the fix, and `Unsent.AMarkThatDoesNotFitGoesToASpareFolder`.

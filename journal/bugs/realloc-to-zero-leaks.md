@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** Games must be rebuilt.
 
-**Test.** `tests/e2e/test_cxx_state.py::test_realloc_to_no_bytes_frees`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_cxx_state.py::test_realloc_to_no_bytes_frees`, seen to fail without the fix.

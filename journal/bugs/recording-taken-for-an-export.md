@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** Those are `inconclusive` until `--from` is given, as is a taken-over room's file. `MarkInfo` has a new field. A mark that e554561 imported lacks it, and still counts as an export's.
 
-**Test.** `tests/e2e/test_imported_marks.py::test_a_rooms_own_file_is_no_choice_of_steps`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_imported_marks.py::test_a_rooms_own_file_is_no_choice_of_steps`, seen to fail without the fix.

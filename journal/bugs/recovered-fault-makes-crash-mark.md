@@ -13,4 +13,4 @@ The first fix went by the signal mask alone. A model tester showed that `finish`
 
 **Cost.** A backtrace for at most one fault a step. A server that ends without `finish` still gets a crash mark if another thread's handler cannot be seen to be over: for 5 s with `SA_NODEFER`, and while that thread blocks the signal.
 
-**Test.** `tests/e2e/test_server_habits.py::test_a_fault_from_which_the_server_recovers_is_no_crash`, seen to fail without the fix. `test_nor_is_one_on_another_thread_if_the_server_never_finishes` is expected to fail.
+**Test.** `tests/e2e/record/test_server_habits.py::test_a_fault_from_which_the_server_recovers_is_no_crash`, seen to fail without the fix. `test_nor_is_one_on_another_thread_if_the_server_never_finishes` is expected to fail.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** A script that gives such a flag to every command must drop it, or use the variable.
 
-**Test.** `tests/e2e/test_options.py::test_a_release_refuses_a_setting_that_reads_like_a_filter`, seen to fail without the fix.
+**Test.** `tests/e2e/install/test_options.py::test_a_release_refuses_a_setting_that_reads_like_a_filter`, seen to fail without the fix.

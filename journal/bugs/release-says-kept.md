@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** If the gateway freezes between the search and the release, the command fails after 10 s and must be run again.
 
-**Test.** `tests/e2e/test_releases.py::test_a_slow_release_by_filter_is_not_put_to_a_second_gateway`, seen to fail without the fix. The two messages have no test.
+**Test.** `tests/e2e/cluster/test_releases.py::test_a_slow_release_by_filter_is_not_put_to_a_second_gateway`, seen to fail without the fix. The two messages have no test.

@@ -11,4 +11,4 @@ Kind: access. State: partly fixed.
 
 **Cost.** With no gateway that knows the mark, one that lacks a holder is refused while six machines are silent, or most of a smaller cluster.
 
-**Test.** `GatewayTest.AReleaseIsNotUndoneByNewGateways…` and `AMarkOpensFromItsRestartedHolders…`. Expected to fail: `tests/e2e/test_releases.py::test_a_released_mark_does_not_rerun_though_all_its_holders_were_cut_off`.
+**Test.** `GatewayTest.AReleaseIsNotUndoneByNewGateways…` and `AMarkOpensFromItsRestartedHolders…`. Expected to fail: `tests/e2e/cluster/test_releases.py::test_a_released_mark_does_not_rerun_though_all_its_holders_were_cut_off`.

@@ -17,5 +17,5 @@ or a second key that holds the table. The world shows nothing: the value is as i
 
 **Cost.** Tuning a table that the script also writes by index starts from step 0.
 
-**Test.** `tests/e2e/test_reloads.py::test_state_that_is_set_by_index_does_not_pass_for_a_constant` and
+**Test.** `tests/e2e/patch/test_reloads.py::test_state_that_is_set_by_index_does_not_pass_for_a_constant` and
 `test_state_that_a_method_or_a_loop_sets_does_not_pass_for_a_constant`, seen to fail without the fix. The first one's last case is expected to fail.

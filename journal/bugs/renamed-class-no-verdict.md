@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_false_differences.py::test_a_class_that_is_only_renamed_is_no_difference`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_false_differences.py::test_a_class_that_is_only_renamed_is_no_difference`, seen to fail without the fix.

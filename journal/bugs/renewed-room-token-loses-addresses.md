@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** An address that is removed from server.toml alone stays in a renewed room.toml.
 
-**Test.** `test_a_rooms_new_file_has_the_addresses_that_were_added_to_the_old_one` in tests/e2e/test_tokens.py.
+**Test.** `test_a_rooms_new_file_has_the_addresses_that_were_added_to_the_old_one` in tests/e2e/cluster/test_tokens.py.

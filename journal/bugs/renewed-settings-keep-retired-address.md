@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `test_a_rooms_new_file_has_the_addresses_that_were_added_to_the_old_one` in tests/e2e/test_tokens.py, whose last line was seen to fail without the fix.
+**Test.** `test_a_rooms_new_file_has_the_addresses_that_were_added_to_the_old_one` in tests/e2e/cluster/test_tokens.py, whose last line was seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_tokens.py::test_a_servers_new_file_has_the_settings_of_the_old_one`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_tokens.py::test_a_servers_new_file_has_the_settings_of_the_old_one`, seen to fail without the fix.

@@ -18,5 +18,5 @@ edit as `HEAL 2` made `HEAL 20`, and only its author knows which it is. Nor are 
 grew from 5.1 MB to 7.1 MB, and a patch's re-run from 1.0 s to 1.3 s of CPU, in one run on a busy computer. A tuned number that happens to have that sign is
 inconclusive.
 
-**Test.** `tests/e2e/test_false_differences.py::test_a_renumbered_name_settles_nothing`,
+**Test.** `tests/e2e/patch/test_false_differences.py::test_a_renumbered_name_settles_nothing`,
 the test after it, and `test_a_duration_in_another_unit_settles_nothing`, seen to fail without the fix. The case `alone` is expected to fail.

@@ -12,4 +12,4 @@ world points to a stub, so a swap of the bodies counts for all of a lambda's sym
 
 **Cost.** None measured.
 
-**Test.** `tests/e2e/test_lookalikes.py::test_swapped_lambdas_of_one_size_are_not_taken_for_each_other`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_lookalikes.py::test_swapped_lambdas_of_one_size_are_not_taken_for_each_other`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_server_habits.py::test_the_next_uplink_starts_as_a_user_who_can_reach_neither_settings_nor_program`, and `tests/e2e/test_uplink.py::test_a_room_keeps_its_uplink_when_tickrec_is_replaced`.
+**Test.** `tests/e2e/record/test_server_habits.py::test_the_next_uplink_starts_as_a_user_who_can_reach_neither_settings_nor_program`, and `tests/e2e/record/test_uplink.py::test_a_room_keeps_its_uplink_when_tickrec_is_replaced`.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A patch that renames and edits a function that the world points to is inconclusive, even if it keeps its address.
 
-**Test.** `tests/e2e/test_lookalikes.py::test_what_takes_the_place_of_an_unlinked_symbol_is_not_that`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_lookalikes.py::test_what_takes_the_place_of_an_unlinked_symbol_is_not_that`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** `status` takes 2 s longer in that case.
 
-**Test.** `test_status_warns_if_the_settings_name_only_retired_recorders` in tests/e2e/test_operations.py, seen to fail without the fix.
+**Test.** `test_status_warns_if_the_settings_name_only_retired_recorders` in tests/e2e/cluster/test_operations.py, seen to fail without the fix.

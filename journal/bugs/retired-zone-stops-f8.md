@@ -15,4 +15,4 @@ would hang.
 
 **Cost.** Rooms that were linked with an older SDK keep the hang.
 
-**Test.** `tests/e2e/test_membership.py::test_f8_goes_on_once_a_zone_has_been_drained`, and the test after it. Both were seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_membership.py::test_f8_goes_on_once_a_zone_has_been_drained`, and the test after it. Both were seen to fail without the fix.

@@ -12,5 +12,5 @@ made the same world it fails again, so no test of whether the worlds agree is ne
 
 **Cost.** One more replay up to the window, when the second attempt would overrule the first.
 
-**Test.** `tests/e2e/test_other_plays.py::test_a_failure_stands_when_the_patch_is_tried_from_earlier`, seen to fail without the
+**Test.** `tests/e2e/checks/test_other_plays.py::test_a_failure_stands_when_the_patch_is_tried_from_earlier`, seen to fail without the
 fix.

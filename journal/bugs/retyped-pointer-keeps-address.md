@@ -15,4 +15,4 @@ From step 0 the two pointers are compared as ones to the larger struct, if that 
 
 **Cost.** On a late mark such a patch is `inconclusive` until `--from 0` is given.
 
-**Test.** `tests/e2e/test_holders.py`, the cases `member_to_owner`, `class_to_second_base` and `row_of_a_constant`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_holders.py`, the cases `member_to_owner`, `class_to_second_base` and `row_of_a_constant`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_log_backlog.py::test_steps_that_read_past_the_limit_cost_only_themselves` and `tests/e2e/test_log_backlog.py::test_a_press_at_a_dropped_step_is_answered_though_the_room_is_paused`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_log_backlog.py::test_steps_that_read_past_the_limit_cost_only_themselves` and `tests/e2e/record/test_log_backlog.py::test_a_press_at_a_dropped_step_is_answered_though_the_room_is_paused`, seen to fail without the fix.

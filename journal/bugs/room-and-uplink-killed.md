@@ -11,4 +11,4 @@ Kind: loss. State: partly fixed.
 
 **Cost.** A write of the spool, about the size of a checkpoint, when a press is slow. It rests four times as long as each copy took.
 
-**Test.** `Unsent.APressThatHasWaitedOutlivesItsRoomAndUplinkTogether`. `tests/e2e/test_unsent.py::test_a_room_that_is_killed_with_its_uplink_gets_a_mark` is expected to fail.
+**Test.** `Unsent.APressThatHasWaitedOutlivesItsRoomAndUplinkTogether`. `tests/e2e/record/test_unsent.py::test_a_room_that_is_killed_with_its_uplink_gets_a_mark` is expected to fail.

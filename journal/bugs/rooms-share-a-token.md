@@ -11,4 +11,4 @@ Kind: access. State: open.
 
 **Cost.** None.
 
-**Test.** Expected to fail: `tests/e2e/test_tokens.py::test_a_rooms_token_does_not_open_the_session_of_another_room`.
+**Test.** Expected to fail: `tests/e2e/cluster/test_tokens.py::test_a_rooms_token_does_not_open_the_session_of_another_room`.

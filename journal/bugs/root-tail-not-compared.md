@@ -13,4 +13,4 @@ Any other rest is untyped memory. An untyped array would have been less code, bu
 
 **Cost.** A patch that changes a type starts from step 0 if an untyped rest of the root's block may hold one.
 
-**Test.** `tests/e2e/test_root_tails.py`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_root_tails.py`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_widening.py::test_a_widened_mark_is_verified_again`.
+**Test.** `tests/e2e/cluster/test_widening.py::test_a_widened_mark_is_verified_again`.

@@ -14,4 +14,4 @@ has a seccomp supervisor, threads cannot be counted.
 
 **Cost.** One more thread and three descriptors for each player.
 
-**Test.** `tests/e2e/test_sandbox_limits.py`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_sandbox_limits.py`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** One `fstat` for each write.
 
-**Test.** `tests/e2e/test_folder_recordings.py::test_a_press_is_not_saved_to_a_file_that_was_removed`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_folder_recordings.py::test_a_press_is_not_saved_to_a_file_that_was_removed`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** Games must be rebuilt. In a step, the world's handler now wins over one that a scope sets later.
 
-**Test.** `tests/e2e/test_process_state.py::test_a_scope_and_the_world_may_share_the_cxx_runtime[handler]`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_process_state.py::test_a_scope_and_the_world_may_share_the_cxx_runtime[handler]`, seen to fail without the fix.

@@ -15,4 +15,4 @@ Still open: a scope that runs only live, and points a stream away from one of th
 
 **Cost.** A game cannot read a scope's `errno` after that scope, and a scope's `stderr = stdout` does not move what a step prints. Nor does a job's.
 
-**Test.** `tests/e2e/test_library_state.py::test_a_scope_leaves_it_alone` and `test_nor_does_the_world_whatever_they_were_before`, seen to fail without the fix, as was `test_a_scope_keeps_its_own_log_whatever_the_step_chose`, and `test_a_step_prints_to_the_log_that_it_copied`. The cases `one_log`, `restored` and `worlds_file` are expected to fail.
+**Test.** `tests/e2e/replay/test_library_state.py::test_a_scope_leaves_it_alone` and `test_nor_does_the_world_whatever_they_were_before`, seen to fail without the fix, as was `test_a_scope_keeps_its_own_log_whatever_the_step_chose`, and `test_a_step_prints_to_the_log_that_it_copied`. The cases `one_log`, `restored` and `worlds_file` are expected to fail.

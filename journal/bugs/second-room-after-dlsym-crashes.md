@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** Such a server must call `dlclose`.
 
-**Test.** `tests/e2e/test_server_habits.py::test_a_second_room_is_refused_while_the_server_keeps_the_first_game_loaded`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_server_habits.py::test_a_second_room_is_refused_while_the_server_keeps_the_first_game_loaded`, seen to fail without the fix.

@@ -19,4 +19,4 @@ Still open. Cures for the first and fourth were tried and undone. The others wer
 
 **Cost.** A take-over needs the folders of the rooms before it. Each part of a path takes a few system calls.
 
-**Test.** `test_a_second_take_over_finds_the_files_as_the_first_left_them` and the cases from `listing` to `moved`, `rotated`, `over_folder`, `renamed_folder` and `other_kind` of `test_its_copies_are_whole`, in `tests/e2e/test_take_over_files.py`. Each was seen to fail without the fix, for at least one kind of path. `test_a_copy_is_the_same_file_by_every_name` is expected to fail.
+**Test.** `test_a_second_take_over_finds_the_files_as_the_first_left_them` and the cases from `listing` to `moved`, `rotated`, `over_folder`, `renamed_folder` and `other_kind` of `test_its_copies_are_whole`, in `tests/e2e/replay/test_take_over_files.py`. Each was seen to fail without the fix, for at least one kind of path. `test_a_copy_is_the_same_file_by_every_name` is expected to fail.

@@ -15,4 +15,4 @@ idle player looks the same.
 **Cost.** A true fix of a leave's handler is [inconclusive again](own-leave-fails-later.md) in a game that fails on a second leave. Five cases
 that were proved are now expected to fail.
 
-**Test.** `tests/e2e/test_other_plays.py::test_a_failure_at_the_second_use_of_a_players_last_action_stands`, seen to fail without the fix.
+**Test.** `tests/e2e/checks/test_other_plays.py::test_a_failure_at_the_second_use_of_a_players_last_action_stands`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A patch that changes the virtual bases of an object in the world is `inconclusive`. A class with several bases can now gain a virtual function in a hand-over.
 
-**Test.** `tests/e2e/test_counterparts.py::test_each_base_keeps_its_own_virtual_functions`, `test_virtual_bases_that_change_places_are_no_difference` and `test_a_pointer_to_a_virtual_function_is_not_kept_when_they_are_reordered`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_counterparts.py::test_each_base_keeps_its_own_virtual_functions`, `test_virtual_bases_that_change_places_are_no_difference` and `test_a_pointer_to_a_virtual_function_is_not_kept_when_they_are_reordered`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_unsent.py::test_it_names_a_session_of_another_token_name_and_fails`, `test_it_fails_while_a_user_whose_folders_it_cannot_read_has_a_session` and `test_it_waits_for_an_uplink_that_has_yet_to_see_its_room_end`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_unsent.py::test_it_names_a_session_of_another_token_name_and_fails`, `test_it_fails_while_a_user_whose_folders_it_cannot_read_has_a_session` and `test_it_waits_for_an_uplink_that_has_yet_to_see_its_room_end`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** Four writes a second to memory for each uplink. The command takes a second longer where rooms run.
 
-**Test.** `tests/e2e/test_unsent.py::test_it_waits_for_an_uplink_that_has_yet_to_see_its_room_end`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_unsent.py::test_it_waits_for_an_uplink_that_has_yet_to_see_its_room_end`, seen to fail without the fix.

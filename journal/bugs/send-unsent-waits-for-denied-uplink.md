@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_unsent.py::test_it_fails_at_once_for_plain_history_whose_token_is_refused`, which used to stop that uplink itself. Seen to fail without the fix.
+**Test.** `tests/e2e/record/test_unsent.py::test_it_fails_at_once_for_plain_history_whose_token_is_refused`, which used to stop that uplink itself. Seen to fail without the fix.

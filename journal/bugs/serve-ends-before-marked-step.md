@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_serving.py::test_a_window_of_over_ten_minutes_is_served_to_its_end`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_serving.py::test_a_window_of_over_ten_minutes_is_served_to_its_end`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** One idle process.
 
-**Test.** `tests/e2e/test_serving.py::test_a_server_may_become_a_daemon_before_it_opens_its_room`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_serving.py::test_a_server_may_become_a_daemon_before_it_opens_its_room`, seen to fail without the fix.

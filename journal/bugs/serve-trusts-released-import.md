@@ -13,4 +13,4 @@ an evicted session of the studio's own, so to ask about it would stop every scri
 
 **Cost.** A new field, which old programs pass on unread.
 
-**Test.** `tests/e2e/test_serving_imports.py`, seen to fail without the fix. Its last test, on a folder of e554561, is expected to fail.
+**Test.** `tests/e2e/replay/test_serving_imports.py`, seen to fail without the fix. Its last test, on a folder of e554561, is expected to fail.

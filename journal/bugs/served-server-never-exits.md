@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** The served world stays in memory for 20 s after the server ends. A daemon that closes its descriptors and then takes over 20 s to open its room gets "could not open".
 
-**Test.** `tests/e2e/test_serving.py::test_a_server_inherits_no_child_that_it_might_wait_for`.
+**Test.** `tests/e2e/replay/test_serving.py::test_a_server_inherits_no_child_that_it_might_wait_for`.

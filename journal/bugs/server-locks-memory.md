@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** The deep parts of the game's stacks are not locked.
 
-**Test.** `tests/e2e/test_server_habits.py::test_a_server_may_lock_its_memory`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_server_habits.py::test_a_server_may_lock_its_memory`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** Such a recorder does not start until its folder is moved or renamed.
 
-**Test.** `tests/e2e/test_options.py::test_a_line_that_would_be_misread_is_refused`, seen to fail without the fix.
+**Test.** `tests/e2e/install/test_options.py::test_a_line_that_would_be_misread_is_refused`, seen to fail without the fix.

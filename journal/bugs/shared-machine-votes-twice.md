@@ -11,4 +11,4 @@ Kind: access. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_clocks.py::test_an_expired_token_releases_nothing_through_a_slow_gateway[1]`. The tester's script fails without the fix.
+**Test.** `tests/e2e/cluster/test_clocks.py::test_an_expired_token_releases_nothing_through_a_slow_gateway[1]`. The tester's script fails without the fix.

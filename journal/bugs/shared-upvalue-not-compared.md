@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** One more part to compare for each upvalue. Not measured.
 
-**Test.** `tests/e2e/test_undeclared_state.py::test_whether_closures_share_an_upvalue_matters_if_they_assign_to_it`.
+**Test.** `tests/e2e/patch/test_undeclared_state.py::test_whether_closures_share_an_upvalue_matters_if_they_assign_to_it`.

@@ -13,4 +13,4 @@ The first version turned `inconclusive` into "Differs" where a stale pointer met
 
 **Cost.** None measured. The 90 everyday patches have 88 right answers and 2 refusals, before and after.
 
-**Test.** `tests/e2e/test_sharing.py`, whose nine cases of sharing were seen to fail without the fix. Its test of a stale pointer has a game that the first version was seen to get wrong.
+**Test.** `tests/e2e/patch/test_sharing.py`, whose nine cases of sharing were seen to fail without the fix. Its test of a stale pointer has a game that the first version was seen to get wrong.

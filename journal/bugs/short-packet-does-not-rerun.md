@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** Games must be rebuilt. One that keeps a pointer to its config or to an action, which the manual forbids, now finds zeros there at once.
 
-**Test.** `tests/e2e/test_process_state.py::test_a_read_past_a_short_action_finds_nothing_of_an_earlier_step`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_process_state.py::test_a_read_past_a_short_action_finds_nothing_of_an_earlier_step`, seen to fail without the fix.

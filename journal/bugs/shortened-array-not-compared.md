@@ -12,5 +12,5 @@ a block of up to 31 bytes more than one element, such as `new int[3]`: only its 
 
 **Cost.** Spare slots that each have their own number now count as state, and need `--ignore`.
 
-**Test.** `tests/e2e/test_compared_state.py::test_what_a_shortened_array_loses_is_a_difference` and
+**Test.** `tests/e2e/patch/test_compared_state.py::test_what_a_shortened_array_loses_is_a_difference` and
 `test_a_short_array_behind_a_plain_pointer_is_compared_whole`, seen to fail without the fix.

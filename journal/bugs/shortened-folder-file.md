@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** None.
 
-**Test.** `test_a_press_is_not_saved_to_what_a_shortened_file_has_lost` in tests/e2e/test_folder_recordings.py, seen to fail without the fix.
+**Test.** `test_a_press_is_not_saved_to_what_a_shortened_file_has_lost` in tests/e2e/record/test_folder_recordings.py, seen to fail without the fix.

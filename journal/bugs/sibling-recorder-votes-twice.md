@@ -11,4 +11,4 @@ Kind: access. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_clocks.py::test_a_slow_machine_has_one_vote_though_it_has_two_recorders`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_clocks.py::test_a_slow_machine_has_one_vote_though_it_has_two_recorders`, seen to fail without the fix.

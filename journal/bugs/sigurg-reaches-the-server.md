@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** Two system calls for each step. A handler that the server installs later, and that passes the signal on, no longer gets a hang its backtrace. The link's version is `trlink06`.
 
-**Test.** `test_a_slow_step_sends_nothing_to_the_servers_own_handler_of_sigurg` in `tests/e2e/test_server_habits.py`, seen to fail without the fix.
+**Test.** `test_a_slow_step_sends_nothing_to_the_servers_own_handler_of_sigurg` in `tests/e2e/record/test_server_habits.py`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** While a recorder that has the session is down, and the session's start is evicted elsewhere, a proof needs `--from`. Another model tester showed that so it does if the dead one never had the session, but the gateways have restarted since: nobody then knows what it has. Giving it up ends that. A failure still stands.
 
-**Test.** `tests/e2e/test_silent_history.py`. The first three were seen to fail without the fix, and the fourth guards the other side. The last is expected to fail.
+**Test.** `tests/e2e/cluster/test_silent_history.py`. The first three were seen to fail without the fix, and the fourth guards the other side. The last is expected to fail.

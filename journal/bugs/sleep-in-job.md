@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_cxx_state.py::test_a_static_that_a_job_makes_leaves_the_same_stacks_on_any_threads`, seen to hang without the fix.
+**Test.** `tests/e2e/replay/test_cxx_state.py::test_a_static_that_a_job_makes_leaves_the_same_stacks_on_any_threads`, seen to hang without the fix.

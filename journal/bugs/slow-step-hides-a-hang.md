@@ -13,4 +13,4 @@ too slow for both builds.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_earlier_steps.py::test_a_slow_step_before_the_window_hides_no_hang`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_earlier_steps.py::test_a_slow_step_before_the_window_hides_no_hang`, seen to fail without the fix.

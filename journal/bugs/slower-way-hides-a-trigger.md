@@ -14,4 +14,4 @@ that crash may be the bug itself, and another tester had half a fix proved throu
 
 **Cost.** One or two more long plays. A true fix is `inconclusive` if that player's join is not kept, and the game fails for a player who has gone.
 
-**Test.** `tests/e2e/test_other_plays.py::test_and_one_that_is_only_the_quicker_way_to_the_bug`, seen to fail without the fix. So was the test after it, with the undone rule. The next guards a true leave, and is expected to fail where the join is not known.
+**Test.** `tests/e2e/checks/test_other_plays.py::test_and_one_that_is_only_the_quicker_way_to_the_bug`, seen to fail without the fix. So was the test after it, with the undone rule. The next guards a true leave, and is expected to fail where the join is not known.

@@ -13,5 +13,5 @@ checked.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_compared_state.py::test_a_short_array_behind_a_plain_pointer_is_compared_whole`, seen to fail
+**Test.** `tests/e2e/patch/test_compared_state.py::test_a_short_array_behind_a_plain_pointer_is_compared_whole`, seen to fail
 without the fix.

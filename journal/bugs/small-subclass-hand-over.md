@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** They start from step 0 even if every such block holds only the base.
 
-**Test.** `tests/e2e/test_undeclared_state.py::test_swapping_their_fields_is_no_difference`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_undeclared_state.py::test_swapping_their_fields_is_no_difference`, seen to fail without the fix.

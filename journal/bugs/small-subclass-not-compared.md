@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A harmless patch can be inconclusive if such a base is copied whole into a block of its own, with other stale padding.
 
-**Test.** `tests/e2e/test_undeclared_state.py::test_subclasses_comparators_deleters_and_views_are_compared`, seen to fail without the fix, and `test_padding_that_a_subclass_may_use_settles_nothing`.
+**Test.** `tests/e2e/patch/test_undeclared_state.py::test_subclasses_comparators_deleters_and_views_are_compared`, seen to fail without the fix, and `test_padding_that_a_subclass_may_use_settles_nothing`.

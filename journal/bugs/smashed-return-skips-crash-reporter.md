@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** Of two threads that crash at once, one may get no backtrace.
 
-**Test.** `tests/e2e/test_server_habits.py::test_so_does_a_return_from_a_smashed_stack`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_server_habits.py::test_so_does_a_return_from_a_smashed_stack`, seen to fail without the fix.

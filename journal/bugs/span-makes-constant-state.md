@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_undeclared_state.py::test_a_span_does_not_make_the_rest_of_a_constant_state`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_undeclared_state.py::test_a_span_does_not_make_the_rest_of_a_constant_state`, seen to fail without the fix.

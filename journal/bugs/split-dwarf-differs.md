@@ -12,5 +12,5 @@ bytes is unsettled.
 
 **Cost.** Such a build gets `differs` only for its messages.
 
-**Test.** `tests/e2e/test_false_differences.py::test_without_debug_information_bytes_settle_nothing` and
+**Test.** `tests/e2e/patch/test_false_differences.py::test_without_debug_information_bytes_settle_nothing` and
 `test_a_build_that_asks_for_split_debug_information_keeps_its_types`, seen to fail without the fix.

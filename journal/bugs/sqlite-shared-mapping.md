@@ -13,4 +13,4 @@ A writable one is still a copy, with a twin that has what the file had. Before e
 
 **Cost.** Games must be rebuilt. Each shared page takes twice its size in the world, and a system call at every lock and step, so a game may have 256. A room that crashes loses what it wrote there since its last lock.
 
-**Test.** `tests/e2e/test_sqlite.py`, in which two rooms and another program write one database, seen to fail without the fix, and `tests/e2e/test_file_calls.py::test_a_locked_file_may_be_written_through_a_mapping`. `test_a_shared_mapping_is_never_behind_the_games_writes` was seen to fail without the first part.
+**Test.** `tests/e2e/replay/test_sqlite.py`, in which two rooms and another program write one database, seen to fail without the fix, and `tests/e2e/replay/test_file_calls.py::test_a_locked_file_may_be_written_through_a_mapping`. `test_a_shared_mapping_is_never_behind_the_games_writes` was seen to fail without the first part.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** Games must be rebuilt. A session in which one of these mattered has a log of version 3, which older workers refuse.
 
-**Test.** `tests/e2e/test_file_calls.py::test_no_answer_is_from_before_the_games_own_change`, `test_a_folder_may_be_listed_over_many_steps` and `test_an_open_folder_may_be_renamed_from_outside`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_file_calls.py::test_no_answer_is_from_before_the_games_own_change`, `test_a_folder_may_be_listed_over_many_steps` and `test_an_open_folder_may_be_renamed_from_outside`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** What a step reads again after a lock is logged again. A session whose game takes a lock has version 3 of the log, which e554561 refuses.
 
-**Test.** `tests/e2e/test_sqlite.py::test_what_is_read_under_a_lock_is_not_what_the_step_read_before`, seen to fail without the fix, and `test_two_rooms_and_another_program_share_it`.
+**Test.** `tests/e2e/replay/test_sqlite.py::test_what_is_read_under_a_lock_is_not_what_the_step_read_before`, seen to fail without the fix, and `test_two_rooms_and_another_program_share_it`.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** In an outage a sender reads each file every 18 s, where it did every five minutes. If the cluster moves during a turn, the rest of that turn is waited out.
 
-**Test.** `test_a_sender_with_former_addresses_keeps_no_crash_from_the_next_room` in tests/e2e/test_endings.py, seen to fail without the fix.
+**Test.** `test_a_sender_with_former_addresses_keeps_no_crash_from_the_next_room` in tests/e2e/record/test_endings.py, seen to fail without the fix.

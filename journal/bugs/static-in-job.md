@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** Games must be rebuilt. In that one loop, jobs that use the static run in turn.
 
-**Test.** `tests/e2e/test_cxx_state.py::test_a_static_that_a_job_makes_leaves_the_same_stacks_on_any_threads`. Its game was seen to diverge without the fix.
+**Test.** `tests/e2e/replay/test_cxx_state.py::test_a_static_that_a_job_makes_leaves_the_same_stacks_on_any_threads`. Its game was seen to diverge without the fix.

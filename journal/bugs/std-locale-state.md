@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** Games must be rebuilt. Scopes and `draw` do not see the world's global locale, since to use it is to write it.
 
-**Test.** `tests/e2e/test_cxx_state.py::test_locales_and_facets_stay_as_they_were`, `test_the_standard_streams_stay_as_they_were_set_up` and `test_handlers_stay_set`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_cxx_state.py::test_locales_and_facets_stay_as_they_were`, `test_the_standard_streams_stay_as_they_were_set_up` and `test_handlers_stay_set`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** None.
 
-**Test.** `test_a_patch_that_differs_in_step_0_is_reported` in `tests/e2e/test_worker_views.py`, seen to fail without the fix.
+**Test.** `test_a_patch_that_differs_in_step_0_is_reported` in `tests/e2e/cluster/test_worker_views.py`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A watchdog's thread can wait up to 1 s, if the tick thread blocks SIGURG. A step that is killed in its first second, or has only waited since, still has no results in the log, as it has none of the files that it had yet to read.
 
-**Test.** `test_the_step_that_a_room_is_stopped_in_has_its_readings` and the two after it in `tests/e2e/test_instructions.py`, all seen to fail without the fix.
+**Test.** `test_the_step_that_a_room_is_stopped_in_has_its_readings` and the two after it in `tests/e2e/replay/test_instructions.py`, all seen to fail without the fix.

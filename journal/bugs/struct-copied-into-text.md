@@ -14,4 +14,4 @@ It is open for a string that holds other things too, and for one that a late mar
 
 **Cost.** A late patch that reshapes a struct is `inconclusive` if a new room keeps one in a string, even if the window never reads that.
 
-**Test.** `test_a_struct_that_is_copied_into_another_type_is_no_difference` and the test after it, in `tests/e2e/test_raw_storage.py`, seen to fail without the fix. The case of numbers is expected to fail. The last two tests guard the other side.
+**Test.** `test_a_struct_that_is_copied_into_another_type_is_no_difference` and the test after it, in `tests/e2e/patch/test_raw_storage.py`, seen to fail without the fix. The case of numbers is expected to fail. The last two tests guard the other side.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** An `rdtsc` just after a call, in assembly with no size that also takes that address, is not recorded.
 
-**Test.** The case `before_table` of `tests/e2e/test_instructions.py::test_an_instruction_in_assembly_with_no_size_is_given_again`, and `test_an_aligned_table_after_a_call_stays_as_it_is`, both seen to fail without the fix.
+**Test.** The case `before_table` of `tests/e2e/replay/test_instructions.py::test_an_instruction_in_assembly_with_no_size_is_given_again`, and `test_an_aligned_table_after_a_call_stays_as_it_is`, both seen to fail without the fix.

@@ -14,4 +14,4 @@ So are `optional` pointers to equal values, which a second model tester found: o
 
 **Cost.** Such keys are read once more in a step in which two tables' orders differ.
 
-**Test.** `tests/e2e/test_table_keys.py`, whose five kinds of key were seen to fail without the fix. Its tests of unions of pointers and of optional pointers are expected to fail.
+**Test.** `tests/e2e/patch/test_table_keys.py`, whose five kinds of key were seen to fail without the fix. Its tests of unions of pointers and of optional pointers are expected to fail.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A real difference in such a table is `inconclusive` too, in the first only [if another order could explain it](event-queue-doubted.md).
 
-**Test.** `test_an_order_by_a_pointer_within_a_key_settles_nothing` and `test_an_ignored_field_does_not_pair_lookalikes` in `tests/e2e/test_lookalikes.py`, seen to fail without the fix.
+**Test.** `test_an_order_by_a_pointer_within_a_key_settles_nothing` and `test_an_ignored_field_does_not_pair_lookalikes` in `tests/e2e/patch/test_lookalikes.py`, seen to fail without the fix.

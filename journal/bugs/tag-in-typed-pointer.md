@@ -12,4 +12,4 @@ Kind: verdict. State: partly fixed.
 **Cost.** A harmless patch is `inconclusive` if it moves an unaligned value in an arena by less than its alignment. A tag on zeros is still not seen if the two builds also put them at different places in an arena.
 That has no fix: a patch that only moves the untagged value by one more byte, as a bump allocator may, leaves the same word and the same zeros.
 
-**Test.** `tests/e2e/test_tagged_pointers.py`, seen to fail without the fix. Its last test is expected to fail.
+**Test.** `tests/e2e/patch/test_tagged_pointers.py`, seen to fail without the fix. Its last test is expected to fail.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** Each such try starts from the recorded room's files, and leaves a folder.
 
-**Test.** `test_a_server_that_enters_the_live_folder_by_itself_changes_nothing_there` in `tests/e2e/test_take_over_files.py`, seen to fail without the fix. That file's other tests were run once with such a server too.
+**Test.** `test_a_server_that_enters_the_live_folder_by_itself_changes_nothing_there` in `tests/e2e/replay/test_take_over_files.py`, seen to fail without the fix. That file's other tests were run once with such a server too.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** Games must be rebuilt. A game that locks one part twice to read, and drops it once, is refused until it closes the file or drops all its locks.
 
-**Test.** `tests/e2e/test_sqlite.py::test_nor_one_that_has_only_read_it_so_far`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_sqlite.py::test_nor_one_that_has_only_read_it_so_far`, seen to fail without the fix.

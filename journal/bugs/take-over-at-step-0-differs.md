@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_serving.py::test_a_session_that_was_taken_over_at_step_0_is_like_itself`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_serving.py::test_a_session_that_was_taken_over_at_step_0_is_like_itself`, seen to fail without the fix.

@@ -13,4 +13,4 @@ Still open: where the original is out of reach, as on another machine, a databas
 
 **Cost.** The first append to a large log copies it within the step: a model tester measured 955 ms for 500 MB. To copy it only when it is read would leave a false log for the engineer, and for the next room that takes over.
 
-**Test.** `tests/e2e/test_take_over_files.py`, seen to fail without the fix in all but two cases. Its last test is expected to fail.
+**Test.** `tests/e2e/replay/test_take_over_files.py`, seen to fail without the fix in all but two cases. Its last test is expected to fail.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** A game that always writes such a file before it reads it is refused too. The game must be rebuilt.
 
-**Test.** `test_no_room_takes_over_a_world_whose_file_has_no_name` in `tests/e2e/test_restored_process.py`, seen to fail without the fix.
+**Test.** `test_no_room_takes_over_a_world_whose_file_has_no_name` in `tests/e2e/replay/test_restored_process.py`, seen to fail without the fix.

@@ -13,4 +13,4 @@ That left a whole path outside all of these, as one from the room's config, and 
 
 **Cost.** Servers must be linked with the new SDK. A session holds its server's path. In a room that takes over, each use of a path takes a few more system calls, and the first change to a file copies it within the step. Another program does not find what the game writes at its usual path.
 
-**Test.** `tests/e2e/test_process_state.py::test_a_room_that_takes_over_leaves_the_live_rooms_files_alone`, seen to fail without the fixes, and the test after it.
+**Test.** `tests/e2e/replay/test_process_state.py::test_a_room_that_takes_over_leaves_the_live_rooms_files_alone`, seen to fail without the fixes, and the test after it.

@@ -11,4 +11,4 @@ Kind: access. State: fixed.
 
 **Cost.** A session that took over a file needs `--trust` too.
 
-**Test.** `tests/e2e/test_serving_imports.py::test_a_session_that_took_an_import_over_is_not_trusted_either`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_serving_imports.py::test_a_session_that_took_an_import_over_is_not_trusted_either`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** Games must be rebuilt for the first part. A folder's path may have 500 bytes, and the variables 2,000 in all. An engine that owns its memory must set its own again.
 
-**Test.** `tests/e2e/test_process_state.py::test_a_room_that_takes_over_has_the_games_folder_variables_and_clock`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_process_state.py::test_a_room_that_takes_over_has_the_games_folder_variables_and_clock`, seen to fail without the fix.

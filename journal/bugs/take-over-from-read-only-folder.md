@@ -19,4 +19,4 @@ A room that returns to an earlier one's folder gets a new one inside it. The gam
 
 **Cost.** None.
 
-**Test.** In `tests/e2e/test_take_over_files.py`: `test_a_server_may_start_where_it_cannot_keep_files`, and the cases `listing` and `entered` of `test_a_take_over_may_return_to_an_earlier_ones_folder`, all seen to fail without the fix. `test_it_then_finds_the_recorded_files_by_relative_paths_too` is expected to fail, and the test after it has what a cure must keep.
+**Test.** In `tests/e2e/replay/test_take_over_files.py`: `test_a_server_may_start_where_it_cannot_keep_files`, and the cases `listing` and `entered` of `test_a_take_over_may_return_to_an_earlier_ones_folder`, all seen to fail without the fix. `test_it_then_finds_the_recorded_files_by_relative_paths_too` is expected to fail, and the test after it has what a cure must keep.

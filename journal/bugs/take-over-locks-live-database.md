@@ -17,4 +17,4 @@ Still open, with the live room's files unharmed. A database that is written more
 
 **Cost.** The first query copies its whole database within the step, even one that nobody writes. That can wait 2 s for a writer. The test that forbade that copy is replaced by this one.
 
-**Test.** `test_a_reader_of_a_database_does_not_hold_up_the_live_rooms_writers` in `tests/e2e/test_take_over_files.py`, and the case `prepares` of `test_it_does_not_meet_a_live_writers_journal`, and `test_a_reader_is_told_to_wait_for_a_live_writer`, `test_so_is_one_whose_log_is_emptied_before_the_first_query` and `test_nor_does_it_come_back_once_the_game_has_had_its_own`, all seen to fail without the fixes. `test_only_the_first_lock_looks_for_the_files_copy` counts system calls. `test_a_database_is_whole_though_its_writer_never_pauses` is expected to fail.
+**Test.** `test_a_reader_of_a_database_does_not_hold_up_the_live_rooms_writers` in `tests/e2e/replay/test_take_over_files.py`, and the case `prepares` of `test_it_does_not_meet_a_live_writers_journal`, and `test_a_reader_is_told_to_wait_for_a_live_writer`, `test_so_is_one_whose_log_is_emptied_before_the_first_query` and `test_nor_does_it_come_back_once_the_game_has_had_its_own`, all seen to fail without the fixes. `test_only_the_first_lock_looks_for_the_files_copy` counts system calls. `test_a_database_is_whole_though_its_writer_never_pauses` is expected to fail.

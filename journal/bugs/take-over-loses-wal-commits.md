@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** Such a game cannot be taken over while its database is open. `--serve` writes nothing, and still works. Games must be rebuilt.
 
-**Test.** `tests/e2e/test_sqlite.py::test_no_room_takes_over_a_world_that_trusts_its_database`.
+**Test.** `tests/e2e/replay/test_sqlite.py::test_no_room_takes_over_a_world_that_trusts_its_database`.

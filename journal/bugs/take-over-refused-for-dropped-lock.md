@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_take_over_files.py::test_a_lock_that_another_descriptor_dropped_is_no_reason_to_refuse`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_take_over_files.py::test_a_lock_that_another_descriptor_dropped_is_no_reason_to_refuse`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_serving.py::test_a_take_over_at_the_end_of_a_young_room_has_the_marked_world` and `test_a_crash_is_taken_over_from_the_step_before_it`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_serving.py::test_a_take_over_at_the_end_of_a_young_room_has_the_marked_world` and `test_a_crash_is_taken_over_from_the_step_before_it`, seen to fail without the fix.

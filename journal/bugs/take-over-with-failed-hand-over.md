@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** One more trial in that case. If the first such value is made in the very last step, another `--step` is needed.
 
-**Test.** `tests/e2e/test_serving.py::test_a_patch_is_vouched_for_at_the_last_step_if_it_takes_over_there`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_serving.py::test_a_patch_is_vouched_for_at_the_last_step_if_it_takes_over_there`, seen to fail without the fix.

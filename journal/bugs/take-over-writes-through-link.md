@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** A lock that such a reader holds is dropped.
 
-**Test.** The cases `new_link`, `old_link` and `reader` of `tests/e2e/test_take_over_files.py::test_its_copies_are_whole`, seen to fail without the fix.
+**Test.** The cases `new_link`, `old_link` and `reader` of `tests/e2e/replay/test_take_over_files.py::test_its_copies_are_whole`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `test_a_session_that_took_over_has_its_games_name` in `tests/e2e/test_serving.py`, seen to fail without the fix.
+**Test.** `test_a_session_that_took_over_has_its_games_name` in `tests/e2e/replay/test_serving.py`, seen to fail without the fix.

@@ -12,4 +12,4 @@ work. With none, the work runs on the caller's thread. A re-run's restorer had t
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_server_start.py::test_a_recorder_that_is_refused_threads_runs_with_fewer`, seen to fail without the fix.
+**Test.** `tests/e2e/install/test_server_start.py::test_a_recorder_that_is_refused_threads_runs_with_fewer`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** Those two, in `tests/e2e/test_debugger.py`, on such a machine.
+**Test.** Those two, in `tests/e2e/record/test_debugger.py`, on such a machine.

@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_server_habits.py::test_a_step_that_fails_is_marked`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_server_habits.py::test_a_step_that_fails_is_marked`, seen to fail without the fix.

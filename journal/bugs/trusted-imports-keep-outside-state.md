@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** Games must be rebuilt. A game that keeps such a stream outside any scope gets `cannot_rerun`, unless `TICKREC_ALLOW_IMPORTS` names `fopencookie`.
 
-**Test.** `tests/e2e/test_library_state.py`, seen to fail without the fix, except for its `bitmap` case.
+**Test.** `tests/e2e/replay/test_library_state.py`, seen to fail without the fix, except for its `bitmap` case.

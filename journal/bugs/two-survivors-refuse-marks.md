@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_releases.py::test_two_survivors_show_their_marks_once_the_keys_owner_gives_the_rest_up`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_releases.py::test_two_survivors_show_their_marks_once_the_keys_owner_gives_the_rest_up`, seen to fail without the fix.

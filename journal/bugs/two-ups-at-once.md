@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_local_cluster.py::test_of_several_starts_at_once_one_wins`. Seen to fail without the fix.
+**Test.** `tests/e2e/install/test_local_cluster.py::test_of_several_starts_at_once_one_wins`. Seen to fail without the fix.

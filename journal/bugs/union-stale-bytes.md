@@ -11,4 +11,4 @@ Kind: verdict. State: open.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_false_differences.py::test_what_a_unions_other_member_left_behind_is_no_difference` is expected to fail.
+**Test.** `tests/e2e/patch/test_false_differences.py::test_what_a_unions_other_member_left_behind_is_no_difference` is expected to fail.

@@ -12,5 +12,5 @@ temporary no type, so a difference in one is unsettled.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_compared_state.py::test_a_global_is_compared_whatever_its_symbol_is_called`, seen to fail
+**Test.** `tests/e2e/patch/test_compared_state.py::test_a_global_is_compared_whatever_its_symbol_is_called`, seen to fail
 without the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** One report from every recorder for each 2,000 marks. `unreachable` marks are released by id, or after `drain --lost`. Older commands send no filter, and stay unsafe.
 
-**Test.** `src/gateway/changes_test.cpp`, and `tests/e2e/test_releases.py::test_a_mark_that_is_reopened_while_the_release_asks_is_kept`, seen to fail without the fix.
+**Test.** `src/gateway/changes_test.cpp`, and `tests/e2e/cluster/test_releases.py::test_a_mark_that_is_reopened_while_the_release_asks_is_kept`, seen to fail without the fix.

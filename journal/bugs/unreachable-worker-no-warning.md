@@ -11,4 +11,4 @@ Kind: promise. State: open.
 
 **Cost.** None.
 
-**Test.** Expected to fail: `tests/e2e/test_worker.py::test_status_warns_of_a_worker_that_cannot_be_called`.
+**Test.** Expected to fail: `tests/e2e/cluster/test_worker.py::test_status_warns_of_a_worker_that_cannot_be_called`.

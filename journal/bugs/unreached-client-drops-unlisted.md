@@ -11,4 +11,4 @@ Kind: promise. State: open.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_clients.py::test_what_a_client_drops_is_listed_though_it_never_reaches_the_uplink`, expected to fail.
+**Test.** `tests/e2e/record/test_clients.py::test_what_a_client_drops_is_listed_though_it_never_reaches_the_uplink`, expected to fail.

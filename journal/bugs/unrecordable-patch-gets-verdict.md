@@ -14,4 +14,4 @@ its room. A patch that crashes in the step of the call is still said to crash.
 
 **Cost.** A patch that only prints what such a call gives needs a scope, as it would in a room.
 
-**Test.** `tests/e2e/test_unrecordable_patches.py`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_unrecordable_patches.py`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** A machine that serves two clusters from one folder gets exit 3 until both have been sent.
 
-**Test.** `tests/e2e/test_unsent.py::test_it_names_a_session_of_another_token_name_and_fails` and `test_it_finds_a_session_that_was_kept_under_another_home`, seen to fail without the fix. `Settings.AServiceWithNoHomeHasItsUsersFolders`.
+**Test.** `tests/e2e/record/test_unsent.py::test_it_names_a_session_of_another_token_name_and_fails` and `test_it_finds_a_session_that_was_kept_under_another_home`, seen to fail without the fix. `Settings.AServiceWithNoHomeHasItsUsersFolders`.

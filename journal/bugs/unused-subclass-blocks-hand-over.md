@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None. A subclass that gains a field, or changes the type of one, is still an obstacle.
 
-**Test.** `tests/e2e/test_counterparts.py::test_a_subclass_that_no_block_needs_is_no_obstacle`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_counterparts.py::test_a_subclass_that_no_block_needs_is_no_obstacle`, seen to fail without the fix.

@@ -13,4 +13,4 @@ and refuses a folder of `init`. A first fix read only the newer file, and a mode
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_local_cluster.py::test_edits_to_its_settings_are_used_and_kept`, and the two tests after it. Seen to fail without the fix.
+**Test.** `tests/e2e/install/test_local_cluster.py::test_edits_to_its_settings_are_used_and_kept`, and the two tests after it. Seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_local_cluster.py::test_a_folder_and_its_copy_keep_their_own_ports`, seen to fail without the fix.
+**Test.** `tests/e2e/install/test_local_cluster.py::test_a_folder_and_its_copy_keep_their_own_ports`, seen to fail without the fix.

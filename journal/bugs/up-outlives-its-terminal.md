@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** A cluster that should outlast its terminal needs `--detach`, as the help says.
 
-**Test.** `tests/e2e/test_local_cluster.py::test_it_stops_with_its_terminal_unless_that_is_ignored`, seen to fail without the fix.
+**Test.** `tests/e2e/install/test_local_cluster.py::test_it_stops_with_its_terminal_unless_that_is_ignored`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: loss. State: fixed.
 
 **Cost.** None.
 
-**Test.** `test_it_leaves_the_settings_of_init_though_the_operators_were_moved` and `test_a_refused_budget_is_not_remembered` in tests/e2e/test_local_cluster.py, seen to fail without the fix.
+**Test.** `test_it_leaves_the_settings_of_init_though_the_operators_were_moved` and `test_a_refused_budget_is_not_remembered` in tests/e2e/install/test_local_cluster.py, seen to fail without the fix.

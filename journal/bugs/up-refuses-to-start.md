@@ -12,4 +12,4 @@ marks held.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_local_cluster.py::test_it_starts_with_a_drained_recorder`. Seen to fail without the fix.
+**Test.** `tests/e2e/install/test_local_cluster.py::test_it_starts_with_a_drained_recorder`. Seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_local_cluster.py::test_it_refuses_a_setting_that_each_server_needs_its_own_of`, seen to fail without the fix.
+**Test.** `tests/e2e/install/test_local_cluster.py::test_it_refuses_a_setting_that_each_server_needs_its_own_of`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** A room's token cannot be changed by editing the file and killing its uplink.
 
-**Test.** `tests/e2e/test_server_habits.py::test_the_next_uplink_starts_after_the_server_changes_its_folder` and `tests/e2e/test_server_habits.py::test_the_next_uplink_starts_though_the_settings_can_no_longer_be_read`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_server_habits.py::test_the_next_uplink_starts_after_the_server_changes_its_folder` and `tests/e2e/record/test_server_habits.py::test_the_next_uplink_starts_though_the_settings_can_no_longer_be_read`, seen to fail without the fix.

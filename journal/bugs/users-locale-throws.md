@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** Games must be rebuilt.
 
-**Test.** `tests/e2e/test_cxx_state.py::test_the_users_locale_is_the_classic_one`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_cxx_state.py::test_the_users_locale_is_the_classic_one`, seen to fail without the fix.

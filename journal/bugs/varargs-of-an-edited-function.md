@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_counterparts.py::test_the_varargs_of_an_edited_function_differ_at_once`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_counterparts.py::test_the_varargs_of_an_edited_function_differ_at_once`, seen to fail without the fix.

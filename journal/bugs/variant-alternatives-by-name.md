@@ -12,4 +12,4 @@ another type. An alternative that is gone, in place of one that is new, settles 
 
 **Cost.** A patch that moves an alternative to another namespace starts from step 0, if it changes code.
 
-**Test.** `tests/e2e/test_undeclared_state.py::test_a_variants_alternatives_go_by_their_whole_names`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_undeclared_state.py::test_a_variants_alternatives_go_by_their_whole_names`, seen to fail without the fix.

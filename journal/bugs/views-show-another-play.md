@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** A script that gives `from` and a patch to `inspect`, `history` or `frames` needs `whole=1` for the earlier behaviour.
 
-**Test.** `test_a_comparison_shows_the_play_that_its_verdict_is_of` in `tests/e2e/test_web_truth.py`. Its second case was seen to fail without the fix, and the first guards the other side.
+**Test.** `test_a_comparison_shows_the_play_that_its_verdict_is_of` in `tests/e2e/web/test_web_truth.py`. Its second case was seen to fail without the fix, and the first guards the other side.

@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** One more full comparison at the end, if a coroutine has waited in an edited function.
 
-**Test.** `tests/e2e/test_counterparts.py::test_an_edited_expression_that_waits_differs_when_it_goes_on`, seen to fail without the fix. `test_an_edited_expression_that_still_waits_at_the_end_is_not_passed` guards the other side.
+**Test.** `tests/e2e/patch/test_counterparts.py::test_an_edited_expression_that_waits_differs_when_it_goes_on`, seen to fail without the fix. `test_an_edited_expression_that_still_waits_at_the_end_is_not_passed` guards the other side.

@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** Games must be rebuilt.
 
-**Test.** `tests/e2e/test_file_calls.py::test_wide_characters_are_read_and_written`, seen to fail without the fix.
+**Test.** `tests/e2e/replay/test_file_calls.py::test_wide_characters_are_read_and_written`, seen to fail without the fix.

@@ -12,5 +12,5 @@ linker packs literals end to end, so nothing tells its rest from the next one. F
 
 **Cost.** One-letter narrow literals that lie side by side can pass for a wide one. An untyped pointer to one is then [`inconclusive`](letter-differs-by-its-neighbours.md) if its neighbours change.
 
-**Test.** `test_a_literal_is_compared_whole` and `test_a_hand_over_finds_a_wide_literal_whole` in `tests/e2e/test_lookalikes.py`, seen to fail without the
+**Test.** `test_a_literal_is_compared_whole` and `test_a_hand_over_finds_a_wide_literal_whole` in `tests/e2e/patch/test_lookalikes.py`, seen to fail without the
 fix. The first one's `char` case is expected to fail.

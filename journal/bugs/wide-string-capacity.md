@@ -12,5 +12,5 @@ a page that a `char*` starts is unsettled, as an array's is.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_false_differences.py::test_a_wide_string_goes_by_its_text` and
+**Test.** `tests/e2e/patch/test_false_differences.py::test_a_wide_string_goes_by_its_text` and
 `test_what_follows_a_text_in_its_block_settles_nothing`, seen to fail without the fix.

@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_stalls.py::test_the_hangs_mark_opens_before_the_step_and_reruns_when_widened`. The tester's script fails without the fix.
+**Test.** `tests/e2e/record/test_stalls.py::test_the_hangs_mark_opens_before_the_step_and_reruns_when_widened`. The tester's script fails without the fix.

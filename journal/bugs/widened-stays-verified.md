@@ -11,4 +11,4 @@ Kind: verdict. State: fixed.
 
 **Cost.** One more re-run for each widening. Until workers are upgraded, a widened mark shows as `saved`.
 
-**Test.** `tests/e2e/test_widening.py::test_a_widened_mark_is_verified_again`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_widening.py::test_a_widened_mark_is_verified_again`, seen to fail without the fix.

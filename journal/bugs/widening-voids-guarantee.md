@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** None. An older `tickrec` still opens the widest hold.
 
-**Test.** `tests/e2e/test_widening.py::test_a_widening_stops_before_a_step_that_cannot_be_rerun`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_widening.py::test_a_widening_stops_before_a_step_that_cannot_be_rerun`, seen to fail without the fix.

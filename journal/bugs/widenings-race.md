@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** None.
 
-**Test.** `MarkWindow.IsTheUnionOfTheHoldsThatGuaranteeSomething`. `tests/e2e/test_widening.py::test_widenings_that_know_nothing_of_each_other_both_count` runs the real programs, but cannot force the race: it passed without the fix in the one run that was made.
+**Test.** `MarkWindow.IsTheUnionOfTheHoldsThatGuaranteeSomething`. `tests/e2e/cluster/test_widening.py::test_widenings_that_know_nothing_of_each_other_both_count` runs the real programs, but cannot force the race: it passed without the fix in the one run that was made.

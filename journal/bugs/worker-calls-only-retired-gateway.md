@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/test_worker.py::test_a_worker_verifies_marks_once_its_only_configured_gateway_is_retired`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_worker.py::test_a_worker_verifies_marks_once_its_only_configured_gateway_is_retired`, seen to fail without the fix.

@@ -12,4 +12,4 @@ been named for 15 s. An older worker takes that for an unknown call, as it did t
 
 **Cost.** The re-run of a caller that is paused for 15 s starts again.
 
-**Test.** `tests/e2e/test_worker_views.py::test_a_worker_drops_a_rerun_whose_caller_has_gone`, seen to fail without the fix.
+**Test.** `tests/e2e/cluster/test_worker_views.py::test_a_worker_drops_a_rerun_whose_caller_has_gone`, seen to fail without the fix.

@@ -13,4 +13,4 @@ To let a root with an empty array grow where its block has no spare byte was bui
 
 **Cost.** One more pass over the world in a hand-over of such a root.
 
-**Test.** `tests/e2e/test_root_tails.py::test_zeros_after_the_root_do_not_hinder_a_new_order`, seen to fail without the fix. The next guards the other side, and the one after it is expected to fail.
+**Test.** `tests/e2e/patch/test_root_tails.py::test_zeros_after_the_root_do_not_hinder_a_new_order`, seen to fail without the fix. The next guards the other side, and the one after it is expected to fail.

@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** One more call in that room's first press.
 
-**Test.** `tests/e2e/test_uplink.py::test_a_room_that_names_only_recorders_of_one_zone_saves_a_press`, seen to fail without the fix.
+**Test.** `tests/e2e/record/test_uplink.py::test_a_room_that_names_only_recorders_of_one_zone_saves_a_press`, seen to fail without the fix.

@@ -12,8 +12,8 @@
 #include "cli/target.hpp"
 #include "format/archive.hpp"
 #include "protocol/worker_query.hpp"
-#include "rerun/checks/junit.hpp"
-#include "rerun/file_recording.hpp"
+#include "rerun/source/file_recording.hpp"
+#include "rerun/trial/junit.hpp"
 
 namespace tickrec::cli {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/text.hpp"
 #include "cli/target.hpp"
-#include "rerun/debugger.hpp"
+#include "rerun/replay/debugger.hpp"
 
 namespace tickrec::cli {
 namespace {

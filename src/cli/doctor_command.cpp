@@ -6,7 +6,7 @@
 #include "game/loader/marks_header.hpp"
 #include "rerun/doctor/examination.hpp"
 #include "rerun/doctor/library_checks.hpp"
-#include "rerun/log_cursor.hpp"
+#include "rerun/source/log_cursor.hpp"
 #include "sdk/capture/capture.hpp"
 
 namespace tickrec::cli {

@@ -5,7 +5,7 @@
 #include "base/files.hpp"
 #include "base/text.hpp"
 #include "cli/target.hpp"
-#include "rerun/transfer.hpp"
+#include "rerun/source/transfer.hpp"
 
 namespace tickrec::cli {
 namespace {

@@ -2,7 +2,7 @@
 
 #include "base/text.hpp"
 #include "cli/target.hpp"
-#include "rerun/traffic.hpp"
+#include "rerun/replay/traffic.hpp"
 
 namespace tickrec::cli {
 namespace {

@@ -5,7 +5,7 @@
 #include "cli/mark_choice.hpp"
 #include "cli/table.hpp"
 #include "gateway/api/json.hpp"
-#include "gateway/mark_maker.hpp"
+#include "protocol/mark_maker.hpp"
 
 namespace tickrec::cli {
 namespace {

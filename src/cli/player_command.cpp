@@ -2,7 +2,7 @@
 
 #include "base/priority.hpp"
 #include "cli/command.hpp"
-#include "rerun/child.hpp"
+#include "rerun/process/child.hpp"
 
 namespace tickrec::cli {
 namespace {

@@ -7,7 +7,7 @@
 #include "cli/mark_choice.hpp"
 #include "cli/target.hpp"
 #include "format/imported_build.hpp"
-#include "rerun/serving.hpp"
+#include "rerun/trial/serving.hpp"
 #include "sdk/room/resume.hpp"
 
 namespace tickrec::cli {

@@ -10,7 +10,7 @@
 #include "cli/mark_choice.hpp"
 #include "cli/table.hpp"
 #include "game/loader/definition.hpp"
-#include "rerun/file_recording.hpp"
+#include "rerun/source/file_recording.hpp"
 
 namespace tickrec::cli {
 namespace {

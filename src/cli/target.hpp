@@ -3,8 +3,8 @@
 #include <memory>
 
 #include "cli/command.hpp"
-#include "rerun/cluster_recording.hpp"
-#include "rerun/trial.hpp"
+#include "rerun/source/cluster_recording.hpp"
+#include "rerun/trial/trial.hpp"
 
 // What the commands that re-run something have in common.
 namespace tickrec::cli {

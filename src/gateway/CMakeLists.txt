@@ -1,1 +1,2 @@
-tickrec_library(gateway LINKS tickrec_protocol dep::utf8proc TEST_LINKS tickrec_recorder tickrec_sim)
+tickrec_library(gateway FOLDERS changes index query repair
+  LINKS tickrec_protocol dep::utf8proc TEST_LINKS tickrec_recorder tickrec_sim)

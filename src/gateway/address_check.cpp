@@ -1,7 +1,7 @@
 #include "gateway/address_check.hpp"
 
 #include "base/text.hpp"
-#include "gateway/timing.hpp"
+#include "gateway/index/timing.hpp"
 #include "protocol/rpc.hpp"
 
 namespace tickrec::gateway {

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "gateway/fleet.hpp"
+#include "gateway/index/fleet.hpp"
 #include "os/host.hpp"
 #include "os/scope.hpp"
 #include "protocol/gateway.pb.h"

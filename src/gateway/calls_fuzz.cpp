@@ -1,7 +1,7 @@
 #include "base/log.hpp"
 #include "gateway/fake_inventories.hpp"
 #include "gateway/gateway.hpp"
-#include "gateway/timing.hpp"
+#include "gateway/index/timing.hpp"
 #include "recorder/recorder.hpp"
 #include "sim/universe.hpp"
 

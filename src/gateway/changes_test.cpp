@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "gateway/mark_maker.hpp"
 #include "gateway/small_cluster.hpp"
+#include "protocol/mark_maker.hpp"
 
 // Edits, drains and releases through a gateway whose index is behind.
 namespace tickrec::gateway {
@@ -185,7 +185,7 @@ TEST_F(Changes, OfTwoEditsThroughGatewaysThatReachNoHolderInCommonOneWins) {
   }
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
 TEST_F(Changes, DISABLED_SoDoesOneOnRecordersThatAreTooOldToKnowOfClaims) {
   const std::string mark = settled_mark();
   for (auto& [address, receiver] : universe.wires.receivers) {
@@ -526,7 +526,7 @@ TEST_F(Changes, InASplitAGatewaySaysThatAMarkMayHaveBeenWidened) {
   EXPECT_EQ(ask(about<LocateMark>(mark))->unheard(), 3U);
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
 TEST_F(Changes, DISABLED_InASplitAGatewayShowsNoOwnerThatHasBeenReplaced) {
   start_seventh_recorder();
   const std::string mark = settled_mark();
@@ -577,7 +577,7 @@ TEST_F(Changes, AWideningIsAnsweredOnlyOnceAGatewayWhoseNewsIsLateHasIt) {
   EXPECT_EQ(ask(about<DescribeMark>(mark))->holds_size(), 2);
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
 TEST_F(Changes, DISABLED_AWideningIsNotShownBeforeItIsSaved) {
   Keep keep = keep_of_new_mark();
   for (const char* holder : {"a", "b", "c"}) ASSERT_TRUE(ask(keep, holder));

@@ -4,8 +4,8 @@
 
 #include "base/log.hpp"
 #include "gateway/fake_inventories.hpp"
-#include "gateway/index.hpp"
-#include "gateway/timing.hpp"
+#include "gateway/index/index.hpp"
+#include "gateway/index/timing.hpp"
 #include "sim/universe.hpp"
 
 namespace tickrec::gateway::testing {

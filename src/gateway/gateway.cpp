@@ -1,11 +1,11 @@
 #include "gateway/gateway.hpp"
 
-#include "gateway/fresh_reports.hpp"
-#include "gateway/revocation_quorum.hpp"
-#include "gateway/search.hpp"
-#include "gateway/summaries.hpp"
-#include "gateway/timing.hpp"
-#include "gateway/warnings.hpp"
+#include "gateway/changes/revocation_quorum.hpp"
+#include "gateway/index/fresh_reports.hpp"
+#include "gateway/index/timing.hpp"
+#include "gateway/query/search.hpp"
+#include "gateway/query/summaries.hpp"
+#include "gateway/query/warnings.hpp"
 #include "protocol/authority.hpp"
 
 namespace tickrec::gateway {

@@ -77,7 +77,7 @@ TEST_F(InterruptedRelease, StopsEditsWhileAStalledDiskHasIt) {
   EXPECT_FALSE(is_reopened && is_released());
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
 TEST_F(InterruptedRelease, DISABLED_StopsThemThoughTheOtherHoldersHaveRestarted) {
   begin_release();
   universe.wires.isolate("a");

@@ -378,7 +378,7 @@ TEST_F(FullShares, NorOfAMachineThatStaysDown) {
   EXPECT_EQ(short_marks(), 0U);
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
 TEST_F(FullShares, DISABLED_NorDoTheyDelayThat) {
   stop({"c"});
   universe.run_for(80s);

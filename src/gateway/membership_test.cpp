@@ -152,7 +152,7 @@ TEST_F(Membership, TheHalfOfASplitThatCannotHearAnUndoCallsNothingSafeToStop) {
   EXPECT_FALSE(ask(request, "east")->safe_to_stop());
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
 TEST_F(Membership, DISABLED_ADrainIsUndoneThoughMostMachinesAreDead) {
   start_seventh_recorder();
   ASSERT_TRUE(drain("a"));
@@ -202,7 +202,7 @@ TEST_F(Membership, ARecorderThatCannotCallOutIsToldOfItsDrain) {
   EXPECT_FALSE(takes_marks("a"));
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
 TEST_F(Membership, DISABLED_SoIsOneThatWasOffUntilItsDrainWasOver) {
   stop({"a"});
   ASSERT_TRUE(drain("a"));
@@ -586,7 +586,7 @@ TEST_P(Drill, StopsIfAnEmptyRecorderJoinsItToTheLiveCluster) {
   }
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
 TEST_F(Membership, DISABLED_ADrillsGatewayWithTheLiveSettingsReleasesNoLiveMark) {
   const std::string mark = save_mark({"a", "b", "c"});
   sim::Process& gateway = restart("drill");
@@ -600,7 +600,7 @@ TEST_F(Membership, DISABLED_ADrillsGatewayWithTheLiveSettingsReleasesNoLiveMark)
   EXPECT_TRUE(ask(about<protocol::LocateMark>(mark)));
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
 TEST_F(Membership, DISABLED_ADrillsRecorderWithTheLiveSettingsTakesNoLiveMark) {
   universe.storage("drill") = universe.storage("a").copy();
   start_recorder("drill");

@@ -239,7 +239,7 @@ TEST_F(Operations, AMarkIsNotOldIfItsHoldersAreEvenSlowerThanItsRoom) {
   EXPECT_EQ(older_than(kMonth), 0);
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
 TEST_F(Operations, DISABLED_AMarkIsNotOldIfItsOnlyReadingThatIsNotSlowIsFast) {
   start_seventh_recorder();
   for (const char* gateway : {"east", "west"}) running.erase(gateway);
@@ -268,7 +268,7 @@ struct FastCalendars : Operations {
 
 TEST_F(FastCalendars, DoNotKeepAMarkNew) { EXPECT_EQ(newer_than(20s), 0); }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
 TEST_F(FastCalendars, DISABLED_DoNotMakeItNewOnceTheirReadingHasComeTrue) {
   move_every_calendar(kError);
   EXPECT_EQ(newer_than(1h), 0);
@@ -293,7 +293,7 @@ TEST_F(Operations, OldMarksAreNotNewOnceEveryCalendarIsPutBack) {
   EXPECT_EQ(newer_than(20s), 0);
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
 TEST_F(Operations, DISABLED_AMarkIsNotOldOnceItsSlowHoldersHaveBeenReplaced) {
   user.calendar_error = -kError;
   start_seventh_recorder();

@@ -37,7 +37,7 @@ TEST_F(PartialRegistrar, HidesNoWideningIfAWindowLacksAHolder) {
   EXPECT_TRUE(finds_the_widening_from({"a", "b", "c"}));
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
 TEST_F(PartialRegistrar, DISABLED_NorIfItNamesJustTheFirstWindowsHolders) {
   hold(format::Hold::WINDOW, {"a", "b", "c"});
   EXPECT_TRUE(finds_the_widening_from({"a", "b", "c"}));

@@ -1,7 +1,7 @@
 #include "gateway/peers.hpp"
 
 #include "base/limits.hpp"
-#include "gateway/timing.hpp"
+#include "gateway/index/timing.hpp"
 #include "protocol/rpc.hpp"
 
 namespace tickrec::gateway {

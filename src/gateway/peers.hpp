@@ -4,7 +4,7 @@
 #include <set>
 #include <vector>
 
-#include "gateway/index.hpp"
+#include "gateway/index/index.hpp"
 #include "os/host.hpp"
 #include "os/scope.hpp"
 

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "format/object.hpp"
-#include "gateway/timing.hpp"
+#include "gateway/index/timing.hpp"
 #include "protocol/recorder_choice.hpp"
 
 namespace tickrec::gateway {

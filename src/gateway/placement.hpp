@@ -5,7 +5,7 @@
 #include <unordered_map>
 #include <vector>
 
-#include "gateway/index.hpp"
+#include "gateway/index/index.hpp"
 #include "os/host.hpp"
 
 namespace tickrec::gateway {

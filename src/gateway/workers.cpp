@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "gateway/timing.hpp"
+#include "gateway/index/timing.hpp"
 #include "protocol/worker_query.hpp"
 
 namespace tickrec::gateway {

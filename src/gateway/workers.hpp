@@ -5,7 +5,7 @@
 #include <set>
 #include <unordered_map>
 
-#include "gateway/index.hpp"
+#include "gateway/index/index.hpp"
 #include "os/network.hpp"
 
 namespace tickrec::gateway {

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/fake_fleet.hpp"
-#include "gateway/summaries.hpp"
+#include "gateway/query/summaries.hpp"
 
 namespace tickrec::gateway {
 namespace {

@@ -1,1 +1,2 @@
-tickrec_library(recorder FOLDERS directory LINKS tickrec_protocol TEST_LINKS tickrec_sim)
+tickrec_library(recorder FOLDERS directory disk repair store
+  LINKS tickrec_protocol TEST_LINKS tickrec_sim)

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "recorder/store.hpp"
+#include "recorder/store/store.hpp"
 
 namespace tickrec::recorder {
 

@@ -1,5 +1,5 @@
 // A recorder whose disk has less to give than its budget, or whose budget is lowered.
-#include "recorder/scrubber.hpp"
+#include "recorder/store/scrubber.hpp"
 #include "recorder/testing.hpp"
 
 namespace tickrec::recorder::testing {

@@ -1,4 +1,4 @@
-#include "recorder/identity.hpp"
+#include "recorder/disk/identity.hpp"
 #include "recorder/testing.hpp"
 
 namespace tickrec::recorder::testing {

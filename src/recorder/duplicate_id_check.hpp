@@ -2,7 +2,7 @@
 
 #include "os/scope.hpp"
 #include "protocol/recorder.pb.h"
-#include "recorder/identity.hpp"
+#include "recorder/disk/identity.hpp"
 
 namespace tickrec::recorder {
 

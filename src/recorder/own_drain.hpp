@@ -2,7 +2,7 @@
 
 #include "protocol/cluster_facts.hpp"
 #include "protocol/recorder.pb.h"
-#include "recorder/ledger.hpp"
+#include "recorder/store/ledger.hpp"
 
 namespace tickrec::recorder {
 

@@ -3,7 +3,7 @@
 #include "base/log.hpp"
 #include "protocol/heartbeat.hpp"
 #include "protocol/rpc.hpp"
-#include "recorder/listing.hpp"
+#include "recorder/store/listing.hpp"
 
 namespace tickrec::recorder {
 namespace {

@@ -4,7 +4,7 @@
 
 #include "os/scope.hpp"
 #include "protocol/inventory.pb.h"
-#include "recorder/store.hpp"
+#include "recorder/store/store.hpp"
 
 namespace tickrec::recorder {
 

@@ -4,7 +4,7 @@
 #include "protocol/access.hpp"
 #include "protocol/inventory.pb.h"
 #include "recorder/own_drain.hpp"
-#include "recorder/store.hpp"
+#include "recorder/store/store.hpp"
 
 namespace tickrec::recorder {
 

@@ -301,7 +301,7 @@ TEST_F(Streaming, SoDoesOneWhoseLinkTakesLongOverEachRun) {
   EXPECT_EQ(reports().rbegin()->second.log().gaps_size(), 0);
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
 TEST_F(Streaming, DISABLED_APressDoesNotWaitForAllTheLogThatARoomIsAhead) {
   room.keeps_unread_steps = true;
   start_all();
@@ -542,7 +542,7 @@ TEST_F(Streaming, ALongWindowHasItsOldScreenshotsAndItsNewOnesOnce) {
   EXPECT_EQ(sizes_of_held_screenshots(), (std::multiset<uint64_t>{100, 200}));
 }
 
-// It is expected to fail, and tests/e2e/test_open_bugs.py runs it.
+// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
 TEST_F(Streaming, DISABLED_AMarkKeepsRoutineScreenshotsThoughItsMachineIsLostBeforeTheAftermath) {
   start_all();
   play(5s);

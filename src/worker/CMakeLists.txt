@@ -1,1 +1,1 @@
-tickrec_library(worker LINKS tickrec_rerun tickrec_gateway tickrec_http)
+tickrec_library(worker LINKS tickrec_rerun tickrec_http)

@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "rerun/timeline.hpp"
+#include "rerun/trial/timeline.hpp"
 
 namespace tickrec::worker {
 

@@ -6,8 +6,8 @@
 
 #include "os/turnstile.hpp"
 #include "protocol/settings.hpp"
-#include "rerun/cluster_recording.hpp"
-#include "rerun/trial.hpp"
+#include "rerun/source/cluster_recording.hpp"
+#include "rerun/trial/trial.hpp"
 
 namespace tickrec::worker {
 

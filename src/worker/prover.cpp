@@ -2,7 +2,7 @@
 
 #include "base/limits.hpp"
 #include "base/log.hpp"
-#include "gateway/mark_maker.hpp"
+#include "protocol/mark_maker.hpp"
 #include "protocol/newer_format.hpp"
 #include "protocol/proof_steps.hpp"
 

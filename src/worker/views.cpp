@@ -7,7 +7,7 @@
 #include "base/text.hpp"
 #include "game/loader/definition.hpp"
 #include "protocol/gateway.pb.h"
-#include "rerun/checks/batch.hpp"
+#include "rerun/trial/batch.hpp"
 #include "worker/frames.hpp"
 
 namespace tickrec::worker {

@@ -2,7 +2,7 @@
 
 #include "base/recent.hpp"
 #include "protocol/worker.pb.h"
-#include "rerun/timeline.hpp"
+#include "rerun/trial/timeline.hpp"
 #include "worker/jobs.hpp"
 
 namespace tickrec::worker {

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "format/window.hpp"
-#include "gateway/mark_maker.hpp"
 #include "os/scope.hpp"
+#include "protocol/mark_maker.hpp"
 #include "protocol/rpc.hpp"
 #include "simulation/referee.hpp"
 

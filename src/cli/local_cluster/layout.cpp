@@ -12,7 +12,7 @@
 #include "base/text.hpp"
 #include "protocol/authority.hpp"
 #include "protocol/settings_file.hpp"
-#include "recorder/budget.hpp"
+#include "recorder/disk/budget.hpp"
 
 namespace tickrec::local_cluster {
 namespace {

@@ -1,1 +1,1 @@
-tickrec_library(game LINKS tickrec_elf dep::xxhash ${CMAKE_DL_LIBS})
+tickrec_library(game FOLDERS ../io LINKS tickrec_elf dep::xxhash ${CMAKE_DL_LIBS})

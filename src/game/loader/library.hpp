@@ -3,12 +3,12 @@
 #include <filesystem>
 #include <memory>
 
+#include "game/io/surroundings.hpp"
 #include "game/loader/definition.hpp"
 #include "game/loader/game.hpp"
 #include "game/loader/job_runner.hpp"
 #include "game/loader/marked_code.hpp"
 #include "game/loader/obstacles.hpp"
-#include "game/loader/surroundings.hpp"
 #include "game/runtime/exchange.hpp"
 
 namespace tickrec::game {

@@ -1,6 +1,6 @@
 // Instructions such as rdtsc pass through no gate. So as a game is linked, tickrec-mark moves each
-// into a stub (src/game/marks/instruction_stubs.cpp). The stub runs it, pushes the registers that
-// it has written and an Event, calls the recorder, and pops them again.
+// into a stub (src/game/instrument/instruction_stubs.cpp). The stub runs it, pushes the registers
+// that it has written and an Event, calls the recorder, and pops them again.
 #pragma once
 
 #include <array>

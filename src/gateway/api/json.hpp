@@ -3,8 +3,8 @@
 #include <string_view>
 
 #include "base/json.hpp"
-#include "gateway/mark_maker.hpp"
 #include "protocol/gateway.pb.h"
+#include "protocol/mark_maker.hpp"
 
 // The gateway's answers as JSON. Commands and the HTTP API print the same, and docs/api.md has it.
 namespace tickrec::api {

@@ -5,7 +5,7 @@
 
 #include "recorder/directory/overlay.hpp"
 #include "recorder/directory/registry.hpp"
-#include "recorder/store.hpp"
+#include "recorder/store/store.hpp"
 
 namespace tickrec::recorder {
 

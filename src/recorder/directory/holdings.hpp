@@ -1,7 +1,7 @@
 #pragma once
 
 #include "recorder/directory/registry.hpp"
-#include "recorder/store.hpp"
+#include "recorder/store/store.hpp"
 
 // What the directory needs to know of a recorder's own store.
 namespace tickrec::recorder {

@@ -2,7 +2,7 @@
 
 #include <xxhash.h>
 
-#include "recorder/neighbours.hpp"
+#include "recorder/store/neighbours.hpp"
 
 namespace tickrec::recorder {
 namespace {

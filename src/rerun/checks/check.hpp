@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "rerun/checks/lua_memory.hpp"
-#include "rerun/inspection.hpp"
+#include "rerun/replay/inspection.hpp"
 
 struct lua_State;
 

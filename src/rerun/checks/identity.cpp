@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "game/types/fingerprint.hpp"
-#include "game/types/typed_world.hpp"
+#include "state/types/fingerprint.hpp"
+#include "state/types/typed_world.hpp"
 
 namespace tickrec::rerun {
 namespace {

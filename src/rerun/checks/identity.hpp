@@ -1,6 +1,6 @@
 #pragma once
 
-#include "game/types/value.hpp"
+#include "state/types/value.hpp"
 
 // When two parts of a world are one object, however each was reached.
 namespace tickrec::rerun {

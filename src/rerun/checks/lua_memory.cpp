@@ -5,7 +5,7 @@
 #include <cstring>
 #include <new>
 
-#include "rerun/watchdog.hpp"
+#include "rerun/process/watchdog.hpp"
 
 namespace tickrec::rerun {
 

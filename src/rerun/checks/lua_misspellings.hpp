@@ -4,7 +4,7 @@
 #include <string>
 #include <string_view>
 
-#include "game/types/type.hpp"
+#include "state/types/type.hpp"
 
 // A check may rightly compare an enum with a text that is none of its names, such as one that only
 // the patch has. So a text is refused only if it is a slip for the very name that it meets, the

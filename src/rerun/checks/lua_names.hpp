@@ -3,7 +3,7 @@
 #include <lua.hpp>
 #include <string>
 
-#include "game/types/value.hpp"
+#include "state/types/value.hpp"
 
 // Values that a check reads as texts, and that more than one text may mean: an enum's value has all
 // its names, and a script's handle is "userdata", say, with its address or without.

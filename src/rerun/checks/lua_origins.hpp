@@ -2,7 +2,7 @@
 
 #include <lua.hpp>
 
-#include "game/types/value.hpp"
+#include "state/types/value.hpp"
 
 // Lua gives nil for a field of any text, and finds values of two types unequal. That is what a
 // game's script means, but not its C++, where an enum is a number and an unknown struct has fields.

@@ -2,7 +2,7 @@
 
 #include <lua.hpp>
 
-#include "game/types/type.hpp"
+#include "state/types/type.hpp"
 
 // An enum reads as its name and a char as its number, so a table that the check has keyed the other
 // way would give nil where the game finds an entry. Only a metatable hears of such a miss. So

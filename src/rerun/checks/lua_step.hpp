@@ -2,7 +2,7 @@
 
 #include <lua.hpp>
 
-#include "rerun/inspection.hpp"
+#include "rerun/replay/inspection.hpp"
 
 namespace tickrec::rerun {
 

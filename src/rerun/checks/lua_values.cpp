@@ -4,7 +4,6 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
-#include "game/types/fingerprint.hpp"
 #include "rerun/checks/identity.hpp"
 #include "rerun/checks/lua_durations.hpp"
 #include "rerun/checks/lua_equality.hpp"
@@ -19,6 +18,7 @@
 #include "rerun/checks/lua_step.hpp"
 #include "rerun/checks/lua_unsigned.hpp"
 #include "rerun/checks/wrappers.hpp"
+#include "state/types/fingerprint.hpp"
 
 namespace tickrec::rerun {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <lua.hpp>
 
-#include "rerun/inspection.hpp"
-#include "rerun/watchdog.hpp"
+#include "rerun/process/watchdog.hpp"
+#include "rerun/replay/inspection.hpp"
 
 // How a check sees a step. Lua is built as C++ here, so its errors unwind like any exception.
 namespace tickrec::rerun {

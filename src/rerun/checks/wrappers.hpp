@@ -1,6 +1,6 @@
 #pragma once
 
-#include "game/types/value.hpp"
+#include "state/types/value.hpp"
 
 // What a pointer, or a class of the standard library's that only wraps a value, means to a check.
 namespace tickrec::rerun {

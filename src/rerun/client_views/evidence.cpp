@@ -4,7 +4,7 @@
 
 #include "format/log.hpp"
 #include "game/loader/game.hpp"
-#include "rerun/replay.hpp"
+#include "rerun/replay/replay.hpp"
 
 namespace tickrec::client_views {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "format/report.pb.h"
 #include "rerun/client_views/matcher.hpp"
-#include "rerun/player.hpp"
-#include "rerun/recording.hpp"
+#include "rerun/process/player.hpp"
+#include "rerun/source/recording.hpp"
 
 // Fetches what a recording has from its clients. A piece that cannot be fetched is left out, which
 // makes some outcomes unknown but none wrong.

@@ -4,14 +4,14 @@
 #include <thread>
 
 #include "base/limits.hpp"
-#include "game/compare/comparison.hpp"
 #include "rerun/doctor/game_process.hpp"
 #include "rerun/doctor/library_checks.hpp"
 #include "rerun/doctor/races.hpp"
 #include "rerun/doctor/stacks.hpp"
 #include "rerun/doctor/unrepeatable_instructions.hpp"
-#include "rerun/escaped_pointers.hpp"
-#include "rerun/stop.hpp"
+#include "rerun/process/stop.hpp"
+#include "rerun/replay/escaped_pointers.hpp"
+#include "state/compare/comparison.hpp"
 #include "tickrec/game.h"
 
 namespace tickrec::doctor {

@@ -3,9 +3,9 @@
 #include <functional>
 
 #include "base/step_record.hpp"
-#include "game/types/program.hpp"
 #include "os/loop.hpp"
 #include "rerun/doctor/finding.hpp"
+#include "state/types/program.hpp"
 
 namespace tickrec::doctor {
 

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/step_record.hpp"
-#include "game/types/world_view.hpp"
-#include "rerun/player.hpp"
+#include "rerun/process/player.hpp"
+#include "state/types/world_view.hpp"
 
 namespace tickrec::doctor {
 

@@ -1,7 +1,7 @@
 #pragma once
 
-#include "game/types/program.hpp"
 #include "rerun/doctor/finding.hpp"
+#include "state/types/program.hpp"
 
 namespace tickrec::doctor {
 

@@ -1,7 +1,7 @@
 #include "rerun/doctor/races.hpp"
 
 #include "base/text.hpp"
-#include "game/types/locator.hpp"
+#include "state/types/locator.hpp"
 
 namespace tickrec::doctor {
 

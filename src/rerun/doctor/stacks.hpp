@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "game/types/program.hpp"
+#include "state/types/program.hpp"
 
 namespace tickrec::doctor {
 

@@ -10,7 +10,7 @@
 #include <cstdlib>
 #include <mutex>
 
-#include "game/loader/breakpoints.hpp"
+#include "game/io/breakpoints.hpp"
 #include "game/loader/game.hpp"
 #include "game/loader/job_scheduler.hpp"
 #include "game/loader/marked_code.hpp"

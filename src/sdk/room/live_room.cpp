@@ -6,8 +6,8 @@
 #include "base/log.hpp"
 #include "base/mark_id.hpp"
 #include "base/text.hpp"
+#include "game/io/surroundings.hpp"
 #include "game/loader/marked_code.hpp"
-#include "game/loader/surroundings.hpp"
 #include "game/runtime/exchange.hpp"
 #include "tickrec/game.h"
 

@@ -10,7 +10,7 @@
 #include "synthetic/rules.hpp"
 #include "tickrec/room.hpp"
 
-// What needs a real uplink is in tests/e2e/test_room.py.
+// What needs a real uplink is in tests/e2e/record/test_room.py.
 namespace tickrec {
 namespace {
 

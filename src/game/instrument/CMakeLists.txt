@@ -1,0 +1,6 @@
+# tickrec-mark, which tickrec_add_game() runs on each game that it has linked.
+tickrec_library(instrument LINKS tickrec_game dep::dw dep::xxhash dep::zydis EXCLUDE main.cpp)
+target_sources(tickrec_instrument PRIVATE ../../state/types/dwarf.cpp)  # A game needs no more of that.
+tickrec_program(tickrec-mark SOURCES main.cpp LINKS tickrec_instrument)
+add_executable(tickrec::mark ALIAS tickrec-mark)
+set_target_properties(tickrec-mark PROPERTIES EXPORT_NAME mark)

@@ -1,0 +1,66 @@
+// What tickrec-cc does to a game that it has linked. Each output is written only if there is any.
+#include <fmt/ranges.h>
+
+#include "base/error.hpp"
+#include "base/files.hpp"
+#include "game/instrument/instruction_stubs.hpp"
+#include "game/instrument/section.hpp"
+
+namespace {
+
+using namespace tickrec;
+
+constexpr const char* kUsage =
+    "usage: tickrec-mark room LIBRARY BYTES       how much room its stubs for rdtsc and the like "
+    "need\n"
+    "       tickrec-mark stubs LIBRARY            put them in\n"
+    "       tickrec-mark marks LIBRARY SECTION    make its marked code\n"
+    "tickrec-cc runs it for you.\n";
+
+void measure_stubs(const elf::File& library, const char* output) {
+  const auto [stub_bytes, place_bytes] = marks::InstructionStubs(library).room_needed();
+  if (stub_bytes > 0) write_file(output, fmt::format("{} {}\n", stub_bytes, place_bytes));
+}
+
+void insert_stubs(const elf::File& library, const char* path) {
+  const marks::InstructionStubs stubs(library);
+  const auto permissions = std::filesystem::status(path).permissions();
+  write_file(path, stubs.insert());
+  std::filesystem::permissions(path, permissions);
+  if (stubs.unmovable().empty()) return;
+  fmt::print(
+      "{} has an instruction such as rdtsc with no room to be recorded, at {:#x}, so its marks "
+      "will be answered cannot_rerun. Put three nops after it.\n",
+      std::filesystem::path(path).filename().string(), fmt::join(stubs.unmovable(), ", "));
+}
+
+// That a game cannot be marked is no failure.
+void make_marks(const elf::File& library, const std::filesystem::path& path, const char* output) {
+  try {
+    write_file(output, marks::make_section(library));
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kRefused) throw;
+    fmt::print("{} gets no write marks, since {}. Its rooms will use page faults.\n",
+               path.filename().string(), error.what());
+  }
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  const std::string_view job = argc > 1 ? argv[1] : "";
+  if (job == "stubs" ? argc != 3 : argc != 4 || (job != "room" && job != "marks")) {
+    std::fputs(kUsage, stderr);
+    return 2;
+  }
+  try {
+    const elf::File library(read_file(argv[2]));
+    if (job == "room") measure_stubs(library, argv[3]);
+    if (job == "stubs") insert_stubs(library, argv[2]);
+    if (job == "marks") make_marks(library, argv[2], argv[3]);
+    return 0;
+  } catch (const Error& error) {
+    fmt::print(stderr, "tickrec-mark: {}: {}\n", argv[2], error.what());
+    return 1;
+  }
+}

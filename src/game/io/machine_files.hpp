@@ -1,0 +1,88 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+
+#include "base/bytes.hpp"
+#include "base/fd.hpp"
+#include "game/io/former_folders.hpp"
+#include "game/runtime/exchange.hpp"
+
+namespace tickrec::game {
+
+// Does to this machine's files what a live game asks. It never throws for the disk's sake.
+class MachineFiles {
+ public:
+  using Handle = ingame::FileHandle;
+  struct Result {
+    int error = 0;
+    Bytes bytes;
+  };
+
+  FormerFolders& former_folders() { return former_; }
+
+  Result open(const char* path, const Handle& file, unsigned permissions);
+  void duplicate(const char* path, const Handle& file, int32_t original_slot);
+  void close(const Handle& file) { opened_.at(file.slot) = {}; }
+  void write(const char* path, const Handle& file, uint64_t offset, BytesView bytes);
+  // Leaves out what lies past the file's end.
+  void overwrite(const char* path, const Handle& file, uint64_t offset, BytesView bytes);
+  void copy(const ingame::CopySource& source, const char* path, const Handle& file, uint64_t offset,
+            uint64_t size);
+  void resize(const char* path, const Handle& file, uint64_t size);
+  // Gives the first error of any write since the last time, if there was one.
+  Result sync(const char* path, const Handle& file);
+  // The game has renamed it.
+  void follow(const char* path, const Handle& file);
+  // Where an open folder is, if its path no longer leads to it.
+  std::optional<std::string> new_path_of(const char* path, const Handle& folder);
+  Result change_mode(const char* path, const Handle* file, unsigned permissions);
+  Result access(const char* path, int wanted) const;
+  Result make_folder(const char* path, unsigned permissions);
+  Result remove(const char* path, int flags);
+  Result rename(const char* path, const char* new_path);
+  Result make_link(const char* path, const char* target, bool is_hard);
+  Result change_folder(const char* path);
+  Result lock(const char* path, const Handle& file, int operation);
+  // The bytes are the LockedRange that fcntl() gives back.
+  Result lock_range(const char* path, const Handle& file, int command, ingame::LockedRange range);
+  Result read(const char* path, const Handle& file, uint64_t offset, uint64_t size);
+  Result read_open(const Handle& file, uint64_t offset, uint64_t size);
+  // With no file, it gives random bytes.
+  Result read_device(const char* path, const Handle* file, uint64_t size);
+  // As Request::kList has it, in the order of the names.
+  Result list(const char* path, const Handle& folder);
+  // The bytes are a FileStatus.
+  Result status(const char* path, const Handle* file, bool follows_links);
+  Result status_of_open(const Handle& file);
+  // The same, but the size is where the last append through this descriptor ended.
+  Result status_after_append(const char* path, const Handle& file);
+  // Whether it is a symbolic or a hard link. One to a device or a pipe does not count.
+  bool is_link(const char* path) const;
+  // Of a system call that gives nothing else.
+  static Result outcome(int64_t returned);
+
+ private:
+  struct Opened {
+    std::string path;
+    int32_t flags = 0;
+    Fd fd;
+    uint64_t number = 0;  // A duplicate has its original's.
+    int write_error = 0;
+    bool is_own = false;  // It is known not to be of a former room's file.
+  };
+
+  // A room that took a world over has files open that this process has not.
+  int descriptor(const char* path, const Handle& file);
+  int own_descriptor(const char* path, const Handle& file);
+  void move_readers(const std::string& original, const std::string& copy);
+
+  FormerFolders former_;
+  std::array<Opened, Handle::kCount> opened_;
+  uint64_t opened_count_ = 0;
+  // The game has changed a file's. Duplicates share them, so no slot knows what they are now.
+  bool sets_flags_ = false;
+};
+
+}  // namespace tickrec::game

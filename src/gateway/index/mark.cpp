@@ -1,0 +1,139 @@
+#include "gateway/index/mark.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "gateway/index/mark_window.hpp"
+#include "protocol/void_proofs.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+using Summary = protocol::MarkSummary;
+
+std::string_view value_of(const format::Fact* fact) {
+  return fact != nullptr ? std::string_view(fact->value()) : std::string_view();
+}
+
+}  // namespace
+
+const Copy* Replicated::copy_on(const Recorder& recorder) const {
+  const auto at = std::ranges::find(copies, &recorder, &Copy::recorder);
+  return at == copies.end() ? nullptr : &*at;
+}
+
+void Replicated::put(Recorder& recorder, os::Time now, Copy::Condition condition) {
+  const Copy copy{&recorder, recorder.listing, condition};
+  const auto at = std::ranges::lower_bound(copies, recorder.id, {},
+                                           [](const Copy& other) { return other.recorder->id; });
+  if (at != copies.end() && at->recorder == &recorder) {
+    *at = copy;
+  } else {
+    copies.insert(at, copy);
+    last_copied = now;
+  }
+}
+
+Spread Replicated::spread() const {
+  Spread spread;
+  for (const Copy& copy : copies) {
+    if (copy.counts()) spread.add(copy.recorder->info);
+  }
+  return spread;
+}
+
+Spread Replicated::standing() const {
+  Spread spread;
+  for (const Copy& copy : copies) {
+    if (copy.stands()) spread.add(copy.recorder->info);
+  }
+  return spread;
+}
+
+const format::Tombstone* Mark::release() const {
+  for (const KnownTombstone& tombstone : tombstones) {
+    if (tombstone.record.hold().empty()) return &tombstone.record;
+  }
+  return nullptr;
+}
+
+const format::Tombstone* Mark::ending(const HoldId& hold) const {
+  for (const KnownTombstone& tombstone : tombstones) {
+    const Bytes& named = tombstone.record.hold();
+    if (named.empty() || named == hold.view()) return &tombstone.record;
+  }
+  return nullptr;
+}
+
+const KnownHold* Mark::window() const {
+  const auto rank = [](const KnownHold& hold) {
+    return std::tuple(-reach_of(hold), !hold.guaranteed.empty(), hold.steps.count(),
+                      hold.copies.size(), hold.id);
+  };
+  const KnownHold* best = nullptr;
+  for (const KnownHold& hold : holds) {
+    if (hold.ended || !hold.is_window()) continue;
+    if (best == nullptr || rank(hold) > rank(*best)) best = &hold;
+  }
+  return best;
+}
+
+const format::Fact* Mark::winning_fact(std::string_view key) const {
+  const auto at = std::find_if(facts.rbegin(), facts.rend(), [&](const KnownFact& fact) {
+    return !fact.is_repeat && fact.record.key() == key;
+  });
+  return at == facts.rend() ? nullptr : &at->record;
+}
+
+std::string_view Mark::fact(std::string_view key) const {
+  if (key.starts_with("proof") && has_void_proof()) return {};
+  return value_of(winning_fact(key));
+}
+
+bool Mark::has_void_proof() const {
+  return has_outgrown_its_proof(*this) ||
+         protocol::is_void_proof(value_of(winning_fact("proof")),
+                                 value_of(winning_fact("proof_detail")));
+}
+
+std::vector<const Recorder*> Mark::holders() const {
+  std::vector<const Recorder*> holders;
+  const auto add = [&](const KnownHold& hold, bool only_whole) {
+    for (const Copy& copy : hold.copies) {
+      const bool wanted = !hold.ended && (only_whole ? copy.counts() : copy.recorder->up());
+      if (wanted && std::ranges::count(holders, copy.recorder) == 0)
+        holders.push_back(copy.recorder);
+    }
+  };
+  if (const KnownHold* best = window()) add(*best, true);
+  for (const KnownHold& hold : holds) add(hold, false);
+  return holders;
+}
+
+size_t Mark::batch() const {
+  const bool has_session = session.id().size() == SessionId::kSize;
+  return has_session ? std::hash<SessionId>()(SessionId(session.id())) : std::hash<MarkId>()(id);
+}
+
+std::optional<MarkState> Mark::assess(unsigned copies) const {
+  if (release() != nullptr) return Summary::RELEASED;
+  const KnownHold* best = window();
+  if (best == nullptr) return std::nullopt;
+  if (reach_of(*best) != Summary::HELD) return reach_of(*best);
+  // A hold that is out of reach matters only if it promised more than what is left.
+  const StepRange left = joined_window(*this).steps;
+  const auto is_short = [&](const KnownHold& hold) {
+    const bool wider = hold.is_window() && hold.steps.spanning(left) != left;
+    return !hold.ended && !hold.being_made && (wider || reach_of(hold) == Summary::HELD) &&
+           hold.spread().machines() < copies;
+  };
+  return std::ranges::any_of(holds, is_short) ? Summary::SHORT : Summary::HELD;
+}
+
+MarkRef keep(const Mark& mark) {
+  std::shared_ptr<void> readers = mark.readers.lock();
+  if (!readers) mark.readers = readers = std::make_shared<char>();
+  return {readers, &mark};
+}
+
+}  // namespace tickrec::gateway

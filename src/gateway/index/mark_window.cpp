@@ -1,0 +1,44 @@
+#include "gateway/index/mark_window.hpp"
+
+#include <algorithm>
+
+#include "protocol/proof_steps.hpp"
+
+namespace tickrec::gateway {
+
+MarkState reach_of(const KnownHold& hold) {
+  const auto serves = [](const Copy& copy) { return copy.recorder->up() && copy.readable(); };
+  if (std::ranges::any_of(hold.copies, serves)) return protocol::MarkSummary::HELD;
+  const auto silent = [](const Copy& copy) { return !copy.recorder->up(); };
+  return std::ranges::any_of(hold.copies, silent) ? protocol::MarkSummary::UNREACHABLE
+                                                  : protocol::MarkSummary::LOST;
+}
+
+format::MarkWindow joined_window(const Mark& mark) {
+  const MarkState best = reach_of(*mark.window());
+  std::vector<format::MarkWindow> windows;
+  for (const KnownHold& hold : mark.holds) {
+    if (!hold.ended && hold.is_window() && reach_of(hold) == best)
+      windows.push_back({hold.steps, hold.guaranteed});
+  }
+  return format::join_windows(std::move(windows));
+}
+
+bool has_outgrown_its_proof(const Mark& mark) {
+  const auto is_widening = [](const KnownHold& hold) {
+    return !hold.ended && hold.purpose == format::Hold::WIDENED;
+  };
+  if (std::ranges::none_of(mark.holds, is_widening)) return false;
+  const format::Fact* const proof = mark.winning_fact("proof");
+  if (proof == nullptr || proof->value() != "verified") return false;
+  const StepRange window = joined_window(mark).steps;
+  // Every proof takes in the window that the mark was made with.
+  const auto was_made_with = [&](const KnownHold& hold) {
+    return hold.purpose == format::Hold::WINDOW && hold.steps.spanning(window) == hold.steps;
+  };
+  const format::Fact* const steps = mark.winning_fact(protocol::kProofStepsKey);
+  return std::ranges::none_of(mark.holds, was_made_with) &&
+         (steps == nullptr || !protocol::proof_covers(steps->value(), window));
+}
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,233 @@
+#include "gateway/query/locator.hpp"
+
+#include <algorithm>
+
+#include "base/prefix.hpp"
+#include "gateway/index/fresh_reports.hpp"
+#include "gateway/index/timing.hpp"
+#include "os/scope.hpp"
+#include "protocol/mark_lookup.hpp"
+#include "protocol/steps_lookup.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+using protocol::Findings;
+using protocol::LocateMark;
+using protocol::LocateSteps;
+using protocol::Locating;
+using protocol::Match;
+using protocol::Subject;
+
+constexpr size_t kSeeds = 4;
+constexpr size_t kManyRecorders = 10 * kSeeds;
+// Holders that do not answer may be restarting, and are asked again for this long.
+constexpr auto kRestartTime = 2500ms;
+constexpr auto kRestartPoll = 100ms;
+
+void require_unreleased(const Mark& mark) {
+  if (const format::Tombstone* release = mark.release()) protocol::fail_released(*release);
+}
+
+size_t silent_holders_of(const Mark& mark) {
+  std::set<const Recorder*> silent;
+  for (const KnownHold& hold : mark.holds) {
+    for (const Copy& copy : hold.copies) {
+      if (!copy.recorder->up()) silent.insert(copy.recorder);
+    }
+  }
+  return silent.size();
+}
+
+}  // namespace
+
+// Any that was heard lately will do, even if it has not yet listed what it has.
+protocol::Seeds Locator::any_recorders() const {
+  std::vector<os::Address> heard;
+  // To go through a whole fleet for each look-up took a quarter of a busy gateway's time.
+  if (const auto& ring = index_.fleet().ring(); ring.size() >= kManyRecorders) {
+    const size_t first = host_.random.below(ring.size());
+    for (size_t seed = 0; seed < kSeeds; ++seed)
+      heard.push_back(ring[(first + seed * ring.size() / kSeeds) % ring.size()]->info.address());
+    return {host_, std::move(heard), index_.copies()};
+  }
+  for (const auto& [id, recorder] : index_.fleet().all()) {
+    if (recorder.up() || host_.loop.now() - recorder.last_heard < kSilence)
+      heard.push_back(recorder.info.address());
+  }
+  std::ranges::shuffle(heard, host_.random);
+  heard.resize(std::min(heard.size(), kSeeds));
+  return {host_, std::move(heard), index_.copies()};
+}
+
+std::optional<Match> Locator::from_index(const Subject& subject) const {
+  Match match;
+  if (subject.kind() == Subject::SESSION) {
+    const KnownSession* session =
+        Prefix<SessionId>(subject.prefix())
+            .find_in(index_.sessions().all(), [](const KnownSession&) { return true; });
+    if (session == nullptr) return std::nullopt;
+    match.set_id(session->id.bytes());
+    for (const KnownSession::Part& part : session->parts) {
+      if (part.recorder->up()) match.add_holders(part.recorder->info.address());
+    }
+    return match;
+  }
+  const Mark* mark =
+      Prefix<MarkId>(subject.prefix()).find_in(index_.marks().all(), [](const Mark& of) {
+        return of.state.has_value();
+      });
+  if (mark == nullptr) return std::nullopt;
+  match.set_id(mark->id.bytes());
+  match.set_doubted(!index_.vouches_for(*mark));
+  for (const Recorder* holder : mark->holders()) match.add_holders(holder->info.address());
+  for (const KnownTombstone& tombstone : mark->tombstones)
+    *match.add_tombstones() = tombstone.record;
+  return match;
+}
+
+// A new mark's holders do not all report at the same moment.
+bool Locator::is_whole(const std::optional<Match>& known) const {
+  if (!known || protocol::is_session(*known)) return known.has_value();
+  const KnownHold* window = index_.marks().find(MarkId(known->id()))->window();
+  return window == nullptr || window->copies.size() >= index_.copies() ||
+         host_.loop.now() > window->first_seen + index_.fleet().heartbeat();
+}
+
+os::Task<Findings> Locator::find(protocol::Seeds& seeds, Subject subject) {
+  Findings found;
+  if (!is_whole(from_index(subject))) {
+    auto looked_up = co_await os::attempt(seeds.find(subject));
+    if (looked_up) found = std::move(*looked_up);
+  }
+  const unsigned fleet = index_.fleet().all().size();
+  const unsigned silent = std::max(protocol::silent_in(found, index_.copies()),
+                                   fleet - std::min(fleet, found.answered()));
+  // A recorder of an older version takes no part in look-ups, but soon reports what it has.
+  for (const os::Time deadline = host_.loop.now() + kPatience; found.matches().empty() &&
+                                                               silent > 0 && !from_index(subject) &&
+                                                               host_.loop.now() < deadline;)
+    co_await os::sleep(host_.loop, kPatience / 10);
+  if (std::optional<Match> known = from_index(subject)) {
+    Findings indexed;
+    if (!protocol::is_session(*known))
+      indexed.set_silent(silent_holders_of(*index_.marks().find(MarkId(known->id()))));
+    *indexed.add_matches() = std::move(*known);
+    protocol::merge(found, indexed);
+  }
+  std::ignore = protocol::only_match(found, subject, silent);
+  co_return found;
+}
+
+// Once one has reported, the others are waited for only briefly.
+os::Task<> Locator::hear_from(Match match) {
+  os::Group<os::Address, RecorderId> reports(host_.loop);
+  for (const os::Address& holder : match.holders())
+    reports.add(holder, gateway::hear_from(host_, index_, holder));
+  os::Time deadline = host_.loop.now() + kFreshReportTime;
+  while (auto finished = co_await reports.next(deadline)) {
+    if (finished->outcome) deadline = std::min(deadline, host_.loop.now() + kPatience);
+  }
+}
+
+os::Task<MarkRef> Locator::find_mark(std::string hex) {
+  const Subject subject = protocol::subject_of(std::move(hex), Subject::MARK);
+  const bool was_known = is_whole(from_index(subject));
+  protocol::Seeds seeds = was_known ? protocol::Seeds(host_, {}, index_.copies()) : any_recorders();
+  const Match match = (co_await find(seeds, subject)).matches(0);
+  const MarkId id(match.id());
+  if (!was_known && protocol::release_of(match) != nullptr) {
+    index_.learn_archived({*protocol::release_of(match)});
+  } else if (!was_known) {
+    co_await hear_from(match);
+  }
+
+  // A mark that is new to the index is doubted until old releases have been searched for it.
+  const auto is_shown = [&] {
+    const Mark* mark = index_.marks().find(id);
+    return mark != nullptr && mark->state && index_.vouches_for(*mark);
+  };
+  for (const os::Time deadline = host_.loop.now() + kFreshReportTime;
+       !is_shown() && host_.loop.now() < deadline;)
+    co_await os::sleep(host_.loop, kRestartPoll / 4);
+  if (is_shown()) co_return keep(*index_.marks().find(id));
+  if (const Mark* mark = index_.marks().find(id); mark == nullptr || !mark->state) {
+    fail(Cause::kUnavailable,
+         "this gateway has not heard from the holders of mark {}; see 'tickrec status'", id);
+  }
+  fail(Cause::kUnavailable,
+       "mark {0} may have been released: {1} of the recorders cannot be heard, and this gateway is "
+       "too new to know; see 'tickrec status'. It can be re-run meanwhile: tickrec rerun {0}",
+       id, index_.fleet().silent());
+}
+
+os::Task<MarkRef> Locator::find_unreleased_mark(std::string hex) {
+  const MarkRef mark = co_await find_mark(std::move(hex));
+  require_unreleased(*mark);
+  co_return mark;
+}
+
+os::Task<SessionId> Locator::find_session(std::string hex) {
+  protocol::Seeds seeds = any_recorders();
+  const Subject subject = protocol::subject_of(std::move(hex), Subject::SESSION);
+  const bool was_known = from_index(subject).has_value();
+  const Match match = (co_await find(seeds, subject)).matches(0);
+  // Only in a large fleet are reports seconds apart.
+  if (!was_known || index_.fleet().heartbeat() > kHeartbeat) co_await hear_from(match);
+  const SessionId id(match.id());
+  if (index_.sessions().find(id) != nullptr) co_return id;
+  fail(Cause::kUnavailable,
+       "this gateway has not heard from the recorders of session {}; see 'tickrec status'", id);
+}
+
+os::Task<LocateMark::Reply> Locator::locate(LocateMark request) {
+  const Subject subject = protocol::subject_of(request.mark(), Subject::MARK);
+  for (const os::Time deadline = host_.loop.now() + kRestartTime;;) {
+    protocol::Seeds seeds = any_recorders();
+    Findings found = co_await find(seeds, subject);
+    const MarkId id(found.matches(0).id());
+    if (!index_.knows_releases() && !from_index(subject))
+      found.mutable_matches(0)->set_doubted(true);
+    // Of a mark that it has not heard of, it knows no more than a command does.
+    const auto caller = from_index(subject) ? Locating::kGateway : Locating::kCommand;
+    auto located = co_await os::attempt(protocol::look_up_mark(seeds, std::move(found), caller));
+    if (const Mark* mark = index_.marks().find(id)) {
+      require_unreleased(*mark);
+      // Those that are cut off with a holder may have widened it.
+      if (located && silent_holders_of(*mark) > 0)
+        located->set_unheard(std::max(located->unheard(), readiness_.could_hide_steps()));
+      for (const KnownFact& fact : mark->facts) {
+        if (located && !fact.record.has_lost() && !fact.is_repeat)
+          *located->add_facts() = fact.record;
+      }
+    }
+    if (located || located.error().cause() != Cause::kUnavailable || host_.loop.now() >= deadline)
+      co_return std::move(*located);
+    co_await os::sleep(host_.loop, kRestartPoll);
+  }
+}
+
+os::Task<LocateSteps::Reply> Locator::locate(LocateSteps request) {
+  protocol::Seeds seeds = any_recorders();
+  Findings found = co_await find(seeds, protocol::subject_of(request.session(), Subject::SESSION));
+  const SessionId id(found.matches(0).id());
+  LocateSteps::Reply reply =
+      co_await protocol::look_up_steps(seeds, std::move(found), request, Locating::kGateway);
+
+  // Nothing is known of what a recorder has until it has listed it, and the session may have moved
+  // to others since they fell silent. That matters even if all is here, as a piece may prove
+  // rotten.
+  const unsigned unheard = std::ranges::count_if(index_.fleet().all(), [&](const auto& entry) {
+    return entry.second.sessions.contains(id) ? !entry.second.up() : !entry.second.listed;
+  });
+  reply.set_silent_holders(
+      std::max({reply.silent_holders(), unheard, readiness_.could_hide_steps()}));
+  // The room's report may have been evicted, and an older recorder does not send it.
+  const KnownSession* session = index_.sessions().find(id);
+  if (session != nullptr && session->report.has_log() &&
+      (reply.log().from() == UINT64_MAX || session->report.log().until() > reply.log().until()))
+    *reply.mutable_log() = session->report.log();
+  co_return reply;
+}
+
+}  // namespace tickrec::gateway

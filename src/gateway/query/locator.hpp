@@ -1,0 +1,44 @@
+#pragma once
+
+#include <string>
+
+#include "gateway/index/index.hpp"
+#include "gateway/index/readiness.hpp"
+#include "os/host.hpp"
+#include "protocol/seeds.hpp"
+
+namespace tickrec::gateway {
+
+// Finds marks and sessions by the ids that people type. Inventories may be seconds old, so the
+// index is only a head start: what it lacks is looked up among the recorders, as a command would.
+// It says kNotFound only when every recorder has just said so, and otherwise kUnavailable.
+class Locator {
+ public:
+  Locator(os::Host& host, Index& index, const Readiness& readiness)
+      : host_(host), index_(index), readiness_(readiness) {}
+
+  // The mark may be in any state.
+  os::Task<MarkRef> find_mark(std::string hex);
+  // The same, but throws kNotFound if it was released.
+  os::Task<MarkRef> find_unreleased_mark(std::string hex);
+  // It is in the index until the next wait, as its recorders have it now.
+  os::Task<SessionId> find_session(std::string hex);
+
+  os::Task<protocol::LocateMark::Reply> locate(protocol::LocateMark request);
+  os::Task<protocol::LocateSteps::Reply> locate(protocol::LocateSteps request);
+
+ private:
+  protocol::Seeds any_recorders() const;
+  // Nothing, if the index does not know it.
+  std::optional<protocol::Match> from_index(const protocol::Subject& subject) const;
+  bool is_whole(const std::optional<protocol::Match>& known) const;
+  // It has one match.
+  os::Task<protocol::Findings> find(protocol::Seeds& seeds, protocol::Subject subject);
+  os::Task<> hear_from(protocol::Match match);
+
+  os::Host& host_;
+  Index& index_;
+  const Readiness& readiness_;
+};
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,29 @@
+#pragma once
+
+#include "gateway/index/calendars.hpp"
+#include "gateway/index/index.hpp"
+#include "gateway/query/search_turns.hpp"
+
+// Searches read the index, in memory, and build only the page that was asked for.
+namespace tickrec::gateway {
+
+constexpr size_t kLongestPage = 5000;
+
+protocol::SearchMarks::Reply search(const Index& index, const protocol::SearchMarks& request,
+                                    AgreedTime now);
+// The same, for sending. Each mark is serialised at once: to allocate and free a whole page of them
+// was most of the work.
+Bytes search_serialised(const Index& index, const protocol::SearchMarks& request, AgreedTime now);
+protocol::SearchSessions::Reply search(const Index& index, const protocol::SearchSessions& request);
+
+// Whether a mark passes `filter`, which must outlive it.
+std::function<bool(const Mark&)> matcher_for(const Index& index, const protocol::MarkFilter& filter,
+                                             AgreedTime now);
+
+SearchSize size_of(const Index& index, const protocol::SearchMarks& request);
+SearchSize size_of(const Index& index, const protocol::SearchSessions& request);
+
+// Whether `name` is its machine, its address, its host or the start of its id.
+bool is_called(const protocol::RecorderInfo& recorder, const std::string& name);
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "gateway/index/index.hpp"
+
+// The index's entries, as callers see them.
+namespace tickrec::gateway {
+
+protocol::MarkSummary summarize(const Mark& mark);
+protocol::DescribeMark::Reply describe(const Mark& mark);
+protocol::SessionSummary summarize(const KnownSession& session);
+// All but the repair progress and the workers.
+protocol::GetStatus::Reply summarize(const Index& index, os::Time now);
+
+// Of one copy of the mark's largest hold.
+uint64_t bytes_of(const Mark& mark);
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,212 @@
+#include "gateway/query/warnings.hpp"
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/text.hpp"
+#include "gateway/index/calendars.hpp"
+#include "gateway/index/timing.hpp"
+#include "protocol/calendar_note.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+using protocol::GetStatus;
+using protocol::MarkSummary;
+
+constexpr double kWarningShare = 0.8;
+
+std::string roughly(int64_t ms) {
+  constexpr int64_t kMinuteMs = 60'000;
+  constexpr int64_t kDayMs = 24 * 60 * kMinuteMs;
+  if (ms >= 2 * kDayMs) return fmt::format("{} days", (ms + kDayMs / 2) / kDayMs);
+  return format_duration(std::chrono::minutes(std::max<int64_t>(ms / kMinuteMs, 1)));
+}
+
+void warn_of_recorder(GetStatus::Reply& status, const Recorder& recorder, os::Time now) {
+  const std::string& address = recorder.info.address();
+  const protocol::Usage& usage = recorder.usage;
+  if (recorder.failing) {
+    status.add_warnings(fmt::format(
+        "the copies on the recorder at {} do not count, since {}; check or replace that disk",
+        address, usage.trouble()));
+  } else if (!recorder.up()) {
+    if (recorder.retired || now - recorder.last_heard < kForget) return;
+    status.add_warnings(
+        fmt::format("the recorder at {} has long been silent, and may hold the last copy of some "
+                    "marks; start it, or give it up with 'tickrec drain {} --lost'",
+                    address, recorder.id));
+  } else if (usage.used_bytes() > usage.budget_bytes()) {
+    status.add_warnings(fmt::format(
+        "the recorder at {} is over its budget, with {} of {}, until its marks have moved to "
+        "recorders with room; if none has any, add one or release marks",
+        address, format_size(usage.used_bytes()), format_size(usage.budget_bytes())));
+  } else if (!usage.trouble().empty()) {
+    status.add_warnings(
+        fmt::format("the recorder at {} takes no new data: {}", address, usage.trouble()));
+  }
+}
+
+// A mark needs room on several machines, in two zones if there are two. Room elsewhere is no help.
+void warn_of_room(GetStatus::Reply& status, const Index& index) {
+  const size_t zones_needed = std::min<size_t>({index.fleet().named_zones(), index.copies(), 2});
+  uint64_t held = 0;
+  uint64_t share = 0;
+  std::set<std::string_view> machines;
+  std::set<std::string_view> roomy_machines;
+  std::set<std::string_view> roomy_zones;
+  for (const Recorder* recorder : index.fleet().ring()) {
+    held += recorder->usage.held_bytes();
+    share += recorder->usage.share_bytes();
+    machines.insert(recorder->info.machine());
+    if (!recorder->roomy()) continue;
+    roomy_machines.insert(recorder->info.machine());
+    if (!recorder->info.zone().empty()) roomy_zones.insert(recorder->info.zone());
+  }
+  const char* const advice = "see 'tickrec marks --usage' and 'tickrec release'";
+  const bool too_few = machines.size() < index.copies() || index.fleet().zones() < zones_needed;
+  if (machines.size() < index.copies()) {
+    status.add_warnings(
+        fmt::format("new marks cannot be saved: they need {} machines, and {} can take them",
+                    index.copies(), machines.size()));
+  } else if (too_few) {
+    status.add_warnings(fmt::format(
+        "new marks cannot be saved: they need {} zones, and {} can take them; start the other "
+        "zone's recorders, or give each up with 'tickrec drain --lost'",
+        zones_needed, index.fleet().zones()));
+  }
+  if (share > 0 && held >= kWarningShare * share) {
+    status.add_warnings(fmt::format("marks fill {}% of their share ({} of {}); {}",
+                                    100 * held / share, format_size(held), format_size(share),
+                                    advice));
+  } else if (!too_few && roomy_machines.size() < index.copies()) {
+    status.add_warnings(
+        fmt::format("marks fill over {}% of their share on all but {} machines, and a new one "
+                    "needs room on {}; "
+                    "add a recorder, or {}",
+                    kRoomyPercent, roomy_machines.size(), index.copies(), advice));
+  } else if (!too_few && roomy_zones.size() < zones_needed) {
+    status.add_warnings(
+        fmt::format("marks fill over {}% of their share in every zone but '{}', and a new one "
+                    "needs room in two; "
+                    "add a recorder to another zone, or {}",
+                    kRoomyPercent, printable(fmt::to_string(fmt::join(roomy_zones, ""))), advice));
+  }
+}
+
+void warn_of_silence(GetStatus::Reply& status, const Index& index) {
+  const auto failing =
+      std::ranges::count_if(index.fleet().all() | std::views::values, &Recorder::failing);
+  if (const unsigned silent = index.fleet().silent() - failing) {
+    status.add_warnings(
+        fmt::format("{} of {} recorders cannot be heard", silent, index.fleet().all().size()));
+  }
+}
+
+// One warning, since a whole fleet may have the same disks.
+void warn_of_small_disks(GetStatus::Reply& status, const Fleet& fleet) {
+  std::vector<const Recorder*> small;
+  std::ranges::copy_if(fleet.ring(), std::back_inserter(small), [](const Recorder* recorder) {
+    const protocol::Usage& usage = recorder->usage;
+    return usage.has_capacity_bytes() && usage.capacity_bytes() < usage.budget_bytes();
+  });
+  if (small.empty()) return;
+  const protocol::Usage& usage = small.front()->usage;
+  status.add_warnings(fmt::format(
+      "the disk of the recorder at {} has room for only {} of its budget of {}, so its share for "
+      "marks is {}{}; free some, or lower the budget",
+      small.front()->info.address(), format_size(usage.capacity_bytes()),
+      format_size(usage.budget_bytes()), format_size(usage.share_bytes()),
+      small.size() > 1 ? fmt::format(", and {} more disks are too small", small.size() - 1) : ""));
+}
+
+// A copy on one that names no zone adds none, as it may be in any.
+void warn_of_unnamed_zones(GetStatus::Reply& status, const Fleet& fleet) {
+  const auto names_none = [](const Recorder* recorder) { return recorder->info.zone().empty(); };
+  const auto first = std::ranges::find_if(fleet.ring(), names_none);
+  if (fleet.zones() == 0 || first == fleet.ring().end()) return;
+  status.add_warnings(fmt::format(
+      "{} of {} recorders name no zone, such as the one at {}, so their copies count towards none; "
+      "set 'zone' on all or on none",
+      std::ranges::count_if(fleet.ring(), names_none), fleet.ring().size(),
+      (*first)->info.address()));
+}
+
+void warn_of_withheld_marks(GetStatus::Reply& status, const Index& index) {
+  if (index.knows_releases() && index.marks().doubts().ids.empty()) return;
+  const auto withheld = std::ranges::count_if(index.marks().all(), [&](const auto& entry) {
+    return entry.second.state && !index.vouches_for(entry.second);
+  });
+  if (withheld == 0) return;
+  status.add_warnings(
+      fmt::format("marks not shown, as they may have been released: {}; start the recorders that "
+                  "cannot be heard, or 'tickrec drain --lost' those that are gone for good",
+                  withheld));
+}
+
+void warn_of_marks(GetStatus::Reply& status, const Marks& marks) {
+  const std::tuple<MarkState, const char*, const char*> troubles[] = {
+      {MarkSummary::SHORT, "short of copies", "short"},
+      {MarkSummary::UNREACHABLE, "out of reach", "unreachable"},
+      {MarkSummary::LOST, "lost", "lost"}};
+  for (const auto& [state, text, name] : troubles) {
+    if (marks.count(state) == 0) continue;
+    status.add_warnings(fmt::format("marks {}: {}; see 'tickrec marks --state {}'", text,
+                                    marks.count(state), name));
+  }
+}
+
+}  // namespace
+
+void warn_of_index(GetStatus::Reply& status, const Index& index, os::Time now) {
+  warn_of_marks(status, index.marks());
+  warn_of_withheld_marks(status, index);
+  warn_of_room(status, index);
+  warn_of_silence(status, index);
+  warn_of_small_disks(status, index.fleet());
+  warn_of_unnamed_zones(status, index.fleet());
+  for (const auto& [id, recorder] : index.fleet().all()) warn_of_recorder(status, recorder, now);
+}
+
+// One warning for each role, since a whole fleet's tokens may end together.
+void warn_of_tokens(GetStatus::Reply& status, const Index& index,
+                    const protocol::Gatekeeper& gatekeeper, int64_t now_unix_ms) {
+  std::vector<protocol::Caller> callers = gatekeeper.expiring_within(protocol::kExpiryNotice);
+  for (const Recorder* recorder : index.fleet().ring()) {
+    for (const protocol::ExpiringToken& token : recorder->usage.expiring()) {
+      callers.push_back({.name = token.name(),
+                         .role = static_cast<protocol::Role>(token.role()),
+                         .expires_unix_ms = token.expires_unix_ms()});
+    }
+  }
+  std::ranges::stable_sort(callers, {}, &protocol::Caller::expires_unix_ms);
+  for (const protocol::Role role : {protocol::Role::kServer, protocol::Role::kRoom}) {
+    const auto first = std::ranges::find(callers, role, &protocol::Caller::role);
+    if (first == callers.end()) continue;
+    const int64_t left_ms = first->expires_unix_ms - now_unix_ms;
+    status.add_warnings(fmt::format(
+        "the token '{0}' {1} the {2}s that use it are refused; make a new file with 'tickrec token "
+        "{0} --role {2}', and restart them with it",
+        printable(first->name),
+        left_ms > 0 ? fmt::format("expires in {}, and then", roughly(left_ms)) : "has expired, so",
+        protocol::role_name(role)));
+  }
+}
+
+void warn_of_calendars(GetStatus::Reply& status, const Index& index, const os::Loop& clock) {
+  const AgreedTime agreed = agreed_now(index.fleet(), clock);
+  const auto check = [&](std::string_view server, int64_t unix_ms) {
+    const int64_t error_ms =
+        std::max(unix_ms - agreed.earliest_unix_ms, agreed.latest_unix_ms - unix_ms);
+    if (error_ms <= protocol::kCalendarToleranceMs) return;
+    status.add_warnings(fmt::format("the clock of {} differs from other servers' by {}; set it",
+                                    server, roughly(error_ms)));
+  };
+  check("this gateway", clock.unix_ms());
+  for (const auto& [id, recorder] : index.fleet().all()) {
+    if (const auto unix_ms = calendar_of(recorder, clock.now()))
+      check(recorder.info.address(), *unix_ms);
+  }
+}
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "gateway/index/index.hpp"
+#include "protocol/access.hpp"
+
+// What `tickrec status` warns of. Each warning names its cause and what to do.
+namespace tickrec::gateway {
+
+// Marks that lack copies, and recorders that are silent or full.
+void warn_of_index(protocol::GetStatus::Reply& status, const Index& index, os::Time now);
+// Tokens of servers and rooms that end soon, or are being refused because they have ended.
+void warn_of_tokens(protocol::GetStatus::Reply& status, const Index& index,
+                    const protocol::Gatekeeper& gatekeeper, int64_t now_unix_ms);
+// Servers whose calendars differ from the others'.
+void warn_of_calendars(protocol::GetStatus::Reply& status, const Index& index,
+                       const os::Loop& clock);
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "gateway/index/fleet.hpp"
+#include "protocol/gateway.pb.h"
+#include "protocol/rpc.hpp"
+
+namespace tickrec::gateway {
+
+// What an order asks of the two recorders that it concerns.
+struct Burden {
+  const Recorder* actor;   // Who is given the order.
+  const Recorder* target;  // Who gains or loses a copy.
+  size_t batch;            // Orders of one session share most of their bytes, and have one batch.
+  uint64_t bytes = 0;
+};
+
+// Gives repair orders, and says when a recorder has enough in progress, so that F8 stays fast.
+class Dispatcher {
+ public:
+  explicit Dispatcher(os::Host& host) : host_(host) {}
+
+  bool has_room(const RecorderId& recorder, size_t batch) const;
+  bool has_room(const Burden& burden) const {
+    return has_room(burden.actor->id, burden.batch) && has_room(burden.target->id, burden.batch);
+  }
+
+  // The order counts from this call until the task ends, which says whether it worked.
+  template <typename Request>
+  os::Task<bool> give(const Burden& burden, const Request& order) {
+    const os::Address& to = burden.actor->info.address();
+    return see_through(take_on(burden), burden.batch,
+                       without_reply(protocol::call(host_, to, order, time_for(burden))));
+  }
+
+  uint64_t done() const { return done_; }
+  uint64_t failed() const { return failed_; }
+
+ private:
+  struct Load {
+    unsigned orders = 0;
+    uint64_t bytes = 0;  // Of the largest.
+  };
+
+  template <typename Reply>
+  static os::Task<> without_reply(os::Task<Reply> call) {
+    co_await call;
+  }
+  static os::Duration time_for(const Burden& burden);
+  std::set<RecorderId> take_on(const Burden& burden);
+  os::Task<bool> see_through(std::set<RecorderId> recorders, size_t batch, os::Task<> order);
+
+  os::Host& host_;
+  std::map<RecorderId, std::map<size_t, Load>> loads_;  // By batch.
+  uint64_t done_ = 0;
+  uint64_t failed_ = 0;
+  os::Time next_complaint_;
+};
+
+// When to try again after an order.
+struct Retry {
+  unsigned attempt = 0;  // How many have failed.
+  os::Time not_before;
+  protocol::Backoff backoff{std::chrono::milliseconds(250), std::chrono::seconds(8)};
+
+  void after_failure(os::Host& host);
+};
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "gateway/index/index.hpp"
+#include "gateway/repair/dispatcher.hpp"
+
+// What to repair next. Every gateway that has heard the same inventories makes the same plan, so
+// two that repair one mark at once make one copy, not two.
+namespace tickrec::gateway {
+
+// Its pointers are valid until the next wait.
+struct RepairOrder : Burden {
+  // The most urgent first. What was acknowledged is small beside the holds that followed it.
+  enum class Kind : uint8_t {
+    kCopyRecords,
+    kCopyWindows,
+    kCopyWidenings,
+    kCopyFollowUps,
+    kDropSpares,
+    kMoveHolds
+  };
+
+  Kind kind;
+  unsigned copies_left = 0;  // Within a kind, fewest first.
+  std::vector<HoldId> holds;
+  std::vector<const Recorder*> keepers;
+  protocol::Append records;
+};
+
+struct RepairPlan {
+  std::optional<RepairOrder> order;
+  // If there is no order: when there may be one, even if nothing is heard in the meantime.
+  os::Time look_again = os::kNever;
+};
+
+// Each `attempt` after the first tries other recorders.
+RepairPlan plan_repair(const Index& index, const Mark& mark, os::Time now, unsigned attempt);
+
+// Whether the mark would have all its copies without the recorders that are draining.
+bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& draining);
+// The marks of which a silent recorder may have taken a copy since its last report, and before it
+// could hear of its drain: fewer copies of them are known than an acknowledged one has.
+size_t marks_it_may_have_unreported(const Index& index, const Recorder& draining);
+
+struct Wish {
+  // They already have some of the bytes, and come first. Then come those near them on the ring,
+  // which are likely to have the same map.
+  std::vector<const Recorder*> familiar;
+  size_t seed = 0;
+  unsigned attempt = 0;
+  uint64_t spare_bytes = 0;  // It must take this much without evicting.
+};
+
+// Where to add a copy to `spread`, or null.
+const Recorder* choose_target(const Index& index, const Spread& spread, const Wish& wish);
+// For a copy of any part of the mark. Marks of one session wish alike, and so go on sharing bytes.
+Wish wish_for(const Index& index, const Mark& mark, unsigned attempt);
+
+}  // namespace tickrec::gateway

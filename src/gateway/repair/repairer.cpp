@@ -1,0 +1,170 @@
+#include "gateway/repair/repairer.hpp"
+
+#include "gateway/index/timing.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+using Kind = RepairOrder::Kind;
+
+constexpr size_t kPlansInRound = 250;  // Requests get a turn between rounds.
+// An order's effect shows in the next inventory. Until then the same plan would be made again.
+constexpr auto kReportTime = 250ms;
+
+}  // namespace
+
+Repairer::Repairer(os::Host& host, const Index& index, const Readiness& readiness)
+    : host_(host),
+      index_(index),
+      readiness_(readiness),
+      dispatcher_(host),
+      history_(host, index, dispatcher_),
+      lot_factor_(host.random() | 1),
+      tasks_(host.loop) {
+  tasks_.spawn(run());
+}
+
+os::Task<> Repairer::run() {
+  for (;;) {
+    const bool due = !agenda_.empty() && agenda_.begin()->first <= host_.loop.now();
+    const bool busy = readiness_.trusts_view() && (due || !queues_.empty());
+    co_await os::sleep(host_.loop, busy ? 2ms : 200ms);
+    if (!readiness_.trusts_view()) continue;
+    // Marks that were saved while a zone was out of reach can now be spread over it.
+    if (std::exchange(zones_, index_.goal().zones) < index_.goal().zones) {
+      for (const auto& [id, mark] : index_.marks().all()) review(id);
+    }
+    if (queues_.empty() && running_.empty() && host_.loop.now() >= next_balancing_) balance();
+    review_due();
+    start_some();
+    if (queues_.empty() && !due) history_.work();
+  }
+}
+
+void Repairer::balance() {
+  next_balancing_ = host_.loop.now() + kSettle;
+  moves_ = plan_moves(index_, host_.loop.now(), balancings_++);
+  for (const auto& [mark, move] : moves_) review(mark);
+}
+
+void Repairer::review_at(const MarkId& mark, os::Time time) {
+  if (time == os::kNever) return;
+  const auto [entry, added] = due_.try_emplace(mark, time);
+  if (!added && entry->second <= time) return;
+  agenda_.erase({std::exchange(entry->second, time), mark});
+  agenda_.emplace(time, mark);
+}
+
+void Repairer::review_due() {
+  for (size_t i = 0; i < kPlansInRound && !agenda_.empty(); ++i) {
+    const auto [time, mark] = *agenda_.begin();
+    if (time > host_.loop.now()) break;
+    agenda_.erase(agenda_.begin());
+    due_.erase(mark);
+    if (const auto order = plan(mark)) {
+      queues_[order->actor->id].insert(
+          {order->kind, order->copies_left, order->batch * lot_factor_, mark});
+    }
+  }
+}
+
+std::optional<RepairOrder> Repairer::plan(const MarkId& mark) {
+  if (running_.contains(mark)) return std::nullopt;
+  const auto found = retries_.find(mark);
+  const Retry retry = found != retries_.end() ? found->second : Retry();
+  if (retry.not_before > host_.loop.now()) {
+    review_at(mark, retry.not_before);
+    return std::nullopt;
+  }
+  if (index_.marks().find(mark) == nullptr) {
+    retries_.erase(mark);
+    return std::nullopt;
+  }
+  const Mark& known = *index_.marks().find(mark);
+  RepairPlan plan = plan_repair(index_, known, host_.loop.now(), retry.attempt);
+  if (const auto move = moves_.find(mark); !plan.order && move != moves_.end())
+    plan.order = order_for(index_, known, move->second);
+  if (!plan.order) {
+    retries_.erase(mark);
+    review_at(mark, plan.look_again);
+  }
+  return std::move(plan.order);
+}
+
+// The recorders take turns, each starting as many as it can.
+void Repairer::start_some() {
+  size_t plans_left = kPlansInRound;
+  for (size_t turns = std::min(queues_.size(), kPlansInRound); turns > 0 && plans_left > 0;
+       --turns) {
+    auto turn = queues_.upper_bound(last_turn_);
+    if (turn == queues_.end()) turn = queues_.begin();
+    auto& [actor, queue] = *turn;
+    last_turn_ = actor;
+    while (plans_left > 0 && !queue.empty() && start(actor, *queue.begin())) {
+      queue.erase(queue.begin());
+      --plans_left;
+    }
+    if (queue.empty()) queues_.erase(turn);
+  }
+}
+
+bool Repairer::start(const RecorderId& actor, const Turn& turn) {
+  const MarkId& mark = turn.mark;
+  const Mark* known = index_.marks().find(mark);
+  if (known != nullptr && !dispatcher_.has_room(actor, known->batch())) return false;
+  const std::optional<RepairOrder> order = plan(mark);  // Much may have changed while it waited.
+  if (!order) return true;
+  // If another gateway has done the urgent part, the rest goes to the back.
+  if (order->actor->id != actor || order->kind > turn.kind) {
+    review(mark);
+    return true;
+  }
+  if (!dispatcher_.has_room(*order)) return false;
+  running_.insert(mark);
+  moves_.erase(mark);
+  tasks_.spawn(follow(mark, order->kind, give(mark, *order)));
+  return true;
+}
+
+os::Task<bool> Repairer::give(const MarkId& mark, const RepairOrder& order) {
+  const auto about_holds = [&](auto request) {
+    request.set_mark(mark.bytes());
+    for (const HoldId& hold : order.holds) request.add_holds(hold.bytes());
+    return request;
+  };
+  if (order.kind == Kind::kCopyRecords) return dispatcher_.give(order, order.records);
+  if (order.kind == Kind::kDropSpares) {
+    auto request = about_holds(protocol::DropSpares());
+    for (const Recorder* keeper : order.keepers) *request.add_keepers() = keeper->info;
+    return dispatcher_.give(order, request);
+  }
+  auto request = about_holds(protocol::CopyHolds());
+  *request.mutable_to() = order.target->info;
+  // Only the target knows what other gateways are sending it, and what the mark shares there.
+  if (order.kind == Kind::kMoveHolds) request.set_up_to_percent(kCrowdedPercent);
+  return dispatcher_.give(order, request);
+}
+
+os::Task<> Repairer::follow(MarkId mark, Kind kind, os::Task<bool> order) {
+  const bool done = co_await order;
+  running_.erase(mark);
+  Retry& retry = retries_[mark];
+  retry.not_before = host_.loop.now() + kReportTime + index_.fleet().news_gap();
+  if (!done) retry.after_failure(host_);
+  review_at(mark, retry.not_before);
+  if (done && kind == Kind::kDropSpares) ++spares_dropped_;
+}
+
+protocol::GetStatus::Repair Repairer::progress() const {
+  protocol::GetStatus::Repair progress;
+  uint64_t waiting = history_.waiting();
+  for (const auto& [actor, queue] : queues_) waiting += queue.size();
+  progress.set_waiting(waiting);
+  progress.set_running(running_.size() + history_.running());
+  progress.set_done(dispatcher_.done());
+  progress.set_failed(dispatcher_.failed());
+  progress.set_spares_dropped(spares_dropped_);
+  return progress;
+}
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <unordered_map>
+
+#include "gateway/index/readiness.hpp"
+#include "gateway/repair/balance.hpp"
+#include "gateway/repair/history_repairer.hpp"
+
+namespace tickrec::gateway {
+
+// Gives the orders that repair_plan.hpp and balance.hpp call for: the most urgent first, and
+// holds before unmarked log. It looks only at what has changed.
+class Repairer {
+ public:
+  Repairer(os::Host& host, const Index& index, const Readiness& readiness);
+
+  void review(const MarkId& mark) { review_at(mark, host_.loop.now()); }
+  HistoryRepairer& history() { return history_; }
+  protocol::GetStatus::Repair progress() const;
+
+ private:
+  // Among equally urgent marks, each gateway takes the sessions in an order of its own. So they
+  // share the work without a word to each other, since each hears of what the others have done
+  // before it gets there.
+  struct Turn {
+    RepairOrder::Kind kind;
+    unsigned copies_left;
+    uint64_t lot;
+    MarkId mark;
+
+    auto operator<=>(const Turn&) const = default;
+  };
+  using Queue = std::set<Turn>;
+
+  os::Task<> run();
+  void balance();
+  void review_at(const MarkId& mark, os::Time time);
+  void review_due();
+  std::optional<RepairOrder> plan(const MarkId& mark);
+  void start_some();
+  // False if the mark must wait for a recorder, and keep its place.
+  bool start(const RecorderId& actor, const Turn& turn);
+  os::Task<bool> give(const MarkId& mark, const RepairOrder& order);
+  os::Task<> follow(MarkId mark, RepairOrder::Kind kind, os::Task<bool> order);
+
+  os::Host& host_;
+  const Index& index_;
+  const Readiness& readiness_;
+  Dispatcher dispatcher_;
+  HistoryRepairer history_;
+
+  // A mark has at most one entry in the agenda, and a few in the queues.
+  std::unordered_map<MarkId, os::Time> due_;
+  std::set<std::pair<os::Time, MarkId>> agenda_;
+  std::map<RecorderId, Queue> queues_;  // By the recorder that would be given the order.
+  RecorderId last_turn_;
+  std::set<MarkId> running_;
+  std::unordered_map<MarkId, Retry> retries_;
+  Moves moves_;  // Each is tried once.
+
+  uint64_t lot_factor_;  // Random and odd.
+  size_t zones_ = 0;
+  os::Time next_balancing_;
+  size_t balancings_ = 0;
+  uint64_t spares_dropped_ = 0;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,75 @@
+#include "recorder/disk/entry_reader.hpp"
+
+#include <map>
+
+#include "os/offload.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using Payloads = std::vector<std::optional<Bytes>>;
+
+// All that another thread needs to read one entry.
+struct Reading {
+  std::shared_ptr<os::File> file;  // Null if it is gone or cannot be read.
+  SegmentId segment;
+  uint32_t offset;
+  uint32_t bytes;
+
+  std::optional<Bytes> payload(Source source) const {
+    if (!file) return std::nullopt;
+    if (source == Source::kDevice) file->forget_cached(offset, bytes);
+    std::optional<Bytes> entry = read_unless_damaged(*file, offset, bytes);
+    if (!entry || !decode_entry(segment, offset, *entry)) return std::nullopt;
+    entry->erase(0, kEntryHeaderBytes);
+    return entry;
+  }
+};
+
+std::shared_ptr<os::File> open_unless_lost(const Segment& segment) {
+  try {
+    return segment.file();
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kNotFound && error.cause() != Cause::kDamaged) throw;
+    return nullptr;
+  }
+}
+
+os::Task<Payloads> read_once(os::Loop& loop, const std::vector<Place>& places, Source source) {
+  std::map<SegmentId, std::shared_ptr<os::File>> files;
+  std::vector<Reading> readings;
+  for (const Place& place : places) {
+    const auto [file, is_new] = files.try_emplace(place.segment->id());
+    if (is_new) file->second = open_unless_lost(*place.segment);
+    readings.push_back({file->second, file->first, place.offset, place.bytes});
+  }
+  return os::offload(loop, [readings = std::move(readings), source] {
+    Payloads payloads;
+    for (const Reading& reading : readings) payloads.push_back(reading.payload(source));
+    return payloads;
+  });
+}
+
+}  // namespace
+
+os::Task<Payloads> read_entries(Folder& folder, const std::vector<Place>& places, Source source) {
+  const DiskHealth::Awaited awaited(folder.health);
+  Payloads payloads = co_await read_once(folder.host.loop, places, source);
+  std::vector<Place> failed;
+  std::vector<size_t> positions;
+  for (size_t i = 0; i < places.size(); ++i) {
+    if (payloads[i] || places[i].resident() == nullptr) continue;
+    failed.push_back(places[i]);
+    positions.push_back(i);
+  }
+  if (failed.empty()) co_return payloads;
+
+  // An entry is lost only if it fails again, between two moments at which the disk works.
+  co_await folder.health.probe();
+  Payloads again = co_await read_once(folder.host.loop, failed, source);
+  co_await folder.health.probe();
+  for (size_t i = 0; i < failed.size(); ++i) payloads[positions[i]] = std::move(again[i]);
+  co_return payloads;
+}
+
+}  // namespace tickrec::recorder

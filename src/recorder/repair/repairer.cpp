@@ -1,0 +1,319 @@
+#include "recorder/repair/repairer.hpp"
+
+#include "base/log.hpp"
+#include "protocol/calendar_note.hpp"
+#include "protocol/fetcher.hpp"
+#include "protocol/findings.hpp"
+#include "protocol/gateway.pb.h"
+#include "protocol/rpc.hpp"
+#include "protocol/spread.hpp"
+#include "recorder/store/listing.hpp"
+#include "recorder/store/requests.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+using format::Piece;
+using protocol::Keep;
+
+// Most holds share nearly all their objects with others, and take only a sync, which many can
+// share. Few of the rest go at a time, so that marks keep most of the disk and network.
+constexpr size_t kHoldsAtOnce = 32;
+constexpr size_t kHeavyHoldsAtOnce = 4;
+constexpr uint64_t kLightBytes = 64 * limits::kKiB;
+constexpr size_t kSessionsAtOnce = 1;
+// The pieces of one Store get one age, by which they are evicted.
+constexpr uint64_t kExtrasBytesAtOnce = 4 * limits::kMiB;
+constexpr size_t kOrdersWaiting = 256;
+constexpr const char* kTooBusy = "the recorder is too busy with repairs; try again";
+constexpr os::Duration kPeerTimeout = 3s;
+constexpr os::Duration kMendPeriod = 2s;
+constexpr size_t kMendBatchObjects = 32;
+
+std::vector<ObjectId> unshared_objects(const Copy& copy) {
+  std::vector<ObjectId> ids;
+  for (const StoredObject* object : copy.pins.objects()) {
+    if (object->held_pins == 1) ids.push_back(object->id);
+  }
+  return ids;
+}
+
+struct Facts {
+  // They go ahead, so that a gateway which hears only the new holders knows the mark's age.
+  protocol::Append calendar_notes;
+  // They follow, so that they are replaced with the mark while no gateway runs. The target may have
+  // no room for them, and the mark matters more.
+  protocol::Append edits;
+};
+
+Facts facts_that_go_with(const Copy& copy, const Ledger& ledger) {
+  Facts facts;
+  if (copy.purpose != format::Hold::WINDOW) return facts;
+  for (format::Fact& fact : ledger.facts_of(copy.mark)) {
+    const bool is_note = fact.key() == protocol::kCalendarNoteKey;
+    *(is_note ? facts.calendar_notes : facts.edits).add_facts() = std::move(fact);
+  }
+  return facts;
+}
+
+std::vector<ObjectId> missing_in(const Keep::Reply& reply) {
+  return to_ids<ObjectId>(reply.missing());
+}
+
+// The build, and then each base with the log that follows it, as one Store each.
+std::vector<protocol::Store> split_at_bases(const protocol::ListPieces::Reply& listed) {
+  std::map<Step, protocol::Store> parts{{Step(), {}}};
+  for (const Piece& piece : listed.pieces()) {
+    if (piece.kind() == Piece::BASE) parts.try_emplace(Step(piece.steps().first()));
+  }
+  for (const Piece& piece : listed.pieces()) {
+    if (piece.kind() == Piece::BUILD) {
+      *parts.begin()->second.add_pieces() = piece;
+    } else if (piece.kind() == Piece::BASE || piece.kind() == Piece::LOG) {
+      *std::prev(parts.upper_bound(Step(piece.steps().first())))->second.add_pieces() = piece;
+    }
+  }
+  std::vector<protocol::Store> stores;
+  for (auto& [step, part] : parts) {
+    if (part.pieces().empty()) continue;
+    *part.mutable_session() = listed.session();
+    part.set_repair(true);
+    stores.push_back(std::move(part));
+  }
+  return stores;
+}
+
+std::vector<protocol::Store> extras_of(const StoredSession* session, StepRange steps) {
+  std::vector<protocol::Store> stores;
+  if (session == nullptr) return stores;
+  for (const Piece::Kind kind : kExtraKinds) {
+    uint64_t bytes = kExtrasBytesAtOnce;
+    for (Piece& piece : session->touching(kind, steps)) {
+      if (bytes >= kExtrasBytesAtOnce) {
+        *stores.emplace_back().mutable_session() = session->info();
+        stores.back().set_repair(true);
+        bytes = 0;
+      }
+      bytes += piece.bytes() + piece.ByteSizeLong();
+      *stores.back().add_pieces() = std::move(piece);
+    }
+  }
+  return stores;
+}
+
+// 0 for a piece that only a hold has.
+uint64_t age_ms(const StoredSession* session, const Piece& piece, int64_t now_unix_ms) {
+  if (session == nullptr) return 0;
+  const StoredPiece* stored = session->find(piece);
+  return stored == nullptr ? 0 : std::max<int64_t>(0, now_unix_ms - stored->arrived_unix_ms);
+}
+
+}  // namespace
+
+Repairer::Repairer(os::Host& host, Store& store, const protocol::RecorderInfo& self,
+                   const std::vector<os::Address>& gateways, Directory& directory, unsigned copies)
+    : host_(host),
+      store_(store),
+      self_(self),
+      gateways_(gateways),
+      directory_(directory),
+      copies_(copies),
+      object_sender_(
+          host, [&store](std::vector<ObjectId> ids) { return store.objects.read(std::move(ids)); }),
+      holds_turnstile_(host.loop, kTooBusy, kHoldsAtOnce, kOrdersWaiting),
+      heavy_turnstile_(host.loop, kTooBusy, kHeavyHoldsAtOnce, kHoldsAtOnce),
+      sessions_turnstile_(host.loop, kTooBusy, kSessionsAtOnce, kOrdersWaiting),
+      tasks_(host.loop) {
+  tasks_.spawn(mend_all());
+}
+
+os::Task<protocol::CopyHolds::Reply> Repairer::copy_holds(protocol::CopyHolds order) {
+  std::optional<Error> no_room;  // For one hold. The next may be smaller.
+  for (const HoldId& id : to_ids<HoldId>(order.holds())) {
+    os::Task<> copying = copy_hold(id, order.to().address(), order.up_to_percent());
+    const os::Outcome<> copied = co_await os::attempt(holds_turnstile_.pass(std::move(copying)));
+    if (copied) continue;
+    if (copied.error().cause() != Cause::kDiskFull) throw Error(copied.error());
+    no_room = copied.error();
+  }
+  if (no_room) throw Error(*no_room);
+  co_return protocol::CopyHolds::Reply();
+}
+
+os::Task<> Repairer::copy_hold(HoldId id, os::Address to, uint32_t up_to_percent) {
+  const Copy* copy = store_.holds.find(id);
+  if (copy == nullptr || copy->reserved()) {
+    fail(Cause::kUnavailable, "hold {} is not at {}; try another holder", id, self_.address());
+  }
+  Keep request;
+  *request.mutable_hold() = copy->hold();
+  request.set_repair(true);
+  request.set_up_to_percent(up_to_percent);
+  const Facts facts = facts_that_go_with(*copy, store_.ledger);
+  // What no other hold here needs is likely to be missing, so it need not be asked about.
+  const std::vector<ObjectId> own = unshared_objects(*copy);
+  if (is_light(own)) co_await attach(own, request);
+  if (!facts.calendar_notes.facts().empty())
+    co_await protocol::call(host_, to, facts.calendar_notes, kPeerTimeout);
+  Keep::Reply reply = co_await protocol::call(host_, to, request, kPeerTimeout);
+  request.clear_objects();
+  if (!is_light(missing_in(reply)))
+    reply = co_await heavy_turnstile_.pass(deliver_if_heavy(to, request));
+  if (!reply.missing().empty() && is_light(missing_in(reply))) {
+    co_await attach(missing_in(reply), request);
+    reply = co_await object_sender_.deliver(to, std::move(request));
+  }
+  if (reply.answer() == Keep::Reply::SHARE_FULL) {
+    fail(Cause::kDiskFull, "the recorder at {} has no room for repairs; try another", to);
+  }
+  if (reply.answer() == Keep::Reply::MISSING) {
+    fail(Cause::kUnavailable, "hold {} is damaged at {}; try another holder", id, self_.address());
+  }
+  ++copied_holds_;
+  if (reply.answer() == Keep::Reply::HELD && !facts.edits.facts().empty())
+    co_await os::attempt(protocol::call(host_, to, facts.edits, kPeerTimeout));
+}
+
+// While it waited for its turn, another hold may have brought most of its objects.
+os::Task<Keep::Reply> Repairer::deliver_if_heavy(os::Address to, const Keep& request) {
+  Keep::Reply reply = co_await protocol::call(host_, to, request, kPeerTimeout);
+  if (!is_light(missing_in(reply))) reply = co_await object_sender_.deliver(to, request);
+  co_return reply;
+}
+
+os::Task<> Repairer::attach(std::vector<ObjectId> ids, Keep& request) {
+  std::vector<Bytes> contents = co_await store_.objects.read(std::move(ids));
+  for (Bytes& content : contents) {
+    if (!content.empty()) request.add_objects(std::move(content));
+  }
+}
+
+bool Repairer::is_light(const std::vector<ObjectId>& ids) const {
+  uint64_t bytes = 0;
+  for (const ObjectId& id : ids) {
+    if (const StoredObject* object = store_.objects.find(id)) bytes += object->footprint();
+  }
+  return bytes <= kLightBytes;
+}
+
+os::Task<protocol::CopySession::Reply> Repairer::copy_session(protocol::CopySession order) {
+  co_await sessions_turnstile_.pass(copy_history(std::move(order)));
+  co_return protocol::CopySession::Reply();
+}
+
+os::Task<> Repairer::copy_history(protocol::CopySession order) {
+  const SessionId id(order.session());
+  const StepRange steps = format::to_range(order.steps());
+  std::vector<protocol::Store> parts = order.extras()
+                                           ? extras_of(store_.history.find(id), steps)
+                                           : split_at_bases(list_pieces(store_, id, steps));
+  for (protocol::Store& part : parts) {
+    const StoredSession* session = store_.history.find(id);
+    part.set_age_ms(age_ms(session, *part.pieces().rbegin(), host_.loop.unix_ms()));
+    part.set_ended(session != nullptr && session->ended());
+    // What is still missing afterwards was evicted here meanwhile, and needs no copy.
+    co_await object_sender_.deliver(order.to().address(), std::move(part));
+  }
+}
+
+// Rule 14.
+os::Task<protocol::DropSpares::Reply> Repairer::drop_spares(protocol::DropSpares order) {
+  const std::vector<HoldId> ids = to_ids<HoldId>(order.holds());
+  const uint64_t nonce = host_.random();
+  for (const HoldId& id : ids) {
+    Copy* copy = store_.holds.find(id);
+    if (copy != nullptr && !copy->reserved()) store_.holds.set_leaving(*copy, nonce);
+  }
+  os::Outcome<> confirmed = co_await os::attempt(require_keepers(order, nonce));
+  for (const HoldId& id : ids) {
+    Copy* copy = store_.holds.find(id);
+    if (copy == nullptr || copy->leaving_nonce != nonce) continue;
+    if (confirmed) {
+      store_.holds.drop(*copy);
+    } else {
+      store_.holds.set_leaving(*copy, std::nullopt);
+    }
+  }
+  if (!confirmed) throw Error(confirmed.error());
+  co_return protocol::DropSpares::Reply();
+}
+
+os::Task<> Repairer::require_keepers(const protocol::DropSpares& order, uint64_t nonce) {
+  protocol::ConfirmHolds question;
+  *question.mutable_holds() = order.holds();
+  question.set_nonce(nonce);
+  protocol::Spread before;
+  before.add(self_);
+  os::Group<os::Address, protocol::ConfirmHolds::Reply> calls(host_.loop);
+  for (const protocol::RecorderInfo& keeper : order.keepers()) {
+    before.add(keeper);
+    calls.add(keeper.address(), protocol::call(host_, keeper.address(), question, kPeerTimeout));
+  }
+
+  std::vector<protocol::RecorderInfo> confirmed;
+  while (auto answer = co_await calls.next()) {
+    if (!answer->outcome) continue;
+    const protocol::ConfirmHolds::Reply& reply = *answer->outcome;
+    if (reply.confirmed() && reply.nonce() == nonce) confirmed.push_back(reply.recorder());
+  }
+  protocol::Spread after;
+  for (const protocol::RecorderInfo& keeper : confirmed) after.add(keeper);
+  size_t zones = std::min<size_t>(before.zones(), copies_);
+  if (store_.is_overfull()) zones = std::min<size_t>(zones, 2);
+  if (after.machines() >= copies_ && after.zones() >= zones) co_return;
+  fail(Cause::kUnavailable,
+       "the copy on {} stays: of {} keepers, {} machines in {} zones confirmed, and it takes {} in "
+       "{}",
+       self_.machine(), order.keepers_size(), after.machines(), after.zones(), copies_, zones);
+}
+
+os::Task<> Repairer::mend_all() {
+  for (;;) {
+    co_await os::sleep(host_.loop, kMendPeriod);
+    const std::set<HoldId> damaged = store_.holds.damaged();
+    for (const HoldId& id : damaged) {
+      const os::Outcome<> mended = co_await os::attempt(mend(id));
+      if (!mended) log::debug("a copy is still damaged", "hold", id, "why", mended.error().what());
+    }
+  }
+}
+
+os::Task<std::vector<os::Address>> Repairer::other_holders(MarkId mark) {
+  protocol::LocateMark question;
+  question.set_mark(mark.hex());
+  protocol::Gateways gateways(host_, gateways_);
+  auto located = co_await os::attempt(gateways.call(question, kPeerTimeout));
+  if (!located)
+    co_return co_await directory_.others_with(
+        protocol::subject_of(mark.hex(), protocol::Subject::MARK));
+  std::vector<os::Address> holders;
+  for (const protocol::RecorderInfo& holder : located->holders()) {
+    if (holder.id() != self_.id()) holders.push_back(holder.address());
+  }
+  co_return holders;
+}
+
+os::Task<> Repairer::mend(HoldId id) {
+  const Copy* copy = store_.holds.find(id);
+  if (copy == nullptr) co_return;
+  const std::vector<ObjectId> missing = copy->pins.missing();
+  if (!missing.empty()) {
+    std::vector<os::Address> holders = co_await other_holders(copy->mark);
+    protocol::Fetcher fetcher(host_, std::move(holders));
+    for (size_t next = 0; next < missing.size();) {
+      std::vector<protocol::Wanted> wanted;
+      while (next < missing.size() && wanted.size() < kMendBatchObjects) {
+        wanted.push_back({missing[next++]});
+      }
+      std::vector<format::Object> found;
+      const auto take = [&found](format::Object object) { found.push_back(std::move(object)); };
+      co_await fetcher.fetch(std::move(wanted), take);
+      co_await store_.mend(std::move(found));
+    }
+  }
+  std::vector<HoldId> ids(1, id);
+  co_await store_.verify(std::move(ids));
+}
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <vector>
+
+#include "os/turnstile.hpp"
+#include "protocol/inventory.pb.h"
+#include "protocol/object_sender.hpp"
+#include "recorder/directory/directory.hpp"
+#include "recorder/store/store.hpp"
+
+namespace tickrec::recorder {
+
+// Carries out gateways' orders to copy and drop, and mends this recorder's own damaged copies.
+// No order, however wrong or late, can take the last copies of a hold.
+class Repairer {
+ public:
+  // `self` and `gateways` must outlive it.
+  Repairer(os::Host& host, Store& store, const protocol::RecorderInfo& self,
+           const std::vector<os::Address>& gateways, Directory& directory, unsigned copies);
+
+  os::Task<protocol::CopyHolds::Reply> copy_holds(protocol::CopyHolds order);
+  os::Task<protocol::CopySession::Reply> copy_session(protocol::CopySession order);
+  os::Task<protocol::DropSpares::Reply> drop_spares(protocol::DropSpares order);
+
+  uint64_t copied_holds() const { return copied_holds_; }
+
+ private:
+  os::Task<> copy_hold(HoldId id, os::Address to, uint32_t up_to_percent);
+  os::Task<protocol::Keep::Reply> deliver_if_heavy(os::Address to, const protocol::Keep& request);
+  os::Task<> attach(std::vector<ObjectId> ids, protocol::Keep& request);
+  bool is_light(const std::vector<ObjectId>& ids) const;
+  os::Task<> copy_history(protocol::CopySession order);
+  os::Task<> require_keepers(const protocol::DropSpares& order, uint64_t nonce);
+  os::Task<> mend_all();
+  os::Task<std::vector<os::Address>> other_holders(MarkId mark);
+  os::Task<> mend(HoldId id);
+
+  os::Host& host_;
+  Store& store_;
+  const protocol::RecorderInfo& self_;
+  const std::vector<os::Address>& gateways_;
+  Directory& directory_;
+  unsigned copies_;
+  protocol::ObjectSender object_sender_;
+  os::Turnstile holds_turnstile_;
+  os::Turnstile heavy_turnstile_;
+  os::Turnstile sessions_turnstile_;
+  uint64_t copied_holds_ = 0;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,39 @@
+#include "recorder/store/coverage.hpp"
+
+namespace tickrec::recorder {
+
+using format::Piece;
+
+void Coverage::add(Piece::Kind kind, StepRange steps) {
+  if (kind == Piece::BUILD) build_ = true;
+  if (kind == Piece::LOG) log_.add(steps);
+  if (kind == Piece::BASE || kind == Piece::SHORTCUT) checkpoints_.insert(steps.first);
+  if (kind == Piece::BASE) bases_.insert(steps.first);
+}
+
+void Coverage::add(const Coverage& other) {
+  build_ = build_ || other.build_;
+  log_.add(other.log_);
+  checkpoints_.insert(other.checkpoints_.begin(), other.checkpoints_.end());
+  bases_.insert(other.bases_.begin(), other.bases_.end());
+}
+
+StepSet Coverage::restorable() const {
+  StepSet ranges;
+  if (!build_) return ranges;
+  for (const auto& [first, last] : log_.ranges()) {
+    const auto start = checkpoints_.lower_bound(first);
+    if (start != checkpoints_.end() && *start <= last) ranges.add({*start, last});
+  }
+  return ranges;
+}
+
+Step Coverage::start_for(Step step) const {
+  for (const std::set<Step>* starts : {&bases_, &checkpoints_}) {
+    const auto later = starts->upper_bound(step);
+    if (later != starts->begin()) return *std::prev(later);
+  }
+  return step;
+}
+
+}  // namespace tickrec::recorder

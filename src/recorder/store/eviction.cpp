@@ -1,0 +1,118 @@
+#include "recorder/store/eviction.hpp"
+
+#include <queue>
+
+#include "base/log.hpp"
+#include "base/window_times.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+using format::Piece;
+
+// A live session reports every 20 s even if it has nothing new, so this is a missed report.
+constexpr os::Duration kShortSilence = 30s;
+
+// The next thing to take from one session: a piece, all before a step, or else all of it.
+struct Victim {
+  int64_t arrived_unix_ms = 0;
+  SessionId session;
+  std::optional<Piece::Kind> first_of_kind;
+  std::optional<Step> before;
+
+  auto operator<=>(const Victim&) const = default;
+};
+
+Step window_start(const StoredSession& session) {
+  return session.newest_step() - uint64_t{kWindowWithMarginSeconds} * session.steps_per_second();
+}
+
+std::optional<Victim> oldest_extra(const SessionId& id, const StoredSession& session,
+                                   bool recent_too) {
+  std::optional<Victim> oldest;
+  for (const Piece::Kind kind : {Piece::SCREENSHOT, Piece::FRAMES, Piece::SHORTCUT}) {
+    if (session.shelf(kind).empty()) continue;
+    const auto& [key, piece] = *session.shelf(kind).begin();
+    if (session.live && !recent_too && key.last >= window_start(session)) continue;
+    const Victim victim{piece.arrived_unix_ms, id, kind};
+    if (!oldest || victim < *oldest) oldest = victim;
+  }
+  return oldest;
+}
+
+int64_t oldest_arrival(const StoredSession& session) {
+  for (const Piece::Kind kind : {Piece::LOG, Piece::BASE, Piece::BUILD}) {
+    if (!session.shelf(kind).empty()) return session.shelf(kind).begin()->second.arrived_unix_ms;
+  }
+  return 0;
+}
+
+// The first base that some log or another base comes before.
+std::optional<Step> next_start(const StoredSession& session) {
+  const StoredSession::Shelf& bases = session.shelf(Piece::BASE);
+  const StoredSession::Shelf& log = session.shelf(Piece::LOG);
+  if (bases.empty()) return std::nullopt;
+  const Step first = bases.begin()->first.first;
+  if (!log.empty() && log.begin()->first.last < first) return first;
+  const auto second = bases.lower_bound({first + 1});
+  return second == bases.end() ? std::nullopt : std::optional(second->first.first);
+}
+
+std::optional<Victim> oldest_log(const SessionId& id, const StoredSession& session) {
+  const std::optional<Step> start = next_start(session);
+  if (session.live && (!start || *start > window_start(session))) return std::nullopt;
+  return Victim{oldest_arrival(session), id, std::nullopt, start};
+}
+
+std::optional<Victim> next_victim(const SessionId& id, const StoredSession& session, Tier tier,
+                                  os::Time now) {
+  if (tier == Tier::kOldLog) return oldest_log(id, session);
+  if (tier != Tier::kSilentSessions) return oldest_extra(id, session, tier == Tier::kRecentExtras);
+  if (session.heard > now - kShortSilence) return std::nullopt;
+  return Victim{oldest_arrival(session), id};
+}
+
+void take(History& history, const Victim& victim) {
+  StoredSession& session = history.sessions().at(victim.session);
+  if (victim.first_of_kind) {
+    session.remove(*victim.first_of_kind, session.shelf(*victim.first_of_kind).begin()->first);
+    return;
+  }
+  StepSet evicted = session.coverage().restorable();
+  if (victim.before) {
+    session.remove_before(*victim.before);
+    evicted = evicted.without(session.coverage().restorable());
+  } else {
+    history.remove(victim.session);
+  }
+  // Nothing else tells these steps from ones that were lost.
+  for (const StepRange steps : evicted.ranges())
+    log::info("evicted", "session", victim.session, "first", steps.first, "last", steps.last);
+}
+
+}  // namespace
+
+bool evict(History& history, Changes& changes, Tier tier, os::Time now,
+           const std::function<bool()>& enough) {
+  std::priority_queue<Victim, std::vector<Victim>, std::greater<>> victims;
+  const auto consider = [&](const SessionId& id, const StoredSession& session) {
+    if (const auto victim = next_victim(id, session, tier, now)) victims.push(*victim);
+  };
+  for (const auto& [id, session] : history.sessions()) consider(id, session);
+
+  bool took = false;
+  while (!victims.empty() && !enough()) {
+    const Victim victim = victims.top();
+    victims.pop();
+    take(history, victim);
+    if (tier == Tier::kOldLog) history.note_evicted_until(victim.arrived_unix_ms);
+    took = true;
+    changes.session_changed(victim.session);
+    if (const StoredSession* session = history.find(victim.session))
+      consider(victim.session, *session);
+  }
+  return took;
+}
+
+}  // namespace tickrec::recorder

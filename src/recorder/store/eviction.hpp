@@ -1,0 +1,23 @@
+#pragma once
+
+#include <functional>
+
+#include "recorder/store/history.hpp"
+
+// What goes when the disk is full. Holds have pins of their own, so nothing here can harm a mark.
+namespace tickrec::recorder {
+
+// In the order in which they go. Within one, the oldest goes first.
+enum class Tier : uint8_t {
+  kOldExtras,  // Screenshots, client frames and shortcuts that no F8 would ask for.
+  kOldLog,     // A base with the log that follows it, so that no log is left without its start.
+  // The rest go only if live sessions would otherwise be refused.
+  kRecentExtras,
+  kSilentSessions,  // Not ended, but their uplinks have died or moved to other recorders.
+};
+
+// Evicts from `tier` until it is empty or `enough`. False if there was nothing to take.
+bool evict(History& history, Changes& changes, Tier tier, os::Time now,
+           const std::function<bool()>& enough);
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,145 @@
+#include "recorder/store/history.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+using format::Piece;
+
+// A room may be cut off for this long without a gap, so its session counts as live until then.
+constexpr os::Duration kLiveSilence = 10min;
+// A piece's objects follow it within a round trip or a few. If not, its sender has gone.
+constexpr os::Duration kUnfinishedLife = 30s;
+constexpr size_t kMostUnfinishedPieces = 200'000;
+
+}  // namespace
+
+std::set<ObjectId> History::store(const protocol::Store& request,
+                                  std::span<const format::Object> objects) {
+  const SessionId id(request.session().id());
+  StoredSession& session = open(request.session());
+  if (!request.repair()) session.heard = loop_.now();
+  session.live = is_live(session);
+  changes_.session_changed(id);
+
+  // An object is written only if it is pinned, so the pins come first.
+  std::vector<Pins> pins;
+  for (const Piece& piece : request.pieces()) pins.emplace_back(objects_, piece);
+  objects_.put(objects,
+               request.repair() ? ObjectTable::Arrival::kRepair : ObjectTable::Arrival::kStream);
+
+  const int64_t arrived_unix_ms = loop_.unix_ms() - request.age_ms();
+  std::set<ObjectId> missing;
+  for (size_t i = 0; i < pins.size(); ++i) {
+    const Piece& piece = request.pieces(static_cast<int>(i));
+    const UnfinishedKey key(id, piece.kind(), PieceKey::of(piece));
+    unfinished_.erase(key);
+    if (pins[i].present()) {
+      add(session, {id, arrived_unix_ms, piece}, std::move(pins[i]));
+      continue;
+    }
+    if (unfinished_.size() >= kMostUnfinishedPieces) {
+      fail(Cause::kUnavailable, "too many pieces are waiting for their objects; try again");
+    }
+    for (const ObjectId& object : pins[i].missing()) missing.insert(object);
+    unfinished_.emplace(key, Unfinished{std::move(pins[i]), loop_.now() + kUnfinishedLife});
+  }
+  if (request.ended()) end(id);
+  return missing;
+}
+
+void History::end(const SessionId& id) {
+  const auto found = sessions_.find(id);
+  if (found == sessions_.end()) return;
+  StoredSession& session = found->second;
+  changes_.session_changed(id);
+  changes_.hurry_sessions();
+  if (session.ended()) return;
+  session.end();
+  session.live = false;
+  volume_.try_write(session.record, Lane::kPieces);
+}
+
+void History::remove(const SessionId& id) {
+  changes_.session_changed(id);
+  sessions_.erase(SessionId(id));
+}
+
+void History::expire() {
+  std::erase_if(unfinished_,
+                [this](const auto& entry) { return entry.second.expires <= loop_.now(); });
+  oldest_log_unix_ms_.reset();
+  for (auto entry = sessions_.begin(); entry != sessions_.end();) {
+    auto& [id, session] = *entry++;
+    if (const StoredSession::Shelf& log = session.shelf(Piece::LOG); !log.empty()) {
+      const int64_t arrived = log.begin()->second.arrived_unix_ms;
+      oldest_log_unix_ms_ = std::min(oldest_log_unix_ms_.value_or(arrived), arrived);
+    }
+    if (session.live != is_live(session)) {
+      session.live = !session.live;
+      changes_.session_changed(id);
+    }
+    if (!session.live && session.empty()) remove(id);
+  }
+}
+
+void History::remove_damaged() {
+  for (auto& [id, session] : sessions_) {
+    if (session.remove_damaged()) changes_.session_changed(id);
+  }
+}
+
+void History::adopt_session(const Place& place, BytesView payload) {
+  const SessionEntry entry = SessionEntry::decode(payload);
+  const auto [found, is_new] = sessions_.try_emplace(SessionId(entry.info.id()), entry, objects_);
+  if (entry.ended) found->second.end();
+  if (is_new || entry.ended) found->second.record.settle(place);
+}
+
+void History::adopt_piece(const Place& place, BytesView payload) {
+  const PieceEntry entry = PieceEntry::decode(payload);
+  const auto found = sessions_.find(entry.session);
+  if (found == sessions_.end() || !objects_.has_all(entry.piece)) return;
+
+  StoredSession& session = found->second;
+  StoredPiece* stored = session.add(entry, Pins(objects_, entry.piece));
+  if (stored != nullptr) stored->settle(place);
+  const std::chrono::milliseconds age(loop_.unix_ms() - entry.arrived_unix_ms);
+  if (age < kLiveSilence) session.heard = std::max(session.heard, loop_.now() - std::max(age, 0ms));
+}
+
+const StoredSession* History::find(const SessionId& id) const {
+  const auto found = sessions_.find(id);
+  return found == sessions_.end() ? nullptr : &found->second;
+}
+
+StoredSession& History::open(const format::SessionInfo& info) {
+  const SessionId id(info.id());
+  auto found = sessions_.find(id);
+  if (found == sessions_.end()) {
+    found = sessions_.try_emplace(id, SessionEntry{false, info}, objects_).first;
+    changes_.hurry_sessions();
+  }
+  StoredSession& session = found->second;
+  if (!session.record.placed()) volume_.write(session.record, Lane::kPieces);
+  return session;
+}
+
+void History::add(StoredSession& session, const PieceEntry& entry, Pins pins) {
+  StoredPiece* stored = session.add(entry, std::move(pins));
+  if (stored == nullptr) return;
+  try {
+    volume_.write(*stored, Lane::kPieces);
+  } catch (const Error&) {
+    session.remove(*stored);
+    throw;
+  }
+  if (entry.piece.kind() == Piece::REPORT) changes_.report_changed(entry.session);
+  if (session.ended()) changes_.hurry_sessions();
+}
+
+bool History::is_live(const StoredSession& session) const {
+  return !session.ended() && session.heard > loop_.now() - kLiveSilence;
+}
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <tuple>
+
+#include "protocol/recorder.pb.h"
+#include "recorder/store/changes.hpp"
+#include "recorder/store/stored_session.hpp"
+
+namespace tickrec::recorder {
+
+// What uplinks stream: the pieces of every session, which eviction may take. Eviction leaves no
+// trace on disk. A restart may bring back a piece whose bytes are all still there, which is
+// harmless.
+class History {
+ public:
+  using Sessions = std::map<SessionId, StoredSession>;
+
+  History(os::Loop& loop, Volume& volume, ObjectTable& objects, Changes& changes)
+      : loop_(loop), volume_(volume), objects_(objects), changes_(changes) {}
+
+  // Takes each piece whose objects are all here or in `objects`, and returns what the rest lack.
+  // The objects that they do have are kept for a while. The request must be valid.
+  std::set<ObjectId> store(const protocol::Store& request, std::span<const format::Object> objects);
+  // It needs no room, since it is what lets a full disk evict the session.
+  void end(const SessionId& id);
+  void remove(const SessionId& id);
+  // Lets go of pieces that never became whole, and of sessions that have fallen silent.
+  void expire();
+  void remove_damaged();
+
+  // For recovery: all sessions first, then the pieces.
+  void adopt_session(const Place& place, BytesView payload);
+  void adopt_piece(const Place& place, BytesView payload);
+
+  Sessions& sessions() { return sessions_; }
+  const Sessions& sessions() const { return sessions_; }
+  const StoredSession* find(const SessionId& id) const;
+  // As of the last expire(); 0 if there was no log.
+  int64_t oldest_log_unix_ms() const { return oldest_log_unix_ms_.value_or(0); }
+  // When the newest log that was evicted for its age had arrived; 0 if none was.
+  int64_t evicted_until_unix_ms() const { return evicted_until_unix_ms_; }
+  void note_evicted_until(int64_t unix_ms) {
+    evicted_until_unix_ms_ = std::max(evicted_until_unix_ms_, unix_ms);
+  }
+
+ private:
+  // A piece that still lacks objects.
+  struct Unfinished {
+    Pins pins;
+    os::Time expires;
+  };
+  using UnfinishedKey = std::tuple<SessionId, StoredSession::Kind, PieceKey>;
+
+  StoredSession& open(const format::SessionInfo& info);
+  void add(StoredSession& session, const PieceEntry& entry, Pins pins);
+  bool is_live(const StoredSession& session) const;
+
+  os::Loop& loop_;
+  Volume& volume_;
+  ObjectTable& objects_;
+  Changes& changes_;
+  Sessions sessions_;
+  std::map<UnfinishedKey, Unfinished> unfinished_;
+  std::optional<int64_t> oldest_log_unix_ms_;
+  int64_t evicted_until_unix_ms_ = 0;
+};
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,280 @@
+#include "recorder/store/holds.hpp"
+
+#include "format/window.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Each call renews it, so this only bounds how long a vanished maker ties up the share.
+constexpr os::Duration kReservationLife = 30s;
+// Longer than a look-up asks around.
+constexpr os::Duration kMoveMemory = 10s;
+
+uint64_t record_footprint(const Copy& copy) {
+  return kEntryHeaderBytes + copy.record.payload_bytes() + entry_bytes({copy.receipt.payload});
+}
+
+// Field by field, since a copy of its pieces would cost more than all the rest.
+Bytes summarise(const format::Hold& hold) {
+  format::Hold summary;
+  summary.set_id(hold.id());
+  summary.set_purpose(hold.purpose());
+  *summary.mutable_mark() = hold.mark();
+  *summary.mutable_steps() = hold.steps();
+  *summary.mutable_window() = format::to_steps(format::window_of(hold));
+  *summary.mutable_asked() = hold.asked();
+  summary.set_shortened(hold.shortened());
+  *summary.mutable_session() = hold.session();
+  summary.mutable_session()->clear_config();
+  return summary.SerializeAsString();
+}
+
+template <typename Index>
+void unlist(Index& index, const typename Index::key_type& key, const HoldId& id) {
+  const auto listed = index.find(key);
+  listed->second.erase(id);
+  if (listed->second.empty()) index.erase(listed);
+}
+
+}  // namespace
+
+HoldRecord::HoldRecord(const format::Hold& hold, const ObjectTable& objects)
+    : objects_(objects), payload_bytes_(hold.ByteSizeLong()) {
+  format::Hold abridged = hold;
+  for (format::Piece& piece : *abridged.mutable_pieces()) {
+    Bytes numbers;
+    for (const Bytes& id : piece.objects())
+      ByteWriter(numbers).fixed(objects.number_of(ObjectId(id)).value());
+    piece.clear_objects();
+    piece.add_objects(std::move(numbers));
+  }
+  abridged_ = abridged.SerializeAsString();
+}
+
+format::Hold HoldRecord::hold() const {
+  auto hold = format::parse<format::Hold>(abridged_, "a hold");
+  for (format::Piece& piece : *hold.mutable_pieces()) {
+    const Bytes numbers = std::move(*piece.mutable_objects(0));
+    piece.clear_objects();
+    for (ByteReader in(numbers); !in.done();)
+      piece.add_objects(objects_.at(in.fixed<ObjectNumber>()).id.bytes());
+  }
+  return hold;
+}
+
+Copy::Copy(const format::Hold& hold, ObjectTable& objects)
+    : id(hold.id()),
+      mark(hold.mark().id()),
+      session(hold.session().id()),
+      purpose(hold.purpose()),
+      pins(objects, hold),
+      record(hold, objects),
+      receipt(EntryKind::kReceipt, hold.id()),
+      summary(summarise(hold)),
+      reach{Step(UINT64_MAX), Step()} {
+  for (const format::Piece& piece : hold.pieces()) {
+    const StepRange steps = format::to_range(piece.steps());
+    coverage.add(piece.kind(), steps);
+    bytes += piece.bytes();
+    if (piece.kind() == format::Piece::BUILD) continue;
+    reach = reach.spanning(steps);
+  }
+}
+
+Copy& Holds::reserve(const format::Hold& hold, const Bytes& payload) {
+  require_same_session(hold);
+  Copy* copy = find(HoldId(hold.id()));
+  if (copy == nullptr) {
+    copy = &add(hold);
+    progressed_.notify();
+  } else if (copy->record.encode() != payload) {
+    fail(Cause::kInvalid, "hold {} is already here with other content; use a new id", copy->id);
+  }
+  copy->expires = loop_.now() + kReservationLife;
+  set_leaving(*copy, std::nullopt);
+  return *copy;
+}
+
+void Holds::set_state(Copy& copy, Copy::State state) {
+  const bool was_reserved = copy.reserved();
+  if (std::exchange(copy.state, state) == state) return;
+  if (!copy.receipt.placed()) volume_.try_write(copy.receipt, Lane::kHolds);
+  reserved_.erase(copy.id);
+  mended_ += damaged_.erase(copy.id);
+  if (state == Copy::State::kDamaged) damaged_.insert(copy.id);
+  if (state == Copy::State::kComplete) {
+    if (const auto sum = coverages_.find(copy.session); sum != coverages_.end())
+      sum->second.add(copy.coverage);
+    progressed_.notify();
+  } else {
+    coverages_.erase(copy.session);
+  }
+  // Whoever looks for a mark learns of its follow-ups from its holders.
+  const bool is_new_follow_up = was_reserved && copy.within_share && copy.follows_up();
+  changes_.hold_changed(copy.id, !is_new_follow_up);
+  changes_.mark_changed(copy.mark);
+  changes_.session_changed(copy.session);
+}
+
+void Holds::set_leaving(Copy& copy, std::optional<uint64_t> nonce) {
+  if (std::exchange(copy.leaving_nonce, nonce) != nonce) changes_.hold_changed(copy.id);
+}
+
+void Holds::end(Copy& copy) {
+  const HoldId id = copy.id;
+  if (!copy.reserved()) {
+    changes_.hold_changed(id);
+    changes_.mark_changed(copy.mark);
+    changes_.session_changed(copy.session);
+  }
+  coverages_.erase(copy.session);
+  unlist(by_mark_, copy.mark, id);
+  unlist(by_session_, copy.session, id);
+  reserved_.erase(id);
+  damaged_.erase(id);
+  record_bytes_ -= record_footprint(copy);
+  copies_.erase(id);
+}
+
+void Holds::drop(Copy& copy) {
+  if (!copy.reserved()) lately_moved_[copy.mark] = loop_.now();
+  if (copy.record.placed()) {
+    const Place place = copy.record.place();
+    Bytes payload;
+    ByteWriter(payload).fixed(place.segment->id());
+    ByteWriter(payload).fixed(place.offset);
+    // If this is lost, a restart brings back a spare copy, and no more.
+    volume_.try_write(add_erasure(payload), Lane::kHolds);
+  }
+  end(copy);
+}
+
+void Holds::expire() {
+  std::erase_if(lately_moved_,
+                [this](const auto& moved) { return moved.second < loop_.now() - kMoveMemory; });
+  for (auto id = reserved_.begin(); id != reserved_.end();) {
+    Copy& copy = copies_.at(*id++);
+    if (copy.expires <= loop_.now()) drop(copy);
+  }
+  std::erase_if(erasures_, [this](const auto& erasure) {
+    return !volume_.segments().contains(erasure.first.first);
+  });
+}
+
+void Holds::review(Copy& copy) {
+  if (copy.state == Copy::State::kComplete && !copy.pins.present()) {
+    set_state(copy, Copy::State::kDamaged);
+  } else if (copy.state == Copy::State::kDamaged && copy.sound()) {
+    set_state(copy, Copy::State::kComplete);
+  }
+}
+
+void Holds::adopt_erasure(const Place& place, BytesView payload) {
+  add_erasure(payload).settle(place);
+}
+
+void Holds::adopt(const format::Hold& hold, const Place& place, const Place* receipt) {
+  if (erasures_.contains({place.segment->id(), place.offset})) return;
+  if (copies_.contains(HoldId(hold.id()))) return;
+  Copy& copy = add(hold);
+  if (receipt == nullptr && !copy.pins.present()) {
+    copy.expires = os::Time::min();  // A reservation that the restart cut short.
+    return;
+  }
+  copy.record.settle(place);
+  if (receipt != nullptr) copy.receipt.settle(*receipt);
+  set_state(copy, copy.pins.present() ? Copy::State::kComplete : Copy::State::kDamaged);
+}
+
+Copy* Holds::find(const HoldId& id) {
+  const auto found = copies_.find(id);
+  return found == copies_.end() ? nullptr : &found->second;
+}
+
+const Copy* Holds::find(const HoldId& id) const { return const_cast<Holds*>(this)->find(id); }
+
+std::vector<HoldId> Holds::of_mark(const MarkId& mark) const {
+  const auto found = by_mark_.find(mark);
+  if (found == by_mark_.end()) return {};
+  return {found->second.begin(), found->second.end()};
+}
+
+std::vector<const Copy*> Holds::of_session(const SessionId& session) const {
+  std::vector<const Copy*> copies;
+  const auto found = by_session_.find(session);
+  if (found == by_session_.end()) return copies;
+  for (const HoldId& id : found->second) {
+    const Copy& copy = copies_.at(id);
+    if (!copy.reserved()) copies.push_back(&copy);
+  }
+  return copies;
+}
+
+const Coverage& Holds::coverage_of(const SessionId& session) const {
+  static const Coverage none;
+  if (!by_session_.contains(session)) return none;
+  const auto [sum, is_new] = coverages_.try_emplace(session);
+  if (!is_new) return sum->second;
+  for (const Copy* copy : of_session(session)) {
+    if (copy->state == Copy::State::kComplete) sum->second.add(copy->coverage);
+  }
+  return sum->second;
+}
+
+std::vector<HoldId> Holds::ids() const {
+  std::vector<HoldId> ids;
+  for (const auto& [id, copy] : copies_) {
+    if (!copy.reserved()) ids.push_back(id);
+  }
+  return ids;
+}
+
+std::vector<SessionId> Holds::sessions() const {
+  std::vector<SessionId> ids;
+  ids.reserve(by_session_.size());
+  for (const auto& [id, holds] : by_session_) ids.push_back(id);
+  return ids;
+}
+
+uint64_t Holds::weigh(const std::set<MarkId>& marks) const {
+  uint64_t bytes = 0;
+  std::unordered_map<const StoredObject*, uint32_t> pins;
+  for (const MarkId& mark : marks) {
+    for (const HoldId& id : of_mark(mark)) {
+      const Copy& copy = copies_.at(id);
+      bytes += record_footprint(copy);
+      for (const StoredObject* object : copy.pins.objects()) {
+        if (++pins[object] == object->held_pins) bytes += object->footprint();
+      }
+    }
+  }
+  return bytes;
+}
+
+void Holds::require_same_session(const format::Hold& hold) const {
+  const auto others = by_mark_.find(MarkId(hold.mark().id()));
+  if (others == by_mark_.end()) return;
+  if (copies_.at(*others->second.begin()).session != SessionId(hold.session().id())) {
+    fail(Cause::kInvalid, "mark {} is of another session; use a new id", others->first);
+  }
+}
+
+Copy& Holds::add(const format::Hold& hold) {
+  Copy& copy = copies_.try_emplace(HoldId(hold.id()), hold, objects_).first->second;
+  copy.arrived = loop_.now();
+  by_mark_[copy.mark].insert(copy.id);
+  by_session_[copy.session].insert(copy.id);
+  reserved_.insert(copy.id);
+  record_bytes_ += record_footprint(copy);
+  return copy;
+}
+
+Record& Holds::add_erasure(BytesView payload) {
+  ByteReader in(payload);
+  const Erased erased{in.fixed<SegmentId>(), in.fixed<uint32_t>()};
+  return erasures_.try_emplace(erased, EntryKind::kErasure, Bytes(payload)).first->second;
+}
+
+}  // namespace tickrec::recorder

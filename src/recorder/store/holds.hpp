@@ -1,0 +1,146 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <unordered_map>
+#include <vector>
+
+#include "recorder/store/changes.hpp"
+#include "recorder/store/coverage.hpp"
+#include "recorder/store/objects.hpp"
+
+namespace tickrec::recorder {
+
+// A hold as it is stored. In memory it names its objects by number, so they must stay pinned.
+class HoldRecord final : public Rewritable {
+ public:
+  HoldRecord(const format::Hold& hold, const ObjectTable& objects);
+
+  format::Hold hold() const;
+  uint32_t payload_bytes() const { return payload_bytes_; }
+  EntryKind entry_kind() const override { return EntryKind::kHold; }
+  Bytes encode() const override { return hold().SerializeAsString(); }
+
+ private:
+  const ObjectTable& objects_;
+  Bytes abridged_;  // A Hold in which each piece has one "object": all its numbers, end to end.
+  uint32_t payload_bytes_;
+};
+
+// This recorder's copy of a hold.
+struct Copy {
+  enum class State : uint8_t {
+    kReserved,  // Not yet held: it expires, and is reported to no one.
+    kComplete,
+    kDamaged,  // It was held, and has lost an object. What it still has stays pinned.
+  };
+
+  Copy(const format::Hold& hold, ObjectTable& objects);
+  format::Hold hold() const { return record.hold(); }
+  bool reserved() const { return state == State::kReserved; }
+  // As far as is known, without a look at the disk.
+  bool counts() const { return state == State::kComplete && !leaving_nonce; }
+  bool follows_up() const { return purpose >= format::Hold::SHORTCUT; }  // An acknowledgement.
+  // Whether it may be counted at this instant (rule 10). `state` follows a little later.
+  bool sound() const { return record.synced() && pins.sound(); }
+
+  HoldId id;
+  MarkId mark;
+  SessionId session;
+  format::Hold::Purpose purpose;
+  Pins pins;
+  HoldRecord record;
+  // The record is synced beside its objects, and a power loss may keep it without them. A receipt
+  // follows, with no wait for its sync, to tell a copy that was damaged from one never made.
+  Record receipt;
+  Bytes summary;  // The hold as an inventory lists it.
+  Coverage coverage;
+  StepRange reach;     // Of all its pieces but the build.
+  uint64_t bytes = 0;  // Of its pieces, shared or not.
+
+  State state = State::kReserved;
+  os::Time expires;                       // Of a reservation.
+  os::Time arrived;                       // When it was reserved, or read from the disk.
+  os::Time made = os::Time::min();        // When its maker was last told that it is held.
+  bool within_share = false;              // Since boot, it was held within the share (rule 13).
+  std::optional<uint64_t> leaving_nonce;  // Rule 14.
+};
+
+// The table of copies and reservations. A Copy may be removed while a task waits, so tasks keep
+// ids.
+class Holds {
+ public:
+  Holds(os::Loop& loop, Volume& volume, ObjectTable& objects, Changes& changes)
+      : loop_(loop), volume_(volume), objects_(objects), changes_(changes), progressed_(loop) {}
+
+  // Finds the copy or reserves one, renews its reservation, and cancels its leaving. `payload` is
+  // the serialised `hold`, which must be valid.
+  Copy& reserve(const format::Hold& hold, const Bytes& payload);
+  void set_state(Copy& copy, Copy::State state);
+  void set_leaving(Copy& copy, std::optional<uint64_t> nonce);
+  // For a copy that a tombstone covers.
+  void end(Copy& copy);
+  // For a spare copy or a reservation. It is erased on disk too, so that no restart brings it back.
+  void drop(Copy& copy);
+  void expire();
+  // Brings a copy's state into line with its objects.
+  void review(Copy& copy);
+
+  // For recovery: all erasures first, then the holds.
+  void adopt_erasure(const Place& place, BytesView payload);
+  void adopt(const format::Hold& hold, const Place& place, const Place* receipt);
+
+  Copy* find(const HoldId& id);
+  const Copy* find(const HoldId& id) const;
+  // Reservations included.
+  std::vector<HoldId> of_mark(const MarkId& mark) const;
+  const std::map<MarkId, std::set<HoldId>>& by_mark() const { return by_mark_; }
+  const std::map<SessionId, std::set<HoldId>>& by_session() const { return by_session_; }
+  // Marks of which a spare copy was dropped in the last few seconds, and when.
+  const std::map<MarkId, os::Time>& lately_moved() const { return lately_moved_; }
+  // Reservations left out.
+  std::vector<const Copy*> of_session(const SessionId& session) const;
+  // Of the session's complete copies together.
+  const Coverage& coverage_of(const SessionId& session) const;
+  std::vector<HoldId> ids() const;
+  std::vector<SessionId> sessions() const;
+  const std::set<HoldId>& damaged() const { return damaged_; }
+  // How many damaged copies have become complete again, by mending or by repair.
+  uint64_t mended() const { return mended_; }
+  size_t size() const { return copies_.size(); }
+  // Notified when a copy is reserved, and when one becomes complete.
+  os::Signal& progressed() { return progressed_; }
+
+  // What counts against the share.
+  uint64_t held_bytes() const { return objects_.held_bytes() + record_bytes_; }
+  // By how much held_bytes() would fall without these marks.
+  uint64_t weigh(const std::set<MarkId>& marks) const;
+
+ private:
+  using Erased = std::pair<SegmentId, uint32_t>;  // Where a dropped copy's record still lies.
+
+  void require_same_session(const format::Hold& hold) const;
+  Copy& add(const format::Hold& hold);
+  Record& add_erasure(BytesView payload);
+
+  os::Loop& loop_;
+  Volume& volume_;
+  ObjectTable& objects_;
+  Changes& changes_;
+  std::unordered_map<HoldId, Copy> copies_;
+  std::map<MarkId, std::set<HoldId>> by_mark_;
+  std::map<SessionId, std::set<HoldId>> by_session_;
+  // Every report describes each live session, which may have thousands of holds. A sum is made when
+  // it is first wanted, grows with new copies, and is dropped when it loses one.
+  mutable std::map<SessionId, Coverage> coverages_;
+  std::map<MarkId, os::Time> lately_moved_;
+  std::set<HoldId> reserved_;
+  std::set<HoldId> damaged_;
+  std::map<Erased, Record> erasures_;
+  uint64_t record_bytes_ = 0;
+  uint64_t mended_ = 0;
+  os::Signal progressed_;
+};
+
+}  // namespace tickrec::recorder

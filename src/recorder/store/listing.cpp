@@ -1,0 +1,181 @@
+#include "recorder/store/listing.hpp"
+
+#include <algorithm>
+
+namespace tickrec::recorder {
+namespace {
+
+using format::Piece;
+using Pieces = std::map<std::pair<Piece::Kind, PieceKey>, Piece>;
+
+constexpr StepRange kAllSteps{Step(), Step(UINT64_MAX)};
+// An uplink gives up on compressing a shortcut after ten seconds, and then has to send it.
+constexpr os::Duration kShortcutTime = std::chrono::seconds(15);
+
+void add(Pieces& pieces, const Piece& piece) {
+  pieces.try_emplace({piece.kind(), PieceKey::of(piece)}, piece);
+}
+
+// The pieces that touch `steps`, and the build.
+Pieces gather(const Store& store, const SessionId& id, StepRange steps) {
+  Pieces pieces;
+  if (const StoredSession* session = store.history.find(id)) {
+    for (int number = Piece::BUILD; number <= Piece::Kind_MAX; ++number) {
+      const auto kind = static_cast<Piece::Kind>(number);
+      for (const Piece& piece : session->touching(kind, kind == Piece::BUILD ? kAllSteps : steps)) {
+        add(pieces, piece);
+      }
+    }
+  }
+  for (const Copy* copy : store.holds.of_session(id)) {
+    const bool has_build = !pieces.empty() && pieces.begin()->first.first == Piece::BUILD;
+    if (has_build && !copy->reach.overlaps(steps)) continue;
+    const format::Hold hold = copy->hold();
+    for (const Piece& piece : hold.pieces()) {
+      const bool wanted =
+          piece.kind() == Piece::BUILD || format::to_range(piece.steps()).overlaps(steps);
+      if (wanted && store.objects.has_all(piece)) add(pieces, piece);
+    }
+  }
+  return pieces;
+}
+
+Coverage coverage_of(const Store& store, const SessionId& id) {
+  Coverage coverage;
+  if (const StoredSession* session = store.history.find(id)) coverage = session->coverage();
+  coverage.add(store.holds.coverage_of(id));
+  return coverage;
+}
+
+std::optional<format::SessionInfo> info_of(const Store& store, const SessionId& id) {
+  if (const StoredSession* session = store.history.find(id)) return session->info();
+  const std::vector<const Copy*> copies = store.holds.of_session(id);
+  if (copies.empty()) return std::nullopt;
+  return copies.front()->hold().session();
+}
+
+}  // namespace
+
+protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id, StepRange steps) {
+  protocol::ListPieces::Reply reply;
+  std::optional<format::SessionInfo> info = info_of(store, id);
+  if (!info) return reply;
+  *reply.mutable_session() = std::move(*info);
+  if (const StoredSession* session = store.history.find(id)) {
+    reply.set_newest_step(session->newest_step().number());
+    reply.set_ended(session->ended());
+  }
+
+  const Step start = coverage_of(store, id).start_for(steps.first);
+  for (auto& [key, piece] : gather(store, id, {start, steps.last})) {
+    const bool client_data = key.first == Piece::FRAMES || key.first == Piece::SCREENSHOT;
+    if (!client_data || key.second.steps().overlaps(steps)) *reply.add_pieces() = std::move(piece);
+  }
+  return reply;
+}
+
+protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now,
+                                      os::Time vouched_at) {
+  protocol::ListHolds::Reply reply;
+  bool vouched_since = false;
+  bool all_from_makers = true;
+  bool has_window = false;  // Follow-ups may come even after a release.
+  reply.set_settled(true);
+  for (const HoldId& id : store.holds.of_mark(mark)) {
+    const Copy& copy = *store.holds.find(id);
+    if (copy.reserved()) {
+      if (copy.purpose != format::Hold::SHORTCUT) continue;
+      format::Hold hold = copy.hold();
+      if (!hold.pieces().empty()) *reply.mutable_arriving() = std::move(*hold.mutable_pieces(0));
+      continue;
+    }
+    *(copy.pins.present() ? reply.add_holds() : reply.add_damaged()) = copy.hold();
+    if (copy.made > now - kShortcutTime) reply.set_settled(false);
+    vouched_since = vouched_since || copy.arrived <= vouched_at;
+    all_from_makers = all_from_makers && copy.made != os::Time::min();
+    has_window = has_window || !copy.follows_up();
+  }
+  reply.set_unsure(!vouched_since && !(all_from_makers && has_window));
+  return reply;
+}
+
+protocol::HoldEntry describe(const Copy& copy, os::Time now) {
+  protocol::HoldEntry entry;
+  *entry.mutable_hold() = format::parse<format::Hold>(copy.summary, "a hold");
+  entry.set_bytes(copy.bytes);
+  entry.set_leaving(copy.leaving_nonce.has_value());
+  entry.set_damaged(copy.state == Copy::State::kDamaged);
+  entry.set_second_hand(!copy.within_share);
+  if (copy.made != os::Time::min())
+    entry.set_age_ms((now - copy.made) / std::chrono::milliseconds(1));
+  return entry;
+}
+
+std::optional<protocol::SessionEntry> describe(const Store& store, const SessionId& id) {
+  std::optional<format::SessionInfo> info = info_of(store, id);
+  if (!info) return std::nullopt;
+  protocol::SessionEntry entry;
+  entry.set_id(id.bytes());
+  info->clear_config();
+  *entry.mutable_info() = std::move(*info);
+  const StepSet kept = coverage_of(store, id).restorable();
+  for (const StepRange steps : kept.ranges()) *entry.add_kept() = format::to_steps(steps);
+  if (const StoredSession* session = store.history.find(id)) {
+    entry.set_live(session->live);
+    entry.set_bytes(session->bytes());
+    entry.set_has_extras(std::ranges::any_of(
+        kExtraKinds, [&](Piece::Kind kind) { return !session->shelf(kind).empty(); }));
+    const StepSet lost = session->ever_damaged().without(kept);
+    for (const StepRange steps : lost.ranges()) *entry.add_lost() = format::to_steps(steps);
+  }
+  return entry;
+}
+
+std::optional<ObjectId> newest_report(const Store& store, const SessionId& id) {
+  const StoredSession* session = store.history.find(id);
+  if (session == nullptr || session->shelf(Piece::REPORT).empty()) return std::nullopt;
+  const auto newness = [](const auto& report) {
+    return std::pair(report.first.last, report.second.arrived_unix_ms);
+  };
+  const auto newest = std::ranges::max_element(session->shelf(Piece::REPORT), {}, newness);
+  return store.objects.at(newest->first.root).id;
+}
+
+os::Task<format::Report> read_report(Store& store, SessionId id) {
+  format::Report report;
+  const std::optional<ObjectId> newest = newest_report(store, id);
+  if (!newest) co_return report;
+  std::vector<ObjectId> ids(1, *newest);
+  auto contents = co_await os::attempt(store.objects.read(std::move(ids)));
+  if (!contents || !report.ParseFromString(contents->front())) report.Clear();
+  co_return report;
+}
+
+protocol::Usage describe_usage(const Store& store) {
+  protocol::Usage usage;
+  usage.set_budget_bytes(store.volume.budget_bytes());
+  usage.set_capacity_bytes(store.volume.capacity().bytes());
+  usage.set_disk_failing(!store.volume.health().failure().empty());
+  usage.set_used_bytes(store.volume.used_bytes());
+  usage.set_share_bytes(store.share_bytes());
+  usage.set_held_bytes(store.holds.held_bytes());
+  usage.set_largest_window_bytes(store.largest_window_bytes());
+  usage.set_overfull(store.is_overfull());
+  usage.set_oldest_unix_ms(store.history.oldest_log_unix_ms());
+  usage.set_spare_bytes(store.reclaimer.spare_bytes());
+  usage.mutable_archive()->set_bytes(store.ledger.old_bytes());
+  usage.mutable_archive()->set_lost_pages(store.ledger.archive.lost_pages());
+  usage.set_trouble(store.reclaimer.trouble());
+
+  auto& counters = *usage.mutable_counters();
+  counters["evicted_bytes"] = store.reclaimer.evicted_bytes();
+  counters["lost_objects"] = store.volume.lost_objects();
+  counters["mended_holds"] = store.holds.mended();
+  counters["peak_used_bytes"] = store.volume.peak_used_bytes();
+  for (const auto& [purpose, bytes] : store.volume.written_bytes()) {
+    counters[fmt::format("written_{}_bytes", purpose)] = bytes;
+  }
+  return usage;
+}
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <optional>
+
+#include "protocol/inventory.pb.h"
+#include "recorder/store/store.hpp"
+
+// What a store says that it has. A session's pieces are those of its history and of its holds.
+namespace tickrec::recorder {
+
+protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id, StepRange steps);
+// The copies should have been through Store::verify. `vouched_at` is as in Reporters.
+protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now,
+                                      os::Time vouched_at);
+
+protocol::HoldEntry describe(const Copy& copy, os::Time now);
+// Nothing, if nothing of the session is here. It leaves out the report.
+std::optional<protocol::SessionEntry> describe(const Store& store, const SessionId& id);
+std::optional<ObjectId> newest_report(const Store& store, const SessionId& id);
+// Empty if there is none, or it cannot be read.
+os::Task<format::Report> read_report(Store& store, SessionId id);
+// With the counters that the store keeps.
+protocol::Usage describe_usage(const Store& store);
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,275 @@
+#include "recorder/store/reclaimer.hpp"
+
+#include <ranges>
+
+#include "base/log.hpp"
+#include "base/text.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Between rounds with nothing to do. A writer that needs room ends it.
+constexpr os::Duration kRest = 250ms;
+// By then the caller has gone to another recorder.
+constexpr os::Duration kWriterPatience = 5s;
+// A refusal shows for a few reports, so that placement hears of it.
+constexpr os::Duration kTroubleMemory = 3s;
+// Rounding to blocks alone wastes up to half of this, and compaction cannot win that back.
+constexpr uint64_t kLeastGainBytes = 9 * limits::kKiB;
+// To close a segment early costs the next mark a new file, so it must save a restart some time.
+constexpr uint64_t kLeastOpenGainBytes = limits::kMiB;
+
+// The ledger's open segments are its reserve.
+bool is_reserve(const Segment& segment) {
+  return segment.lane() == Lane::kLedger && !segment.closed();
+}
+
+// Every restart leaves a few stubs, each of which wastes most of a block until they are merged.
+bool gains_from_compaction(const Segment& segment, uint64_t full_segment_bytes) {
+  const bool stub = segment.closed() && segment.size() < full_segment_bytes / 2;
+  return stub ||
+         (!is_reserve(segment) && segment.live_bytes() + kLeastGainBytes <= segment.disk_bytes());
+}
+
+double live_fraction(const Segment& segment) {
+  return static_cast<double>(segment.live_bytes()) / static_cast<double>(segment.disk_bytes());
+}
+
+bool is_tombstone(const Place& place) {
+  return static_cast<const Rewritable&>(*place.resident()).entry_kind() == EntryKind::kTombstone;
+}
+
+// A restart reads every record, dead or not, so these do not wait until the disk is full.
+// Tombstones are left where they are: they are about to be archived, and would then lie dead
+// somewhere else.
+bool slows_a_restart(const Segment& segment) {
+  const uint64_t least_gain_bytes = segment.closed() ? kLeastGainBytes : kLeastOpenGainBytes;
+  // A dead hold costs a restart as much as a live one, and holds are few beside pieces.
+  const uint64_t live_bytes = segment.live_bytes();
+  const uint64_t most_dead_bytes = segment.lane() == Lane::kHolds ? live_bytes / 8 : 3 * live_bytes;
+  if (segment.has_objects() || is_reserve(segment) ||
+      live_bytes + most_dead_bytes + least_gain_bytes > segment.size())
+    return false;
+  return segment.lane() != Lane::kLedger ||
+         std::ranges::none_of(segment.live_places(), is_tombstone);
+}
+
+}  // namespace
+
+Reclaimer::Reclaimer(os::Loop& loop, Volume& volume, History& history, Changes& changes)
+    : loop_(loop),
+      volume_(volume),
+      history_(history),
+      changes_(changes),
+      budget_(volume.capacity()),
+      wanted_(loop),
+      progressed_(loop),
+      tasks_(loop) {}
+
+bool Reclaimer::has_room(uint64_t bytes, Writer writer) const {
+  if (bytes == 0) return true;
+  if (writer == Writer::kHold) return volume_.used_bytes() + bytes <= budget_.for_holds();
+  return volume_.used_bytes() + bytes <= budget_.for_streams() &&
+         volume_.live_bytes() + bytes <= budget_.live_most();
+}
+
+bool Reclaimer::must_evict_for(uint64_t bytes) const {
+  return volume_.live_bytes() + bytes > budget_.live_target();
+}
+
+os::Task<> Reclaimer::make_room(uint64_t bytes, Writer writer) {
+  const bool found = co_await seek_room(bytes, writer);
+  if (!found) fail_for_room(bytes);
+}
+
+void Reclaimer::fail_for_room(uint64_t bytes) const {
+  fail(Cause::kDiskFull, "no room for {}: {}", format_size(bytes), volume_.why_full());
+}
+
+os::Task<bool> Reclaimer::seek_room(uint64_t bytes, Writer writer) {
+  const os::Time deadline = loop_.now() + kWriterPatience;
+  const uint64_t rests = rests_;
+  while (!has_room(bytes, writer)) {
+    // Two rests, since others may have taken what the first one left.
+    const bool exhausted =
+        bytes > Budget(volume_.budget_bytes()).live_target() || rests_ >= rests + 2;
+    if (exhausted || loop_.now() >= deadline) {
+      refused_ = loop_.now();
+      if (exhausted && !volume_.fails_to_sync()) co_return false;
+      fail_for_room(bytes);
+    }
+    wanted_bytes_ = std::max(wanted_bytes_, bytes);
+    wanted_.notify();
+    co_await progressed_.wait_until(deadline);
+  }
+  co_return true;
+}
+
+uint64_t Reclaimer::spare_bytes() const {
+  const uint64_t nearly_full_bytes = budget_.live_target() / 10 * 9;
+  return nearly_full_bytes - std::min(nearly_full_bytes, volume_.live_bytes());
+}
+
+std::string Reclaimer::trouble() const {
+  if (!volume_.health().failure().empty()) return volume_.health().failure();
+  const bool refusing = refused_ > loop_.now() - kTroubleMemory;
+  return refusing || !has_room(1, Writer::kHold) ? volume_.why_full() : "";
+}
+
+os::Task<> Reclaimer::run() {
+  for (;;) {
+    os::Outcome<bool> reclaimed = co_await os::attempt(reclaim_some());
+    progressed_.notify();
+    if (reclaimed && *reclaimed) {
+      co_await os::yield(loop_);
+      continue;
+    }
+    ++rests_;
+    wanted_bytes_ = 0;
+    if (reclaimed) {
+      co_await wanted_.wait_for(kRest);
+      continue;
+    }
+    log::warning("could not reclaim space", "why", reclaimed.error().what());
+    // With no room even to compact, the only way out is to empty a whole segment.
+    if (reclaimed.error().cause() == Cause::kDiskFull) {
+      evict_down_to(volume_.live_bytes() - std::min(volume_.live_bytes(), budget_.eviction_batch()),
+                    {Tier::kOldExtras, Tier::kOldLog});
+    }
+    co_await os::sleep(loop_, kRest);
+  }
+}
+
+os::Task<bool> Reclaimer::reclaim_some() {
+  volume_.measure_capacity();
+  const bool evicted = evict_some();
+
+  std::vector<std::shared_ptr<Segment>> empty = empty_segments();
+  const bool removed = !empty.empty();
+  co_await volume_.remove(std::move(empty));
+  if (evicted || removed) co_return true;
+
+  std::shared_ptr<Segment> segment = segment_to_compact();
+  if (!segment) {
+    if (stuck_.empty()) {
+      co_await volume_.keep_spare_file();
+      co_return false;
+    }
+    stuck_.clear();
+    const bool freed = co_await volume_.give_up_spare_file();
+    if (!freed) fail(Cause::kDiskFull, "there is no room to compact");
+    co_return true;
+  }
+  if (volume_.used_bytes() > volume_.budget_bytes()) co_await volume_.keep_spare_file();
+  const bool emptied = co_await compact(segment);
+  if (emptied) {
+    stuck_.clear();
+  } else {
+    stuck_.insert(segment->id());
+  }
+  co_return true;
+}
+
+bool Reclaimer::evict_some() {
+  const uint64_t live = volume_.live_bytes();
+  const uint64_t goal = live - std::min(live, budget_.eviction_batch());
+  if (!must_evict_for(wanted_bytes_)) return false;
+  if (evict_down_to(goal, {Tier::kOldExtras, Tier::kOldLog})) return true;
+  if (live + wanted_bytes_ <= budget_.live_most()) return false;
+  return evict_down_to(goal, {Tier::kRecentExtras, Tier::kSilentSessions});
+}
+
+bool Reclaimer::evict_down_to(uint64_t live_bytes, std::initializer_list<Tier> tiers) {
+  const uint64_t before = volume_.live_bytes();
+  const auto enough = [&] { return volume_.live_bytes() <= live_bytes; };
+  bool took = false;
+  for (const Tier tier : tiers) {
+    if (!enough()) took = evict(history_, changes_, tier, loop_.now(), enough) || took;
+  }
+  evicted_bytes_ += before - volume_.live_bytes();
+  return took;
+}
+
+std::vector<std::shared_ptr<Segment>> Reclaimer::empty_segments() const {
+  std::vector<std::shared_ptr<Segment>> empty;
+  for (const auto& [id, segment] : volume_.segments()) {
+    if (segment->live_bytes() == 0 && !is_reserve(*segment)) empty.push_back(segment);
+  }
+  return empty;
+}
+
+std::shared_ptr<Segment> Reclaimer::segment_to_compact() const {
+  const bool short_of_room = volume_.used_bytes() + wanted_bytes_ > budget_.calm();
+  const uint64_t segment_bytes = budget_.segment_bytes();
+  std::shared_ptr<Segment> best;
+  for (const auto& [id, segment] : volume_.segments()) {
+    if (stuck_.contains(id)) continue;
+    if (segment->suspect() || slows_a_restart(*segment)) return segment;
+    if (!short_of_room || !gains_from_compaction(*segment, segment_bytes)) continue;
+    if (!best || live_fraction(*segment) < live_fraction(*best)) best = segment;
+  }
+  return best;
+}
+
+// It leaves the segment empty, to be removed in the next round, or gives false for lack of room.
+// It works from the end, so that a file which is larger than the room can shrink as it goes.
+os::Task<bool> Reclaimer::compact(std::shared_ptr<Segment> segment) {
+  segment->close();
+  std::vector<std::vector<Place>> batches = in_batches(segment->live_places());
+  for (std::vector<Place>& batch : batches | std::views::reverse) {
+    // Entries keep their order, which is that of their readers, unless only some may fit.
+    if (volume_.room_for_compaction() <
+        Segment::worst_cost(2 * uint64_t{batch.back().end() - batch.front().offset}))
+      std::ranges::reverse(batch);
+    for (;;) {
+      const bool moved = co_await move(batch);
+      if (moved) break;
+      const bool trimmed = co_await segment->trim();
+      if (!trimmed) co_return false;
+    }
+  }
+  co_return true;
+}
+
+// An entry lives at its old place until its copy is synced, so a crash at any point loses nothing.
+// Only a write tells whether there is room: a disk that shows none may keep some for this user.
+os::Task<bool> Reclaimer::move(std::vector<Place> places) {
+  std::erase_if(places, [](const Place& place) { return place.resident() == nullptr; });
+  if (places.empty()) co_return true;
+  const Segment& segment = *places.front().segment;
+  std::vector<std::optional<Bytes>> objects;
+  if (segment.has_objects()) objects = co_await volume_.read(places);
+
+  std::vector<Place> moved;
+  std::vector<Place> copies;
+  bool all_fit = true;
+  try {
+    for (size_t i = 0; i < places.size(); ++i) {
+      const Resident* resident = places[i].resident();
+      if (resident == nullptr) continue;
+      if (segment.has_objects()) {
+        copies.push_back(volume_.copy(segment, EntryKind::kObject, *objects[i]));
+      } else {
+        const auto& record = static_cast<const Rewritable&>(*resident);
+        copies.push_back(volume_.copy(segment, record.entry_kind(), record.encode()));
+      }
+      moved.push_back(places[i]);
+    }
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kDiskFull) throw;
+    all_fit = false;
+  }
+  co_await volume_.sync(copies);
+
+  for (size_t i = 0; i < moved.size(); ++i) {
+    if (Resident* resident = moved[i].resident()) {
+      resident->settle(copies[i]);
+      resident->set_verified();
+    }
+  }
+  co_return all_fit;
+}
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "os/scope.hpp"
+#include "recorder/store/eviction.hpp"
+
+namespace tickrec::recorder {
+
+// Keeps room on a full disk. It evicts history, which kills entries; compacts the segments that
+// have the fewest left alive; and removes the empty ones.
+class Reclaimer {
+ public:
+  enum class Writer : uint8_t { kStream, kHold };
+
+  Reclaimer(os::Loop& loop, Volume& volume, History& history, Changes& changes);
+  void start() { tasks_.spawn(run()); }
+
+  bool has_room(uint64_t bytes, Writer writer) const;
+  bool must_evict_for(uint64_t bytes) const;
+  // Ends when has_room(), or with false if there is nothing more to reclaim. Throws kDiskFull if
+  // the disk is too slow or sick to tell.
+  os::Task<bool> seek_room(uint64_t bytes, Writer writer);
+  // The same, but it throws kDiskFull in both cases.
+  os::Task<> make_room(uint64_t bytes, Writer writer);
+
+  // What can be added before eviction starts. The little that it has just freed does not count.
+  uint64_t spare_bytes() const;
+  uint64_t evicted_bytes() const { return evicted_bytes_; }
+  // Why streams are being refused; empty if they are not.
+  std::string trouble() const;
+
+ private:
+  os::Task<> run();
+  os::Task<bool> reclaim_some();
+  bool evict_some();
+  bool evict_down_to(uint64_t live_bytes, std::initializer_list<Tier> tiers);
+  std::vector<std::shared_ptr<Segment>> empty_segments() const;
+  std::shared_ptr<Segment> segment_to_compact() const;
+  os::Task<bool> compact(std::shared_ptr<Segment> segment);
+  [[noreturn]] void fail_for_room(uint64_t bytes) const;
+  // In order, for as long as there is room. False if that is not all.
+  os::Task<bool> move(std::vector<Place> places);
+
+  os::Loop& loop_;
+  Volume& volume_;
+  History& history_;
+  Changes& changes_;
+  const Budget& budget_;       // The volume's capacity.
+  std::set<SegmentId> stuck_;  // There was no room to compact them, since the last rest.
+  uint64_t wanted_bytes_ = 0;  // The most that any waiting writer needs.
+  uint64_t rests_ = 0;         // How often it has found nothing more to do.
+  uint64_t evicted_bytes_ = 0;
+  os::Time refused_ = os::Time::min();
+  os::Signal wanted_;
+  os::Signal progressed_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::recorder

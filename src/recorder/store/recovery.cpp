@@ -1,0 +1,103 @@
+#include "recorder/store/recovery.hpp"
+
+#include <deque>
+
+#include "recorder/store/store.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+struct FoundRecord {
+  Place place;
+  Bytes payload;
+};
+
+struct Duplicate {
+  ObjectId id;
+  Place place;
+};
+
+using Records = std::map<EntryKind, std::deque<FoundRecord>>;
+
+// Frees each record as it goes, since together they are much of the recorder's memory.
+void take_each(Records& records, EntryKind kind, const std::function<void(FoundRecord&)>& take) {
+  for (std::deque<FoundRecord>& found = records[kind]; !found.empty(); found.pop_front()) {
+    take(found.front());
+  }
+}
+
+void adopt_history(History& history, Records& records) {
+  take_each(records, EntryKind::kSession,
+            [&](FoundRecord& record) { history.adopt_session(record.place, record.payload); });
+  take_each(records, EntryKind::kPiece,
+            [&](FoundRecord& record) { history.adopt_piece(record.place, record.payload); });
+}
+
+void adopt_marks(Ledger& ledger, Holds& holds, Records& records) {
+  for (const EntryKind kind : {EntryKind::kTombstone, EntryKind::kFact}) {
+    take_each(records, kind,
+              [&](FoundRecord& record) { ledger.adopt(kind, record.place, record.payload); });
+  }
+  take_each(records, EntryKind::kErasure,
+            [&](FoundRecord& record) { holds.adopt_erasure(record.place, record.payload); });
+  std::map<Bytes, Place> receipts;
+  take_each(records, EntryKind::kReceipt,
+            [&](FoundRecord& record) { receipts.emplace(record.payload, record.place); });
+  take_each(records, EntryKind::kHold, [&](FoundRecord& record) {
+    const auto hold = format::parse<format::Hold>(record.payload, "a hold");
+    if (ledger.ends(MarkId(hold.mark().id()), HoldId(hold.id()))) return;
+    const auto receipt = receipts.find(hold.id());
+    holds.adopt(hold, record.place, receipt == receipts.end() ? nullptr : &receipt->second);
+  });
+}
+
+// The records of an ended hold, and a released mark's facts, lie on disk until they are compacted.
+os::Task<> apply_archive(Ledger& ledger, Holds& holds) {
+  std::vector<MarkId> marks = ledger.marks_with_facts();
+  for (const HoldId& id : holds.ids()) marks.push_back(holds.find(id)->mark);
+  const Archive::Found found = co_await ledger.archive.find(std::move(marks));
+  for (const format::Tombstone& tombstone : found.tombstones()) {
+    const MarkId mark(tombstone.mark());
+    if (tombstone.hold().empty()) ledger.forget_facts(mark);
+    for (const HoldId& id : holds.of_mark(mark)) {
+      if (tombstone.hold().empty() || tombstone.hold() == id.view()) holds.end(*holds.find(id));
+    }
+  }
+}
+
+// An object may be here twice because one of the two rotted and was replaced.
+os::Task<> prefer_sound_copies(Store& store, std::vector<Duplicate> duplicates) {
+  for (const Duplicate& duplicate : duplicates) {
+    const StoredObject* object = store.objects.find(duplicate.id);
+    if (object == nullptr || object->held_pins == 0 || object->verified()) continue;
+    std::vector<Place> first(1, object->place());
+    co_await store.volume.verify(std::move(first));
+    store.objects.adopt(duplicate.id, duplicate.place, false);
+  }
+}
+
+}  // namespace
+
+os::Task<> recover(Store& store) {
+  Records records;
+  std::vector<Duplicate> duplicates;
+  const Segment::Visitor visit = [&](const Segment::Found& found) {
+    if (found.kind != EntryKind::kObject) {
+      records[found.kind].push_back({found.place, Bytes(found.payload)});
+    } else if (!store.objects.adopt(ObjectId(found.payload), found.place, found.verified)) {
+      duplicates.push_back({ObjectId(found.payload), found.place});
+    }
+  };
+  co_await store.volume.load(visit);
+  store.ledger.archive.open();
+
+  adopt_history(store.history, records);
+  adopt_marks(store.ledger, store.holds, records);
+  take_each(records, EntryKind::kNeighbours,
+            [&](FoundRecord& record) { store.neighbours.adopt(record.place, record.payload); });
+  co_await apply_archive(store.ledger, store.holds);
+  store.objects.forget_unpinned();
+  co_await prefer_sound_copies(store, std::move(duplicates));
+}
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,110 @@
+#include "recorder/store/requests.hpp"
+
+#include "base/limits.hpp"
+#include "base/mark_id.hpp"
+#include "format/records.hpp"
+#include "protocol/hold_secret.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using format::Piece;
+using protocol::Caller;
+
+constexpr uint64_t kHoldBytes = 16 * limits::kMiB;
+constexpr uint64_t kSessionBytes = 2 * limits::kConfigBytes;
+constexpr uint64_t kMarkBytes = 128 * limits::kKiB;  // Gateways keep it in memory.
+constexpr uint64_t kLedgerRecordBytes = 16 * limits::kKiB;
+constexpr uint64_t kFactIdBytes = 32;
+constexpr uint64_t kLastStep = uint64_t{1} << 62;  // Leaves room to add to a step.
+
+template <typename IdType>
+void check_id(BytesView bytes) {
+  static_cast<void>(IdType(bytes));
+}
+
+void check_session(const format::SessionInfo& session) {
+  limits::check_bytes("the session's description", session.ByteSizeLong(), kSessionBytes);
+}
+
+// What one recorder takes, the gateways spread to the rest. So a room must prove that a mark is its
+// own even where the mark is unknown.
+void check_mark(const Caller& caller, const MarkId& mark, BytesView session, BytesView salt) {
+  if (mark == MarkId()) fail(Cause::kInvalid, "the id {} is kept for the cluster's facts", mark);
+  if (caller.role != protocol::Role::kRoom) return;
+  if (session.size() != SessionId::kSize || mark != derive_mark_id(SessionId(session), salt)) {
+    fail(Cause::kDenied, "mark {} is not one that this room made", mark);
+  }
+  caller.require_writer_of(SessionId(session), {});
+}
+
+void check_piece(const Piece& piece) {
+  if (!Piece::Kind_IsValid(piece.kind()) || piece.kind() == Piece::KIND_UNKNOWN) {
+    fail(Cause::kInvalid, "this recorder does not know pieces of kind {}; check its version",
+         static_cast<int>(piece.kind()));
+  }
+  if (piece.steps().first() > piece.steps().last() || piece.steps().last() > kLastStep) {
+    fail(Cause::kInvalid, "a piece cannot cover {}", format::to_range(piece.steps()));
+  }
+  if (piece.objects().empty()) fail(Cause::kInvalid, "a piece must name at least one object");
+  for (const Bytes& id : piece.objects()) check_id<ObjectId>(id);
+}
+
+}  // namespace
+
+void check(const Caller& caller, const protocol::Store& request) {
+  caller.require_writer_of(SessionId(request.session().id()), protocol::kServers);
+  check_session(request.session());
+  if (request.repair() || request.age_ms() > 0) caller.require(protocol::kServers, "repair");
+  for (const Piece& piece : request.pieces()) check_piece(piece);
+}
+
+void check(const Caller& caller, const protocol::Keep& request) {
+  const format::Hold& hold = request.hold();
+  check_id<SessionId>(hold.session().id());
+  check_session(hold.session());
+  if (request.repair()) caller.require(protocol::kServers, "repair");
+  check_id<HoldId>(hold.id());
+  check_mark(caller, MarkId(hold.mark().id()), hold.session().id(), hold.mark().salt());
+  if (hold.mark().session() != hold.session().id()) {
+    fail(Cause::kInvalid, "a hold's mark must be of the hold's own session");
+  }
+  limits::check_bytes("the note", hold.mark().note().size(), limits::kNoteBytes);
+  limits::check_bytes("the mark", hold.mark().ByteSizeLong(), kMarkBytes);
+  limits::check_bytes("the hold", hold.ByteSizeLong(), kHoldBytes);
+  for (const Piece& piece : hold.pieces()) check_piece(piece);
+}
+
+// People release and edit through a gateway, which records who they are.
+void check(const Caller& caller, const protocol::Append& request) {
+  if (request.old()) caller.require(protocol::kServers, "repair");
+  for (const format::Tombstone& tombstone : request.tombstones()) {
+    check_mark(caller, MarkId(tombstone.mark()), request.session(), request.salt());
+    if (tombstone.hold().empty()) {
+      caller.require(protocol::kServers, "release a mark on a recorder");
+    } else if (HoldId(tombstone.hold()) != protocol::hold_id_from(request.hold_secret())) {
+      caller.require(protocol::kServers, "withdraw a hold that another made");
+    }
+    limits::check_bytes("a tombstone", tombstone.ByteSizeLong(), kLedgerRecordBytes);
+  }
+  for (const format::Fact& fact : request.facts()) {
+    caller.require(protocol::kServers, "store a fact");
+    check_id<MarkId>(fact.mark());
+    if (fact.has_lost()) check_id<HoldId>(fact.lost().id());
+    if (fact.id().empty()) fail(Cause::kInvalid, "a fact must have an id");
+    limits::check_bytes("a fact's id", fact.id().size(), kFactIdBytes);
+    limits::check_bytes("a fact", fact.ByteSizeLong(), kLedgerRecordBytes);
+  }
+}
+
+std::vector<format::Object> take_objects(google::protobuf::RepeatedPtrField<Bytes>& contents) {
+  std::vector<format::Object> objects;
+  for (Bytes& content : contents) {
+    limits::check_bytes("an object", content.size(), limits::kObjectBytes);
+    objects.emplace_back(std::move(content));
+  }
+  contents.Clear();
+  return objects;
+}
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,102 @@
+#include "recorder/store/scrubber.hpp"
+
+#include "base/log.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr os::Duration kCalmTimePerByte = 250ns;   // 4 MB/s.
+constexpr os::Duration kHurriedTimePerByte = 5ns;  // 200 MB/s.
+// A large disk is read faster, so that rot lasts no longer there. On 500 GB that is 23 MB/s, which
+// leaves most of a hard disk's time to marks.
+constexpr os::Duration kLongestPass = 6h;
+constexpr int kSecondsBetweenPasses = 20;
+
+}  // namespace
+
+os::Duration calm_scrub_time_per_byte(uint64_t live_bytes) {
+  const auto bytes = static_cast<int64_t>(std::max<uint64_t>(live_bytes, 1));
+  return std::clamp(kLongestPass / bytes, kHurriedTimePerByte, kCalmTimePerByte);
+}
+
+Scrubber::Scrubber(os::Loop& loop, Store& store, Identity& identity)
+    : loop_(loop), store_(store), identity_(identity), checked_(loop), tasks_(loop) {
+  tasks_.spawn(run());
+}
+
+os::Task<> Scrubber::first_check(os::Time deadline) {
+  if (!holds_checked_) co_await checked_.wait_until(deadline);
+}
+
+os::Task<> Scrubber::run() {
+  co_await os::attempt(check_holds());
+  holds_checked_ = true;
+  checked_.notify();
+  for (;;) {
+    for (int waited = 0; waited < kSecondsBetweenPasses && hurry_bytes_ == 0; ++waited) {
+      co_await os::sleep(loop_, 1s);
+      hurry_if_damaged();
+    }
+    const os::Outcome<> pass = co_await os::attempt(make_pass());
+    if (!pass) log::warning("the scrub was cut short", "why", pass.error().what());
+    if (!pass || store_.volume.live_bytes() == 0) hurry_bytes_ = 0;
+  }
+}
+
+// In the order of the disk, which is many times faster than hold by hold.
+os::Task<> Scrubber::check_holds() {
+  const Volume::Segments segments = store_.volume.segments();
+  for (const auto& [id, segment] : segments) {
+    if (!segment->has_objects()) continue;
+    std::vector<Place> places = segment->live_places();
+    std::erase_if(places, [](const Place& place) {
+      const auto& object = static_cast<const StoredObject&>(*place.resident());
+      return object.verified() || object.held_pins == 0;
+    });
+    co_await store_.volume.verify(std::move(places));
+  }
+  co_await store_.review();
+}
+
+os::Task<> Scrubber::make_pass() {
+  const Volume::Segments segments = store_.volume.segments();
+  for (const auto& [id, segment] : segments) {
+    for (std::vector<Place>& batch : in_batches(segment->live_places())) {
+      uint64_t bytes = 0;
+      for (const Place& place : batch) bytes += place.bytes;
+      co_await verify(std::move(batch));
+      co_await rest_after(bytes);
+    }
+  }
+  for (;;) {
+    const uint64_t bytes = co_await store_.ledger.archive.scrub();
+    if (bytes == 0) break;
+    co_await rest_after(bytes);
+  }
+  co_await identity_.save();
+}
+
+// What can be neither read nor given up as damaged makes the whole disk count as failing.
+os::Task<> Scrubber::verify(std::vector<Place> batch) {
+  return store_.volume.health().insist([this, batch = std::move(batch)] {
+    return store_.volume.verify(batch, Volume::Source::kDevice);
+  });
+}
+
+os::Task<> Scrubber::rest_after(uint64_t bytes) {
+  scrubbed_bytes_ += bytes;
+  hurry_bytes_ -= std::min(hurry_bytes_, bytes);
+  hurry_if_damaged();
+  const os::Duration pace =
+      hurry_bytes_ > 0 ? kHurriedTimePerByte : calm_scrub_time_per_byte(store_.volume.live_bytes());
+  co_await os::sleep(loop_, pace * static_cast<int64_t>(bytes));
+}
+
+void Scrubber::hurry_if_damaged() {
+  const uint64_t losses = store_.volume.lost_objects();
+  if (std::exchange(losses_seen_, losses) != losses) hurry_bytes_ = store_.volume.live_bytes();
+}
+
+}  // namespace tickrec::recorder

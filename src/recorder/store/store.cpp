@@ -1,0 +1,373 @@
+#include "recorder/store/store.hpp"
+
+#include "base/log.hpp"
+#include "base/text.hpp"
+#include "protocol/calendar_note.hpp"
+#include "protocol/cluster_facts.hpp"
+#include "recorder/store/recovery.hpp"
+#include "recorder/store/requests.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Keep;
+
+// What the chores expire lives for ten seconds or more.
+constexpr os::Duration kChorePeriod = 1s;
+// Longer than gateways leave a new recorder alone, or pause between rounds of balancing.
+constexpr os::Duration kSettlingTime = 5s;
+// An empty one may have come back with the gateways, which first have to catch up.
+constexpr os::Duration kSettlingTimeIfEmpty = 15s;
+constexpr int kMostWaits =
+    10;  // To consult the archive, verify, make room and sync, with setbacks.
+// A large write waits for a sync once this much is unsynced, which a mark's sync would have to
+// write.
+constexpr uint64_t kBulkBytes = 64 * limits::kKiB;
+constexpr uint64_t kMostUnsyncedBytes = 4 * limits::kMiB;
+// A repair brings old tombstones by the million. Past this many, they do not wait in memory.
+constexpr uint64_t kMostOldTombstones = 10'000;
+// A proof, an owner, a status and a ticket. Very many small marks need more for these than edits
+// are given, and may take it from history.
+constexpr uint64_t kUsualEditBytes = limits::kKiB;
+// A playtest's marks are alike in size, and one import should not keep room free for good.
+constexpr os::Duration kWindowSizeMemory = 1h;
+// Between turns, calls are served.
+constexpr size_t kReviewsPerTurn = 1000;
+
+// How much of the share a hold must leave free. A window often shares its base and costs little,
+// so windows would fit long after their shortcuts did not, and those marks be slow to re-run.
+uint64_t kept_for_shortcuts(const format::Hold& hold, uint64_t share_bytes) {
+  constexpr uint64_t kWorlds = 4;
+  constexpr uint64_t kMostPercent = 5;
+  if (hold.purpose() == format::Hold::SHORTCUT) return 0;
+  // The session names its world's size at step 0, and the world may have grown since.
+  uint64_t world_bytes = hold.session().world_bytes();
+  for (const format::Piece& piece : hold.pieces()) {
+    if (piece.kind() == format::Piece::BASE) world_bytes = std::max(world_bytes, piece.bytes());
+  }
+  return kWorlds * std::min(world_bytes, share_bytes / 100 * kMostPercent / kWorlds);
+}
+
+}  // namespace
+
+// One Keep call.
+struct Store::Attempt {
+  format::Hold hold;
+  Bytes payload;
+  std::vector<format::Object> objects;
+  bool repair;
+  uint64_t most_held_bytes;
+  protocol::Append notes;  // Until they are stored.
+  bool disk_is_full = false;
+  uint64_t archive_generation = 0;  // The one that was consulted.
+};
+
+Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, double mark_share,
+             os::Duration tombstone_recency)
+    : volume(host, folder, budget_bytes),
+      objects(volume),
+      history(host.loop, volume, objects, changes),
+      ledger(host, folder, volume, changes),
+      holds(host.loop, volume, objects, changes),
+      neighbours(host.loop, volume),
+      reclaimer(host.loop, volume, history, changes),
+      loop_(host.loop),
+      tombstone_recency_(tombstone_recency),
+      mark_share_(mark_share),
+      largest_window_(host.loop, kWindowSizeMemory),
+      archive_due_(host.loop),
+      tasks_(host.loop) {}
+
+os::Task<> Store::open() {
+  co_await recover(*this);
+  history.expire();
+  holds.expire();
+  most_admitted_bytes_ = holds.held_bytes();
+  reclaimer.start();
+  settled_at_ = loop_.now() + kSettlingTime;
+  if (holds.size() == 0) new_until_ = loop_.now() + kSettlingTimeIfEmpty;
+  tasks_.spawn(look_after());
+  tasks_.spawn(archive_tombstones());
+}
+
+os::Task<std::set<ObjectId>> Store::store(protocol::Store request) {
+  if (request.repair() && would_be_evicted_first(request)) co_return std::set<ObjectId>();
+  const std::vector<format::Object> offered = take_objects(*request.mutable_objects());
+  const uint64_t bytes =
+      objects.cost(offered) + (request.pieces().empty() ? 0 : request.ByteSizeLong());
+  const os::Outcome<> room =
+      co_await os::attempt(reclaimer.make_room(bytes, Reclaimer::Writer::kStream));
+  if (!room) {
+    if (request.ended()) history.end(SessionId(request.session().id()));
+    throw Error(room.error());
+  }
+  const std::set<ObjectId> missing = history.store(request, offered);
+  streamed_bytes_ += bytes;
+  if (bytes >= kBulkBytes && streamed_bytes_ - synced_bytes_ > kMostUnsyncedBytes)
+    co_await os::attempt(sync_streamed(offered));
+  co_return missing;
+}
+
+// A copy keeps its age, so on a full disk it may be the very history that must make room for it.
+bool Store::would_be_evicted_first(const protocol::Store& request) const {
+  uint64_t bytes = 0;
+  for (const format::Piece& piece : request.pieces())
+    bytes += objects.has_all(piece) ? 0 : piece.bytes();
+  if (bytes == 0 || !reclaimer.must_evict_for(bytes)) return false;
+  // The oldest log may be a live session's, which stays however far eviction has come.
+  const int64_t oldest_unix_ms =
+      std::max(history.oldest_log_unix_ms(), request.ended() ? history.evicted_until_unix_ms() : 0);
+  return oldest_unix_ms != 0 &&
+         std::cmp_greater(request.age_ms(), std::max<int64_t>(loop_.unix_ms() - oldest_unix_ms, 0));
+}
+
+// A mark's sync queues behind all that the disk has yet to write, so bulk senders are held back.
+os::Task<> Store::sync_streamed(std::span<const format::Object> latest) {
+  const uint64_t streamed_bytes = streamed_bytes_;
+  std::vector<Place> places;
+  for (const format::Object& object : latest) {
+    if (objects.has(object.id())) places.push_back(objects.find(object.id())->place());
+  }
+  co_await volume.sync(std::move(places));
+  synced_bytes_ = std::max(synced_bytes_, streamed_bytes);
+}
+
+os::Task<Keep::Reply> Store::keep(Keep request, std::optional<format::Fact> note) {
+  Attempt attempt;
+  attempt.objects = take_objects(*request.mutable_objects());
+  attempt.payload = request.hold().SerializeAsString();
+  attempt.most_held_bytes = most_held_bytes(request);
+  attempt.hold = std::move(*request.mutable_hold());
+  attempt.repair = request.repair();
+  if (note) *attempt.notes.add_facts() = std::move(*note);
+
+  for (int waits = 0; waits < kMostWaits; ++waits) {
+    Progress progress = advance(attempt);
+    if (auto* wait = std::get_if<os::Task<>>(&progress)) {
+      co_await *wait;
+      continue;
+    }
+    Keep::Reply reply;
+    reply.set_answer(std::get<Keep::Reply::Answer>(progress));
+    if (reply.answer() == Keep::Reply::MISSING) {
+      for (const ObjectId& id : holds.find(HoldId(attempt.hold.id()))->pins.missing()) {
+        reply.add_missing(id.bytes());
+      }
+    }
+    reply.set_held_bytes(holds.held_bytes());
+    reply.set_share_bytes(share_bytes());
+    if (attempt.disk_is_full) reply.set_why_full(volume.why_full());
+    co_return reply;
+  }
+  fail(Cause::kUnavailable, "the recorder's disk is not keeping what it is given; try another");
+}
+
+// A disk that shrinks leaves marks the room that they had, or a release would free none of it.
+uint64_t Store::share_bytes() const {
+  const Budget& capacity = volume.capacity();
+  const uint64_t kept_bytes = std::min({most_admitted_bytes_, capacity.repair_share(),
+                                        Budget(volume.budget_bytes()).share(mark_share_)});
+  return std::max(capacity.share(mark_share_), kept_bytes);
+}
+
+bool Store::is_settling(bool gateways_are_down) const {
+  return loop_.now() < new_until_ || (loop_.now() < settled_at_ && !gateways_are_down);
+}
+
+// Anything may change during a wait, so each call looks at everything afresh. HELD is said only of
+// what is true at that instant.
+Store::Progress Store::advance(Attempt& attempt) {
+  const format::Hold& hold = attempt.hold;
+  if (ledger.ends(MarkId(hold.mark().id()), HoldId(hold.id()))) return Keep::Reply::ENDED;
+  // A copy that is here would have been ended when its tombstone was recent.
+  if (attempt.archive_generation != ledger.archive.generation() &&
+      holds.find(HoldId(hold.id())) == nullptr)
+    return consult_archive(attempt);
+  Copy& copy = holds.reserve(hold, attempt.payload);
+  if (!admit(copy, attempt)) return Keep::Reply::SHARE_FULL;
+
+  if (std::vector<Place> unverified = copy.pins.unverified(); !unverified.empty()) {
+    return volume.verify(std::move(unverified));
+  }
+  const uint64_t bytes =
+      objects.cost(attempt.objects) + (copy.record.placed() ? 0 : attempt.payload.size());
+  if (!reclaimer.has_room(bytes, Reclaimer::Writer::kHold)) {
+    if (!attempt.disk_is_full) return seek_room(attempt, bytes);
+    if (copy.reserved()) holds.drop(copy);
+    return Keep::Reply::SHARE_FULL;
+  }
+  objects.put(attempt.objects,
+              attempt.repair ? ObjectTable::Arrival::kRepair : ObjectTable::Arrival::kHold);
+  // Until now, the size of what was missing was an estimate.
+  if (!admit(copy, attempt)) return Keep::Reply::SHARE_FULL;
+  if (!copy.pins.present()) return Keep::Reply::MISSING;
+  if (!attempt.notes.facts().empty()) return append(std::exchange(attempt.notes, {}));
+
+  if (!copy.record.placed()) volume.write(copy.record, Lane::kHolds);
+  if (!copy.sound()) {
+    std::vector<Place> unsynced = copy.pins.unsynced();
+    unsynced.push_back(copy.record.place());
+    return volume.sync(std::move(unsynced));
+  }
+  if (attempt.repair && copy.reserved())
+    settled_at_ = std::max(settled_at_, loop_.now() + kSettlingTime);
+  if (!attempt.repair) copy.made = loop_.now();
+  if (!attempt.repair && !copy.within_share)
+    most_admitted_bytes_ = std::max(most_admitted_bytes_, holds.held_bytes());
+  copy.within_share = copy.within_share || !attempt.repair;
+  holds.set_state(copy, Copy::State::kComplete);
+  // A gateway that knows the mark does not look for more of it.
+  if (!attempt.repair && copy.purpose == format::Hold::WIDENED) changes.hurry();
+  return Keep::Reply::HELD;
+}
+
+os::Task<> Store::seek_room(Attempt& attempt, uint64_t bytes) {
+  const bool found = co_await reclaimer.seek_room(bytes, Reclaimer::Writer::kHold);
+  attempt.disk_is_full = !found;
+}
+
+// A tombstone that ends the hold becomes recent again, and so reaches whoever still has a copy.
+os::Task<> Store::consult_archive(Attempt& attempt) {
+  attempt.archive_generation = ledger.archive.generation();
+  std::vector<MarkId> marks(1, MarkId(attempt.hold.mark().id()));
+  const Archive::Found found = co_await ledger.archive.find(std::move(marks));
+  protocol::Append ending;
+  for (const format::Tombstone& tombstone : found.tombstones()) {
+    if (tombstone.hold().empty() || tombstone.hold() == attempt.hold.id())
+      *ending.add_tombstones() = tombstone;
+  }
+  if (!ending.tombstones().empty()) co_await append(std::move(ending));
+}
+
+uint64_t Store::most_held_bytes(const Keep& request) const {
+  const uint64_t most = request.repair()
+                            ? volume.capacity().repair_share()
+                            : share_bytes() - kept_for_shortcuts(request.hold(), share_bytes());
+  if (request.up_to_percent() == 0) return most;
+  return std::min(most, share_bytes() / 100 * std::min(request.up_to_percent(), 100U));
+}
+
+// Rule 13. Copies on their way count, as reservations. One that does not fit is dropped at once.
+bool Store::admit(Copy& copy, const Attempt& attempt) {
+  if (copy.within_share || (attempt.repair && !copy.reserved())) return true;
+  if (!attempt.repair && !copy.follows_up() && copy.bytes <= attempt.most_held_bytes)
+    largest_window_.note(copy.bytes);
+  if (holds.held_bytes() <= attempt.most_held_bytes) return true;
+  if (copy.reserved()) holds.drop(copy);
+  return false;
+}
+
+os::Task<> Store::append(protocol::Append request) {
+  std::vector<Ledger::Key> records;
+  for (const auto& tombstone : request.tombstones())
+    records.push_back(ledger.add(tombstone, request.old()));
+  for (const auto& fact : request.facts()) {
+    require_room_for(fact);
+    records.push_back(ledger.add(fact));
+  }
+  co_await ledger.sync(std::move(records));
+  publish_ledger();
+  if (request.old()) old_tombstones_ += request.tombstones_size();
+  if (old_tombstones_ >= kMostOldTombstones) archive_due_.notify();
+}
+
+os::Task<> Store::publish_releases() {
+  co_await ledger.sync(ledger.pending_tombstones());
+  publish_ledger();
+}
+
+// Edits share the ledger with tombstones, and must leave those their reserve.
+void Store::require_room_for(const format::Fact& fact) {
+  const bool is_edit =
+      fact.mark() != protocol::kCluster.view() && fact.key() != protocol::kCalendarNoteKey;
+  if (!is_edit || ledger.has(fact)) return;
+  uint64_t of_mark_bytes = fact.ByteSizeLong();
+  const uint64_t all_bytes = ledger.fact_bytes() + of_mark_bytes;
+  const auto is_one_of_few = [&] {
+    for (const format::Fact& other : ledger.facts_of(MarkId(fact.mark())))
+      of_mark_bytes += other.ByteSizeLong();
+    return of_mark_bytes <= kUsualEditBytes &&
+           all_bytes + share_bytes() <= volume.capacity().repair_share();
+  };
+  if (all_bytes > volume.capacity().for_edits() && !is_one_of_few()) {
+    fail(Cause::kDiskFull,
+         "edits fill the {} that a recorder keeps for them; a released mark's edits go after ten "
+         "minutes",
+         format_size(volume.capacity().for_edits()));
+  }
+  volume.reserve_for_ledger();
+}
+
+// A copy ends at the instant its tombstone is published, so no gateway takes a release for a loss.
+void Store::publish_ledger() {
+  for (const MarkId& mark : ledger.publish()) {
+    for (const HoldId& id : holds.of_mark(mark)) {
+      if (ledger.ends(mark, id)) holds.end(*holds.find(id));
+    }
+  }
+}
+
+os::Task<> Store::mend(std::vector<format::Object> found) {
+  co_await reclaimer.make_room(objects.cost(found), Reclaimer::Writer::kHold);
+  objects.put(found, ObjectTable::Arrival::kRepair);
+}
+
+os::Task<> Store::verify(std::vector<HoldId> ids) {
+  for (const HoldId& id : ids) {
+    Copy* copy = holds.find(id);
+    if (copy == nullptr || copy->reserved()) continue;
+    if (!copy->sound()) {
+      std::vector<Place> unsynced = copy->pins.unsynced();
+      std::vector<Place> unverified = copy->pins.unverified();
+      co_await volume.verify(std::move(unverified));
+      co_await volume.sync(std::move(unsynced));
+      copy = holds.find(id);
+    }
+    if (copy != nullptr) holds.review(*copy);
+  }
+}
+
+os::Task<> Store::look_after() {
+  for (uint64_t losses_reviewed = 0;;) {
+    try {
+      volume.reserve_for_ledger();
+    } catch (const Error& error) {
+      log::debug("the reserve for releases is running low", "why", error.what());
+    }
+    co_await os::sleep(loop_, kChorePeriod);
+    volume.check_names();
+    volume.start_sync();
+    history.expire();
+    holds.expire();
+    publish_ledger();  // What a failed sync held back has by now been written again.
+    if (std::exchange(losses_reviewed, volume.lost_objects()) != volume.lost_objects()) {
+      co_await review();
+    }
+  }
+}
+
+os::Task<> Store::archive_tombstones() {
+  constexpr int kBatchesInRecency = 10;  // So that memory has a tenth more than it must, at most.
+  for (;;) {
+    co_await archive_due_.wait_for(tombstone_recency_ / kBatchesInRecency);
+    old_tombstones_ = 0;
+    os::Outcome<> done =
+        co_await os::attempt(ledger.archive_before(loop_.now() - tombstone_recency_));
+    if (!done) log::warning("could not archive tombstones", "why", done.error().what());
+    done = co_await os::attempt(ledger.archive.tidy());
+    if (!done) log::warning("could not merge files of tombstones", "why", done.error().what());
+  }
+}
+
+// Objects do not know who pins them, since losses are rare and memory is not.
+os::Task<> Store::review() {
+  history.remove_damaged();
+  size_t reviewed = 0;
+  for (const HoldId& id : holds.ids()) {
+    if (Copy* copy = holds.find(id)) holds.review(*copy);
+    if (++reviewed % kReviewsPerTurn == 0) co_await os::yield(loop_);
+  }
+}
+
+}  // namespace tickrec::recorder

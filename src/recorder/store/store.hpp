@@ -1,0 +1,92 @@
+#pragma once
+
+#include <set>
+#include <variant>
+#include <vector>
+
+#include "protocol/recorder.pb.h"
+#include "recorder/store/history.hpp"
+#include "recorder/store/holds.hpp"
+#include "recorder/store/ledger.hpp"
+#include "recorder/store/neighbours.hpp"
+#include "recorder/store/recent_peak.hpp"
+#include "recorder/store/reclaimer.hpp"
+
+namespace tickrec::recorder {
+
+// All of a recorder's durable state, and the writes that change it. It knows nothing of the
+// network. Requests must have passed check(). Each part depends only on those declared before it.
+class Store {
+ public:
+  Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, double mark_share,
+        os::Duration tombstone_recency);
+  // Reads the folder. Call it once, first. If it throws, start again with a new Store.
+  os::Task<> open();
+
+  // Returns the objects that are missing. A repair that is not worth taking lacks none.
+  os::Task<std::set<ObjectId>> store(protocol::Store request);
+  // `note` is stored only if the hold is, and first, so that no gateway hears of the mark without
+  // it.
+  os::Task<protocol::Keep::Reply> keep(protocol::Keep request,
+                                       std::optional<format::Fact> note = {});
+  // As in Keep.Reply. Only gateways order copies, so none is on its way while they are all down.
+  bool is_settling(bool gateways_are_down) const;
+  os::Task<> append(protocol::Append request);
+  // Waits until every release that has been taken is synced, and would be in a report.
+  os::Task<> publish_releases();
+  // Writes objects that copies have lost. verify() then makes those complete again.
+  os::Task<> mend(std::vector<format::Object> found);
+  // Reads what has not been read since boot, syncs what is new, and reviews each copy.
+  os::Task<> verify(std::vector<HoldId> ids);
+  // Retracts every piece and copy that has lost an object. It also happens by itself, within a
+  // second.
+  os::Task<> review();
+
+  uint64_t share_bytes() const;
+  // These two are as in Usage.
+  bool is_overfull() const {
+    return holds.held_bytes() > Budget(volume.budget_bytes()).repair_share();
+  }
+  uint64_t largest_window_bytes() const { return largest_window_.get(); }
+
+  Changes changes;
+  Volume volume;
+  ObjectTable objects;
+  History history;
+  Ledger ledger;
+  Holds holds;
+  Neighbours neighbours;
+  Reclaimer reclaimer;
+
+ private:
+  struct Attempt;
+
+  // Either the answer, or what must be waited for before there can be one.
+  using Progress = std::variant<protocol::Keep::Reply::Answer, os::Task<>>;
+  bool would_be_evicted_first(const protocol::Store& request) const;
+  os::Task<> sync_streamed(std::span<const format::Object> latest);
+  Progress advance(Attempt& attempt);
+  os::Task<> seek_room(Attempt& attempt, uint64_t bytes);
+  os::Task<> consult_archive(Attempt& attempt);
+  uint64_t most_held_bytes(const protocol::Keep& request) const;
+  bool admit(Copy& copy, const Attempt& attempt);
+  void require_room_for(const format::Fact& fact);
+  void publish_ledger();
+  os::Task<> look_after();
+  os::Task<> archive_tombstones();
+
+  os::Loop& loop_;
+  os::Duration tombstone_recency_;
+  double mark_share_;
+  RecentPeak largest_window_;
+  uint64_t most_admitted_bytes_ = 0;  // The most that has been held, at boot or within the share.
+  os::Time settled_at_;
+  os::Time new_until_ = os::Time::min();  // If it started empty.
+  uint64_t streamed_bytes_ = 0;
+  uint64_t synced_bytes_ = 0;    // Of those, as far as is known.
+  uint64_t old_tombstones_ = 0;  // That have come since the last were archived.
+  os::Signal archive_due_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,172 @@
+#include "recorder/store/stored_session.hpp"
+
+#include <algorithm>
+
+namespace tickrec::recorder {
+namespace {
+
+using format::Piece;
+
+constexpr uint32_t kUsualStepsPerSecond = 30;
+
+ShelfKey key_of(const Piece& piece, ObjectNumber root) {
+  const StepRange steps = format::to_range(piece.steps());
+  return {steps.first, steps.last, piece.client(), root};
+}
+
+}  // namespace
+
+PieceKey PieceKey::of(const Piece& piece) {
+  const StepRange steps = format::to_range(piece.steps());
+  return {steps.first, steps.last, piece.client(), ObjectId(piece.objects(0))};
+}
+
+PieceEntry PieceEntry::decode(BytesView payload) {
+  ByteReader in(payload);
+  return {in.fixed<SessionId>(), in.fixed<int64_t>(), format::parse<Piece>(in.rest(), "a piece")};
+}
+
+Bytes PieceEntry::encode() const {
+  Bytes payload;
+  payload.reserve(sizeof session + sizeof arrived_unix_ms + piece.ByteSizeLong());
+  ByteWriter(payload).fixed(session);
+  ByteWriter(payload).fixed(arrived_unix_ms);
+  piece.AppendToString(&payload);
+  return payload;
+}
+
+SessionEntry SessionEntry::decode(BytesView payload) {
+  ByteReader in(payload);
+  return {in.fixed<uint8_t>() != 0, format::parse<format::SessionInfo>(in.rest(), "a session")};
+}
+
+Bytes SessionEntry::encode() const { return static_cast<char>(ended) + info.SerializeAsString(); }
+
+StoredPiece::StoredPiece(const StoredSession& session, const PieceEntry& entry, Pins pins)
+    : kind(entry.piece.kind()),
+      pins(std::move(pins)),
+      arrived_unix_ms(entry.arrived_unix_ms),
+      session_(session),
+      bytes_(entry.piece.bytes()) {}
+
+Piece StoredPiece::piece() const {
+  if (unusual_) return *unusual_;
+  Piece piece;
+  piece.set_kind(static_cast<Piece::Kind>(kind));
+  *piece.mutable_steps() = format::to_steps(key_->steps());
+  piece.set_client(key_->client);
+  piece.set_bytes(bytes_);
+  for (const StoredObject* object : pins.objects()) piece.add_objects(object->id.bytes());
+  return piece;
+}
+
+Bytes StoredPiece::encode() const {
+  return PieceEntry{session_.id(), arrived_unix_ms, piece()}.encode();
+}
+
+StoredSession::StoredSession(const SessionEntry& entry, const ObjectTable& objects)
+    : record(EntryKind::kSession, entry.encode()),
+      id_(entry.info.id()),
+      objects_(objects),
+      steps_per_second_(entry.info.steps_per_second() > 0 ? entry.info.steps_per_second()
+                                                          : kUsualStepsPerSecond),
+      ended_(entry.ended) {}
+
+StoredPiece* StoredSession::add(const PieceEntry& entry, Pins pins) {
+  const Kind kind = entry.piece.kind();
+  const ShelfKey key = key_of(entry.piece, pins.numbers().front());
+  const auto [stored, is_new] = shelves_[kind].try_emplace(key, *this, entry, std::move(pins));
+  if (!is_new) return nullptr;
+  stored->second.key_ = &stored->first;
+  if (stored->second.piece().SerializeAsString() != entry.piece.SerializeAsString())
+    stored->second.unusual_ = std::make_unique<Piece>(entry.piece);
+  longest_steps_[kind] = std::max(longest_steps_[kind], key.steps().count());
+  bytes_ += stored->second.bytes();
+  if (coverage_) coverage_->add(kind, key.steps());
+  return &stored->second;
+}
+
+const StoredPiece* StoredSession::find(const Piece& piece) const {
+  const std::optional<ObjectNumber> root = objects_.number_of(ObjectId(piece.objects(0)));
+  if (!root) return nullptr;
+  const auto found = shelves_[piece.kind()].find(key_of(piece, *root));
+  return found == shelves_[piece.kind()].end() ? nullptr : &found->second;
+}
+
+void StoredSession::remove(const StoredPiece& piece) {
+  remove(static_cast<Kind>(piece.kind), *piece.key_);
+}
+
+void StoredSession::remove(Kind kind, const ShelfKey& key) {
+  const auto piece = shelves_[kind].find(key);
+  bytes_ -= piece->second.bytes();
+  shelves_[kind].erase(piece);
+  if (kind != Piece::SCREENSHOT && kind != Piece::FRAMES) coverage_.reset();
+}
+
+void StoredSession::remove_before(Step step) {
+  for (int kind = 0; kind < Piece::Kind_ARRAYSIZE; ++kind) {
+    if (kind == Piece::BUILD) continue;
+    Shelf& shelf = shelves_[kind];
+    for (auto piece = shelf.begin(); piece != shelf.end() && piece->first.first < step;) {
+      const bool newest_report = kind == Piece::REPORT && std::next(piece) == shelf.end();
+      piece = piece->first.last < step && !newest_report ? erase(shelf, piece) : std::next(piece);
+    }
+  }
+}
+
+bool StoredSession::remove_damaged() {
+  const StepSet before = coverage().restorable();
+  bool removed = false;
+  for (Shelf& shelf : shelves_) {
+    for (auto piece = shelf.begin(); piece != shelf.end();) {
+      const bool damaged = !piece->second.pins.present();
+      piece = damaged ? erase(shelf, piece) : std::next(piece);
+      removed = removed || damaged;
+    }
+  }
+  if (removed) ever_damaged_.add(before.without(coverage().restorable()));
+  return removed;
+}
+
+void StoredSession::end() {
+  ended_ = true;
+  record.payload = SessionEntry{true, info()}.encode();
+}
+
+std::vector<Piece> StoredSession::touching(Kind kind, StepRange steps) const {
+  std::vector<Piece> pieces;
+  const Shelf& shelf = shelves_[kind];
+  for (auto piece = shelf.lower_bound({steps.first - longest_steps_[kind]});
+       piece != shelf.end() && piece->first.first <= steps.last; ++piece) {
+    if (piece->first.steps().overlaps(steps) && piece->second.pins.present()) {
+      pieces.push_back(piece->second.piece());
+    }
+  }
+  return pieces;
+}
+
+Step StoredSession::newest_step() const {
+  const Shelf& log = shelves_[Piece::LOG];
+  return log.empty() ? Step() : log.rbegin()->first.last;
+}
+
+const Coverage& StoredSession::coverage() const {
+  if (!coverage_) {
+    coverage_.emplace();
+    for (const Kind kind : {Piece::BUILD, Piece::LOG, Piece::BASE, Piece::SHORTCUT}) {
+      for (const auto& [key, piece] : shelves_[kind]) coverage_->add(kind, key.steps());
+    }
+  }
+  return *coverage_;
+}
+
+bool StoredSession::empty() const { return std::ranges::all_of(shelves_, &Shelf::empty); }
+
+StoredSession::Shelf::iterator StoredSession::erase(Shelf& shelf, Shelf::iterator piece) {
+  bytes_ -= piece->second.bytes();
+  coverage_.reset();
+  return shelf.erase(piece);
+}
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,136 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "recorder/store/coverage.hpp"
+#include "recorder/store/objects.hpp"
+
+namespace tickrec::recorder {
+
+// Tells apart the pieces of one kind, and orders them by step.
+struct PieceKey {
+  Step first;
+  Step last;
+  uint32_t client = 0;
+  ObjectId root;
+
+  static PieceKey of(const format::Piece& piece);
+  StepRange steps() const { return {first, last}; }
+  auto operator<=>(const PieceKey&) const = default;
+};
+
+// The payload of a kPiece entry.
+struct PieceEntry {
+  SessionId session;
+  int64_t arrived_unix_ms = 0;
+  format::Piece piece;
+
+  static PieceEntry decode(BytesView payload);
+  Bytes encode() const;
+};
+
+// The payload of a kSession entry.
+struct SessionEntry {
+  bool ended = false;
+  format::SessionInfo info;
+
+  static SessionEntry decode(BytesView payload);
+  Bytes encode() const;
+};
+
+// What a re-run does not need, and repair does not copy. Only a drain does.
+inline constexpr std::array<format::Piece::Kind, 3> kExtraKinds{
+    format::Piece::REPORT, format::Piece::FRAMES, format::Piece::SCREENSHOT};
+
+class StoredSession;
+
+// As a PieceKey, in under half the bytes, for a piece that is here.
+struct ShelfKey {
+  Step first;
+  Step last;
+  uint32_t client = 0;
+  ObjectNumber root{};
+
+  StepRange steps() const { return {first, last}; }
+  auto operator<=>(const ShelfKey&) const = default;
+};
+
+// There is one for each second of every log, so it has only what its key and its pins do not say.
+class StoredPiece final : public Rewritable {
+ public:
+  StoredPiece(const StoredSession& session, const PieceEntry& entry, Pins pins);
+
+  format::Piece piece() const;
+  uint64_t bytes() const { return bytes_; }
+  EntryKind entry_kind() const override { return EntryKind::kPiece; }
+  Bytes encode() const override;
+
+  const uint8_t kind;  // First, since it then fits the base's padding.
+  const Pins pins;
+  const int64_t arrived_unix_ms;
+
+ private:
+  friend class StoredSession;
+
+  const StoredSession& session_;
+  const ShelfKey* key_ = nullptr;
+  uint64_t bytes_;
+  std::unique_ptr<const format::Piece> unusual_;  // If it has more, such as unhashed steps.
+};
+
+// One session's evictable pieces.
+class StoredSession {
+ public:
+  using Kind = format::Piece::Kind;
+  using Shelf = std::map<ShelfKey, StoredPiece>;
+
+  StoredSession(const SessionEntry& entry, const ObjectTable& objects);
+
+  // Null if the piece is already here. The caller gives its record a place.
+  StoredPiece* add(const PieceEntry& entry, Pins pins);
+  void remove(Kind kind, const ShelfKey& key);
+  void remove(const StoredPiece& piece);
+  // Removes all that ends before `step`, but for the build and the newest report.
+  void remove_before(Step step);
+  // False if no piece had lost an object.
+  bool remove_damaged();
+  void end();
+
+  const Shelf& shelf(Kind kind) const { return shelves_[kind]; }
+  const StoredPiece* find(const format::Piece& piece) const;
+  // Those whose objects are all here, in order.
+  std::vector<format::Piece> touching(Kind kind, StepRange steps) const;
+  Step newest_step() const;
+  const Coverage& coverage() const;
+  // The steps that remove_damaged() has left unrestorable, whether or not they still are.
+  const StepSet& ever_damaged() const { return ever_damaged_; }
+
+  const SessionId& id() const { return id_; }
+  format::SessionInfo info() const { return SessionEntry::decode(record.payload).info; }
+  uint32_t steps_per_second() const { return steps_per_second_; }
+  bool ended() const { return ended_; }
+  bool empty() const;
+  uint64_t bytes() const { return bytes_; }
+
+  Record record;
+  os::Time heard = os::Time::min();  // When its uplink last stored anything here.
+  bool live = false;                 // Neither ended nor silent for long.
+
+ private:
+  Shelf::iterator erase(Shelf& shelf, Shelf::iterator piece);
+
+  SessionId id_;
+  const ObjectTable& objects_;
+  std::array<Shelf, format::Piece::Kind_ARRAYSIZE> shelves_;
+  std::array<uint64_t, format::Piece::Kind_ARRAYSIZE> longest_steps_{};  // Bounds a search.
+  mutable std::optional<Coverage> coverage_;  // Worked out again after a removal.
+  StepSet ever_damaged_;
+  uint32_t steps_per_second_;
+  bool ended_;
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace tickrec::recorder

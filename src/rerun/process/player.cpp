@@ -1,0 +1,224 @@
+#include "rerun/process/player.hpp"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+
+#include <csignal>
+
+#include "base/files.hpp"
+#include "base/limits.hpp"
+#include "base/text.hpp"
+#include "rerun/process/child.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+constexpr size_t kReadingBytesInOrder = limits::kMessageBytes / 4;
+constexpr int kBackgroundNiceness = 10;
+constexpr os::Duration kStartTimeout = std::chrono::minutes(2);
+// Even the lowest priority gets a turn sooner on a busy machine. A new process may then be luckier.
+constexpr os::Duration kLongestHold = std::chrono::seconds(10);
+// A process closes its channel only after it has freed its memory, so it ends a moment later.
+constexpr int kEndingMs = 5000;
+// Too short to be seen in a line of progress.
+constexpr int kNapMs = 40;
+
+// Of addresses: the loader reserves room for the largest world, and a hand-over maps several. Any
+// world may grow to the largest size, in the live room or in a patch.
+constexpr uint64_t kAddressBytes = 4 * limits::kWorldBytes + 2048 * limits::kMiB;
+
+Fd read_only(int fd) {
+  return {open(fmt::format("/proc/self/fd/{}", fd).c_str(), O_RDONLY | O_CLOEXEC), "share a file"};
+}
+
+std::pair<Fd, Fd> socket_pair() {
+  int ends[2];
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends) != 0) fail_errno("make a socket");
+  return {Fd(ends[0]), Fd(ends[1])};
+}
+
+std::string text_of(os::Duration duration) {
+  return format_duration(std::chrono::duration_cast<std::chrono::milliseconds>(duration));
+}
+
+}  // namespace
+
+Player::Player(const PlayerOptions& options, const std::shared_ptr<WorldFile>& file,
+               const Player* original)
+    : options_(options),
+      is_patched_(original != nullptr),
+      library_(memfd_create("tickrec-game", MFD_CLOEXEC), "make a memory file"),
+      world_(file ? file : std::make_shared<WorldFile>()) {
+  start(file ? read_only(file->fd()).get() : world_.file()->fd(), original);
+}
+
+void Player::restart(const WorldFile& file) {
+  start(read_only(file.fd()).get(), nullptr);
+  order_load();
+}
+
+void Player::start(int world_fd, const Player* original) {
+  auto [own_end, child_end] = socket_pair();
+  const int ahead_bytes = 4 << 20;  // The kernel grants what it allows.
+  for (const int end : {own_end.get(), child_end.get()})
+    setsockopt(end, SOL_SOCKET, SO_SNDBUF, &ahead_bytes, sizeof ahead_bytes);
+  channel_.emplace(std::move(own_end));
+  auto [own_signals, child_signals] = socket_pair();
+  signals_ = std::move(own_signals);
+  auto [own_threads, child_threads] = socket_pair();
+  const Fd library = read_only(library_.get());
+
+  const Fd nothing(open("/dev/null", O_RDWR | O_CLOEXEC), "open /dev/null");
+  const int output = options_.show_output ? STDERR_FILENO : nothing.get();
+  ProcessOptions child{.arguments = {"/proc/self/exe", "player"},
+                       .environment = options_.environment,
+                       .inherit_environment = !options_.sandboxed,
+                       .fds = {{STDIN_FILENO, nothing.get()},
+                               {STDOUT_FILENO, output},
+                               {STDERR_FILENO, output},
+                               {kChannelFd, child_end.get()},
+                               {kLibraryFd, library.get()},
+                               {kSignalFd, child_signals.get()},
+                               {kWorldFd, world_fd}},
+                       .own_session = options_.debuggable};
+  if (options_.sandboxed) child.arguments.push_back(fmt::format("--sandbox={}", kAddressBytes));
+  if (options_.sandboxed) child.fds[kThreadsFd] = child_threads.get();
+  if (options_.debuggable) child.arguments.emplace_back("--debuggable");
+  const Fd original_library = original != nullptr ? read_only(original->library_.get()) : Fd();
+  if (original_library) {
+    live_world_ = std::make_shared<WorldFile>();
+    child.fds[kOriginalLibraryFd] = original_library.get();
+    child.fds[kLiveWorldFd] = live_world_->fd();
+  }
+  std::signal(SIGCHLD, SIG_DFL);  // If that were ignored, nothing would say how the child ended.
+  process_.emplace(child);
+  is_ready_ = false;
+  if (options_.sandboxed) thread_limit_.emplace(std::move(own_threads), pid());
+  if (options_.in_background) setpriority(PRIO_PROCESS, pid(), kBackgroundNiceness);
+}
+
+void Player::kill() const { process_->signal(SIGKILL); }
+
+void Player::stop_watching() const { ::send(signals_.get(), "", 1, MSG_DONTWAIT | MSG_NOSIGNAL); }
+
+void Player::load(BytesView library) {
+  write_all(library_.get(), library);
+  order_load();
+}
+
+void Player::order_load() {
+  Order order;
+  order.set_kind(Order::LOAD);
+  if (options_.usual_readings) order.set_usual_readings(*options_.usual_readings);
+  order.set_invents_other_results(options_.invents_other_results);
+  if (options_.still_step) order.set_still_step(options_.still_step->number());
+  order.set_doubts_unknown_files(is_patched_ && !options_.afresh);
+  send(order);
+  if (options_.allowed_imports) allow_only(options_.allowed_imports);
+}
+
+void Player::allow_only(std::shared_ptr<const Imports> imports) {
+  Order order;
+  order.set_kind(Order::ALLOW_IMPORTS);
+  for (const std::string& name : *imports) order.add_allowed_imports(name);
+  send(order);
+  options_.allowed_imports = std::move(imports);
+}
+
+void Player::nap() {
+  if (channel_->has_unread() || channel_->queued_bytes() > 0) return;
+  pollfd signalled{signals_.get(), POLLIN};
+  std::array<char, 256> ignored;
+  if (poll(&signalled, 1, kNapMs) == 1)
+    recv(signals_.get(), ignored.data(), ignored.size(), MSG_DONTWAIT);
+}
+
+void Player::send_readings(BytesView readings) {
+  for (size_t at = 0; at < readings.size(); at += kReadingBytesInOrder) {
+    Order order;
+    order.set_kind(Order::READINGS);
+    order.set_readings(Bytes(readings.substr(at, kReadingBytesInOrder)));
+    send(order);
+  }
+}
+
+Answer Player::receive_within(os::Duration timeout) {
+  Channel::Patience patience;
+  if (!options_.debuggable) {
+    patience.left = timeout;
+    patience.peer.emplace(pid(), kLongestHold, options_.show_output ? STDERR_FILENO : -1);
+  }
+  Answer answer;
+  while (channel_->receive(answer, patience), answer.has_wanted_chunk() || answer.is_ready()) {
+    if (answer.is_ready()) {
+      is_ready_ = true;
+      continue;
+    }
+    if (!supply_) throw Channel::Closed();
+    const bool has_all = supply_(answer.wanted_chunk());
+    if (::send(signals_.get(), &has_all, 1, MSG_DONTWAIT | MSG_NOSIGNAL) != 1)
+      throw Channel::Closed();
+  }
+  if (answer.is_unrecorded()) throw Unrecorded(printable(answer.error()));
+  // It has failed in the sandbox, and would not in a room.
+  if (options_.allowed_imports && !options_.only_notes_other_imports &&
+      !answer.unrecorded_call().empty())
+    throw UnrecordableCall(printable(answer.unrecorded_call()));
+  if (static_cast<Cause>(answer.cause()) == Cause::kSystem)
+    throw Interrupted(fmt::format("could not go on ({})", printable(answer.error())));
+  if (answer.starts_from_live_world()) {
+    if (!live_world_) throw Channel::Closed();
+    live_world_->follow_size();
+    world_.rebase(std::move(live_world_));
+  }
+  world_.take(answer, [&](std::span<char> run) { channel_->receive(run, patience); });
+  return answer;
+}
+
+std::string Player::how_it_ended() {
+  pollfd ended{process_->ended_fd(), POLLIN};
+  if (TEMP_FAILURE_RETRY(poll(&ended, 1, kEndingMs)) != 1) {
+    kill();
+    return "wrote to or closed a descriptor of tickrec's";
+  }
+  const ProcessEnd end = process_->wait();
+  if (is_from_outside(end)) throw Interrupted(end.describe() + " from outside");
+  if (!is_ready_) throw Interrupted(end.describe() + " before it had loaded the game");
+  return end.describe();
+}
+
+Answer Player::receive(std::string_view occasion) {
+  const os::Duration timeout = std::max(kStartTimeout, options_.step_timeout);
+  try {
+    Answer answer = receive_within(timeout);
+    if (answer.cause() != 0) throw Error(static_cast<Cause>(answer.cause()), answer.error());
+    return answer;
+  } catch (const Channel::Closed&) {
+    fail(Cause::kRefused, "the game crashed {}: it {}", occasion, how_it_ended());
+  } catch (const Channel::TimedOut&) {
+    fail(Cause::kRefused, "the game hung for {} {}", text_of(timeout), occasion);
+  }
+}
+
+Answer Player::receive_step(Step step) {
+  const auto crashed = [&](const std::string& why) {
+    return Stopped({Stop::Kind::kCrashed, step, fmt::format("crashed in step {} ({})", step, why)});
+  };
+  try {
+    Answer answer = receive_within(options_.step_timeout);
+    if (answer.cause() != 0) throw crashed(printable(answer.error()));
+    return answer;
+  } catch (const Channel::Closed&) {
+    throw crashed("it " + how_it_ended());
+  } catch (const Channel::TimedOut&) {
+    kill();
+    throw Stopped(
+        {Stop::Kind::kHung, step,
+         fmt::format("was still in step {} after {}", step, text_of(options_.step_timeout))});
+  }
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,96 @@
+#include "rerun/process/thread_limit.hpp"
+
+#include <linux/seccomp.h>
+#include <poll.h>
+#include <seccomp.h>
+#include <sys/eventfd.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+
+#include <cstring>
+#include <memory>
+
+#include "base/error.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+// One byte, with room for one descriptor.
+struct Envelope {
+  Envelope() = default;
+  Envelope(const Envelope&) = delete;
+
+  char byte = 0;
+  iovec data{&byte, 1};
+  alignas(cmsghdr) char control[CMSG_SPACE(sizeof(int))]{};
+  msghdr header{
+      .msg_iov = &data, .msg_iovlen = 1, .msg_control = control, .msg_controllen = sizeof control};
+};
+
+void send_descriptor(int socket, int fd) {
+  Envelope envelope;
+  cmsghdr* const rights = CMSG_FIRSTHDR(&envelope.header);
+  *rights = {.cmsg_len = CMSG_LEN(sizeof fd), .cmsg_level = SOL_SOCKET, .cmsg_type = SCM_RIGHTS};
+  std::memcpy(CMSG_DATA(rights), &fd, sizeof fd);
+  if (sendmsg(socket, &envelope.header, MSG_NOSIGNAL) != 1) fail_errno("limit the game's threads");
+}
+
+// None if the other end has closed.
+Fd receive_descriptor(int socket) {
+  Envelope envelope;
+  if (recvmsg(socket, &envelope.header, MSG_CMSG_CLOEXEC) != 1) return {};
+  const cmsghdr* const rights = CMSG_FIRSTHDR(&envelope.header);
+  int fd = -1;
+  if (rights != nullptr) std::memcpy(&fd, CMSG_DATA(rights), sizeof fd);
+  return Fd(fd);
+}
+
+bool has_room_for_a_thread(pid_t pid) {
+  constexpr unsigned kLinksOfAnEmptyFolder = 2;
+  struct stat threads{};
+  return stat(fmt::format("/proc/{}/task", pid).c_str(), &threads) == 0 &&
+         threads.st_nlink - kLinksOfAnEmptyFolder < kMostThreads;
+}
+
+}  // namespace
+
+void ask_before_starting_threads(Fd socket) {
+  const std::unique_ptr<void, void (*)(void*)> filter(seccomp_init(SCMP_ACT_ALLOW),
+                                                      seccomp_release);
+  TICKREC_ASSERT(filter != nullptr);
+  seccomp_attr_set(filter.get(), SCMP_FLTATR_CTL_SSB, 1);  // As for the sandbox's own filter.
+  if (seccomp_rule_add_array(filter.get(), SCMP_ACT_NOTIFY, SYS_clone, 0, nullptr) != 0 ||
+      seccomp_load(filter.get()) != 0)
+    return;
+  const Fd questions(seccomp_notify_fd(filter.get()), "limit the game's threads");
+  send_descriptor(socket.get(), questions.get());
+}
+
+ThreadLimit::ThreadLimit(Fd socket, pid_t pid)
+    : socket_(std::move(socket)),
+      pid_(pid),
+      ending_(eventfd(0, EFD_CLOEXEC), "limit the game's threads"),
+      thread_([this] { answer(); }) {}
+
+ThreadLimit::~ThreadLimit() { eventfd_write(ending_.get(), 1); }
+
+void ThreadLimit::answer() const {
+  const auto has_input = [this](const Fd& fd) {
+    pollfd ready[] = {{fd.get(), POLLIN}, {ending_.get(), POLLIN}};
+    return TEMP_FAILURE_RETRY(poll(ready, 2, -1)) > 0 && ready[1].revents == 0 &&
+           (ready[0].revents & POLLIN) != 0;
+  };
+  const Fd questions = has_input(socket_) ? receive_descriptor(socket_.get()) : Fd();
+  while (questions && has_input(questions)) {
+    seccomp_notif question{};
+    if (ioctl(questions.get(), SECCOMP_IOCTL_NOTIF_RECV, &question) != 0) continue;
+    seccomp_notif_resp reply{.id = question.id, .error = -EAGAIN};
+    if (has_room_for_a_thread(pid_))
+      reply = {.id = question.id, .flags = SECCOMP_USER_NOTIF_FLAG_CONTINUE};
+    ioctl(questions.get(), SECCOMP_IOCTL_NOTIF_SEND, &reply);
+  }
+}
+
+}  // namespace tickrec::rerun

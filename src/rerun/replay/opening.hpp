@@ -1,0 +1,31 @@
+#pragma once
+
+#include "format/build.hpp"
+#include "rerun/process/world_file.hpp"
+#include "rerun/replay/pager.hpp"
+#include "rerun/source/log_cursor.hpp"
+
+namespace tickrec::rerun {
+
+// What a re-run starts from, beside the world itself.
+struct Opening {
+  Step step;       // Of the checkpoint that is now in the world.
+  StateHash hash;  // That the world must have.
+  Bytes library;
+  LogCursor log_cursor;
+  std::unique_ptr<Pager> pager;    // If some of the world is still absent.
+  bool room_met_obstacle = false;  // It said that it cannot be re-run, and may be wrong.
+};
+
+enum class Restoring : uint8_t {
+  kWhole,
+  kOnDemand,  // Unless the world is small, or much of it has changed lately.
+};
+
+// Fetches the build, the start of the log and the nearest checkpoint at or before `steps`, all at
+// once, and restores the checkpoint into `world`. If one cannot be had, it falls back on others.
+// Throws as Recording::plan does.
+Opening open_steps(Recording& recording, StepRange steps, format::DebugInfo debug_info,
+                   WorldFile& world, Restoring restoring = Restoring::kWhole);
+
+}  // namespace tickrec::rerun

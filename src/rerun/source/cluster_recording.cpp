@@ -1,0 +1,157 @@
+#include "rerun/source/cluster_recording.hpp"
+
+#include <algorithm>
+
+#include "os/scope.hpp"
+#include "protocol/gateway.pb.h"
+
+namespace tickrec::rerun {
+namespace {
+
+constexpr os::Duration kDirectoryEvery = std::chrono::milliseconds(400);
+
+// The first reply that has the shortcut, held or arriving, or an empty one once `wait` has passed.
+// It uses the fetcher's connections, which are then open in time.
+os::Task<protocol::ListHolds::Reply> await_shortcut(os::Host& host,
+                                                    std::vector<os::Address> holders, MarkId mark,
+                                                    os::Duration wait) {
+  const os::Time deadline = host.loop.now() + wait;
+  protocol::ListHolds question;
+  question.set_mark(mark.bytes());
+  question.set_even_if_unsure(true);
+  question.set_arriving_will_do(true);
+  question.set_shortcut_wait_ms(std::chrono::ceil<std::chrono::milliseconds>(wait).count());
+  os::Group<os::Address, protocol::ListHolds::Reply> calls(host.loop);
+  for (const os::Address& to : holders)
+    calls.add(to, protocol::call(host, to, question, 2 * kDirectoryEvery, os::Lane::kBulk));
+  while (auto listed = co_await calls.next(deadline)) {
+    if (!listed->outcome) continue;
+    const protocol::ListHolds::Reply& reply = *listed->outcome;
+    if (reply.has_arriving() || format::find_shortcut_hold(reply.holds()) != nullptr)
+      co_return reply;
+  }
+  co_await os::sleep_until(host.loop, deadline);
+  co_return protocol::ListHolds::Reply();
+}
+
+}  // namespace
+
+std::unique_ptr<ClusterRecording> ClusterRecording::of_mark(const Cluster& cluster,
+                                                            const std::string& mark) {
+  auto recording = std::make_unique<ClusterRecording>(cluster);
+  recording->locate_mark(mark);
+  return recording;
+}
+
+void ClusterRecording::locate_mark(const std::string& mark) {
+  protocol::LocateMark request;
+  request.set_mark(mark);
+  const auto reply = cluster_.real.run(cluster_.directory.locate(request));
+  if (reply.holds().empty()) {
+    fail(Cause::kUnavailable, "no holder of mark {} is in reach; see `tickrec status`", mark);
+  }
+  settled_ = reply.settled();
+  silent_recorders_ = reply.unheard();
+  if (!holds().empty() && std::ssize(holds()) >= reply.holds_size()) return;
+  choose_mark({reply.holds().begin(), reply.holds().end()}, {});
+  add_holders(reply.holders());
+}
+
+std::vector<format::Fact> ClusterRecording::facts() const {
+  protocol::DescribeMark request;
+  request.set_mark(to_hex(mark()->id()));
+  request.set_fresh(true);
+  const auto reply = cluster_.real.run(cluster_.gateways.call(request));
+  return {reply.edits().begin(), reply.edits().end()};
+}
+
+// The directory is asked only now and then, in case the shortcut went to other recorders.
+void ClusterRecording::await_late_shortcut(os::Duration patience) {
+  const os::Loop& loop = cluster_.real.loop();
+  const os::Time deadline = loop.now() + patience;
+  while (late_shortcut() && loop.now() < deadline) {
+    const os::Duration wait = std::min(kDirectoryEvery, deadline - loop.now());
+    const auto listed = cluster_.real.run(
+        await_shortcut(cluster_.real.host(), holders_, MarkId(mark()->id()), wait));
+    if (const format::Hold* held = format::find_shortcut_hold(listed.holds()))
+      return add_hold(*held);
+    if (listed.has_arriving()) return add_arriving_shortcut(listed.arriving());
+    try {
+      locate_mark(to_hex(mark()->id()));
+    } catch (const Error&) {
+      return;  // The window's hold is enough.
+    }
+  }
+}
+
+std::unique_ptr<ClusterRecording> ClusterRecording::of_session(const Cluster& cluster,
+                                                               const std::string& session,
+                                                               StepRange steps) {
+  auto recording = std::make_unique<ClusterRecording>(cluster);
+  recording->located_.emplace(steps, recording->locate(session, steps));
+  return recording;
+}
+
+void ClusterRecording::want_every_piece() {
+  wants_every_piece_ = true;
+  located_.reset();
+  silent_recorders_ = 0;
+}
+
+Recording::Found ClusterRecording::locate(const std::string& session, StepRange steps) {
+  protocol::LocateSteps request;
+  request.set_session(session);
+  *request.mutable_steps() = format::to_steps(steps);
+  request.set_every_piece(wants_every_piece_);
+  const auto reply = cluster_.real.run(cluster_.directory.locate(request));
+  silent_recorders_ = std::max(silent_recorders_, reply.silent_holders());
+  if (session_.id().empty()) session_ = reply.session();
+  log_account_ = reply.log();
+  return {.pieces = {reply.pieces().begin(), reply.pieces().end()},
+          .new_holders = add_holders(reply.holders()),
+          .is_all = reply.silent_holders() == 0};
+}
+
+Recording::Found ClusterRecording::look_for(StepRange steps) {
+  if (located_ && located_->first == steps) return std::move(located_->second);
+  try {
+    return locate(to_hex(session_.id()), steps);
+  } catch (const Error& error) {
+    // What the mark's holds name may still be enough.
+    if (error.cause() == Cause::kDenied) throw;
+    return {.is_all = error.cause() != Cause::kUnavailable};
+  }
+}
+
+bool ClusterRecording::add_holders(
+    const google::protobuf::RepeatedPtrField<protocol::RecorderInfo>& holders) {
+  const size_t before = holders_.size();
+  for (const protocol::RecorderInfo& holder : holders) {
+    if (std::ranges::count(holders_, holder.address()) == 0) holders_.push_back(holder.address());
+  }
+  if (holders_.size() > before) fetcher_.reset();
+  return holders_.size() > before;
+}
+
+std::vector<ObjectId> ClusterRecording::fetch(std::vector<protocol::Wanted> wanted,
+                                              const protocol::Fetcher::Take& take,
+                                              os::Duration patience) {
+  const std::optional<ObjectCache>& cache = cluster_.cache;
+  std::erase_if(wanted, [&](const protocol::Wanted& object) {
+    std::optional<format::Object> cached = cache ? cache->find(object.id) : std::nullopt;
+    if (cached) take(*cached);
+    return cached.has_value();
+  });
+  const auto keep_and_take = [&](format::Object object) {
+    if (cache) cache->keep(object);
+    take(std::move(object));
+  };
+  if (!fetcher_) {
+    const std::chrono::milliseconds age(
+        mark() ? cluster_.real.loop().unix_ms() - mark()->made_unix_ms() : 0);
+    fetcher_.emplace(cluster_.real.host(), holders_, protocol::deference_of_mark(age));
+  }
+  return cluster_.real.run(fetcher_->fetch(std::move(wanted), keep_and_take, patience));
+}
+
+}  // namespace tickrec::rerun

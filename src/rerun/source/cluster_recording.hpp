@@ -1,0 +1,51 @@
+#pragma once
+
+#include <string>
+
+#include "os/real_host.hpp"
+#include "protocol/directory.hpp"
+#include "rerun/source/object_cache.hpp"
+#include "rerun/source/recording.hpp"
+
+namespace tickrec::rerun {
+
+// How one thread reaches a cluster.
+struct Cluster {
+  os::RealHost& real;
+  protocol::Gateways& gateways;
+  protocol::Directory& directory;
+  std::optional<ObjectCache> cache;
+};
+
+// The directory says where the recording is, and its bytes come straight from there.
+class ClusterRecording : public Recording {
+ public:
+  // Ids are hex, whole or a prefix that only one has. Both throw kNotFound.
+  static std::unique_ptr<ClusterRecording> of_mark(const Cluster& cluster, const std::string& mark);
+  static std::unique_ptr<ClusterRecording> of_session(const Cluster& cluster,
+                                                      const std::string& session, StepRange steps);
+  explicit ClusterRecording(Cluster cluster) : cluster_(std::move(cluster)) {}
+
+  std::vector<ObjectId> fetch(std::vector<protocol::Wanted> wanted,
+                              const protocol::Fetcher::Take& take, os::Duration patience) override;
+  void await_late_shortcut(os::Duration patience) override;
+  // Only gateways know a mark's edits, so this throws kUnavailable if none answers.
+  std::vector<format::Fact> facts() const override;
+  void want_every_piece() override;
+  unsigned silent_recorders() const override { return silent_recorders_; }
+
+ private:
+  void locate_mark(const std::string& mark);
+  Found look_for(StepRange steps) override;
+  Found locate(const std::string& session, StepRange steps);
+  bool add_holders(const google::protobuf::RepeatedPtrField<protocol::RecorderInfo>& holders);
+
+  Cluster cluster_;
+  std::vector<os::Address> holders_;
+  bool wants_every_piece_ = false;
+  unsigned silent_recorders_ = 0;
+  std::optional<protocol::Fetcher> fetcher_;            // Kept, since it learns which of them lag.
+  std::optional<std::pair<StepRange, Found>> located_;  // By of_session(), so as not to ask twice.
+};
+
+}  // namespace tickrec::rerun

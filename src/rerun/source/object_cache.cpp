@@ -1,0 +1,63 @@
+#include "rerun/source/object_cache.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <map>
+
+#include "base/fd.hpp"
+#include "base/files.hpp"
+#include "base/limits.hpp"
+#include "base/log.hpp"
+
+namespace tickrec::rerun {
+
+namespace fs = std::filesystem;
+
+ObjectCache::ObjectCache(const fs::path& cache_folder, uint64_t bytes)
+    : folder_(cache_folder / "fetched"), bytes_(bytes) {
+  std::error_code ignored;
+  fs::create_directories(folder_, ignored);
+}
+
+std::optional<format::Object> ObjectCache::find(const ObjectId& id) const {
+  const Fd file(open((folder_ / id.hex()).c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status{};
+  if (!file || fstat(file.get(), &status) != 0) return std::nullopt;
+  Bytes content(std::min<uint64_t>(status.st_size, limits::kObjectBytes), '\0');
+  if (read(file.get(), content.data(), content.size()) != std::ssize(content)) return std::nullopt;
+  format::Object object(std::move(content));
+  if (object.id() != id) return std::nullopt;
+  futimens(file.get(), nullptr);
+  return object;
+}
+
+void ObjectCache::keep(const format::Object& object) const {
+  try {
+    // Neither synced nor renamed into place: a partial file fails its check, and is written again.
+    const fs::path path = folder_ / object.id().hex();
+    const Fd file(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600), "cache it");
+    write_all(file.get(), object.content());
+    // Ids are random, so this trims about once for each twentieth of the cache that is written,
+    // with no count shared between processes.
+    if (std::hash<ObjectId>()(object.id()) % (bytes_ / 20 + 1) < object.size()) trim();
+  } catch (const std::runtime_error& error) {
+    log::debug("object not cached", "error", error.what());
+  }
+}
+
+void ObjectCache::trim() const {
+  std::error_code gone;  // Another process may be trimming too.
+  std::multimap<fs::file_time_type, fs::directory_entry, std::greater<>> newest_first;
+  for (const auto& file : fs::directory_iterator(folder_)) {
+    newest_first.emplace(file.last_write_time(gone), file);
+  }
+  uint64_t total = 0;
+  for (const auto& [time, file] : newest_first) {
+    const uint64_t size = file.file_size(gone);
+    total += gone ? 0 : size;
+    if (total > bytes_) fs::remove(file, gone);
+  }
+}
+
+}  // namespace tickrec::rerun

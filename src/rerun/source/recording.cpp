@@ -1,0 +1,300 @@
+#include "rerun/source/recording.hpp"
+
+#include <algorithm>
+
+#include "base/limits.hpp"
+#include "format/log.hpp"
+#include "format/stored_readings.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+// As far as a mark's lead-up reaches. Commands look no further from a step unless they are told to.
+constexpr uint64_t kNearSeconds = 600;
+// A session has a checkpoint about every 30 s, so asking it then saves at least a third.
+constexpr uint64_t kFarSeconds = 45;
+// The reference room's. It stands in for a mark that gives none, and for any less, since falling
+// back on an earlier checkpoint takes some round trips too.
+constexpr uint32_t kUsualStepUs = 2000;
+
+bool names(const format::Piece& piece, const ObjectId& id) {
+  return std::ranges::find(piece.objects(), id.view()) != piece.objects().end();
+}
+
+bool is_run_of(const format::Piece& piece, StepRange steps) {
+  return piece.kind() == format::Piece::LOG && format::to_range(piece.steps()) == steps;
+}
+
+// Of two records of one step: the room may have come out of a hang only to crash further on.
+bool got_further(const StepRecord& one, const StepRecord& other) {
+  return std::pair(one.messages.has_value(), one.readings.size()) >
+         std::pair(other.messages.has_value(), other.readings.size());
+}
+
+}  // namespace
+
+void Recording::choose_mark(std::vector<format::Hold> holds, std::vector<format::Fact> facts) {
+  holds_.clear();
+  facts_ = std::move(facts);
+  for (format::Hold& hold : holds) add_hold(std::move(hold));
+}
+
+void Recording::add_hold(format::Hold hold) {
+  session_ = hold.session();
+  pieces_.insert(pieces_.end(), hold.pieces().begin(), hold.pieces().end());
+  pieces_.insert(pieces_.end(), hold.hints().begin(), hold.hints().end());
+  holds_.push_back(std::move(hold));
+}
+
+void Recording::add_arriving_shortcut(const format::Piece& shortcut) {
+  pieces_.push_back(shortcut);
+  for (format::Hold& hold : holds_) {
+    if (hold.has_late_shortcut()) *hold.add_hints() = shortcut;
+    hold.clear_late_shortcut();
+  }
+}
+
+StepRange Recording::window() const {
+  TICKREC_ASSERT(mark() != nullptr);
+  const std::optional<format::MarkWindow> window = format::window_of(holds_);
+  if (!window) {
+    fail(Cause::kUnavailable, "no recorder that holds the window of mark {} is in reach",
+         MarkId(mark()->id()));
+  }
+  return window->steps;
+}
+
+StepRange Recording::steps(const StepChoice& choice) {
+  const std::optional<uint64_t> last = choice.to ? choice.to : choice.step;
+  if (choice.to && choice.step) fail(Cause::kInvalid, "give --step or --to, not both");
+  if (last && (choice.from || choice.step || !mark())) {
+    return {Step(choice.from.value_or(*last)), Step(*last)};
+  }
+  StepRange steps = mark() ? window() : last_stretch();
+  if (last) steps = {std::min(steps.first, Step(*last)), Step(*last)};
+  if (choice.from) steps.first = Step(*choice.from);
+  return steps;
+}
+
+void Recording::load_readings(Bytes& readings) {
+  std::map<ObjectId, format::Object> objects;
+  std::vector<protocol::Wanted> wanted;
+  for (const ObjectId& id : format::objects_of_readings(readings))
+    wanted.push_back({id, limits::kObjectBytes / 2});
+  if (wanted.empty()) return;
+  const auto keep = [&](format::Object object) { objects.emplace(object.id(), object); };
+  fetch_all(std::move(wanted), keep, "the files that the room read");
+  readings = format::load_readings(
+      readings, [&](const ObjectId& id) -> BytesView { return objects.at(id).content(); });
+}
+
+const Bytes& Recording::set_up_readings() {
+  if (set_up_readings_) return *set_up_readings_;
+  Bytes readings = session_.set_up_readings();
+  load_readings(readings);
+  return set_up_readings_.emplace(std::move(readings));
+}
+
+format::Object Recording::fullest_twin_of(format::Object run) {
+  StepRecord fullest = format::decode_run(run.content()).back();
+  if (fullest.messages) return run;
+  const StepRange steps{fullest.step, fullest.step};
+  std::vector<protocol::Wanted> wanted;
+  for (const format::Piece& piece : pieces_around(steps)) {
+    if (is_run_of(piece, steps) && !names(piece, run.id()))
+      wanted.push_back({ObjectId(piece.objects(0)), piece.bytes()});
+  }
+  const auto take_if_fuller = [&](format::Object twin) {
+    StepRecord record = format::decode_run(twin.content()).back();
+    if (!got_further(record, fullest)) return;
+    fullest = std::move(record);
+    run = std::move(twin);
+  };
+  fetch(std::move(wanted), take_if_fuller, {});
+  return run;
+}
+
+// The log is asked, and not the mark's origin, which an import replaces. The mark's first window
+// is asked first, since a hang's mark is of the step as it was stuck, even if it ended later.
+const std::optional<StepRecord>& Recording::unfinished_step() {
+  if (mark() == nullptr || std::exchange(has_read_last_step_, true)) return unfinished_;
+  const Step last = window().last;
+  std::vector<format::Piece> held;
+  for (const format::Hold& hold : holds_) {
+    if (hold.purpose() == format::Hold::WINDOW)
+      held.insert(held.end(), hold.pieces().begin(), hold.pieces().end());
+  }
+  format::WindowPlan own = format::plan_window(held, {last, last});
+  if (!own.whole()) own = plan({last, last});
+  std::vector<protocol::Wanted> wanted{
+      {ObjectId(own.log.back().objects(0)), own.log.back().bytes()}};
+  for (const format::Piece& twin : own.twins) {
+    if (is_run_of(twin, {last, last})) wanted.push_back({ObjectId(twin.objects(0)), twin.bytes()});
+  }
+  std::optional<StepRecord> fullest;
+  const auto read = [&](const format::Object& run) {
+    for (const StepRecord& record : format::decode_run(run.content())) {
+      if (record.step == last && (!fullest || got_further(record, *fullest))) fullest = record;
+    }
+  };
+  fetch_all(wanted, read, fmt::format("the log of step {}", last));
+  if (fullest && !fullest->messages) unfinished_ = std::move(fullest);
+  return unfinished_;
+}
+
+const StepRecord* Recording::unfinished_step_after(Step step) {
+  if (mark() == nullptr || step + 1 != window().last || !unfinished_step()) return nullptr;
+  return &*unfinished_;
+}
+
+StepRange Recording::finished_steps(StepChoice choice) {
+  if (!choice.step && !choice.to && unfinished_step()) choice.to = (unfinished_->step - 1).number();
+  return steps(choice);
+}
+
+Step Recording::one_step_of(StepRange steps, const StepChoice& choice) const {
+  if (mark() == nullptr || choice.step || choice.to) return steps.last;
+  return std::min(steps.last, Step(mark()->step()));
+}
+
+std::optional<Step> Recording::newest_logged_step() const {
+  std::optional<Step> last;
+  for (const format::Piece& piece : pieces_) {
+    if (piece.kind() == format::Piece::LOG)
+      last = std::max(last.value_or(Step()), Step(piece.steps().last()));
+  }
+  return last;
+}
+
+StepRange Recording::last_stretch() {
+  return runnable_end_of({Step(session_.first_step()), newest_logged_step().value_or(Step())});
+}
+
+StepRange Recording::with_lead_up(StepRange steps) {
+  return runnable_end_of({steps.first - kNearSeconds * session_.steps_per_second(), steps.last});
+}
+
+Step Recording::log_end_after(Step step) {
+  const StepRange steps{step, step + kNearSeconds * session_.steps_per_second()};
+  const std::vector<StepRange> gaps = format::plan_window(pieces_around(steps), steps).gaps;
+  return gaps.empty() ? steps.last : std::max(step, gaps.front().first - 1);
+}
+
+// True if that brought in a holder that was not known before.
+bool Recording::add_pieces(StepRange steps) {
+  const auto covers = [&](StepRange wider) {
+    return wider.contains(steps.first) && wider.contains(steps.last);
+  };
+  if (std::ranges::any_of(looked_for_, covers)) return false;
+  looked_for_.push_back(steps);
+  Found found = look_for(steps);
+  out_of_reach_ |= !found.is_all;
+  std::ranges::move(found.pieces, std::back_inserter(pieces_));
+  return found.new_holders;
+}
+
+const std::vector<format::Piece>& Recording::pieces_around(StepRange steps) {
+  add_pieces(steps);
+  std::erase_if(pieces_, [&](const format::Piece& piece) {
+    return std::ranges::any_of(unfetchable_, [&](const ObjectId& id) { return names(piece, id); });
+  });
+  return pieces_;
+}
+
+format::WindowPlan Recording::plan(StepRange steps) {
+  if (steps.last < steps.first) {
+    fail(Cause::kInvalid, "the first step, {}, is after the last, {}", steps.first, steps.last);
+  }
+  format::WindowPlan plan = format::plan_window(pieces_, steps);
+  if (!plan.whole()) {
+    plan = format::plan_window(pieces_around(steps), steps);
+  } else if (steps.first - Step(plan.checkpoint().steps().first()) >
+                 kFarSeconds * session_.steps_per_second() &&
+             !late_shortcut()) {
+    // A hold keeps one checkpoint, however long its log is.
+    plan = format::plan_window(pieces_around({steps.first, steps.first}), steps);
+  }
+  if (plan.whole()) return plan;
+
+  if (out_of_reach_ || !unfetchable_.empty()) {
+    // Not the plan's shortfall, which would say that they are gone.
+    const std::string lacking = !plan.build         ? "the build"
+                                : plan.gaps.empty() ? "a checkpoint and the log since"
+                                                    : fmt::format("the log of {}", plan.gaps[0]);
+    fail(Cause::kUnavailable,
+         "cannot re-run {} now: no intact copy of {} is in reach. `tickrec status` shows which "
+         "recorders are down",
+         steps, lacking);
+  }
+  // Whether any log follows tells a gap from the log's end.
+  pieces_around({steps.last, steps.last + kNearSeconds * session_.steps_per_second()});
+  plan = format::plan_window(pieces_, steps, log_account_);
+  if (plan.whole()) return plan;
+  fail(Cause::kRefused, "cannot re-run {}: {}{}", steps, plan.shortfall,
+       plan.runnable ? fmt::format(". Try --from {}", plan.runnable->first) : "");
+}
+
+StepSet Recording::unhashed(StepRange steps) {
+  StepSet found;
+  if (!reaches(steps)) return found;
+  for (const StepRange range : format::plan_window(pieces_, steps).unhashed) found.add(range);
+  return found;
+}
+
+bool Recording::reaches(StepRange steps) {
+  return format::plan_window(pieces_, steps).whole() || look_for_runnable(steps) == steps;
+}
+
+std::optional<StepRange> Recording::look_for_runnable(StepRange steps) {
+  const auto runnable = format::plan_window(pieces_around(steps), steps).runnable;
+  if (out_of_reach_ && !is_an_excerpt())
+    has_missed_steps_ |= format::is_cut_by_eviction(pieces_, steps, session_, log_account_);
+  return runnable;
+}
+
+StepRange Recording::runnable_end_of(StepRange steps) {
+  const auto runnable = look_for_runnable(steps);
+  return runnable ? *runnable : plan(steps).asked;
+}
+
+void Recording::fetch_all(std::vector<protocol::Wanted> wanted, const protocol::Fetcher::Take& take,
+                          std::string_view what) {
+  const std::vector<ObjectId> missing = fetch(std::move(wanted), take, {});
+  if (missing.empty()) return;
+  fail(Cause::kUnavailable, "no intact copy of {} is in reach (object {})", what, missing.front());
+}
+
+bool Recording::is_on_its_way(const format::Piece& piece) const {
+  const auto among = [&](const auto& pieces) {
+    return std::ranges::any_of(pieces, [&](const format::Piece& other) {
+      return names(other, ObjectId(piece.objects(0)));
+    });
+  };
+  return !settled_ && !has_waited_ &&
+         std::ranges::any_of(holds_, [&](const auto& hold) { return among(hold.hints()); }) &&
+         std::ranges::none_of(holds_, [&](const auto& hold) { return among(hold.pieces()); });
+}
+
+std::optional<Step> Recording::late_shortcut() const {
+  if (settled_ || format::find_shortcut_hold(holds_) != nullptr) return std::nullopt;
+  std::optional<Step> step;
+  for (const format::Hold& hold : holds_) {
+    if (hold.has_late_shortcut()) step = Step(hold.late_shortcut());
+  }
+  return step;
+}
+
+os::Duration Recording::time_to_play(uint64_t steps) const {
+  uint32_t step_us = 0;
+  for (const format::Hold& hold : holds_) step_us = std::max(step_us, hold.step_cpu_us());
+  return std::chrono::microseconds(steps * std::max(step_us, kUsualStepUs));
+}
+
+void Recording::do_without(const std::vector<ObjectId>& missing, StepRange steps) {
+  has_waited_ = true;
+  if (add_pieces(steps)) return;
+  unfetchable_.insert(unfetchable_.end(), missing.begin(), missing.end());
+  pieces_around(steps);
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,74 @@
+#include "rerun/trial/cause.hpp"
+
+#include "rerun/trial/trial_run.hpp"
+#include "rerun/trial/whole_patch.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+// A patch that changes every step would first change the failing one, if that came at once. So it
+// is tried on this many before, as far as they are kept.
+constexpr uint64_t kStepsOfAgreement = 10;
+// Long enough for a cause to show, and too short for a change of balance to build up.
+constexpr uint64_t kLateSeconds = 2;
+// A failure that comes this much later has only been put off.
+constexpr uint64_t kStepsPutOff = 10;
+
+Trial quietly(Trial trial, StepRange steps) {
+  trial.steps = steps;
+  trial.first_step_is_chosen = true;
+  trial.prove = false;
+  trial.player = trial.player.silent();
+  return trial;
+}
+
+// Whether the patch passes the failure if it takes over at `start`. Nothing if that cannot be told.
+std::optional<bool> passes_from(Recording& recording, const Trial& trial, Step start, Step failure,
+                                StageTimes& stage_times) {
+  if (start == Step(0) || start >= failure) return std::nullopt;
+  const StepRange steps{start, std::min(trial.steps.last, failure + kStepsPutOff)};
+  Trial late = quietly(trial, steps);
+  late.player.afresh =
+      true;  // The patch has passed with its past already. This only tests its luck.
+  const Report report = run_steps(recording, late, stage_times);
+  if (report.doubt || report.cut_short || report.original.first_failure() != failure)
+    return std::nullopt;
+  return !report.patched->first_failure();
+}
+
+}  // namespace
+
+bool first_changes_the_failure(Recording& recording, const Trial& trial, const Report& report,
+                               Step failure, StageTimes& stage_times) {
+  if (report.first_departure() != failure) return false;
+  if (failure - report.steps.first > kStepsOfAgreement) return true;
+  Trial earlier =
+      quietly(trial, recording.runnable_end_of({failure - (kStepsOfAgreement + 1), failure}));
+  earlier.check.reset();
+  if (earlier.steps.count() <= 2) return false;  // It would agree in no step that it played.
+  const Report compared = run_whole_patch(recording, earlier, stage_times);
+  return !compared.doubt && compared.first_departure() == failure;
+}
+
+std::vector<std::string> new_state_of(Recording& recording, const Trial& trial,
+                                      const Report& report, Step failure, StageTimes& stage_times) {
+  std::vector<std::string> names = report.started_afresh;
+  if (report.steps.first == Step(0) && failure > Step(1)) {  // Only a hand-over lists it.
+    Trial late = quietly(trial, {failure - 1, failure});
+    late.check.reset();
+    late.player.afresh = true;
+    names = run_steps(recording, late, stage_times).started_afresh;
+  }
+  return names;
+}
+
+bool acts_on_the_cause(Recording& recording, const Trial& trial, const Report& report, Step failure,
+                       StageTimes& stage_times) {
+  const std::optional<Step> change = report.first_departure();
+  if (!change) return false;
+  const Step late = failure - kLateSeconds * recording.session().steps_per_second();
+  return *change > late || passes_from(recording, trial, late, failure, stage_times) == true ||
+         passes_from(recording, trial, *change, failure, stage_times) == false;
+}
+
+}  // namespace tickrec::rerun

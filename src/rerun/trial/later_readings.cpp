@@ -1,0 +1,136 @@
+#include "rerun/trial/later_readings.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "game/io/first_files.hpp"
+#include "rerun/process/interruption.hpp"
+#include "rerun/source/log_cursor.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+// Each play's process is sent them in one message.
+constexpr size_t kMostUsualBytes = 16 << 20;
+// Each of a long play's 30,000 steps has its own.
+constexpr size_t kMostRandomBytes = 4096;
+// Every proof reads this much more of the log.
+constexpr uint64_t kEarlierSeconds = 1200;
+
+int64_t age_us_of(const StepRecord& record) {
+  const std::vector<Reading> readings = unpack_readings(record.readings);
+  const auto clock = std::ranges::find(readings, ReadingKind::kClock, &Reading::kind);
+  return clock != readings.end() ? times_of(*clock).age_us : 0;
+}
+
+bool looks_at_a_file(ReadingKind kind) {
+  using enum ReadingKind;
+  constexpr ReadingKind kLooks[] = {kOpen, kStatus, kAccess, kBytes, kFolder, kLink, kFact};
+  return std::ranges::count(kLooks, kind) > 0;
+}
+
+bool takes_random_bytes(ReadingKind kind) { return kind == ReadingKind::kDevice; }
+
+BytesView name_of(BytesView path) { return path.substr(path.rfind('/') + 1); }
+
+// For each path, those of the last step that has any.
+std::vector<Reading> last_readings(const std::deque<StepRecord>& recorded,
+                                   bool (*is_wanted)(ReadingKind), size_t most_bytes) {
+  std::vector<Reading> kept;
+  std::set<BytesView> seen, changed, relisted;
+  for (auto record = recorded.rbegin(); record != recorded.rend(); ++record) {
+    std::map<BytesView, std::vector<Reading>> by_path;
+    for (const Reading& reading : unpack_readings(record->readings)) {
+      // A folder whose files have changed is named with a slash, and is still there.
+      if (reading.kind == ReadingKind::kWritten)
+        (reading.path.starts_with('/') ? relisted : changed).insert(name_of(reading.path));
+      if (is_wanted(reading.kind)) by_path[reading.path].push_back(reading);
+    }
+    for (auto& [path, readings] : by_path) {
+      if (relisted.contains(name_of(path)))
+        std::erase_if(readings,
+                      [](const Reading& one) { return one.kind == ReadingKind::kFolder; });
+      size_t bytes = 0;
+      for (const Reading& reading : readings) bytes += path.size() + reading.answer.size() + 1;
+      if (!seen.insert(path).second || changed.contains(name_of(path)) || bytes > most_bytes)
+        continue;
+      most_bytes -= bytes;
+      kept.insert(kept.end(), readings.begin(), readings.end());
+    }
+  }
+  return kept;
+}
+
+// Of the files that may have been there before these steps, though the game wants them new. If it
+// has met one such, there may be others, and the name is empty.
+std::set<BytesView> names_from_before(const std::deque<StepRecord>& recorded) {
+  std::set<BytesView> names, made;
+  for (const StepRecord& record : recorded) {
+    for (const Reading& reading : unpack_readings(record.readings)) {
+      const bool wants_new = reading.kind == ReadingKind::kOpen && (reading.number & O_EXCL) != 0;
+      if (wants_new && reading.error == EEXIST) return {""};
+      if (wants_new && reading.error == 0) made.insert(name_of(reading.path));
+      if (reading.kind == ReadingKind::kWritten && !made.contains(reading.path))
+        names.insert(reading.path);
+    }
+  }
+  return names;
+}
+
+// Up to and with step `last`, as far back as the log is kept.
+game::MadeFiles files_made(Recording& recording, Step last) {
+  game::MadeFiles files;
+  try {
+    const StepRange kept = recording.runnable_end_of(
+        {last - kEarlierSeconds * recording.session().steps_per_second(), last});
+    LogCursor log(recording, recording.plan(kept));
+    if (kept.first == Step(0)) files.note_step(log.set_up_readings());
+    for (Step step = kept.first; step <= last; ++step) {
+      files.note_step(log.at(step).readings);
+      log.forget_before(step);
+    }
+  } catch (const Interrupted&) {
+    throw;
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kUnavailable && error.cause() != Cause::kDamaged) throw;
+    return {};
+  }
+  return files;
+}
+
+}  // namespace
+
+Bytes usual_readings(const std::deque<StepRecord>& recorded, Recording& recording) {
+  Bytes packed;
+  for (const Reading& reading : last_readings(recorded, looks_at_a_file, kMostUsualBytes))
+    append_reading(packed, reading);
+  for (const BytesView name : names_from_before(recorded))
+    append_reading(packed, {.kind = ReadingKind::kWritten, .path = name});
+  std::vector<BytesView> steps;
+  // The plays start after the first.
+  for (size_t at = 1; at < recorded.size(); ++at) steps.emplace_back(recorded[at].readings);
+  game::FirstFiles::of(steps, files_made(recording, recorded.front().step)).append_to(packed);
+  return packed;
+}
+
+LaterReadings::LaterReadings(const std::deque<StepRecord>& recorded)
+    : clock_(clock_after(recorded.back().readings, 0)),
+      step_us_((age_us_of(recorded.back()) - age_us_of(recorded.front())) / std::ssize(recorded)),
+      dice_(last_readings(recorded, takes_random_bytes, kMostRandomBytes)),
+      random_(recorded.size()) {}
+
+Bytes LaterReadings::next() {
+  Bytes packed = clock_ = clock_after(clock_, step_us_);
+  for (Reading reading : dice_) {
+    Bytes bytes(reading.answer.size(), '\0');
+    std::ranges::generate(bytes, [this] { return static_cast<char>(random_()); });
+    reading.answer = bytes;
+    append_reading(packed, reading);
+  }
+  return packed;
+}
+
+}  // namespace tickrec::rerun

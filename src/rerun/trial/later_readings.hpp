@@ -1,0 +1,32 @@
+#pragma once
+
+#include <deque>
+#include <random>
+
+#include "base/readings.hpp"
+#include "base/step_record.hpp"
+#include "rerun/source/recording.hpp"
+
+// What a game could read in steps that its room did not play.
+namespace tickrec::rerun {
+
+// Of each file, as it was last seen. One that the game has changed since is not known.
+// `recording` is asked what the game made before `recorded`.
+Bytes usual_readings(const std::deque<StepRecord>& recorded, Recording& recording);
+
+// For the steps after the recording. The clock runs on, and there are new random bytes.
+class LaterReadings {
+ public:
+  // `recorded` must outlive this.
+  explicit LaterReadings(const std::deque<StepRecord>& recorded);
+
+  Bytes next();
+
+ private:
+  Bytes clock_;
+  int64_t step_us_ = 0;
+  std::vector<Reading> dice_;
+  std::mt19937_64 random_;
+};
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,118 @@
+#include "rerun/trial/play.hpp"
+
+#include "base/text.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using enum Ending::Kind;
+
+// Lanes take turns at a lock for it.
+constexpr uint64_t kStepsBetweenReports = 64;
+
+std::shared_ptr<WorldFile> world_for(const Contender& build, const Play& play) {
+  if (play.run_out.empty()) return build.world;
+  const std::shared_ptr<WorldFile> file = file_of(build.world->view());
+  for (const Counter& counter : play.run_out)
+    counter.run_out({*build.program, file->view()}, file->bytes());
+  return file;
+}
+
+std::unique_ptr<Replay> open(const format::SessionInfo& session, const Contender& build,
+                             const Play& play, const ReplayOptions& options) {
+  const StepRange steps{play.records.front().step, play.records.back().step};
+  if (play.seed) {
+    NewRoom room{*play.seed, build.library, LogCursor(play.records), build.program};
+    return std::make_unique<Replay>(session, std::move(room), steps.last, options, nullptr);
+  }
+  Snapshot start{.step = steps.first,
+                 .world = {world_for(build, play)},
+                 .library = build.library,
+                 .log_cursor = LogCursor(play.records),
+                 .program = build.program};
+  return std::make_unique<Replay>(session, std::move(start), steps.last, options, nullptr);
+}
+
+// Nothing if it passes. A failure stands even if the check errs afterwards, as in its message.
+std::optional<Ending> test(Check& check, const Sight& sight, std::string_view where) {
+  const Step step = sight.record.step;
+  std::string problem;
+  try {
+    check.look_at(sight);
+    if (!check.result().first_failure) return std::nullopt;
+    problem = check.result().message;
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kInvalid) throw;
+    problem = error.what();
+  }
+  if (!check.result().first_failure)
+    return Ending{kCheckErred, step, fmt::format("cannot be checked {} ({})", where, problem)};
+  return Ending{kFailedCheck, step,
+                fmt::format("fails the check in step {} {} ({})", step, where, problem)};
+}
+
+Ending play_steps(Replay& replay, const Contender& build, const Play& play, Check* check,
+                  const std::function<void()>& keep_going) {
+  Ending ending{kFinished};
+  try {
+    for (;; replay.advance()) {
+      ending.step = replay.step();
+      if (ending.step.number() % kStepsBetweenReports == 0) keep_going();
+      if (build.watch) build.watch(replay.world());
+      if (build.note_call && replay.was_played() && !replay.answer().unrecorded_call().empty())
+        build.note_call(ending.step,
+                        UnrecordableCall(printable(replay.answer().unrecorded_call())).import());
+      if (check == nullptr) {
+        ending.last_tested = ending.step;
+      } else if (ending.step >= play.first_checked) {
+        Sight sight = replay.sight();
+        if (!replay.was_played()) sight.messages = build.messages;
+        if (auto failure = test(*check, sight, play.where)) return *std::move(failure);
+        if (check->result().exercised > 0) ending.last_tested = check->result().last_exercised;
+      }
+      if (ending.last_tested == ending.step && ending.step != play.records.front().step)
+        ++ending.steps_passed;
+      if (replay.at_end()) return ending;
+    }
+  } catch (const Unrecorded& unrecorded) {
+    const auto* const call = dynamic_cast<const UnrecordableCall*>(&unrecorded);
+    return {kCutShort,          ending.step + 1,     unrecorded.what_it_does(),
+            ending.last_tested, ending.steps_passed, call != nullptr ? call->import() : ""};
+  } catch (const Stopped& stopped) {
+    return {kStopped, stopped.stop().step, fmt::format("{} {}", stopped.stop().how, play.where)};
+  }
+}
+
+}  // namespace
+
+std::shared_ptr<WorldFile> file_of(BytesView world) {
+  const auto file = std::make_shared<WorldFile>();
+  file->clear(world.size());
+  file->write(0, world);
+  return file;
+}
+
+Ending play_out(const format::SessionInfo& session, const PlayerOptions& player, Contender& build,
+                const Play& play, const CheckSource* source,
+                const std::function<void()>& keep_going) {
+  std::optional<Check> check;
+  if (source != nullptr) check.emplace(*source);
+  const bool watches = check || build.watch;
+  if ((watches || !play.run_out.empty()) && !build.program)
+    build.program = std::make_shared<types::Program>(build.library);
+  const Step first = play.records.front().step;
+  std::unique_ptr<Replay> replay;
+  try {
+    replay =
+        open(session, build, play, {.player = player.silent(), .watch = watches, .verify = false});
+  } catch (const Unrecorded& unrecorded) {
+    return {kCutShort, first, unrecorded.what_it_does()};
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kRefused) throw;
+    return {kStopped, first,
+            fmt::format("cannot start {} ({})", play.where, printable(error.what()))};
+  }
+  return play_steps(*replay, build, play, check ? &*check : nullptr, keep_going);
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,55 @@
+#pragma once
+
+#include "rerun/trial/counters.hpp"
+#include "rerun/trial/trial.hpp"
+
+namespace tickrec::rerun {
+
+// Steps that a room could have had, in which a build is put to the test.
+struct Play {
+  std::deque<StepRecord> records;  // The first is of the world from which it starts.
+  std::string where;               // Completes "the patch fails ...".
+  std::optional<uint64_t> seed;    // If the build opens a room of its own.
+  Step first_checked;
+  std::vector<Counter> run_out;  // In the world from which it starts.
+};
+
+// A build, ready to play.
+struct Contender {
+  Bytes library;
+  std::shared_ptr<WorldFile> world;                    // For the plays that open no room,
+  Bytes messages;                                      // and what it sent in their first step.
+  std::shared_ptr<const types::Program> program;       // It is for one thread, and slow to read.
+  std::function<void(const types::WorldView&)> watch;  // If set, it is shown every step.
+  // If set, it is told of each step's first call that no room records, if any call is allowed.
+  std::function<void(Step, const std::string& import)> note_call;
+};
+
+struct Ending {
+  enum class Kind : uint8_t {
+    kSaysNothing,
+    kFinished,
+    kCutShort,  // It wanted what the live room did not read.
+    kStopped,   // It crashed or hung, or could not open its room.
+    kFailedCheck,
+    kCheckErred,
+  };
+
+  Kind kind = Kind::kSaysNothing;
+  Step step;                        // In which it ended.
+  std::string how;                  // For the last four. Completes "the patch ...".
+  std::optional<Step> last_tested;  // The last step that it passed. Nothing if no check applied.
+  uint64_t steps_passed = 0;  // After its first. If it has a check, those in which that applied.
+  std::string import;         // If it is cut short for calling that.
+
+  bool is_failure() const { return kind >= Kind::kStopped; }
+};
+
+std::shared_ptr<WorldFile> file_of(BytesView world);
+
+// `check` may be null. `keep_going` is called now and then, and may throw.
+Ending play_out(const format::SessionInfo& session, const PlayerOptions& player, Contender& build,
+                const Play& play, const CheckSource* check,
+                const std::function<void()>& keep_going);
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,276 @@
+#include "rerun/trial/proof.hpp"
+
+#include "rerun/trial/cause.hpp"
+#include "rerun/trial/luck.hpp"
+#include "rerun/trial/whole_patch.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using enum Verdict;
+
+constexpr const char* kFailsAgain = "the check still fails on the patch.";
+
+struct Attempt {
+  Report report;
+  bool patch_failed = false;  // On the recorded inputs or on others.
+  bool fails_from_step_0 = false;
+  std::optional<FailedPlay> failed_play;
+
+  Verdict verdict() const { return report.proof.value().verdict; }
+};
+
+Step earliest_start(Recording& recording, StepRange steps) {
+  if (can_replay_from_step_0(recording, steps.last)) return Step(0);
+  return recording.with_lead_up(steps).first;
+}
+
+Proof judge_failed_check(Recording& recording, const Report& report) {
+  const Step first = report.steps.first;
+  const Step failure = *report.patched->check->first_failure;
+  const bool has_changed = report.first_difference && report.first_difference->step <= failure;
+  if (first == Step(0) || has_changed) return {kStillFails, kFailsAgain};
+
+  const Step earliest = earliest_start(recording, report.steps);
+  const std::string advice =
+      earliest >= first
+          ? "No earlier step is kept."
+          : fmt::format("Start earlier with --from {}; `tickrec find` shows when it first fails.",
+                        earliest);
+  if (failure == first) {
+    return {
+        kAlreadyBroken,
+        fmt::format("the state is already broken at step {}, where the patch takes over.", first),
+        advice};
+  }
+  return {kStillFails,
+          fmt::format("the check still fails on the patch. It has changed nothing by then, so the "
+                      "state may already be broken at step {}, where it takes over.",
+                      first),
+          advice};
+}
+
+// Nothing if the original fails and the patch does not.
+std::optional<Proof> judge_recorded_inputs(Recording& recording, const Report& report) {
+  if (report.verdict() == kDiverged)
+    return Proof{kDiverged, "this build is not deterministic, so the bug cannot be repeated."};
+  if (report.doubt) return Proof{kInconclusive, report.doubt->reason, report.doubt->advice};
+  if (report.patched->stop && report.patched->stop->step == Step(0))
+    return Proof{kCrashed, "the patched build cannot open a room."};
+  const bool has_a_test = report.original.check || report.original.stop;
+  if (report.cut_short && has_a_test && !report.patched->first_failure())
+    return Proof{kInconclusive, report.cut_short->text(), report.cut_short->why.advice};
+  if (!report.original.first_failure()) {
+    return Proof{kNotReproduced,
+                 report.original.check
+                     ? "the check does not fail on the original, so it does not describe this bug."
+                     : "the original does not crash. Describe the bug with --check."};
+  }
+  if (report.patched->stop) return Proof{kCrashed, "the patched build does not finish the steps."};
+  const std::optional<CheckResult>& check = report.patched->check;
+  if (check && check->first_failure) return judge_failed_check(recording, report);
+  return std::nullopt;
+}
+
+Proof fails_otherwise(const Report& report, const Ending& ending) {
+  if (ending.kind == Ending::Kind::kCheckErred) {
+    return {kInconclusive,
+            fmt::format("the patch passes on the recorded inputs, but {}.", ending.how),
+            "Write the check for any play: test that what it reads is there."};
+  }
+  if (ending.kind == Ending::Kind::kStopped && !report.original.stop) {
+    return {kInconclusive,
+            fmt::format("the patch passes on the recorded inputs, but {}.", ending.how),
+            "The original does not stop in that step. Fix that too."};
+  }
+  return {kInconclusive,
+          fmt::format("the patch passes on the recorded inputs, but {}. It may only have steered "
+                      "play past the bug, or put it off.",
+                      ending.how),
+          report.original.check
+              ? "Fix that case too. If the check holds only for this recording, make it general."
+              : "Fix that case too. If it is another crash, describe this one with --check."};
+}
+
+std::string advice_on(const Ending& cut_short) {
+  if (cut_short.import.empty())
+    return "List the game's files under ASSETS, and take its dice from a generator in the world.";
+  return fmt::format(
+      "If nothing of that call reaches the world, set TICKREC_ALLOW_IMPORTS={} for this command.",
+      cut_short.import);
+}
+
+Proof has_too_few_plays(const OtherPlays& plays) {
+  if (const size_t stopped = plays.begun - plays.finished - plays.cut_short;
+      stopped > plays.cut_short) {
+    return {
+        kInconclusive,
+        fmt::format("the patch passes on the recorded inputs, but that may be luck: in {} of {} "
+                    "other plays both builds crash or hang.",
+                    stopped, plays.begun),
+        "Fix that too."};
+  }
+  const Ending& example = plays.last_cut_short;
+  return {
+      kInconclusive,
+      fmt::format("the patch passes on the recorded inputs, but that may be luck: {} of {} "
+                  "other plays end early, {}.",
+                  plays.cut_short, plays.begun,
+                  example.import.empty() ? "at a file or random bytes that the room did not read"
+                                         : "as where it " + example.how),
+      advice_on(example)};
+}
+
+Proof may_have_steered(const Report& report, std::string_view why) {
+  return {
+      kInconclusive,
+      fmt::format("the patch plays differently from step {}, so it may only have steered play "
+                  "past the bug. {}",
+                  report.first_departure().value_or(report.steps.first), why),
+      "Change only what is wrong, and give a --check for the cause: one that first fails in the "
+      "step that the patch first changes."};
+}
+
+Proof may_cure_only_once(std::string_view new_state) {
+  return {
+      kInconclusive,
+      fmt::format("the patch passes, but {} is new, so it may cure the bug only the first time. "
+                  "The original fails too seldom in other plays to try it again and again.",
+                  new_state),
+      "Prove the fix without its new state, or on a mark of play in which the bug is common."};
+}
+
+// The original fails on the recorded inputs, and the patch does not.
+Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
+                     StageTimes& stage_times) {
+  const Step failure = report.original.first_failure().value();
+  const bool is_exercised = !report.patched->check || report.patched->check->exercised > 0;
+  const bool is_direct =
+      is_exercised && first_changes_the_failure(recording, trial, report, failure, stage_times);
+  const std::vector<std::string> new_state =
+      new_state_of(recording, trial, report, failure, stage_times);
+  const Search direct_search = new_state.empty() ? Search::kForFailures : Search::kForRecurrenceToo;
+  const OtherPlays plays =
+      play_in_other_ways(recording, trial, report, failure,
+                         is_direct ? direct_search : Search::kForEscapesToo, new_state);
+  stage_times.end("other_plays");
+  if (plays.passes_from_step_0 == true) report.untried.reset();
+
+  const std::string escapes =
+      fmt::format("{} other plays, of which the original fails {}, at {} different steps",
+                  plays.count, plays.escapes, plays.escaped_steps);
+  const std::string limit = fmt::format(
+      "A failure that is rarer than once in {} tested steps is not ruled out.", plays.steps);
+  if (!is_exercised && !plays.exclude_luck()) {
+    report.proof = {kNeverExercised,
+                    "the check is never exercised on the patch, which is not a pass."};
+  } else if (plays.failure) {
+    report.proof = fails_otherwise(report, plays.failure->ending);
+  } else if (!plays.are_enough()) {
+    report.proof = has_too_few_plays(plays);
+  } else if (plays.cut_short_too_soon) {
+    report.proof = {kInconclusive,
+                    fmt::format("the patch passes on the recorded inputs, but may fail later, and "
+                                "cannot be followed: it {}.",
+                                plays.cut_short_too_soon->how),
+                    advice_on(*plays.cut_short_too_soon)};
+  } else if (plays.cut_short_from_step_0) {
+    report.proof = {
+        kInconclusive,
+        fmt::format("the patch passes if it takes the world over, but cannot be followed "
+                    "from step 0: it {}.",
+                    plays.cut_short_from_step_0->how),
+        fmt::format("{} With --from {} the proof is on the later steps alone.",
+                    advice_on(*plays.cut_short_from_step_0), report.steps.first)};
+  } else if (is_direct && !new_state.empty() && !plays.bug_recurs()) {
+    report.proof = may_cure_only_once(new_state.front());
+  } else if (is_direct && plays.count + plays.count_after == 0) {
+    report.proof = {
+        kInconclusive,
+        fmt::format("the patch passes on the recorded inputs, but that may be luck: the "
+                    "check applies in none of {} other plays.",
+                    plays.finished),
+        "Write the check for any play, not for one step or one coincidence."};
+  } else if (is_direct) {
+    report.proof = {
+        kProved,
+        fmt::format("in these steps the patch changes nothing before step {}, in which the "
+                    "original fails. It passes there, and in {} other plays. {}",
+                    failure, plays.count > 0 ? plays.count : plays.count_after, limit)};
+  } else if (!plays.exclude_luck()) {
+    report.proof = may_have_steered(
+        report, fmt::format("It passes {}, which is too few to exclude luck.", escapes));
+  } else if (!acts_on_the_cause(recording, trial, report, failure, stage_times)) {
+    report.proof = may_have_steered(report,
+                                    "It passes other plays too, but is not seen to pass if it "
+                                    "takes over just before the failure, so it "
+                                    "may only make the bug rarer.");
+  } else {
+    report.proof = {kProved, fmt::format("the patch passes where the original fails, and in {}. {}",
+                                         escapes, limit)};
+  }
+  return {std::move(report), plays.failure.has_value(), plays.passes_from_step_0 == false,
+          plays.failure};
+}
+
+Attempt attempt(Recording& recording, const Trial& trial, StageTimes& stage_times) {
+  Report report = run_whole_patch(recording, trial, stage_times);
+  report.proof = judge_recorded_inputs(recording, report);
+  if (!report.proof) return exclude_luck(recording, trial, std::move(report), stage_times);
+  const bool patch_failed = report.patched && report.patched->first_failure();
+  return {std::move(report), patch_failed};
+}
+
+bool may_have_started_too_late(const Attempt& first) {
+  if (first.report.steps.first == Step(0) || first.report.doubt) return false;
+  return first.verdict() == kAlreadyBroken || first.verdict() == kStillFails ||
+         first.verdict() == kCrashed || first.verdict() == kInconclusive;
+}
+
+// A failure stands, unless the patch has none when it starts earlier.
+bool overrules(const Attempt& earlier, const Attempt& first) {
+  if (earlier.verdict() == kProved) return true;
+  if (earlier.report.doubt || (earlier.report.cut_short && !earlier.patch_failed)) return false;
+  if (earlier.verdict() == kInconclusive) return !earlier.patch_failed;
+  return earlier.patch_failed &&
+         (first.verdict() == kAlreadyBroken || first.verdict() == kInconclusive);
+}
+
+}  // namespace
+
+Report run_proof(Recording& recording, const Trial& trial, StageTimes& stage_times) {
+  Attempt first = attempt(recording, trial, stage_times);
+  if (trial.first_step_is_chosen || !may_have_started_too_late(first)) return first.report;
+  Trial longer = trial;
+  longer.steps.first = earliest_start(recording, trial.steps);
+  longer.player = trial.player.silent();
+  if (longer.steps.first >= trial.steps.first) return first.report;
+  try {
+    Attempt earlier = attempt(recording, longer, stage_times);
+    if (!overrules(earlier, first)) {
+      if (first.verdict() == kStillFails) first.report.proof = {kStillFails, kFailsAgain};
+      return first.report;
+    }
+    // Its own plays were another draw.
+    if (!earlier.patch_failed && first.failed_play &&
+        fails_again(recording, longer, earlier.report, *first.failed_play))
+      return first.report;
+    if (earlier.report.steps.first == Step(0) && !earlier.report.from_step_0) {
+      earlier.report.from_step_0 =
+          first.fails_from_step_0
+              ? fmt::format("the patch passes only if it does not play the steps up to {}.",
+                            trial.steps.first)
+              : fmt::format("the world of step {} may have been spoilt by the bug already.",
+                            trial.steps.first);
+    }
+    return earlier.report;
+  } catch (const Interrupted&) {
+    throw;
+  } catch (const Error& error) {
+    // The check may read what the world had yet to have, and unmarked history may just have gone.
+    if (error.cause() != Cause::kInvalid && error.cause() != Cause::kUnavailable) throw;
+    return first.report;
+  }
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/json.hpp"
+#include "base/step_set.hpp"
+#include "rerun/checks/check.hpp"
+#include "rerun/process/stop.hpp"
+#include "rerun/replay/stage_times.hpp"
+#include "rerun/trial/verdict.hpp"
+#include "state/compare/comparison.hpp"
+
+namespace tickrec::rerun {
+
+struct StepDifference {
+  Step step;
+  std::vector<types::Difference> fields;
+  bool more_fields = false;
+};
+
+// What one build did.
+struct Side {
+  std::optional<Stop> stop;
+  std::optional<CheckResult> check;
+
+  // The first step in which it failed its check or stopped.
+  std::optional<Step> first_failure() const;
+};
+
+// A step in which a patch wanted what the recording cannot give.
+struct CutShort {
+  Step step;
+  Doubt why;
+
+  // A whole sentence, which starts in lower case.
+  std::string text() const;
+};
+
+// Whether a patch fixes a bug.
+struct Proof {
+  Verdict verdict;
+  std::string explanation;  // Whole sentences, as the advice is.
+  std::string advice;
+};
+
+// The result of a re-run.
+struct Report {
+  SessionId session;
+  std::optional<MarkId> mark;
+  StepRange steps;
+  Step checkpoint_step;
+
+  Side original;
+  StepSet unverified;               // The live room has no hash of these.
+  bool outlived_live_room = false;  // It passed the point at which the live room died.
+  std::vector<StateHash> hashes;    // Of the original, if asked for.
+  std::optional<StateHash> full_hash;
+  // After a divergence: what differs from the next live checkpoint.
+  std::optional<StepDifference> from_live;
+  std::vector<std::string> suspects;  // And what the game has that may be the cause.
+
+  std::optional<Side> patched;
+  std::vector<std::string> hand_over_notes;
+  std::vector<std::string> started_afresh;  // New state, whose past the user chose to do without.
+  std::optional<StepRange> untried;         // Earlier steps, of which the verdict says nothing.
+  std::optional<Doubt> doubt;  // It makes the verdict inconclusive, whatever the builds did.
+  std::optional<StepDifference> first_difference;
+  std::optional<CutShort> cut_short;  // After that. Nothing is known of the patch from there on.
+  std::vector<std::string> not_compared;   // What only one build has, and what the user ignores.
+  std::optional<std::string> from_step_0;  // Why the patch was replayed from there, unasked.
+  std::optional<Proof> proof;
+
+  StageTimes stage_times;
+
+  // Of the comparison.
+  Verdict verdict() const;
+  // The first step in which the patched build differed or stopped.
+  std::optional<Step> first_departure() const;
+  // The patched build if there is one.
+  const Side& subject() const { return patched ? *patched : original; }
+};
+
+std::string_view name_of(CheckResult::Outcome outcome);
+
+// docs/api.md lists the keys.
+Json to_json(const Report& report);
+// Whole lines, safe for a terminal. The first is the verdict, and the last any proof's.
+std::string to_text(const Report& report);
+// Pairs of first and last step.
+Json to_json(const StepSet& steps);
+// How the patch came by its world, and what only one build has.
+std::string hand_over_lines(const Report& report);
+// A line for each run of steps that the live room left unhashed (rule 9).
+std::string unverified_lines(const StepSet& unverified);
+// "failed first at step 9: ...", "passed ..." or "was never exercised".
+std::string describe(const CheckResult& check);
+
+}  // namespace tickrec::rerun

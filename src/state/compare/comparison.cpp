@@ -1,0 +1,318 @@
+#include "state/compare/comparison.hpp"
+
+#include <fmt/ranges.h>
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "state/compare/library_settings.hpp"
+#include "state/compare/lua_comparer.hpp"
+#include "state/compare/unreached_comparer.hpp"
+#include "state/compare/word_comparison.hpp"
+#include "state/types/value.hpp"
+
+namespace tickrec::types {
+namespace {
+
+using Weight = Finding::Weight;
+
+Changes in_order_and_apart(Changes changes) {
+  std::ranges::sort(changes, {}, &Change::begin);
+  Changes merged;
+  for (const Change& change : changes) {
+    if (merged.empty() || merged.back().end < change.begin) merged.push_back(change);
+    merged.back().end = std::max(merged.back().end, change.end);
+  }
+  return merged;
+}
+
+std::string explain(const Finding& finding, std::string_view reason) {
+  if (finding.texts[kOriginal].empty())
+    return fmt::format("{} cannot be compared: {}", finding.path, reason);
+  return fmt::format("{} is {} in the original and {} in the patch, but {}", finding.path,
+                     finding.texts[kOriginal], finding.texts[kPatched], reason);
+}
+
+// The one comparison that both kinds of caller get.
+class WorldComparer {
+ public:
+  WorldComparer(Both<WorldView> worlds, const std::vector<std::string>& ignored_paths,
+                bool is_strict)
+      : builds_(worlds[kOriginal].program(), worlds[kPatched].program()),
+        ignored_(ignored_paths),
+        word_comparison_(builds_, worlds),
+        walk_(builds_, worlds, ignored_, is_strict),
+        lua_(walk_),
+        unreached_(walk_, !ignored_paths.empty()),
+        compares_unreached_(!is_strict && std::ranges::count(ignored_paths, kUnreachedPath) == 0) {}
+
+  // Without `changes`, every byte counts as changed.
+  Differences compare(std::optional<Changes> changes) {
+    if (changes) changes = in_order_and_apart(std::move(*changes));
+    are_alike_ = are_alike_ &&
+                 (changes ? word_comparison_.are_alike(*changes) : word_comparison_.are_alike());
+    Differences found{.are_alike = are_alike_};
+    // Its bytes need not have changed as it was built, and only now can it be told what differs.
+    if (walk_.late_constants.look(walk_.worlds[kOriginal], walk_.worlds[kPatched])) changes.reset();
+    if (needs_full_walk_) changes.reset();
+    if (!are_alike_) {
+      std::vector<Finding> written = lua_.written_definitions();
+      const bool is_late = !written.empty();
+      if (is_late) unreached_.start_afresh();
+      found = judge(is_late ? std::move(written) : find(changes));
+      found.since_first_step = is_late;
+      if (was_handed_over_) {
+        found.gained_key = lua_.set_key_of_script();
+        found.new_variables = lua_.new_keys();
+      }
+      if (compares_unreached_ && found.values.empty() && !found.unsettled) {
+        found.unsettled = unreached_.compare(changes);
+        if (found.unsettled) found.remedy = Differences::Remedy::kIgnoreUnreached;
+      }
+    }
+    walk_.is_first = false;
+    return found;
+  }
+
+  Differences compare_copies(Changes changes) {
+    // Equal bytes among the globals need not be equal globals.
+    changes.push_back({0, walk_.worlds[kOriginal].header().heap_begin - ingame::kWorldAddress});
+    was_handed_over_ = true;
+    Differences found = compare(std::move(changes));
+    if (!found.unsettled) found.unsettled = lua_.stale_closure();
+    found.new_variables = lua_.new_variables();
+    return found;
+  }
+
+  void expect_end() { needs_full_walk_ = lua_.expect_end(); }
+
+  std::optional<std::string> unlike_setting() { return find_unlike_setting(walk_, lua_.states()); }
+
+  bool is_first() const { return walk_.is_first; }
+
+  const Redefinitions& redefinitions() const { return lua_.redefinitions(); }
+  Redefinitions redefined_constants() const { return lua_.redefined_constants(); }
+
+  std::vector<std::string> not_compared() const {
+    std::vector<std::string> phrases;
+    for (const BuildPair::Change& change : builds_.changes()) {
+      if (!change.is_closure) add_lone_fields(*change.match, phrases);
+    }
+    for (const Side side : kSides) {
+      for (const elf::Symbol* global : builds_.lone_globals(side)) {
+        const Catalogue::Global* declared = builds_.types(side).global(*global);
+        if (declared != nullptr && !declared->is_const && !is_tools_own(*global) &&
+            global->name != ingame::kThreadLocalsSymbol)
+          phrases.push_back(only_in(side, "the global " + path_name(*global)));
+      }
+    }
+    for (const std::string& path : ignored_.all()) phrases.push_back(path + " (ignored)");
+    for (std::string& phrase : phrases) phrase = printable(phrase);
+    return phrases;
+  }
+
+  std::optional<std::string> doubt_about_departures() const {
+    if (walk_.reordered_table) return doubt_about_order();
+    if (!was_handed_over_ || !walk_.renumbering()) return std::nullopt;
+    return printable(*walk_.renumbering()) +
+           ", and an integer in the world may still have an old number";
+  }
+
+ private:
+  std::string doubt_about_order() const {
+    return *walk_.reordered_table +
+           " is keyed by addresses, and has another order since the builds allocate differently";
+  }
+
+  static std::string only_in(Side side, const std::string& what) {
+    return fmt::format("{} (only in the {})", what, side == kOriginal ? "original" : "patch");
+  }
+
+  static void add_lone_fields(const Match& match, std::vector<std::string>& phrases) {
+    for (const Side side : kSides) {
+      for (const Field& field : match.types[side]->fields) {
+        if (match.is_new(field, side))
+          phrases.push_back(only_in(side, match.original().name + "::" + field.name));
+      }
+    }
+  }
+
+  bool compare_part(PartGraph::Id id) {
+    walk_.begin_part(id);
+    const Part part = walk_.graph.part(id);
+    try {
+      switch (part.form) {
+        case Part::Form::kRoots:
+          compare_roots(walk_);
+          break;
+        case Part::Form::kValues:
+        case Part::Form::kSlice:
+          compare_run(walk_, part);
+          break;
+        case Part::Form::kTarget:
+          compare_target(walk_, part);
+          break;
+        case Part::Form::kShared:
+          compare_shared_object(walk_, part);
+          break;
+        case Part::Form::kLookalikes:
+          compare_lookalikes(walk_, part);
+          break;
+        case Part::Form::kBytes:
+          compare_bytes(walk_, part);
+          break;
+        case Part::Form::kPadding:
+          compare_inferred_padding(walk_, part);
+          break;
+        case Part::Form::kLua:
+        case Part::Form::kLuaNamesakes:
+        case Part::Form::kUpvalue:
+          lua_.compare(part);
+          break;
+      }
+    } catch (const Error& error) {
+      if (error.cause() != Cause::kDamaged) throw;
+      walk_.is_unsettled(error.what(), [] { return Both<std::string>(); });
+    }
+    return walk_.is_part_equal();
+  }
+
+  std::vector<Finding> find(const std::optional<Changes>& changes) {
+    const auto compare = [this](PartGraph::Id id) { return compare_part(id); };
+    walk_.begin(false);
+    if (changes && walk_.graph.update(*changes, compare)) return {};
+    unreached_.start_afresh();
+    walk_.begin(true);
+    walk_.graph.walk(compare,
+                     [this] { return walk_.difference_count() <= Differences::kMostListed; });
+    return walk_.take_findings();
+  }
+
+  // If numbers may have changed their meaning, not every difference is one of the state.
+  bool is_decisive(const Finding& finding) const {
+    if (walk_.reordered_table) return false;
+    if (finding.weight == Weight::kNewEnumerator) return true;
+    if (!walk_.renumbering()) return finding.weight < Weight::kUnsettled;
+    return finding.weight == Weight::kDiffers && !was_handed_over_;
+  }
+
+  Differences judge(const std::vector<Finding>& findings) const {
+    Differences found;
+    const bool differs =
+        std::ranges::any_of(findings, [this](const Finding& one) { return is_decisive(one); });
+    for (const Finding& finding : findings) {
+      if (finding.weight == Weight::kRedefined) {
+        found.redefined.push_back(finding.path);
+      } else if (!differs) {
+        if (found.unsettled) continue;
+        std::string reason = finding.reason;
+        if (finding.weight != Weight::kUnsettled && walk_.reordered_table) {
+          found.remedy = Differences::Remedy::kKeyByIds;
+          reason = doubt_about_order();
+        } else if (finding.weight != Weight::kUnsettled) {
+          found.remedy = Differences::Remedy::kKeepNumbers;
+          reason = *walk_.renumbering() + ", which an integer may hold or an array be indexed by";
+        } else if (reason == kHoldsReshaped) {
+          found.remedy = Differences::Remedy::kKeepStruct;
+        }
+        found.unsettled = explain(finding, printable(reason));
+      } else if (finding.weight != Weight::kUnsettled) {
+        found.more_values = found.values.size() == Differences::kMostListed;
+        if (found.more_values) break;
+        found.values.push_back({finding.path, finding.texts[kOriginal], finding.texts[kPatched]});
+      }
+    }
+    return found;
+  }
+
+  BuildPair builds_;
+  IgnoredPaths ignored_;
+  WordComparison word_comparison_;
+  Walk walk_;
+  LuaComparer lua_;
+  UnreachedComparer unreached_;
+  const bool compares_unreached_;
+  bool are_alike_ = true;
+  bool needs_full_walk_ = false;
+  bool was_handed_over_ = false;
+};
+
+}  // namespace
+
+Changes whole_pages(std::span<const uint32_t> pages) {
+  Changes changes;
+  for (const uint64_t page : pages)
+    changes.push_back({page * ingame::kPageBytes, (page + 1) * ingame::kPageBytes});
+  return changes;
+}
+
+class Comparison::State : public WorldComparer {
+  using WorldComparer::WorldComparer;
+};
+
+Comparison::Comparison(const WorldView& original, const WorldView& patched,
+                       const std::vector<std::string>& ignored_paths)
+    : state_(std::make_unique<State>(Both<WorldView>{original, patched}, ignored_paths, false)) {
+  for (const std::string& path : ignored_paths) {
+    if (path == kUnreachedPath) continue;
+    try {
+      Value::root(patched).check_path(path);
+    } catch (const Error&) {
+      Value::root(original).check_path(path);
+    }
+  }
+}
+
+Comparison::~Comparison() = default;
+
+Differences Comparison::compare() { return state_->compare(std::nullopt); }
+
+Differences Comparison::compare(Changes changes) {
+  return state_->is_first() ? compare() : state_->compare(std::move(changes));
+}
+
+Differences Comparison::compare_copies(Changes changes) {
+  return state_->compare_copies(std::move(changes));
+}
+
+void Comparison::expect_end() { state_->expect_end(); }
+
+std::optional<std::string> Comparison::unlike_setting() { return state_->unlike_setting(); }
+
+std::vector<std::string> Comparison::not_compared() const { return state_->not_compared(); }
+
+const Redefinitions& Comparison::redefinitions() const { return state_->redefinitions(); }
+
+Redefinitions Comparison::redefined_constants() const { return state_->redefined_constants(); }
+
+std::optional<std::string> Comparison::doubt_about_departures() const {
+  return state_->doubt_about_departures();
+}
+
+std::vector<Difference> locate_differences(const WorldView& first, const WorldView& second) {
+  std::vector<Difference> found;
+  try {
+    found = WorldComparer({first, second}, {}, true).compare(std::nullopt).values;
+  } catch (const Error&) {
+    found.clear();  // A damaged header hides every value; the bytes below still tell where.
+  }
+  const Locator places(first);
+  const auto text_of_word = [](const WorldView& world, uint64_t address) {
+    const uint64_t word = world.read(address / 8 * 8);
+    const elf::Symbol* symbol = world.program().file().symbol_at(word);
+    if (symbol != nullptr) return "&" + printable(display_name(*symbol));
+    return word >> 32 == 0 ? fmt::to_string(word) : fmt::format("{:#x}", word);
+  };
+  const BytesView ours = first.world().substr(0, second.world().size());
+  for (auto next = ours.begin(); found.size() < Differences::kMostListed;) {
+    next = std::mismatch(next, ours.end(), second.world().begin() + (next - ours.begin())).first;
+    if (next == ours.end()) break;
+    const uint64_t address = ingame::kWorldAddress + (next - ours.begin());
+    const std::string path = printable(places.locate(address).name);
+    if (std::ranges::count(found, path, &Difference::path) == 0)
+      found.push_back({path, text_of_word(first, address), text_of_word(second, address)});
+    next += 8 - address % 8;
+  }
+  return found;
+}
+
+}  // namespace tickrec::types

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "state/compare/changes.hpp"
+#include "state/types/world_view.hpp"
+
+namespace tickrec::types {
+
+// The path by which to ignore the blocks that no pointer leads to.
+constexpr std::string_view kUnreachedPath = "(unreached)";
+
+// Every text is safe for a terminal.
+struct Difference {
+  std::string path;
+  std::string original;
+  std::string patched;
+};
+
+// The paths at which two Lua states differ from the start, by a fingerprint of each one's path and
+// both its values.
+using Redefinitions = std::map<uint64_t, std::string>;
+
+struct Differences {
+  static constexpr size_t kMostListed = 32;
+  // What might settle it.
+  enum class Remedy : uint8_t {
+    kGiveTypes,
+    kKeepNumbers,
+    kKeyByIds,
+    kIgnoreUnreached,
+    kKeepStruct
+  };
+
+  // If there are any, the state differs.
+  std::vector<Difference> values;
+  bool more_values = false;
+  // The `values` differed at the first call already, and have only now turned out to be state.
+  bool since_first_step = false;
+  // If there are no `values`: why the state may differ all the same, as a clause.
+  std::optional<std::string> unsettled;
+  Remedy remedy = Remedy::kGiveTypes;
+  // The paths of code and constants in the worlds that differ, such as a script's. They are no
+  // state, and only the first call lists them.
+  std::vector<std::string> redefined;
+  // The variables that only a reloaded script has. After compare_copies(), only keys as they are
+  // set.
+  std::set<std::string> new_variables;
+  // A key that only the patched world's table has, and that a changed function names. It may be new
+  // to that table, or only have come sooner. Only after compare_copies().
+  std::optional<std::string> gained_key;
+  // Word for word, with pointers into the libraries read as symbols, now and at every call so far.
+  bool are_alike = false;
+};
+
+// Pages are 4 KiB.
+Changes whole_pages(std::span<const uint32_t> pages);
+
+// Compares all the state of two worlds by value, step after step. They may be of different builds.
+class Comparison {
+ public:
+  // A path is like "stats.frames" or "enemies[].label". Throws kInvalid for one that is malformed,
+  // or that names a field which neither build has.
+  Comparison(const WorldView& original, const WorldView& patched,
+             const std::vector<std::string>& ignored_paths = {});
+  ~Comparison();
+
+  // Neither game may run meanwhile.
+  Differences compare();
+  // The same answer, from only what either world has changed since the last call. Changes may be in
+  // any order, and overlap.
+  Differences compare(Changes changes);
+  // In place of the first compare(), if the patched world was handed over, and so has the same
+  // bytes as the original everywhere else.
+  Differences compare_copies(Changes changes);
+  // Before the last comparison, which also looks at values that would have shown only later.
+  void expect_end();
+  // After the last comparison, if that found nothing: a library's setting that the builds have left
+  // unlike, as a clause. It is asked for only then, so that it hides no difference that it causes.
+  std::optional<std::string> unlike_setting();
+
+  // What only one of the builds has, and what is ignored, such as "Enemy::armour (only in the
+  // patch)".
+  std::vector<std::string> not_compared() const;
+  // What the first call has taken for changes of a script, and not of its state.
+  const Redefinitions& redefinitions() const;
+  // Just after that call: those that the original script is not seen to assign to.
+  Redefinitions redefined_constants() const;
+  // Why a crash of the patched build, or another message, need not be the patch's doing.
+  std::optional<std::string> doubt_about_departures() const;
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+// Names the bytes that differ between two worlds of one build, such as a live checkpoint and a
+// re-run of the same step. Lists at most Differences::kMostListed.
+std::vector<Difference> locate_differences(const WorldView& first, const WorldView& second);
+
+}  // namespace tickrec::types

@@ -1,0 +1,626 @@
+#include "state/compare/lua_comparer.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "state/types/fingerprint.hpp"
+#include "state/types/lua_written_paths.hpp"
+
+namespace tickrec::types {
+namespace {
+
+using lua::Sort;
+using lua::Value;
+
+// Each is looked at after every step.
+constexpr size_t kMostDefinitions = 1000;
+// Lua's allocator gives an object no less, and its first bytes are the collector's.
+constexpr uint64_t kIdentityBytes = 8;
+// Lua's own library puts it in the registry when it first builds a long text.
+constexpr std::string_view kBufferMetatable = "_UBOX*";
+
+}  // namespace
+
+LuaComparer::LuaComparer(Walk& walk)
+    : walk_(walk),
+      readers_(for_both([&](Side side) {
+        return lua::Reader(walk.worlds[side], [&walk, side](uint64_t address, uint64_t size) {
+          walk.graph.reads(address, size);
+          walk.graph.compares_from(side, address);
+        });
+      })),
+      unwatched_(walk.worlds[kOriginal]),
+      stale_(walk.worlds[kOriginal], walk.worlds[kPatched]),
+      new_(walk.worlds[kOriginal], walk.worlds[kPatched]) {}
+
+void LuaComparer::compare(const Part& part) {
+  if (part.form == Part::Form::kUpvalue) return compare_sharing(part);
+  if (part.form == Part::Form::kLuaNamesakes)
+    return compare_namesakes(
+        for_both([&](Side side) { return Value{Sort::kTable, part.at[side]}; }));
+  const auto sort = static_cast<Sort>(part.count);
+  const auto objects = for_both([&](Side side) { return Value{sort, part.at[side]}; });
+  // An object that Lua has freed leads nowhere. One that it has replaced may not be what it was.
+  for (const Side side : kSides) walk_.graph.reads(part.at[side], 2 * kIdentityBytes);
+  if (!readers_[kOriginal].is_live(objects[kOriginal]) ||
+      !readers_[kPatched].is_live(objects[kPatched]))
+    return walk_.is_unsettled("it has been collected", [] { return Both<std::string>(); });
+  if (walk_.is_first && sort == Sort::kFunction) {
+    stale_.note(objects[kOriginal], objects[kPatched]);
+    old_functions_.insert(objects[kOriginal]);
+    new_.note_versions(objects);
+  }
+  if (walk_.is_first) new_.note_old_object(objects[kPatched]);
+  // Two closures of one function are told apart by their upvalues.
+  if (const auto rival = objects[kOriginal].is_function() ? std::nullopt : rival_of(objects)) {
+    const Walk::Within guessed(
+        walk_, *rival == Standing::kDoubtful ? "which object is which was only guessed" : nullptr);
+    return walk_.differs(part.at[kOriginal], [&] {
+      return Both<std::string>{texts_of(objects)[kOriginal],
+                               "another " + texts_of(objects)[kPatched]};
+    });
+  }
+  walk_.graph.claim(walk_.id(), {kIdentityBytes, kIdentityBytes});
+  switch (sort) {
+    case Sort::kThread:
+      return compare_thread(objects);
+    case Sort::kTable:
+      return compare_table(objects);
+    case Sort::kUserdata:
+      return compare_userdata(objects);
+    default:
+      return compare_function(objects);
+  }
+}
+
+bool LuaComparer::expect_end() {
+  is_last_ = true;
+  return has_put_off_values_;
+}
+
+// The best standing of a part that pairs one of them with another object.
+std::optional<Standing> LuaComparer::rival_of(Both<Value> objects) const {
+  std::optional<Standing> found;
+  for (const Side side : kSides) {
+    walk_.graph.for_each_claim(side, objects[side].bits, 1, [&](PartGraph::Id id) {
+      const Part& other = walk_.graph.part(id);
+      if (other.form == Part::Form::kLua &&
+          other.at != Both<uint64_t>{objects[kOriginal].bits, objects[kPatched].bits})
+        found = std::min(found.value_or(other.standing), other.standing);
+    });
+  }
+  return found;
+}
+
+void LuaComparer::compare_thread(Both<Value> threads) {
+  const auto globals =
+      for_both([&](Side side) { return readers_[side].globals(threads[side].bits); });
+  globals_.insert(globals[kOriginal].bits);
+  compare_slot({}, globals);
+  if (unwatched_.is_main(threads[kOriginal].bits))
+    states_.insert({threads[kOriginal].bits, threads[kPatched].bits});
+  const auto is_dead = for_both([&](Side side) { return readers_[side].is_dead(threads[side]); });
+  if (is_dead[kOriginal] == is_dead[kPatched]) {
+    compare_frames(for_both([&](Side side) { return readers_[side].frames(threads[side]); }));
+  } else {
+    const Walk::Within status(walk_, PathPart{"(status)"});
+    walk_.differs(threads[kOriginal].bits, [&] {
+      return for_both([&](Side side) { return std::string(is_dead[side] ? "dead" : "suspended"); });
+    });
+  }
+  // Later, so that a table's path is by way of the globals if it has one.
+  const auto compare_later = [&](std::string_view name, auto table_of) {
+    const Walk::Within within(walk_, PathPart{name});
+    const auto tables =
+        for_both([&](Side side) { return (readers_[side].*table_of)(threads[side].bits); });
+    if (tables[kOriginal].sort != Sort::kTable || tables[kPatched].sort != Sort::kTable)
+      return compare_slot({}, tables);
+    walk_.leads_to({.form = Part::Form::kLua,
+                    .at = {tables[kOriginal].bits, tables[kPatched].bits},
+                    .count = static_cast<uint64_t>(Sort::kTable)},
+                   Walk::Stage::kWholeBlock);
+  };
+  compare_later("(registry)", &lua::Reader::registry);
+  compare_later("(metatable of strings)", &lua::Reader::metatable_of_strings);
+}
+
+void LuaComparer::compare_frames(const Both<std::vector<lua::Frame>>& frames) {
+  const Walk::Within stack(walk_, PathPart{"(stack)"});
+  const auto counts = [&] {
+    return for_both([&](Side side) { return fmt::format("{} calls", frames[side].size()); });
+  };
+  const uint64_t address = walk_.graph.part(walk_.id()).at[kOriginal];
+  if (frames[kOriginal].size() != frames[kPatched].size())
+    return walk_.is_unsettled("it is suspended in other calls", counts);
+  for (size_t i = 0; i < frames[kOriginal].size(); ++i) {
+    const Walk::Within call(walk_, PathPart{.index = static_cast<int64_t>(i)});
+    const lua::Frame& original = frames[kOriginal][i];
+    const lua::Frame& patched = frames[kPatched][i];
+    compare_slot({}, {original.function, patched.function});
+    compare_variables({original.locals, patched.locals});
+    const bool is_same_code = original.function.sort == Sort::kFunction &&
+                              patched.function.sort == Sort::kFunction &&
+                              readers_[kOriginal].code_hash(original.function) ==
+                                  readers_[kPatched].code_hash(patched.function);
+    if (is_same_code && original.position != patched.position) {
+      walk_.differs(address, [&] {
+        return Both<std::string>{fmt::format("at instruction {}", original.position),
+                                 fmt::format("at instruction {}", patched.position)};
+      });
+    }
+    // Other code may keep other things in the same places. What those do shows when it goes on.
+    const bool is_edited = original.function.sort == Sort::kFunction && !is_same_code;
+    const bool keeps_varargs = original.varargs.size() == patched.varargs.size();
+    if (keeps_varargs) compare_unnamed("(varargs)", {original.varargs, patched.varargs});
+    if (is_edited && !is_last_) {
+      has_put_off_values_ = true;
+      continue;
+    }
+    const Walk::Within edited(
+        walk_, is_edited ? "it still waits in a function that the patch edits" : nullptr);
+    if (!keeps_varargs) compare_unnamed("(varargs)", {original.varargs, patched.varargs});
+    compare_unnamed("(temporaries)", {original.temporaries, patched.temporaries});
+  }
+}
+
+void LuaComparer::compare_unnamed(std::string_view name,
+                                  const Both<std::vector<lua::Variable>>& values) {
+  const Walk::Within within(walk_, PathPart{name});
+  if (values[kOriginal].size() == values[kPatched].size()) return compare_variables(values);
+  const auto counts = [&] {
+    return for_both([&](Side side) { return fmt::format("{} values", values[side].size()); });
+  };
+  walk_.differs(walk_.graph.part(walk_.id()).at[kOriginal] + 1, counts);
+}
+
+// An object that is a key is known by the numbers and strings that it holds.
+uint64_t LuaComparer::fingerprint_of_key(Side side, Value key) const {
+  const lua::Reader& reader = readers_[side];
+  const auto sort = static_cast<uint64_t>(key.sort);
+  if (key.sort == Sort::kString) return std::hash<std::string_view>()(reader.text(key));
+  if (key.sort == Sort::kInteger) return key.bits;  // So that a list is in order already.
+  if (key.sort < Sort::kString) return mix(sort, key.bits);
+  uint64_t sum = mix(sort, 0);
+  if (key.sort == Sort::kTable) {
+    for (const auto& [name, value] : reader.entries(key)) {
+      if (name.sort <= Sort::kString && value.sort <= Sort::kString)
+        sum += mix(fingerprint_of_key(side, name), fingerprint_of_key(side, value));
+    }
+  }
+  return sum;
+}
+
+bool LuaComparer::may_be_collected(Side side, Value table, const lua::Entry& entry) const {
+  const lua::Reader& reader = readers_[side];
+  const Value metatable = reader.metatable(table);
+  if (metatable.sort != Sort::kTable) return false;
+  for (const auto& [key, mode] : reader.entries(metatable)) {
+    if (key.sort != Sort::kString || mode.sort != Sort::kString || reader.text(key) != "__mode")
+      continue;
+    const auto is_weak = [&](char letter) {
+      return reader.text(mode).find(letter) != BytesView::npos;
+    };
+    return (is_weak('k') && entry.key.is_object()) || (is_weak('v') && entry.value.is_object());
+  }
+  return false;
+}
+
+// Calls `visit` with each fingerprint of a key, and the entries that have it.
+template <typename Visit>
+void LuaComparer::for_each_key(Both<Value> tables, const Visit& visit) {
+  const auto entries = for_both([&](Side side) {
+    std::vector<KeyedEntry> keyed;
+    for (const lua::Entry& entry : readers_[side].entries(tables[side]))
+      keyed.push_back({fingerprint_of_key(side, entry.key), entry});
+    if (!std::ranges::is_sorted(keyed, {}, &KeyedEntry::print))
+      std::ranges::sort(keyed, {}, &KeyedEntry::print);
+    return keyed;
+  });
+  Both<std::span<const KeyedEntry>> rest{entries[kOriginal], entries[kPatched]};
+  while (!rest[kOriginal].empty() || !rest[kPatched].empty()) {
+    uint64_t print = UINT64_MAX;
+    for (const Side side : kSides) {
+      if (!rest[side].empty()) print = std::min(print, rest[side].front().print);
+    }
+    visit(print, for_both([&](Side side) {
+            size_t count = 0;
+            while (count < rest[side].size() && rest[side][count].print == print) ++count;
+            return std::exchange(rest[side], rest[side].subspan(count)).first(count);
+          }));
+  }
+}
+
+void LuaComparer::compare_table(Both<Value> tables) {
+  bool has_namesakes = false;
+  for_each_key(tables, [&](uint64_t print, Both<std::span<const KeyedEntry>> entries) {
+    if (are_namesakes(entries)) {
+      has_namesakes = true;
+      return;
+    }
+    compare_entry(tables, print, for_both([&](Side side) {
+                    return entries[side].empty() ? lua::Entry() : entries[side].front().entry;
+                  }));
+  });
+  // Last, when other routes have shown which of the keys is which.
+  if (has_namesakes) {
+    walk_.leads_to(
+        {.form = Part::Form::kLuaNamesakes, .at = {tables[kOriginal].bits, tables[kPatched].bits}},
+        Walk::Stage::kBytes);
+  }
+  const Walk::Within meta(walk_, PathPart{"(metatable)"});
+  compare_slot({tables[kOriginal], Value()},
+               for_both([&](Side side) { return readers_[side].metatable(tables[side]); }));
+}
+
+void LuaComparer::compare_namesakes(Both<Value> tables) {
+  NamesakePairer pairer(walk_);
+  for_each_key(tables, [&](uint64_t print, Both<std::span<const KeyedEntry>> entries) {
+    if (!are_namesakes(entries)) return;
+    const bool is_weak = std::ranges::any_of(kSides, [&](Side side) {
+      const auto holder = std::ranges::find_if(
+          entries[side], [](const KeyedEntry& keyed) { return keyed.entry.value.is_object(); });
+      return !entries[side].empty() &&
+             may_be_collected(
+                 side, tables[side],
+                 (holder != entries[side].end() ? *holder : entries[side].front()).entry);
+    });
+    for (const auto& [pair, is_guess] : pairer.pair(entries, is_weak)) {
+      const Walk::Within guessed(
+          walk_, is_guess ? "nothing shows which of that table's keys is which" : nullptr);
+      compare_entry(tables, print, pair);
+    }
+  });
+}
+
+// The key is nil for a table that has no such entry.
+void LuaComparer::compare_entry(Both<Value> tables, uint64_t print, const Both<lua::Entry>& pair) {
+  const bool has_ours = pair[kOriginal].key.sort != Sort::kNil;
+  const bool has_theirs = pair[kPatched].key.sort != Sort::kNil;
+  const Side side = has_ours ? kOriginal : kPatched;
+  const Value key = pair[side].key;
+
+  PathPart part{"(key)"};
+  if (key.sort == Sort::kInteger) part = {.index = static_cast<int64_t>(key.bits)};
+  if (const auto name = key.sort == Sort::kString ? lua::Reader(walk_.worlds[side]).text(key) : "";
+      !name.empty())
+    part = {name};
+  if (part.name == kBufferMetatable) return;
+  const Walk::Within within(walk_, part);
+  if (has_ours != has_theirs && may_be_collected(side, tables[side], pair[side])) {
+    walk_.is_unsettled("its table is weak, and the collector may have taken it",
+                       [&] { return texts_of({pair[kOriginal].value, pair[kPatched].value}); });
+    return;
+  }
+  if (!has_ours && key.sort == Sort::kString && !walk_.is_first && !walk_.is_ignored() &&
+      walk_.explains())
+    new_.note_set_key(part.name);
+  const Holder slot{tables[kOriginal], Value{Sort::kInteger, print}};
+  if (walk_.is_first && key == pair[kPatched].key) stale_.note_key(key);
+  if (has_ours && has_theirs && key.sort > Sort::kString)
+    compare_slot(slot, {pair[kOriginal].key, pair[kPatched].key});
+  if (key.sort == Sort::kString) note_name(part.name, pair[kOriginal].value);
+  compare_slot(slot, {pair[kOriginal].value, pair[kPatched].value},
+               key.sort == Sort::kString ? part.name : "");
+}
+
+// Functions with other code are two versions of one, or two that the game has chosen between.
+void LuaComparer::compare_code(Both<Value> functions) {
+  const auto texts = [&] { return texts_of(functions); };
+  const auto hashes = for_both([&](Side side) {
+    if (walk_.is_first) scripts_[side].merge(readers_[side].code_hashes_within(functions[side]));
+    return readers_[side].code_hash(functions[side]);
+  });
+  if (hashes[kOriginal] == hashes[kPatched]) return;
+  if (walk_.is_first && !walk_.is_strict) {
+    versions_.insert(hashes);
+    note_redefinition(0, hashes);
+    return walk_.is_redefined(texts);
+  }
+  if (versions_.contains(hashes)) return;
+  if (versions_.empty() || scripts_[kOriginal].contains(hashes[kPatched]))
+    return walk_.differs(functions[kOriginal].bits, texts);
+  const auto is_another = [&](const Both<uint64_t>& pair) {
+    return pair[kOriginal] == hashes[kOriginal] || pair[kPatched] == hashes[kPatched];
+  };
+  if (scripts_[kPatched].contains(hashes[kOriginal]) || std::ranges::any_of(versions_, is_another))
+    walk_.is_unsettled("it is another function, or another version of the same", texts);
+}
+
+void LuaComparer::compare_function(Both<Value> functions) {
+  if (functions[kOriginal].sort == Sort::kFunction) {
+    compare_code(functions);
+  } else {
+    compare_pointers(walk_, nullptr, functions[kOriginal].bits, for_both([&](Side side) {
+                       return readers_[side].c_function(functions[side]);
+                     }));
+  }
+  compare_variables(for_both([&](Side side) { return readers_[side].upvalues(functions[side]); }),
+                    functions[kOriginal].sort == Sort::kFunction
+                        ? &upvalues_assigned_by(functions[kOriginal])
+                        : nullptr);
+}
+
+const std::set<std::string>& LuaComparer::upvalues_assigned_by(Value original) {
+  const auto [known, is_new] = assigned_upvalues_.try_emplace(unwatched_.code_hash(original));
+  if (is_new) known->second = lua::assignments_of(unwatched_.prototype(original)).upvalues;
+  return known->second;
+}
+
+// Closures that share an upvalue in one world must do so in the other, if one of them assigns to
+// it.
+void LuaComparer::compare_sharing(const Part& cells) {
+  bool is_parted = false;
+  for (const Side side : kSides) {
+    walk_.graph.for_each_claim(side, cells.at[side], 1, [&](PartGraph::Id id) {
+      const Part& other = walk_.graph.part(id);
+      is_parted = is_parted || (other.form == Part::Form::kUpvalue && other.at != cells.at &&
+                                other.count + cells.count > 0);
+    });
+  }
+  walk_.graph.claim(walk_.id(), {1, 1});
+  if (is_parted)
+    walk_.is_unsettled("another closure shares it in only one world",
+                       [] { return Both<std::string>(); });
+}
+
+// A library keeps its own state in an upvalue of its C functions, and may start it from an address,
+// as math.random does. That is of no account for as long as neither world uses it.
+bool LuaComparer::is_librarys_seed(Both<uint64_t> at, Both<uint64_t> sizes) {
+  const auto bytes =
+      for_both([&](Side side) { return Bytes(walk_.worlds[side].bytes(at[side], sizes[side])); });
+  const auto no_texts = [] { return Both<std::string>(); };
+  if (walk_.is_first && !walk_.is_strict && bytes[kOriginal] != bytes[kPatched] &&
+      walk_.graph.part(walk_.graph.route(walk_.id()).from).count ==
+          static_cast<uint64_t>(Sort::kCClosure)) {
+    seeds_[at] = bytes;
+    note_redefinition(0, for_both([&](Side side) { return std::hash<Bytes>()(bytes[side]); }));
+    walk_.is_redefined(no_texts);
+  }
+  const auto seed = seeds_.find(at);
+  if (seed == seeds_.end()) return false;
+  walk_.reads(at, sizes);
+  if (bytes[kOriginal] == bytes[kPatched]) {
+    seeds_.erase(seed);
+  } else if (bytes != seed->second) {
+    walk_.is_unsettled(
+        "it was seeded differently, as math.random is unless the script calls math.randomseed",
+        no_texts);
+  }
+  return true;
+}
+
+void LuaComparer::compare_userdata(Both<Value> userdata) {
+  compare_variables(for_both([&](Side side) { return readers_[side].upvalues(userdata[side]); }));
+  const auto memory = for_both([&](Side side) { return readers_[side].memory(userdata[side]); });
+  const Both<uint64_t> at{memory[kOriginal].first, memory[kPatched].first};
+  const Both<uint64_t> sizes{memory[kOriginal].second, memory[kPatched].second};
+  if (!is_librarys_seed(at, sizes)) compare_storage(walk_, at, sizes);
+  const Walk::Within meta(walk_, PathPart{"(metatable)"});
+  compare_slot({}, for_both([&](Side side) { return readers_[side].metatable(userdata[side]); }));
+}
+
+// Those that only one version of a function has are like a struct's new fields.
+void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& variables,
+                                    const std::set<std::string>* assigned) {
+  for (const lua::Variable& patched : variables[kPatched]) {
+    if (!walk_.is_first ||
+        std::ranges::count(variables[kOriginal], patched.name, &lua::Variable::name) > 0)
+      continue;
+    new_.note(patched);
+    stale_.note_new(patched.value);
+  }
+  for (auto original = variables[kOriginal].begin(); original != variables[kOriginal].end();
+       ++original) {
+    auto rank = std::ranges::count(variables[kOriginal].begin(), original, original->name,
+                                   &lua::Variable::name);
+    const auto patched = std::ranges::find_if(variables[kPatched], [&](const lua::Variable& other) {
+      return other.name == original->name && rank-- == 0;
+    });
+    if (patched == variables[kPatched].end()) continue;
+    if (walk_.is_first) new_.note_old_cell(patched->cell);
+    const Walk::Within within(walk_, PathPart{original->name});
+    note_name(original->name, original->value);
+    compare_slot({.cell = original->cell}, {original->value, patched->value}, original->name);
+    if (assigned == nullptr || walk_.is_ignored()) continue;
+    walk_.leads_to({.form = Part::Form::kUpvalue,
+                    .at = {original->cell, patched->cell},
+                    .count = assigned->count(original->name)},
+                   Walk::Stage::kBytes);
+  }
+}
+
+void LuaComparer::note_name(std::string_view name, Value original) {
+  if (walk_.is_first && original.sort == Sort::kFunction) function_names_[original].emplace(name);
+  if (walk_.is_first && original.sort == Sort::kTable)
+    tables_by_name_[std::string(name)].insert(original);
+}
+
+bool LuaComparer::are_equal(Both<Value> values) {
+  if (values[kOriginal].sort != values[kPatched].sort) {
+    const auto number = [](Value value) {
+      return value.sort == Sort::kFloat ? std::bit_cast<double>(value.bits)
+                                        : static_cast<double>(static_cast<int64_t>(value.bits));
+    };
+    const auto is_number = [](Value value) {
+      return value.sort == Sort::kInteger || value.sort == Sort::kFloat;
+    };
+    if (is_number(values[kOriginal]) && is_number(values[kPatched]) &&
+        number(values[kOriginal]) == number(values[kPatched])) {
+      walk_.is_unsettled("it is an integer in one world and a float in the other",
+                         [&] { return texts_of(values); });
+      return true;
+    }
+    return false;
+  }
+  if (values[kOriginal].sort == Sort::kString)
+    return readers_[kOriginal].text(values[kOriginal]) == readers_[kPatched].text(values[kPatched]);
+  return values[kOriginal].sort == Sort::kNil || values[kOriginal].bits == values[kPatched].bits;
+}
+
+void LuaComparer::compare_slot(const Holder& slot, Both<Value> values, std::string_view name) {
+  if (walk_.is_ignored()) return;
+  const Sort sort = values[kOriginal].sort;
+  const Both<uint64_t> bits{values[kOriginal].bits, values[kPatched].bits};
+  if (sort == values[kPatched].sort && values[kOriginal].is_object()) {
+    if (walk_.is_first) first_holders_.emplace(bits[kOriginal], slot);
+    if (walk_.is_first && sort == Sort::kFunction)
+      stale_.note_place(name, slot.key.has_value(), values[kOriginal], values[kPatched]);
+    // A doubtful route casts no doubt on what another has paired.
+    const Part* known = walk_.standing() == Standing::kDoubtful
+                            ? firm_part_at(walk_, kOriginal, bits[kOriginal])
+                            : nullptr;
+    const Walk::Within paired(
+        walk_, known != nullptr && known->at == bits ? known->standing : walk_.standing());
+    // A table's path is by way of other tables if it has one.
+    return walk_.leads_to(
+        {.form = Part::Form::kLua, .at = bits, .count = static_cast<uint64_t>(sort)},
+        sort == Sort::kTable ? Walk::Stage::kOwned : Walk::Stage::kOwner);
+  }
+  if (sort == values[kPatched].sort && sort > Sort::kString)
+    return compare_pointers(walk_, nullptr, bits[kOriginal], bits);
+  // A binding may give a script a pointer as an integer.
+  if (sort == Sort::kInteger && sort == values[kPatched].sort &&
+      compare_as_addresses(walk_, bits[kOriginal], bits))
+    return;
+  if (!are_equal(values)) report(slot, values);
+}
+
+void LuaComparer::report(const Holder& slot, Both<Value> values) {
+  const auto texts = [&] { return texts_of(values); };
+  const bool is_code = values[kOriginal].is_function() || values[kPatched].is_function();
+  const bool is_new = values[kOriginal].sort == Sort::kNil && (is_code || is_globals(slot.table));
+  // A new global or function is like a new field, whatever it comes to hold.
+  const auto prints = for_both([&](Side side) {
+    return is_new || values[side].is_object() ? 0 : fingerprint_of_key(side, values[side]);
+  });
+  if (const auto known = redefined_.find(slot);
+      known != redefined_.end() && known->second == prints)
+    return;
+  if (!walk_.is_first || walk_.is_strict || definitions_.size() == kMostDefinitions) {
+    const uint64_t address =
+        slot.cell != 0 ? slot.cell : mix(slot.table.bits, slot.key.value_or(Value()).bits);
+    return walk_.differs(address, texts);
+  }
+  redefined_[slot] = prints;
+  const std::string path = walk_.path();
+  const uint64_t redefinition =
+      note_redefinition(std::hash<std::string>()(path),
+                        for_both([&](Side side) { return print_of(side, values[side]); }));
+  walk_.is_redefined(texts);
+  if (values[kOriginal].sort == Sort::kNil) new_.note({walk_.path(), values[kPatched]});
+  if (is_code) stale_.note_new(values[kPatched]);
+  if (is_new || is_code) return;
+  Definition& definition =
+      definitions_.emplace_back(Definition{{Finding::Weight::kDiffers, walk_.path(), texts()}});
+  for (Holder holder = slot; holder != Holder();) {
+    const bool is_variable = holder.cell != 0 || is_globals(holder.table);
+    const Holder whole = is_variable ? holder : Holder{holder.table};
+    definition.holders.emplace_back(whole, contents_of(whole));
+    tables_on_paths_[redefinition].insert(holder.table.bits);
+    const auto next = is_variable ? first_holders_.end() : first_holders_.find(holder.table.bits);
+    if (next == first_holders_.end() || definition.holders.size() > first_holders_.size()) break;
+    holder = next->second;
+  }
+}
+
+// It is the same in any room that has run the same script.
+uint64_t LuaComparer::print_of(Side side, Value value) const {
+  const auto sort = static_cast<uint64_t>(value.sort);
+  if (value.sort == Sort::kFunction) return readers_[side].code_hash(value);
+  return value.sort == Sort::kNil || value.sort > Sort::kString
+             ? sort
+             : mix(sort, fingerprint_of_key(side, value));
+}
+
+uint64_t LuaComparer::note_redefinition(uint64_t name, Both<uint64_t> prints) {
+  const uint64_t key = mix(mix(name, prints[kOriginal]), prints[kPatched]);
+  if (!walk_.is_ignored()) redefinitions_.try_emplace(key, walk_.path());
+  return key;
+}
+
+// Whether some table is called `owner`, and none of those has a table of that path as its `name`.
+bool LuaComparer::is_off_path(uint64_t redefinition, const std::string& owner,
+                              const std::string& name) const {
+  const auto owners = tables_by_name_.find(owner);
+  const auto path = tables_on_paths_.find(redefinition);
+  if (owners == tables_by_name_.end() || path == tables_on_paths_.end()) return false;
+  return std::ranges::none_of(owners->second, [&](Value table) {
+    return std::ranges::any_of(unwatched_.entries(table), [&](const lua::Entry& entry) {
+      return entry.key.sort == Sort::kString && unwatched_.text(entry.key) == name &&
+             entry.value.sort == Sort::kTable && path->second.contains(entry.value.bits);
+    });
+  });
+}
+
+Redefinitions LuaComparer::redefined_constants() const {
+  if (redefinitions_.empty()) return {};
+  std::vector<lua::WrittenPaths::Function> functions;
+  for (const Value function : old_functions_) {
+    const auto names = function_names_.find(function);
+    functions.push_back({names != function_names_.end() ? names->second : std::set<std::string>(),
+                         lua::assignments_of(unwatched_.prototype(function))});
+  }
+  const lua::WrittenPaths written(functions);
+  Redefinitions constants = redefinitions_;
+  std::erase_if(constants, [&](const auto& redefinition) {
+    return written.has(redefinition.second, [&](const std::string& owner, const std::string& name) {
+      return is_off_path(redefinition.first, owner, name);
+    });
+  });
+  return constants;
+}
+
+uint64_t LuaComparer::contents_of(const Holder& holder) const {
+  const auto print = [&](Value value) {
+    return value.sort == Sort::kString
+               ? std::hash<std::string_view>()(unwatched_.text(value))
+               : mix(static_cast<uint64_t>(value.sort), value.sort == Sort::kNil ? 0 : value.bits);
+  };
+  try {
+    if (holder.cell != 0) return print(unwatched_.value_at(holder.cell));
+    uint64_t sum = 0;
+    for (const auto& [key, value] : unwatched_.entries(holder.table)) {
+      if (!holder.key || holder.key->bits == print(key)) sum += mix(print(key), print(value));
+    }
+    return sum;
+  } catch (const Error&) {
+    return 0;
+  }
+}
+
+std::vector<Finding> LuaComparer::written_definitions() const {
+  std::vector<Finding> written;
+  std::map<Holder, uint64_t> now;
+  for (const auto& [finding, holders] : definitions_) {
+    const auto has_changed = [&](const auto& held) {
+      const auto [known, is_new] = now.try_emplace(held.first);
+      if (is_new) known->second = contents_of(held.first);
+      return known->second != held.second;
+    };
+    if (std::ranges::any_of(holders, has_changed)) written.push_back(finding);
+  }
+  return written;
+}
+
+Both<std::string> LuaComparer::texts_of(Both<Value> values) const {
+  return for_both([&](Side side) {
+    const Scalar scalar = lua::Reader(walk_.worlds[side]).scalar(values[side]);
+    return std::visit(
+        [&]<typename T>(const T& value) -> std::string {
+          if constexpr (std::is_same_v<T, std::monostate>) {
+            return "nil";
+          } else if constexpr (std::is_same_v<T, std::string>) {
+            return fmt::format(
+                fmt::runtime(values[side].sort == Sort::kString ? "\"{:.200}\"" : "{}"),
+                printable(value));
+          } else {
+            return fmt::to_string(value);
+          }
+        },
+        scalar);
+  });
+}
+
+}  // namespace tickrec::types

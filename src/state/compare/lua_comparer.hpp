@@ -1,0 +1,109 @@
+#pragma once
+
+#include <map>
+
+#include "state/compare/comparison.hpp"
+#include "state/compare/lua_namesakes.hpp"
+#include "state/compare/new_variables.hpp"
+#include "state/compare/stale_closures.hpp"
+#include "state/compare/walk.hpp"
+#include "state/types/lua_state.hpp"
+
+namespace tickrec::types {
+
+// Compares two Lua states by their tables, upvalues and coroutines.
+//
+// A script keeps its constants where it keeps its state. So what differs from the start counts as a
+// change of the program, until the original writes to it or to a table that holds it.
+class LuaComparer {
+ public:
+  explicit LuaComparer(Walk& walk);
+
+  void compare(const Part& part);
+  // No step follows the next walk. Returns whether that must be a full one, since values were left
+  // to show in later steps.
+  bool expect_end();
+  // What has differed from the start, and has now been written.
+  std::vector<Finding> written_definitions() const;
+  // After the first walk of a world that was handed over.
+  std::optional<std::string> stale_closure() const { return stale_.find(function_names_); }
+  const Redefinitions& redefinitions() const { return redefinitions_; }
+  // The main threads that any walk has met.
+  const std::set<Both<uint64_t>>& states() const { return states_; }
+  std::set<std::string> new_variables() { return new_.find(); }
+  // After a later walk of such a world.
+  std::optional<std::string> set_key_of_script() const { return new_.set_key_of_script(); }
+  std::set<std::string> new_keys() { return new_.take_set_keys(); }
+  // Just after the first walk: those that none of the original's functions assigns to by name.
+  Redefinitions redefined_constants() const;
+
+ private:
+  // A table, or one variable of the original's: a global, an upvalue or a local.
+  struct Holder {
+    lua::Value table;
+    std::optional<lua::Value> key;
+    uint64_t cell = 0;
+
+    auto operator<=>(const Holder&) const = default;
+  };
+  struct Definition {
+    Finding finding;
+    std::vector<std::pair<Holder, uint64_t>> holders;  // With what each held at the start.
+  };
+
+  void compare_thread(Both<lua::Value> threads);
+  void compare_frames(const Both<std::vector<lua::Frame>>& frames);
+  void compare_unnamed(std::string_view name, const Both<std::vector<lua::Variable>>& values);
+  template <typename Visit>
+  void for_each_key(Both<lua::Value> tables, const Visit& visit);
+  void compare_table(Both<lua::Value> tables);
+  void compare_namesakes(Both<lua::Value> tables);
+  void compare_entry(Both<lua::Value> tables, uint64_t print, const Both<lua::Entry>& pair);
+  void compare_function(Both<lua::Value> functions);
+  void compare_code(Both<lua::Value> functions);
+  bool is_librarys_seed(Both<uint64_t> at, Both<uint64_t> sizes);
+  void compare_userdata(Both<lua::Value> userdata);
+  // `assigned` is given for a Lua function's upvalues: the names of those that it assigns to.
+  void compare_variables(const Both<std::vector<lua::Variable>>& variables,
+                         const std::set<std::string>* assigned = nullptr);
+  void compare_sharing(const Part& cells);
+  const std::set<std::string>& upvalues_assigned_by(lua::Value original);
+  void note_name(std::string_view name, lua::Value original);
+  void compare_slot(const Holder& slot, Both<lua::Value> values, std::string_view name = "");
+  void report(const Holder& slot, Both<lua::Value> values);
+  bool may_be_collected(Side side, lua::Value table, const lua::Entry& entry) const;
+  bool are_equal(Both<lua::Value> values);
+  std::optional<Standing> rival_of(Both<lua::Value> objects) const;
+  uint64_t fingerprint_of_key(Side side, lua::Value key) const;
+  uint64_t print_of(Side side, lua::Value value) const;
+  // Returns its key in `redefinitions_`.
+  uint64_t note_redefinition(uint64_t name, Both<uint64_t> prints);
+  bool is_off_path(uint64_t redefinition, const std::string& owner, const std::string& name) const;
+  uint64_t contents_of(const Holder& holder) const;
+  Both<std::string> texts_of(Both<lua::Value> values) const;
+  bool is_globals(lua::Value table) const { return globals_.contains(table.bits); }
+
+  Walk& walk_;
+  Both<lua::Reader> readers_;
+  const lua::Reader unwatched_;  // Of the original.
+  StaleClosures stale_;
+  NewVariables new_;
+  Both<std::set<uint64_t>> scripts_;   // The code of all functions, at the start.
+  std::set<Both<uint64_t>> versions_;  // Of the functions that the patch edits.
+  std::map<Both<uint64_t>, Both<Bytes>> seeds_;
+  std::map<uint64_t, std::set<std::string>> assigned_upvalues_;  // By the hash of the code.
+  std::set<uint64_t> globals_;
+  std::set<Both<uint64_t>> states_;
+  std::map<uint64_t, Holder> first_holders_;    // Of each of the original's objects, at the start.
+  std::map<Holder, Both<uint64_t>> redefined_;  // With fingerprints of both values.
+  std::vector<Definition> definitions_;
+  Redefinitions redefinitions_;
+  bool is_last_ = false;
+  bool has_put_off_values_ = false;
+  std::set<lua::Value> old_functions_;
+  StaleClosures::Names function_names_;
+  std::map<std::string, std::set<lua::Value>, std::less<>> tables_by_name_;  // At the start.
+  std::map<uint64_t, std::set<uint64_t>> tables_on_paths_;  // By the key in `redefinitions_`.
+};
+
+}  // namespace tickrec::types

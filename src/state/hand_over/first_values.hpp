@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "state/types/matches.hpp"
+#include "state/types/world_view.hpp"
+
+namespace tickrec::types {
+
+// What a patch gives one of its new fields when it makes a value. Debug information does not have
+// that, so it is learnt by watching the patch play: see births.hpp.
+struct FirstValue {
+  Bytes bytes;                    // As portable_copy() gives them.
+  bool has_unused_zeros = false;  // Values that are all zeros are spare, and stay so.
+  std::string unknown;            // If it has no one first value: why, as a clause.
+  // Values that are made later may well start otherwise, as by a constructor's argument. Not so for
+  // the root, a described struct, or a counter: one that starts at zero and is seen to change.
+  bool may_vary = false;
+};
+using FirstValues = std::map<std::string, FirstValue>;  // By key_of_field().
+
+// Such as "Enemy::armour". A lambda is known by all that it captures.
+std::string key_of_field(const Type& holder, const Field& field);
+
+// A value's bytes without its padding, in a form that is the same wherever it lies. Nothing if it
+// owns or points to anything on the heap.
+std::optional<Bytes> portable_copy(const WorldView& world, const Type& type, uint64_t address);
+// Makes that value again, in this process's world.
+void place_copy(BytesView copy, const Type& type, uint64_t address);
+
+}  // namespace tickrec::types

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "state/compare/build_pair.hpp"
+#include "state/types/census.hpp"
+
+namespace tickrec::types {
+
+// A patch may leave a value's bytes alone and still change how it is held: what a pointer is
+// declared to lead to, whether `new[]` puts a count before it, whether a std::function has it in
+// itself, or whether a hash table keeps its hash. Throws kRefused if the world has such a value.
+void check_holders(BuildPair& builds, TypedWorld& original, const Census& census);
+
+}  // namespace tickrec::types

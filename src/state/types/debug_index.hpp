@@ -1,0 +1,76 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <string>
+#include <unordered_map>
+
+#include "game/elf/file.hpp"
+#include "state/types/dwarf.hpp"
+
+namespace tickrec::types {
+
+// Where things are in a library's debug information. It is empty if there is none.
+class DebugIndex {
+ public:
+  struct Variable {
+    Dwarf_Die entry;
+    std::string function;  // That it is a static of, if any.
+  };
+  struct Closure {
+    Dwarf_Die entry;
+    std::string function;  // The outermost that it is written in.
+  };
+  struct Callable {
+    Dwarf_Die parameter;
+    std::optional<bool> is_kept_in_function;
+  };
+
+  explicit DebugIndex(const elf::File& library);
+
+  // With its namespaces and classes. Empty for the standard library's, and for an unnamed one.
+  std::string_view qualified_name(Dwarf_Die record) const;
+  bool is_standard(Dwarf_Die record) const;
+  std::optional<Dwarf_Die> entry_at(Dwarf_Off offset) const;
+
+  std::vector<Dwarf_Die> units;
+  // The game's own structs, classes, unions and enums, by qualified name: one for each source file.
+  std::multimap<std::string, Dwarf_Die, std::less<>> definitions;
+  std::vector<Dwarf_Die> unnamed_enums;
+  std::vector<Closure> closures;
+  std::map<uint64_t, Variable> variables;       // By address.
+  std::vector<Dwarf_Die> unplaced_tables;       // gcc gives some constants a value and no address.
+  std::map<uint64_t, Dwarf_Die> functions;      // By address.
+  std::map<uint64_t, Dwarf_Die> thread_locals;  // By offset.
+  // Definitions with no address, as when all their calls are inlined, which -flto does across
+  // files.
+  std::vector<Dwarf_Die> unplaced_functions;
+  // The callable that a std::function holds, by the declaration of its invoker or its manager, and
+  // a shared_ptr's deleter, by that of any method of its counts.
+  std::unordered_map<Dwarf_Off, Callable> callables;
+  // The standard library's pairs, and its containers' nodes, by the name of their template.
+  std::map<std::string_view, std::vector<Dwarf_Die>> standard_parts;
+
+ private:
+  struct Scope {
+    std::string prefix;
+    std::string function;
+    int depth = 0;
+  };
+
+  void visit(Dwarf_Die entry, const Scope& scope);
+  void visit_children(Dwarf_Die entry, Scope scope);
+  void add_record(Dwarf_Die record, const Scope& scope);
+  void add_name(Dwarf_Die record, std::string name);
+  void add_standard_library(Dwarf_Die scope);
+  void add_callable(Dwarf_Die holder, const Callable& callable);
+  void add_standard_part(Dwarf_Die entry);
+
+  Bytes image_;  // libelf writes to it when it unpacks compressed sections.
+  std::unique_ptr<Elf, int (*)(Elf*)> file_;
+  std::unique_ptr<Dwarf, int (*)(Dwarf*)> debug_info_;
+  std::unordered_map<Dwarf_Off, std::string> names_;
+  std::map<Dwarf_Off, Dwarf_Off> standard_ranges_;  // From where each starts to where it ends.
+};
+
+}  // namespace tickrec::types

@@ -1,0 +1,137 @@
+#include "state/types/locator.hpp"
+
+#include "base/error.hpp"
+#include "state/types/census.hpp"
+
+namespace tickrec::types {
+namespace {
+
+using ingame::kGlobalsAddress;
+using ingame::kWorldAddress;
+
+std::string plus(uint64_t offset) { return offset == 0 ? "" : fmt::format("+{}", offset); }
+
+// Whether the pointer that first led there is declared to point to bytes.
+bool leads_to_bytes(const Region& region) {
+  const Type* element = region.holder != nullptr ? region.holder->original().element : nullptr;
+  return element != nullptr && element->is_byte();
+}
+
+bool has_member(const Type& holder, uint64_t offset, const Type& member) {
+  if (holder.kind == Kind::kArray)
+    return has_member(*holder.element, offset % holder.element->size, member);
+  const auto leads_there = [&](const Field& field) {
+    if (offset < field.offset || offset - field.offset >= field.type->size) return false;
+    return (offset == field.offset && is_same_type(*field.type, member)) ||
+           has_member(*field.type, offset - field.offset, member);
+  };
+  return holder.kind == Kind::kStruct && std::ranges::any_of(holder.fields, leads_there);
+}
+
+}  // namespace
+
+class Locator::Index {
+ public:
+  explicit Index(const WorldView& view)
+      : world(view), census(world, starts(), [this](const Type& type, uint64_t) {
+          return &matches_.of(type, type);
+        }) {}
+
+  std::string name(uint64_t address, const Type* target) {
+    Census::Leaf leaf = census.leaf_at(address);
+    if (leaf.region == nullptr && world.has(address) && address >= heap_begin()) {
+      census.follow_untyped();
+      leaf = census.leaf_at(address);
+    }
+    if (leaf.region == nullptr) return name_unreached(address);
+    const bool is_in_string = leaf.match != nullptr && leaf.match->original().is_string();
+    return census.path_to(*leaf.region, is_in_string ? leaf.address : address, target);
+  }
+
+ private:
+  uint64_t heap_begin() const { return world.read<ingame::WorldHeader>(kWorldAddress).heap_begin; }
+
+  std::vector<Census::Start> starts() {
+    std::vector<Census::Start> starts;
+    try {
+      const Type* root = world.root_type();
+      if (root != nullptr && root->kind == Kind::kOpaque) root = nullptr;
+      starts.push_back(
+          {root != nullptr ? &matches_.of(*root, *root) : nullptr, world.header().root, nullptr});
+    } catch (const Error&) {
+      starts.clear();  // The globals can be named even so.
+    }
+    for (const elf::Symbol& global : world.program().globals()) {
+      const Catalogue::Global* declared = world.types().global(global);
+      const Type& type =
+          declared != nullptr ? *declared->type : opaque_.emplace_back(Type{.size = global.size});
+      starts.push_back({&matches_.of(type, type), global.address, &global});
+    }
+    return starts;
+  }
+
+  std::string name_unreached(uint64_t address) {
+    if (const elf::Symbol* symbol = world.program().file().symbol_at(address))
+      return display_name(*symbol) + plus(address - symbol->address);
+    if (!world.has(address)) return fmt::format("{:#x}", address);
+    if (address < kGlobalsAddress) return "the world's header" + plus(address - kWorldAddress);
+    const uint64_t heap = heap_begin();
+    if (address < heap) return "unused space among the globals" + plus(address - kGlobalsAddress);
+    if (world.program().definition().owns_its_memory) return "saved state" + plus(address - heap);
+    const std::optional<Block> block = world.blocks().target_of(address);
+    if (!block || address == block->end())
+      return "free space or bookkeeping in the heap" + plus(address - heap);
+    return fmt::format("a block that no known pointer leads to ({} bytes){}", block->size,
+                       plus(address - block->payload));
+  }
+
+  Matches matches_;
+  std::deque<Type> opaque_;
+
+ public:
+  TypedWorld world;
+  Census census;
+};
+
+Locator::Locator(const WorldView& world) : index_(std::make_unique<Index>(world)) {}
+Locator::~Locator() = default;
+
+Place Locator::locate(uint64_t address) const { return {index_->name(address, nullptr)}; }
+
+const Type* Locator::type_at(uint64_t address) const {
+  const Match* match = index_->census.leaf_at(address).match;
+  const bool is_known = match != nullptr && !match->original().is_storage() &&
+                        match->original().kind != Kind::kStruct;
+  return is_known ? &match->original() : nullptr;
+}
+
+std::string Locator::name_of_target(uint64_t address, const Type* target) const {
+  if (const std::optional<Run> object = index_->world.object_at(address);
+      object && (target == nullptr || target->is_polymorphic))
+    return index_->name(object->address, object->type);
+  return index_->name(address, target != nullptr ? target : &Census::kVoid);
+}
+
+bool Locator::is_a_member(uint64_t address, const Type& type) const {
+  const Region* region = index_->census.leaf_at(address).region;
+  return region != nullptr && region->match != nullptr && region->stride() > 0 &&
+         has_member(region->match->original(), (address - region->address) % region->stride(),
+                    type);
+}
+
+bool Locator::is_first_route(uint64_t pointer_address) const {
+  const uint64_t target = index_->world.read(pointer_address);
+  const Region* region = index_->census.leaf_at(target).region;
+  if (region == nullptr) return false;
+  // Nothing says which of several plain pointers owns an array, so all the nearest do.
+  const bool is_array =
+      region->address == target &&
+      (region->is_inferred || (region->match == nullptr && leads_to_bytes(*region)));
+  if (region->holder_address == pointer_address) return region->match != nullptr || is_array;
+  const Region* own = is_array ? index_->census.leaf_at(pointer_address).region : nullptr;
+  const Region* first = region->from;
+  for (; own != nullptr && first != nullptr && own != first; first = first->from) own = own->from;
+  return is_array && own == first;
+}
+
+}  // namespace tickrec::types

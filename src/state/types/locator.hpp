@@ -1,0 +1,37 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "state/types/world_view.hpp"
+
+namespace tickrec::types {
+
+struct Place {
+  // Such as "enemies[412].health", "g_cache+8" or "lua -> ... -> (96 bytes)+40".
+  std::string name;
+};
+
+// Names any address in a world or its library. Valid until the game next runs.
+class Locator {
+ public:
+  explicit Locator(const WorldView& world);
+  ~Locator();
+
+  Place locate(uint64_t address) const;
+  // The value without parts that holds the byte, if its type is known.
+  const Type* type_at(uint64_t address) const;
+  // What a pointer to `address` means: the value of type `target` if that is given, else the
+  // largest that starts there.
+  std::string name_of_target(uint64_t address, const Type* target) const;
+  // Whether the pointer at that address is the one by which its target is named.
+  bool is_first_route(uint64_t pointer_address) const;
+  // Whether a struct's field of that type is known to start there.
+  bool is_a_member(uint64_t address, const Type& type) const;
+
+ private:
+  class Index;
+  std::unique_ptr<Index> index_;
+};
+
+}  // namespace tickrec::types

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstring>
+
+#include "game/runtime/layout.hpp"
+#include "state/types/program.hpp"
+
+namespace tickrec::types {
+
+// One build's world, wherever its bytes are: in place, in a copy, or mapped from another process.
+// Every read is checked, so that a damaged world throws kDamaged instead of crashing its reader.
+class WorldView {
+ public:
+  // Both must outlive the view. The bytes may change between uses.
+  WorldView(const Program& program, BytesView world) : program_(&program), world_(world) {}
+  // For a world that may grow between uses. `world` itself must outlive the view.
+  static WorldView following(const Program& program, const BytesView& world) {
+    WorldView view(program, {});
+    view.followed_ = &world;
+    return view;
+  }
+
+  const Program& program() const { return *program_; }
+  BytesView world() const { return followed_ != nullptr ? *followed_ : world_; }
+  ingame::WorldHeader header() const;
+
+  // `address` is the game's own, in the world or in the library's constants.
+  BytesView bytes(uint64_t address, uint64_t size) const {
+    return has(address, size) ? BytesView(&world()[address - ingame::kWorldAddress], size)
+                              : constant_bytes(address, size);
+  }
+  // Whether these bytes are in the world itself.
+  bool has(uint64_t address, uint64_t size = 1) const {
+    const uint64_t offset = address - ingame::kWorldAddress;
+    return offset < world().size() && size <= world().size() - offset;
+  }
+  // The bytes from there to the next zero, or nothing if they cannot be read.
+  std::optional<std::string_view> text_at(uint64_t address) const;
+  template <typename T = uint64_t>
+  T read(uint64_t address) const {
+    T value;
+    std::memcpy(&value, bytes(address, sizeof value).data(), sizeof value);
+    return value;
+  }
+
+ private:
+  BytesView constant_bytes(uint64_t address, uint64_t size) const;
+
+  const Program* program_;
+  BytesView world_;
+  const BytesView* followed_ = nullptr;
+};
+
+}  // namespace tickrec::types

@@ -1,0 +1,177 @@
+"""Starts tickrec's programs as a user would, each cluster on a loopback address of its own."""
+import contextlib
+import itertools
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+SOURCE = Path(__file__).resolve().parents[3]
+BUILD = Path(os.environ.get("TICKREC_TEST_BUILD", SOURCE / "build")).resolve()
+BIN = BUILD / "bin"
+PATIENCE_S = 120  # Only ends a hung test: no test asserts a speed.
+
+OK, DIFFERS, COULD_NOT_RUN, REFUSED, CHECK_FAILED, INCONCLUSIVE = range(6)
+CANNOT_BE_TESTED = 125
+
+
+def wait_until(condition, what, patience_s=PATIENCE_S):
+    """Returns the first true value of condition()."""
+    deadline = time.monotonic() + patience_s
+    while not (value := condition()):
+        assert time.monotonic() < deadline, f"gave up waiting until {what}"
+        time.sleep(0.05)
+    return value
+
+
+def clean_environment(home, **more):
+    """The environment without any of the user's own tickrec settings."""
+    kept = {k: v for k, v in os.environ.items() if not k.startswith(("TICKREC_", "XDG_"))}
+    return {**kept, "HOME": str(home), "PATH": f"{BIN}:{kept['PATH']}", **more}
+
+
+def run(*arguments, env, code=OK, **options):
+    """Runs a program to its end and checks its exit code, unless that is None."""
+    done = subprocess.run([str(a) for a in arguments], env=env, capture_output=True, text=True,
+                          timeout=options.pop("timeout", 5 * PATIENCE_S), **options)
+    assert code in (None, done.returncode), \
+        f"{done.args} exited with {done.returncode}:\n{done.stdout[-3000:]}\n{done.stderr[-3000:]}"
+    return done
+
+
+class Program:
+    """A background process and its children. Its output goes to NAME.out and NAME.log."""
+
+    def __init__(self, folder, name, arguments, env):
+        self.name, self.arguments, self.env = name, [str(a) for a in arguments], env
+        self.output, self.log = folder / f"{name}.out", folder / f"{name}.log"
+        self.process = None
+
+    def start(self):
+        with open(self.output, "ab") as output, open(self.log, "ab") as log:
+            self.process = subprocess.Popen(self.arguments, env=self.env, stdin=subprocess.DEVNULL,
+                                            stdout=output, stderr=log, start_new_session=True)
+        return self
+
+    def signal(self, number):
+        self.process.send_signal(number)
+
+    def wait(self):
+        return self.process.wait(PATIENCE_S)
+
+    def stop(self):
+        self.signal(signal.SIGTERM)
+        return self.wait()
+
+    def children(self):
+        """The pids of its children, such as a room's uplink."""
+        lists = Path(f"/proc/{self.process.pid}/task").glob("*/children")
+        return [int(pid) for path in lists for pid in path.read_text().split()]
+
+    def kill(self):
+        """SIGKILL for it and all that it started, as when its machine is lost."""
+        if self.process is None:
+            return
+        children = self.children() if self.process.poll() is None else []
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(self.process.pid, signal.SIGKILL)
+        for pid in children:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal.SIGKILL)
+        self.wait()
+
+    def events(self, kind=None):
+        """The JSON lines that it has printed so far."""
+        whole_lines = self.output.read_text().split("\n")[:-1]
+        events = [json.loads(line) for line in whole_lines if line.startswith("{")]
+        return [event for event in events if kind in (None, event.get("event"))]
+
+    def wait_for(self, kind, count=1):
+        """The first `count` events of a kind."""
+        def enough():
+            ended = self.process.poll() is not None
+            events = self.events(kind)
+            assert len(events) >= count or not ended, f"{self.name} ended: {self.log.read_text()}"
+            return len(events) >= count and events[:count]
+        return wait_until(enough, f"{self.name} prints {count} {kind}")
+
+
+class Cluster:
+    """Servers are named recorder-1, gateway-1 and so on, and each is a machine of that name.
+
+    Other keyword arguments are settings for the servers.
+    """
+
+    def __init__(self, folder, recorders=5, gateways=2, workers=0, ip=None, **settings):
+        self.folder, self.programs = folder, []
+        self.settings = {"budget": "1GB", **settings}
+        self.ip = ip or "127.{}.{}.{}".format(*random.SystemRandom().choices(range(2, 250), k=3))
+        self.config = folder / "operator.toml"
+        self.unsent = folder / ".local/state/tickrec-unsent"
+        self.env = clean_environment(folder, TICKREC_CONFIG=str(self.config))
+        self.servers, self.spawned = {}, itertools.count(1)
+        self.gateways = [self.add("gateway") for _ in range(gateways)]
+        self.recorders = [self.add("recorder") for _ in range(recorders)]
+        self.workers = [self.add("worker") for _ in range(workers)]
+
+    def add(self, role, **settings):
+        """A server that is not started yet. It also has .listen, .http and .data."""
+        name = f"{role}-{1 + sum(name.startswith(role) for name in self.servers)}"
+        port = 21000 + 2 * len(self.servers)
+        own = {"listen": f"{self.ip}:{port}", "http": f"{self.ip}:{port + 1}",
+               "data": self.folder / name}
+        flags = {"config": self.folder / "server.toml", "machine": name,
+                 **own, **self.settings, **settings}
+        words = [f"--{key.replace('_', '-')}={value}" for key, value in flags.items()]
+        server = Program(self.folder, name, [BIN / "tickrec", role, *words], self.env)
+        vars(server).update(own)
+        self.servers[name] = server
+        self.programs.append(server)
+        return server
+
+    def start(self):
+        run(BIN / "tickrec", "init", self.folder, env=clean_environment(self.folder),
+            *["--gateways", ",".join(gateway.listen for gateway in self.gateways)],
+            *["--recorders", ",".join(recorder.listen for recorder in self.recorders)])
+        for server in self.servers.values():
+            server.start()
+        self.wait_ready()
+        return self
+
+    def wait_ready(self):
+        """Until every gateway has heard from every recorder."""
+        def all_up(gateway):
+            done = self.tickrec("status", "--json", "--gateways", gateway.listen, code=None)
+            recorders = json.loads(done.stdout).get("recorders", [])
+            return sum(bool(recorder["up"]) for recorder in recorders) >= len(self.recorders)
+        for gateway in self.gateways:
+            wait_until(lambda: all_up(gateway), f"{gateway.name} knows every recorder")
+
+    def tickrec(self, *arguments, code=OK, **options):
+        """Runs a command as the operator."""
+        return run(BIN / "tickrec", *arguments, env=self.env, code=code, **options)
+
+    def json(self, *arguments, code=OK):
+        return json.loads(self.tickrec(*arguments, "--json", code=code).stdout)
+
+    def spawn(self, program, *arguments, **environment):
+        """Starts a program of build/bin with a room's settings, on a machine of its own."""
+        name = f"{Path(program).name}-{next(self.spawned)}"
+        env = {**self.env, "TICKREC_CONFIG": str(self.folder / "room.toml"),
+               "TICKREC_MACHINE": name, **environment}
+        started = Program(self.folder, name, [BIN / program, *arguments], env).start()
+        self.programs.append(started)
+        return started
+
+    def room(self, *arguments, **environment):
+        """Starts a synthetic room; see synthetic-room --help."""
+        return self.spawn("synthetic-room", *arguments, **environment)
+
+    def close(self):
+        for program in reversed(self.programs):
+            program.kill()
+        shutil.rmtree(self.unsent, ignore_errors=True)  # Or an uplink would try it for good.
