@@ -4,7 +4,7 @@ import pytest
 from harness import BIN, run
 
 
-@pytest.mark.xfail(strict=True, reason="the README's known issues describe it")
+@pytest.mark.xfail(strict=True, reason="docs/known-issues.md describes it")
 @pytest.mark.parametrize("program, test", [
     ("uplink_test",
      "Streaming.DISABLED_AMarkKeepsRoutineScreenshotsThoughItsMachineIsLostBeforeTheAftermath"),
