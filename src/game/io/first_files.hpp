@@ -36,7 +36,7 @@ struct FirstFiles {
   // Each of `steps` is one step's readings. `earlier` is of the steps before them.
   static FirstFiles of(std::span<const BytesView> steps, const MadeFiles& earlier);
 
-  // As readings of the kind kReadBack, for Surroundings::assume().
+  // As readings of the kind kReadBack, for GameIo::simulate_other_play().
   void append_to(Bytes& packed) const;
   void add(const Reading& packed);
 

@@ -1,4 +1,4 @@
-// What the parts of Surroundings share.
+// What the parts of GameIo share.
 #pragma once
 
 #include <fcntl.h>

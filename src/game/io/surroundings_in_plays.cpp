@@ -2,9 +2,9 @@
 #include <cerrno>
 #include <cstring>
 
+#include "game/io/game_io.hpp"
 #include "game/io/known_files.hpp"
 #include "game/io/requests.hpp"
-#include "game/io/surroundings.hpp"
 
 namespace tickrec::game {
 
@@ -12,7 +12,7 @@ using ingame::FileHandle;
 using ingame::Request;
 
 // Of a change that the room did not make just so. A guard that the game holds is in its way.
-std::optional<int> Surroundings::foreseen_error(const Question& change, const char* path) {
+std::optional<int> GameIo::foreseen_error(const Question& change, const char* path) {
   if (change.kind == ReadingKind::kRemove)
     return known_files_->error_of_removal(path, static_cast<int>(change.number));
   if (change.kind == ReadingKind::kRename)
@@ -26,8 +26,8 @@ std::optional<int> Surroundings::foreseen_error(const Question& change, const ch
   return exists ? std::optional(*exists ? EEXIST : 0) : std::nullopt;
 }
 
-int64_t Surroundings::answer_from_known_files(Request request, const char* path, uint64_t number,
-                                              void* data, uint64_t size, const FileHandle* file) {
+int64_t GameIo::answer_from_known_files(Request request, const char* path, uint64_t number,
+                                        void* data, uint64_t size, const FileHandle* file) {
   std::optional<int> error;
   if (request == Request::kOpen) {
     error = known_files_->error_of_open(path, file->flags);
@@ -46,8 +46,8 @@ int64_t Surroundings::answer_from_known_files(Request request, const char* path,
   return error ? -*error : ingame::kUnrecorded;
 }
 
-void Surroundings::learn(Request request, const char* path, uint64_t number, const void* data,
-                         uint64_t size, const FileHandle* file, int64_t result) {
+void GameIo::learn(Request request, const char* path, uint64_t number, const void* data,
+                   uint64_t size, const FileHandle* file, int64_t result) {
   const auto error = static_cast<int32_t>(std::max<int64_t>(-result, 0));
   const auto bytes = [&](uint64_t count) {
     return BytesView(static_cast<const char*>(data), error == 0 ? count : 0);
@@ -63,8 +63,8 @@ void Surroundings::learn(Request request, const char* path, uint64_t number, con
   }
 }
 
-void Surroundings::note_done(Request request, const char* path, uint64_t number, const void* data,
-                             uint64_t size, const FileHandle* file) {
+void GameIo::note_done(Request request, const char* path, uint64_t number, const void* data,
+                       uint64_t size, const FileHandle* file) {
   constexpr int64_t kMicrosecondNs = 1000;
   KnownFiles& known = *known_files_;
   if (clock_) known.set_time(clock_->unix_us * kMicrosecondNs);

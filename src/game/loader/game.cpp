@@ -107,7 +107,7 @@ std::optional<std::string> Game::take_unrecorded_call() { return library_->take_
 void Game::allow_import(std::string_view name) { library_->allow_import(name); }
 void Game::use_job_threads() { library_->jobs().use_threads(); }
 
-Surroundings& Game::surroundings() { return library_->surroundings(); }
+GameIo& Game::io() { return library_->io(); }
 bool Game::takes_readings() const { return library_->definition().takes_readings; }
 bool Game::grows() const { return library_->definition().grows; }
 uint64_t Game::world_bytes_now() { return world_header().world_bytes(); }
@@ -143,7 +143,7 @@ void Game::resume() {
   if (world_header().magic != WorldHeader::kMagic) {
     fail(Cause::kDamaged, "the restored bytes are not a world");
   }
-  surroundings().note_restored_world();
+  io().note_restored_world();
   library_->call(Call::kResume);
 }
 

@@ -15,7 +15,7 @@ namespace tickrec::game {
 
 using ingame::kWorldAddress;
 class Library;
-class Surroundings;
+class GameIo;
 
 struct Message {
   uint32_t client = 0;  // Or TICKREC_EVERY_CLIENT.
@@ -75,9 +75,9 @@ class Game {
   // Lets its parallel loops use several of this machine's cores, which changes no result.
   void use_job_threads();
   // Where its clock and files come from. An older build has neither.
-  Surroundings& surroundings();
+  GameIo& io();
   bool takes_readings() const;
-  // As those of Surroundings, for the process's game, which must be in a step.
+  // As those of GameIo, for the process's game, which must be in a step.
   static void log_unfinished_results();
   static void note_breakpoint();
 

@@ -89,7 +89,7 @@ int64_t grow_world(uint64_t end, uint64_t bytes) {
   return 0;
 }
 
-Surroundings* the_surroundings = nullptr;  // A process has one game.
+GameIo* the_io = nullptr;  // A process has one game.
 
 // The game's errno passes through this, and its frames can pass no exception.
 int64_t answer_request(Request request, const char* path, uint64_t number, void* data,
@@ -97,7 +97,7 @@ int64_t answer_request(Request request, const char* path, uint64_t number, void*
   const int games_errno = errno;
   const int64_t answer = request == Request::kGrow
                              ? grow_world(number, size)
-                             : the_surroundings->answer(request, path, number, data, size, file);
+                             : the_io->answer(request, path, number, data, size, file);
   errno = games_errno;
   return answer;
 }
@@ -118,9 +118,9 @@ bool is_the_machines(std::string_view failure) {
 
 }  // namespace
 
-void Game::log_unfinished_results() { the_surroundings->log_unfinished_results(); }
+void Game::log_unfinished_results() { the_io->log_unfinished_results(); }
 
-void Game::note_breakpoint() { the_surroundings->note_breakpoint(); }
+void Game::note_breakpoint() { the_io->note_breakpoint(); }
 
 void unmap_world() { munmap(at(kWorldAddress), kWorldLimitAddress - kWorldAddress); }
 
@@ -161,18 +161,18 @@ Library::Library(const std::filesystem::path& path, const elf::File& file, Marks
   initial_globals_.assign(static_cast<char*>(at(kGlobalsAddress)),
                           definition_.initialised_globals_bytes);
   exchange().step = 0;
-  the_surroundings = &surroundings_;
+  the_io = &io_;
   if (const elf::Symbol* const pack = file.symbol_named(kPackResultsSymbol))
-    surroundings_.get_unfinished_results_from(reinterpret_cast<PackResults*>(pack->address));
+    io_.get_unfinished_results_from(reinterpret_cast<PackResults*>(pack->address));
   if (const elf::Symbol* const function = file.symbol_named(kFileInUseSymbol))
     file_in_use_ = reinterpret_cast<FileInUse*>(function->address);
   if (const elf::Symbol* const function = file.symbol_named(kRemovedFileSymbol))
     removed_file_ = reinterpret_cast<FileInUse*>(function->address);
-  if (definition_.owns_its_memory) surroundings_.keep_held_files();
-  if (definition_.grows) surroundings_.note_new_feature();
+  if (definition_.owns_its_memory) io_.keep_held_files();
+  if (definition_.grows) io_.note_new_feature();
   const bool swaps_thread_locals =
       definition_.keeps_thread_locals && may_carry_thread_locals_across_scopes(file);
-  if (swaps_thread_locals) surroundings_.note_new_feature();
+  if (swaps_thread_locals) io_.note_new_feature();
   call(Call::kLoad, reinterpret_cast<uint64_t>(static_cast<AnswerRequest*>(answer_request)),
        reinterpret_cast<uint64_t>(&JobRunner::schedule), swaps_thread_locals ? 1 : 0);
   unmap_world();
@@ -209,12 +209,12 @@ uint64_t Library::call(Call call, uint64_t first, uint64_t second, uint64_t thir
   wipe_stack();
   jobs_.begin_call();
   enter_(kStackTopAddress);
-  if (shared.failure[0] != '\0') surroundings_.log_failed_steps_results();
+  if (shared.failure[0] != '\0') io_.log_failed_steps_results();
   obstacles_.look();
-  if (jobs_.has_run_jobs()) surroundings_.note_new_feature();
-  if (const auto what = surroundings_.take_unrecorded())
+  if (jobs_.has_run_jobs()) io_.note_new_feature();
+  if (const auto what = io_.take_unrecorded())
     throw Unrecorded(fmt::format("{}, {}", *what, occasion_of(call)));
-  if (call == Call::kCreate || call == Call::kStep) surroundings_.end_step();
+  if (call == Call::kCreate || call == Call::kStep) io_.end_step();
   if (shared.failure[0] != '\0') {
     fail(is_the_machines(shared.failure) ? Cause::kSystem : Cause::kRefused,
          "the game failed {}: {}", occasion_of(call), printable(shared.failure));

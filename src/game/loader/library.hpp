@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "game/io/surroundings.hpp"
+#include "game/io/game_io.hpp"
 #include "game/loader/definition.hpp"
 #include "game/loader/game.hpp"
 #include "game/loader/job_runner.hpp"
@@ -45,7 +45,7 @@ class Library {
   std::optional<std::string> take_unrecorded_call() { return obstacles_.take_called_import(); }
   void allow_import(std::string_view name) { obstacles_.allow(name); }
   JobRunner& jobs() { return jobs_; }
-  Surroundings& surroundings() { return surroundings_; }
+  GameIo& io() { return io_; }
   // Gives the globals in the world the values that they had before any constructor ran.
   void reset_globals() const;
   // The call's step and input are in ingame::exchange() already. Throws kRefused if the game fails.
@@ -57,7 +57,7 @@ class Library {
   Library(const std::filesystem::path& path, const elf::File& file, Marks marks);
 
   Definition definition_;
-  Surroundings surroundings_;
+  GameIo io_;
   FixedMapping stack_and_exchange_;
   std::unique_ptr<void, void (*)(void*)> handle_;
   JobRunner jobs_;

@@ -9,7 +9,7 @@
 
 #include "base/files.hpp"
 #include "base/limits.hpp"
-#include "game/io/surroundings.hpp"
+#include "game/io/game_io.hpp"
 #include "game/loader/cards.hpp"
 #include "game/loader/game.hpp"
 #include "rerun/process/absent_chunks.hpp"
@@ -89,12 +89,12 @@ class Child {
     switch (order.kind()) {
       case Order::LOAD:
         game_.emplace(library_path(), marks_);
-        if (order.doubts_unknown_files()) game_->surroundings().doubt_unknown_files();
-        if (order.has_usual_readings()) game_->surroundings().assume(order.usual_readings());
-        if (order.invents_other_results()) game_->surroundings().invent_other_results();
-        if (order.has_still_step()) game_->surroundings().stand_still_in(order.still_step());
-        game_->surroundings().begin_recorded({});
-        game_->surroundings().log_to(readings_);
+        if (order.doubts_unknown_files()) game_->io().simulate_for_patch();
+        if (order.has_usual_readings()) game_->io().simulate_other_play(order.usual_readings());
+        if (order.invents_other_results()) game_->io().invent_other_results();
+        if (order.has_still_step()) game_->io().stand_still_in(order.still_step());
+        game_->io().begin_recorded({});
+        game_->io().log_to(readings_);
         return false;
       case Order::ALLOW_IMPORTS:
         for (const std::string& name : order.allowed_imports()) game_->allow_import(name);
@@ -151,12 +151,12 @@ class Child {
 
   void begin_readings(const Order& order) {
     if (!order.reads_machine())
-      return game_->surroundings().begin_recorded(std::exchange(readings_, {}) + order.readings());
+      return game_->io().begin_recorded(std::exchange(readings_, {}) + order.readings());
     const auto in_us = [](auto time) {
       return time.time_since_epoch() / std::chrono::microseconds(1);
     };
-    game_->surroundings().begin_live({in_us(std::chrono::system_clock::now()),
-                                      in_us(std::chrono::steady_clock::now()) - in_us(started_)});
+    game_->io().begin_live({in_us(std::chrono::system_clock::now()),
+                            in_us(std::chrono::steady_clock::now()) - in_us(started_)});
   }
 
   void step(const Order& order) {

@@ -24,7 +24,7 @@ struct PlayerOptions {
   // environment too, as it would have a server's.
   bool sandboxed = true;
   std::map<std::string, std::string> environment;  // All that a sandboxed child has.
-  std::shared_ptr<const Bytes> usual_readings;     // See game::Surroundings::assume().
+  std::shared_ptr<const Bytes> usual_readings;     // See game::GameIo::simulate_other_play().
   std::shared_ptr<const Imports> allowed_imports;  // For a patch. If null, any are.
   bool only_notes_other_imports = false;           // In the answer, and the game plays on.
   // These vary what rdtsc and its kin give: see ingame::ResultsStart.

@@ -6,7 +6,7 @@
 #include "base/log.hpp"
 #include "base/mark_id.hpp"
 #include "base/text.hpp"
-#include "game/io/surroundings.hpp"
+#include "game/io/game_io.hpp"
 #include "game/loader/marked_code.hpp"
 #include "game/runtime/exchange.hpp"
 #include "tickrec/game.h"
@@ -156,11 +156,11 @@ LiveRoom::LiveRoom(const tickrec_room_options& asked)
   }
   recording_ = std::make_unique<StepRecording>(std::move(recording), *memory_, outgoing.digest);
   if (link() != nullptr) session_ = link()->shared().session.hex();
-  game_.surroundings().log_to({[this](BytesView readings) { recording_->log_readings(readings); },
-                               [this](size_t bytes) { recording_->take_back_readings(bytes); },
-                               [this](size_t distance, size_t size) {
-                                 return recording_->recall_readings(distance, size);
-                               }});
+  game_.io().log_to({[this](BytesView readings) { recording_->log_readings(readings); },
+                     [this](size_t bytes) { recording_->take_back_readings(bytes); },
+                     [this](size_t distance, size_t size) {
+                       return recording_->recall_readings(distance, size);
+                     }});
 }
 
 // The world may remember any of them, so a room that takes over from this one keeps out of all.
@@ -170,7 +170,7 @@ void LiveRoom::note_start_folders(Bytes& readings) {
   if (resume_ && !resume_->is_replay()) {
     if (folders.empty()) folders = {"/"};  // An older SDK does not say.
     const std::string launch = text_of(std::getenv(kLaunchFolderVariable));
-    folders.push_back(game_.surroundings().take_over_from(folders, launch));
+    folders.push_back(game_.io().take_over_from(folders, launch));
   } else {
     std::error_code removed;
     if (const auto own = std::filesystem::current_path(removed); !removed) folders.push_back(own);
@@ -181,11 +181,11 @@ void LiveRoom::note_start_folders(Bytes& readings) {
 
 // Past their limit the rest are left out, and a patch's verdict is then inconclusive.
 game::Outgoing LiveRoom::create(const shared_memory::SessionStart& start, Bytes* readings) {
-  if (readings != nullptr) game_.surroundings().log_to(*readings, limits::kSetUpReadingBytes);
-  if (game_.takes_readings()) game_.surroundings().begin_live(opened_);
+  if (readings != nullptr) game_.io().log_to(*readings, limits::kSetUpReadingBytes);
+  if (game_.takes_readings()) game_.io().begin_live(opened_);
   memory_.emplace(memory_for(game_, game_.world_bytes(start.config)));
   const game::Outgoing outgoing = game_.create(memory_->bytes().size(), start.seed, start.config);
-  game_.surroundings().log_to(game::Surroundings::Log());
+  game_.io().log_to(game::GameIo::Log());
   if (follow_growth()) memory_->collapse();
   return outgoing;
 }
@@ -233,9 +233,9 @@ void LiveRoom::step() {
   game::Outgoing outgoing;
   try {
     if (recorded != nullptr) {
-      game_.surroundings().begin_recorded(recorded->readings);
+      game_.io().begin_recorded(recorded->readings);
     } else if (game_.takes_readings()) {
-      game_.surroundings().begin_live(now());
+      game_.io().begin_live(now());
     }
     outgoing = game_.step(step, actions_);
   } catch (const Error& error) {
@@ -255,7 +255,7 @@ void LiveRoom::step() {
 void LiveRoom::log_new_obstacle() {
   if (obstacle() == nullptr || std::exchange(has_logged_obstacle_, true)) return;
   log::error("this room cannot be re-run", "step", step_.load(), "why", obstacle());
-  game_.surroundings().note_obstacle(obstacle());
+  game_.io().note_obstacle(obstacle());
 }
 
 bool LiveRoom::follow_growth() {

@@ -1,4 +1,4 @@
-#include "game/io/surroundings.hpp"
+#include "game/io/game_io.hpp"
 
 #include <gtest/gtest.h>
 
@@ -21,7 +21,7 @@ Runs runs_in(BytesView readings) {
 }
 
 // By fgets(), fread(), fscanf(), pread() and std::getline().
-TEST(Surroundings, RecordNoMoreOfAFileThanTheGameRead) {
+TEST(GameIo, RecordNoMoreOfAFileThanTheGameRead) {
   const Runs words{
       {0, "first\n"}, {1000, "second"}, {1100, "third "}, {5000, "fourth"}, {6000, "fifth\n"}};
   std::string text(20'000, '#');
@@ -32,7 +32,7 @@ TEST(Surroundings, RecordNoMoreOfAFileThanTheGameRead) {
 
   PrivateRoom room(TICKREC_BUILD_DIR "/tests/rerun/clerk_original.so");
   Bytes readings;
-  room.game().surroundings().log_to(readings);
+  room.game().io().log_to(readings);
   room.create(1, "pieces " + folder.string());
   std::filesystem::remove_all(folder);
   EXPECT_EQ(runs_in(readings), words);

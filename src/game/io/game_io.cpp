@@ -1,4 +1,4 @@
-#include "game/io/surroundings.hpp"
+#include "game/io/game_io.hpp"
 
 #include <fcntl.h>
 #include <sched.h>
@@ -107,11 +107,11 @@ std::string describe(ReadingKind kind, std::string_view path, bool was_changed) 
 
 }  // namespace
 
-Surroundings::Surroundings()
+GameIo::GameIo()
     : machine_(std::make_unique<MachineFiles>()), changes_(std::make_unique<FileChanges>()) {}
-Surroundings::~Surroundings() = default;
+GameIo::~GameIo() = default;
 
-void Surroundings::log_to(Bytes& readings, size_t most_bytes) {
+void GameIo::log_to(Bytes& readings, size_t most_bytes) {
   const auto is_full = std::make_shared<bool>(false);
   log_to({.append =
               [&readings, most_bytes, is_full](BytesView more) {
@@ -129,7 +129,7 @@ void Surroundings::log_to(Bytes& readings, size_t most_bytes) {
               }});
 }
 
-void Surroundings::begin_live(ClockTimes now) {
+void GameIo::begin_live(ClockTimes now) {
   is_live_ = true;
   clock_ = now;
   unfinished_results_.clear();  // The server may have jumped out of the last step.
@@ -148,7 +148,7 @@ void Surroundings::begin_live(ClockTimes now) {
   held_facts_.for_each([this](const Reading& fact) { log(fact); });
 }
 
-void Surroundings::log_held_files() {
+void GameIo::log_held_files() {
   for (const auto& [slot, file] : held_files_->open_files()) {
     const FileHandle handle{slot, file.flags};
     const bool is_read = (file.flags & O_ACCMODE) != O_WRONLY;
@@ -166,12 +166,12 @@ void Surroundings::log_held_files() {
   }
 }
 
-void Surroundings::note_newer_feature() {
+void GameIo::note_newer_feature() {
   if (!std::exchange(uses_newer_feature_, true) && is_live_)
     log({.kind = ReadingKind::kNewFeature, .number = kFeatureOfVersion3});
 }
 
-void Surroundings::keep(const Reading& reading) {
+void GameIo::keep(const Reading& reading) {
   log(reading);
   Answer& answer =
       answers_[{reading.kind, std::string(reading.path), reading.version, reading.number}] = {
@@ -179,16 +179,16 @@ void Surroundings::keep(const Reading& reading) {
   answer.bytes = answer.kept;
 }
 
-void Surroundings::note_obstacle(const char* text) {
+void GameIo::note_obstacle(const char* text) {
   obstacle_ = text;
   if (is_live_) log({.kind = ReadingKind::kObstacle, .answer = text});
 }
 
-void Surroundings::note_new_feature() {
+void GameIo::note_new_feature() {
   if (!std::exchange(uses_new_feature_, true) && is_live_) log({.kind = ReadingKind::kNewFeature});
 }
 
-void Surroundings::begin_recorded(Bytes readings) {
+void GameIo::begin_recorded(Bytes readings) {
   forget_step();
   is_live_ = false;
   recorded_ = std::move(readings);
@@ -217,9 +217,9 @@ void Surroundings::begin_recorded(Bytes readings) {
   if (has_passed_breakpoint && !is_handled_by_game(SIGTRAP)) passed_breakpoints_.emplace();
 }
 
-void Surroundings::doubt_unknown_files() { unknown_files_ = std::make_unique<UnknownFiles>(); }
+void GameIo::simulate_for_patch() { unknown_files_ = std::make_unique<UnknownFiles>(); }
 
-void Surroundings::assume(Bytes usual_readings) {
+void GameIo::simulate_other_play(Bytes usual_readings) {
   FirstFiles first;
   for (const Reading& reading : unpack_readings(usual_.emplace(std::move(usual_readings)))) {
     if (reading.kind == ReadingKind::kWritten) {
@@ -233,13 +233,13 @@ void Surroundings::assume(Bytes usual_readings) {
   known_files_ = std::make_unique<KnownFiles>(std::move(first));
 }
 
-void Surroundings::note_restored_world() {
+void GameIo::note_restored_world() {
   if (known_files_) known_files_->start_as_recorded();
   steps_since_restore_ = 0;
 }
 
 // Runs of bytes must not overlap, so they all come from one step.
-void Surroundings::add_usual_answers(const char* path) {
+void GameIo::add_usual_answers(const char* path) {
   if (steps_since_restore_ && known_files_->first().is_changed_after(path, *steps_since_restore_))
     return;
   const auto usual = usual_by_path_.find(path);
@@ -254,7 +254,7 @@ void Surroundings::add_usual_answers(const char* path) {
   }
 }
 
-void Surroundings::end_step() {
+void GameIo::end_step() {
   if (steps_since_restore_) ++*steps_since_restore_;
   settle_runs();
   if (has_met_breakpoint_) log_state(kBreakpointSubject, {});
@@ -269,7 +269,7 @@ void Surroundings::end_step() {
   forget_step();
 }
 
-void Surroundings::forget_step() {
+void GameIo::forget_step() {
   if (before_repeat_) repeat(false);
   changes_->forget_step();
   passed_breakpoints_.reset();
@@ -285,7 +285,7 @@ void Surroundings::forget_step() {
   Bytes().swap(recorded_);
 }
 
-void Surroundings::log(const Reading& reading) {
+void GameIo::log(const Reading& reading) {
   const bool is_run = reading.kind == ReadingKind::kBytes && !reading.answer.empty();
   if (!is_run || reading.answer.size() >= kLongRunBytes ||
       unsettled_runs_.size() == kMostUnsettledRuns)
@@ -298,7 +298,7 @@ void Surroundings::log(const Reading& reading) {
        logged_bytes_});
 }
 
-void Surroundings::append_to_log(const Reading& reading) {
+void GameIo::append_to_log(const Reading& reading) {
   if (!log_.append) return;
   packed_.clear();
   append_reading(packed_, reading);
@@ -307,7 +307,7 @@ void Surroundings::append_to_log(const Reading& reading) {
 }
 
 // Leaves only what the game has taken of them, in the log and among the answers.
-void Surroundings::settle_runs() {
+void GameIo::settle_runs() {
   cursor_ = {};
   for (; !unsettled_runs_.empty(); unsettled_runs_.pop_front()) {
     const UnsettledRun& run = unsettled_runs_.front();
@@ -330,7 +330,7 @@ void Surroundings::settle_runs() {
   unsettled_runs_.clear();
 }
 
-void Surroundings::look_for_link(const char* path) {
+void GameIo::look_for_link(const char* path) {
   if (progress_.seen_paths.contains(path)) return;
   const std::string& whole = *progress_.seen_paths.emplace(path).first;
   if (const size_t slash = whole.rfind('/'); slash != whole.npos && slash > 0)
@@ -353,7 +353,7 @@ void Surroundings::look_for_link(const char* path) {
 }
 
 // A late mark has no log of the step that wrote the file, so the step that reads it must say so.
-void Surroundings::log_if_read_back(const Question& question) {
+void GameIo::log_if_read_back(const Question& question) {
   if (question.kind == ReadingKind::kDevice || read_back_paths_.contains(question.path)) return;
   const uint64_t steps =
       changes_->steps_since_first_change(question.path, question.kind == ReadingKind::kFolder);
@@ -362,8 +362,8 @@ void Surroundings::log_if_read_back(const Question& question) {
   log({.kind = ReadingKind::kReadBack, .path = question.path, .number = steps});
 }
 
-const Surroundings::Answer& Surroundings::find(const Question& question, const auto& ask_machine,
-                                               IfUnrecorded otherwise) {
+const GameIo::Answer& GameIo::find(const Question& question, const auto& ask_machine,
+                                   IfUnrecorded otherwise) {
   static const Answer success, unrecorded{ingame::kUnrecorded};
   const auto& [kind, path, version, number] = question;
   const bool has_departed =
@@ -393,8 +393,8 @@ const Surroundings::Answer& Surroundings::find(const Question& question, const a
   return answer;
 }
 
-const Surroundings::Answer& Surroundings::find_again(const Question& question, Answer& first,
-                                                     const auto& ask_machine) {
+const GameIo::Answer& GameIo::find_again(const Question& question, Answer& first,
+                                         const auto& ask_machine) {
   static const Answer unrecorded{ingame::kUnrecorded};
   const uint64_t history = changes_->history();
   if (const auto found = changed_answers_.find({question, history});
@@ -418,8 +418,8 @@ const Surroundings::Answer& Surroundings::find_again(const Question& question, A
   return keep_changed(question, history, result.error, result.bytes);
 }
 
-const Surroundings::Answer& Surroundings::keep_changed(const Question& question, uint64_t history,
-                                                       int error, BytesView bytes) {
+const GameIo::Answer& GameIo::keep_changed(const Question& question, uint64_t history, int error,
+                                           BytesView bytes) {
   note_newer_feature();
   Bytes buffer;
   log(pack_changed(
@@ -430,14 +430,14 @@ const Surroundings::Answer& Surroundings::keep_changed(const Question& question,
   return answer;
 }
 
-const Surroundings::Answer& Surroundings::look_up(ReadingKind kind, const char* path,
-                                                  uint64_t number, const auto& ask_machine) {
+const GameIo::Answer& GameIo::look_up(ReadingKind kind, const char* path, uint64_t number,
+                                      const auto& ask_machine) {
   return find({kind, path, changes_->version_of(path), number}, ask_machine, IfUnrecorded::kStop);
 }
 
 // A path may have been given to another file since this one was opened, by the game or between
 // steps. So an open file shares answers with its path only if nothing can have happened since.
-uint64_t Surroundings::version_of(const char* path, const FileHandle* file) const {
+uint64_t GameIo::version_of(const char* path, const FileHandle* file) const {
   const uint64_t version = changes_->version_of(path);
   if (file == nullptr) return version;
   const auto opened = progress_.opened_versions.find(file->slot);
@@ -449,7 +449,7 @@ uint64_t Surroundings::version_of(const char* path, const FileHandle* file) cons
   return version + kApart * (earlier * FileHandle::kCount + slot + 1);
 }
 
-bool Surroundings::may_lack_folder(const char* path) {
+bool GameIo::may_lack_folder(const char* path) {
   if (!unknown_files_ || usual_ || unknown_files_->has_folder_for(path)) return false;
   unrecorded_ =
       fmt::format("makes {} in a folder that the live room may not have had", printable(path));
@@ -458,7 +458,7 @@ bool Surroundings::may_lack_folder(const char* path) {
 
 // A patch may open a log that the live room did not, and that is taken to work if its folder is
 // there.
-int64_t Surroundings::open(const char* path, const FileHandle& file, unsigned permissions) {
+int64_t GameIo::open(const char* path, const FileHandle& file, unsigned permissions) {
   const int live_error = acts() ? machine_->open(path, file, permissions).error : 0;
   const auto opened = [&] {
     return acts() ? MachineFiles::Result{live_error} : machine_->open(path, file, permissions);
@@ -498,7 +498,7 @@ int64_t Surroundings::open(const char* path, const FileHandle& file, unsigned pe
 }
 
 // The file may have changed since, and a re-run will have what the log has.
-void Surroundings::recall(Answer& run, const char* path, const FileHandle& file, uint64_t offset) {
+void GameIo::recall(Answer& run, const char* path, const FileHandle& file, uint64_t offset) {
   const uint64_t size = std::exchange(run.released_bytes, 0);
   std::optional<Bytes> logged;
   if (log_.recall) logged = log_.recall(logged_bytes_ - run.end_in_log + size, size);
@@ -506,14 +506,14 @@ void Surroundings::recall(Answer& run, const char* path, const FileHandle& file,
   run.bytes = run.kept;
 }
 
-Surroundings::UnsettledRun* Surroundings::unsettled_run(const Question& question) {
+GameIo::UnsettledRun* GameIo::unsettled_run(const Question& question) {
   const auto found = std::ranges::find(unsettled_runs_, question, &UnsettledRun::question);
   return found != unsettled_runs_.end() ? &*found : nullptr;
 }
 
 // Runs never overlap, and an empty one is the file's end.
-int64_t Surroundings::move_cursor(const char* path, const FileHandle& file, uint64_t offset,
-                                  uint64_t size) {
+int64_t GameIo::move_cursor(const char* path, const FileHandle& file, uint64_t offset,
+                            uint64_t size) {
   look_for_link(path);
   Question wanted{ReadingKind::kBytes, path, version_of(path, &file), offset};
   const auto is_of_file = [&](const Question& other) {
@@ -548,7 +548,7 @@ int64_t Surroundings::move_cursor(const char* path, const FileHandle& file, uint
 }
 
 // A restored engine has opened the file again, and reads what it read when it first did.
-bool Surroundings::move_to_held_bytes(const char* path, const FileHandle& file, uint64_t offset) {
+bool GameIo::move_to_held_bytes(const char* path, const FileHandle& file, uint64_t offset) {
   const auto bytes = held_files_ ? held_files_->bytes_from(file, offset) : std::nullopt;
   if (!bytes || changes_->own_version_of(path) != 0 || changes_->has_departed(path) ||
       (unknown_files_ && unknown_files_->spoiler_of(ReadingKind::kBytes)))
@@ -558,8 +558,8 @@ bool Surroundings::move_to_held_bytes(const char* path, const FileHandle& file, 
   return true;
 }
 
-int64_t Surroundings::read(const char* path, const FileHandle& file, uint64_t offset, void* to,
-                           uint64_t size, bool stops_at_newline) {
+int64_t GameIo::read(const char* path, const FileHandle& file, uint64_t offset, void* to,
+                     uint64_t size, bool stops_at_newline) {
   if (cursor_.slot != file.slot || cursor_.next_offset != offset ||
       offset >= cursor_.run_offset + cursor_.run.size()) {
     const int64_t error = move_cursor(path, file, offset, size);
@@ -586,8 +586,8 @@ int64_t Surroundings::read(const char* path, const FileHandle& file, uint64_t of
 
 // What other processes do goes by the order of the looks, and is logged only if they have done
 // anything. What the game does itself goes by its version, as any read does.
-int64_t Surroundings::read_shared(const char* path, const FileHandle& file, uint64_t number,
-                                  void* page, uint64_t size) {
+int64_t GameIo::read_shared(const char* path, const FileHandle& file, uint64_t number, void* page,
+                            uint64_t size) {
   note_newer_feature();
   const bool follows_own_change = number % 2 != 0;
   const uint64_t looks = progress_.shared_looks[{path, number}]++;
@@ -602,8 +602,7 @@ int64_t Surroundings::read_shared(const char* path, const FileHandle& file, uint
 }
 
 // They go by their order in the step, and by their size.
-int64_t Surroundings::read_device(const char* path, const FileHandle* file, void* to,
-                                  uint64_t size) {
+int64_t GameIo::read_device(const char* path, const FileHandle* file, void* to, uint64_t size) {
   size = std::min(size, kLongestRunBytes);
   const Answer& bytes = find(
       {ReadingKind::kDevice, path, size, progress_.device_reads[path]++},
@@ -612,8 +611,8 @@ int64_t Surroundings::read_device(const char* path, const FileHandle* file, void
 }
 
 // One pass has one listing in a step, so that a game may remove what it is given.
-const Surroundings::Answer& Surroundings::listing_for(const char* path, const FileHandle& folder,
-                                                      uint64_t offset) {
+const GameIo::Answer& GameIo::listing_for(const char* path, const FileHandle& folder,
+                                          uint64_t offset) {
   Listing& listing = progress_.listings[folder.slot];
   if (offset == 0) listing.version = changes_->version_of_listing(path);
   if (offset == 0 || listing.path != path) {
@@ -634,15 +633,15 @@ const Surroundings::Answer& Surroundings::listing_for(const char* path, const Fi
   return *listing.entries;
 }
 
-int64_t Surroundings::list(const char* path, const FileHandle& folder, uint64_t offset, void* to,
-                           uint64_t size) {
+int64_t GameIo::list(const char* path, const FileHandle& folder, uint64_t offset, void* to,
+                     uint64_t size) {
   const Answer& entries = listing_for(path, folder, offset);
   return entries.error < 0 ? entries.error : give(entry_at(entries.bytes, offset), to, size);
 }
 
 // `offset` is where it was in the listing that gave the name.
-int64_t Surroundings::place_after(const char* path, const FileHandle& folder, uint64_t offset,
-                                  std::string_view name) {
+int64_t GameIo::place_after(const char* path, const FileHandle& folder, uint64_t offset,
+                            std::string_view name) {
   if (progress_.listings[folder.slot].path == path) return static_cast<int64_t>(offset);
   const Answer& entries = listing_for(path, folder, offset);
   if (entries.error < 0) return entries.error;
@@ -655,8 +654,7 @@ int64_t Surroundings::place_after(const char* path, const FileHandle& folder, ui
 }
 
 // The machine is asked once in a step, or a re-run could not tell when the folder moved.
-int64_t Surroundings::where_is(const char* path, const FileHandle& folder, void* to,
-                               uint64_t size) {
+int64_t GameIo::where_is(const char* path, const FileHandle& folder, void* to, uint64_t size) {
   const Question question{ReadingKind::kMoved, path, 0, static_cast<uint64_t>(folder.slot)};
   if (!progress_.found_folders.insert(fmt::format("{} {}", folder.slot, path)).second) return 0;
   if (const auto moved = acts() ? machine_->new_path_of(path, folder) : std::nullopt;
@@ -668,8 +666,8 @@ int64_t Surroundings::where_is(const char* path, const FileHandle& folder, void*
   return found != answers_.end() ? give(found->second.bytes, to, size) : 0;
 }
 
-int64_t Surroundings::status(const char* path, const FileHandle* file, uint64_t number, void* to,
-                             uint64_t size) {
+int64_t GameIo::status(const char* path, const FileHandle* file, uint64_t number, void* to,
+                       uint64_t size) {
   Question question{ReadingKind::kStatus, path, version_of(path, file), number};
   const bool is_of_append = file != nullptr && number >= ingame::kStatusOfAppend;
   if (!is_live_ && !answers_.contains(question)) {
@@ -688,7 +686,7 @@ int64_t Surroundings::status(const char* path, const FileHandle* file, uint64_t 
 }
 
 // Only a failure is logged, so that a patch may sync where the room did not.
-int64_t Surroundings::sync(const char* path, const FileHandle& file) {
+int64_t GameIo::sync(const char* path, const FileHandle& file) {
   const Question question{ReadingKind::kSync, path, 0, progress_.syncs[path]++};
   if (const int error = acts() ? machine_->sync(path, file).error : 0) {
     note_newer_feature();
@@ -699,7 +697,7 @@ int64_t Surroundings::sync(const char* path, const FileHandle& file) {
 }
 
 // The step seems to start again, so the constructors ask the same questions as the first time.
-void Surroundings::repeat(bool begins) {
+void GameIo::repeat(bool begins) {
   if (begins == before_repeat_.has_value()) return;
   settle_runs();
   if (begins) {
@@ -713,7 +711,7 @@ void Surroundings::repeat(bool begins) {
   }
 }
 
-int64_t Surroundings::tell(ingame::Fact fact, const char* subject, void* to, uint64_t size) {
+int64_t GameIo::tell(ingame::Fact fact, const char* subject, void* to, uint64_t size) {
   const auto ask = [&] {
     if (!names_a_file(Request::kFact, static_cast<uint64_t>(fact)))
       return ask_machine(fact, subject);
@@ -735,8 +733,8 @@ int64_t Surroundings::tell(ingame::Fact fact, const char* subject, void* to, uin
 }
 
 // An answer holds only for a game that has taken and dropped the same locks before.
-int64_t Surroundings::lock(Request request, const char* path, const FileHandle& file,
-                           uint64_t operation, ingame::LockedRange* range) {
+int64_t GameIo::lock(Request request, const char* path, const FileHandle& file, uint64_t operation,
+                     ingame::LockedRange* range) {
   const auto act = [&] {
     return request == Request::kLock
                ? machine_->lock(path, file, static_cast<int>(operation))
@@ -765,8 +763,8 @@ int64_t Surroundings::lock(Request request, const char* path, const FileHandle& 
 }
 
 // The game has just asked for the source's status, so a re-run that gets here has the same source.
-void Surroundings::copy(const ingame::CopySource& source, const char* path, const FileHandle& file,
-                        uint64_t offset, uint64_t size) {
+void GameIo::copy(const ingame::CopySource& source, const char* path, const FileHandle& file,
+                  uint64_t offset, uint64_t size) {
   if (acts()) machine_->copy(source, path, file, offset, size);
   changes_->note_write(path, place_in(file, offset),
                        fmt::format("{} bytes at {} of {} in version {}", size, source.offset,
@@ -774,8 +772,8 @@ void Surroundings::copy(const ingame::CopySource& source, const char* path, cons
 }
 
 // A patch may make a folder for its logs, and that is taken to work unless it is known not to.
-int64_t Surroundings::change(ReadingKind kind, const char* path, const std::string& subject,
-                             uint64_t number, const auto& act) {
+int64_t GameIo::change(ReadingKind kind, const char* path, const std::string& subject,
+                       uint64_t number, const auto& act) {
   const uint64_t version = changes_->version_of(subject);
   if (kind == ReadingKind::kMakeFolder && unknown_files_ && !usual_ &&
       !answers_.contains({kind, subject, version, number})) {
@@ -807,7 +805,7 @@ int64_t Surroundings::change(ReadingKind kind, const char* path, const std::stri
   return 0;
 }
 
-int64_t Surroundings::rename(const char* path, const char* new_path) {
+int64_t GameIo::rename(const char* path, const char* new_path) {
   look_for_link(new_path);
   if (changes_->is_link(path)) changes_->note_link(new_path);
   const std::string paths = fmt::format("{}/{}", path, new_path);
@@ -821,7 +819,7 @@ int64_t Surroundings::rename(const char* path, const char* new_path) {
   return 0;
 }
 
-int64_t Surroundings::make_link(const char* path, const char* target, bool is_hard) {
+int64_t GameIo::make_link(const char* path, const char* target, bool is_hard) {
   const int64_t error =
       change(ReadingKind::kMakeLink, path, fmt::format("{}/{}", path, target), is_hard ? 1 : 0,
              [&] { return machine_->make_link(path, target, is_hard); });
@@ -831,7 +829,7 @@ int64_t Surroundings::make_link(const char* path, const char* target, bool is_ha
   return 0;
 }
 
-int64_t Surroundings::change_folder(const char* path) {
+int64_t GameIo::change_folder(const char* path) {
   // An engine's load() sets its process up again. No room has logged that, and a re-run never
   // moves.
   if (!is_live_ && ingame::exchange().call == ingame::Call::kResume) return 0;
@@ -845,7 +843,7 @@ int64_t Surroundings::change_folder(const char* path) {
   return 0;
 }
 
-int64_t Surroundings::set_mask(const char* subject, unsigned mask) {
+int64_t GameIo::set_mask(const char* subject, unsigned mask) {
   if (!clock_) return umask(mask);  // As in tell().
   const Answer& before = find(
       {ReadingKind::kSetMask, subject, mask, progress_.masks_set++},
@@ -860,7 +858,7 @@ int64_t Surroundings::set_mask(const char* subject, unsigned mask) {
 }
 
 // To FileChanges, a variable is a file with its value in it.
-int64_t Surroundings::set(const char* variable, const char* value, bool replaces) {
+int64_t GameIo::set(const char* variable, const char* value, bool replaces) {
   const int64_t error =
       find(
           {ReadingKind::kSetVariable, variable, changes_->version_of(variable), 0},
@@ -873,36 +871,36 @@ int64_t Surroundings::set(const char* variable, const char* value, bool replaces
   return 0;
 }
 
-std::string Surroundings::take_over_from(const std::vector<std::string>& folders,
-                                         const std::string& launch) {
+std::string GameIo::take_over_from(const std::vector<std::string>& folders,
+                                   const std::string& launch) {
   return machine_->former_folders().take_over_from(folders, launch);
 }
 
-int64_t Surroundings::restore_folder(const char* path) {
+int64_t GameIo::restore_folder(const char* path) {
   return -MachineFiles::outcome(chdir(machine_->former_folders().to_return_to(path).c_str())).error;
 }
 
-int64_t Surroundings::restore_variable(const char* variable, const char* value, bool replaces) {
+int64_t GameIo::restore_variable(const char* variable, const char* value, bool replaces) {
   if (value != nullptr) machine_->former_folders().add_value(value);
   return -set_variable(variable, value, replaces).error;
 }
 
-int64_t Surroundings::log_state(const char* subject, BytesView state) {
+int64_t GameIo::log_state(const char* subject, BytesView state) {
   if (is_live_) log({ReadingKind::kFact, subject, kStateFact, 0, 0, state});
   return 0;
 }
 
-int64_t Surroundings::recall_state(const char* subject, void* to, uint64_t size) const {
+int64_t GameIo::recall_state(const char* subject, void* to, uint64_t size) const {
   const auto logged = answers_.find({ReadingKind::kFact, subject, 0, kStateFact});
   return logged != answers_.end() ? give(logged->second.bytes, to, size) : 0;
 }
 
-void Surroundings::get_unfinished_results_from(ingame::PackResults* pack) {
+void GameIo::get_unfinished_results_from(ingame::PackResults* pack) {
   pack_results_ = pack;
   unfinished_results_.reserve(kMostUnfinishedResultBytes);
 }
 
-void Surroundings::log_unfinished_results() {
+void GameIo::log_unfinished_results() {
   if (pack_results_ == nullptr || !log_.append || is_log_in_use_.test_and_set()) return;
   const auto [bytes, size] = pack_results_();
   if (size > 0 && size < kMostUnfinishedResultBytes / 2) {
@@ -914,20 +912,20 @@ void Surroundings::log_unfinished_results() {
   is_log_in_use_.clear();
 }
 
-void Surroundings::take_back_unfinished_results() {
+void GameIo::take_back_unfinished_results() {
   if (unfinished_results_.empty()) return;
   log_.take_back(unfinished_results_.size());
   unfinished_results_.clear();
 }
 
-void Surroundings::log_failed_steps_results() {
+void GameIo::log_failed_steps_results() {
   const auto [bytes, size] = pack_results_ != nullptr ? pack_results_() : ingame::PackedResults{};
   if (size > 0)
     answer(Request::kLogState, ingame::kResultsSubject, 0, const_cast<uint8_t*>(bytes), size,
            nullptr);
 }
 
-void Surroundings::begin_results(ingame::ResultsStart& start) const {
+void GameIo::begin_results(ingame::ResultsStart& start) const {
   using enum ingame::ResultsStart::Source;
   if (is_live_) {
     start = {kProcessor, __builtin_ia32_rdtsc()};
@@ -939,7 +937,7 @@ void Surroundings::begin_results(ingame::ResultsStart& start) const {
 }
 
 // If the room opened the file in this step too, that is the likelier meaning.
-bool Surroundings::is_given_back(const char* path, const FileHandle& file) {
+bool GameIo::is_given_back(const char* path, const FileHandle& file) {
   if (!held_files_ || is_live_) return false;
   for (auto opened = answers_.lower_bound({ReadingKind::kOpen, path, 0, 0});
        opened != answers_.end() && opened->first.kind == ReadingKind::kOpen &&
@@ -952,14 +950,14 @@ bool Surroundings::is_given_back(const char* path, const FileHandle& file) {
   return true;
 }
 
-void Surroundings::note_if_unknown(Request request, const char* path, const FileHandle& file) {
+void GameIo::note_if_unknown(Request request, const char* path, const FileHandle& file) {
   if (!unknown_files_ || changes_->is_link(path)) return;
   if (request == Request::kOpen && (file.flags & O_CREAT) != 0) unknown_files_->note_creation(path);
   if (request == Request::kWrite || request == Request::kCopy || request == Request::kResize)
     unknown_files_->note_write(path);
 }
 
-int64_t Surroundings::take_slot(const char* path, const FileHandle& file, unsigned permissions) {
+int64_t GameIo::take_slot(const char* path, const FileHandle& file, unsigned permissions) {
   progress_.listings[file.slot].path.clear();
   if (is_given_back(path, file)) return 0;
   const int64_t error = open(path, file, permissions);
@@ -968,7 +966,7 @@ int64_t Surroundings::take_slot(const char* path, const FileHandle& file, unsign
   return error;
 }
 
-void Surroundings::note_opened(const char* path, const FileHandle& file) {
+void GameIo::note_opened(const char* path, const FileHandle& file) {
   if (held_files_) held_files_->note_open(path, file);
   if ((file.flags & O_TRUNC) != 0) changes_->note_write(path, UINT64_MAX, {});
   progress_.opened_versions[file.slot] = changes_->version_of(path);
@@ -976,7 +974,7 @@ void Surroundings::note_opened(const char* path, const FileHandle& file) {
 
 // The slot may have had another file of that path in this step, whose answers are not this one's.
 // An older room went on giving those, so the log says where it is to be asked again.
-void Surroundings::duplicate(const char* path, const FileHandle& file, int32_t original_slot) {
+void GameIo::duplicate(const char* path, const FileHandle& file, int32_t original_slot) {
   if (acts()) machine_->duplicate(path, file, original_slot);
   progress_.opened_versions.erase(file.slot);
   own_files_.note_duplicate(file.slot, original_slot);
@@ -995,13 +993,13 @@ void Surroundings::duplicate(const char* path, const FileHandle& file, int32_t o
   if (answers_.contains(asks_again)) ++progress_.successors[file.slot];
 }
 
-void Surroundings::follow(const char* path, const FileHandle& file) {
+void GameIo::follow(const char* path, const FileHandle& file) {
   if (acts()) machine_->follow(path, file);
   if (held_files_) held_files_->note_rename(path, file);
   note_newer_feature();
 }
 
-void Surroundings::free_slot(const FileHandle& file, bool may_hold_lock) {
+void GameIo::free_slot(const FileHandle& file, bool may_hold_lock) {
   settle_runs();  // In case the step crashes.
   if (!before_repeat_) machine_->close(file);
   if (held_files_) held_files_->note_close(file);
@@ -1009,8 +1007,8 @@ void Surroundings::free_slot(const FileHandle& file, bool may_hold_lock) {
   if (may_hold_lock) changes_->note_write(kLocks, std::nullopt, fmt::format("{};", file.slot));
 }
 
-int64_t Surroundings::answer(Request request, const char* path, uint64_t number, void* data,
-                             uint64_t size, const FileHandle* file) {
+int64_t GameIo::answer(Request request, const char* path, uint64_t number, void* data,
+                       uint64_t size, const FileHandle* file) {
   std::optional<LogInUse> in_use;
   if (pack_results_ != nullptr && request != Request::kSleep) {
     in_use.emplace(is_log_in_use_);
@@ -1031,8 +1029,8 @@ int64_t Surroundings::answer(Request request, const char* path, uint64_t number,
   return result;
 }
 
-int64_t Surroundings::answer_in_any_turn(Request request, const char* path, uint64_t number,
-                                         void* data, uint64_t size, const FileHandle* file) {
+int64_t GameIo::answer_in_any_turn(Request request, const char* path, uint64_t number, void* data,
+                                   uint64_t size, const FileHandle* file) {
   int64_t result = answer_in_turn(request, path, number, data, size, file);
   if (result != ingame::kUnrecorded || !only_looks(request, file)) return result;
   // A patch may look on the other side of a lock. Nothing need have changed at that lock.
@@ -1051,7 +1049,7 @@ int64_t Surroundings::answer_in_any_turn(Request request, const char* path, uint
 }
 
 // Those in which the room asked about the path: the earlier from the last, and then the later.
-std::vector<uint64_t> Surroundings::other_turns_of(const char* path) const {
+std::vector<uint64_t> GameIo::other_turns_of(const char* path) const {
   std::set<uint64_t> found;
   for (const auto& [question, answer] : answers_) {
     if (question.path != path) continue;
@@ -1063,8 +1061,8 @@ std::vector<uint64_t> Surroundings::other_turns_of(const char* path) const {
   return turns;
 }
 
-int64_t Surroundings::answer_in_turn(Request request, const char* path, uint64_t number, void* data,
-                                     uint64_t size, const FileHandle* file) {
+int64_t GameIo::answer_in_turn(Request request, const char* path, uint64_t number, void* data,
+                               uint64_t size, const FileHandle* file) {
   if (request == Request::kRead || request == Request::kReadLine)
     return read(path, *file, number, data, size, request == Request::kReadLine);
   cursor_ = {};
@@ -1138,8 +1136,8 @@ int64_t Surroundings::answer_in_turn(Request request, const char* path, uint64_t
   }
 }
 
-int64_t Surroundings::answer_about_process(Request request, const char* path, uint64_t number,
-                                           void* data, uint64_t size) {
+int64_t GameIo::answer_about_process(Request request, const char* path, uint64_t number, void* data,
+                                     uint64_t size) {
   switch (request) {
     case Request::kClock:
       if (clock_) *static_cast<ingame::ClockReading*>(data) = {clock_->unix_us, clock_->age_us};

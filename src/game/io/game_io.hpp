@@ -37,7 +37,7 @@ class Unrecorded : public Error {
 // uses a lock.
 //
 // Until it is told otherwise, it is the machine's files with no clock and no log.
-class Surroundings {
+class GameIo {
  public:
   struct Log {
     std::function<void(BytesView)> append;  // Takes one or more packed readings.
@@ -46,8 +46,8 @@ class Surroundings {
     std::function<std::optional<Bytes>(size_t distance, size_t size)> recall;
   };
 
-  Surroundings();
-  ~Surroundings();
+  GameIo();
+  ~GameIo();
 
   void log_to(Log log) { log_ = std::move(log); }
   // Once it would pass `most_bytes`, the rest are left out.
@@ -58,11 +58,11 @@ class Surroundings {
   // For a room that takes over, before the game resumes: see FormerFolders.
   std::string take_over_from(const std::vector<std::string>& folders, const std::string& launch);
   // For a patch. Once it has written to a path that the room did not use, no file can be read.
-  void doubt_unknown_files();
+  void simulate_for_patch();
   // For steps that no room has played. What a step's own readings lack is taken from these, and any
   // change to a file, or lock, is taken to work. A kWritten among them is for OwnFiles::doubt(),
   // and FirstFiles may be among them too.
-  void assume(Bytes usual_readings);
+  void simulate_other_play(Bytes usual_readings);
   // These vary what rdtsc and its kin give a re-run: see ingame::ResultsStart.
   void invent_other_results() { invents_other_results_ = true; }
   void stand_still_in(uint64_t step) { still_step_ = step; }
