@@ -1,0 +1,1 @@
+tickrec_library(graft LINKS tickrec_types)

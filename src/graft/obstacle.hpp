@@ -1,0 +1,35 @@
+// Why a patch cannot be grafted. docs/internals/graft.md has the condition behind each reason.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace tickrec::graft {
+
+enum class Reason : uint8_t {
+  kBuild,          // How one of the builds was made, as by an older SDK, rules a graft out.
+  kLayout,         // A type, an enum's numbers or a global has another shape, or is gone.
+  kNewGlobal,      // The patch adds one, and Options::afresh is not set or cannot make it.
+  kSetUp,          // A global's first value, or the world of step 0, is another.
+  kStaticSetUp,    // The world has a static that the patch would have built with other code.
+  kRetiredSymbol,  // The world points to something that has no sure counterpart in the patch.
+  kParkedCode,     // A fibre or a coroutine waits inside a function that the patch changes.
+};
+
+// For JSON, such as "new_global".
+std::string_view name_of(Reason reason);
+
+struct Obstacle {
+  Reason reason = Reason::kBuild;
+  std::string subject;  // The type, global or function, as the source names it. May be empty.
+  std::string what;     // A clause with no full stop: "the patch adds the global g_combo".
+  std::string advice;   // Whole sentences.
+
+  bool operator==(const Obstacle&) const = default;
+};
+
+// For a grafted build whose step 0 does not have the live room's hash.
+Obstacle other_set_up();
+
+}  // namespace tickrec::graft
