@@ -4,7 +4,7 @@
 
 #include <array>
 
-#include "game/loader/cards.hpp"
+#include "game/runtime/cards.hpp"
 
 namespace gang {
 

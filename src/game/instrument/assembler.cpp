@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "game/loader/cards.hpp"
+#include "game/runtime/cards.hpp"
 
 namespace tickrec::marks {
 namespace {

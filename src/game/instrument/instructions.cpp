@@ -10,7 +10,7 @@
 #include <span>
 
 #include "base/error.hpp"
-#include "game/loader/cards.hpp"
+#include "game/runtime/cards.hpp"
 
 namespace tickrec::marks {
 namespace {

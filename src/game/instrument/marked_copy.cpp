@@ -6,7 +6,7 @@
 
 #include "game/instrument/assembler.hpp"
 #include "game/instrument/entries.hpp"
-#include "game/loader/cards.hpp"
+#include "game/runtime/cards.hpp"
 
 namespace tickrec::marks {
 namespace {

@@ -7,8 +7,7 @@
 #include <optional>
 
 #include "base/bytes.hpp"
-#include "game/loader/cards.hpp"
-#include "game/loader/import_writes.hpp"
+#include "game/runtime/cards.hpp"
 #include "game/runtime/exchange.hpp"
 
 namespace tickrec::game {

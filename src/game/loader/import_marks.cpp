@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "game/loader/import_writes.hpp"
 #include "game/loader/marked_code.hpp"
+#include "game/runtime/cards.hpp"
 #include "game/runtime/gates.h"
 #include "game/runtime/import_traits.hpp"
 

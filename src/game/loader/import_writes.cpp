@@ -8,8 +8,8 @@
 #include <cstring>
 #include <string>
 
-#include "game/loader/cards.hpp"
 #include "game/loader/marked_code.hpp"
+#include "game/runtime/cards.hpp"
 
 namespace tickrec::game {
 namespace {
@@ -245,10 +245,5 @@ MarkWrites writes_of(std::string_view import) {
 }
 
 bool is_harmless_without_gate(std::string_view import) { return has(kHarmlessWithoutGate, import); }
-
-void mark_in_world(uint64_t address, uint64_t size) {
-  if (!cards::is_in_world(address)) return;
-  cards::mark(address, std::min(size, ingame::kWorldLimitAddress - address));
-}
 
 }  // namespace tickrec::game

@@ -26,7 +26,4 @@ MarkWrites writes_of(std::string_view import);
 // Whether something that the game reaches directly, such as a variable, cannot write the world.
 bool is_harmless_without_gate(std::string_view import);
 
-// Marks what part of these bytes is in the world.
-void mark_in_world(uint64_t address, uint64_t size);
-
 }  // namespace tickrec::game

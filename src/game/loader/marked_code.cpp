@@ -10,7 +10,6 @@
 #include <optional>
 
 #include "base/error.hpp"
-#include "game/loader/cards.hpp"
 #include "game/loader/code_map.hpp"
 #include "game/loader/debugger.hpp"
 #include "game/loader/import_marks.hpp"
@@ -18,6 +17,7 @@
 #include "game/loader/job_scheduler.hpp"
 #include "game/loader/library.hpp"
 #include "game/loader/marks_header.hpp"
+#include "game/runtime/cards.hpp"
 
 namespace tickrec::game {
 namespace {

@@ -9,7 +9,7 @@
 #include <optional>
 #include <utility>
 
-#include "game/loader/cards.hpp"
+#include "game/runtime/cards.hpp"
 
 namespace tickrec::game::processor_readings {
 

@@ -6,7 +6,7 @@
 #include <span>
 #include <thread>
 
-#include "game/loader/cards.hpp"
+#include "game/runtime/cards.hpp"
 #include "sdk/capture/mapping.hpp"
 
 namespace tickrec::capture {

@@ -7,7 +7,7 @@
 #include <utility>
 
 #include "base/error.hpp"
-#include "game/loader/cards.hpp"
+#include "game/runtime/cards.hpp"
 #include "sdk/capture/bytes_processed.hpp"
 
 namespace tickrec::capture {

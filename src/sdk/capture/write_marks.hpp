@@ -9,7 +9,8 @@
 namespace tickrec::capture {
 
 // Lists the pages that a game has written, from the marks that its code leaves in the table of
-// game/loader/cards.hpp. It needs nothing of the kernel. Use it only while the game is not running.
+// game/runtime/cards.hpp. It needs nothing of the kernel. Use it only while the game is not
+// running.
 class WriteMarks {
  public:
   // Whether the table can describe a world of this size.

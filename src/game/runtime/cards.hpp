@@ -5,6 +5,8 @@
 
 #include <sys/mman.h>
 
+#include <algorithm>
+
 #include "game/runtime/layout.hpp"
 
 namespace tickrec::game::cards {
@@ -67,3 +69,13 @@ inline void mark_unseen() { byte_at(kUnseenAddress) = 1; }
 inline void mark_unseen_for_good() { byte_at(kUnseenForGoodAddress) = 1; }
 
 }  // namespace tickrec::game::cards
+
+namespace tickrec::game {
+
+// Marks what part of these bytes is in the world.
+inline void mark_in_world(uint64_t address, uint64_t size) {
+  if (cards::is_in_world(address))
+    cards::mark(address, std::min(size, ingame::kWorldLimitAddress - address));
+}
+
+}  // namespace tickrec::game
