@@ -6,11 +6,6 @@
 
 namespace tickrec::ingame {
 
-struct FreeBlock : Block {
-  FreeBlock* next;
-  FreeBlock* previous;
-};
-
 namespace {
 
 constexpr uint64_t kSmallestBytes = sizeof(FreeBlock);
@@ -30,11 +25,6 @@ uint64_t block_bytes_for(uint64_t size) {
 // A free block of this size can hold that allocation, wherever it lies.
 uint64_t free_bytes_for(uint64_t size, uint64_t alignment) {
   return block_bytes_for(size) + (alignment > Heap::kAlignment ? alignment + kSmallestBytes : 0);
-}
-
-size_t list_for(uint64_t bytes) {
-  const size_t power = std::bit_width(bytes) - 1;
-  return 4 * (power - 5) + ((bytes >> (power - 2)) & 3);
 }
 
 void set_size(Block* block, uint64_t bytes, uint64_t flag) {

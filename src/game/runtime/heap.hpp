@@ -1,8 +1,21 @@
 #pragma once
 
+#include <bit>
+
 #include "game/runtime/layout.hpp"
 
 namespace tickrec::ingame {
+
+struct FreeBlock : Block {
+  FreeBlock* next;
+  FreeBlock* previous;
+};
+
+// Which of the FreeLists has the free blocks of this size.
+constexpr size_t list_for(uint64_t bytes) {
+  const size_t power = std::bit_width(bytes) - 1;
+  return 4 * (power - 5) + ((bytes >> (power - 2)) & 3);
+}
 
 // Zeroes them, but leaves alone what is zero already: a written page costs a fault and a hash.
 void wipe(char* bytes, uint64_t size);

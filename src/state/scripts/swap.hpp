@@ -1,0 +1,60 @@
+// Gives the live functions of a world's Lua 5.4 states the bodies that a patch's scripts have.
+// Nothing runs: no top level, no hook and no code of the game's. What is new goes in the world's
+// reserve, so the game goes on to get the addresses that it would have got.
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "state/types/program.hpp"
+
+namespace tickrec::scripts {
+
+// Why a patch's assets cannot be swapped in (rule 22).
+struct Obstacle {
+  enum class Reason : uint8_t {
+    kNotAScript,       // A changed asset is no Lua script that the world has loaded as it stands.
+    kDoesNotCompile,   // The patch's does not.
+    kTopLevel,         // It changes what a script does as it loads.
+    kNewState,         // It adds a variable, and `afresh` was not given.
+    kLostVariable,     // A live function needs a variable that the world has not kept.
+    kRemovedFunction,  // The world keeps a function that has no sure counterpart.
+    kSuspendedCall,    // A coroutine waits at a place that has no sure counterpart.
+    kMemory,           // Lua's memory cannot take the change.
+  };
+
+  Reason reason;
+  std::string clause;  // Such as "it changes the top level of rules.lua, at line 12".
+
+  auto operator<=>(const Obstacle&) const = default;
+};
+
+struct Swap {
+  std::vector<Obstacle> obstacles;  // If there is one, the world is as it was.
+  std::vector<std::string> notes;   // Such as "on_step (rules.lua:12) has its new body".
+  std::set<std::string> new_state;  // The variables that start afresh.
+  // Where the world keeps each local that the patch gives another value, and that no function
+  // assigns to. These are the patch itself, and no state to compare.
+  std::set<uint64_t> constants;
+  // So are these: the table and the key of each function that it adds or removes.
+  std::set<std::pair<uint64_t, std::string>> defined;
+};
+
+// By name. They are views of the program's file.
+using Assets = std::map<std::string, BytesView>;
+Assets assets_of(const types::Program& program);
+// Whether the patch edits, adds or removes an asset.
+bool changes_assets(const types::Program& original, const types::Program& patched);
+
+// `world` is all of a world of `original`'s between two steps, in place or as a copy. The result
+// depends on nothing else. Throws kDamaged if a Lua state in it is.
+Swap swap_scripts(std::span<char> world, const types::Program& original,
+                  const types::Program& patched, bool afresh);
+// The same, for scripts that come from elsewhere than a build.
+Swap swap_scripts(std::span<char> world, const types::Program& program, const Assets& original,
+                  const Assets& patched, bool afresh);
+
+}  // namespace tickrec::scripts
