@@ -1,5 +1,7 @@
-"""A recorder's folder of format 2, which is never made again: every later version must open it."""
+"""Recorders' folders of earlier releases, never made again: every later one must open them."""
+import json
 import shutil
+import tarfile
 
 from harness import COULD_NOT_RUN, SOURCE, Cluster, wait_until
 
@@ -25,5 +27,33 @@ def test_a_folder_of_format_2_opens_whole(tmp_path):
         for target in [EDITED], [WIDENED], [SESSION_OF_RELEASED, "--from", 0, "--to", 200]:
             report = cluster.json("rerun", *target, "--hashes")
             assert (report["verdict"], report["hashes"][-1]) == ("identical", HASH_OF_STEP_200)
+    finally:
+        cluster.close()
+
+
+def test_a_cluster_of_ff0cc037_opens_whole(tmp_path):
+    cluster = Cluster(tmp_path / "cluster", recorders=5, gateways=1, budget="100MB")
+    with tarfile.open(SOURCE / "tests/fixtures/ff0cc037/cluster.tar.xz") as archive:
+        archive.extractall(cluster.folder)
+    held, released, hashes = (json.loads((cluster.folder / f"{name}.json").read_text())
+                              for name in ("marks", "released", "hashes"))
+
+    def as_told(listing):
+        keys = "session", "step", "window", "origin", "note", "tags", "made_unix_ms", "facts"
+        return {mark["id"]: [mark[key] for key in keys] for mark in listing["marks"]}
+
+    try:
+        cluster.start()
+        wait_until(lambda: as_told(cluster.json("marks")) == as_told(held), "all are as they were")
+        assert [recorder["machine"] for recorder in cluster.json("status")["recorders"]
+                if recorder["draining"]] == ["recorder-5"]
+        for mark in released["marks"]:
+            refusal = cluster.tickrec("rerun", mark["id"], code=COULD_NOT_RUN).stderr
+            assert "was released by operator" in refusal
+        for mark in held["marks"]:
+            report = cluster.json("rerun", mark["id"], "--hashes")
+            assert (report["verdict"], report["first_step"]) == ("identical", mark["first_step"])
+            if "owner" in mark["facts"]:
+                assert report["hashes"] == [hashes[str(step)] for step in range(100, 201)]
     finally:
         cluster.close()

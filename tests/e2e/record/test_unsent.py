@@ -111,19 +111,20 @@ def test_the_next_room_sends_every_session_of_a_folder_that_has_turned_read_only
         assert mark_of(cluster, server)["signal"] == signal.SIGSEGV
 
 
-def test_a_session_that_e554561_left_is_sent(make_cluster):
+@pytest.mark.parametrize("version, origins", [(1, {"press", "crash"}), (2, {"crash"})])
+def test_a_session_that_an_earlier_release_left_is_sent(make_cluster, version, origins):
     cluster = make_cluster(recorders=3)
     give_rooms_a_token(cluster, "room")
     file = cluster.unsent / "old.marks"
     cluster.unsent.mkdir(parents=True)
-    file.write_bytes((SOURCE / "tests/fixtures/unsent-v1.marks").read_bytes())
+    file.write_bytes((SOURCE / f"tests/fixtures/unsent-v{version}.marks").read_bytes())
     command, env = [BIN / "tickrec", "uplink", "--send-unsent"], room_environment(cluster)
     ending, = re.findall(r"name in (-\w+\.marks)", run(*command, env=env, code=REFUSED).stderr)
     file.rename(file.with_name("old" + ending))
     run(*command, env=env)
-    wait_until(lambda: len(cluster.json("marks")["marks"]) == 2, "both are listed")
+    wait_until(lambda: len(cluster.json("marks")["marks"]) == len(origins), "all are listed")
     marks = cluster.json("marks")["marks"]
-    assert {mark["origin"] for mark in marks} == {"press", "crash"}
+    assert {mark["origin"] for mark in marks} == origins
     for mark in marks:
         assert cluster.json("rerun", mark["id"])["verdict"] == "identical"
 
