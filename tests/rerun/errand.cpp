@@ -58,6 +58,14 @@ struct Errand {
     return left;
   }
 
+  // Computes for a few milliseconds, and writes so many pages.
+  void toil(size_t pages) {
+    uint64_t mixed = sum;
+    for (int count = 0; count < 2'000'000; ++count) mixed = mixed * mixed + (mixed >> 7) + count;
+    ground.resize(pages * 512);
+    for (size_t page = 0; page < pages; ++page) ground[page * 512] += mixed | 1;
+  }
+
   void obey(const std::string& order) {
     const std::string rest = order.substr(order.find(' ') + 1);
     if (order == "crash") *static_cast<volatile int*>(nowhere) = 1;
@@ -70,6 +78,7 @@ struct Errand {
     if (order == "dig") sum += swap_deep_in_stack(sum | 1);
     if (order.starts_with("read ")) read(rest);
     if (order.starts_with("wait ")) wait_at(rest);
+    if (order.starts_with("toil ")) toil(std::stoul(rest));
     if (order == "rewrite") {
       ground.resize(4 << 20);
       for (uint64_t& cell : ground) ++cell;

@@ -169,16 +169,21 @@ TEST_F(MirrorTest, RecoversWhenItMissesAChange) {
 TEST_F(MirrorTest, EachCheckpointShowsOneStepWhileTheGameRunsOn) {
   Mirror mirror(*transfer_, space_.bytes(), {.steps = 1'000'000, .undo_bytes = 64 * limits::kMiB});
   std::atomic<int> made = 0;
+  Bell made_one;
   {
     const std::jthread uplink([&](const std::stop_token& stop) {
       for (std::optional<Step> last; !stop.stop_requested(); std::this_thread::sleep_for(20us)) {
         const std::optional<Step> step = mirror.catch_up();
         if (step && std::exchange(last, step) != step) ++made;
+        if (step) made_one.ring();
       }
     });
-    for (int count = 0; made < 100; ++count) {
+    for (int count = 1; made < 100; ++count) {
+      const int made_before = made;
       step([&] { writer_.step(); });
-      writer_.idle(count);
+      writer_.idle();
+      if (count % 100 != 0) continue;
+      ASSERT_TRUE(made_one.wait_until([&] { return made > made_before; }, 10min));
     }
   }
   EXPECT_THAT(mirror.steps(), testing::Not(testing::IsEmpty()));

@@ -11,6 +11,8 @@ namespace tickrec::capture {
 // The room's end of a PageTransfer: a thread that gives way to hashing, and never holds up a step.
 // When asked, it copies changed pages while the room is idle, over as many steps as it takes to
 // catch up. Now and then it checks the whole world as well, and sends none that fails.
+//
+// A room that runs late has too little idle time for that, so its tick thread helps.
 class PageSender {
  public:
   // `space` is the transfer's. It rings `filled` whenever the transfer has become full.
@@ -20,12 +22,18 @@ class PageSender {
   // Puts the whole world on the transfer, on this thread, before any mirror asks. It must be
   // hashed.
   void fill_unasked();
+  // Call it on the tick thread before each step. If the transfer has been waiting for many steps,
+  // it copies for about `spare` of processor time. It never waits.
+  void help(Duration spare);
 
  private:
   void work();
-  // Returns whether it had copied everything before the next step began.
-  bool catch_up();
+  // Each returns whether it had copied everything before the next step began, `deadline` passed or
+  // it needed more than `most_slots`.
+  bool fill(Deadline deadline, size_t most_slots);
+  bool catch_up(Deadline deadline, size_t most_slots);
   void copy(size_t block, PageSet pages);
+  void prepare_slots();
   void free_spare_slots();
 
   std::span<const char> world_;
@@ -34,7 +42,8 @@ class PageSender {
   const std::span<char> space_;
   Bell& filled_;
 
-  std::mutex mutex_;  // fill_unasked() works on its caller's thread. No step takes this.
+  std::atomic<uint64_t> steps_waited_ = 0;
+  std::mutex mutex_;              // For all below. The tick thread only tries it.
   std::vector<PageSet> suspect_;  // May differ from the transfer, whatever the feed says.
   WorldCheck check_;
   size_t next_block_ = 0;

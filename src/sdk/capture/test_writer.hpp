@@ -46,21 +46,10 @@ class TestWriter {
   }
   size_t below(size_t limit) { return random_() % limit; }
 
-  // Under a sanitizer, a copy never catches up in 0.2 ms. So there a test that waits for
-  // checkpoints plays in rounds, each with twice the idle time of the last.
-  static constexpr int kRoundSteps = 5000;
-  void idle(int step) {
-    const int round = kIsSanitized ? step / kRoundSteps : 0;
-    std::this_thread::sleep_for(std::chrono::microseconds(below(size_t{200} << round)));
-  }
+  // So briefly that the next step often interrupts a copy. On a slow machine, it always does.
+  void idle() { std::this_thread::sleep_for(std::chrono::microseconds(below(200))); }
 
  private:
-#ifdef TICKREC_SANITIZED
-  static constexpr bool kIsSanitized = true;
-#else
-  static constexpr bool kIsSanitized = false;
-#endif
-
   size_t pages() const { return world_.size() / kPageBytes; }
 
   // A mark may be up to a card before the write.

@@ -13,6 +13,10 @@ class WorldCheck {
   // Starts a check of a world of `pages`, if the last one was long enough ago.
   void begin_if_due(Step step, size_t pages);
 
+  bool has_unread(size_t block) const {
+    return is_under_way_ && (block >= unread_.size() || unread_[block] != 0);
+  }
+
   // These do nothing unless a check is under way.
   // Hashes what it has not seen of a block yet, and the pages that have `changed` since it did.
   void read(std::span<const char> world, size_t block, PageSet changed);

@@ -16,6 +16,7 @@ using namespace std::chrono_literals;
 class WorldCheckTest : public testing::Test {
  protected:
   static constexpr size_t kPages = 3000;
+  static constexpr Duration kPatience = 5min;
 
   void step(size_t writes) {
     capture_.begin_step();
@@ -27,8 +28,15 @@ class WorldCheckTest : public testing::Test {
   // Returns whether the room has sent a world, and not refused to.
   bool ask_for_checkpoint() {
     mirror_.catch_up();
-    while (!is_full() && !capture_feed_->has_missed_write()) std::this_thread::sleep_for(1ms);
+    const Clock::time_point end = Clock::now() + kPatience;
+    while (!is_full() && !capture_feed_->has_missed_write() && Clock::now() < end)
+      std::this_thread::sleep_for(1ms);
     return is_full();
+  }
+  bool take_checkpoint() {
+    mirror_.catch_up();  // The transfer may be full of an earlier step.
+    return mirror_.catch_up() ||
+           (filled_.wait_until([&] { return is_full(); }, kPatience) && mirror_.catch_up());
   }
 
   std::unique_ptr<CaptureFeed> capture_feed_ = std::make_unique<CaptureFeed>();
@@ -59,12 +67,30 @@ TEST_F(WorldCheckTest, AWorldWithAMissedWriteIsNoCheckpointAndEndsTracking) {
 }
 
 TEST_F(WorldCheckTest, ChecksThatStepsInterruptRaiseNoFalseAlarm) {
-  int checkpoints = 0;
-  for (int count = 0; count < TestWriter::kRoundSteps || checkpoints < 20; ++count) {
-    step(writer_.below(40));
-    if (mirror_.catch_up()) ++checkpoints;
-    writer_.idle(count);
-    ASSERT_TRUE(capture_.tracks_writes()) << "step " << count;
+  for (int checkpoints = 0; checkpoints < 20; ++checkpoints) {
+    for (int count = 0; count < 400; ++count) {  // A check falls due after 300.
+      step(writer_.below(40));
+      mirror_.catch_up();
+      writer_.idle();
+      ASSERT_TRUE(capture_.tracks_writes());
+    }
+    ASSERT_TRUE(take_checkpoint());  // It finishes any check that is under way.
+  }
+}
+
+TEST_F(WorldCheckTest, ARoomWithNoIdleTimeIsCheckedAndHasCheckpoints) {
+  const Clock::time_point end = Clock::now() + kPatience;
+  for (Step newest; newest < Step(700); newest = mirror_.catch_up().value_or(newest)) {
+    ASSERT_LT(Clock::now(), end) << "no checkpoint after step " << newest.number();
+    if (capture_feed_->begun() != Step()) {
+      capture_.end_step();
+      capture_.settle();
+    }
+    sender_.help(1h);
+    capture_.begin_step();
+    writer_.scatter(40);
+    std::this_thread::sleep_for(100us);
+    ASSERT_TRUE(capture_.tracks_writes());
   }
 }
 

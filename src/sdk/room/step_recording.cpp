@@ -13,6 +13,9 @@ constexpr capture::Duration kUnpacedPatience = 5s;
 // And this long for one to take more of its log. An uplink may itself wait 10 s for its recorders.
 constexpr capture::Duration kUnpacedPatienceForLog = 15s;
 
+// What a step of a room with no idle time may spend on copying pages for a checkpoint.
+constexpr capture::Duration kMostHelp = 400us;
+
 // A smaller one is copied in less time than it takes to ask for the time.
 constexpr size_t kReadingWorthTiming = 4096;
 
@@ -65,6 +68,9 @@ void StepRecording::before_step(Step step, BytesView actions) {
   const capture::Duration began = capture::thread_cpu_time();
   follow_tick_thread();
   if (crash_report_) crash_report_->between_steps();
+  // The next step is taken to cost what the last one did, so that helping costs it no hash.
+  const capture::Duration spare = capture::Capture::kAllowance - caught_up_in_ - last_step_cost_;
+  link_.help_checkpoint(std::min(spare, kMostHelp));
   step_ = step;
   log(actions);
   shared_.stepping_since = capture::Clock::now();
@@ -95,8 +101,8 @@ void StepRecording::after_step(MessageDigest messages) {
   if (mark_allowance_ && !capture_.follows_marks()) do_without_marks();
   if (!hash && options_.unpaced) hash = capture_.settle();
   shared_.counters.tracks_writes = capture_.tracks_writes();
-  shared_.counters.count_step(added_ + capture_.added_during_step() +
-                              (capture::thread_cpu_time() - began));
+  last_step_cost_ = capture_.added_during_step() + (capture::thread_cpu_time() - began);
+  shared_.counters.count_step(added_ + last_step_cost_);
   if (hash) settle(hash);
   if (!options_.unpaced || !keeper_) return;
   writer_.wait_for_reader(kUnpacedPatienceForLog);

@@ -80,6 +80,7 @@ class StepRecording {
   bool settled_ = false;  // Whether step_ has had its hash logged, or been given up on.
   std::exception_ptr on_hash_error_;
   capture::Duration caught_up_in_{};
+  capture::Duration last_step_cost_{};  // What recording added in and after the last step.
   capture::Duration added_{};
   capture::Duration game_began_{};  // On the tick thread's own clock.
   uint64_t tick_thread_ = 0;

@@ -34,6 +34,8 @@ class RoomEnd {
 
   // ---- The tick thread ----
 
+  // Before each step. See PageSender::help().
+  void help_checkpoint(capture::Duration spare) { filler_.help(spare); }
   // Once the capture has begun the step. After a gap, the next checkpoint has every page, so that
   // any uplink can make a base of it.
   void on_begun(Step step) const;
