@@ -102,6 +102,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Blocks that no pointer leads to](unreached-blocks.md)
 - [Which Lua keys are new](lua-keys.md)
 - [Running all of a patch](whole-patch.md)
+- [Typed values in checks](typed-values-in-checks.md)
 - [Excluding luck from a proof](excluding-luck.md)
 - [Judging verdicts against a ground truth](judging-verdicts.md)
 - [The limits that a verdict still has](remaining-limits.md)

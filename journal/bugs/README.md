@@ -185,19 +185,19 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A false "Differs" if a reordered base is reached before its subclass](base-reached-first.md): **open**
 - [A patch that tests a new field of a dead value for one number can be proved](made-up-field-of-a-dead-value.md): **open**
 - [A pointer to `fire<5>` passes for one to `fire<3>`](pointer-to-another-instance.md): **open**
-- [In a check, a pointer to a wide text is unequal to that text](pointer-to-wide-text-in-a-check.md): **open**
+- [In a check, a pointer to a wide text is unequal to that text](pointer-to-wide-text-in-a-check.md)
 - [A gateway on the smaller side of a split shows what has since changed](smaller-side-shows-old-facts.md): **open**
 - [What a union's other member left behind is a difference](union-stale-bytes.md): **open**
 - [A widening that was never acknowledged shows as its mark's window](unsaved-widening-is-shown.md): **open**
 - [A change in a block that only an offset leads to could be missed](block-behind-an-offset.md): **partly fixed**
 - [A patch that only puts a bug off, or makes it far rarer, is proved](bug-put-off.md): **partly fixed**
 - [State that a callback writes was taken for a constant](callback-writes-missed.md): **partly fixed**
-- [A misspelt name of an enum's value is unequal in silence](check-misspelt-enumerator.md): **partly fixed**
-- [A check ordered two enums by the alphabet](check-orders-enums-by-alphabet.md): **partly fixed**
-- [`tostring` of a pointer gave its target's contents](check-pointer-text-is-no-path.md): **partly fixed**
+- [A misspelt name of an enum's value is unequal in silence](check-misspelt-enumerator.md)
+- [A check ordered two enums by the alphabet](check-orders-enums-by-alphabet.md)
+- [`tostring` of a pointer gave its target's contents](check-pointer-text-is-no-path.md)
 - [Static members of a counted class template are paired by their number](counted-static-members.md): **partly fixed**
 - [A difference or a crash that only the hand-over caused was put down to the patch](difference-that-the-hand-over-made.md): **partly fixed**
-- [A duration was taken for a position in the game's map](duration-key-taken-for-position.md): **partly fixed**
+- [A duration was taken for a position in the game's map](duration-key-taken-for-position.md)
 - [An array's end was taken for the raw memory that follows it](end-before-raw-memory.md): **partly fixed**
 - [A changed event in a queue was inconclusive if events have a pointer](event-queue-doubted.md): **partly fixed**
 - [A kept Lua function was not seen to be stale if its code lived on elsewhere](kept-function-from-a-changed-slot.md): **partly fixed**
@@ -489,7 +489,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Other promises
 
-- [A check's count by a byte is an error if the table has a one-letter field](check-byte-taken-for-a-letter.md): **open**
+- [A check's count by a byte is an error if the table has a one-letter field](check-byte-taken-for-a-letter.md)
 - [An engine's steady clock can go back in a room that is opened from a `world_file`](engine-clock-goes-back.md): **open**
 - [A heavy step goes unhashed if the room has no idle time after it](heavy-steps-go-unhashed.md): **open**
 - [A step that reads over 48 MiB cannot be marked, and a room's later crashes get no mark](large-read-is-a-gap.md): **open**
@@ -502,7 +502,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`status` does not warn of a worker that cannot be called](unreachable-worker-no-warning.md): **open**
 - [What a client drops is listed nowhere if it never reaches the uplink again](unreached-client-drops-unlisted.md): **open**
 - [No patch could be tried on a game with a global that is aligned to 2 MiB](aligned-global-blocks-patches.md): **partly fixed**
-- [Two sound checks are errors](check-refuses-plain-lua.md): **partly fixed**
+- [Two sound checks are errors](check-refuses-plain-lua.md)
 - [A test of the list's focus failed once under load](focus-test-failed-once.md): **partly fixed**
 - [Pages of the manual contradicted each other, and some tests passed without running](manual-contradictions.md): **partly fixed**
 - [Write marks could add over 2 ms to a step by design](marks-pass-two-ms-by-design.md): **partly fixed**

@@ -1,5 +1,5 @@
 # A check's count by a byte is an error if the table has a one-letter field
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** a model tester. The refusal of [a key in another spelling](check-keys-of-another-spelling.md) caused it.
 
@@ -12,4 +12,6 @@ A table that has a number as a key is already let through, and nothing else tell
 
 **Cost.** Such a check needs `rawget`, as the error says.
 
-**Test.** One case of `tests/e2e/checks/test_check_meanings.py::test_a_key_that_the_game_would_miss_too_is_no_error` is expected to fail.
+**Ended by** a decision, in [typed values](../typed-values-in-checks.md): one look-up cannot have two results, so the error stays, as a rule of the manual.
+
+**Test.** `tests/e2e/checks/test_check_meanings.py::test_an_enum_or_a_char_is_not_missed_as_a_key` has the error, and the test after it `rawget`.

@@ -1,5 +1,5 @@
 # A misspelt name of an enum's value is unequal in silence
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester, as a lead.
 
@@ -14,4 +14,6 @@ or both names of one that the patch renames. It may also start `last` as "none" 
 
 **Cost.** A check needs `rawequal` for a value that only another build has, if its name is such a slip for one that this build has, as `Flight` is for `Fight`.
 
-**Test.** `tests/e2e/checks/test_check_comparisons.py::test_a_comparison_that_cannot_be_made_is_an_error`. The scoped name and `Chsae` were seen to fail without their fixes, and `Hunt` and the scoped name beside the game's own are expected to fail. `test_a_text_that_an_enum_lacks_may_be_meant` guards the other side.
+**Ended by** [typed values](../typed-values-in-checks.md), which replaced that fix. An enum knows its names, so any other text is an error, and `.name` serves for another build's.
+
+**Test.** `tests/e2e/checks/test_check_comparisons.py::test_a_comparison_that_cannot_be_made_is_an_error`.

@@ -1,5 +1,5 @@
 # A check ordered two enums by the alphabet
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester, on e554561 too.
 
@@ -16,4 +16,6 @@ A later model tester showed that `math.max` and a plain `table.sort` compare ins
 
 **Cost.** About 0.15 µs for each other comparison. Texts that a check makes itself cannot be ordered if they are such names, nor can the names where any order would do.
 
-**Test.** The cases with "alphabet" of `tests/e2e/checks/test_check_comparisons.py::test_a_comparison_that_cannot_be_made_is_an_error`, seen to fail without the fix. `test_other_values_keep_their_order` guards the other side. One case of each is expected to fail.
+**Ended by** [typed values](../typed-values-in-checks.md), which replaced that fix. An enum orders by its value, also inside Lua's library.
+
+**Test.** `tests/e2e/checks/test_check_comparisons.py::test_an_enum_compares_as_it_does_in_the_game`.

@@ -1,5 +1,5 @@
 # `tostring` of a pointer gave its target's contents
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester, for a `shared_ptr`.
 
@@ -14,5 +14,6 @@ The path of such a pointer is its own name, which moves when another pointer tak
 
 **Cost.** Two such objects with equal contents have different texts.
 
-**Test.** `tests/e2e/checks/test_check_places.py::test_a_pointers_text_changes_with_a_target_that_looks_alike`, seen to fail without the fix. The test after it is expected to fail for an owner,
-and the next three were seen to fail with the first fix.
+**Ended by** a decision, in [typed values](../typed-values-in-checks.md): the text is true, and the manual says which one a pointer has.
+
+**Test.** `tests/e2e/checks/test_check_places.py::test_a_pointers_text_changes_with_the_contents_only_if_it_shows_them`.

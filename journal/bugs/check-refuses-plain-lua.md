@@ -1,5 +1,5 @@
 # Two sound checks are errors
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 **Found by** a model tester.
 
@@ -12,4 +12,6 @@ and answering "false" there lets `w.is_on == 1` pass a check in silence. `rawequ
 
 **Cost.** A check has four fewer of Lua's 200 locals at its top level.
 
-**Test.** `tests/e2e/checks/test_check_meanings.py::test_plain_lua_is_no_error`. Its first case was seen to fail without the fix, and its last is expected to fail.
+**Ended by** a decision, in [typed values](../typed-values-in-checks.md): a number never compares with a boolean, whatever the check has read, and the error names `rawequal`.
+
+**Test.** `tests/e2e/checks/test_check_meanings.py::test_plain_lua_is_no_error`.

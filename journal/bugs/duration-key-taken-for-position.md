@@ -1,5 +1,5 @@
 # A duration was taken for a position in the game's map
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester. The fix that makes a duration a table's key by its value caused it.
 
@@ -17,4 +17,6 @@ Any other index up to the size is still a position. Refusing those was weighed, 
 
 **Cost.** A field that is a position in a map needs `+ 0`. Two more registry writes for each `[]` in a check, and one walk of a map in each step that indexes past its end. A walk for each such index ran a check out of time, as a model tester showed.
 
-**Test.** `tests/e2e/checks/test_check_meanings.py::test_a_key_or_a_letter_of_another_type_is_no_pass`, `test_a_count_is_an_index_and_a_variants_pointer_is_no_number` and `test_an_id_is_not_taken_for_a_position`, seen to fail without their fixes. `test_a_key_below_a_maps_size_is_no_pass` is expected to fail.
+**Ended by** [typed values](../typed-values-in-checks.md), which replaced those guesses. A map has no `[]`, but `get`, `has` and `at`.
+
+**Test.** `tests/e2e/checks/test_check_meanings.py::test_a_key_below_a_maps_size_is_no_pass`, and `test_check_types.py`.

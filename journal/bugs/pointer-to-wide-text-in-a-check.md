@@ -1,5 +1,5 @@
 # In a check, a pointer to a wide text is unequal to that text
-Kind: verdict. State: open.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester.
 
@@ -11,4 +11,6 @@ Kind: verdict. State: open.
 
 **Cost.** None.
 
-**Test.** `test_a_pointer_to_a_wide_text_is_not_unequal_to_that_text` in `tests/e2e/checks/test_check_values.py`, which is expected to fail.
+**Ended by** [typed values](../typed-values-in-checks.md). Beside a text, such a pointer or array is read as one.
+
+**Test.** `tests/e2e/checks/test_check_values.py::test_a_pointer_to_a_wide_text_is_not_unequal_to_that_text`, and `test_check_types.py`.

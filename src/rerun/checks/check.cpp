@@ -3,9 +3,9 @@
 #include "base/files.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
-#include "rerun/checks/lua_misspellings.hpp"
 #include "rerun/checks/lua_source.hpp"
 #include "rerun/checks/lua_values.hpp"
+#include "state/scripts/function.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -105,11 +105,11 @@ int Check::load(lua_State* lua) {
   lua_register(lua, "note", guarded<note>);
   const std::string name = "@" + source.name;
   // As it is written first, so that a syntax error quotes that.
-  for (const std::string& text : {source.lua, adapted_source(source.lua)}) {
+  const std::string written(scripts::source_in(source.lua));
+  for (const std::string& text : {written, adapted_source(written)}) {
     if (luaL_loadbufferx(lua, text.data(), text.size(), name.c_str(), "t") != LUA_OK)
       return lua_error(lua);
   }
-  note_written_texts(lua, source.lua);
   call_watched(lua, 0, 0);
   if (lua_getglobal(lua, "check") != LUA_TFUNCTION) {
     fail(Cause::kInvalid, "{} must define function check(world, step)", source.name);

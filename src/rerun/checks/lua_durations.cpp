@@ -39,8 +39,6 @@ uint64_t number_after(char mark, std::string_view unit) {
 
 }  // namespace
 
-bool has_calculated_with_durations(lua_State* lua) { return use_in(lua).has_calculated; }
-
 void reconcile_units(lua_State* lua, const std::array<std::string_view, 2>& units,
                      Operation operation) {
   if (units[0].empty() && units[1].empty()) return;

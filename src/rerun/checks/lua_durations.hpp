@@ -16,7 +16,4 @@ enum class Operation : uint8_t { kComparison, kCalculation };
 void reconcile_units(lua_State* lua, const std::array<std::string_view, 2>& units,
                      Operation operation);
 
-// In any step so far.
-bool has_calculated_with_durations(lua_State* lua);
-
 }  // namespace tickrec::rerun

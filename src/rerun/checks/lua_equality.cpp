@@ -3,7 +3,6 @@
 #include <initializer_list>
 
 #include "rerun/checks/lua_plumbing.hpp"
-#include "rerun/checks/lua_unsigned.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -25,12 +24,9 @@ int compare_with_left(lua_State* lua) {
   if (top <= 0 || !lua_isboolean(lua, 1))
     return luaL_error(lua, "attempt to compare a boolean by its size");
   lua_rawgeti(lua, kNoted, top);
-  bool is_equal = lua_compare(lua, 2, 3, LUA_OPEQ) != 0;
-  const auto is_text_or_large = [&](int operand) {
-    return lua_type(lua, operand) == LUA_TSTRING || large_unsigned(lua, operand);
-  };
+  bool is_equal = lua_rawequal(lua, 2, 3) != 0;
   if (!is_equal && !lua_isnil(lua, 2) && !lua_isnil(lua, 3) &&
-      (lua_type(lua, 2) != lua_type(lua, 3) || is_text_or_large(2) || is_text_or_large(3))) {
+      (lua_type(lua, 2) != lua_type(lua, 3) || lua_type(lua, 2) == LUA_TUSERDATA)) {
     lua_pushvalue(lua, lua_upvalueindex(2));
     lua_insert(lua, 2);
     lua_call(lua, 2, 1);

@@ -3,7 +3,8 @@
 #include <lua.hpp>
 
 // Lua asks no metamethod whether an object equals a number or a text, and just says no. A check
-// would then pass in silence, for a large id or a pointer to a number. `<` does ask, and binds as
+// would then pass in silence, for an enum, a large id or a pointer to a number. `<` does ask, and
+// binds as
 // `==` does. So `a == b` is compiled as `a > MARK < b`: the first half notes `a` and gives a
 // boolean, and the second is a boolean's to answer.
 namespace tickrec::rerun {
@@ -11,8 +12,8 @@ namespace tickrec::rerun {
 constexpr const char* kEqualsMark = "tickrec_equals";
 constexpr const char* kDiffersMark = "tickrec_differs";
 
-// `are_equal` is given the two operands, if neither is nil, and Lua finds them unequal for being of
-// two types or different texts.
+// `are_equal` is given the two operands if neither is nil, and they are of two types or are
+// userdata.
 void open_equality(lua_State* lua, lua_CFunction are_equal);
 
 }  // namespace tickrec::rerun

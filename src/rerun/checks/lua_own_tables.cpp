@@ -77,7 +77,8 @@ std::string shown(lua_State* lua, int key) {
 }
 
 std::string_view advice_on(Sort sort) {
-  if (sort == Sort::kEnum) return "an enum reads as its first name, so use that as the key";
+  if (sort == Sort::kEnum)
+    return "as a key an enum is its first name, so use that, or write .value";
   if (sort == Sort::kBool) return "a bool reads as true or false, so use those as the keys";
   return "a char reads as a number, so use string.byte or string.char";
 }

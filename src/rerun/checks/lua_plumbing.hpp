@@ -1,8 +1,45 @@
 #pragma once
 
+#include <exception>
 #include <lua.hpp>
+#include <string_view>
+
+#include "rerun/process/watchdog.hpp"
 
 namespace tickrec::rerun {
+
+// lua_call(), which the watchdog may abandon.
+inline void call_watched(lua_State* lua, int arguments, int results) {
+  const Abandonable yes(true);
+  lua_call(lua, arguments, results);
+}
+
+// Lets a C function throw Error, and its text become a Lua error with the check's line.
+template <lua_CFunction function>
+int guarded(lua_State* lua) {
+  const Abandonable no(false);
+  try {
+    return function(lua);
+  } catch (const std::exception& error) {
+    return luaL_error(lua, "%s", error.what());
+  }
+}
+
+// Of a string.
+inline std::string_view text_at(lua_State* lua, int index) {
+  size_t size = 0;
+  const char* const text = lua_tolstring(lua, index, &size);
+  return {text, size};
+}
+
+// A type of userdata, whose metatable is out of a check's reach.
+inline void define_type(lua_State* lua, const char* name, const luaL_Reg* methods) {
+  luaL_newmetatable(lua, name);
+  luaL_setfuncs(lua, methods, 0);
+  lua_pushboolean(lua, 0);
+  lua_setfield(lua, -2, "__metatable");
+  lua_pop(lua, 1);
+}
 
 // A table that does not keep its values alive.
 inline void push_weak_table(lua_State* lua) {

@@ -2,23 +2,15 @@
 
 #include <string>
 #include <string_view>
-#include <vector>
 
 namespace tickrec::rerun {
 
 // Lua asks no metamethod what an object is as a key, so `t[key]` is compiled as `t[THIS(key)]`.
-// A key that is written as a field, as `hit.enemy` is, gets THIS itself as a second argument.
 constexpr const char* kKeyFunction = "tickrec_key";
 
 // A check as it is compiled: with its large numerals as lua_unsigned.hpp has them, its `==` and
-// `~=` as lua_equality.hpp does, its `<` and the like as lua_order.hpp does, its tables as
-// lua_own_tables.hpp does, and its keys as above. Every line is where it was.
+// `~=` as lua_equality.hpp does, its tables as lua_own_tables.hpp does, and its keys as above.
+// Every line is where it was.
 std::string adapted_source(std::string_view source);
-
-struct QuotedText {
-  std::string_view text;  // As it is written between its quotes.
-  bool is_compared;       // Whether it stands beside `==` or `~=`.
-};
-std::vector<QuotedText> quoted_texts(std::string_view source);
 
 }  // namespace tickrec::rerun

@@ -86,11 +86,6 @@ int compare(lua_State* lua) {
   return 1;
 }
 
-int are_equal(lua_State* lua) {
-  lua_pushboolean(lua, static_cast<int>(whole_argument(lua, 1) == whole_argument(lua, 2)));
-  return 1;
-}
-
 template <typename Operation>
 int combine_bits(lua_State* lua) {
   push_unsigned(lua, Operation()(bits_argument(lua, 1), bits_argument(lua, 2)));
@@ -220,20 +215,10 @@ int unpack(lua_State* lua) {
   return lua_gettop(lua) - 1;
 }
 
-// The second operand may be a mark of lua_order.hpp, which Lua would ask only after the first.
-int bitwise_or(lua_State* lua) {
-  if (!lua_istable(lua, 2) || luaL_getmetafield(lua, 2, "__bor") == LUA_TNIL)
-    return combine_bits<std::bit_or<>>(lua);
-  lua_insert(lua, 1);
-  lua_call(lua, 2, 1);
-  return 1;
-}
-
 }  // namespace
 
 void open_unsigned_library(lua_State* lua) {
-  constexpr luaL_Reg kMethods[] = {{"__eq", are_equal},
-                                   {"__lt", compare<std::less<>>},
+  constexpr luaL_Reg kMethods[] = {{"__lt", compare<std::less<>>},
                                    {"__le", compare<std::less_equal<>>},
                                    {"__add", calculate_in_a_word<std::plus<>>},
                                    {"__sub", calculate<std::minus<>>},
@@ -243,7 +228,7 @@ void open_unsigned_library(lua_State* lua) {
                                    {"__idiv", calculate<FloorDivision>},
                                    {"__unm", negate},
                                    {"__band", combine_bits<std::bit_and<>>},
-                                   {"__bor", bitwise_or},
+                                   {"__bor", combine_bits<std::bit_or<>>},
                                    {"__bxor", combine_bits<std::bit_xor<>>},
                                    {"__shl", combine_bits<Shift<true>>},
                                    {"__shr", combine_bits<Shift<false>>},
@@ -251,12 +236,7 @@ void open_unsigned_library(lua_State* lua) {
                                    {"__tostring", as_text},
                                    {"__concat", concatenate},
                                    {}};
-  luaL_newmetatable(lua, kUnsignedType);
-  luaL_setfuncs(lua, kMethods, 0);
-  lua_pushboolean(lua, 0);
-  lua_setfield(lua, -2, "__metatable");
-  lua_pop(lua, 1);
-
+  define_type(lua, kUnsignedType, kMethods);
   push_weak_table(lua);
   lua_setfield(lua, LUA_REGISTRYINDEX, kObjectsByBits);
   lua_register(lua, kLiteralFunction, literal);

@@ -6,12 +6,11 @@
 #include "base/text.hpp"
 #include "rerun/checks/identity.hpp"
 #include "rerun/checks/lua_durations.hpp"
+#include "rerun/checks/lua_enums.hpp"
 #include "rerun/checks/lua_equality.hpp"
+#include "rerun/checks/lua_handles.hpp"
 #include "rerun/checks/lua_kept_keys.hpp"
-#include "rerun/checks/lua_misspellings.hpp"
-#include "rerun/checks/lua_names.hpp"
-#include "rerun/checks/lua_order.hpp"
-#include "rerun/checks/lua_origins.hpp"
+#include "rerun/checks/lua_maps.hpp"
 #include "rerun/checks/lua_own_tables.hpp"
 #include "rerun/checks/lua_plumbing.hpp"
 #include "rerun/checks/lua_source.hpp"
@@ -28,11 +27,8 @@ using types::Value;
 constexpr const char* kPartType = "tickrec.part";
 constexpr const char* kCurrentStep = "tickrec.step";
 constexpr const char* kKeysOfThisStep = "tickrec.keys";
-constexpr const char* kKeysOfMaps = "tickrec.map_keys";  // Of this step.
-// The count of the duration that the last `[]` had for its key, if it had one.
-constexpr const char* kLastDurationKey = "tickrec.duration_key";
-// Whether the last `[]` had its key written as a field.
-constexpr const char* kLastKeyWasAField = "tickrec.field_key";
+// The enum that the last `[]` had for its key, if it had one.
+constexpr const char* kLastEnumKey = "tickrec.enum_key";
 // In percent. A dead part counts as alive for one more cycle, since it has a finaliser. At Lua's
 // own 200, a loop that only reads would therefore grow without end.
 constexpr int kCollectorsPause = 150;
@@ -116,6 +112,12 @@ bool are_raw_equal(lua_State* lua, int first, int second) {
 
 int raw_equal(lua_State* lua) {
   luaL_checkany(lua, 2);
+  for (const int operand : {1, 2}) {
+    replace_enum_by_name(lua, operand);
+    if (type_of_handle(lua, operand) == nullptr) continue;
+    luaL_tolstring(lua, operand, nullptr);
+    lua_replace(lua, operand);
+  }
   lua_pushboolean(lua, static_cast<int>(are_raw_equal(lua, 1, 2)));
   return 1;
 }
@@ -138,14 +140,16 @@ void push_value(lua_State* lua, const std::optional<Value>& value, lua_Integer s
   }
   if (value->form() != Value::Form::kScalar)
     return push_part(lua, *value, step, is_reference || value->type().is_reference);
+  if (value->type().kind == types::Kind::kEnum && !value->type().enumerators.empty())
+    return push_enum(lua, {&value->type(), value->integer()});
   types::Scalar scalar = value->scalar();
   if (value->type().kind == types::Kind::kText) {
     std::string& text = std::get<std::string>(scalar);
     text.resize(std::min(text.find('\0'), text.size()));
   }
-  if (auto* const name = std::get_if<std::string>(&scalar)) complete_name(lua, *value, *name);
+  if (auto* const text = std::get_if<std::string>(&scalar); text != nullptr && is_handle(*value))
+    return push_handle(lua, *value, std::move(*text));
   std::visit(PushScalar{lua}, scalar);
-  note_origin(lua, *value);
   note_spellings(lua, value->type());
 }
 
@@ -192,7 +196,7 @@ bool is_unnamed_key(lua_State* lua, int key) {
   lua_tointegerx(lua, key, &is_whole);
   return lua_isboolean(lua, key) || luaL_testudata(lua, key, kPartType) != nullptr ||
          (lua_type(lua, key) == LUA_TNUMBER && is_whole == 0) ||
-         (lua_type(lua, key) == LUA_TSTRING && type_of_handle(lua_tostring(lua, key)) != nullptr);
+         type_of_handle(lua, key) != nullptr;
 }
 
 int look_up_unnamed_key(lua_State* lua) {
@@ -211,8 +215,8 @@ int look_up_unnamed_key(lua_State* lua) {
 // `type`, which gives for a script's value what it gives the script.
 int type_of(lua_State* lua) {
   const auto* const part = static_cast<Part*>(luaL_testudata(lua, 1, kPartType));
-  const char* type =
-      lua_type(lua, 1) == LUA_TSTRING ? type_of_handle(lua_tostring(lua, 1)) : nullptr;
+  replace_enum_by_name(lua, 1);
+  const char* type = type_of_handle(lua, 1);
   if (part != nullptr && part->object.type().kind == types::Kind::kLuaState) type = "table";
   if (large_unsigned(lua, 1)) type = "number";
   if (type == nullptr) return call_original(lua);
@@ -220,96 +224,46 @@ int type_of(lua_State* lua) {
   return 1;
 }
 
-// A map of C++ is a list too, in which the count would be taken for a position.
-void refuse_duration_as_index(lua_State* lua, int index) {
-  lua_rawgetp(lua, LUA_REGISTRYINDEX, kLastDurationKey);
-  if (lua_rawequal(lua, -1, index) != 0) {
-    fail(Cause::kInvalid,
-         "a duration is no index of the game's list or map; search a map with `each`, or write "
-         "`.__r` for a position");
+// as_key() has made an enum its name. This is its number, if that name is the index.
+std::optional<int64_t> enum_behind_index(lua_State* lua) {
+  lua_rawgetp(lua, LUA_REGISTRYINDEX, kLastEnumKey);
+  const EnumValue* const key = enum_at(lua, -1);
+  lua_pop(lua, 1);  // The registry keeps it.
+  const std::string* const name =
+      key != nullptr ? key->type->enumerator_name(key->number) : nullptr;
+  return name != nullptr && *name == text_at(lua, 2) ? std::optional(key->number) : std::nullopt;
+}
+
+void refuse_enum_that_a_script_keeps_by_number(lua_State* lua, const Value& table) {
+  if (const auto number = enum_behind_index(lua); number && table.element(*number)) {
+    fail(Cause::kInvalid, "this table has no key '{}', but has its number; write .value or .name",
+         printable(text_at(lua, 2)));
   }
-  lua_pop(lua, 1);
-}
-
-std::optional<Value> key_at(const Value& map, uint64_t position, std::string_view* unit) {
-  std::optional<Value> key = map.element(position);
-  if (key && &map.type().key() != map.type().element) key = key->field("first");
-  if (key) key = unwrapped(*key, unit);
-  return key && key->type().is_number() ? key : std::nullopt;
-}
-
-std::optional<uint64_t> whole_number_in(const Value& key) {
-  const types::Scalar number = key.scalar();
-  if (const auto* const whole = std::get_if<int64_t>(&number)) return *whole;
-  if (const auto* const bits = std::get_if<uint64_t>(&number)) return *bits;
-  return std::nullopt;
-}
-
-// Pushes a table that has each of its keys that is a whole number, and whether that is a duration.
-void push_keys_of(lua_State* lua, const Value& map) {
-  const auto identity =
-      static_cast<lua_Integer>(types::mix(map.address(), reinterpret_cast<uintptr_t>(&map.type())));
-  lua_getfield(lua, LUA_REGISTRYINDEX, kKeysOfMaps);
-  if (lua_rawgeti(lua, -1, identity) != LUA_TNIL) return;
-  lua_newtable(lua);
-  for (uint64_t position = 0; position < map.size(); ++position) {
-    std::string_view unit;
-    const std::optional<Value> key = key_at(map, position, &unit);
-    if (!key) break;
-    const std::optional<uint64_t> number = whole_number_in(*key);
-    if (!number) continue;
-    lua_pushboolean(lua, static_cast<int>(!unit.empty()));
-    lua_rawseti(lua, -2, static_cast<lua_Integer>(*number));
-  }
-  lua_pushvalue(lua, -1);
-  lua_rawseti(lua, -4, identity);
-}
-
-// Lua's own functions index a list too, and have no `[]`.
-bool is_index_a_field(lua_State* lua) {
-  lua_rawgetp(lua, LUA_REGISTRYINDEX, kLastKeyWasAField);
-  const bool was_a_field = lua_toboolean(lua, -1) != 0;
-  lua_pop(lua, 1);
-  lua_Debug caller;
-  return was_a_field && lua_getstack(lua, 1, &caller) != 0 && lua_getinfo(lua, "S", &caller) != 0 &&
-         std::strcmp(caller.what, "C") != 0;
-}
-
-// For an index before the end. A field, such as an id, is far likelier to be a key than a position.
-void refuse_field_as_position(lua_State* lua, const Value& list, uint64_t index) {
-  if (!list.type().is_table() || !is_index_a_field(lua)) return;
-  std::string_view unit;
-  const std::optional<Value> key = key_at(list, index, &unit);
-  if (!key || whole_number_in(*key).value_or(index) == index) return;
-  fail(Cause::kInvalid,
-       "an index is a position in this map or set of the game's, and the key there is another; "
-       "search it with `each`, or add `+ 0` if a position is meant");
-}
-
-// For an index past the end. A loop over positions may stop at the first of those, but a field is
-// likelier to be a key, and so is a count in a check that calculates with durations.
-void refuse_key_as_position(lua_State* lua, const Value& list, uint64_t index) {
-  if (!list.type().is_table()) return;
-  push_keys_of(lua, list);
-  if (lua_rawgeti(lua, -1, static_cast<lua_Integer>(index)) == LUA_TNIL) return;
-  const bool is_a_count = lua_toboolean(lua, -1) != 0 && has_calculated_with_durations(lua);
-  if (index == list.size() && !is_a_count && !is_index_a_field(lua)) return;
-  fail(Cause::kInvalid,
-       "this map or set of the game's has that key, but an index is a position in it; search "
-       "it with `each`");
 }
 
 int index_part(lua_State* lua) {
-  if (first_argument(lua).object.form() == Value::Form::kTable && is_unnamed_key(lua, 2))
-    return look_up_unnamed_key(lua);
+  const Value& object = first_argument(lua).object;
+  if (object.type().is_table()) return index_map(lua);
+  const Value::Form form = object.form();
+  if (form == Value::Form::kTable && is_unnamed_key(lua, 2)) return look_up_unnamed_key(lua);
+  if (form != Value::Form::kTable && form != Value::Form::kStruct &&
+      lua_type(lua, 2) == LUA_TSTRING) {
+    if (const auto text = text_at(lua, 2) == "text" ? object.wide_text() : std::nullopt) {
+      PushScalar{lua}(*text);
+      return 1;
+    }
+    if (const std::optional<int64_t> number = enum_behind_index(lua)) {
+      lua_pushinteger(lua, *number);
+      lua_replace(lua, 2);
+    } else if (const auto end = scalar_behind(object); end && !end->type().enumerators.empty()) {
+      push_world_value(lua, end);
+      lua_getfield(lua, -1, lua_tostring(lua, 2));
+      return 1;
+    }
+  }
   if (const auto large = large_unsigned(lua, 2); large || lua_type(lua, 2) == LUA_TNUMBER) {
     const Part& list = list_argument(lua);
-    if (list.object.form() != Value::Form::kTable) refuse_duration_as_index(lua, 2);
-    const uint64_t index = large ? *large : luaL_checkinteger(lua, 2);
-    const std::optional<Value> element = list.as_list().element(index);
-    if (element) refuse_field_as_position(lua, list.as_list(), index);
-    if (!element) refuse_key_as_position(lua, list.as_list(), index);
-    push_value(lua, element, list.step);
+    push_value(lua, list.as_list().element(large ? *large : luaL_checkinteger(lua, 2)), list.step);
     return 1;
   }
   const Part& part = first_argument(lua);
@@ -318,7 +272,8 @@ int index_part(lua_State* lua) {
   const std::optional<Value> field = part.object.field({name, length});
   // A misspelt field must not read as nil. This throws, and lists the fields that there are.
   if (!field) part.object.check_path(name);
-  if (!field && part.object.form() != Value::Form::kTable) {
+  if (!field && form == Value::Form::kTable) refuse_enum_that_a_script_keeps_by_number(lua, object);
+  if (!field && form != Value::Form::kTable) {
     if (std::strpbrk(name, ".[") != nullptr)
       fail(Cause::kInvalid, "'{}' is a path, and not the name of a field", printable(name));
     // A pointer to a void* passes for one to anything.
@@ -378,8 +333,30 @@ int part_as_text(lua_State* lua) {
   return 1;
 }
 
+bool is_wide_text(lua_State* lua, int index) {
+  const Value* const object = object_at(lua, index);
+  const types::Type* const element = object != nullptr ? object->type().element : nullptr;
+  return element != nullptr && element->is_wide_character && !object->type().is_reference &&
+         (object->type().is_pointer() || object->type().kind == types::Kind::kArray);
+}
+
+// A wide text is read as one beside another text. Beside a number, it is its first character.
+void read_wide_texts(lua_State* lua) {
+  const auto is_text = [&](int operand) {
+    const Value* const object = object_at(lua, operand);
+    const std::optional<Value> end = object != nullptr ? scalar_behind(*object) : std::nullopt;
+    return lua_type(lua, operand) == LUA_TSTRING || (end && end->is_text());
+  };
+  for (const int operand : {1, 2}) {
+    if (!is_wide_text(lua, operand) || !is_text(3 - operand)) continue;
+    PushScalar{lua}(*object_at(lua, operand)->wide_text());
+    lua_replace(lua, operand);
+  }
+}
+
 // For an operator: in place of each duration, or pointer to a number or a text, that itself.
 void follow_pointers(lua_State* lua, Operation operation) {
+  read_wide_texts(lua);
   std::array<std::string_view, 2> units;
   for (int operand = 1; operand <= std::ssize(units); ++operand) {
     const auto* const part = static_cast<Part*>(luaL_testudata(lua, operand, kPartType));
@@ -396,68 +373,67 @@ void follow_pointers(lua_State* lua, Operation operation) {
 // `tonumber`, which would give nil for a reference or a duration.
 int to_number(lua_State* lua) {
   if (lua_gettop(lua) == 1) follow_pointers(lua, Operation::kCalculation);
+  replace_enum_by_name(lua, 1);
   return call_original(lua);
 }
 
-// A script's table or a variant's struct may be a number or a text at other times.
-void refuse_struct_as_plain_value(lua_State* lua, int operand, int other) {
-  const auto* const part = static_cast<Part*>(luaL_testudata(lua, operand, kPartType));
-  if (part == nullptr || (lua_isstring(lua, other) == 0 && !large_unsigned(lua, other))) return;
-  const Value& object = part->object;
-  if (object.form() == Value::Form::kTable || object.is_alternative() ||
-      (part->pointer && part->pointer->is_alternative()))
-    return;
-  fail(Cause::kInvalid,
-       "a struct or a list is no number or text; compare one of its fields, or a pointer with nil");
-}
-
-// The pointer would be followed, and its number or text compared with the other's path.
-void refuse_pointer_against_unknown(lua_State* lua, int operand, int other) {
-  if (!is_pointer_to_unknown(lua, other)) return;
-  if (!is_char_pointer(lua, operand)) {
-    if (luaL_testudata(lua, operand, kPartType) == nullptr) return;
-    const std::optional<Value> end = scalar_behind(current_part(lua, operand).object);
-    if (!end || end->type().is_pointer()) return;
+// Null for a value that may be of any type at other times: a table, a function or a variant's.
+const char* sort_of(lua_State* lua, int index) {
+  if (const auto* const part = static_cast<Part*>(luaL_testudata(lua, index, kPartType))) {
+    const bool varies = part->object.form() == Value::Form::kTable ||
+                        part->object.is_alternative() ||
+                        (part->pointer && part->pointer->is_alternative());
+    return varies ? nullptr : "a struct or a list";
   }
-  fail(Cause::kInvalid, "a pointer to void or to an unknown type compares only with another such");
+  if (lua_type(lua, index) == LUA_TNUMBER || large_unsigned(lua, index)) return "a number";
+  if (lua_type(lua, index) == LUA_TSTRING) return "a text";
+  return lua_isboolean(lua, index) ? "a boolean" : nullptr;
 }
 
-int equals_plain_value(lua_State* lua) {
-  refuse_pointer_against_unknown(lua, 1, 2);
-  refuse_pointer_against_unknown(lua, 2, 1);
-  if (!lua_isnil(lua, 1) && !lua_isnil(lua, 2)) follow_pointers(lua, Operation::kComparison);
-  const bool are_equal = lua_rawequal(lua, 1, 2) != 0 || equals_large_unsigned(lua, 1, 2) ||
-                         equals_large_unsigned(lua, 2, 1) || are_names_of_one_value(lua, 1, 2);
-  if (!are_equal) {
-    refuse_struct_as_plain_value(lua, 1, 2);
-    refuse_struct_as_plain_value(lua, 2, 1);
-    refuse_other_spelling(lua, 1, 2);
-    refuse_misspelt_name(lua, 1, 2);
-    if (!is_games_scoped_text(lua, 1) && !is_games_scoped_text(lua, 2))
-      refuse_scoped_name(lua, 1, 2);
-  }
-  lua_pushboolean(lua, static_cast<int>(are_equal));
-  return 1;
+void refuse_two_sorts(lua_State* lua) {
+  const char *const one = sort_of(lua, 1), *const other = sort_of(lua, 2);
+  if (one == nullptr || other == nullptr || std::string_view(one) == other) return;
+  const char* advice = "a char is a number, which string.byte gives of a letter";
+  if (lua_isboolean(lua, 1) || lua_isboolean(lua, 2))
+    advice = "only C takes 0 and 1 for false and true";
+  if (object_at(lua, 1) != nullptr || object_at(lua, 2) != nullptr)
+    advice = "it is no number or text, so compare one of its fields, or a pointer with nil";
+  fail(Cause::kInvalid, "{} is compared with {}: {}. For a value that may be either, use rawequal",
+       one, other, advice);
 }
 
-// A table finds an object by its identity, which is not what a duration or a reference means.
+bool equals_plain_value(lua_State* lua) {
+  follow_pointers(lua, Operation::kComparison);
+  if (lua_rawequal(lua, 1, 2) != 0) return true;
+  if (lua_isnil(lua, 1) || lua_isnil(lua, 2)) return false;
+  if (type_of_handle(lua, 1) != nullptr || type_of_handle(lua, 2) != nullptr)
+    return equals_handle(lua);
+  replace_enums_by_numbers(lua);
+  refuse_two_sorts(lua);
+  return lua_rawequal(lua, 1, 2) != 0 || equals_large_unsigned(lua, 1, 2) ||
+         equals_large_unsigned(lua, 2, 1);
+}
+
+// A table finds an object by its identity, which is not what an enum, a duration or a reference
+// means.
 int as_key(lua_State* lua) {
-  lua_pushboolean(lua, static_cast<int>(lua_tocfunction(lua, 2) == guarded<as_key>));
-  lua_rawsetp(lua, LUA_REGISTRYINDEX, kLastKeyWasAField);
   lua_settop(lua, 1);
   lua_pushnil(lua);
-  lua_rawsetp(lua, LUA_REGISTRYINDEX, kLastDurationKey);
-  const auto* const part = static_cast<Part*>(luaL_testudata(lua, 1, kPartType));
-  if (part == nullptr || part->is_key) return 1;
-  std::string_view unit;
-  if (!current_part(lua, 1).is_a_value() || !scalar_behind(part->object, &unit)) {
-    push_key_for(lua, *part);
-    return 1;
+  lua_rawsetp(lua, LUA_REGISTRYINDEX, kLastEnumKey);
+  if (const auto* const part = static_cast<Part*>(luaL_testudata(lua, 1, kPartType))) {
+    if (part->is_key) return 1;
+    if (!current_part(lua, 1).is_a_value() || !scalar_behind(part->object)) {
+      push_key_for(lua, *part);
+      return 1;
+    }
+    follow_pointers(lua, Operation::kCalculation);
   }
-  follow_pointers(lua, Operation::kCalculation);
-  if (unit.empty()) return 1;
-  lua_pushvalue(lua, 1);
-  lua_rawsetp(lua, LUA_REGISTRYINDEX, kLastDurationKey);
+  if (const EnumValue* const value = enum_at(lua, 1)) {
+    lua_pushvalue(lua, 1);
+    lua_rawsetp(lua, LUA_REGISTRYINDEX, kLastEnumKey);
+    replace_enum_by_name(lua, 1);
+    note_spellings(lua, *value->type);
+  }
   return 1;
 }
 
@@ -486,20 +462,55 @@ bool compare_as_places(const Part& one, const Part& other) {
   return is_object(one) && is_object(other) && (means_place(one) || means_place(other));
 }
 
-int are_same_part(lua_State* lua) {
+bool are_same_part(lua_State* lua, const Part& one, const Part& other) {
+  if (one.object.form() == Value::Form::kStruct && scalar_behind(one.object))
+    return equals_plain_value(lua);
+  if (one.step != other.step && !compare_as_places(one, other))
+    current_part(lua, one.step < other.step ? 1 : 2);
+  if (are_one_object(object_of(one.object), object_of(other.object))) return true;
+  if (one.step == current_step(lua) && other.step == one.step && is_wide_text(lua, 1) &&
+      is_wide_text(lua, 2) && one.object.wide_text() == other.object.wide_text()) {
+    fail(Cause::kInvalid,
+         "these have the same wide text in two places; compare their .text, or use rawequal");
+  }
+  return one.is_a_value() && other.is_a_value() && scalar_behind(one.object) &&
+         equals_plain_value(lua);
+}
+
+// Given two operands.
+int equals(lua_State* lua) {
   const auto* const one = static_cast<Part*>(luaL_testudata(lua, 1, kPartType));
   const auto* const other = static_cast<Part*>(luaL_testudata(lua, 2, kPartType));
-  if (one == nullptr || other == nullptr ||
-      (one->object.form() == Value::Form::kStruct && scalar_behind(one->object)))
-    return equals_plain_value(lua);
-  if (one->step != other->step && !compare_as_places(*one, *other))
-    current_part(lua, one->step < other->step ? 1 : 2);
-  const bool is_one_place = are_one_object(object_of(one->object), object_of(other->object));
-  if (is_one_place || !one->is_a_value() || !other->is_a_value() || !scalar_behind(one->object)) {
-    lua_pushboolean(lua, static_cast<int>(is_one_place));
-    return 1;
+  const bool is_equal = one != nullptr && other != nullptr ? are_same_part(lua, *one, *other)
+                                                           : equals_plain_value(lua);
+  lua_pushboolean(lua, static_cast<int>(is_equal));
+  return 1;
+}
+
+// Lua would give nil for any field of a text. The upvalue is the string library.
+int index_text(lua_State* lua) {
+  constexpr size_t kShownBytes = 80;
+  if (lua_type(lua, 2) == LUA_TNUMBER) {
+    fail(Cause::kInvalid,
+         "a text, as a char array is, has no indexes; write text:byte(index + 1). It ends at its "
+         "first zero");
   }
-  return equals_plain_value(lua);
+  lua_pushvalue(lua, 2);
+  if (lua_rawget(lua, lua_upvalueindex(1)) != LUA_TNIL) return 1;
+  fail(
+      Cause::kInvalid,
+      "there is no field '{}': this reads as the text '{}'. If it may be a table, ask type() first",
+      printable(luaL_tolstring(lua, 2, nullptr)),
+      printable(text_at(lua, 1).substr(0, kShownBytes)));
+}
+
+void open_texts(lua_State* lua) {
+  lua_pushliteral(lua, "");
+  lua_getmetatable(lua, -1);
+  lua_getglobal(lua, LUA_STRLIBNAME);
+  lua_pushcclosure(lua, guarded<index_text>, 1);
+  lua_setfield(lua, -2, "__index");
+  lua_pop(lua, 2);
 }
 
 void require_numbers_or_texts(lua_State* lua, Operation operation) {
@@ -511,7 +522,7 @@ void require_numbers_or_texts(lua_State* lua, Operation operation) {
 template <int Operator>
 int order_targets(lua_State* lua) {
   require_numbers_or_texts(lua, Operation::kComparison);
-  refuse_order_of_names(lua, 1, 2);
+  replace_enums_by_numbers(lua);
   lua_pushboolean(lua, lua_compare(lua, 1, 2, Operator));
   return 1;
 }
@@ -605,19 +616,15 @@ void open_world_library(lua_State* lua) {
                                    {"__div", guarded<calculate_with_targets<LUA_OPDIV>>},
                                    {"__len", guarded<length_of_part>},
                                    {"__pairs", guarded<pairs_of_part>},
-                                   {"__eq", guarded<are_same_part>},
                                    {"__tostring", guarded<part_as_text>},
                                    {}};
   lua_gc(lua, LUA_GCINC, kCollectorsPause, 0, 0);
-  luaL_newmetatable(lua, kPartType);
-  luaL_setfuncs(lua, kMethods, 0);
-  lua_pushinteger(lua, 0);
-  lua_setfield(lua, -2, "__metatable");  // Keeps __gc out of a check's reach.
-  lua_pop(lua, 1);
+  define_type(lua, kPartType, kMethods);
   open_texts(lua);
   open_unsigned_library(lua);
-  open_equality(lua, guarded<equals_plain_value>);
-  open_order(lua);
+  open_equality(lua, guarded<equals>);
+  open_enums(lua);
+  open_handles(lua);
   open_own_tables(lua);
   open_steps(lua);
   lua_register(lua, kKeyFunction, guarded<as_key>);
@@ -631,6 +638,26 @@ void open_world_library(lua_State* lua) {
   replace_function(lua, LUA_GNAME, "tonumber", guarded<to_number>);
   replace_function(lua, LUA_GNAME, "type", guarded<type_of>);
   replace_function(lua, LUA_TABLIBNAME, "unpack", guarded<unpack>);
+}
+
+void push_world_value(lua_State* lua, const std::optional<Value>& value) {
+  push_value(lua, value, current_step(lua));
+}
+
+const Value* object_at(lua_State* lua, int index) {
+  return luaL_testudata(lua, index, kPartType) != nullptr ? &current_part(lua, index).object
+                                                          : nullptr;
+}
+
+bool are_equal(lua_State* lua, int one, int other) {
+  if (lua_isnil(lua, one) || lua_isnil(lua, other)) return lua_rawequal(lua, one, other) != 0;
+  lua_pushcfunction(lua, guarded<equals>);
+  lua_pushvalue(lua, one);
+  lua_pushvalue(lua, other);
+  lua_call(lua, 2, 1);
+  const bool is_equal = lua_toboolean(lua, -1) != 0;
+  lua_pop(lua, 1);
+  return is_equal;
 }
 
 bool is_true(lua_State* lua, int condition) {
@@ -665,10 +692,7 @@ void push_world_and_step(lua_State* lua, const Value& root, const Sight& sight) 
   lua_setfield(lua, LUA_REGISTRYINDEX, kCurrentStep);
   push_weak_table(lua);
   lua_setfield(lua, LUA_REGISTRYINDEX, kKeysOfThisStep);
-  lua_newtable(lua);
-  lua_setfield(lua, LUA_REGISTRYINDEX, kKeysOfMaps);
-  forget_texts(lua);
-  forget_plain_texts(lua);
+  forget_maps(lua);
   push_value(lua, root, step);
   push_step(lua, sight);
 }

@@ -2,7 +2,7 @@
 
 #include <lua.hpp>
 
-#include "rerun/process/watchdog.hpp"
+#include "rerun/checks/lua_plumbing.hpp"
 #include "rerun/replay/inspection.hpp"
 
 // How a check sees a step. Lua is built as C++ here, so its errors unwind like any exception.
@@ -22,22 +22,12 @@ size_t refuse_old_keys(lua_State* lua);
 // Throws kInvalid if that is a part of an earlier step's world.
 void refuse_old_part(lua_State* lua, int argument);
 
-// lua_call(), which the watchdog may abandon.
-inline void call_watched(lua_State* lua, int arguments, int results) {
-  const Abandonable yes(true);
-  lua_call(lua, arguments, results);
-}
-
-// Lets a C function throw Error, and its text become a Lua error with the check's line.
-template <lua_CFunction function>
-int guarded(lua_State* lua) {
-  const Abandonable no(false);
-  try {
-    return function(lua);
-  } catch (const std::exception& error) {
-    return luaL_error(lua, "%s", error.what());
-  }
-}
+// Of this step's world. Nothing is `nil`.
+void push_world_value(lua_State* lua, const std::optional<types::Value>& value);
+// The struct, list or pointer that a check holds there. Null if it is any other value.
+const types::Value* object_at(lua_State* lua, int index);
+// As a check's `==`. Throws kInvalid if that makes no sense for their types.
+bool are_equal(lua_State* lua, int one, int other);
 // As `if` takes it. Throws kInvalid for a pointer to a bool that is false, which may mean either.
 bool is_true(lua_State* lua, int condition);
 

@@ -101,11 +101,12 @@ struct Type {
   // If the compiler keeps an integer as a flag: what it is when that is clear, and when it is set.
   std::optional<std::array<int64_t, 2>> flag_values;
   RareNumber rare_number = RareNumber::kNone;
-  uint8_t character_bytes = 1;  // Of a string.
-  bool is_character = false;    // A plain char.
-  bool is_polymorphic = false;  // It starts with a pointer to a vtable.
-  bool is_partial = false;      // Its padding may be members that its description leaves out.
-  bool has_destructor = false;  // Of the game's own.
+  uint8_t character_bytes = 1;     // Of a string.
+  bool is_character = false;       // A plain char.
+  bool is_wide_character = false;  // A wchar_t, a char16_t or a char32_t.
+  bool is_polymorphic = false;     // It starts with a pointer to a vtable.
+  bool is_partial = false;         // Its padding may be members that its description leaves out.
+  bool has_destructor = false;     // Of the game's own.
   bool is_reference = false;
   bool points_to_const = false;
   bool points_to_array = false;  // A smart pointer that is declared so.

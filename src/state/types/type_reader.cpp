@@ -248,6 +248,8 @@ void TypeReader::fill_number(Type& type, Dwarf_Die entry) {
     const bool is_signed = encoding == DW_ATE_signed || encoding == DW_ATE_signed_char;
     type.kind = is_signed ? Kind::kInt : Kind::kUint;
     type.is_character = name_of(entry) == "char";
+    type.is_wide_character =
+        type.size > 1 && (encoding == DW_ATE_UTF || name_of(entry) == "wchar_t");
   }
 }
 

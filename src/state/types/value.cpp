@@ -279,6 +279,23 @@ Scalar Value::scalar() const {
   return name.starts_with("0x") ? "&(" + name + ", outside the world)" : "&" + name;
 }
 
+int64_t Value::integer() const { return integer_of(*type_, world().bytes(address_, type_->size)); }
+
+std::optional<std::string> Value::wide_text() const {
+  const Type* const unit = type_->element;
+  const bool is_array = type_->kind == Kind::kArray;
+  if ((!is_array && form() != Form::kPointer) || unit == nullptr ||
+      (unit->kind != Kind::kInt && unit->kind != Kind::kUint) ||
+      (unit->size != sizeof(char16_t) && unit->size != sizeof(char32_t)))
+    return std::nullopt;
+  const uint64_t first = is_array ? address_ : pointer_at(world(), *type_, address_);
+  uint64_t size = 0;
+  while ((!is_array || size < type_->size) && !is_zeroes(world().bytes(first + size, unit->size)))
+    size += unit->size;
+  const BytesView text = world().bytes(first, size);
+  return unit->size == sizeof(char16_t) ? as_utf8<char16_t>(text) : as_utf8<char32_t>(text);
+}
+
 // Those of the game's own whose types are known. All but the constants if none is `wanted`.
 std::vector<Value::Named> Value::globals(std::optional<std::string_view> wanted) const {
   std::vector<Named> found;

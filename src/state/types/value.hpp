@@ -44,6 +44,11 @@ class Value {
 
   // For kScalar and kPointer.
   Scalar scalar() const;
+  // For an enum, or any other number but a float.
+  int64_t integer() const;
+  // For an array of 16-bit or 32-bit integers, or a pointer to one: those before the first zero,
+  // read as UTF-16 or UTF-32. Nothing for any other value.
+  std::optional<std::string> wide_text() const;
   // For kPointer. If it starts an array, that is a list of as many as its block has room for.
   Value target() const;
   // For kPointer: the one value that is there, which may be the first of an array.

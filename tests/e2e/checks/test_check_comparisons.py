@@ -53,9 +53,8 @@ def find(shop, request):
 
 
 @pytest.mark.parametrize("condition", [
-    'w.goal ~= "Chase2" and w.goal ~= "Chased" and w.goal ~= "Phase" and w.goal ~= "Chose"',
-    'w.goal == "IDLE" or w.goal == "Idle" or w.goal == "CHASE" or w.goal == "Chase"',
-    '(function() local last = "idle" return last == "idle" and w.goal ~= last end)()',
+    'w.goal.name ~= "Chase2" and tostring(w.goal) ~= "Chased" and w.aim.name ~= "Phase"',
+    'w.goal.name == "IDLE" or w.goal == "Idle" or w.goal.name == "CHASE" or w.goal == "Chase"',
     'w.goal and w.plain ~= "idle"', 'not rawequal(w.goal, "chase")'])
 def test_a_text_that_an_enum_lacks_may_be_meant(find, condition):
     assert find(f"({condition}) and w.hp == 1", CHECK_FAILED)["step"] == 70
@@ -64,8 +63,7 @@ def test_a_text_that_an_enum_lacks_may_be_meant(find, condition):
 @pytest.mark.parametrize("condition", [
     'w.goal >= w.goal and w.name < "bo" and "10" < "9" and 1.5 > 1', "1 << 2 > 8 >> 2",
     'w.goal and w.plain > "Chase"', "w.hp * w.hp < w.hp + w.hp and -w.hp < w.hp and #w.name > w.hp",
-    pytest.param('w.goal and "Idle" > ("Chased"):sub(1, 5)', marks=pytest.mark.xfail(
-        strict=True, reason="journal/bugs/check-orders-enums-by-alphabet.md")),
+    'w.goal and "Idle" > ("Chased"):sub(1, 5)',
     "1 | 2 < 4 | 1 and w.id >= 1 and 1 <= w.owner", "0xffffffffffffffff | 1 > w.hp and -w.hp < 0",
     "1 < (2 > 1 and 3 or 0) == (2 >= 2)", "true == (1 < 2) and w.health <= w.hp",
     "(function() local a <const>, b < close > = 1 return a<2 end)()",
@@ -81,32 +79,32 @@ def test_an_order_that_lua_refuses_names_its_line(find):
 @pytest.mark.parametrize("condition, words", [
     ("w.door.angle ~= 90", "is not known"), ("w.door.len ~= 90", "is not known"),
     ("not w.blob.angle", "is not known"), ("not w.link.angle", "is not known"),
-    ("not w.name.size", "no field 'size'"), ("not w.goal.value", "no field 'value'"),
+    ("not w.name.size", "no field 'size'"), ("not w.goal.rank", "no field 'rank'"),
     ('not w["unit.hp"]', "is a path")])
 def test_a_field_that_cannot_be_read_is_not_nil(find, condition, words):
     assert words in find(condition, COULD_NOT_RUN)["error"]
 
 
 @pytest.mark.parametrize("condition, words", [
-    ("w.goal ~= 1", "compare names"), ("1 ~= w.aim", "compare names"),
-    ("w.raw ~= w.buffer", "another such"), ('w.goal ~= "Goal::Chase"', "without a scope"),
-    ("w.text ~= w.word", "another such"), ('w.goal <= "Idle"', "alphabet"),
-    ('"Chase" > w.aim', "alphabet"),
-    *(pytest.param(condition, "alphabet", marks=pytest.mark.xfail(
-        strict=True, reason="journal/bugs/check-orders-enums-by-alphabet.md"))
-      for condition in ('w.plain and w.goal <= "Idle"', 'math.max(w.goal, "Idle")')),
-    pytest.param('w.scoped and w.goal ~= "Goal::Idle"', "without a scope",
-                 marks=pytest.mark.xfail(strict=True, reason="both may be texts of the game's")),
-    ('w.goal ~= "Chsae"', "Chsae"), ('"chase" ~= w.aim', "misspelling"),
-    ("w.goal ~= 'Chse'", "misspelling"), ('w.goal ~= "kChase"', "misspelling"),
-    pytest.param('w.goal ~= "Hunt"', "Hunt",
-                 marks=pytest.mark.xfail(strict=True, reason="it may be another build's name")),
+    ("w.raw ~= w.buffer", "another such"), ("w.text ~= w.word", "another such"),
+    ('w.goal ~= "Chsae"', "Chsae"), ('"chase" ~= w.aim', "which has Idle, Chase"),
+    ("w.goal ~= 'Chse'", "not a name of Goal"), ('w.goal ~= "kChase"', "not a name of Goal"),
+    ('w.goal ~= "Hunt"', "write .name"), ('w.goal ~= "Anim::Idle"', "not a name of Goal"),
+    ("w.name ~= 1", "rawequal"), ("w.unit ~= false", "rawequal"), ("w.is_dead ~= 2", "rawequal"),
     ("w.is_dead ~= 1", "only C"), ("w.is_lost ~= true", "only C"),
     ('w.grade ~= "b"', "string.byte"), ("w.unit ~= 9", "no number or text"),
     ('"&unit" ~= w.target', "no number or text"), ("w.held ~= w.handle", "another such"),
     ("not ({[2] = 1})[w.stunned] and w.fuse == 0", "more than one unit")])
 def test_a_comparison_that_cannot_be_made_is_an_error(find, condition, words):
     assert words in find(condition, COULD_NOT_RUN)["error"]
+
+
+@pytest.mark.parametrize("condition", [
+    "w.goal ~= 1", "1 ~= w.aim", 'w.goal ~= "Goal::Chase"', 'w.goal <= "Idle"', '"Chase" > w.aim',
+    'w.plain and w.goal <= "Idle"', 'math.max(w.goal, "Idle") == "Idle"',
+    'w.scoped and w.goal == "Goal::Idle"'])
+def test_an_enum_compares_as_it_does_in_the_game(find, condition):
+    assert find(condition, CHECK_FAILED)["step"] == 70
 
 
 @pytest.mark.parametrize("condition", [
@@ -123,8 +121,8 @@ def test_a_wrapped_value_compares_as_what_it_holds(find, condition):
 
 @pytest.mark.parametrize("condition", [
     "w.door and w.door == w.blob and w.name:upper() == 'ANA' and not string.absent",
-    "w.goal ~= 7 and w.name ~= 1 and w.slot ~= 6 and w.unit ~= false and w.is_dead ~= 2",
-    'w.goal ~= "none" and w.name ~= "Player::ana"',
+    "w.goal ~= 7 and w.slot ~= 6 and not rawequal(w.name, 1) and not rawequal(w.unit, false)",
+    'w.goal.name ~= "none" and w.name ~= "Player::ana"',
     "w.goal and w.scoped ~= w.plain and w.buffer == 'a' and w.raw ~= w.blob",
     "w.link == w.blob and w.link ~= w.handle",
     "w.held ~= w.other and not ({[w.held] = 1})[w.other]"])
@@ -139,7 +137,11 @@ def test_a_scripts_values_keep_the_scripts_meaning(shop):
         name, slot, squad, key = "ana", 0, {}, 97
         function on_step(n) end"""), 20)
     shop.tickrec("find", file, *shop.check("""local s = w.lua
-        expect(not s.name.hp and s.slot ~= false and s.squad ~= 0 and s.key ~= "a")"""))
+        expect(not rawequal(s.slot, false) and s.squad ~= 0 and s.orc ~= 0)"""))
+    for condition, spelling in [("not s.name.hp", "type()"), ("s.slot ~= false", "rawequal"),
+                                ('s.key ~= "a"', "rawequal")]:
+        check = shop.check(f"local s = w.lua expect({condition})")
+        assert spelling in shop.json("find", file, *check, code=COULD_NOT_RUN)["error"]
     found = shop.json("find", file, *shop.check("expect(not w.lua.orc.hp)"), code=COULD_NOT_RUN)
     assert "no field 'hp'" in found["error"]
 

@@ -45,6 +45,7 @@ def find(tmp_path_factory):
 @pytest.mark.parametrize("condition", [
     "w.power", "w.ready", "w.is_free", "w.lamp == true", 'w.tool == "None" and w.goal == "Idle"',
     'w.anim == "Idle"', 'w.goal and rawequal(w.anim, "Idle")', 'w.map[1]:byte(2) ~= 35',
+    'w.goal and w.anim == "Idle"', 'w.goal and w.label == "Idle"',
     "w.stunned <= w.longest", "w.stunned ~= w.fuse", "w.timer > w.stunned", "w.stunned + 1 < 2"])
 def test_it_fails_when_the_game_would_find_it_false(find, condition):
     assert find(condition, CHECK_FAILED)["step"] == 70
@@ -59,8 +60,7 @@ def test_a_wrapped_value_keeps_its_meaning(find, condition):
 
 
 @pytest.mark.parametrize("condition, words", [
-    ("w.lamp", "points to a bool"), ('w.goal and w.anim == "Idle"', "one value of Goal"),
-    ('w.goal and w.label == "Idle"', "one value of Goal"), ("w.map[1][1] ~= 35", "text:byte"),
+    ("w.lamp", "points to a bool"), ("w.map[1][1] ~= 35", "text:byte"),
     ("w.stunned * 2 <= w.longest", "more than one unit"),
     ("w.dazed * 2 <= w.longest", "more than one unit")])
 def test_it_does_not_pass_for_being_unclear(find, condition, words):
@@ -222,7 +222,7 @@ def test_a_scripts_zero_is_not_false_though_the_check_reads_a_number_of_c(tmp_pa
     shop = Workshop(tmp_path)
     host = edited(LUA_HOST, "lua_State* lua =", "int players = 2; lua_State* lua =")
     file = shop.play(shop.build(host, "function on_step(n) target = n >= 70 and 0 end"), 100)
-    check = shop.check("expect(w.players > 0 and (w.lua.target or false) == false)")
+    check = shop.check("expect(w.players > 0 and rawequal(w.lua.target or false, false))")
     assert shop.json("find", file, *check, code=CHECK_FAILED)["step"] == 70
 
 
@@ -240,15 +240,15 @@ def test_nor_is_one_that_is_calculated_from_a_number_of_c(tmp_path):
     file = shop.play(shop.build(host, "paused = false function on_step(n) end"), 100)
     check = shop.check("if not w.lua.paused then expect(w.flags & 4 ~= false) end")
     assert "only C" in shop.json("find", file, *check, code=COULD_NOT_RUN)["error"]
-    shop.tickrec("find", file, *shop.check("expect(w.flags > 0 and w.lua.paused ~= 0)"))
 
 
-@pytest.mark.xfail(strict=True, reason="the 0 may have been calculated from C's number")
 def test_a_scripts_false_is_not_zero_though_a_number_of_c_is_read_after_it(tmp_path):
     shop = Workshop(tmp_path)
     host = edited(LUA_HOST, "lua_State* lua =", "int players = 2; lua_State* lua =")
     file = shop.play(shop.build(host, "target = false function on_step(n) end"), 20)
     check = shop.check("local target = w.lua.target expect(w.players > 0 and target ~= 0)")
+    assert "use rawequal" in shop.json("find", file, *check, code=COULD_NOT_RUN)["error"]
+    check = shop.check("local to = w.lua.target expect(w.players > 0 and not rawequal(to, 0))")
     shop.tickrec("find", file, *check)
 
 
@@ -272,26 +272,25 @@ def find_in_timers(tmp_path_factory):
     return lambda body, code: shop.json("find", file, *shop.check(body), code=code)
 
 
-@pytest.mark.parametrize("body, words", [("expect(w.due[w.now] == nil)", "no index"),
-                                         ("expect(w.due[w.now + 6] == nil)", "has that key"),
-                                         ("expect(w.soon[w.now + 0] == nil)", "has that key"),
-                                         ("expect(not w.banned[40])", "has that key"),
-                                         ("expect(not w.banned[-4])", "has that key"),
+@pytest.mark.parametrize("body, words", [("expect(w.due[w.now] == nil)", "map:get(key)"),
+                                         ("expect(w.due[w.now + 6] == nil)", "map:get(key)"),
+                                         ("expect(w.soon[w.now + 0] == nil)", "map:get(key)"),
+                                         ("expect(not w.banned[40])", "map:get(key)"),
+                                         ("expect(not w.banned[-4])", "map:get(key)"),
                                          (r'expect(w.mask ~= "\200")', "string.byte")])
 def test_a_key_or_a_letter_of_another_type_is_no_pass(find_in_timers, body, words):
     assert words in find_in_timers(body, COULD_NOT_RUN)["error"]
 
 
-@pytest.mark.xfail(strict=True, reason="a small key cannot be told from a position")
 @pytest.mark.parametrize("body", ["expect(w.due[w.now - 1] ~= nil)", "expect(w.banned[1])"])
 def test_a_key_below_a_maps_size_is_no_pass(find_in_timers, body):
     assert "error" in find_in_timers(body, None)
 
 
 @pytest.mark.parametrize("body", ["local t = {[w.now] = 1} expect(w.hp[t[w.now]] == 1)",
-                                  "expect(not w.banned[41] and w.banned[w.hp[1]] == 2)",
-                                  "expect(not w.soon[1] and w.hp[1] == 1)",
-                                  "expect(w.due[0].first - w.now < w.hp[1])",
+                                  "expect(not w.banned:at(41) and w.banned:at(w.hp[1]) == 2)",
+                                  "expect(not w.soon:at(1) and w.hp[1] == 1)",
+                                  "expect(w.due:at(0).first - w.now < w.hp[1])",
                                   "expect(w.target ~= 0)"])
 def test_a_count_is_an_index_and_a_variants_pointer_is_no_number(find_in_timers, body):
     assert find_in_timers(body, CHECK_FAILED)["step"] == 70
@@ -316,14 +315,13 @@ def find_by_ids(tmp_path_factory):
 @pytest.mark.parametrize("condition", [
     "w.scores[hit.id].second > 0", "w.scores[hit.last] == nil", "w.banned[ w.hits[1 - 1].id ]"])
 def test_an_id_is_not_taken_for_a_position(find_by_ids, condition):
-    assert "search it with `each`" in find_by_ids(condition, COULD_NOT_RUN)["error"]
+    assert "map:get(key)" in find_by_ids(condition, COULD_NOT_RUN)["error"]
 
 
 @pytest.mark.parametrize("condition", [
-    "w.seats[hit.id].second == 20", "not w.seats[hit.last]", "not w.scores[hit.stranger]",
-    "w.scores[hit.id + 0].first == 2", "w.scores[#w.scores - hit.id].first == 3",
-    "w.scores[1.0].first == 2", "w.names[hit.id].second == 2",
-    "not ({})[hit.first] and table.unpack(w.scores).first == 1"])
+    "w.seats:at(hit.id).second == 20", "not w.seats:at(hit.last)", "not w.scores:at(hit.stranger)",
+    "w.scores:at(hit.id).first == 2", "w.scores:at(#w.scores - hit.id).first == 3",
+    "w.scores:at(1.0).first == 2", "w.names:at(hit.id).second == 2"])
 def test_a_position_in_a_map_is_still_one(find_by_ids, condition):
     assert find_by_ids(condition, CHECK_FAILED)["step"] == 70
 
@@ -367,8 +365,7 @@ def test_an_enum_or_a_char_is_not_missed_as_a_key(find_by_keys, body, words):
 @pytest.mark.parametrize("body", [
     "expect(not ({Run = true})[w.anim])", "expect(not ({a = true})[string.char(w.grade)])",
     "expect(not rawget({[1] = true}, w.anim) and w.anim == 'Idle')",
-    pytest.param("local counts = {n = 0} expect(not counts[w.tile] and not w.is_on)",
-                 marks=pytest.mark.xfail(strict=True, reason="the byte may be a letter")),
+    "local counts = {n = 0} expect(not rawget(counts, w.tile) and not w.is_on)",
     "local listed = {'Idle', Idle = true} expect(listed[w.anim])",
     "local list = {5, 6} expect(w.anim == 'Idle' or list.count)",
     "local ids = {n = 1, [109] = true} expect(ids[w.tile])",
@@ -392,7 +389,6 @@ def test_a_table_may_stand_wherever_lua_allows(find_by_keys, lua):
 @pytest.mark.parametrize("body", [
     "local expect, hp = expect, w.hp local _ENV = {} expect(hp[1] > 0)",
     "local _ENV = {expect = expect} expect(w.hp[1] == 1 and w.hp[0] ~= 0xffffffffffffffff)",
-    pytest.param("local x = w.hp[1] expect(x == true or x == 1)",
-                 marks=pytest.mark.xfail(strict=True, reason="1 may be a bool of C's"))])
+    "local x = w.hp[1] expect(rawequal(x, true) or x == 1)"])
 def test_plain_lua_is_no_error(find_in_timers, body):
     assert find_in_timers(body, CHECK_FAILED)["step"] == 70

@@ -98,7 +98,7 @@ def test_indexing_a_large_map_keeps_to_a_checks_memory(shop):
                  "for (int i = 0; n == 1 && i < 100000; ++i) healths[i] = 100;", headers=["map"])
     check = shop.check("""
         if step.number == 0 then return collectgarbage("stop") end
-        for i = 0, 9 do expect(w.healths[i].second == 100) end""")
+        for i = 0, 9 do expect(w.healths:at(i).second == 100) end""")
     arguments = [BIN / "tickrec", "rerun", shop.play(shop.build(game), 600, lead=600), *check]
     rerun = subprocess.Popen(arguments, env=shop.env, stdout=subprocess.DEVNULL)
     while not (ended := os.wait4(rerun.pid, os.WNOHANG))[0]:
@@ -178,9 +178,9 @@ def test_many_misses_in_a_large_map_keep_to_a_checks_time(shop):
     game = world("std::map<int, int> ids;", """
         for (int i = 0; n == 1 && i < 20000; ++i) ids[i] = 1;
         if (n == 5) ids[30007] = 1;""", headers=["map"])
-    check = shop.check("for i = 30000, 50000 do expect(not w.ids[i]) end")
-    found = shop.json("find", shop.play(shop.build(game), 10), *check, code=COULD_NOT_RUN)
-    assert "step 5" in found["error"] and "has that key" in found["error"]
+    check = shop.check("for i = 30000, 50000 do expect(not w.ids:has(i)) end")
+    found = shop.json("find", shop.play(shop.build(game), 10), *check, code=CHECK_FAILED)
+    assert found["step"] == 5
 
 
 def test_a_large_id_that_is_an_enum_is_positive(shop):
@@ -197,8 +197,6 @@ def test_a_scripts_key_may_have_a_zero_byte(shop):
     shop.tickrec("find", shop.play(game, 100), *check)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/pointer-to-wide-text-in-a-check.md")
 def test_a_pointer_to_a_wide_text_is_not_unequal_to_that_text(shop):
     file = shop.play(shop.build(world('const wchar_t* state = L"dead";', "")), 100)
-    done = shop.tickrec("find", file, *shop.check('expect(w.state ~= "dead")'), code=None)
-    assert done.returncode != 0
+    shop.tickrec("find", file, *shop.check('expect(w.state ~= "dead")'), code=CHECK_FAILED)
