@@ -146,7 +146,7 @@ os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
         std::ranges::count(recording->holds(), format::Hold::WIDENED, &format::Hold::purpose) > 0;
     has_detail = std::ranges::count(edits, "proof_detail", &format::Fact::key) > 0;
     report = rerun_quietly(*recording, recording->window(), bench);
-    if (report.verdict() == Verdict::kIdentical && report.unverified.covers(report.steps))
+    if (report.verdict() == Verdict::kInconclusive)
       fail(Cause::kRefused, "it re-runs, but the live room has no hash of {}", report.steps);
   };
   const os::Outcome<> ran = co_await os::attempt(jobs_.run(job));
@@ -203,7 +203,7 @@ os::Task<> Prover::sample(protocol::Enlist::Sample sample) {
   ++counts_.sampled;
   log::info("build sampled", "build", to_hex(sample.session().build()), "session", session,
             "verdict", name_of(report.verdict()));
-  if (report.verdict() == Verdict::kIdentical) co_return;
+  if (report.verdict() != Verdict::kDiverged) co_return;
 
   format::MarkInfo info;
   info.set_note(as_detail(to_text(report)));

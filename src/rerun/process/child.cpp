@@ -412,6 +412,7 @@ class Child {
   }
 
   void send_answer() {
+    std::fflush(stdout);  // After any answer this process may be killed.
     channel_.queue(answer_);
     for (int i = 0; i < answer_.pages_size(); ++i) {
       for_each_run(&world_->bytes()[answer_.pages(i) * capture::kPageBytes], answer_.lines(i),
@@ -450,6 +451,7 @@ class Child {
 void run_child(std::optional<uint64_t> memory_bytes, bool debuggable) {
   prctl(PR_SET_NAME, "tickrec-player");
   prctl(PR_SET_PDEATHSIG, SIGKILL);  // A game that loops never finds the channel closed.
+  std::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);  // A crash must not lose what the game printed.
   if (debuggable) prctl(PR_SET_PTRACER, getppid());
   if (!debuggable) sort_signals_by_sender();
   capture::ensure_signal_stack();  // A handler must leave nothing on the game's.

@@ -87,8 +87,13 @@ std::string verdict_line(const Report& report) {
   uint64_t verified = report.steps.count();
   for (const StepRange steps : report.unverified.ranges()) verified -= steps.count();
   if (report.original.stop) verified -= report.steps.last - (report.original.stop->step - 1);
+  // Nothing vouches for unhashed steps at the end.
+  const bool ends_unhashed = report.unverified.covers({report.steps.last, report.steps.last});
+  const StepRange matched{report.steps.first, ends_unhashed
+                                                  ? report.last_matched.value_or(report.steps.first)
+                                                  : report.steps.last};
   return fmt::format(
-      "Identical: {} re-ran, and {} the live room's.\n", report.steps,
+      "Identical: {} re-ran, and {} the live room's.\n", matched,
       verified == 1 ? "its hash matches" : fmt::format("all {} hashes match", verified));
 }
 
@@ -216,26 +221,28 @@ std::string unverified_lines(const StepSet& unverified) {
 }
 
 Json to_json(const Report& report) {
-  Json json{{"verdict", name_of(report.verdict())},
-            {"session", report.session.hex()},
-            {"mark", report.mark ? Json(report.mark->hex()) : Json()},
-            {"first_step", report.steps.first.number()},
-            {"last_step", report.steps.last.number()},
-            {"checkpoint_step", report.checkpoint_step.number()},
-            {"unverified_steps", to_json(report.unverified)},
-            {"outlived_live_room", report.outlived_live_room},
-            {"original", to_json(report.original)},
-            {"difference_from_live", to_json(report.from_live, "live", "rerun")},
-            {"suspects", report.suspects},
-            {"patched", report.patched ? to_json(*report.patched) : Json()},
-            {"first_difference", to_json(report.first_difference)},
-            {"cut_short", report.cut_short ? to_json(*report.cut_short) : Json()},
-            {"from_step_0", report.from_step_0 ? Json(*report.from_step_0) : Json()},
-            {"proof", report.proof ? to_json(*report.proof) : Json()},
-            {"carried_over", report.hand_over_notes},
-            {"started_afresh", report.started_afresh},
-            {"not_compared", report.not_compared},
-            {"times_ms", report.stage_times.json()}};
+  Json json{
+      {"verdict", name_of(report.verdict())},
+      {"session", report.session.hex()},
+      {"mark", report.mark ? Json(report.mark->hex()) : Json()},
+      {"first_step", report.steps.first.number()},
+      {"last_step", report.steps.last.number()},
+      {"checkpoint_step", report.checkpoint_step.number()},
+      {"unverified_steps", to_json(report.unverified)},
+      {"last_matched_step", report.last_matched ? Json(report.last_matched->number()) : Json()},
+      {"outlived_live_room", report.outlived_live_room},
+      {"original", to_json(report.original)},
+      {"difference_from_live", to_json(report.from_live, "live", "rerun")},
+      {"suspects", report.suspects},
+      {"patched", report.patched ? to_json(*report.patched) : Json()},
+      {"first_difference", to_json(report.first_difference)},
+      {"cut_short", report.cut_short ? to_json(*report.cut_short) : Json()},
+      {"from_step_0", report.from_step_0 ? Json(*report.from_step_0) : Json()},
+      {"proof", report.proof ? to_json(*report.proof) : Json()},
+      {"carried_over", report.hand_over_notes},
+      {"started_afresh", report.started_afresh},
+      {"not_compared", report.not_compared},
+      {"times_ms", report.stage_times.json()}};
   StepSet untried;
   if (report.untried) untried.add(*report.untried);
   json["untried_steps"] = to_json(untried);

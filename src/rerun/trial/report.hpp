@@ -54,9 +54,10 @@ struct Report {
   Step checkpoint_step;
 
   Side original;
-  StepSet unverified;               // The live room has no hash of these.
-  bool outlived_live_room = false;  // It passed the point at which the live room died.
-  std::vector<StateHash> hashes;    // Of the original, if asked for.
+  StepSet unverified;                // The live room has no hash of these.
+  std::optional<Step> last_matched;  // The last step that had its live hash.
+  bool outlived_live_room = false;   // It passed the point at which the live room died.
+  std::vector<StateHash> hashes;     // Of the original, if asked for.
   std::optional<StateHash> full_hash;
   // After a divergence: what differs from the next live checkpoint.
   std::optional<StepDifference> from_live;

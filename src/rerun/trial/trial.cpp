@@ -33,6 +33,17 @@ void doubt_missed_steps(const Recording& recording, const Trial& trial, Report& 
                   trial.steps.first)};
 }
 
+// The checkpoint's own hash shows only that it was restored.
+void doubt_unhashed_steps(Report& report) {
+  if (report.patched || report.original.stop || report.unverified.ranges().empty() ||
+      report.last_matched > report.checkpoint_step)
+    return;
+  report.doubt = {fmt::format("{} re-ran, but the live room hashed no step that was played, so "
+                              "nothing shows that they had its world.",
+                              report.steps),
+                  "Take in hashed steps with --from or --to."};
+}
+
 }  // namespace
 
 Report run_trial(Recording& recording, const Trial& trial) {
@@ -45,6 +56,7 @@ Report run_trial(Recording& recording, const Trial& trial) {
   if (report.verdict() == Verdict::kDiverged) explain_divergence(recording, trial.player, report);
   if (!trial.prove && !trial.shown) doubt_untried_steps(recording, trial, report);
   doubt_missed_steps(recording, trial, report);
+  doubt_unhashed_steps(report);
   stage_times.end("finish");
   report.stage_times = stage_times;
   return report;

@@ -318,7 +318,10 @@ class TrialRun {
 
   void note_hash(Step step) {
     if (trial_.list_hashes) report_.hashes.push_back(StateHash{original_.replay->answer().hash()});
-    if (original_.replay->record().hash) return;
+    if (original_.replay->record().hash) {
+      report_.last_matched = step;
+      return;
+    }
     if (!original_.replay->record().messages) report_.outlived_live_room = true;
     report_.unverified.add({step, step});
   }

@@ -1,7 +1,7 @@
 """An unhashed step narrows what a mark guarantees, but never what it opens (rule 9)."""
 import pytest
 
-from harness import wait_until
+from harness import INCONCLUSIVE, wait_until
 from recordings import wait_until_kept
 from test_api import Client
 from test_worker import proof_of
@@ -28,8 +28,14 @@ def steps_in(ranges):
 
 
 def expect_whole_window(cluster, target, unhashed):
-    for command in (["rerun", target], ["history", target, "steps"]):
-        report = cluster.json(*command)
+    matched = max(set(range(FIRST, MARKED + 1)) - set(unhashed), default=None)
+    code = 0 if matched else INCONCLUSIVE
+    rerun = cluster.json("rerun", target, code=code)
+    assert rerun["verdict"] == ("identical" if matched else "inconclusive")
+    assert rerun["last_matched_step"] == matched
+    assert cluster.tickrec("rerun", target, code=code).stdout.startswith(
+        f"Identical: steps {FIRST} to {matched} " if matched else "Inconclusive")
+    for report in (rerun, cluster.json("history", target, "steps")):
         assert (report["first_step"], report["last_step"]) == (FIRST, MARKED)
         assert steps_in(report["unverified_steps"]) == unhashed
     for command in ("inspect", "clients"):
