@@ -35,6 +35,7 @@ void add_exports_in(const fs::path& folder, std::set<fs::path>& read, std::vecto
   if (!read.insert(fs::canonical(folder)).second) return;
   const std::set<fs::path> paths(fs::directory_iterator(folder), {});
   for (const fs::path& path : paths) {
+    if (path.filename().native().starts_with("._")) continue;  // A Mac leaves these beside files.
     std::error_code leads_nowhere;
     if (fs::is_directory(path, leads_nowhere)) {
       add_exports_in(path, read, cases);
@@ -84,7 +85,7 @@ class Lane {
       recording = rerun::ClusterRecording::of_mark({*real_, *gateways_, *directory_}, name);
     }
     trial.steps = recording->steps({.from = from_});
-    return rerun::full_report(*recording, std::move(trial));
+    return rerun::full_report(*recording, trial);
   }
 
   // Nothing if the workers are down or busy, or of a version whose verdicts were less strict.
@@ -98,6 +99,7 @@ class Lane {
     if (rerun::split_paths(ignored) != trial_.ignored_paths) return std::nullopt;
     (*query.mutable_params())["ignore"] = ignored;
     (*query.mutable_params())["afresh"] = fmt::format("{:d}", trial_.player.afresh);
+    if (!trial_.prove) (*query.mutable_params())["quick"] = "1";
     if (trial_.patched) query.set_body(*trial_.patched);
     limits::check_bytes("a build for a worker", query.ByteSizeLong(), limits::kMessageBytes);
     const protocol::WorkerChoice choice{
@@ -135,6 +137,7 @@ struct Batch {
   bool afresh = false;
   std::optional<uint64_t> jobs;
   bool on_workers = false;
+  bool quick = false;
 
   void declare(Arguments& arguments) {
     arguments.optional("TARGET", names, "Folders of exports, exports, or marks' ids");
@@ -144,6 +147,7 @@ struct Batch {
                        "A Lua file (default: NAME.lua beside NAME.tickrec, if any)");
     arguments.optional("--from", from, "The first step of every case, such as 0");
     declare_patch_options(arguments, ignored_paths, afresh);
+    arguments.flag("--quick", quick, "Play only each case's recorded steps, with no proof");
     arguments.optional("--junit", junit, "Also write the results to this file, as JUnit XML");
     arguments.optional("--jobs", jobs,
                        "Re-runs at once (default: one for each core or worker's slot)");
@@ -242,6 +246,7 @@ struct Batch {
     if (format::is_archive(junit))
       fail(Cause::kRefused, "--junit would replace the recording {}", printable(junit));
     rerun::Trial trial{.ignored_paths = ignored_paths,
+                       .prove = !quick,
                        .first_step_is_chosen = from.has_value(),
                        .player = {.afresh = afresh}};
     if (!build.empty()) trial.patched = read_build(build);

@@ -29,10 +29,22 @@ struct Prove {
     const auto recording = target.open(context);
     rerun::Trial trial = target.trial(*recording, build, check);
     trial.prove = true;
+    trial.cache = cache_folder(context);
+    std::optional<StepRange> printed;
+    trial.on_window = [&](const rerun::Report& window) {
+      if (context.json() || std::exchange(printed, window.steps) == window.steps) return;
+      print(context, window);
+      Context::flush();
+    };
     const rerun::Report report = rerun::run_trial(*recording, trial);
     const rerun::Proof& proof = report.proof.value();
     if (!context.json()) {
-      print(context, report);
+      Context::progress("");
+      if (printed != report.steps) {
+        fmt::print("\nTried again from step {}.\n{}", report.steps.first, to_text(report));
+      } else if (!report.is_void()) {
+        fmt::print("{}{}", untried_line(report), proof_line(proof));
+      }
       return exit_for(proof.verdict);
     }
     Json json = to_json(report);

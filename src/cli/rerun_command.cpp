@@ -18,14 +18,14 @@ using rerun::Verdict;
 
 Exit exit_for(const Report& report) {
   const Verdict verdict = report.verdict();
-  if ((report.proof ? report.proof->verdict : verdict) == Verdict::kInconclusive)
-    return Exit::kInconclusive;
-  const bool finished = verdict == Verdict::kIdentical || verdict == Verdict::kDiffers;
-  const auto& check = report.subject().check;
-  if (finished && check && check->outcome() != rerun::CheckResult::Outcome::kPassed) {
-    return Exit::kCheckFailed;
+  if (report.is_void()) return Exit::kInconclusive;
+  if (verdict == Verdict::kCrashed || verdict == Verdict::kDiverged) return Exit::kDiffers;
+  if (const auto& check = report.subject().check) {
+    if (report.cut_short && check->failures == 0) return Exit::kInconclusive;
+    if (check->outcome() != rerun::CheckResult::Outcome::kPassed) return Exit::kCheckFailed;
   }
-  return verdict == Verdict::kIdentical ? Exit::kOk : Exit::kDiffers;
+  if (verdict == Verdict::kInconclusive) return Exit::kInconclusive;
+  return verdict == Verdict::kDiffers ? Exit::kDiffers : Exit::kOk;
 }
 
 // Even with --build, since the recorded world's pointers can lead a patched build anywhere.
@@ -107,37 +107,30 @@ struct Rerun {
     }
   }
 
-  // A take-over plays no recorded step, so its patch is tried on those that follow, or else
-  // precede.
-  static StepRange steps_to_try(rerun::Recording& recording, StepRange window, Step start) {
-    constexpr uint64_t kTriedSeconds = 30;
-    const Step last = std::min(recording.log_end_after(start),
-                               start + kTriedSeconds * recording.session().steps_per_second());
-    return last > start ? StepRange{start, last} : StepRange{std::min(window.first, start), start};
+  rerun::PatchRun start_patch(rerun::Recording& recording, rerun::Trial trial) const {
+    rerun::PatchRun patch =
+        rerun::despite_interruptions([&] { return rerun::start_to_show(recording, trial); });
+    if (!take_over || !patch.start || !patch.start->has_side_memory) return patch;
+    trial.player.afresh = false;  // The new session must have all of its state in its world.
+    return start_patch(recording, std::move(trial));
   }
 
   // Returns only if a patch cannot be served.
   Exit become_server(Context& context, rerun::Recording& recording, rerun::Trial trial) const {
     if (!trust && may_be_a_strangers(context, recording)) ask_whether_to_trust();
-    const StepRange window = std::exchange(trial.steps, steps_to_serve(recording, trial.steps));
-    rerun::Trial tried = trial;
-    if (take_over) tried.steps = steps_to_try(recording, window, trial.steps.first);
-    rerun::PatchedStart start = rerun::vouch_for_patch(recording, tried);
-    // What is served is handed over at its own first step, where the world may have more in it.
-    if (trial.patched && !start.doubt && start.step != Step(0) && start.step != trial.steps.first) {
-      tried.steps = {trial.steps.first, trial.steps.first};
-      start = rerun::vouch_for_patch(recording, tried);
+    trial.steps = steps_to_serve(recording, trial.steps);
+    std::optional<rerun::PatchRun> patch;
+    if (trial.patched) {
+      patch = start_patch(recording, trial);
+      Context::progress("");
+      fmt::print(stderr, "{}", patch->start ? start_lines(patch->report) : to_text(patch->report));
+      if (!patch->start) return Exit::kInconclusive;
     }
-    Context::progress("");
-    if (start.doubt) {
-      fmt::print(stderr, "Inconclusive: {}\n{}\n", start.doubt->reason, start.doubt->advice);
-      return Exit::kInconclusive;
-    }
-    fmt::print(stderr, "{}", start.notes);
     const auto serving = take_over ? rerun::Serving::kTakeOver : rerun::Serving::kWatch;
-    const Step from = trial.patched && start.step == Step(0) ? start.step : trial.steps.first;
-    const std::string resume_point = rerun::despite_interruptions(
-        [&] { return rerun::prepare_resume(recording, trial, from, serving); });
+    const std::string resume_point = rerun::despite_interruptions([&] {
+      return rerun::prepare_resume(recording, trial, patch ? &*patch : nullptr, serving);
+    });
+    Context::progress("");
     setenv(room::kResumeVariable, resume_point.c_str(), 1);
     std::error_code removed;
     setenv(room::kLaunchFolderVariable, std::filesystem::current_path(removed).c_str(), 1);
@@ -172,7 +165,7 @@ struct Rerun {
     rerun::Trial trial = target.trial(*recording, build, check);
     if (!server.empty()) return become_server(context, *recording, std::move(trial));
     trial.finish_original = trial.check || hashes || full_hash;
-    trial.prove = trial.check.has_value();
+    if (trial.patched) trial.cache = cache_folder(context);
     trial.stage_times = stage_times;
     trial.list_hashes = hashes;
     trial.hash_from_scratch = full_hash;

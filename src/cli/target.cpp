@@ -104,6 +104,14 @@ bool names_a_file(const std::string& name) {
   return name.find_first_of("./") != std::string::npos || std::filesystem::is_regular_file(name);
 }
 
+std::filesystem::path cache_folder(Context& context) {
+  try {
+    return context.settings().cache;
+  } catch (const Error&) {
+    return {};
+  }
+}
+
 rerun::Cluster cluster_of(Context& context) {
   rerun::Cluster cluster{context.real(), context.gateways(), context.directory()};
   if (context.flags().contains("cache")) cluster.cache.emplace(context.settings().cache);

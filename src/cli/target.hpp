@@ -35,7 +35,10 @@ void declare_patch_options(Arguments& arguments, std::vector<std::string>& ignor
 // Whether it could be the start of an id.
 bool is_hex(const std::string& name);
 bool names_a_file(const std::string& name);
-// It has a cache only if --cache is given, so that a command leaves nothing behind unasked.
+// Where the worlds that patches make are kept. Empty if the settings cannot be read: a file needs
+// none.
+std::filesystem::path cache_folder(Context& context);
+// It keeps what it fetches only if --cache is given.
 rerun::Cluster cluster_of(Context& context);
 // Throws kInvalid, naming the file, unless it is a game.
 Bytes read_build(const std::string& path);

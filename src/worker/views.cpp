@@ -36,8 +36,9 @@ std::optional<uint64_t> number(const Query& query, const std::string& name) {
 
 std::string report_view(const Query& query, rerun::Recording& recording, rerun::Trial trial) {
   if (const std::string lua = text(query, "check"); !lua.empty()) trial.check = {"check", lua};
+  trial.prove = number(query, "quick").value_or(0) == 0;
   trial.jobs = kJobsForAProof;
-  return to_line(rerun::full_report(recording, std::move(trial)));
+  return to_line(rerun::full_report(recording, trial));
 }
 
 struct Occasion {
@@ -151,7 +152,11 @@ std::string Views::answer(const Query& query, const Bench& bench) {
                           std::make_shared<Played>());
   std::unique_lock lock(played->mutex, std::defer_lock);
   while (!lock.try_lock_for(kWaitBetweenReports)) bench.progress(trial.steps.first, trial.steps);
-  if (!played->timeline) played->timeline.emplace(recording(), trial);
+  if (!played->timeline) {
+    const bool starts_as_usual = trial.patched && !trial.first_step_is_chosen;
+    played->timeline.emplace(recording(), trial,
+                             starts_as_usual ? recording().window().first : trial.steps.first);
+  }
   Timeline& timeline = *played->timeline;
   common["first_step"] = timeline.steps().first.number();
   common["last_step"] = timeline.steps().last.number();

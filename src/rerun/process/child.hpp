@@ -6,7 +6,7 @@
 // The process in which a re-run's game runs: `tickrec player`, which Player starts.
 namespace tickrec::rerun {
 
-// The descriptors that it inherits. The last two are only for a patched build.
+// The descriptors that it inherits.
 enum ChildFd : int {
   kChannelFd = 3,
   kLibraryFd,
@@ -15,8 +15,6 @@ enum ChildFd : int {
   // is whole, a byte tells it to answer with neither world nor hash, whatever it was ordered.
   kSignalFd,
   kThreadsFd,  // See thread_limit.hpp. Only in the sandbox.
-  kOriginalLibraryFd,
-  kLiveWorldFd,  // See Answer.withholds_world.
 };
 
 // Carries out orders (player.proto) until the channel closes. Given a memory limit, it first enters

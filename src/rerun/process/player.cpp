@@ -26,7 +26,7 @@ constexpr int kEndingMs = 5000;
 // Too short to be seen in a line of progress.
 constexpr int kNapMs = 40;
 
-// Of addresses: the loader reserves room for the largest world, and a hand-over maps several. Any
+// Of addresses: the loader reserves room for the largest world, and the child maps it again. Any
 // world may grow to the largest size, in the live room or in a patch.
 constexpr uint64_t kAddressBytes = 4 * limits::kWorldBytes + 2048 * limits::kMiB;
 
@@ -46,21 +46,14 @@ std::string text_of(os::Duration duration) {
 
 }  // namespace
 
-Player::Player(const PlayerOptions& options, const std::shared_ptr<WorldFile>& file,
-               const Player* original)
+Player::Player(const PlayerOptions& options, const std::shared_ptr<WorldFile>& file)
     : options_(options),
-      is_patched_(original != nullptr),
       library_(memfd_create("tickrec-game", MFD_CLOEXEC), "make a memory file"),
       world_(file ? file : std::make_shared<WorldFile>()) {
-  start(file ? read_only(file->fd()).get() : world_.file()->fd(), original);
+  start(file ? read_only(file->fd()).get() : world_.file()->fd());
 }
 
-void Player::restart(const WorldFile& file) {
-  start(read_only(file.fd()).get(), nullptr);
-  order_load();
-}
-
-void Player::start(int world_fd, const Player* original) {
+void Player::start(int world_fd) {
   auto [own_end, child_end] = socket_pair();
   const int ahead_bytes = 4 << 20;  // The kernel grants what it allows.
   for (const int end : {own_end.get(), child_end.get()})
@@ -87,15 +80,8 @@ void Player::start(int world_fd, const Player* original) {
   if (options_.sandboxed) child.arguments.push_back(fmt::format("--sandbox={}", kAddressBytes));
   if (options_.sandboxed) child.fds[kThreadsFd] = child_threads.get();
   if (options_.debuggable) child.arguments.emplace_back("--debuggable");
-  const Fd original_library = original != nullptr ? read_only(original->library_.get()) : Fd();
-  if (original_library) {
-    live_world_ = std::make_shared<WorldFile>();
-    child.fds[kOriginalLibraryFd] = original_library.get();
-    child.fds[kLiveWorldFd] = live_world_->fd();
-  }
   std::signal(SIGCHLD, SIG_DFL);  // If that were ignored, nothing would say how the child ended.
   process_.emplace(child);
-  is_ready_ = false;
   if (options_.sandboxed) thread_limit_.emplace(std::move(own_threads), pid());
   if (options_.in_background) setpriority(PRIO_PROCESS, pid(), kBackgroundNiceness);
 }
@@ -106,26 +92,18 @@ void Player::stop_watching() const { ::send(signals_.get(), "", 1, MSG_DONTWAIT 
 
 void Player::load(BytesView library) {
   write_all(library_.get(), library);
-  order_load();
-}
-
-void Player::order_load() {
   Order order;
   order.set_kind(Order::LOAD);
   if (options_.usual_readings) order.set_usual_readings(*options_.usual_readings);
   order.set_invents_other_results(options_.invents_other_results);
   if (options_.still_step) order.set_still_step(options_.still_step->number());
-  order.set_doubts_unknown_files(is_patched_ && !options_.afresh);
+  order.set_doubts_unknown_files(options_.is_patch && !options_.afresh);
   send(order);
-  if (options_.allowed_imports) allow_only(options_.allowed_imports);
-}
-
-void Player::allow_only(std::shared_ptr<const Imports> imports) {
-  Order order;
-  order.set_kind(Order::ALLOW_IMPORTS);
-  for (const std::string& name : *imports) order.add_allowed_imports(name);
-  send(order);
-  options_.allowed_imports = std::move(imports);
+  if (!options_.allowed_imports) return;
+  Order allow;
+  allow.set_kind(Order::ALLOW_IMPORTS);
+  for (const std::string& name : *options_.allowed_imports) allow.add_allowed_imports(name);
+  send(allow);
 }
 
 void Player::nap() {
@@ -164,16 +142,10 @@ Answer Player::receive_within(os::Duration timeout) {
   }
   if (answer.is_unrecorded()) throw Unrecorded(printable(answer.error()));
   // It has failed in the sandbox, and would not in a room.
-  if (options_.allowed_imports && !options_.only_notes_other_imports &&
-      !answer.unrecorded_call().empty())
+  if (options_.allowed_imports && !answer.unrecorded_call().empty())
     throw UnrecordableCall(printable(answer.unrecorded_call()));
   if (static_cast<Cause>(answer.cause()) == Cause::kSystem)
     throw Interrupted(fmt::format("could not go on ({})", printable(answer.error())));
-  if (answer.starts_from_live_world()) {
-    if (!live_world_) throw Channel::Closed();
-    live_world_->follow_size();
-    world_.rebase(std::move(live_world_));
-  }
   world_.take(answer, [&](std::span<char> run) { channel_->receive(run, patience); });
   return answer;
 }
@@ -194,12 +166,14 @@ Answer Player::receive(std::string_view occasion) {
   const os::Duration timeout = std::max(kStartTimeout, options_.step_timeout);
   try {
     Answer answer = receive_within(timeout);
+    if (static_cast<Cause>(answer.cause()) == Cause::kRefused)
+      throw GameDidNotStart(answer.error());
     if (answer.cause() != 0) throw Error(static_cast<Cause>(answer.cause()), answer.error());
     return answer;
   } catch (const Channel::Closed&) {
-    fail(Cause::kRefused, "the game crashed {}: it {}", occasion, how_it_ended());
+    throw GameDidNotStart(fmt::format("the game crashed {}: it {}", occasion, how_it_ended()));
   } catch (const Channel::TimedOut&) {
-    fail(Cause::kRefused, "the game hung for {} {}", text_of(timeout), occasion);
+    throw GameDidNotStart(fmt::format("the game hung for {} {}", text_of(timeout), occasion));
   }
 }
 

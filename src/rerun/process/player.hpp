@@ -19,6 +19,7 @@ struct PlayerOptions {
   bool show_output = false;    // What the game prints goes to standard error, or else nowhere.
   bool in_background = false;  // Gives way to work that someone is waiting for.
   bool debuggable = false;     // A debugger may attach, and nothing times out.
+  bool is_patch = false;       // It may ask for what the live room did not.
   bool afresh = false;  // A patch's new state may start with no past, and its new files are new.
   // Only a build that the user has just named may run without. It then has this process's
   // environment too, as it would have a server's.
@@ -26,7 +27,6 @@ struct PlayerOptions {
   std::map<std::string, std::string> environment;  // All that a sandboxed child has.
   std::shared_ptr<const Bytes> usual_readings;     // See game::GameIo::simulate_other_play().
   std::shared_ptr<const Imports> allowed_imports;  // For a patch. If null, any are.
-  bool only_notes_other_imports = false;           // In the answer, and the game plays on.
   // These vary what rdtsc and its kin give: see ingame::ResultsStart.
   bool invents_other_results = false;
   std::optional<Step> still_step;
@@ -46,10 +46,8 @@ struct PlayerOptions {
 // is exactly the step that was last received, however far ahead the child has run.
 class Player {
  public:
-  // It can only read `file`, and has a new one of its own if that is null. A patched build can read
-  // the library of its `original`.
-  explicit Player(const PlayerOptions& options, const std::shared_ptr<WorldFile>& file = nullptr,
-                  const Player* original = nullptr);
+  // It can only read `file`, and has a new one of its own if that is null.
+  explicit Player(const PlayerOptions& options, const std::shared_ptr<WorldFile>& file = nullptr);
 
   WatchedWorld& world() { return world_; }
   const WatchedWorld& world() const { return world_; }
@@ -57,19 +55,12 @@ class Player {
   const PlayerOptions& options() const { return options_; }
   pid_t pid() const { return process_->pid(); }
   void kill() const;  // Any thread.
-  // Where a patched build keeps the live room's world, while it withholds its own.
-  const std::shared_ptr<WorldFile>& live_world() const { return live_world_; }
 
   // Called while receiving, for each absent chunk that the game touches: as Pager::supply().
   void on_wanted_chunk(std::function<bool(size_t)> supply) { supply_ = std::move(supply); }
 
-  // After load(), and before the game has a world.
-  void allow_only(std::shared_ptr<const Imports> imports);
-
   // None of these waits for the child.
   void load(BytesView library);
-  // In a new process, which loads the same library and can read `file`. world() stays as it is.
-  void restart(const WorldFile& file);
   // For the next order. Those of set-up may be too many for one.
   void send_readings(BytesView readings);
   void send(const Order& order) { channel_->queue(order); }
@@ -80,23 +71,20 @@ class Player {
   // Lets answers gather, until the child has to wait or a moment has passed. On one core, waking
   // for each of them takes time from the game. Only for answers that are small.
   void nap();
-  // Throws what the child reports, or kRefused if it dies. `occasion` is like "while loading".
+  // Throws what the child reports, or GameDidNotStart. `occasion` is like "while loading".
   // Both throw Interrupted for what is not the game's doing.
   Answer receive(std::string_view occasion);
   // Throws Stopped.
   Answer receive_step(Step step);
 
  private:
-  void start(int world_fd, const Player* original);
-  void order_load();
+  void start(int world_fd);
   Answer receive_within(os::Duration timeout);
   std::string how_it_ended();
 
-  PlayerOptions options_;
-  const bool is_patched_;
+  const PlayerOptions options_;
   Fd library_;
   WatchedWorld world_;
-  std::shared_ptr<WorldFile> live_world_;
   std::optional<Channel> channel_;
   std::function<bool(size_t)> supply_;
   Fd signals_;

@@ -31,6 +31,12 @@ class Stopped : public Error {
   Stop stop_;
 };
 
+// A build crashed, hung or gave up while it was loading or creating its world.
+class GameDidNotStart : public Error {
+ public:
+  explicit GameDidNotStart(const std::string& text) : Error(Cause::kRefused, text) {}
+};
+
 // A build has asked for a file or for random bytes that the live room did not read. That is no
 // crash, and nothing can say what it would have done next.
 class Unrecorded : public Error {

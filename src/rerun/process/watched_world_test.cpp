@@ -11,19 +11,10 @@ namespace {
 
 constexpr size_t kPages = 600;
 
-Bytes bytes_of(const SavedWorld& saved) {
-  EXPECT_EQ(saved.file_hash, capture::hash_from_scratch(saved.file->bytes()));
-  Bytes world(saved.file->view());
-  for (const Order& order : saved.overwrites) overwrite(world, order);
-  return world;
-}
-
-// The steps write few pages at first, and in the end most.
-TEST(WatchedWorld, SavesThisStepOrTheOneBeforeAndLeavesItsFileAlone) {
+TEST(WatchedWorld, WhatItHasSavedStaysAsItWas) {
   const auto file = std::make_shared<WorldFile>();
   file->clear(kPages * capture::kPageBytes);
   WatchedWorld world(file);
-  world.leave_file(file->view().size(), capture::hash_from_scratch(file->bytes()));
   std::mt19937_64 random(1);
   for (int step = 0; step < 60; ++step) {
     Answer answer;
@@ -32,12 +23,10 @@ TEST(WatchedWorld, SavesThisStepOrTheOneBeforeAndLeavesItsFileAlone) {
       answer.add_lines(random());
     }
     const Bytes before(world.view());
+    const std::shared_ptr<WorldFile> saved = world.save();
+    EXPECT_EQ(saved == file, step == 0);
     world.take(answer, [&](std::span<char> run) { std::ranges::generate(run, std::ref(random)); });
-    const Bytes after(world.view());
-    world.undo_step();
-    ASSERT_TRUE(bytes_of(world.save()) == before) << step;
-    world.undo_step();
-    ASSERT_TRUE(bytes_of(world.save()) == after) << step;
+    ASSERT_TRUE(saved->view() == before && world.view() != before) << step;
   }
   EXPECT_EQ(file->view().find_first_not_of('\0'), BytesView::npos);
 }

@@ -117,8 +117,6 @@ std::optional<Opening> try_to_open(Recording& recording, StepRange steps,
   const format::Piece& checkpoint = plan.checkpoint();
   Opening opening{.step = Step(checkpoint.steps().first()),
                   .log_cursor = LogCursor(recording, plan)};
-  opening.room_met_obstacle = std::ranges::any_of(
-      plan.log, [](const format::Piece& run) { return !run.obstacle().empty(); });
   std::vector<protocol::Wanted> wanted;
   if (restoring == Restoring::kOnDemand) wanted = wanted_before_paging(plan);
   const bool pages = !wanted.empty();

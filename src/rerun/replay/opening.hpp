@@ -13,8 +13,7 @@ struct Opening {
   StateHash hash;  // That the world must have.
   Bytes library;
   LogCursor log_cursor;
-  std::unique_ptr<Pager> pager;    // If some of the world is still absent.
-  bool room_met_obstacle = false;  // It said that it cannot be re-run, and may be wrong.
+  std::unique_ptr<Pager> pager;  // If some of the world is still absent.
 };
 
 enum class Restoring : uint8_t {

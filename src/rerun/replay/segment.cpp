@@ -7,15 +7,15 @@
 namespace tickrec::rerun {
 namespace {
 
-SavedWorld restore(const format::Manifest& manifest, const Objects& objects) {
-  const auto file = std::make_shared<WorldFile>();
+std::shared_ptr<WorldFile> restore(const format::Manifest& manifest, const Objects& objects) {
+  auto file = std::make_shared<WorldFile>();
   file->clear(manifest.world_bytes);
   std::vector<size_t> chunks(manifest.chunks.size());
   std::iota(chunks.begin(), chunks.end(), 0);
   Restorer restorer(manifest, chunks, file.get());
   for (const auto& [id, object] : objects) restorer.take(object);
   restorer.finish();
-  return {.file = file, .file_hash = manifest.hash()};
+  return file;
 }
 
 }  // namespace
@@ -46,7 +46,7 @@ void Segment::play(const format::SessionInfo& session, Start start, const Replay
                 Snapshot{start.manifest.step, start.manifest.hash(),
                          restore(start.manifest, std::exchange(start.objects, {})),
                          std::move(start.library), LogCursor(std::move(start.records))},
-                last_, options, nullptr);
+                {start.manifest.step, last_}, options);
   const auto forget_player = [](Segment* segment) { segment->set_player(nullptr); };
   const std::unique_ptr<Segment, decltype(forget_player)> at_exit(this);
   set_player(&replay.player());

@@ -40,23 +40,24 @@ void ObjectCache::keep(const format::Object& object) const {
     write_all(file.get(), object.content());
     // Ids are random, so this trims about once for each twentieth of the cache that is written,
     // with no count shared between processes.
-    if (std::hash<ObjectId>()(object.id()) % (bytes_ / 20 + 1) < object.size()) trim();
+    if (std::hash<ObjectId>()(object.id()) % (bytes_ / 20 + 1) < object.size())
+      trim_folder(folder_, bytes_);
   } catch (const std::runtime_error& error) {
     log::debug("object not cached", "error", error.what());
   }
 }
 
-void ObjectCache::trim() const {
+void trim_folder(const fs::path& folder, uint64_t bytes) {
   std::error_code gone;  // Another process may be trimming too.
   std::multimap<fs::file_time_type, fs::directory_entry, std::greater<>> newest_first;
-  for (const auto& file : fs::directory_iterator(folder_)) {
+  for (const auto& file : fs::directory_iterator(folder)) {
     newest_first.emplace(file.last_write_time(gone), file);
   }
   uint64_t total = 0;
   for (const auto& [time, file] : newest_first) {
     const uint64_t size = file.file_size(gone);
     total += gone ? 0 : size;
-    if (total > bytes_) fs::remove(file, gone);
+    if (total > bytes) fs::remove(file, gone);
   }
 }
 

@@ -19,10 +19,11 @@ class ObjectCache {
   void keep(const format::Object& object) const;
 
  private:
-  void trim() const;
-
   std::filesystem::path folder_;
   uint64_t bytes_;
 };
+
+// Removes the files that were written or used longest ago, until the rest have at most `bytes`.
+void trim_folder(const std::filesystem::path& folder, uint64_t bytes);
 
 }  // namespace tickrec::rerun

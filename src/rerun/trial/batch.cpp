@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "rerun/trial/whole_patch.hpp"
-
 namespace tickrec::rerun {
 namespace {
 
@@ -22,13 +20,9 @@ std::string failure_of(const Json& check) {
 
 }  // namespace
 
-Json full_report(Recording& recording, Trial trial) {
-  trial.prove = true;
+Json full_report(Recording& recording, const Trial& trial) {
   Report report = run_trial(recording, trial);
-  if (!trial.check && !report.original.stop) {
-    report.proof.reset();
-    doubt_untried_steps(recording, trial, report);
-  }
+  if (!trial.check && !report.original.stop) report.proof.reset();
   Json json = to_json(report);
   json["text"] = to_text(report);
   json["rules"] = kVerdictRules;
@@ -61,6 +55,7 @@ void Case::judge(Json new_report) {
   const Json& subject = report.at(report.at("patched").is_null() ? "original" : "patched");
   const Json& check = subject.at("check");
   const std::string text = report.at("text");
+  const bool is_of_a_crash = !report.at("original").at("stop").is_null();
   has_check = !check.is_null();
   verdict = (is_a_proof ? proof : report).at("verdict");
   summary =
@@ -77,8 +72,13 @@ void Case::judge(Json new_report) {
     summary = failure_of(check);
   } else if (is_a_proof) {
     if (is(verdict, Verdict::kProved)) outcome = kPassed;
+  } else if (const Json& cut = report.at("cut_short");
+             !cut.is_null() && (has_check || is_of_a_crash)) {
+    outcome = kInconclusive;
+    summary = cut.at("reason");
   } else if (!has_check) {
-    if (is(verdict, Verdict::kIdentical)) outcome = kPassed;
+    if (is(verdict, Verdict::kIdentical) || is(verdict, Verdict::kEquivalent) || is_of_a_crash)
+      outcome = kPassed;
   } else {
     const uint64_t exercised = check.at("exercised");
     summary = fmt::format("The check was exercised {} times.", exercised);

@@ -11,11 +11,11 @@
 namespace tickrec::rerun {
 
 // Goes up whenever a release corrects its verdicts, so that a batch can do without older workers.
-constexpr int kVerdictRules = 1;
+constexpr int kVerdictRules = 2;
 
-// A trial's report as the API gives it: with its "text", and with a "proof" if there is a patch and
-// something to prove.
-Json full_report(Recording& recording, Trial trial);
+// A trial's report as the API gives it: with its "text", and with a "proof" if one was asked for
+// and there is something to prove.
+Json full_report(Recording& recording, const Trial& trial);
 
 // The API's list of paths to ignore. A comma within brackets or quotes is part of a path.
 std::vector<std::string> split_paths(std::string_view list);
@@ -37,8 +37,9 @@ struct Case {
   double seconds = 0;
   Json report;  // A full_report(); null after an error.
 
-  // Where the original fails, a patch passes only if it is proved. Elsewhere a build must pass the
-  // check, or with none make no difference.
+  // Where the original fails, a patch passes only if it is proved, if a proof was asked for.
+  // Otherwise a build must pass the check. With none it must get past the original's crash, or else
+  // make no difference.
   void judge(Json new_report);
 };
 

@@ -1,7 +1,6 @@
 #include "rerun/trial/cause.hpp"
 
-#include "rerun/trial/trial_run.hpp"
-#include "rerun/trial/whole_patch.hpp"
+#include "rerun/trial/patch_run.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -18,6 +17,7 @@ Trial quietly(Trial trial, StepRange steps) {
   trial.steps = steps;
   trial.first_step_is_chosen = true;
   trial.prove = false;
+  trial.cache.clear();
   trial.player = trial.player.silent();
   return trial;
 }
@@ -28,10 +28,11 @@ std::optional<bool> passes_from(Recording& recording, const Trial& trial, Step s
   if (start == Step(0) || start >= failure) return std::nullopt;
   const StepRange steps{start, std::min(trial.steps.last, failure + kStepsPutOff)};
   Trial late = quietly(trial, steps);
-  late.player.afresh =
-      true;  // The patch has passed with its past already. This only tests its luck.
-  const Report report = run_steps(recording, late, stage_times);
-  if (report.doubt || report.cut_short || report.original.first_failure() != failure)
+  late.player.afresh = true;  // It has passed with its past already. This only tests its luck.
+  late.may_play_from_step_0 = false;
+  const Report report = run_patch(recording, late, stage_times).report;
+  if (!report.patched || report.is_void() || report.cut_short ||
+      report.original.first_failure() != failure)
     return std::nullopt;
   return !report.patched->first_failure();
 }
@@ -46,20 +47,8 @@ bool first_changes_the_failure(Recording& recording, const Trial& trial, const R
       quietly(trial, recording.runnable_end_of({failure - (kStepsOfAgreement + 1), failure}));
   earlier.check.reset();
   if (earlier.steps.count() <= 2) return false;  // It would agree in no step that it played.
-  const Report compared = run_whole_patch(recording, earlier, stage_times);
+  const Report compared = run_patch(recording, earlier, stage_times).report;
   return !compared.doubt && compared.first_departure() == failure;
-}
-
-std::vector<std::string> new_state_of(Recording& recording, const Trial& trial,
-                                      const Report& report, Step failure, StageTimes& stage_times) {
-  std::vector<std::string> names = report.started_afresh;
-  if (report.steps.first == Step(0) && failure > Step(1)) {  // Only a hand-over lists it.
-    Trial late = quietly(trial, {failure - 1, failure});
-    late.check.reset();
-    late.player.afresh = true;
-    names = run_steps(recording, late, stage_times).started_afresh;
-  }
-  return names;
 }
 
 bool acts_on_the_cause(Recording& recording, const Trial& trial, const Report& report, Step failure,

@@ -11,10 +11,6 @@ namespace tickrec::rerun {
 bool first_changes_the_failure(Recording& recording, const Trial& trial, const Report& report,
                                Step failure, StageTimes& stage_times);
 
-// The state that only the patch has, in which it could count the times that it has met the bug.
-std::vector<std::string> new_state_of(Recording& recording, const Trial& trial,
-                                      const Report& report, Step failure, StageTimes& stage_times);
-
 // Whether the patch still passes if it takes over just before the failure, or fails once it has
 // missed its own first change. One that only makes the bug rarer, such as a change of balance, does
 // neither: it needs many steps, and no one of them.

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rerun/trial/trial.hpp"
+#include "rerun/trial/patch_method.hpp"
 
 namespace tickrec::rerun {
 
@@ -12,7 +12,7 @@ class InstructionDoubts {
   // For each step of the patch, up to its first difference.
   void note(const Replay& patched);
   // May give the report a doubt, or take values from its difference.
-  void vouch_for(Recording& recording, const Trial& trial, Report& report) const;
+  void vouch_for(const Occasion& occasion, const PatchedStart& start, Report& report) const;
 
  private:
   std::optional<Step> first_invention_;

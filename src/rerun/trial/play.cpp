@@ -10,27 +10,20 @@ using enum Ending::Kind;
 // Lanes take turns at a lock for it.
 constexpr uint64_t kStepsBetweenReports = 64;
 
-std::shared_ptr<WorldFile> world_for(const Contender& build, const Play& play) {
-  if (play.run_out.empty()) return build.world;
-  const std::shared_ptr<WorldFile> file = file_of(build.world->view());
-  for (const Counter& counter : play.run_out)
-    counter.run_out({*build.program, file->view()}, file->bytes());
-  return file;
-}
-
-std::unique_ptr<Replay> open(const format::SessionInfo& session, const Contender& build,
-                             const Play& play, const ReplayOptions& options) {
-  const StepRange steps{play.records.front().step, play.records.back().step};
+Snapshot start_of(const Play& play, Snapshot start) {
+  start.step = play.records.front().step;
+  start.log_cursor = LogCursor(play.records);
   if (play.seed) {
-    NewRoom room{*play.seed, build.library, LogCursor(play.records), build.program};
-    return std::make_unique<Replay>(session, std::move(room), steps.last, options, nullptr);
+    start.world = nullptr;
+    start.seed = *play.seed;
+  } else if (!play.run_out.empty()) {
+    const std::shared_ptr<WorldFile> before =
+        std::exchange(start.world, std::make_shared<WorldFile>());
+    start.world->clear(before->view().size());
+    start.world->write(0, before->view());
+    for (const Counter& counter : play.run_out) counter.run_out(start.view(), start.world->bytes());
   }
-  Snapshot start{.step = steps.first,
-                 .world = {world_for(build, play)},
-                 .library = build.library,
-                 .log_cursor = LogCursor(play.records),
-                 .program = build.program};
-  return std::make_unique<Replay>(session, std::move(start), steps.last, options, nullptr);
+  return start;
 }
 
 // Nothing if it passes. A failure stands even if the check errs afterwards, as in its message.
@@ -59,15 +52,10 @@ Ending play_steps(Replay& replay, const Contender& build, const Play& play, Chec
       ending.step = replay.step();
       if (ending.step.number() % kStepsBetweenReports == 0) keep_going();
       if (build.watch) build.watch(replay.world());
-      if (build.note_call && replay.was_played() && !replay.answer().unrecorded_call().empty())
-        build.note_call(ending.step,
-                        UnrecordableCall(printable(replay.answer().unrecorded_call())).import());
       if (check == nullptr) {
         ending.last_tested = ending.step;
       } else if (ending.step >= play.first_checked) {
-        Sight sight = replay.sight();
-        if (!replay.was_played()) sight.messages = build.messages;
-        if (auto failure = test(*check, sight, play.where)) return *std::move(failure);
+        if (auto failure = test(*check, replay.sight(), play.where)) return *std::move(failure);
         if (check->result().exercised > 0) ending.last_tested = check->result().last_exercised;
       }
       if (ending.last_tested == ending.step && ending.step != play.records.front().step)
@@ -85,30 +73,23 @@ Ending play_steps(Replay& replay, const Contender& build, const Play& play, Chec
 
 }  // namespace
 
-std::shared_ptr<WorldFile> file_of(BytesView world) {
-  const auto file = std::make_shared<WorldFile>();
-  file->clear(world.size());
-  file->write(0, world);
-  return file;
-}
-
 Ending play_out(const format::SessionInfo& session, const PlayerOptions& player, Contender& build,
                 const Play& play, const CheckSource* source,
                 const std::function<void()>& keep_going) {
   std::optional<Check> check;
   if (source != nullptr) check.emplace(*source);
   const bool watches = check || build.watch;
-  if ((watches || !play.run_out.empty()) && !build.program)
-    build.program = std::make_shared<types::Program>(build.library);
+  if ((watches || !play.run_out.empty()) && !build.start.program)
+    build.start.program = std::make_shared<types::Program>(build.start.library);
   const Step first = play.records.front().step;
   std::unique_ptr<Replay> replay;
   try {
-    replay =
-        open(session, build, play, {.player = player.silent(), .watch = watches, .verify = false});
+    replay = std::make_unique<Replay>(
+        session, start_of(play, build.start), StepRange{first, play.records.back().step},
+        ReplayOptions{.player = player.silent(), .watch = watches, .verify = false});
   } catch (const Unrecorded& unrecorded) {
     return {kCutShort, first, unrecorded.what_it_does()};
-  } catch (const Error& error) {
-    if (error.cause() != Cause::kRefused) throw;
+  } catch (const GameDidNotStart& error) {
     return {kStopped, first,
             fmt::format("cannot start {} ({})", play.where, printable(error.what()))};
   }

@@ -14,15 +14,10 @@ struct Play {
   std::vector<Counter> run_out;  // In the world from which it starts.
 };
 
-// A build, ready to play.
+// A build, ready to play on one thread.
 struct Contender {
-  Bytes library;
-  std::shared_ptr<WorldFile> world;                    // For the plays that open no room,
-  Bytes messages;                                      // and what it sent in their first step.
-  std::shared_ptr<const types::Program> program;       // It is for one thread, and slow to read.
+  Snapshot start;  // The plays that open no room begin with its world.
   std::function<void(const types::WorldView&)> watch;  // If set, it is shown every step.
-  // If set, it is told of each step's first call that no room records, if any call is allowed.
-  std::function<void(Step, const std::string& import)> note_call;
 };
 
 struct Ending {
@@ -44,8 +39,6 @@ struct Ending {
 
   bool is_failure() const { return kind >= Kind::kStopped; }
 };
-
-std::shared_ptr<WorldFile> file_of(BytesView world);
 
 // `check` may be null. `keep_going` is called now and then, and may throw.
 Ending play_out(const format::SessionInfo& session, const PlayerOptions& player, Contender& build,

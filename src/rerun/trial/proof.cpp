@@ -1,8 +1,7 @@
 #include "rerun/trial/proof.hpp"
 
+#include "rerun/trial/alternate_runs.hpp"
 #include "rerun/trial/cause.hpp"
-#include "rerun/trial/luck.hpp"
-#include "rerun/trial/whole_patch.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -11,8 +10,7 @@ using enum Verdict;
 
 constexpr const char* kFailsAgain = "the check still fails on the patch.";
 
-struct Attempt {
-  Report report;
+struct Attempt : PatchRun {
   bool patch_failed = false;  // On the recorded inputs or on others.
   bool fails_from_step_0 = false;
   std::optional<FailedPlay> failed_play;
@@ -54,12 +52,12 @@ Proof judge_failed_check(Recording& recording, const Report& report) {
 std::optional<Proof> judge_recorded_inputs(Recording& recording, const Report& report) {
   if (report.verdict() == kDiverged)
     return Proof{kDiverged, "this build is not deterministic, so the bug cannot be repeated."};
-  if (report.doubt) return Proof{kInconclusive, report.doubt->reason, report.doubt->advice};
+  if (report.is_void()) return Proof{kInconclusive, report.doubt->reason, report.doubt->advice};
   if (report.patched->stop && report.patched->stop->step == Step(0))
     return Proof{kCrashed, "the patched build cannot open a room."};
   const bool has_a_test = report.original.check || report.original.stop;
   if (report.cut_short && has_a_test && !report.patched->first_failure())
-    return Proof{kInconclusive, report.cut_short->text(), report.cut_short->why.advice};
+    return Proof{kInconclusive, cut_short_text(report), report.cut_short->why.advice};
   if (!report.original.first_failure()) {
     return Proof{kNotReproduced,
                  report.original.check
@@ -141,17 +139,18 @@ Proof may_cure_only_once(std::string_view new_state) {
 }
 
 // The original fails on the recorded inputs, and the patch does not.
-Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
+Attempt exclude_luck(Recording& recording, const Trial& trial, PatchRun run,
                      StageTimes& stage_times) {
+  Report& report = run.report;
   const Step failure = report.original.first_failure().value();
   const bool is_exercised = !report.patched->check || report.patched->check->exercised > 0;
   const bool is_direct =
       is_exercised && first_changes_the_failure(recording, trial, report, failure, stage_times);
-  const std::vector<std::string> new_state =
-      new_state_of(recording, trial, report, failure, stage_times);
+  const std::vector<std::string>& new_state =
+      report.started_afresh.empty() ? report.new_state : report.started_afresh;
   const Search direct_search = new_state.empty() ? Search::kForFailures : Search::kForRecurrenceToo;
   const OtherPlays plays =
-      play_in_other_ways(recording, trial, report, failure,
+      play_in_other_ways(recording, trial, run, failure,
                          is_direct ? direct_search : Search::kForEscapesToo, new_state);
   stage_times.end("other_plays");
   if (plays.passes_from_step_0 == true) report.untried.reset();
@@ -159,8 +158,10 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
   const std::string escapes =
       fmt::format("{} other plays, of which the original fails {}, at {} different steps",
                   plays.count, plays.escapes, plays.escaped_steps);
-  const std::string limit = fmt::format(
-      "A failure that is rarer than once in {} tested steps is not ruled out.", plays.steps);
+  const size_t passed = plays.count + plays.count_after;
+  const std::string fixed =
+      fmt::format("the recorded failure of step {} is gone, and the patch passed {} other plays",
+                  failure, passed);
   if (!is_exercised && !plays.exclude_luck()) {
     report.proof = {kNeverExercised,
                     "the check is never exercised on the patch, which is not a pass."};
@@ -184,7 +185,7 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
                     advice_on(*plays.cut_short_from_step_0), report.steps.first)};
   } else if (is_direct && !new_state.empty() && !plays.bug_recurs()) {
     report.proof = may_cure_only_once(new_state.front());
-  } else if (is_direct && plays.count + plays.count_after == 0) {
+  } else if (is_direct && passed == 0) {
     report.proof = {
         kInconclusive,
         fmt::format("the patch passes on the recorded inputs, but that may be luck: the "
@@ -192,11 +193,7 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
                     plays.finished),
         "Write the check for any play, not for one step or one coincidence."};
   } else if (is_direct) {
-    report.proof = {
-        kProved,
-        fmt::format("in these steps the patch changes nothing before step {}, in which the "
-                    "original fails. It passes there, and in {} other plays. {}",
-                    failure, plays.count > 0 ? plays.count : plays.count_after, limit)};
+    report.proof = {kProved, fixed + "."};
   } else if (!plays.exclude_luck()) {
     report.proof = may_have_steered(
         report, fmt::format("It passes {}, which is too few to exclude luck.", escapes));
@@ -206,23 +203,27 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, Report report,
                                     "takes over just before the failure, so it "
                                     "may only make the bug rarer.");
   } else {
-    report.proof = {kProved, fmt::format("the patch passes where the original fails, and in {}. {}",
-                                         escapes, limit)};
+    report.proof = {kProved,
+                    fmt::format("{}, of which the original failed {}.", fixed, plays.escapes)};
   }
-  return {std::move(report), plays.failure.has_value(), plays.passes_from_step_0 == false,
+  report.proof->plays_passed = passed;
+  report.proof->plays_cut_short = plays.cut_short;
+  return {std::move(run), plays.failure.has_value(), plays.passes_from_step_0 == false,
           plays.failure};
 }
 
 Attempt attempt(Recording& recording, const Trial& trial, StageTimes& stage_times) {
-  Report report = run_whole_patch(recording, trial, stage_times);
+  PatchRun run = run_patch(recording, trial, stage_times);
+  Report& report = run.report;
+  if (trial.on_window) trial.on_window(report);
   report.proof = judge_recorded_inputs(recording, report);
-  if (!report.proof) return exclude_luck(recording, trial, std::move(report), stage_times);
+  if (!report.proof) return exclude_luck(recording, trial, std::move(run), stage_times);
   const bool patch_failed = report.patched && report.patched->first_failure();
-  return {std::move(report), patch_failed};
+  return {std::move(run), patch_failed};
 }
 
 bool may_have_started_too_late(const Attempt& first) {
-  if (first.report.steps.first == Step(0) || first.report.doubt) return false;
+  if (first.report.steps.first == Step(0) || first.report.is_void()) return false;
   return first.verdict() == kAlreadyBroken || first.verdict() == kStillFails ||
          first.verdict() == kCrashed || first.verdict() == kInconclusive;
 }
@@ -230,7 +231,7 @@ bool may_have_started_too_late(const Attempt& first) {
 // A failure stands, unless the patch has none when it starts earlier.
 bool overrules(const Attempt& earlier, const Attempt& first) {
   if (earlier.verdict() == kProved) return true;
-  if (earlier.report.doubt || (earlier.report.cut_short && !earlier.patch_failed)) return false;
+  if (earlier.report.is_void() || (earlier.report.cut_short && !earlier.patch_failed)) return false;
   if (earlier.verdict() == kInconclusive) return !earlier.patch_failed;
   return earlier.patch_failed &&
          (first.verdict() == kAlreadyBroken || first.verdict() == kInconclusive);
@@ -243,6 +244,7 @@ Report run_proof(Recording& recording, const Trial& trial, StageTimes& stage_tim
   if (trial.first_step_is_chosen || !may_have_started_too_late(first)) return first.report;
   Trial longer = trial;
   longer.steps.first = earliest_start(recording, trial.steps);
+  longer.on_window = nullptr;
   longer.player = trial.player.silent();
   if (longer.steps.first >= trial.steps.first) return first.report;
   try {
@@ -253,7 +255,7 @@ Report run_proof(Recording& recording, const Trial& trial, StageTimes& stage_tim
     }
     // Its own plays were another draw.
     if (!earlier.patch_failed && first.failed_play &&
-        fails_again(recording, longer, earlier.report, *first.failed_play))
+        fails_again(recording, longer, earlier, *first.failed_play))
       return first.report;
     if (earlier.report.steps.first == Step(0) && !earlier.report.from_step_0) {
       earlier.report.from_step_0 =

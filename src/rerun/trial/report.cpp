@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 namespace tickrec::rerun {
 namespace {
@@ -44,11 +45,68 @@ Json to_json(const Side& side) {
 Json to_json(const Proof& proof) {
   return {{"verdict", name_of(proof.verdict)},
           {"explanation", proof.explanation},
-          {"advice", proof.advice.empty() ? Json() : Json(proof.advice)}};
+          {"advice", proof.advice.empty() ? Json() : Json(proof.advice)},
+          {"plays_passed", proof.plays_passed},
+          {"plays_cut_short", proof.plays_cut_short}};
 }
 
-Json to_json(const CutShort& cut) {
-  return {{"step", cut.step.number()}, {"reason", cut.why.reason}, {"advice", cut.why.advice}};
+Json to_json(const std::optional<DoubtfulStep>& found) {
+  if (!found) return nullptr;
+  return {
+      {"step", found->step.number()}, {"reason", found->why.reason}, {"advice", found->why.advice}};
+}
+
+Json to_json(const std::vector<Obstacle>& obstacles) {
+  Json list = Json::array();
+  for (const Obstacle& one : obstacles) {
+    list.push_back({{"kind", one.kind},
+                    {"subject", one.subject},
+                    {"reason", one.what},
+                    {"advice", one.advice}});
+  }
+  return list;
+}
+
+bool is_held_to_hashes(const Report& report) {
+  return !report.method || report.method == Method::kGraft;
+}
+
+Json evidence_of(const Report& report) {
+  Json kinds = Json::array();
+  if (!report.method && report.doubt) return kinds;
+  if (is_held_to_hashes(report)) kinds.push_back("hashes");
+  kinds.push_back("messages");
+  if (report.first_byte_difference) kinds.push_back("values");
+  if (report.subject().check) kinds.push_back("check");
+  return kinds;
+}
+
+// Completes a sentence on what a patch does in the report's steps (rule 21).
+std::string question_of(const Report& report) {
+  const Step first = report.steps.first;
+  if (first == Step(0)) return "from the session's start";
+  if (report.method == Method::kFromStep0)
+    return fmt::format("from its own world of step {}", first);
+  if (report.method == Method::kCachedWorld)
+    return fmt::format("from the world of step {} that an earlier attempt made", first);
+  return fmt::format("from the recorded world of step {}", first);
+}
+
+std::string method_line(const Report& report) {
+  constexpr std::string_view kWays[] = {"by a graft", "by swapping Lua functions", "by a graft",
+                                        "in a room of its own"};
+  return fmt::format("Tried {}, {}, against the live room's {}.\n",
+                     kWays[static_cast<int>(report.method.value())], question_of(report),
+                     is_held_to_hashes(report) ? "hashes and messages" : "messages and values");
+}
+
+std::string obstacle_lines(const Report& report) {
+  constexpr size_t kMostListed = 20;
+  std::string text;
+  for (const Obstacle& one : report.obstacles | std::views::take(kMostListed))
+    text += fmt::format("Obstacle: {}.{}{}\n", one.what, one.advice.empty() ? "" : " ", one.advice);
+  if (report.obstacles.size() <= kMostListed) return text;
+  return text + fmt::format("--json lists {} more.\n", report.obstacles.size() - kMostListed);
 }
 
 std::string list_fields(const StepDifference& difference, std::string_view first,
@@ -71,19 +129,18 @@ std::string verdict_line(const Report& report) {
     case Verdict::kCrashed:
       return fmt::format("Crashed: the patched build {}.\n", report.patched->stop->how);
     case Verdict::kDiffers:
-      return fmt::format("Differs: the patch first changes step {}, of {}.\n",
+      return fmt::format("Differs: the patch {} step {}, of {}.\n",
+                         report.possible_difference ? "changes" : "first changes",
                          report.first_difference->step, report.steps);
+    case Verdict::kEquivalent:
+      return fmt::format(
+          "Equivalent: the same values and messages in {}, but other bytes from step {}.\n",
+          report.steps, *report.first_byte_difference);
     default:
       break;
   }
-  if (report.untried) {
-    return fmt::format(
-        "No difference in state or messages, in {}, from the recorded world of step {}.\n",
-        report.steps, report.steps.first);
-  }
-  if (report.patched) {
+  if (report.patched)
     return fmt::format("No difference in state or messages, in {}.\n", report.steps);
-  }
   uint64_t verified = report.steps.count();
   for (const StepRange steps : report.unverified.ranges()) verified -= steps.count();
   if (report.original.stop) verified -= report.steps.last - (report.original.stop->step - 1);
@@ -113,15 +170,15 @@ std::string patch_lines(const Report& report) {
     if (report.patched->stop) text += fmt::format("It first differs at step {}:\n", first->step);
     text += list_fields(*first, "original", "patched");
   }
-  if (const auto& cut = report.cut_short)
-    text += fmt::format("Cut short: {} {}\n", cut->text(), cut->why.advice);
-  const bool is_a_pass = report.verdict() == Verdict::kIdentical ||
-                         (report.proof && report.proof->verdict == Verdict::kProved);
-  if (report.untried && is_a_pass) {
-    text += fmt::format("The patch did not play {}. With --from 0 it plays them too.\n",
-                        *report.untried);
-  }
-  return text + hand_over_lines(report);
+  if (const auto& possible = report.possible_difference; possible && !report.doubt)
+    text += fmt::format("Perhaps earlier: {} {}\n", possible->why.reason, possible->why.advice);
+  if (const auto bytes = report.first_byte_difference;
+      bytes && is_held_to_hashes(report) && bytes < report.first_departure())
+    text += fmt::format("Its bytes first differ in step {}.\n", *bytes);
+  if (report.cut_short)
+    text += fmt::format("Cut short: {} {}\n", cut_short_text(report), report.cut_short->why.advice);
+  text += method_line(report);
+  return text + untried_line(report) + start_lines(report);
 }
 
 std::string check_lines(const Side& side, std::string_view whose) {
@@ -129,14 +186,6 @@ std::string check_lines(const Side& side, std::string_view whose) {
   std::string text = fmt::format("On the {}, the check {}\n", whose, describe(*side.check));
   for (const std::string& note : side.check->notes) text += "  " + note + "\n";
   return text;
-}
-
-std::string proof_lines(const Proof& proof) {
-  const char* const heading = proof.verdict == Verdict::kProved         ? "Proved"
-                              : proof.verdict == Verdict::kInconclusive ? "Inconclusive"
-                                                                        : "Not proved";
-  return fmt::format("{}: {}{}{}\n", heading, proof.explanation, proof.advice.empty() ? "" : " ",
-                     proof.advice);
 }
 
 std::string findings(const Report& report) {
@@ -158,8 +207,17 @@ std::string findings(const Report& report) {
 
 }  // namespace
 
-std::string CutShort::text() const {
-  return fmt::format("step {} and later ones cannot be played, since {}", step, why.reason);
+std::string cut_short_text(const Report& report) {
+  const DoubtfulStep& cut = report.cut_short.value();
+  return fmt::format("step {} and later ones cannot be played, since {}", cut.step, cut.why.reason);
+}
+
+std::string proof_line(const Proof& proof) {
+  const char* const heading = proof.verdict == Verdict::kProved         ? "Fixed"
+                              : proof.verdict == Verdict::kInconclusive ? "Inconclusive"
+                                                                        : "Not proved";
+  return fmt::format("{}: {}{}{}\n", heading, proof.explanation, proof.advice.empty() ? "" : " ",
+                     proof.advice);
 }
 
 std::optional<Step> Side::first_failure() const {
@@ -172,11 +230,17 @@ std::optional<Step> Report::first_departure() const {
   return patched && patched->stop ? std::optional(patched->stop->step) : std::nullopt;
 }
 
+bool Report::is_void() const {
+  return verdict() == Verdict::kInconclusive && doubt->kind != Doubt::Kind::kUnexplainedBytes &&
+         doubt->kind != Doubt::Kind::kSetting;
+}
+
 Verdict Report::verdict() const {
   if (original.stop && original.stop->kind == Stop::Kind::kDiverged) return Verdict::kDiverged;
   if (doubt) return Verdict::kInconclusive;
   if (patched && patched->stop) return Verdict::kCrashed;
-  return first_difference ? Verdict::kDiffers : Verdict::kIdentical;
+  if (first_difference) return Verdict::kDiffers;
+  return first_byte_difference ? Verdict::kEquivalent : Verdict::kIdentical;
 }
 
 std::string_view name_of(CheckResult::Outcome outcome) {
@@ -199,15 +263,25 @@ Json to_json(const StepSet& steps) {
   return pairs;
 }
 
-std::string hand_over_lines(const Report& report) {
+std::string untried_line(const Report& report) {
+  const Verdict verdict = report.proof ? report.proof->verdict : report.verdict();
+  const bool is_a_pass = verdict == Verdict::kIdentical || verdict == Verdict::kEquivalent ||
+                         verdict == Verdict::kProved;
+  if (!report.untried || !is_a_pass) return "";
+  return fmt::format("The patch did not play {}. With --from 0 it plays them too.\n",
+                     *report.untried);
+}
+
+std::string start_lines(const Report& report) {
   std::string text;
   if (report.from_step_0)
     text = fmt::format("Replayed from step 0, because {}\n", *report.from_step_0);
+  if (report.from_step_0 || !report.method) text += obstacle_lines(report);
   if (!report.started_afresh.empty()) {
     text += fmt::format("Started afresh at step {}: {}\n", report.steps.first,
                         fmt::join(report.started_afresh, ", "));
   }
-  for (const std::string& note : report.hand_over_notes) text += "Carried over: " + note + "\n";
+  for (const std::string& note : report.notes) text += "Carried over: " + note + "\n";
   for (const std::string& part : report.not_compared) text += "Not compared: " + part + "\n";
   return text;
 }
@@ -236,16 +310,25 @@ Json to_json(const Report& report) {
       {"suspects", report.suspects},
       {"patched", report.patched ? to_json(*report.patched) : Json()},
       {"first_difference", to_json(report.first_difference)},
-      {"cut_short", report.cut_short ? to_json(*report.cut_short) : Json()},
+      {"question", report.steps.first == Step(0) ? "session" : "window"},
+      {"method", report.method ? Json(name_of(*report.method)) : Json()},
+      {"evidence", evidence_of(report)},
+      {"obstacles", to_json(report.obstacles)},
+      {"first_byte_difference",
+       report.first_byte_difference ? Json(report.first_byte_difference->number()) : Json()},
+      {"possible_difference", to_json(report.possible_difference)},
+      {"cut_short", to_json(report.cut_short)},
       {"from_step_0", report.from_step_0 ? Json(*report.from_step_0) : Json()},
       {"proof", report.proof ? to_json(*report.proof) : Json()},
-      {"carried_over", report.hand_over_notes},
+      {"carried_over", report.notes},
       {"started_afresh", report.started_afresh},
       {"not_compared", report.not_compared},
       {"times_ms", report.stage_times.json()}};
   StepSet untried;
   if (report.untried) untried.add(*report.untried);
+  if (report.unplayed) untried.add(*report.unplayed);
   json["untried_steps"] = to_json(untried);
+  json["doubt"] = report.doubt ? Json(name_of(report.doubt->kind)) : Json();
   json["reason"] = report.doubt ? Json(report.doubt->reason) : Json();
   json["advice"] = report.doubt ? Json(report.doubt->advice) : Json();
   for (const StateHash hash : report.hashes) json["hashes"].push_back(hex(hash));
@@ -256,10 +339,10 @@ Json to_json(const Report& report) {
 std::string to_text(const Report& report) {
   std::string verdict = verdict_line(report);
   // What the builds did in a doubtful run would only be taken for an answer.
-  if (report.verdict() == Verdict::kInconclusive) return verdict;
+  if (report.is_void()) return verdict + (report.method ? "" : obstacle_lines(report));
   return verdict +
          (report.verdict() == Verdict::kDiverged ? divergence_lines(report) : findings(report)) +
-         (report.proof ? proof_lines(*report.proof) : "");
+         (report.proof ? proof_line(*report.proof) : "");
 }
 
 }  // namespace tickrec::rerun

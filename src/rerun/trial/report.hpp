@@ -30,13 +30,9 @@ struct Side {
   std::optional<Step> first_failure() const;
 };
 
-// A step in which a patch wanted what the recording cannot give.
-struct CutShort {
+struct DoubtfulStep {
   Step step;
   Doubt why;
-
-  // A whole sentence, which starts in lower case.
-  std::string text() const;
 };
 
 // Whether a patch fixes a bug.
@@ -44,6 +40,8 @@ struct Proof {
   Verdict verdict;
   std::string explanation;  // Whole sentences, as the advice is.
   std::string advice;
+  size_t plays_passed = 0;     // Besides the recorded one.
+  size_t plays_cut_short = 0;  // They wanted what the recording cannot give, and do not count.
 };
 
 // The result of a re-run.
@@ -64,20 +62,29 @@ struct Report {
   std::vector<std::string> suspects;  // And what the game has that may be the cause.
 
   std::optional<Side> patched;
-  std::vector<std::string> hand_over_notes;
+  std::optional<Method> method;
+  std::vector<Obstacle> obstacles;          // To the quicker methods.
+  std::optional<std::string> from_step_0;   // Why the patch played from there, unasked.
+  std::vector<std::string> notes;           // On what the method did.
   std::vector<std::string> started_afresh;  // New state, whose past the user chose to do without.
   std::optional<StepRange> untried;         // Earlier steps, of which the verdict says nothing.
+  std::optional<StepRange> unplayed;        // The same of later ones, long after a difference.
   std::optional<Doubt> doubt;  // It makes the verdict inconclusive, whatever the builds did.
+  std::optional<Step> first_byte_difference;
+  std::optional<DoubtfulStep> possible_difference;  // Before any that is certain.
   std::optional<StepDifference> first_difference;
-  std::optional<CutShort> cut_short;  // After that. Nothing is known of the patch from there on.
-  std::vector<std::string> not_compared;   // What only one build has, and what the user ignores.
-  std::optional<std::string> from_step_0;  // Why the patch was replayed from there, unasked.
+  // After that, the patch wanted what the recording cannot give. Nothing is known from there on.
+  std::optional<DoubtfulStep> cut_short;
+  std::vector<std::string> not_compared;  // What only one build has, and what the user ignores.
+  std::vector<std::string> new_state;     // The fields and globals that only the patch has.
   std::optional<Proof> proof;
 
   StageTimes stage_times;
 
   // Of the comparison.
   Verdict verdict() const;
+  // Whether its doubt is about the plays themselves, so that not even a check's result stands.
+  bool is_void() const;
   // The first step in which the patched build differed or stopped.
   std::optional<Step> first_departure() const;
   // The patched build if there is one.
@@ -90,10 +97,16 @@ std::string_view name_of(CheckResult::Outcome outcome);
 Json to_json(const Report& report);
 // Whole lines, safe for a terminal. The first is the verdict, and the last any proof's.
 std::string to_text(const Report& report);
+// The last of those.
+std::string proof_line(const Proof& proof);
 // Pairs of first and last step.
 Json to_json(const StepSet& steps);
+// For a patch that passes: the earlier steps that it did not play, if there are any.
+std::string untried_line(const Report& report);
 // How the patch came by its world, and what only one build has.
-std::string hand_over_lines(const Report& report);
+std::string start_lines(const Report& report);
+// For a report that is cut short: a whole sentence, which starts in lower case.
+std::string cut_short_text(const Report& report);
 // A line for each run of steps that the live room left unhashed (rule 9).
 std::string unverified_lines(const StepSet& unverified);
 // "failed first at step 9: ...", "passed ..." or "was never exercised".

@@ -59,19 +59,10 @@ class LastingFiles {
 
 }  // namespace
 
-std::string prepare_resume(Recording& recording, const Trial& trial, Step start, Serving serving) {
-  Replay original(recording, {start, trial.steps.last},
-                  {.player = trial.player, .watch = true, .wait_at_first_step = true},
-                  trial.patched ? &*trial.patched : nullptr);
-  original.catch_up();
-  std::optional<Replay> patched;
-  if (trial.patched) {
-    take_over_to_show(patched.emplace(original, *trial.patched), original, trial);
-    for (patched->go_on(); patched->step() < trial.steps.first;) patched->advance();
-  }
-  const Replay& restored = patched ? *patched : original;
-
-  TICKREC_ASSERT(restored.step() == trial.steps.first);
+std::string prepare_resume(Recording& recording, const Trial& trial, const PatchRun* patch,
+                           Serving serving) {
+  const auto replay = replay_to_show(recording, trial, patch, {.wait_at_first_step = true});
+  const Replay& restored = *replay;
   const LastingFiles files;
   const format::SessionInfo& session = recording.session();
   room::ResumePoint point{.game = files.fill(LastingFiles::kGame, restored.library()),
@@ -92,7 +83,7 @@ std::string prepare_resume(Recording& recording, const Trial& trial, Step start,
   }
   for (Step step = point.step + 1; !point.take_over && step <= trial.steps.last; ++step) {
     point.replay.push_back(log_cursor.at(step));
-    if (patched) point.replay.back().hash.reset();
+    if (patch != nullptr) point.replay.back().hash.reset();
     log_cursor.forget_before(step);
   }
   return files.fill(LastingFiles::kResume, encode(point));

@@ -3,7 +3,7 @@
 #include <string>
 #include <vector>
 
-#include "rerun/trial/trial.hpp"
+#include "rerun/trial/patch_run.hpp"
 
 namespace tickrec::rerun {
 
@@ -12,9 +12,10 @@ enum class Serving : uint8_t {
   kTakeOver,  // Clients play on from the first, as a new session.
 };
 
-// Restores the first of the trial's steps, with its patched build if it has one, into memory files
-// that outlive an exec. `start` is vouch_for_patch()'s. Returns the value for
+// Restores the first of the trial's steps into memory files that outlive an exec. If the trial has
+// a patch, `patch` is what start_to_show() gave, and otherwise null. Returns the value for
 // room::kResumeVariable.
-std::string prepare_resume(Recording& recording, const Trial& trial, Step start, Serving serving);
+std::string prepare_resume(Recording& recording, const Trial& trial, const PatchRun* patch,
+                           Serving serving);
 
 }  // namespace tickrec::rerun

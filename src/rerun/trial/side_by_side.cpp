@@ -1,9 +1,13 @@
 #include "rerun/trial/side_by_side.hpp"
 
-#include "rerun/replay/traffic.hpp"
+#include "base/limits.hpp"
 
 namespace tickrec::rerun {
 namespace {
+
+// Once bytes are unexplained, each comparison walks both worlds whole. This much is walked for each
+// step, on average.
+constexpr uint64_t kWalkedBytesInStep = 2 * limits::kMiB;
 
 void add_changes(const Replay& replay, types::Changes& changes) {
   const WatchedWorld& world = replay.player().world();
@@ -13,41 +17,68 @@ void add_changes(const Replay& replay, types::Changes& changes) {
   }
 }
 
+std::string advice_on(types::Differences::Remedy remedy) {
+  using enum types::Differences::Remedy;
+  if (remedy == kKeepNumbers)
+    return "Add new enumerators and rows last, or in a patch of their own.";
+  if (remedy == kKeyByIds) return "Key that table by ids.";
+  if (remedy == kKeepStruct)
+    return "Keep the struct itself, or leave that string out with --ignore.";
+  if (remedy == kIgnoreUnreached)
+    return fmt::format("Keep a plain pointer to it. If it is a leak, use --ignore '{}'.",
+                       types::kUnreachedPath);
+  return "Build both with debug information, or leave that value out with --ignore.";
+}
+
 }  // namespace
 
-types::Differences SideBySide::compare_worlds() {
-  if (original_.at_end()) worlds_.expect_end();
-  if (original_.step() == Step(0)) return worlds_.compare();
-  add_changes(original_, changes_);
-  add_changes(patched_, changes_);
-  if (patched_.answer().withholds_world()) return {.are_alike = true};
-  types::Changes changes = std::exchange(changes_, {});
-  if (patched_.answer().starts_from_live_world()) return worlds_.compare();
-  const bool was_handed_over = original_.step() == original_.steps().first;
-  return was_handed_over ? worlds_.compare_copies(std::move(changes))
-                         : worlds_.compare(std::move(changes));
+SideBySide::SideBySide(const Replay& original, const Replay& patched,
+                       const types::Comparison::Options& options, Report& report)
+    : original_(original),
+      patched_(patched),
+      report_(report),
+      worlds_(original.world(), patched.world(), options) {
+  report.not_compared = worlds_.not_compared();
+  report.new_state = worlds_.new_state();
 }
 
-// A world that is withheld is the live room's.
-std::optional<std::string> SideBySide::unlike_setting() {
-  return patched_.answer().withholds_world() ? std::nullopt : worlds_.unlike_setting();
+bool SideBySide::is_due() const {
+  const uint64_t period = patched_.world().world().size() / kWalkedBytesInStep + 1;
+  return patched_.at_end() || (patched_.step() - report_.possible_difference->step) % period == 0;
 }
 
-types::Differences SideBySide::compare() {
-  types::Differences found = compare_worlds();
-  const Answer& theirs = patched_.answer();
-  if (original_.was_played()) {
-    const auto message = compare_messages(original_.answer().messages(), theirs.messages());
-    const auto doubt = found.values.empty() ? doubt_about_departures() : std::nullopt;
-    if (message && !doubt) found.values.push_back(*message);
-    if (message && doubt && !found.unsettled)
-      found.unsettled = message->path + " is another, but " + *doubt;
-  } else if (original_.step() == Step(0) && original_.session().parent_session().empty() &&
-             original_.record().messages != MessageDigest{theirs.digest()}) {
-    // A room that took its world over sent nothing at that step.
-    found.values.push_back({"outgoing messages", "as logged", "others"});
+void SideBySide::compare(const std::vector<types::Difference>& other_reasons) {
+  const bool is_unsettled = report_.possible_difference.has_value();
+  if (is_unsettled && other_reasons.empty() && !is_due()) return;
+  if (patched_.at_end()) worlds_.expect_end();
+  types::Changes changes;
+  add_changes(original_, changes);
+  add_changes(patched_, changes);
+  types::Differences found = is_unsettled ? worlds_.compare() : worlds_.compare(std::move(changes));
+
+  const Step step = found.since_first_step ? report_.steps.first : patched_.step();
+  found.values.insert(found.values.end(), other_reasons.begin(), other_reasons.end());
+  if (!found.values.empty()) {
+    report_.first_difference = {step, std::move(found.values), found.more_values};
+  } else if (found.unsettled && !is_unsettled) {
+    report_.possible_difference = {
+        step,
+        {Doubt::Kind::kUnexplainedBytes,
+         fmt::format("the state may differ in step {}: {}.", step, *found.unsettled),
+         advice_on(found.remedy)}};
+  } else if (patched_.at_end() && !is_unsettled) {
+    note_settings();
   }
-  return found;
+}
+
+void SideBySide::note_settings() {
+  const auto unlike = worlds_.unlike_setting();
+  if (!unlike) return;
+  report_.possible_difference = {
+      patched_.step(),
+      {Doubt::Kind::kSetting,
+       fmt::format("after step {} {}, which later steps may depend on.", patched_.step(), *unlike),
+       "Nothing else differs in these steps. Change that setting in a patch of its own."}};
 }
 
 }  // namespace tickrec::rerun

@@ -1,37 +1,29 @@
 #pragma once
 
 #include "rerun/replay/replay.hpp"
-#include "state/compare/comparison.hpp"
+#include "rerun/trial/report.hpp"
 
 namespace tickrec::rerun {
 
-// Compares two builds after each step, from the one at which the second took over. Both replays
-// must outlive it.
+// Compares the values of two builds whose bytes differ, step after step. It explains a difference,
+// and cannot make one vanish (rule 20). Both replays are watched, and must outlive its last use.
 class SideBySide {
  public:
-  SideBySide(Replay& original, const Replay& patched,
-             const std::vector<std::string>& ignored_paths = {})
-      : original_(original),
-        patched_(patched),
-        worlds_(original.world(), patched.world(), ignored_paths) {}
+  SideBySide(const Replay& original, const Replay& patched,
+             const types::Comparison::Options& options, Report& report);
 
-  // Both are at one step. A difference in their messages is among the values.
-  types::Differences compare();
-  std::optional<std::string> unlike_setting();
-  std::vector<std::string> not_compared() const { return worlds_.not_compared(); }
-  const types::Redefinitions& redefinitions() const { return worlds_.redefinitions(); }
-  types::Redefinitions redefined_constants() const { return worlds_.redefined_constants(); }
-  std::optional<std::string> doubt_about_departures() const {
-    return worlds_.doubt_about_departures();
-  }
+  // Call it when both have reached each step. It gives the report its first difference, if values
+  // differ or the step is known to for `other_reasons`, and else perhaps a possible one.
+  void compare(const std::vector<types::Difference>& other_reasons);
 
  private:
-  types::Differences compare_worlds();
+  bool is_due() const;
+  void note_settings();
 
-  Replay& original_;
+  const Replay& original_;
   const Replay& patched_;
+  Report& report_;
   types::Comparison worlds_;
-  types::Changes changes_;  // Since the worlds were last compared.
 };
 
 }  // namespace tickrec::rerun

@@ -16,12 +16,24 @@ void xor_page(char* __restrict into, const char* __restrict other) {
 }  // namespace
 
 // No live room draws, so `draw` may fail where the steps do not. Only a try without it can tell.
-Timeline::Timeline(Recording& recording, const Trial& trial)
-    : first_(trial.steps.first), is_patched_(trial.patched.has_value()) {
-  const PatchedStart start = vouch_for_patch(recording, trial);
-  if (start.doubt) fail(Cause::kRefused, "{} {}", start.doubt->reason, start.doubt->advice);
+Timeline::Timeline(Recording& recording, Trial trial, Step patch_start) {
+  std::optional<PatchRun> patch;
+  if (trial.patched) {
+    Trial whole = trial;
+    whole.steps = {patch_start, std::max(patch_start, trial.steps.last)};
+    patch = despite_interruptions([&] { return start_to_show(recording, whole); });
+    if (const auto& doubt = patch->report.doubt)
+      fail(Cause::kRefused, "{} {}", doubt->reason, doubt->advice);
+    if (const Step start = patch->report.steps.first; start <= trial.steps.last) {
+      trial.steps.first = std::max(trial.steps.first, start);
+    } else {
+      patch.reset();
+    }
+  }
+  first_ = trial.steps.first;
+  is_patched_ = patch.has_value();
   const auto play_drawing = [&](std::optional<StepRange> drawn) {
-    despite_interruptions([&] { play(recording, trial, start.step, drawn); });
+    despite_interruptions([&] { play(recording, trial, patch ? &*patch : nullptr, drawn); });
   };
   std::string problem;
   std::optional<StepRange> drawn;
@@ -44,29 +56,14 @@ Timeline::Timeline(Recording& recording, const Trial& trial)
                   drawn ? drawn->last + 1 : first_, problem);
 }
 
-void Timeline::play(Recording& recording, const Trial& trial, Step start,
+void Timeline::play(Recording& recording, const Trial& trial, const PatchRun* patch,
                     std::optional<StepRange> drawn) {
   moments_.clear();
   bytes_ = 0;
   stop_.reset();
   unfinished_.reset();
-  std::optional<Replay> original;
-  original.emplace(
-      recording, StepRange{start, trial.steps.last},
-      ReplayOptions{.player = trial.player, .watch = true, .drawn = drawn, .play_first_step = true},
-      trial.patched ? &*trial.patched : nullptr);
-  const auto catch_up = [&](Replay& replay, Step step) {
-    for (; replay.step() < step; replay.advance()) {
-      if (trial.progress) trial.progress(replay.step(), trial.steps);
-    }
-  };
-  catch_up(*original, start);
-  if (!trial.patched) return add_steps(*original, trial.progress);
-  Replay patched(*original, *trial.patched);
-  take_over_to_show(patched, *original, trial);
-  original.reset();
-  catch_up(patched, first_);
-  add_steps(patched, trial.progress);
+  add_steps(*replay_to_show(recording, trial, patch, {.drawn = drawn, .play_first_step = true}),
+            trial.progress);
 }
 
 void Timeline::add_steps(Replay& replay, const Progress& progress) {

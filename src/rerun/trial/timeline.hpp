@@ -1,7 +1,7 @@
 #pragma once
 
 #include "rerun/replay/replay.hpp"
-#include "rerun/trial/trial.hpp"
+#include "rerun/trial/patch_run.hpp"
 
 namespace tickrec::rerun {
 
@@ -13,7 +13,8 @@ class Timeline {
 
   // Plays all of `trial`'s steps, with its patched build if it has one. Throws as a Replay does,
   // and kInvalid if they take more than kMostBytes.
-  Timeline(Recording& recording, const Trial& trial);
+  // The patch takes over at `patch_start`. Any steps before that are left out, if some come after.
+  Timeline(Recording& recording, Trial trial, Step patch_start);
 
   bool is_patched() const { return is_patched_; }
   // What became of the game's `draw`, if it ended the first try. Later steps then have no shapes.
@@ -39,7 +40,8 @@ class Timeline {
     Bytes change;
     std::vector<uint32_t> pages;
   };
-  void play(Recording& recording, const Trial& trial, Step start, std::optional<StepRange> drawn);
+  void play(Recording& recording, const Trial& trial, const PatchRun* patch,
+            std::optional<StepRange> drawn);
   void add_steps(Replay& replay, const Progress& progress);
   void add(Replay& replay);
   const Moment& moment(Step step) const;

@@ -1,16 +1,12 @@
 #include "rerun/trial/trial.hpp"
 
-#include "base/text.hpp"
 #include "rerun/trial/divergence.hpp"
+#include "rerun/trial/patch_run.hpp"
+#include "rerun/trial/plain_run.hpp"
 #include "rerun/trial/proof.hpp"
-#include "rerun/trial/trial_run.hpp"
-#include "rerun/trial/whole_patch.hpp"
 
 namespace tickrec::rerun {
 namespace {
-
-// Unasked. The reference room replays this in about half a minute.
-constexpr uint64_t kLongestReplaySeconds = 20 * 60;
 
 // A patch takes the world over after the first step, so of a lone step it would play nothing.
 Trial from_the_step_before(Recording& recording, Trial trial) {
@@ -38,10 +34,26 @@ void doubt_unhashed_steps(Report& report) {
   if (report.patched || report.original.stop || report.unverified.ranges().empty() ||
       report.last_matched > report.checkpoint_step)
     return;
-  report.doubt = {fmt::format("{} re-ran, but the live room hashed no step that was played, so "
+  report.doubt = {Doubt::Kind::kUnhashed,
+                  fmt::format("{} re-ran, but the live room hashed no step that was played, so "
                               "nothing shows that they had its world.",
                               report.steps),
                   "Take in hashed steps with --from or --to."};
+}
+
+Report run_steps(Recording& recording, const Trial& trial, StageTimes& stage_times) {
+  try {
+    if (!trial.patched) return run_plain(recording, trial, stage_times);
+    return trial.prove ? run_proof(recording, trial, stage_times)
+                       : run_patch(recording, trial, stage_times).report;
+  } catch (const PastLiveRoomsDeath&) {
+    if (trial.steps.count() == 1) throw;
+    Trial finished = trial;
+    finished.steps.last = trial.steps.last - 1;
+    Report report = run_steps(recording, finished, stage_times);
+    report.outlived_live_room = true;
+    return report;
+  }
 }
 
 }  // namespace
@@ -51,10 +63,8 @@ Report run_trial(Recording& recording, const Trial& trial) {
     return run_trial(recording, from_the_step_before(recording, trial));
   StageTimes stage_times = trial.stage_times.value_or(StageTimes());
   stage_times.end("locate");
-  const auto run = !trial.patched ? run_steps : trial.prove ? run_proof : run_whole_patch;
-  Report report = despite_interruptions([&] { return run(recording, trial, stage_times); });
+  Report report = despite_interruptions([&] { return run_steps(recording, trial, stage_times); });
   if (report.verdict() == Verdict::kDiverged) explain_divergence(recording, trial.player, report);
-  if (!trial.prove && !trial.shown) doubt_untried_steps(recording, trial, report);
   doubt_missed_steps(recording, trial, report);
   doubt_unhashed_steps(report);
   stage_times.end("finish");
@@ -62,31 +72,10 @@ Report run_trial(Recording& recording, const Trial& trial) {
   return report;
 }
 
-bool can_replay_from_step_0(Recording& recording, Step last) {
-  return last <= Step(kLongestReplaySeconds * recording.session().steps_per_second()) &&
-         recording.reaches({Step(0), last});
-}
-
-PatchedStart vouch_for_patch(Recording& recording, Trial trial) {
-  const Step first = trial.steps.first;
-  if (!trial.patched || first == Step(0)) return {first};
-  trial.shown = true;
-  trial.prove = trial.finish_original = false;
-  trial.player = trial.player.silent();
-  if (trial.steps.count() == 1 && recording.reaches({first, first + 1})) ++trial.steps.last;
-  const Report report = run_trial(recording, trial);
-  // A world that the patch made is its own, whether or not it can be compared.
-  if (report.from_step_0) return {Step(0), hand_over_lines(report)};
-  return {first, hand_over_lines(report), report.doubt};
-}
-
-void take_over_to_show(Replay& patched, Replay& original, const Trial& trial) {
-  const types::HandOver::Outcome outcome = patched.take_over(original);
-  if (outcome.doubts.empty() && (outcome.new_state.empty() || trial.player.afresh)) return;
-  fail(Cause::kRefused, "the patch cannot take over the world of step {}: {}. Try another step",
-       original.step(),
-       outcome.doubts.empty() ? printable(*outcome.new_state.begin()) + " is new"
-                              : outcome.doubts.front());
+void catch_up(Replay& replay, const Trial& trial) {
+  for (; replay.step() < replay.steps().first; replay.advance()) {
+    if (trial.progress) trial.progress(replay.step(), trial.steps);
+  }
 }
 
 }  // namespace tickrec::rerun

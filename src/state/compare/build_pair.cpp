@@ -427,7 +427,7 @@ std::optional<uint64_t> BuildPair::translate(uint64_t address, const Type* targe
 
 bool BuildPair::are_alike(uint64_t original, uint64_t patched, const WorldView& patched_world,
                           const Type* target) {
-  if (!program(kOriginal).holds(original)) return original == patched;
+  if (has_same_addresses_ || !program(kOriginal).holds(original)) return original == patched;
   // In memory of no known type another base's pointer may have its place. The class is the state.
   if (const VtablePointer& pointer = vtable_pointer(original); pointer.vtable != nullptr) {
     if (pointer.patched == patched) return true;

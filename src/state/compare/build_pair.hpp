@@ -29,6 +29,9 @@ class BuildPair {
   BuildPair(const Program& original, const Program& patched, MockChanges mocked = {});
   BuildPair(const BuildPair&) = delete;
 
+  // For a graft, which has each thing at the address that the original has it at.
+  void assume_same_addresses() { has_same_addresses_ = true; }
+
   const Program& program(Side side) const { return *programs_[side]; }
   const Catalogue& types(Side side) const { return *types_[side]; }
   Relocation& relocation() { return relocation_; }
@@ -119,6 +122,7 @@ class BuildPair {
   std::optional<std::string> renumbering_;
   std::vector<RenumberedName> renumbered_names_;
   std::optional<bool> changes_save_;
+  bool has_same_addresses_ = false;
 };
 
 }  // namespace tickrec::types

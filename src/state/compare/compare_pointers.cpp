@@ -144,6 +144,22 @@ bool are_ends_of(Walk& walk, const elf::Symbol& before, const Match* pointer, ui
   return std::ranges::none_of(kSides, fits_next) || is_in_range_over(walk, address, before);
 }
 
+// They are unequal, and the builds have the same addresses. So they lead to two things, though one
+// may be a copy of the other, or the same code under a new name.
+bool may_mean_the_same(Walk& walk, const Type* target, Both<const elf::Symbol*> symbols,
+                       Both<uint64_t> values) {
+  if (target != nullptr && target->is_character &&
+      !are_more_than_texts(walk.builds, symbols, values))
+    return walk.worlds[kOriginal].text_at(values[kOriginal]) ==
+           walk.worlds[kPatched].text_at(values[kPatched]);
+  if (symbols[kOriginal] == nullptr || symbols[kPatched] == nullptr) return false;
+  const elf::Symbol* const kept = walk.builds.relocation().counterpart(*symbols[kOriginal]);
+  const auto offsets = for_both([&](Side side) { return values[side] - symbols[side]->address; });
+  return walk.builds.lambdas().may_be_renumbered(*symbols[kOriginal]) ||
+         (kept == nullptr ? walk.builds.relocation().is_new(*symbols[kPatched])
+                          : kept == symbols[kPatched] && offsets[kOriginal] == offsets[kPatched]);
+}
+
 // At least one of them is to code or to a constant.
 void compare_constant_pointers(Walk& walk, const Match* pointer, uint64_t address,
                                Both<uint64_t> values) {
@@ -153,6 +169,10 @@ void compare_constant_pointers(Walk& walk, const Match* pointer, uint64_t addres
   const Walk::Texts texts = texts_of(walk, pointer, values);
   const auto symbols =
       for_both([&](Side side) { return builds.program(side).file().symbol_at(values[side]); });
+  if (walk.is_strict) {
+    if (!may_mean_the_same(walk, target, symbols, values)) return walk.differs(address, texts);
+    return walk.is_unsettled("that may be the same thing, renamed, moved or copied", texts);
+  }
   if (target != nullptr && target->is_character && !are_more_than_texts(builds, symbols, values)) {
     const auto text = for_both([&](Side side) { return walk.worlds[side].text_at(values[side]); });
     for (const Side side : kSides)
@@ -240,6 +260,8 @@ class TargetComparer {
         return walk_.differs(at_[kOriginal], texts());
       walk_.is_unsettled("its low bits may be a tag, or its target may not be aligned", texts());
     }
+    // Only its type, which nothing vouches for there, would make another place as good.
+    if (walk_.is_strict && is_paired_otherwise && walk_.is_part_equal()) check_offsets(known);
     if (!is_in_values) compare_padding(blocks[kOriginal], known);
     if (!blocks[kOriginal] || !blocks[kPatched]) return compare_outside_blocks(blocks, known);
     if (is_plain() && !known.is_owned && !known.agrees && !known.is_in_storage &&

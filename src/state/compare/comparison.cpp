@@ -35,15 +35,17 @@ std::string explain(const Finding& finding, std::string_view reason) {
 // The one comparison that both kinds of caller get.
 class WorldComparer {
  public:
-  WorldComparer(Both<WorldView> worlds, const std::vector<std::string>& ignored_paths,
-                bool is_strict)
+  WorldComparer(Both<WorldView> worlds, const ComparisonOptions& options)
       : builds_(worlds[kOriginal].program(), worlds[kPatched].program()),
-        ignored_(ignored_paths),
+        ignored_(options.ignored_paths),
         word_comparison_(builds_, worlds),
-        walk_(builds_, worlds, ignored_, is_strict),
+        walk_(builds_, worlds, ignored_, options.had_same_bytes),
         lua_(walk_),
-        unreached_(walk_, !ignored_paths.empty()),
-        compares_unreached_(!is_strict && std::ranges::count(ignored_paths, kUnreachedPath) == 0) {}
+        unreached_(walk_, !options.ignored_paths.empty()),
+        compares_unreached_(std::ranges::count(options.ignored_paths, kUnreachedPath) == 0),
+        are_alike_(!options.had_same_bytes) {
+    if (options.had_same_bytes) builds_.assume_same_addresses();
+  }
 
   // Without `changes`, every byte counts as changed.
   Differences compare(std::optional<Changes> changes) {
@@ -60,10 +62,6 @@ class WorldComparer {
       if (is_late) unreached_.start_afresh();
       found = judge(is_late ? std::move(written) : find(changes));
       found.since_first_step = is_late;
-      if (was_handed_over_) {
-        found.gained_key = lua_.set_key_of_script();
-        found.new_variables = lua_.new_keys();
-      }
       if (compares_unreached_ && found.values.empty() && !found.unsettled) {
         found.unsettled = unreached_.compare(changes);
         if (found.unsettled) found.remedy = Differences::Remedy::kIgnoreUnreached;
@@ -73,48 +71,28 @@ class WorldComparer {
     return found;
   }
 
-  Differences compare_copies(Changes changes) {
-    // Equal bytes among the globals need not be equal globals.
-    changes.push_back({0, walk_.worlds[kOriginal].header().heap_begin - ingame::kWorldAddress});
-    was_handed_over_ = true;
-    Differences found = compare(std::move(changes));
-    if (!found.unsettled) found.unsettled = lua_.stale_closure();
-    found.new_variables = lua_.new_variables();
-    return found;
-  }
-
   void expect_end() { needs_full_walk_ = lua_.expect_end(); }
 
   std::optional<std::string> unlike_setting() { return find_unlike_setting(walk_, lua_.states()); }
 
   bool is_first() const { return walk_.is_first; }
 
-  const Redefinitions& redefinitions() const { return lua_.redefinitions(); }
-  Redefinitions redefined_constants() const { return lua_.redefined_constants(); }
-
   std::vector<std::string> not_compared() const {
     std::vector<std::string> phrases;
-    for (const BuildPair::Change& change : builds_.changes()) {
-      if (!change.is_closure) add_lone_fields(*change.match, phrases);
-    }
     for (const Side side : kSides) {
-      for (const elf::Symbol* global : builds_.lone_globals(side)) {
-        const Catalogue::Global* declared = builds_.types(side).global(*global);
-        if (declared != nullptr && !declared->is_const && !is_tools_own(*global) &&
-            global->name != ingame::kThreadLocalsSymbol)
-          phrases.push_back(only_in(side, "the global " + path_name(*global)));
-      }
+      for (const std::string& field : lone_fields(side)) phrases.push_back(only_in(side, field));
+      for (const std::string& global : lone_globals(side))
+        phrases.push_back(only_in(side, "the global " + global));
     }
-    for (const std::string& path : ignored_.all()) phrases.push_back(path + " (ignored)");
-    for (std::string& phrase : phrases) phrase = printable(phrase);
+    for (const std::string& path : ignored_.all())
+      phrases.push_back(printable(path) + " (ignored)");
     return phrases;
   }
 
-  std::optional<std::string> doubt_about_departures() const {
-    if (walk_.reordered_table) return doubt_about_order();
-    if (!was_handed_over_ || !walk_.renumbering()) return std::nullopt;
-    return printable(*walk_.renumbering()) +
-           ", and an integer in the world may still have an old number";
+  std::vector<std::string> new_state() const {
+    std::vector<std::string> names = lone_fields(kPatched);
+    std::ranges::move(lone_globals(kPatched), std::back_inserter(names));
+    return names;
   }
 
  private:
@@ -127,13 +105,26 @@ class WorldComparer {
     return fmt::format("{} (only in the {})", what, side == kOriginal ? "original" : "patch");
   }
 
-  static void add_lone_fields(const Match& match, std::vector<std::string>& phrases) {
-    for (const Side side : kSides) {
-      for (const Field& field : match.types[side]->fields) {
-        if (match.is_new(field, side))
-          phrases.push_back(only_in(side, match.original().name + "::" + field.name));
+  std::vector<std::string> lone_fields(Side side) const {
+    std::vector<std::string> names;
+    for (const BuildPair::Change& change : builds_.changes()) {
+      for (const Field& field : change.match->types[side]->fields) {
+        if (!change.is_closure && change.match->is_new(field, side))
+          names.push_back(printable(change.match->original().name + "::" + field.name));
       }
     }
+    return names;
+  }
+
+  std::vector<std::string> lone_globals(Side side) const {
+    std::vector<std::string> names;
+    for (const elf::Symbol* global : builds_.lone_globals(side)) {
+      const Catalogue::Global* declared = builds_.types(side).global(*global);
+      if (declared != nullptr && !declared->is_const && !is_tools_own(*global) &&
+          global->name != ingame::kThreadLocalsSymbol)
+        names.push_back(printable(path_name(*global)));
+    }
+    return names;
   }
 
   bool compare_part(PartGraph::Id id) {
@@ -191,8 +182,8 @@ class WorldComparer {
   bool is_decisive(const Finding& finding) const {
     if (walk_.reordered_table) return false;
     if (finding.weight == Weight::kNewEnumerator) return true;
-    if (!walk_.renumbering()) return finding.weight < Weight::kUnsettled;
-    return finding.weight == Weight::kDiffers && !was_handed_over_;
+    if (!walk_.renumbering() || walk_.is_strict) return finding.weight < Weight::kUnsettled;
+    return finding.weight == Weight::kDiffers;
   }
 
   Differences judge(const std::vector<Finding>& findings) const {
@@ -231,9 +222,8 @@ class WorldComparer {
   LuaComparer lua_;
   UnreachedComparer unreached_;
   const bool compares_unreached_;
-  bool are_alike_ = true;
+  bool are_alike_;
   bool needs_full_walk_ = false;
-  bool was_handed_over_ = false;
 };
 
 }  // namespace
@@ -249,10 +239,9 @@ class Comparison::State : public WorldComparer {
   using WorldComparer::WorldComparer;
 };
 
-Comparison::Comparison(const WorldView& original, const WorldView& patched,
-                       const std::vector<std::string>& ignored_paths)
-    : state_(std::make_unique<State>(Both<WorldView>{original, patched}, ignored_paths, false)) {
-  for (const std::string& path : ignored_paths) {
+Comparison::Comparison(const WorldView& original, const WorldView& patched, const Options& options)
+    : state_(std::make_unique<State>(Both<WorldView>{original, patched}, options)) {
+  for (const std::string& path : options.ignored_paths) {
     if (path == kUnreachedPath) continue;
     try {
       Value::root(patched).check_path(path);
@@ -270,28 +259,20 @@ Differences Comparison::compare(Changes changes) {
   return state_->is_first() ? compare() : state_->compare(std::move(changes));
 }
 
-Differences Comparison::compare_copies(Changes changes) {
-  return state_->compare_copies(std::move(changes));
-}
-
 void Comparison::expect_end() { state_->expect_end(); }
 
 std::optional<std::string> Comparison::unlike_setting() { return state_->unlike_setting(); }
 
 std::vector<std::string> Comparison::not_compared() const { return state_->not_compared(); }
 
-const Redefinitions& Comparison::redefinitions() const { return state_->redefinitions(); }
-
-Redefinitions Comparison::redefined_constants() const { return state_->redefined_constants(); }
-
-std::optional<std::string> Comparison::doubt_about_departures() const {
-  return state_->doubt_about_departures();
-}
+std::vector<std::string> Comparison::new_state() const { return state_->new_state(); }
 
 std::vector<Difference> locate_differences(const WorldView& first, const WorldView& second) {
   std::vector<Difference> found;
   try {
-    found = WorldComparer({first, second}, {}, true).compare(std::nullopt).values;
+    found = WorldComparer({first, second}, {{std::string(kUnreachedPath)}, true})
+                .compare(std::nullopt)
+                .values;
   } catch (const Error&) {
     found.clear();  // A damaged header hides every value; the bytes below still tell where.
   }

@@ -49,12 +49,6 @@ struct Differences {
   // The paths of code and constants in the worlds that differ, such as a script's. They are no
   // state, and only the first call lists them.
   std::vector<std::string> redefined;
-  // The variables that only a reloaded script has. After compare_copies(), only keys as they are
-  // set.
-  std::set<std::string> new_variables;
-  // A key that only the patched world's table has, and that a changed function names. It may be new
-  // to that table, or only have come sooner. Only after compare_copies().
-  std::optional<std::string> gained_key;
   // Word for word, with pointers into the libraries read as symbols, now and at every call so far.
   bool are_alike = false;
 };
@@ -62,13 +56,20 @@ struct Differences {
 // Pages are 4 KiB.
 Changes whole_pages(std::span<const uint32_t> pages);
 
+struct ComparisonOptions {
+  std::vector<std::string> ignored_paths;  // Like "stats.frames" or "enemies[].label".
+  // In some earlier step. Whatever differs has then been written since, so it is state, even if it
+  // is const or a script's function.
+  bool had_same_bytes = false;
+};
+
 // Compares all the state of two worlds by value, step after step. They may be of different builds.
 class Comparison {
  public:
-  // A path is like "stats.frames" or "enemies[].label". Throws kInvalid for one that is malformed,
-  // or that names a field which neither build has.
-  Comparison(const WorldView& original, const WorldView& patched,
-             const std::vector<std::string>& ignored_paths = {});
+  using Options = ComparisonOptions;
+
+  // Throws kInvalid for a path that is malformed, or that names a field which neither build has.
+  Comparison(const WorldView& original, const WorldView& patched, const Options& options = {});
   ~Comparison();
 
   // Neither game may run meanwhile.
@@ -76,9 +77,6 @@ class Comparison {
   // The same answer, from only what either world has changed since the last call. Changes may be in
   // any order, and overlap.
   Differences compare(Changes changes);
-  // In place of the first compare(), if the patched world was handed over, and so has the same
-  // bytes as the original everywhere else.
-  Differences compare_copies(Changes changes);
   // Before the last comparison, which also looks at values that would have shown only later.
   void expect_end();
   // After the last comparison, if that found nothing: a library's setting that the builds have left
@@ -88,12 +86,8 @@ class Comparison {
   // What only one of the builds has, and what is ignored, such as "Enemy::armour (only in the
   // patch)".
   std::vector<std::string> not_compared() const;
-  // What the first call has taken for changes of a script, and not of its state.
-  const Redefinitions& redefinitions() const;
-  // Just after that call: those that the original script is not seen to assign to.
-  Redefinitions redefined_constants() const;
-  // Why a crash of the patched build, or another message, need not be the patch's doing.
-  std::optional<std::string> doubt_about_departures() const;
+  // The fields and globals that only the patch has, such as "Enemy::armour" and "g_combo".
+  std::vector<std::string> new_state() const;
 
  private:
   class State;

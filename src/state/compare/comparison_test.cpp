@@ -73,7 +73,7 @@ Outcome compare(const std::string& game, const Play& play,
   const std::vector<Bytes> others = worlds_of(game, play);
   Bytes original = originals[0];
   Bytes other = others[0];
-  Comparison comparison({program(game), original}, {program(game), other}, ignored);
+  Comparison comparison({program(game), original}, {program(game), other}, {ignored});
   Outcome outcome{0, comparison.compare()};
   outcome.redefined = outcome.found.redefined;
   while (outcome.found.values.empty() && !outcome.found.unsettled && outcome.step < kChangeStep) {

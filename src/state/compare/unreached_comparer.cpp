@@ -101,7 +101,7 @@ std::optional<std::string> UnreachedComparer::compare(const std::optional<Change
   });
   const bool are_of_this_step = std::exchange(has_looked_, true);
   std::optional<std::string> doubt = meet(blocks);
-  if (doubt && !walk_.is_first &&
+  if (doubt && !walk_.is_first && !walk_.is_strict &&
       excuse_as_leaks(blocks, are_of_this_step, is_whole ? everything : *changes))
     return std::nullopt;
   return doubt;

@@ -40,7 +40,8 @@ class Walk {
     bool may_be_by_enum_;
   };
 
-  // If it is `strict`, constants and code count as state.
+  // If it is `strict`, the worlds once had the same bytes. Constants and code then count as state,
+  // and no guess excuses a difference.
   Walk(BuildPair& builds, Both<WorldView> views, const IgnoredPaths& ignored, bool is_strict);
 
   BuildPair& builds;

@@ -31,6 +31,12 @@ def test_a_linked_folder_is_tested_once(desk):
     assert (results["passed"], results["failed"]) == (1, 1)
 
 
+def test_what_a_mac_leaves_beside_an_export_is_no_case(desk):
+    suite = suite_of(desk, "suite", 1)
+    (suite / "._case.tickrec").write_bytes(b"\0\5\x16\7Mac OS X")
+    assert len(desk.json("batch", suite)["cases"]) == 1
+
+
 def test_junit_is_written_though_the_output_fails(desk):
     junit = desk.folder / "out.xml"
     with open("/dev/full", "w") as full:

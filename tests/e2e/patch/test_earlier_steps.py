@@ -1,50 +1,77 @@
-"""A patch makes no difference only if it has played the steps before the window too."""
+"""The window and the session are two questions, and each answer names its own (rule 21)."""
 import pytest
 
-from harness import CANNOT_BE_TESTED, DIFFERS, INCONCLUSIVE
+from harness import DIFFERS
 from workshop import Workshop, edited, world
 
-BOSS = world("int hp = 0; /* more */", "if (n == 200) hp = 500;", headers=["vector"])
+BOSS = world("int hp = 0, steps = 0; /* more */", "++steps; if (n == 200) hp = 500;",
+             headers=["vector"])
+LAST = 37_000
 
 
-@pytest.fixture
-def shop(tmp_path):
-    return Workshop(tmp_path)
+@pytest.fixture(scope="module")
+def shop(tmp_path_factory):
+    return Workshop(tmp_path_factory.mktemp("shop"))
 
 
-def test_a_large_world_is_played_from_step_0(shop):
-    game = edited(BOSS, "/* more */", "std::vector<char> land = std::vector<char>(40 << 20, 1);")
-    original, patch = shop.build_all(game, edited(game, "500", "900"))
-    report = shop.json("rerun", shop.play(original, 900), "--build", patch, code=DIFFERS)
-    assert report["first_difference"]["step"] == 200
+@pytest.fixture(scope="module")
+def session(shop):
+    return shop.play(shop.build(BOSS), LAST)
 
 
-def test_a_late_mark_is_inconclusive_unless_its_steps_were_chosen(shop):
-    original, patch = shop.build_all(BOSS, edited(BOSS, "500", "900"))
-    file = shop.play(original, 37000)
-    report = shop.json("rerun", file, "--build", patch, code=INCONCLUSIVE)
-    assert "--from 0" in report["advice"] and "--from 36700" in report["advice"]
-    shop.tickrec("batch", file, "--build", patch, code=CANNOT_BE_TESTED)
-    shop.tickrec("rerun", file, "--build", patch, "--from", 0, code=DIFFERS)
-    shop.tickrec("rerun", file, "--build", patch, "--from", 36700)
-    shop.tickrec("rerun", file, "--build", original)
-    shop.tickrec("export", file, "-o", shop.folder / "late.tickrec")
-    shop.tickrec("batch", shop.folder / "late.tickrec", "--build", patch)
+def test_the_default_is_the_window_and_says_so(shop, session):
+    case = [session, "--build", shop.build(edited(BOSS, "500", "900"))]
+    report = shop.json("rerun", *case)
+    assert [report[key] for key in ("verdict", "question", "method", "evidence", "untried_steps")
+            ] == ["identical", "window", "graft", ["hashes", "messages"], [[1, 36700]]]
+    assert shop.tickrec("rerun", *case).stdout == (
+        "No difference in state or messages, in steps 36700 to 37000.\n"
+        "Tried by a graft, from the recorded world of step 36700, against the live room's hashes "
+        "and messages.\n"
+        "The patch did not play steps 1 to 36700. With --from 0 it plays them too.\n")
+    assert shop.json("batch", *case)["passed"] == 1
+    assert shop.json("batch", *case, "--from", 0, code=DIFFERS)["failed"] == 1
 
 
-def test_one_step_does_not_say_where_the_patch_takes_over(shop):
-    original, patch = shop.build_all(BOSS, edited(BOSS, "500", "900"))
-    rerun = ["rerun", shop.play(original, 37000), "--build", patch]
-    assert shop.json(*rerun, "--step", 900, code=DIFFERS)["first_difference"]["step"] == 200
-    assert "--from 36899" in shop.json(*rerun, "--step", 36900, code=INCONCLUSIVE)["advice"]
-    shop.tickrec(*rerun, "--step", 36900, "--from", 36899)
+@pytest.mark.parametrize("step", [1, 200, 900, 901, 18_000, 18_001, LAST - 1, LAST])
+def test_the_session_shows_a_change_that_lasts_one_step(shop, session, step):
+    patch = shop.build(edited(BOSS, "++steps;", f"steps += 1 + (n == {step}) - (n == {step + 1});"))
+    report = shop.json("rerun", session, "--build", patch, "--from", 0, code=DIFFERS)
+    assert (report["question"], report["method"], report["first_step"]) == ("session", "graft", 0)
+    assert report["first_difference"] == {"step": step, "more_fields": False, "fields": [
+        {"path": "steps", "original": str(step), "patched": str(step + 1)}]}
 
 
-@pytest.mark.parametrize("seconds", [2, 4])
-def test_a_slow_step_before_the_window_hides_no_hang(shop, seconds):
-    game = world("volatile int loads = 1;", f"if (n == 100) {{ sleep({seconds}); /* more */ }}",
+def test_it_names_the_first_of_several_intervals_that_differ(shop, session):
+    patch = shop.build(edited(BOSS, "++steps;", "steps += 1 + (n % 7001 == 0);"))
+    report = shop.json("rerun", session, "--build", patch, "--from", 0, code=DIFFERS)
+    assert report["first_difference"]["step"] == 7001
+    assert report["untried_steps"] == [[7001 + 180 * 30 + 1, LAST]]
+
+
+def test_a_harmless_patch_is_identical_in_all_of_it(shop, session):
+    patch = shop.build(edited(BOSS, "++steps;", "steps += n < 99'999 ? 1 : 2;"))
+    report = shop.json("rerun", session, "--build", patch, "--from", 0)
+    assert (report["verdict"], report["untried_steps"], report["last_matched_step"]) == (
+        "identical", [], LAST)
+
+
+def test_an_early_crash_is_found(shop, session):
+    patch = shop.build(edited(BOSS, "hp = 500", "__builtin_trap()"))
+    report = shop.json("rerun", session, "--build", patch, "--from", 0, code=DIFFERS)
+    assert (report["verdict"], report["patched"]["stop"]["step"]) == ("crashed", 200)
+
+
+def test_one_step_is_played_from_the_one_before(shop, session):
+    rerun = ["rerun", session, "--build", shop.build(edited(BOSS, "500", "900"))]
+    assert shop.json(*rerun, "--step", 200, code=DIFFERS)["first_step"] == 199
+    assert shop.json(*rerun, "--step", 201)["untried_steps"] == [[1, 200]]
+
+
+def test_a_slow_step_before_the_window_hides_no_hang(shop):
+    game = world("volatile int loads = 1;", "if (n == 100) { sleep(2); /* more */ }",
                  headers=["unistd.h"])
     original, patch = shop.build_all(game, edited(game, "/* more */", "while (loads) sleep(1);"))
-    report = shop.json("rerun", shop.play(original, 900), "--build", patch, "--step-timeout", "3s",
-                       code=None)
-    assert report["verdict"] != "identical"
+    report = shop.json("rerun", shop.play(original, 900), "--build", patch, "--step-timeout", "5s",
+                       "--from", 0, code=DIFFERS)
+    assert (report["patched"]["stop"]["kind"], report["patched"]["stop"]["step"]) == ("hung", 100)

@@ -56,6 +56,13 @@ class Desk:
         assert report["first_step"] == 0 and report["from_step_0"], report
         return report["from_step_0"]
 
+    def without_start(self, file):
+        """An export of a late mark, from which a patch cannot play from step 0."""
+        excerpt = self.folder / f"window-of-{file.name}"
+        if not excerpt.exists():
+            self.tickrec("export", file, "--window-only", "-o", excerpt)
+        return excerpt
+
     def write(self, name, text):
         (self.folder / name).write_text(text)
         return self.folder / name

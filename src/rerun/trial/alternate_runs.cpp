@@ -1,4 +1,4 @@
-#include "rerun/trial/luck.hpp"
+#include "rerun/trial/alternate_runs.hpp"
 
 #include <atomic>
 #include <future>
@@ -8,9 +8,8 @@
 #include <set>
 
 #include "base/limits.hpp"
-#include "rerun/trial/allowed_imports.hpp"
+#include "rerun/trial/input_variations.hpp"
 #include "rerun/trial/later_readings.hpp"
-#include "rerun/trial/nudges.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -46,6 +45,9 @@ constexpr uint64_t kStepsFarAhead = 3'603'600;
 // Each costs a process and a copy of the world. One for each player would all show the same.
 constexpr size_t kMostCounters = 8;
 
+// The reference room replays this in about half a minute.
+constexpr uint64_t kLongestReplaySeconds = 20 * 60;
+
 using enum Ending::Kind;
 
 // What the plays of both builds are made from.
@@ -65,8 +67,18 @@ struct Result {
   Ending original;  // Only if it was needed.
 };
 
-Contender copy_of(const Replay& replay) {
-  return {replay.library(), file_of(replay.world().world()), replay.answer().messages()};
+// Each play brings its own log, and each lane reads the program for itself.
+Contender contender_at(Step step, Snapshot start, const format::SessionInfo& session,
+                       const PlayerOptions& player, const Trial& trial) {
+  if (start.step < step || !start.world) {
+    Replay replay(session, std::move(start), {step, step},
+                  {.player = player.silent(), .watch = true, .verify = false});
+    catch_up(replay, trial);
+    start = replay.snapshot();
+  }
+  start.log_cursor = LogCursor(std::deque<StepRecord>(1));
+  start.program = nullptr;
+  return {std::move(start)};
 }
 
 // The actions of that client and kind.
@@ -83,37 +95,29 @@ size_t count_of(const Action& like, const Play& play) {
 class Plays {
  public:
   // Those that open no room start from the builds' worlds of step `first`.
-  Plays(Recording& recording, const Trial& trial, const Report& report, Step failure, Step first)
+  Plays(Recording& recording, const Trial& trial, const PatchRun& run, Step failure, Step first)
       : session_(recording.session()),
         trial_(trial),
         player_(trial.player),
         usual_from_step_0_(trial.player.usual_readings),
-        steps_(report.steps),
+        steps_(run.report.steps),
         failure_(failure),
-        is_a_crash_(report.original.stop.has_value()) {
+        is_a_crash_(run.report.original.stop.has_value()),
+        builds_{contender_at(first, run.start.value().original, session_, trial.player, trial),
+                contender_at(first, run.start->patched, session_, run.patch_player, trial)} {
     const uint64_t second = session_.steps_per_second();
     const Step last = std::min(steps_.last, std::max(first, failure + kLeadSeconds * second));
     past_the_bug_ = std::max(last, (is_a_crash_ ? last : failure) + second);
-    Replay original(recording, {steps_.first, last},
-                    {.player = trial.player.silent(),
-                     .watch = true,
-                     .play_first_step = trial.check.has_value()},
-                    &*trial.patched);
-    original.catch_up();
-    Replay patched(original, *trial.patched);
-    patched.take_over(original);
-    while (original.step() < first) {
-      note_joins(original.record(), earlier_joins_);
-      original.advance(), patched.advance();
-      keep_going();
+    LogCursor log = run.start->original.log_cursor;
+    for (Step step = steps_.first; step < first; ++step) {
+      note_joins(log.at(step), earlier_joins_);
+      log.forget_before(step);
     }
-    builds_ = {copy_of(original), copy_of(patched)};
-    window_ = {LogCursor(original.log_cursor()).take({first, last}),
-               last - first + kTailSeconds * second};
+    window_ = {log.take({first, last}), last - first + kTailSeconds * second};
     player_.usual_readings = std::make_shared<Bytes>(usual_readings(window_.records, recording));
-    player_.allowed_imports = patched.player().options().allowed_imports;
+    player_.allowed_imports = run.patch_player.allowed_imports;
     const uint64_t fitting =
-        std::max<uint64_t>(kMemoryForPlays / builds_.patched.world->view().size(), 1);
+        std::max<uint64_t>(kMemoryForPlays / builds_.patched.start.world->view().size(), 1);
     lanes_.resize(std::min<uint64_t>({trial.jobs, kPlaysInRound, fitting}), builds_);
   }
 
@@ -227,50 +231,6 @@ class Plays {
       last = now;
     });
     return !has_turned;
-  }
-
-  // The original re-runs though such a call fails here, so it has no use for the result. A patch
-  // that makes the call in another of the recorded steps may have.
-  std::optional<Ending> find_new_use_of_a_call() const {
-    if (!player_.allowed_imports) return std::nullopt;
-    for (const std::string& import : borrowed_among(*player_.allowed_imports, session_)) {
-      if (auto use = find_new_use_of(import)) return use;
-    }
-    return std::nullopt;
-  }
-
-  // One at a time, since a step notes only its first such call.
-  std::optional<Ending> find_new_use_of(const std::string& import) const {
-    const auto others = std::make_shared<Imports>(*player_.allowed_imports);
-    others->erase(import);
-    PlayerOptions player = player_;
-    player.allowed_imports = others;
-    player.only_notes_other_imports = true;
-    using Calls = std::set<Step>;
-    const auto play = [&](Contender build, Calls& calls) {
-      build.note_call = [&](Step step, const std::string& called) {
-        if (called == import) calls.insert(step);
-      };
-      return play_out(session_, player, build,
-                      {delay(window_.records, window_.records.size() - 1, 0)}, nullptr,
-                      [this] { keep_going(); });
-    };
-    Calls originals, patchs;
-    const Ending end = play(builds_.original, originals);
-    play(builds_.patched, patchs);
-    for (const Step step : patchs) {
-      // A step in which the original stops is taken to be like the one before it.
-      const Step like = end.kind == kFinished ? step : std::min(step, end.step - 1);
-      if (originals.contains(like)) continue;
-      return Ending{
-          .kind = kCutShort,
-          .step = step,
-          .how = fmt::format(
-              "calls {} in step {}, which a room cannot record, and the original is not seen to",
-              import, step),
-          .import = import};
-    }
-    return std::nullopt;
   }
 
   Result repeat(const Play& play) { return try_patch(lanes_.front(), play, Excuse::kNone); }
@@ -595,12 +555,19 @@ bool OtherPlays::exclude_luck() const {
   return !failure && escapes >= kEscapesNeeded && bug_recurs();
 }
 
-OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Report& report,
+bool can_replay_from_step_0(Recording& recording, Step last) {
+  return last <= Step(kLongestReplaySeconds * recording.session().steps_per_second()) &&
+         recording.reaches({Step(0), last});
+}
+
+OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const PatchRun& run,
                               Step failure, Search search,
                               const std::vector<std::string>& new_state) {
-  const Step first =
-      std::max(report.steps.first, failure - kLeadSeconds * recording.session().steps_per_second());
-  Plays plays(recording, trial, report, failure, first);
+  const Report& report = run.report;
+  const bool can_start_later = !run.start.value().has_side_memory;
+  const Step lead = failure - kLeadSeconds * recording.session().steps_per_second();
+  const Step first = can_start_later ? std::max(report.steps.first, lead) : report.steps.first;
+  Plays plays(recording, trial, run, failure, first);
   if (search != Search::kForFailures) plays.add_other_rooms(recording);
   const bool tries_step_0 = report.untried && !trial.first_step_is_chosen && !trial.player.afresh &&
                             can_replay_from_step_0(recording, report.steps.last);
@@ -609,11 +576,10 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Re
     whole = std::async(std::launch::async, &Plays::play_from_step_0, &plays, *std::move(log));
   OtherPlays found = play_rounds(plays, first, search);
   if (!found.failure) play_last_round(recording, plays, first, found);
-  if (!found.failure && !found.cut_short_too_soon)
-    found.cut_short_too_soon = plays.find_new_use_of_a_call();
-  if (!found.failure && found.bug_recurs() && !new_state.empty() && failure > first) {
+  if (!found.failure && found.bug_recurs() && !new_state.empty() && failure > first &&
+      can_start_later) {
     Result result =
-        Plays(recording, trial, report, failure, failure - 1).try_with_counters_run_out(new_state);
+        Plays(recording, trial, run, failure, failure - 1).try_with_counters_run_out(new_state);
     if (result.patched.is_failure() && plays.never_turns_back(result.play.run_out.front()))
       found.failure = {result.patched, std::move(result.play), failure - 1};
   }
@@ -630,11 +596,11 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Re
   return found;
 }
 
-bool fails_again(Recording& recording, const Trial& trial, const Report& report,
+bool fails_again(Recording& recording, const Trial& trial, const PatchRun& run,
                  const FailedPlay& failed) {
   if (failed.play.records.empty()) return false;
   if (failed.play.seed) return true;
-  Plays plays(recording, trial, report, failed.first, failed.first);
+  Plays plays(recording, trial, run, failed.first, failed.first);
   return plays.repeat(failed.play).patched.is_failure();
 }
 

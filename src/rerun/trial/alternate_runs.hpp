@@ -1,8 +1,7 @@
 #pragma once
 
+#include "rerun/trial/patch_run.hpp"
 #include "rerun/trial/play.hpp"
-#include "rerun/trial/report.hpp"
-#include "rerun/trial/trial.hpp"
 
 namespace tickrec::rerun {
 
@@ -24,8 +23,7 @@ struct OtherPlays {
   // builds stopped.
   size_t cut_short = 0;
   Ending last_cut_short;
-  // If that is so just after the bug on the recorded inputs, or early in every long play. Or if
-  // the patch has a new use for a call that fails only here.
+  // If that is so just after the bug on the recorded inputs, or early in every long play.
   std::optional<Ending> cut_short_too_soon;
   std::optional<FailedPlay> failure;  // The patch's first, which ends the search.
   // Whether a patch that took the world over also passes the steps when it plays all before them.
@@ -51,14 +49,17 @@ enum class Search : uint8_t {
   kForEscapesToo,     // For a patch that nothing else speaks for.
 };
 
-// `report` is of a patch that passes where the original first fails, in `failure`. The result does
+// Whether the session is kept from its start to `last`, and that is short enough to play unasked.
+bool can_replay_from_step_0(Recording& recording, Step last);
+
+// `run` is of a patch that passes where the original first fails, in `failure`. The result does
 // not depend on the machine or on `trial.jobs`.
-OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Report& report,
+OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const PatchRun& run,
                               Step failure, Search search,
                               const std::vector<std::string>& new_state);
 
-// Whether the patch fails that play too if it comes to it as in `report`, which starts no later.
-bool fails_again(Recording& recording, const Trial& trial, const Report& report,
+// Whether the patch fails that play too if it comes to it as in `run`, which starts no later.
+bool fails_again(Recording& recording, const Trial& trial, const PatchRun& run,
                  const FailedPlay& failed);
 
 }  // namespace tickrec::rerun

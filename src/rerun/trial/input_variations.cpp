@@ -1,4 +1,4 @@
-#include "rerun/trial/nudges.hpp"
+#include "rerun/trial/input_variations.hpp"
 
 #include <algorithm>
 #include <functional>

@@ -1,0 +1,92 @@
+#include "rerun/trial/graft_method.hpp"
+
+#include <future>
+
+#include "base/text.hpp"
+#include "graft/graft.hpp"
+#include "rerun/trial/assets.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+Obstacle obstacle_of(const graft::Obstacle& found) {
+  return {std::string(name_of(found.reason)), printable(found.subject), printable(found.what),
+          printable(found.advice)};
+}
+
+// Step 0 of the session, as that build makes it. Nothing if it cannot.
+std::future<std::optional<Snapshot>> open_room(const Bytes& library, Recording& recording,
+                                               const PlayerOptions& player) {
+  Snapshot room{.library = library,
+                .log_cursor = LogCursor({{.readings = recording.set_up_readings()}}),
+                .seed = recording.session().seed()};
+  const auto open = [session = recording.session(), player](Snapshot start) {
+    try {
+      return std::optional(Replay(session, std::move(start), {},
+                                  {.player = player.silent(), .watch = true, .verify = false})
+                               .snapshot());
+    } catch (const Unrecorded&) {
+      return std::optional<Snapshot>();
+    } catch (const Error& error) {
+      if (error.cause() != Cause::kRefused) throw;
+      return std::optional<Snapshot>();
+    }
+  };
+  return std::async(std::launch::async, open, std::move(room));
+}
+
+// The code that ran before step 1 has left its work in the world, and will not run again.
+std::optional<Obstacle> test_set_up(const Bytes& base, const Bytes& grafted, Occasion& occasion) {
+  auto opening = open_room(base, occasion.recording, occasion.trial.player);
+  const auto theirs = open_room(grafted, occasion.recording, occasion.patch_player).get();
+  const auto ours = opening.get();
+  Obstacle obstacle = obstacle_of(graft::other_set_up());
+  if (!ours) {
+    obstacle.what = "the recorded build does not open its room again, so set-up cannot be compared";
+    obstacle.advice = "Find the cause with `tickrec doctor`.";
+  } else if (!theirs) {
+    obstacle.what = "the patched build cannot open a room as the recorded one did";
+  } else if (ours->hash == theirs->hash && ours->messages == theirs->messages) {
+    return std::nullopt;
+  }
+  return obstacle;
+}
+
+}  // namespace
+
+std::optional<PatchedStart> start_by_graft(Occasion& occasion) {
+  return graft_onto(occasion.recorded, occasion);
+}
+
+std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion) {
+  PatchedStart start = occasion.start(Method::kGraft, occasion.recorded, base);
+  start.comparing.had_same_bytes = start.has_recorded_world();
+  if (base.library == *occasion.trial.patched) return start;
+
+  const auto graft = std::make_shared<const graft::Graft>(
+      *base.program, *occasion.patched, graft::Options{.afresh = occasion.trial.player.afresh});
+  std::vector<Obstacle> found;
+  std::ranges::transform(graft->obstacles(), std::back_inserter(found), obstacle_of);
+  std::ranges::transform(graft->obstacles_in(base.world->view()), std::back_inserter(found),
+                         obstacle_of);
+  for (const std::string& asset : edited_assets(*base.program, *occasion.patched)) {
+    found.push_back({"asset", printable(asset),
+                     fmt::format("the patch changes the asset {}", printable(asset)),
+                     "Change it in a patch of its own."});
+  }
+  if (graft->obstacles().empty() && graft->may_change_step_0()) {
+    if (auto obstacle = test_set_up(base.library, graft->library(), occasion))
+      found.push_back(*std::move(obstacle));
+  }
+  for (const Obstacle& obstacle : found) occasion.note(obstacle);
+  if (!found.empty()) return std::nullopt;
+
+  start.patched.library = graft->library();
+  start.patched.program = std::make_shared<types::Program>(graft->library());
+  for (const std::string& path : graft->new_globals())
+    start.started_afresh.push_back(printable(path));
+  start.has_side_memory = !graft->new_globals().empty();
+  return start;
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,13 @@
+#pragma once
+
+#include "rerun/trial/patch_method.hpp"
+
+namespace tickrec::rerun {
+
+// A PatchMethod. The patch's code plays on from the recorded world, which stays as it is.
+std::optional<PatchedStart> start_by_graft(Occasion& occasion);
+
+// The same from `base`, which is some build's world at the trial's first step.
+std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion);
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,77 @@
+#include "rerun/trial/patch_method.hpp"
+
+#include <future>
+
+#include "base/text.hpp"
+#include "rerun/trial/allowed_imports.hpp"
+#include "rerun/trial/graft_method.hpp"
+#include "rerun/trial/own_world_methods.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+constexpr PatchMethod kMethods[] = {start_by_graft, start_in_cached_world, start_from_step_0};
+
+Snapshot restore_beside(const types::Program& patched, Recording& recording, const Trial& trial,
+                        Step& checkpoint_step) {
+  // If the types are damaged, whoever needs them finds that out again.
+  const auto reading = std::async(std::launch::async, [&] { patched.types(); });
+  return recorded_at(recording, trial.steps, trial, &checkpoint_step);
+}
+
+PlayerOptions for_patch(PlayerOptions player, const format::SessionInfo& session,
+                        const types::Program& original) {
+  player.is_patch = true;
+  player.allowed_imports = imports_allowed_in(session, original.file());
+  return player;
+}
+
+}  // namespace
+
+Occasion::Occasion(Recording& recording, const Trial& trial)
+    : recording(recording),
+      trial(trial),
+      patched(std::make_shared<types::Program>(trial.patched.value())),
+      recorded(restore_beside(*patched, recording, trial, checkpoint_step)),
+      patch_player(for_patch(trial.player, recording.session(), *recorded.program)) {
+  const std::string &name = patched->definition().name,
+                    &recorded_name = recorded.program->definition().name;
+  if (name != recorded_name) {
+    fail(Cause::kInvalid, "the build is of the game '{}', and the recording is of '{}'",
+         printable(name), printable(recorded_name));
+  }
+}
+
+void Occasion::note(const Obstacle& obstacle) {
+  if (std::ranges::count(obstacles, obstacle) == 0) obstacles.push_back(obstacle);
+}
+
+PatchedStart Occasion::start(Method method, Snapshot original, Snapshot patched) const {
+  return {method, std::move(original), std::move(patched), {.ignored_paths = trial.ignored_paths}};
+}
+
+std::span<const PatchMethod> patch_methods() { return kMethods; }
+
+Doubt cannot_start(const Occasion& occasion) {
+  TICKREC_ASSERT(!occasion.obstacles.empty());  // Rule 22.
+  return {Doubt::Kind::kCannotStart,
+          fmt::format("the patch cannot take over the world of step {}, since {}. The session's "
+                      "start is not in reach, so it cannot make a world of its own either.",
+                      occasion.recorded.step, occasion.obstacles.front().what),
+          "Make a build that has those changes but not the fix, move the mark onto it with "
+          "`tickrec rebase`, and try the patch on the new mark."};
+}
+
+Snapshot recorded_at(Recording& recording, StepRange steps, const Trial& trial,
+                     Step* checkpoint_step) {
+  Replay original(recording, steps,
+                  {.player = trial.player.silent(),
+                   .watch = true,
+                   .play_first_step = trial.check || trial.shown,
+                   .wait_at_first_step = true});
+  if (checkpoint_step != nullptr) *checkpoint_step = original.checkpoint_step();
+  catch_up(original, trial);
+  return original.snapshot();
+}
+
+}  // namespace tickrec::rerun

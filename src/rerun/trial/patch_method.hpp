@@ -1,0 +1,58 @@
+// The ways in which a patched build comes by a world. docs/internals/verdicts.md
+#pragma once
+
+#include "rerun/trial/trial.hpp"
+
+namespace tickrec::rerun {
+
+// Both builds at one step, ready to play on: the trial's first, or else step 0.
+struct PatchedStart {
+  Method method;
+  Snapshot original;
+  Snapshot patched;
+  types::Comparison::Options comparing;
+  std::vector<std::string> notes;  // Clauses on what the method did, safe for a terminal.
+  // New state, whose past the user chose to do without.
+  std::vector<std::string> started_afresh;
+  // Some of that lies outside the world. No hash or snapshot has it, so every play must start here.
+  bool has_side_memory = false;
+  // If set, it is asked after a play. An obstacle that shows only then voids the report.
+  std::function<std::optional<Obstacle>(const Report&)> obstacle_behind;
+
+  // If so, the patched build's hashes can be held against the live room's.
+  bool has_recorded_world() const { return patched.world && patched.world == original.world; }
+};
+
+// What every method starts from, and where it says why it cannot be used.
+struct Occasion {
+  // Plays the recorded build to the trial's first step. Both must outlive this. Throws as a Replay
+  // does, and kInvalid if the patch is of another game.
+  Occasion(Recording& recording, const Trial& trial);
+
+  // Adds it, unless it is there already.
+  void note(const Obstacle& obstacle);
+  // With nothing but the method, the snapshots and the ignored paths filled in.
+  PatchedStart start(Method method, Snapshot original, Snapshot patched) const;
+
+  Recording& recording;
+  const Trial& trial;
+  const std::shared_ptr<const types::Program> patched;
+  Step checkpoint_step;
+  const Snapshot recorded;
+  const PlayerOptions patch_player;  // The trial's, for a process that runs the patch's code.
+  std::vector<Obstacle> obstacles;
+};
+
+// Gives a start only if it is shown to be safe (rule 22). Otherwise it notes every obstacle that it
+// has met, or none if it is not meant for such a patch.
+using PatchMethod = std::optional<PatchedStart> (*)(Occasion& occasion);
+// In the order in which to try them, the quickest first.
+std::span<const PatchMethod> patch_methods();
+// For an occasion on which none of them gave a start.
+Doubt cannot_start(const Occasion& occasion);
+
+// The recorded build, played to `steps.first`. Its log reaches `steps.last`.
+Snapshot recorded_at(Recording& recording, StepRange steps, const Trial& trial,
+                     Step* checkpoint_step = nullptr);
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,155 @@
+#include "rerun/trial/patch_run.hpp"
+
+#include "rerun/trial/instruction_doubts.hpp"
+#include "rerun/trial/patched_pair.hpp"
+#include "rerun/trial/plain_run.hpp"
+#include "rerun/trial/runner.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+// The interval in which they end is played again, and one lasts about 30 s.
+constexpr uint64_t kFewestSecondsInIntervals = 120;
+
+void describe_start(const Occasion& occasion, PatchRun& run) {
+  Report& report = run.report;
+  report.checkpoint_step = occasion.checkpoint_step;
+  report.obstacles = occasion.obstacles;
+  run.patch_player = occasion.patch_player;
+  if (!run.start) {
+    report.doubt = cannot_start(occasion);
+    return;
+  }
+  PatchedStart& start = *run.start;
+  start.obstacle_behind = nullptr;  // It may refer to the occasion.
+  report.steps.first = start.patched.step;
+  report.checkpoint_step = std::min(report.checkpoint_step, report.steps.first);
+  report.method = start.method;
+  report.notes = start.notes;
+  report.started_afresh = start.started_afresh;
+  if (start.method != Method::kFromStep0) {
+    if (report.steps.first != Step(0)) report.untried = {Step(1), report.steps.first};
+  } else if (occasion.recorded.step != Step(0) && !occasion.obstacles.empty()) {
+    report.from_step_0 = occasion.obstacles.front().what + ".";
+  }
+}
+
+// Plays the intervals between checkpoints side by side. Each ends in the world from which the next
+// began, so up to the step that this gives, the graft does as the live room did (rule 21).
+Step last_step_like_live_room(const Occasion& occasion, const PatchedStart& start,
+                              const PatchedStep& on_step) {
+  const Trial& trial = occasion.trial;
+  const Step stalled = stalled_step(occasion.recording, trial).value_or(trial.steps.last);
+  Step agreed = trial.steps.first;
+  try {
+    Replay patched(occasion.recording, {agreed, stalled - 1},
+                   {.player = occasion.patch_player, .uses_spare_cores = true},
+                   &start.patched.library);
+    while (!patched.at_end()) {
+      patched.advance();
+      if (!patched.record().hash) break;
+      on_step(patched);
+      agreed = patched.step();
+      if (trial.progress) trial.progress(agreed, trial.steps);
+    }
+  } catch (const Stopped&) {
+    return agreed;
+  } catch (const GameDidNotStart&) {
+    return agreed;
+  }
+  return agreed;
+}
+
+bool can_play_intervals(const Occasion& occasion, const PatchedStart& start) {
+  const Trial& trial = occasion.trial;
+  return start.has_recorded_world() && !start.has_side_memory && !trial.check &&
+         !trial.list_hashes && !trial.player.show_output && trial.jobs > 1 &&
+         occasion.checkpoint_step == trial.steps.first &&
+         trial.steps.count() >=
+             kFewestSecondsInIntervals * occasion.recording.session().steps_per_second();
+}
+
+Report play(const Occasion& occasion, const PatchedStart& start) {
+  Trial trial = occasion.trial;
+  trial.steps.first = start.patched.step;
+  InstructionDoubts instructions;
+  const PatchedStep note = [&](const Replay& patched) { instructions.note(patched); };
+  PatchedStart later = start;
+  if (can_play_intervals(occasion, start)) {
+    const Step agreed = last_step_like_live_room(occasion, start, note);
+    later.original = later.patched =
+        recorded_at(occasion.recording, {agreed, trial.steps.last}, trial);
+    later.patched.library = start.patched.library;
+    later.patched.program = start.patched.program;
+  }
+  Report report = play_pair(occasion.recording, trial, later, occasion.patch_player, note);
+  if (!report.doubt) instructions.vouch_for(occasion, start, report);
+  return report;
+}
+
+PatchRun try_methods(Recording& recording, const Trial& trial, StageTimes& stage_times) {
+  Occasion occasion(recording, trial);
+  stage_times.end("restore");
+  PatchRun run{blank_report(recording, trial.steps)};
+  for (const PatchMethod method : patch_methods()) {
+    std::optional<PatchedStart> start = method(occasion);
+    stage_times.end("take_over");
+    if (!start) continue;
+    Report report = play(occasion, *start);
+    stage_times.end("play");
+    if (const auto obstacle =
+            start->obstacle_behind ? start->obstacle_behind(report) : std::nullopt) {
+      occasion.note(*obstacle);
+      continue;
+    }
+    run = {std::move(report), std::move(start)};
+    break;
+  }
+  describe_start(occasion, run);
+  // Rule 20.
+  TICKREC_ASSERT(run.report.verdict() != Verdict::kIdentical || run.start->has_recorded_world());
+  return run;
+}
+
+}  // namespace
+
+PatchRun run_patch(Recording& recording, const Trial& trial, StageTimes& stage_times) {
+  PatchRun run{blank_report(recording, trial.steps)};
+  try {
+    run = try_methods(recording, trial, stage_times);
+    if (run.report.verdict() != Verdict::kDiverged) return run;
+  } catch (const Stopped& stopped) {  // The original, on its way to the first step.
+    run.report.original.stop = {Stop::Kind::kDiverged, stopped.stop().step, stopped.stop().how};
+  }
+  Trial alone = trial;
+  alone.player = trial.player.silent();
+  // It hashes every step, and so names the first. If it passes, only the restoring was unfaithful.
+  Report plain = run_plain(recording, alone, stage_times);
+  return {plain.verdict() == Verdict::kDiverged ? std::move(plain) : std::move(run.report)};
+}
+
+PatchRun start_to_show(Recording& recording, Trial trial) {
+  trial.shown = true;
+  Occasion occasion(recording, trial);
+  PatchRun run{blank_report(recording, trial.steps)};
+  for (const PatchMethod method : patch_methods()) {
+    if (!run.start) run.start = method(occasion);
+  }
+  describe_start(occasion, run);
+  return run;
+}
+
+std::unique_ptr<Replay> replay_to_show(Recording& recording, const Trial& trial,
+                                       const PatchRun* patch, ReplayOptions options) {
+  options.player = patch != nullptr ? patch->patch_player : trial.player;
+  options.watch = true;
+  options.verify = patch == nullptr;
+  auto replay = patch != nullptr
+                    ? std::make_unique<Replay>(recording.session(), patch->start.value().patched,
+                                               trial.steps, options)
+                    : std::make_unique<Replay>(recording, trial.steps, options);
+  catch_up(*replay, trial);
+  return replay;
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,245 @@
+#include "rerun/trial/patched_pair.hpp"
+
+#include <future>
+
+#include "base/text.hpp"
+#include "rerun/replay/traffic.hpp"
+#include "rerun/trial/runner.hpp"
+#include "rerun/trial/side_by_side.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+// A patch that is only compared plays on this long after its first difference, in case it crashes.
+constexpr uint64_t kSecondsAfterDifference = 180;
+
+Doubt doubt_about(const Unrecorded& unrecorded) {
+  const bool is_a_call = dynamic_cast<const UnrecordableCall*>(&unrecorded) != nullptr;
+  return {Doubt::Kind::kUnrecorded, fmt::format("the patch {}.", unrecorded.what_it_does()),
+          is_a_call
+              ? "If nothing of it reaches the world, use an OutsideWorld scope, or name it in "
+                "TICKREC_ALLOW_IMPORTS for this command."
+              : "A re-run has only what the room read in that step. List a new file to read "
+                "under ASSETS. With --afresh, a new file to write is taken to be no link."};
+}
+
+class PatchedPair {
+ public:
+  PatchedPair(Recording& recording, const Trial& trial, const PatchedStart& start,
+              const PatchedStep& on_step)
+      : recording_(recording),
+        trial_(trial),
+        start_(start),
+        on_step_(on_step),
+        report_(blank_report(recording, trial.steps)),
+        original_(trial),
+        patched_(trial) {
+    TICKREC_ASSERT(start.original.step == start.patched.step);
+  }
+
+  Report run(const PlayerOptions& patch_player) {
+    const Step first = start_.patched.step;
+    if (!log_stands_in()) start_original(first);
+    if (log_stands_in() && !trial_.ignored_paths.empty()) {  // A wrong path is always an error.
+      report_.not_compared =
+          types::Comparison(start_.original.view(), start_.patched.view(), start_.comparing)
+              .not_compared();
+    }
+    start_patched(patch_player);
+    if (patched_.replay) play(first);
+    if (trial_.hash_from_scratch && original_.replay && original_.replay->at_end())
+      report_.full_hash = original_.replay->hash_from_scratch();
+    forget_unearned_passes();
+    report_.original = original_.side();
+    report_.patched = patched_.side();
+    if (!report_.doubt && !report_.first_departure() && report_.possible_difference)
+      report_.doubt = report_.possible_difference->why;
+    values_.reset();
+    // The kernel is slow to take a world's pages back, and can do two at once.
+    [[maybe_unused]] const auto freed =
+        std::async(std::launch::async | std::launch::deferred, [this] { patched_.replay.reset(); });
+    original_.replay.reset();
+    return std::move(report_);
+  }
+
+ private:
+  bool plays_as_live() const { return !trial_.player.still_step; }
+
+  // For the original, as long as the patch has its hashes and messages.
+  bool log_stands_in() const {
+    return start_.has_recorded_world() && plays_as_live() && !trial_.check && !trial_.list_hashes &&
+           !trial_.hash_from_scratch;
+  }
+
+  void start_original(Step step) {
+    has_original_started_ = true;
+    original_.replay.emplace(
+        recording_.session(), start_.original, StepRange{step, trial_.steps.last},
+        ReplayOptions{.player = trial_.player.silent(), .watch = true, .verify = plays_as_live()});
+    while (original_.replay && original_.replay->step() < step)
+      advance_original(original_, recording_);
+  }
+
+  void start_patched(const PlayerOptions& player) {
+    try {
+      patched_.replay.emplace(recording_.session(), start_.patched,
+                              StepRange{start_.patched.step, trial_.steps.last},
+                              ReplayOptions{.player = player,
+                                            .watch = true,
+                                            .watch_once_it_departs = log_stands_in(),
+                                            .verify = false});
+    } catch (const Unrecorded& unrecorded) {
+      report_.doubt = doubt_about(unrecorded);
+    } catch (const GameDidNotStart& error) {
+      patched_.stop = {
+          Stop::Kind::kCrashed, start_.patched.step,
+          fmt::format("cannot {} ({})", start_.patched.world ? "load the world" : "open a room",
+                      printable(error.what()))};
+    }
+  }
+
+  void play(Step first) {
+    look_at(first);
+    for (Step step = first + 1; step <= trial_.steps.last && !report_.doubt; ++step) {
+      if (patched_.replay) advance_patched();
+      if (original_.replay) {
+        advance_original(original_, recording_);
+      } else if (!has_original_started_ && !repeats_live_room(step)) {
+        start_original(step);
+      }
+      if (original_.stop && original_.stop->kind == Stop::Kind::kDiverged) return;
+      if (!original_.replay && !patched_.replay) return;
+      look_at(step);
+      if (step < trial_.steps.last && has_played_enough(step)) {
+        report_.unplayed = {step + 1, trial_.steps.last};
+        return;
+      }
+    }
+  }
+
+  bool repeats_live_room(Step step) {
+    if (!patched_.replay || step == stalled_step_) return false;
+    const StepRecord& live = patched_.replay->record();
+    const Answer& answer = patched_.replay->answer();
+    return live.hash == StateHash{answer.hash()} && live.messages == MessageDigest{answer.digest()};
+  }
+
+  bool has_played_enough(Step step) const {
+    return report_.first_difference && !trial_.finish_original &&
+           step - report_.first_difference->step >=
+               kSecondsAfterDifference * recording_.session().steps_per_second();
+  }
+
+  // A difference stands, whatever the patch asks for in a later step.
+  void advance_patched() {
+    try {
+      patched_.advance();
+    } catch (const Unrecorded& unrecorded) {
+      if (report_.first_difference) {
+        report_.cut_short = {patched_.replay->step() + 1, doubt_about(unrecorded)};
+      } else {
+        report_.doubt = doubt_about(unrecorded);
+      }
+      patched_.replay.reset();
+    }
+  }
+
+  void look_at(Step step) {
+    if (original_.replay) {
+      if (trial_.list_hashes)
+        report_.hashes.push_back(StateHash{original_.replay->answer().hash()});
+      note_live_step(original_.replay->record(), report_);
+      original_.look();
+    }
+    if (!patched_.replay) return;
+    if (!has_original_started_) note_live_step(patched_.replay->record(), report_);
+    patched_.look();
+    // The first world is the original's work, so passing on it is no credit.
+    if (patched_.check && step == start_.patched.step && step != Step(0))
+      patched_.check->forget_passes();
+    if (report_.first_difference) return;
+    if (on_step_) on_step_(*patched_.replay);
+    if (original_.stop) {
+      report_.first_difference = {step, {{"the step", original_.stop->how, "finished it"}}};
+    } else if (original_.replay) {
+      compare(step);
+    }
+    if (!report_.first_difference) return;
+    if (report_.possible_difference &&
+        report_.possible_difference->step >= report_.first_difference->step)
+      report_.possible_difference.reset();
+    values_.reset();
+    if (!trial_.check) patched_.replay->stop_watching();
+    if (!trial_.finish_original) original_.replay.reset();
+  }
+
+  void compare(Step step) {
+    const bool has_same_bytes = start_.has_recorded_world() && original_.replay->answer().hash() ==
+                                                                   patched_.replay->answer().hash();
+    if (!has_same_bytes && !values_) {
+      report_.first_byte_difference = step;
+      values_.emplace(*original_.replay, *patched_.replay, start_.comparing, report_);
+    }
+    std::vector<types::Difference> found;
+    if (const auto message = other_message()) found.push_back(*message);
+    if (values_) {
+      values_->compare(found);
+    } else if (!found.empty()) {
+      report_.first_difference = {step, std::move(found)};
+    }
+    if (const auto result = report_.first_difference ? std::nullopt : other_result_of_check())
+      report_.first_difference = {step, {*result}};
+  }
+
+  std::optional<types::Difference> other_message() {
+    Replay& original = *original_.replay;
+    const Answer& theirs = patched_.replay->answer();
+    if (original.step() > start_.original.step)
+      return original.answer().digest() == theirs.digest()
+                 ? std::nullopt
+                 : compare_messages(original.answer().messages(), theirs.messages());
+    // A room that took its world over sent nothing at step 0.
+    if (start_.patched.world || !recording_.session().parent_session().empty() ||
+        original.record().messages == MessageDigest{theirs.digest()})
+      return std::nullopt;
+    return types::Difference{"outgoing messages", "as logged", "others"};
+  }
+
+  // It settles whether bytes that the comparer could not explain are state.
+  std::optional<types::Difference> other_result_of_check() const {
+    if (!trial_.check || !report_.possible_difference) return std::nullopt;
+    const uint64_t ours = original_.check->result().failures;
+    const uint64_t theirs = patched_.check->result().failures;
+    if (ours == theirs) return std::nullopt;
+    return types::Difference{"failures of the check", fmt::to_string(ours), fmt::to_string(theirs)};
+  }
+
+  // Until its first difference the patch only repeats the original. If that goes on to fail, those
+  // passes say nothing of the patch.
+  void forget_unearned_passes() {
+    if (!report_.first_difference || !trial_.check || original_.check->result().failures == 0)
+      return;
+    if (patched_.check->result().last_exercised < report_.first_difference->step)
+      patched_.check->forget_passes();
+  }
+
+  Recording& recording_;
+  const Trial& trial_;
+  const PatchedStart& start_;
+  const PatchedStep& on_step_;
+  const std::optional<Step> stalled_step_ = stalled_step(recording_, trial_);
+  Report report_;
+  Runner original_;
+  Runner patched_;
+  bool has_original_started_ = false;
+  std::optional<SideBySide> values_;  // From the first step whose bytes differ.
+};
+
+}  // namespace
+
+Report play_pair(Recording& recording, const Trial& trial, const PatchedStart& start,
+                 const PlayerOptions& patch_player, const PatchedStep& on_step) {
+  return PatchedPair(recording, trial, start, on_step).run(patch_player);
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,68 @@
+#include "rerun/trial/plain_run.hpp"
+
+#include "rerun/trial/runner.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+enum class Way : uint8_t {
+  // A world that is not watched is restored on demand, and a long replay is played in segments.
+  kQuick,
+  kPlain,
+};
+
+void play(Recording& recording, Runner& original, Report& report) {
+  const Trial& trial = original.trial;
+  for (; original.replay; advance_original(original, recording)) {
+    Replay& replay = *original.replay;
+    if (trial.list_hashes) report.hashes.push_back(StateHash{replay.answer().hash()});
+    note_live_step(replay.record(), report);
+    original.look();
+    if (replay.at_end() && trial.hash_from_scratch) report.full_hash = replay.hash_from_scratch();
+    if (trial.stop_at_failed_check && original.check->result().failures > 0)
+      report.steps.last = replay.step();
+    if (replay.step() == report.steps.last) return;
+  }
+}
+
+// Nothing if it diverged after a short cut. A game that keeps state outside its world, or hands the
+// world to the system, can do so for that reason alone.
+std::optional<Report> run(Recording& recording, const Trial& trial, StageTimes& stage_times,
+                          Way way) {
+  const bool is_quick = way == Way::kQuick, watch = trial.check.has_value();
+  Runner original(trial);
+  original.replay.emplace(
+      recording, trial.steps,
+      ReplayOptions{.player = trial.player,
+                    .watch = watch,
+                    .play_first_step = watch,
+                    .uses_spare_cores = is_quick && trial.jobs > 1,
+                    .restoring = is_quick && !watch ? Restoring::kOnDemand : Restoring::kWhole});
+  const bool took_short_cut = original.replay->is_paged() || original.replay->is_segmented();
+  Report report = blank_report(recording, trial.steps);
+  report.checkpoint_step = original.replay->checkpoint_step();
+  stage_times.end("restore");
+  while (original.replay && original.replay->step() < trial.steps.first)
+    advance_original(original, recording);
+  stage_times.end("catch_up");
+  play(recording, original, report);
+  stage_times.end("play");
+  report.original = original.side();
+  if (took_short_cut && report.verdict() == Verdict::kDiverged) return std::nullopt;
+  return report;
+}
+
+}  // namespace
+
+Report run_plain(Recording& recording, const Trial& trial, StageTimes& stage_times) {
+  try {
+    if (!trial.hash_from_scratch) {
+      if (auto report = run(recording, trial, stage_times, Way::kQuick)) return *std::move(report);
+    }
+  } catch (const Pager::Failed&) {
+    stage_times.end("restore");
+  }
+  return run(recording, trial, stage_times, Way::kPlain).value();
+}
+
+}  // namespace tickrec::rerun

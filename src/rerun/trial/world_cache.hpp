@@ -1,0 +1,33 @@
+#pragma once
+
+#include <filesystem>
+
+#include "rerun/replay/replay.hpp"
+
+namespace tickrec::rerun {
+
+// The worlds that patched builds have reached at one step of one session, by playing from step 0.
+// Any number of processes may share or delete its files, and nothing about it can fail a re-run.
+class WorldCache {
+ public:
+  // `recorded` is the live room's world of that step, and must outlive this. Each cached one had
+  // its values, but for those at `ignored_paths`.
+  WorldCache(const std::filesystem::path& cache_folder, const format::SessionInfo& session,
+             const Snapshot& recorded, const std::vector<std::string>& ignored_paths);
+
+  // A few, the likeliest to suit `library` first: its own, and then the most recently used.
+  std::vector<std::filesystem::path> files_for(BytesView library) const;
+  // Nothing if it is gone or damaged.
+  std::optional<Snapshot> read(const std::filesystem::path& file) const;
+  static void note_use(const std::filesystem::path& file);
+  void keep(const Snapshot& reached) const;
+
+ private:
+  std::filesystem::path file_of(BytesView library) const;
+
+  const std::filesystem::path folder_;
+  const Snapshot& recorded_;
+  const std::string prefix_;  // Of the names of this step's files.
+};
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,137 @@
+"""Each patch is tried by the quickest method that is safe, on exact evidence (rules 20 and 22)."""
+import shutil
+
+import pytest
+
+from harness import CANNOT_BE_TESTED, CHECK_FAILED, DIFFERS, INCONCLUSIVE
+from workshop import Workshop, edited, world
+
+GAME = world("int hp = 100; /* field */ std::vector<int> hits;",
+             "/* count */ if (n % 10 == 0) hits.push_back(n); if (n == 80) hp -= 200;",
+             headers=["vector"])
+RESERVES = ("if (n % 10", "if (n == 61) hits.reserve(999); if (n % 10")
+COUNTS = ("/* field */", "int turns = 0;", "/* count */", "++turns;")
+USES_THE_COUNT = ("hp -= 200", "hp -= turns")
+
+
+@pytest.fixture(scope="module")
+def file(tmp_path_factory):
+    shop = Workshop(tmp_path_factory.mktemp("room"))
+    return shop.play(shop.build(GAME), 100, lead=50)
+
+
+@pytest.fixture
+def shop(tmp_path):
+    """Its cache is empty."""
+    return Workshop(tmp_path)
+
+
+def rerun(shop, file, *edits, flags=()):
+    return shop.json("rerun", file, "--build", shop.build(edited(GAME, *edits)), *flags, code=None)
+
+
+def hp_in(report):
+    field, = report["first_difference"]["fields"]
+    assert (report["first_difference"]["step"], field["path"]) == (80, "hp")
+    return int(field["patched"])
+
+
+def test_other_bytes_with_the_same_values_are_equivalent(shop, file):
+    case = [file, "--build", shop.build(edited(GAME, *RESERVES))]
+    report = shop.json("rerun", *case)
+    assert [report[key] for key in ("verdict", "method", "first_byte_difference", "evidence")] == [
+        "equivalent", "graft", 61, ["hashes", "messages", "values"]]
+    assert "other bytes from step 61" in shop.tickrec("rerun", *case).stdout
+    assert shop.json("batch", *case)["passed"] == 1
+
+
+def test_a_later_value_gives_both_steps(shop, file):
+    report = rerun(shop, file, *RESERVES, "-= 200", "-= 1")
+    assert (report["first_byte_difference"], hp_in(report)) == (61, 99)
+
+
+def test_what_is_ignored_is_never_identical(shop, file):
+    report = rerun(shop, file, "-= 200", "-= 1", flags=["--ignore", "hp"])
+    assert (report["verdict"], report["first_byte_difference"]) == ("equivalent", 80)
+
+
+def test_a_message_differs_whatever_is_ignored(shop, file):
+    report = rerun(shop, file, "hp -= 200", 'tickrec_send(1, "ouch", 4)', flags=["--ignore", "hp"])
+    assert [field["path"] for field in report["first_difference"]["fields"]] == [
+        "outgoing message 0"]
+
+
+def test_another_layout_plays_from_step_0_once_and_is_then_grafted(shop, file):
+    first = rerun(shop, file, *COUNTS)
+    assert (first["verdict"], first["method"], first["first_step"]) == (
+        "equivalent", "from_step_0", 50)
+    assert "layout" in [obstacle["kind"] for obstacle in first["obstacles"]]
+    second = rerun(shop, file, *COUNTS, *USES_THE_COUNT)
+    assert (second["method"], hp_in(second)) == ("cached_world", 20)
+
+
+def test_an_attempt_that_keeps_its_new_state_otherwise_does_not_inherit_it(shop, file):
+    assert rerun(shop, file, *COUNTS[:2])["verdict"] == "equivalent"
+    report = rerun(shop, file, *COUNTS, *USES_THE_COUNT)
+    assert (report["method"], hp_in(report)) == ("from_step_0", 20)
+
+
+def test_a_world_that_has_left_the_recording_is_not_cached(shop, file):
+    early = rerun(shop, file, *COUNTS, "n % 10 == 0", "n % 10 == 0 && n != 20")
+    assert (early["question"], early["first_difference"]["step"]) == ("session", 20)
+    assert rerun(shop, file, *COUNTS, *USES_THE_COUNT)["method"] == "from_step_0"
+
+
+@pytest.mark.parametrize("harm", ["flipped", "cut", "no_folder"])
+def test_a_broken_cache_changes_no_answer(shop, file, harm):
+    rerun(shop, file, *COUNTS)
+    kept, = shop.folder.glob(".cache/tickrec/worlds/*")
+    content = bytearray(kept.read_bytes())
+    content[-9] ^= 1
+    kept.write_bytes(content[:20] if harm == "cut" else content)
+    if harm == "no_folder":
+        shutil.rmtree(kept.parent)
+        kept.parent.write_text("")
+    report = rerun(shop, file, *COUNTS, *USES_THE_COUNT)
+    assert (report["method"], hp_in(report)) == ("from_step_0", 20)
+
+
+@pytest.mark.parametrize("flags", [[], ["--afresh"]])
+def test_without_the_sessions_start_another_layout_is_sent_to_rebase(shop, flags):
+    file = shop.play(shop.build(GAME), 37_000)
+    case = [shop.without_start(file), "--build", shop.build(edited(GAME, *COUNTS)), *flags]
+    report = shop.json("rerun", *case, code=INCONCLUSIVE)
+    assert report["doubt"] == "cannot_start" and "tickrec rebase" in report["advice"]
+    assert "Obstacle: " in shop.tickrec("rerun", *case, code=INCONCLUSIVE).stdout
+    assert shop.json("batch", *case, code=CANNOT_BE_TESTED)["inconclusive"] == 1
+    shop.tickrec("rerun", *case, "--serve", "--trust", "--", "true", code=INCONCLUSIVE)
+
+
+def test_a_check_alone_plays_only_the_window(shop, file):
+    check = shop.check("expect(w.hp > 0)")
+    # A proof would find that it only puts the bug off.
+    late, wrong = shop.build_all(edited(GAME, "n == 80", "n == 150"), edited(GAME, "200", "300"))
+    report = shop.json("rerun", file, "--build", late, *check, code=DIFFERS)
+    assert (report["proof"], report["patched"]["check"]["outcome"]) == (None, "passed")
+    assert report["original"]["check"]["first_failure"] == 80
+    assert shop.json("batch", file, "--build", late, *check, "--quick")["passed"] == 1
+    assert shop.json("batch", file, "--build", late, *check, code=CANNOT_BE_TESTED)["passed"] == 0
+    shop.tickrec("rerun", file, "--build", wrong, *check, code=CHECK_FAILED)
+    shop.tickrec("batch", file, "--build", wrong, *check, "--quick", code=CHECK_FAILED)
+
+
+def test_a_quick_batch_passes_a_build_that_gets_past_the_crash(shop):
+    crashing, fixed = shop.build_all(edited(GAME, "hp -= 200", "__builtin_trap()"), GAME)
+    batch = ["batch", shop.play(crashing, 100, crashes=True), "--quick", "--build"]
+    assert shop.json(*batch, fixed)["passed"] == 1
+    assert shop.json(*batch, crashing, code=DIFFERS)["failed"] == 1
+
+
+def test_a_proof_prints_the_window_first_and_claims_only_what_it_played(shop, file):
+    case = [file, "--build", shop.build(edited(GAME, "-= 200", "-= 1")),
+            *shop.check("expect(w.hp > 0)")]
+    lines = shop.tickrec("prove", *case).stdout.splitlines()
+    assert [line for line in lines if line.startswith("Differs")] == lines[:1]
+    plays = shop.json("prove", *case)["plays_passed"]
+    assert plays >= 48 and lines[-1] == (
+        f"Fixed: the recorded failure of step 80 is gone, and the patch passed {plays} other plays.")
