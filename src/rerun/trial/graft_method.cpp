@@ -4,7 +4,9 @@
 
 #include "base/text.hpp"
 #include "graft/graft.hpp"
-#include "rerun/trial/assets.hpp"
+#include "rerun/trial/script_method.hpp"
+#include "rerun/trial/side_by_side.hpp"
+#include "state/scripts/swap.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -35,6 +37,16 @@ std::future<std::optional<Snapshot>> open_room(const Bytes& library, Recording& 
   return std::async(std::launch::async, open, std::move(room));
 }
 
+// Another script leaves other bytes, so the swap must give the values that loading it does.
+bool are_set_up_alike(const Snapshot& ours, const Snapshot& theirs, const Occasion& occasion) {
+  if (ours.hash == theirs.hash) return true;
+  if (!scripts::changes_assets(*ours.program, *occasion.patched)) return false;
+  const SwappedWorld swapped = swap_scripts_in(ours, occasion);
+  return swapped.obstacles.empty() &&
+         have_same_values(swapped.snapshot, theirs,
+                          {.ignored_paths = occasion.trial.ignored_paths});
+}
+
 // The code that ran before step 1 has left its work in the world, and will not run again.
 std::optional<Obstacle> test_set_up(const Bytes& base, const Bytes& grafted, Occasion& occasion) {
   auto opening = open_room(base, occasion.recording, occasion.trial.player);
@@ -46,7 +58,7 @@ std::optional<Obstacle> test_set_up(const Bytes& base, const Bytes& grafted, Occ
     obstacle.advice = "Find the cause with `tickrec doctor`.";
   } else if (!theirs) {
     obstacle.what = "the patched build cannot open a room as the recorded one did";
-  } else if (ours->hash == theirs->hash && ours->messages == theirs->messages) {
+  } else if (ours->messages == theirs->messages && are_set_up_alike(*ours, *theirs, occasion)) {
     return std::nullopt;
   }
   return obstacle;
@@ -69,18 +81,27 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
   std::ranges::transform(graft->obstacles(), std::back_inserter(found), obstacle_of);
   std::ranges::transform(graft->obstacles_in(base.world->view()), std::back_inserter(found),
                          obstacle_of);
-  for (const std::string& asset : edited_assets(*base.program, *occasion.patched)) {
-    found.push_back({"asset", printable(asset),
-                     fmt::format("the patch changes the asset {}", printable(asset)),
-                     "Change it in a patch of its own."});
+  std::optional<SwappedWorld> swapped;
+  if (scripts::changes_assets(*base.program, *occasion.patched)) {
+    swapped = swap_scripts_in(base, occasion);
+    found.insert(found.end(), swapped->obstacles.begin(), swapped->obstacles.end());
   }
-  if (graft->obstacles().empty() && graft->may_change_step_0()) {
+  if (graft->obstacles().empty() &&
+      (swapped ? swapped->obstacles.empty() : graft->may_change_step_0())) {
     if (auto obstacle = test_set_up(base.library, graft->library(), occasion))
       found.push_back(*std::move(obstacle));
   }
   for (const Obstacle& obstacle : found) occasion.note(obstacle);
   if (!found.empty()) return std::nullopt;
 
+  if (swapped) {
+    start.method = Method::kScriptSwap;
+    start.patched = std::move(swapped->snapshot);
+    start.comparing.had_same_bytes = false;
+    if (base.world == occasion.recorded.world) start.comparing.lua_successors = swapped->successors;
+    start.notes = std::move(swapped->notes);
+    start.started_afresh = std::move(swapped->started_afresh);
+  }
   start.patched.library = graft->library();
   start.patched.program = std::make_shared<types::Program>(graft->library());
   for (const std::string& path : graft->new_globals())

@@ -1,6 +1,7 @@
 #include "rerun/trial/own_world_methods.hpp"
 
 #include "rerun/trial/graft_method.hpp"
+#include "rerun/trial/side_by_side.hpp"
 #include "rerun/trial/world_cache.hpp"
 
 namespace tickrec::rerun {
@@ -18,14 +19,6 @@ std::optional<WorldCache> cache_for(const Occasion& occasion) {
 
 ReplayOptions watching(const PlayerOptions& player) {
   return {.player = player.silent(), .watch = true, .verify = false};
-}
-
-// A constant counts too, since only a comparison from step 0 can tell one from state.
-bool have_same_values(const Snapshot& original, const Snapshot& patched,
-                      const types::Comparison::Options& options) {
-  const types::Differences found =
-      types::Comparison(original.view(), patched.view(), options).compare();
-  return found.values.empty() && !found.unsettled && found.redefined.empty();
 }
 
 // The patch's own world of the step of `recorded`, if it sends the logged messages on the way there

@@ -32,6 +32,13 @@ std::string advice_on(types::Differences::Remedy remedy) {
 
 }  // namespace
 
+bool have_same_values(const Snapshot& original, const Snapshot& patched,
+                      const types::Comparison::Options& options) {
+  const types::Differences found =
+      types::Comparison(original.view(), patched.view(), options).compare();
+  return found.values.empty() && !found.unsettled && found.redefined.empty();
+}
+
 SideBySide::SideBySide(const Replay& original, const Replay& patched,
                        const types::Comparison::Options& options, Report& report)
     : original_(original),

@@ -5,6 +5,10 @@
 
 namespace tickrec::rerun {
 
+// A constant counts too, since only a comparison from step 0 can tell one from state.
+bool have_same_values(const Snapshot& original, const Snapshot& patched,
+                      const types::Comparison::Options& options);
+
 // Compares the values of two builds whose bytes differ, step after step. It explains a difference,
 // and cannot make one vanish (rule 20). Both replays are watched, and must outlive its last use.
 class SideBySide {

@@ -6,7 +6,6 @@
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "state/types/fingerprint.hpp"
-#include "state/types/lua_written_paths.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -23,7 +22,7 @@ constexpr std::string_view kBufferMetatable = "_UBOX*";
 
 }  // namespace
 
-LuaComparer::LuaComparer(Walk& walk)
+LuaComparer::LuaComparer(Walk& walk, std::optional<LuaSuccessors> successors)
     : walk_(walk),
       readers_(for_both([&](Side side) {
         return lua::Reader(walk.worlds[side], [&walk, side](uint64_t address, uint64_t size) {
@@ -32,8 +31,7 @@ LuaComparer::LuaComparer(Walk& walk)
         });
       })),
       unwatched_(walk.worlds[kOriginal]),
-      stale_(walk.worlds[kOriginal], walk.worlds[kPatched]),
-      new_(walk.worlds[kOriginal], walk.worlds[kPatched]) {}
+      successors_(std::move(successors)) {}
 
 void LuaComparer::compare(const Part& part) {
   if (part.form == Part::Form::kUpvalue) return compare_sharing(part);
@@ -47,12 +45,6 @@ void LuaComparer::compare(const Part& part) {
   if (!readers_[kOriginal].is_live(objects[kOriginal]) ||
       !readers_[kPatched].is_live(objects[kPatched]))
     return walk_.is_unsettled("it has been collected", [] { return Both<std::string>(); });
-  if (walk_.is_first && sort == Sort::kFunction) {
-    stale_.note(objects[kOriginal], objects[kPatched]);
-    old_functions_.insert(objects[kOriginal]);
-    new_.note_versions(objects);
-  }
-  if (walk_.is_first) new_.note_old_object(objects[kPatched]);
   // Two closures of one function are told apart by their upvalues.
   if (const auto rival = objects[kOriginal].is_function() ? std::nullopt : rival_of(objects)) {
     const Walk::Within guessed(
@@ -293,16 +285,10 @@ void LuaComparer::compare_entry(Both<Value> tables, uint64_t print, const Both<l
                        [&] { return texts_of({pair[kOriginal].value, pair[kPatched].value}); });
     return;
   }
-  if (!has_ours && key.sort == Sort::kString && !walk_.is_first && !walk_.is_ignored() &&
-      walk_.explains())
-    new_.note_set_key(part.name);
   const Holder slot{tables[kOriginal], Value{Sort::kInteger, print}};
-  if (walk_.is_first && key == pair[kPatched].key) stale_.note_key(key);
   if (has_ours && has_theirs && key.sort > Sort::kString)
     compare_slot(slot, {pair[kOriginal].key, pair[kPatched].key});
-  if (key.sort == Sort::kString) note_name(part.name, pair[kOriginal].value);
-  compare_slot(slot, {pair[kOriginal].value, pair[kPatched].value},
-               key.sort == Sort::kString ? part.name : "");
+  compare_slot(slot, {pair[kOriginal].value, pair[kPatched].value});
 }
 
 // Functions with other code are two versions of one, or two that the game has chosen between.
@@ -313,9 +299,14 @@ void LuaComparer::compare_code(Both<Value> functions) {
     return readers_[side].code_hash(functions[side]);
   });
   if (hashes[kOriginal] == hashes[kPatched]) return;
+  if (successors_) {
+    if (!successors_->contains({readers_[kOriginal].prototype(functions[kOriginal]),
+                                readers_[kPatched].prototype(functions[kPatched])}))
+      walk_.differs(functions[kOriginal].bits, texts);
+    return;
+  }
   if (walk_.is_first && !walk_.is_strict) {
     versions_.insert(hashes);
-    note_redefinition(0, hashes);
     return walk_.is_redefined(texts);
   }
   if (versions_.contains(hashes)) return;
@@ -344,7 +335,7 @@ void LuaComparer::compare_function(Both<Value> functions) {
 
 const std::set<std::string>& LuaComparer::upvalues_assigned_by(Value original) {
   const auto [known, is_new] = assigned_upvalues_.try_emplace(unwatched_.code_hash(original));
-  if (is_new) known->second = lua::assignments_of(unwatched_.prototype(original)).upvalues;
+  if (is_new) known->second = unwatched_.assigned_upvalues(original);
   return known->second;
 }
 
@@ -375,7 +366,6 @@ bool LuaComparer::is_librarys_seed(Both<uint64_t> at, Both<uint64_t> sizes) {
       walk_.graph.part(walk_.graph.route(walk_.id()).from).count ==
           static_cast<uint64_t>(Sort::kCClosure)) {
     seeds_[at] = bytes;
-    note_redefinition(0, for_both([&](Side side) { return std::hash<Bytes>()(bytes[side]); }));
     walk_.is_redefined(no_texts);
   }
   const auto seed = seeds_.find(at);
@@ -404,13 +394,6 @@ void LuaComparer::compare_userdata(Both<Value> userdata) {
 // Those that only one version of a function has are like a struct's new fields.
 void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& variables,
                                     const std::set<std::string>* assigned) {
-  for (const lua::Variable& patched : variables[kPatched]) {
-    if (!walk_.is_first ||
-        std::ranges::count(variables[kOriginal], patched.name, &lua::Variable::name) > 0)
-      continue;
-    new_.note(patched);
-    stale_.note_new(patched.value);
-  }
   for (auto original = variables[kOriginal].begin(); original != variables[kOriginal].end();
        ++original) {
     auto rank = std::ranges::count(variables[kOriginal].begin(), original, original->name,
@@ -419,22 +402,14 @@ void LuaComparer::compare_variables(const Both<std::vector<lua::Variable>>& vari
       return other.name == original->name && rank-- == 0;
     });
     if (patched == variables[kPatched].end()) continue;
-    if (walk_.is_first) new_.note_old_cell(patched->cell);
     const Walk::Within within(walk_, PathPart{original->name});
-    note_name(original->name, original->value);
-    compare_slot({.cell = original->cell}, {original->value, patched->value}, original->name);
+    compare_slot({.cell = original->cell}, {original->value, patched->value});
     if (assigned == nullptr || walk_.is_ignored()) continue;
     walk_.leads_to({.form = Part::Form::kUpvalue,
                     .at = {original->cell, patched->cell},
                     .count = assigned->count(original->name)},
                    Walk::Stage::kBytes);
   }
-}
-
-void LuaComparer::note_name(std::string_view name, Value original) {
-  if (walk_.is_first && original.sort == Sort::kFunction) function_names_[original].emplace(name);
-  if (walk_.is_first && original.sort == Sort::kTable)
-    tables_by_name_[std::string(name)].insert(original);
 }
 
 bool LuaComparer::are_equal(Both<Value> values) {
@@ -459,14 +434,12 @@ bool LuaComparer::are_equal(Both<Value> values) {
   return values[kOriginal].sort == Sort::kNil || values[kOriginal].bits == values[kPatched].bits;
 }
 
-void LuaComparer::compare_slot(const Holder& slot, Both<Value> values, std::string_view name) {
+void LuaComparer::compare_slot(const Holder& slot, Both<Value> values) {
   if (walk_.is_ignored()) return;
   const Sort sort = values[kOriginal].sort;
   const Both<uint64_t> bits{values[kOriginal].bits, values[kPatched].bits};
   if (sort == values[kPatched].sort && values[kOriginal].is_object()) {
     if (walk_.is_first) first_holders_.emplace(bits[kOriginal], slot);
-    if (walk_.is_first && sort == Sort::kFunction)
-      stale_.note_place(name, slot.key.has_value(), values[kOriginal], values[kPatched]);
     // A doubtful route casts no doubt on what another has paired.
     const Part* known = walk_.standing() == Standing::kDoubtful
                             ? firm_part_at(walk_, kOriginal, bits[kOriginal])
@@ -504,13 +477,7 @@ void LuaComparer::report(const Holder& slot, Both<Value> values) {
     return walk_.differs(address, texts);
   }
   redefined_[slot] = prints;
-  const std::string path = walk_.path();
-  const uint64_t redefinition =
-      note_redefinition(std::hash<std::string>()(path),
-                        for_both([&](Side side) { return print_of(side, values[side]); }));
   walk_.is_redefined(texts);
-  if (values[kOriginal].sort == Sort::kNil) new_.note({walk_.path(), values[kPatched]});
-  if (is_code) stale_.note_new(values[kPatched]);
   if (is_new || is_code) return;
   Definition& definition =
       definitions_.emplace_back(Definition{{Finding::Weight::kDiffers, walk_.path(), texts()}});
@@ -518,58 +485,10 @@ void LuaComparer::report(const Holder& slot, Both<Value> values) {
     const bool is_variable = holder.cell != 0 || is_globals(holder.table);
     const Holder whole = is_variable ? holder : Holder{holder.table};
     definition.holders.emplace_back(whole, contents_of(whole));
-    tables_on_paths_[redefinition].insert(holder.table.bits);
     const auto next = is_variable ? first_holders_.end() : first_holders_.find(holder.table.bits);
     if (next == first_holders_.end() || definition.holders.size() > first_holders_.size()) break;
     holder = next->second;
   }
-}
-
-// It is the same in any room that has run the same script.
-uint64_t LuaComparer::print_of(Side side, Value value) const {
-  const auto sort = static_cast<uint64_t>(value.sort);
-  if (value.sort == Sort::kFunction) return readers_[side].code_hash(value);
-  return value.sort == Sort::kNil || value.sort > Sort::kString
-             ? sort
-             : mix(sort, fingerprint_of_key(side, value));
-}
-
-uint64_t LuaComparer::note_redefinition(uint64_t name, Both<uint64_t> prints) {
-  const uint64_t key = mix(mix(name, prints[kOriginal]), prints[kPatched]);
-  if (!walk_.is_ignored()) redefinitions_.try_emplace(key, walk_.path());
-  return key;
-}
-
-// Whether some table is called `owner`, and none of those has a table of that path as its `name`.
-bool LuaComparer::is_off_path(uint64_t redefinition, const std::string& owner,
-                              const std::string& name) const {
-  const auto owners = tables_by_name_.find(owner);
-  const auto path = tables_on_paths_.find(redefinition);
-  if (owners == tables_by_name_.end() || path == tables_on_paths_.end()) return false;
-  return std::ranges::none_of(owners->second, [&](Value table) {
-    return std::ranges::any_of(unwatched_.entries(table), [&](const lua::Entry& entry) {
-      return entry.key.sort == Sort::kString && unwatched_.text(entry.key) == name &&
-             entry.value.sort == Sort::kTable && path->second.contains(entry.value.bits);
-    });
-  });
-}
-
-Redefinitions LuaComparer::redefined_constants() const {
-  if (redefinitions_.empty()) return {};
-  std::vector<lua::WrittenPaths::Function> functions;
-  for (const Value function : old_functions_) {
-    const auto names = function_names_.find(function);
-    functions.push_back({names != function_names_.end() ? names->second : std::set<std::string>(),
-                         lua::assignments_of(unwatched_.prototype(function))});
-  }
-  const lua::WrittenPaths written(functions);
-  Redefinitions constants = redefinitions_;
-  std::erase_if(constants, [&](const auto& redefinition) {
-    return written.has(redefinition.second, [&](const std::string& owner, const std::string& name) {
-      return is_off_path(redefinition.first, owner, name);
-    });
-  });
-  return constants;
 }
 
 uint64_t LuaComparer::contents_of(const Holder& holder) const {

@@ -4,8 +4,6 @@
 
 #include "state/compare/comparison.hpp"
 #include "state/compare/lua_namesakes.hpp"
-#include "state/compare/new_variables.hpp"
-#include "state/compare/stale_closures.hpp"
 #include "state/compare/walk.hpp"
 #include "state/types/lua_state.hpp"
 
@@ -17,7 +15,7 @@ namespace tickrec::types {
 // change of the program, until the original writes to it or to a table that holds it.
 class LuaComparer {
  public:
-  explicit LuaComparer(Walk& walk);
+  LuaComparer(Walk& walk, std::optional<LuaSuccessors> successors);
 
   void compare(const Part& part);
   // No step follows the next walk. Returns whether that must be a full one, since values were left
@@ -25,17 +23,8 @@ class LuaComparer {
   bool expect_end();
   // What has differed from the start, and has now been written.
   std::vector<Finding> written_definitions() const;
-  // After the first walk of a world that was handed over.
-  std::optional<std::string> stale_closure() const { return stale_.find(function_names_); }
-  const Redefinitions& redefinitions() const { return redefinitions_; }
   // The main threads that any walk has met.
   const std::set<Both<uint64_t>>& states() const { return states_; }
-  std::set<std::string> new_variables() { return new_.find(); }
-  // After a later walk of such a world.
-  std::optional<std::string> set_key_of_script() const { return new_.set_key_of_script(); }
-  std::set<std::string> new_keys() { return new_.take_set_keys(); }
-  // Just after the first walk: those that none of the original's functions assigns to by name.
-  Redefinitions redefined_constants() const;
 
  private:
   // A table, or one variable of the original's: a global, an upvalue or a local.
@@ -68,17 +57,12 @@ class LuaComparer {
                          const std::set<std::string>* assigned = nullptr);
   void compare_sharing(const Part& cells);
   const std::set<std::string>& upvalues_assigned_by(lua::Value original);
-  void note_name(std::string_view name, lua::Value original);
-  void compare_slot(const Holder& slot, Both<lua::Value> values, std::string_view name = "");
+  void compare_slot(const Holder& slot, Both<lua::Value> values);
   void report(const Holder& slot, Both<lua::Value> values);
   bool may_be_collected(Side side, lua::Value table, const lua::Entry& entry) const;
   bool are_equal(Both<lua::Value> values);
   std::optional<Standing> rival_of(Both<lua::Value> objects) const;
   uint64_t fingerprint_of_key(Side side, lua::Value key) const;
-  uint64_t print_of(Side side, lua::Value value) const;
-  // Returns its key in `redefinitions_`.
-  uint64_t note_redefinition(uint64_t name, Both<uint64_t> prints);
-  bool is_off_path(uint64_t redefinition, const std::string& owner, const std::string& name) const;
   uint64_t contents_of(const Holder& holder) const;
   Both<std::string> texts_of(Both<lua::Value> values) const;
   bool is_globals(lua::Value table) const { return globals_.contains(table.bits); }
@@ -86,8 +70,7 @@ class LuaComparer {
   Walk& walk_;
   Both<lua::Reader> readers_;
   const lua::Reader unwatched_;  // Of the original.
-  StaleClosures stale_;
-  NewVariables new_;
+  const std::optional<LuaSuccessors> successors_;
   Both<std::set<uint64_t>> scripts_;   // The code of all functions, at the start.
   std::set<Both<uint64_t>> versions_;  // Of the functions that the patch edits.
   std::map<Both<uint64_t>, Both<Bytes>> seeds_;
@@ -97,13 +80,8 @@ class LuaComparer {
   std::map<uint64_t, Holder> first_holders_;    // Of each of the original's objects, at the start.
   std::map<Holder, Both<uint64_t>> redefined_;  // With fingerprints of both values.
   std::vector<Definition> definitions_;
-  Redefinitions redefinitions_;
   bool is_last_ = false;
   bool has_put_off_values_ = false;
-  std::set<lua::Value> old_functions_;
-  StaleClosures::Names function_names_;
-  std::map<std::string, std::set<lua::Value>, std::less<>> tables_by_name_;  // At the start.
-  std::map<uint64_t, std::set<uint64_t>> tables_on_paths_;  // By the key in `redefinitions_`.
 };
 
 }  // namespace tickrec::types

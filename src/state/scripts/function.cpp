@@ -53,8 +53,10 @@ Function read_nested(const ReadBytes& read, uint64_t address, int depth) {
   }
   for (const auto& one : read_array<Prototype::Local>(read, at.locals, at.local_count))
     function.locals.push_back({std::string(read_string(read, one.name)), one.begin, one.end});
-  for (const uint64_t inner : read_array<uint64_t>(read, at.inner, at.inner_count))
-    function.inner.push_back(read_nested(read, inner, depth + 1));
+  for (const uint64_t inner : read_array<uint64_t>(read, at.inner, at.inner_count)) {
+    if (!read_one<Prototype>(read, inner).is_keeper())
+      function.inner.push_back(read_nested(read, inner, depth + 1));
+  }
   return function;
 }
 

@@ -111,7 +111,7 @@ class Walk {
       }
       case layout::kPrototype: {
         const auto prototype = world_.read<layout::Prototype>(object);
-        return reach_all(prototype.inner, prototype.inner_count);
+        return reach_all(prototype.inner, prototype.is_keeper() ? 0 : prototype.inner_count);
       }
       default:
         return;

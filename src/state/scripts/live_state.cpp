@@ -287,7 +287,8 @@ bool LiveState::set_field(uint64_t table, std::string_view key, Value value) {
   return true;
 }
 
-void LiveState::set_lines(uint64_t prototype, const Function::Lines& lines) {
+void LiveState::move_in_source(uint64_t prototype, const Function& function) {
+  const Function::Lines& lines = function.lines;
   auto start = world_.read<Prototype>(prototype);
   TICKREC_ASSERT(lines.relative.size() == start.line_count &&
                  lines.absolute.size() ==
@@ -297,6 +298,11 @@ void LiveState::set_lines(uint64_t prototype, const Function::Lines& lines) {
   world_.write(prototype, start);
   world_.write_bytes(start.lines, lines.relative);
   world_.write_bytes(start.absolute_lines, lines.absolute);
+  for (uint64_t address = start.upvalues; const Function::Upvalue& one : function.upvalues) {
+    world_.write(address,
+                 Prototype::Upvalue{world_.read(address), one.is_register, one.index, one.kind});
+    address += sizeof(Prototype::Upvalue);
+  }
 }
 
 // While the collector marks, nothing that it is done with may lead to what it has not seen.

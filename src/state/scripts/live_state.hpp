@@ -46,8 +46,8 @@ class LiveState {
   void set_closure(uint64_t closure, uint64_t prototype, const std::vector<uint64_t>& cells);
   // With no metamethod. False if the key is new, and the table has others that are no short texts.
   bool set_field(uint64_t table, std::string_view key, layout::Value value);
-  // They must take as many bytes as those that it has.
-  void set_lines(uint64_t prototype, const Function::Lines& lines);
+  // Gives it the lines of `function`, which is otherwise the same, and its place among the locals.
+  void move_in_source(uint64_t prototype, const Function& function);
 
  private:
   ReadBytes reader() const;

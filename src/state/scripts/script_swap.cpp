@@ -36,10 +36,14 @@ class ScriptSwap {
     for (const uint64_t thread : live_.threads) move_calls(thread);
     for (const Closure& closure : closures_) swap_body(closure);
     for (const auto& [prototype, old] : origins_) {
-      if (revision_.only_moves(*old)) state_.set_lines(prototype, revision_.successor(*old)->lines);
+      if (revision_.only_moves(*old)) state_.move_in_source(prototype, *revision_.successor(*old));
     }
     redefine();
     refuse_removed_functions();
+    for (const auto& [prototype, old] : origins_) {
+      const auto made = prototypes_.find(revision_.successor(*old));
+      if (made != prototypes_.end()) note_successor(*old, prototype, made->second);
+    }
   }
 
  private:
@@ -53,7 +57,8 @@ class ScriptSwap {
   template <typename... Arguments>
   void refuse(Reason reason, fmt::format_string<Arguments...> clause, Arguments&&... arguments) {
     result_.obstacles.push_back(
-        {reason, printable(fmt::format(clause, std::forward<Arguments>(arguments)...))});
+        {reason, printable(fmt::format(clause, std::forward<Arguments>(arguments)...)),
+         printable(after_.name())});
   }
 
   // Null if it is another script's.
@@ -109,6 +114,19 @@ class ScriptSwap {
     return prototype;
   }
 
+  void note_successor(const Function& old, uint64_t prototype, uint64_t successor) {
+    result_.successors.emplace(prototype, successor);
+    const auto inner_of = [&](uint64_t outer, size_t index) {
+      return world_.read(world_.read<layout::Prototype>(outer).inner + index * sizeof(uint64_t));
+    };
+    for (size_t i = 0; i < old.inner.size(); ++i) {
+      if (const Function* const edited = revision_.successor(old.inner[i])) {
+        note_successor(old.inner[i], inner_of(prototype, i),
+                       inner_of(successor, edited - revision_.successor(old)->inner.data()));
+      }
+    }
+  }
+
   void move_calls(uint64_t address) {
     const auto thread = world_.read<layout::Thread>(address);
     size_t count = 0;
@@ -128,7 +146,8 @@ class ScriptSwap {
     const Function& edited = *revision_.successor(old);
     // Between steps that is a parked fibre's, whose own stack points into the old code.
     if (thread.status == 0)
-      return refuse(Reason::kSuspendedCall, "it edits {}, which is running", before_.describe(old));
+      return refuse(Reason::kSuspendedCall, "the patch edits {}, which is running",
+                    before_.describe(old));
     auto call = world_.read<layout::Call>(address);
     const size_t from =
         (call.next_instruction - instructions_of(world_.read<layout::Closure>(closure).code)) /
@@ -138,9 +157,10 @@ class ScriptSwap {
     if (is_new) known->second = revision_.resume_position(old, from);
     const bool will_go_on = thread.status == layout::Thread::kYielded;
     if (will_go_on && !known->second) {
-      return refuse(Reason::kSuspendedCall,
-                    "a coroutine waits in {}, and it changes that call or the locals around it",
-                    before_.describe(old));
+      return refuse(
+          Reason::kSuspendedCall,
+          "a coroutine waits in {}, and the patch changes that call or the locals around it",
+          before_.describe(old));
     }
     call.next_instruction = instructions_of(prototype_for(edited)) +
                             (known->second.value_or(0) + 1) * sizeof(layout::Instruction);
@@ -212,7 +232,8 @@ class ScriptSwap {
     if (after_.assigns(variable)) {
       result_.new_state.insert(printable(fmt::format("{} of {}", variable.name, after_.name())));
       if (!afresh_)
-        refuse(Reason::kNewState, "it adds the variable `{}` to {}", variable.name, after_.name());
+        refuse(Reason::kNewState, "the patch adds the variable `{}` to {}", variable.name,
+               after_.name());
     }
     const uint64_t cell = state_.make_cell();
     shared_cells_[variable] = {cell};
@@ -255,14 +276,12 @@ class ScriptSwap {
     const auto is = edited.function ? std::nullopt : evaluate(edited.value);
     if (was && was == is) return;
     if (!was || !is || before_.assigns(variable) || after_.assigns(variable)) {
-      return refuse(Reason::kTopLevel, "it changes the first value of `{}` in {}", variable.name,
-                    after_.name());
+      return refuse(Reason::kTopLevel, "the patch changes the first value of `{}` in {}",
+                    variable.name, after_.name());
     }
     if (!shared_cells_.contains(variable)) return;
-    for (const uint64_t cell : shared_cells_[variable]) {
+    for (const uint64_t cell : shared_cells_[variable])
       state_.set_cell(cell, state_.make_value(*is));
-      result_.constants.insert(state_.place_of(cell));
-    }
     result_.notes.push_back(
         printable(fmt::format("{} of {} has its new value", variable.name, after_.name())));
   }
@@ -289,10 +308,10 @@ class ScriptSwap {
     // A finaliser counts only for objects that get their metatable afterwards.
     if (!table || key == "__gc" || !state_.field_of(*table, key).is_nil() ||
         !state_.set_field(*table, key, new_closure(*definition.function))) {
-      return refuse(Reason::kTopLevel, "it adds {} to {}, and the world has no sure place for that",
-                    name, after_.name());
+      return refuse(Reason::kTopLevel,
+                    "the patch adds {} to {}, and the world has no sure place for that", name,
+                    after_.name());
     }
-    result_.defined.emplace(*table, key);
     result_.notes.push_back(printable(fmt::format("{} of {} is new", name, after_.name())));
   }
 
@@ -301,11 +320,11 @@ class ScriptSwap {
     const Value held = table ? state_.field_of(*table, definition.path.back()) : Value();
     if (!held.is(layout::kClosure) ||
         old_function_of(held.bits) != &before_.top_level().inner.at(*definition.function)) {
-      return refuse(Reason::kTopLevel, "it removes {} from {}, which is no longer where it was put",
-                    name, after_.name());
+      return refuse(Reason::kTopLevel,
+                    "the patch removes {} from {}, which is no longer where it was put", name,
+                    after_.name());
     }
     state_.set_field(*table, definition.path.back(), {});
-    result_.defined.emplace(*table, definition.path.back());
   }
 
   void refuse_removed_functions() {
@@ -316,7 +335,8 @@ class ScriptSwap {
     const LiveObjects now = find_live_objects(world_, address_);
     for (const Closure& closure : closures_) {
       if (!is_removed(closure) || !now.closures.contains(closure.address)) continue;
-      refuse(Reason::kRemovedFunction, "the world keeps {}, which has no sure counterpart in it",
+      refuse(Reason::kRemovedFunction,
+             "the world keeps {}, which has no sure counterpart in the patch",
              before_.describe(*closure.function));
     }
   }

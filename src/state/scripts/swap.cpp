@@ -12,6 +12,23 @@ namespace {
 
 using Reason = Obstacle::Reason;
 
+struct Wording {
+  std::string_view name, advice;
+};
+constexpr auto kWordings = std::to_array<Wording>({
+    {"asset", "Change it in a patch of its own."},
+    {"script_syntax", "Correct the script."},
+    {"script_top_level",
+     "Change that in a patch of its own, or make the change inside a function."},
+    {"script_new_state", "With --afresh it starts at its first value, in the window."},
+    {"script_lost_variable",
+     "Reach that value by way of something that the function uses already."},
+    {"script_removed_function", "Rename, add or remove such functions in a patch of its own."},
+    {"script_suspended_call",
+     "Keep that call, and put new locals after it or in a `do` block of their own."},
+    {"script_memory", "Call a new global function from there, or play the patch from step 0."},
+});
+
 template <typename T>
 void drop_repeats(std::vector<T>& values) {
   std::set<T> seen;
@@ -27,14 +44,10 @@ class ScriptPatch {
       const Script* const script = try_to_compile(name, file, nullptr);
       if (script != nullptr) originals_.push_back(script);
       if (!patched.contains(name)) {
-        refuse(Reason::kNotAScript, fmt::format("it removes the asset {}", name));
+        refuse(Reason::kNotAScript, name, fmt::format("the patch removes the asset {}", name));
       } else if (patched.at(name) != file) {
         revise(name, script, patched.at(name));
       }
-    }
-    for (const auto& [name, file] : patched) {
-      if (!original.contains(name))
-        refuse(Reason::kNotAScript, fmt::format("it adds the asset {}", name));
     }
   }
 
@@ -42,16 +55,16 @@ class ScriptPatch {
     if (revisions_.empty()) return;
     const std::vector<uint64_t> states = LiveState::find_all(world);
     if (states.empty()) {
-      refuse(Reason::kNotAScript,
-             fmt::format("it changes {}, and the world has no state of Lua 5.4",
+      refuse(Reason::kNotAScript, revisions_.front().after().name(),
+             fmt::format("the patch changes {}, and the world has no state of Lua 5.4",
                          revisions_.front().after().name()));
     }
     for (const uint64_t state : states) apply_to(world, state, afresh, result);
   }
 
  private:
-  void refuse(Reason reason, std::string_view clause) {
-    obstacles_.push_back({reason, printable(clause)});
+  void refuse(Reason reason, std::string_view asset, std::string_view clause) {
+    obstacles_.push_back({reason, printable(clause), printable(asset)});
   }
 
   const Script* try_to_compile(const std::string& name, BytesView file, std::string* why_not) {
@@ -64,15 +77,17 @@ class ScriptPatch {
   }
 
   void revise(const std::string& name, const Script* before, BytesView file) {
-    if (before == nullptr) return refuse(Reason::kNotAScript, "it changes the asset " + name);
+    if (before == nullptr)
+      return refuse(Reason::kNotAScript, name, "the patch changes the asset " + name);
     std::string why_not;
     const Script* const after = try_to_compile(name, file, &why_not);
     if (after == nullptr)
-      return refuse(Reason::kDoesNotCompile, "its script does not compile: " + why_not);
+      return refuse(Reason::kDoesNotCompile, name,
+                    "the patch's script does not compile: " + why_not);
     const Revision& revision = revisions_.emplace_back(*before, *after);
     if (const std::optional<int> line = revision.first_changed_action()) {
-      refuse(Reason::kTopLevel,
-             fmt::format("it changes the top level of {}, at line {}", name, *line));
+      refuse(Reason::kTopLevel, name,
+             fmt::format("the patch changes the top level of {}, at line {}", name, *line));
       revisions_.pop_back();
     }
   }
@@ -80,18 +95,20 @@ class ScriptPatch {
   void apply_to(WorldEditor& world, uint64_t address, bool afresh, Swap& result) {
     const LiveState state(world, address);
     if (!state.can_be_changed()) {
-      return refuse(Reason::kMemory,
-                    "it changes a script, and Lua is older than 5.4.3 or has a pool of its own");
+      return refuse(
+          Reason::kMemory, "",
+          "the patch changes a script, and Lua is older than 5.4.3 or has a pool of its own");
     }
     Origins origins =
         find_origins(world, state, find_live_objects(world, address).prototypes, originals_);
     for (const Revision& revision : revisions_) {
       const Script& script = revision.before();
       if (origins.unsure.contains(&script)) {
-        refuse(Reason::kNotAScript,
-               fmt::format("it changes {}, and it is in doubt which of the world's functions came "
-                           "from that",
-                           script.name()));
+        refuse(Reason::kNotAScript, script.name(),
+               fmt::format(
+                   "the patch changes {}, and it is in doubt which of the world's functions came "
+                   "from that",
+                   script.name()));
       } else {
         swap_script(world, address, revision, origins.by_script[&script], afresh, result);
       }
@@ -106,6 +123,11 @@ class ScriptPatch {
 
 }  // namespace
 
+std::string_view name_of(Reason reason) { return kWordings.at(static_cast<size_t>(reason)).name; }
+std::string_view advice_on(Reason reason) {
+  return kWordings.at(static_cast<size_t>(reason)).advice;
+}
+
 Assets assets_of(const types::Program& program) {
   Assets assets;
   for (const elf::Symbol& symbol : program.file().symbols()) {
@@ -117,7 +139,7 @@ Assets assets_of(const types::Program& program) {
 }
 
 bool changes_assets(const types::Program& original, const types::Program& patched) {
-  return assets_of(original) != assets_of(patched);
+  return !std::ranges::includes(assets_of(patched), assets_of(original));
 }
 
 Swap swap_scripts(std::span<char> world, const types::Program& original,

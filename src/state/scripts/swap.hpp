@@ -27,26 +27,29 @@ struct Obstacle {
   };
 
   Reason reason;
-  std::string clause;  // Such as "it changes the top level of rules.lua, at line 12".
+  std::string clause;  // Such as "the patch changes the top level of rules.lua, at line 12".
+  std::string asset;   // Empty if it is none in particular. Both are safe for a terminal.
 
   auto operator<=>(const Obstacle&) const = default;
 };
+
+// Such as "script_top_level". They are part of the JSON output, so they never change.
+std::string_view name_of(Obstacle::Reason reason);
+// In sentences.
+std::string_view advice_on(Obstacle::Reason reason);
 
 struct Swap {
   std::vector<Obstacle> obstacles;  // If there is one, the world is as it was.
   std::vector<std::string> notes;   // Such as "on_step (rules.lua:12) has its new body".
   std::set<std::string> new_state;  // The variables that start afresh.
-  // Where the world keeps each local that the patch gives another value, and that no function
-  // assigns to. These are the patch itself, and no state to compare.
-  std::set<uint64_t> constants;
-  // So are these: the table and the key of each function that it adds or removes.
-  std::set<std::pair<uint64_t, std::string>> defined;
+  // The addresses of each prototype that was replaced, and of what takes its place.
+  std::set<std::pair<uint64_t, uint64_t>> successors;
 };
 
 // By name. They are views of the program's file.
 using Assets = std::map<std::string, BytesView>;
 Assets assets_of(const types::Program& program);
-// Whether the patch edits, adds or removes an asset.
+// Whether the patch edits or removes an asset.
 bool changes_assets(const types::Program& original, const types::Program& patched);
 
 // `world` is all of a world of `original`'s between two steps, in place or as a copy. The result

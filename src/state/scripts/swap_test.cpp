@@ -44,6 +44,7 @@ class Room {
                         {{"rules.lua", old_}}, {{"rules.lua", new_}}, afresh);
   }
 
+  void reverse() { std::swap(old_, new_); }
   BytesView world() const { return room_.world(); }
 
  private:
@@ -127,7 +128,7 @@ TEST(SwapTest, ALocalThatNothingAssignsToCanBeTuned) {
     local FOLDED <const> = «1¦2»
     function on_step() return HIT .. #NAME .. FOLDED end)");
   EXPECT_EQ(room.step(), "511");
-  EXPECT_EQ(room.swap().constants.size(), 2);
+  EXPECT_EQ(room.swap().notes.size(), 3);
   EXPECT_EQ(room.step("collectgarbage()"), "7.0442");
 }
 
@@ -149,6 +150,18 @@ TEST(SwapTest, ACoroutineGoesOnInTheNewBody) {
     end
     on_step = coroutine.wrap(count))"),
             "102 -4 103");
+}
+
+TEST(SwapTest, ASwappedWorldCanBeSwappedAgain) {
+  Room room(R"(«¦local function more() return 10 end»
+    local sum = 0
+    function total() return sum end
+    function on_step() sum = sum + «1¦more()» return total() end)");
+  room.swap();
+  EXPECT_EQ(room.step(), "10");
+  room.reverse();
+  room.swap();
+  EXPECT_EQ(room.step("collectgarbage()"), "11");
 }
 
 TEST(SwapTest, AnErrorHasItsNewLine) {

@@ -5,85 +5,44 @@
 
 #include "base/error.hpp"
 #include "state/types/fingerprint.hpp"
+#include "state/types/lua_layout.hpp"
 
 namespace tickrec::types::lua {
 namespace {
 
-// Offsets within Lua's structs, under their names in lobject.h and lstate.h.
-constexpr uint64_t kTag = 8;  // Of a value, and of every object.
-constexpr uint64_t kValueBytes = 16;
-struct Table {
-  static constexpr uint64_t kFlags = 10, kLsizenode = 11, kAlimit = 12, kArray = 16, kNode = 24,
-                            kMetatable = 40, kUsedBytes = 48;
-  static constexpr uint64_t kNodeBytes = 24, kKeyTag = 9, kKey = 16;
-  static constexpr uint8_t kAlimitIsNoSize = 0x80;
-};
-struct String {
-  static constexpr uint64_t kShrlen = 11, kLnglen = 16, kContents = 24;
-};
-struct Closure {
-  static constexpr uint64_t kNupvalues = 10, kCode = 24, kUpvalues = 32, kUpValV = 16;
-};
-struct Proto {
-  static constexpr uint64_t kNumparams = 10, kIsVararg = 11, kSizeupvalues = 16, kSizek = 20,
-                            kSizecode = 24, kSizep = 32, kSizelocvars = 36, kLinedefined = 44,
-                            kK = 56, kCode = 64, kP = 72, kUpvalues = 80, kLocvars = 104,
-                            kSource = 112;
-  static constexpr uint64_t kUpvaldescBytes = 16, kInstack = 8, kIdx = 9;
-  static constexpr uint64_t kLocVarBytes = 16, kStartpc = 8, kEndpc = 12;
-};
-struct Udata {
-  static constexpr uint64_t kNuvalue = 10, kLen = 16, kMetatable = 24, kBareMemory = 32, kUv = 40;
-};
-struct State {
-  static constexpr uint64_t kStatus = 10, kTop = 16, kG = 24, kCi = 32, kStack = 48,
-                            kUsedBytes = 56;
-  // In global_State. The last is mt[LUA_TSTRING].
-  static constexpr uint64_t kRegistry = 64, kMainthread = 264, kStringMetatable = 512;
-};
-struct Collector {  // In global_State too, from 5.4.3 on.
-  static constexpr uint64_t kLastatomic = 40, kGckind = 102, kGenminormul = 104, kGenmajormul = 105,
-                            kGcstp = 106, kGcpause = 108, kGcstepmul = 109, kGcstepsize = 110;
-};
-struct CallInfo {
-  static constexpr uint64_t kFunc = 0, kPrevious = 16, kSavedpc = 32, kNextraargs = 44, kBytes = 64;
-};
-
-constexpr uint8_t kShortString = 4, kUserdataTag = 7, kThreadTag = 8;
-constexpr uint8_t kYielded = 1;   // LUA_YIELD
-constexpr uint32_t kOpCall = 68;  // An instruction has this in 7 bits, and then its register in 8.
+constexpr uint64_t kTag = offsetof(layout::Value, tag);  // Every object has its own there too.
+constexpr uint64_t kValueBytes = sizeof(layout::Value);
 constexpr uint64_t kMainThreadIndex = 1;   // LUA_RIDX_MAINTHREAD
 constexpr uint64_t kGlobalsIndex = 2;      // LUA_RIDX_GLOBALS
 constexpr int kDeepestFunctions = 200;     // LUAI_MAXCCALLS, which bounds the parser.
 constexpr size_t kMostFrames = 1'000'000;  // LUAI_MAXSTACK
 
 Value decode(uint8_t tag, uint64_t bits) {
-  constexpr uint8_t kCollectable = 0x40;
-  switch (tag & ~kCollectable) {
-    case 0x01:
+  switch (tag & ~layout::kCollectable) {
+    case layout::kFalse:
       return {Sort::kBoolean, 0};
-    case 0x11:
+    case layout::kTrue:
       return {Sort::kBoolean, 1};
-    case 0x02:
+    case layout::kLightUserdata:
       return {Sort::kLightUserdata, bits};
-    case 0x03:
+    case layout::kInteger:
       return {Sort::kInteger, bits};
-    case 0x13:
+    case layout::kFloat:
       return {Sort::kFloat, bits};
-    case 0x04:
-    case 0x14:
+    case layout::kShortString:
+    case layout::kLongString:
       return {Sort::kString, bits};
-    case 0x05:
+    case layout::kTable:
       return {Sort::kTable, bits};
-    case 0x06:
+    case layout::kClosure:
       return {Sort::kFunction, bits};
-    case 0x16:
+    case layout::kCFunction:
       return {Sort::kCFunction, bits};
-    case 0x26:
+    case layout::kCClosure:
       return {Sort::kCClosure, bits};
-    case kUserdataTag:
+    case layout::kUserdata:
       return {Sort::kUserdata, bits};
-    case kThreadTag:
+    case layout::kThread:
       return {Sort::kThread, bits};
     default:
       return {};
@@ -114,8 +73,10 @@ Value Reader::value_at(uint64_t address) const {
 }
 
 bool Reader::is_state(uint64_t address) const {
-  return world_.has(address, State::kUsedBytes) && watched(address + kTag, 1)[0] == kThreadTag &&
-         world_.has(world_.read(address + State::kG), State::kRegistry + kValueBytes) &&
+  return world_.has(address, offsetof(layout::Thread, open_cells)) &&
+         watched(address + kTag, 1)[0] == layout::kThread &&
+         world_.has(world_.read(address + offsetof(layout::Thread, state)),
+                    offsetof(layout::State, registry) + kValueBytes) &&
          registry(address).sort == Sort::kTable;
 }
 
@@ -125,7 +86,8 @@ bool Reader::is_live(Value object) const {
 }
 
 Value Reader::registry(uint64_t state) const {
-  return value_at(world_.read(state + State::kG) + State::kRegistry);
+  return value_at(world_.read(state + offsetof(layout::Thread, state)) +
+                  offsetof(layout::State, registry));
 }
 
 Value Reader::globals(uint64_t state) const {
@@ -137,60 +99,69 @@ Value Reader::globals(uint64_t state) const {
 
 // The first releases of 5.4 have it elsewhere, as they do their main thread.
 Value Reader::metatable_of_strings(uint64_t state) const {
-  const uint64_t shared = world_.read(state + State::kG);
-  const uint64_t main = world_.read(shared + State::kMainthread);
-  if (!world_.has(main, State::kUsedBytes) || world_.read(main + State::kG) != shared) return {};
-  watched(shared + State::kStringMetatable, sizeof(uint64_t));
-  const Value table{Sort::kTable, world_.read(shared + State::kStringMetatable)};
+  const uint64_t shared = world_.read(state + offsetof(layout::Thread, state));
+  const uint64_t main = world_.read(shared + offsetof(layout::State, main_thread));
+  if (!world_.has(main, offsetof(layout::Thread, open_cells)) ||
+      world_.read(main + offsetof(layout::Thread, state)) != shared)
+    return {};
+  watched(shared + offsetof(layout::State, metatables[layout::kShortString]), sizeof(uint64_t));
+  const Value table{Sort::kTable, world_.read(shared + offsetof(layout::State,
+                                                                metatables[layout::kShortString]))};
   return is_live(table) ? table : Value();
 }
 
 // Never in the first releases of 5.4.
 bool Reader::is_main(uint64_t state) const {
-  return world_.read(world_.read(state + State::kG) + State::kMainthread) == state;
+  return world_.read(world_.read(state + offsetof(layout::Thread, state)) +
+                     offsetof(layout::State, main_thread)) == state;
 }
 
 std::string Reader::collector(uint64_t state) const {
-  const uint64_t shared = world_.read(state + State::kG);
+  const uint64_t shared = world_.read(state + offsetof(layout::Thread, state));
   const auto byte = [&](uint64_t offset) -> int { return world_.read<uint8_t>(shared + offset); };
-  const char* const status = byte(Collector::kGcstp) != 0 ? "stopped and " : "";
+  const char* const status = byte(offsetof(layout::State, is_stopped)) != 0 ? "stopped and " : "";
   // A generational one works incrementally for a while, after it has freed too little.
-  if (byte(Collector::kGckind) != 0 || world_.read(shared + Collector::kLastatomic) != 0) {
-    return fmt::format("{}generational ({}, {})", status, byte(Collector::kGenminormul),
-                       4 * byte(Collector::kGenmajormul));
+  if (byte(offsetof(layout::State, is_generational)) != 0 ||
+      world_.read(shared + offsetof(layout::State, last_atomic)) != 0) {
+    return fmt::format("{}generational ({}, {})", status,
+                       byte(offsetof(layout::State, minor_multiplier)),
+                       4 * byte(offsetof(layout::State, major_multiplier)));
   }
-  return fmt::format("{}incremental ({}, {}, {})", status, 4 * byte(Collector::kGcpause),
-                     4 * byte(Collector::kGcstepmul), byte(Collector::kGcstepsize));
+  return fmt::format("{}incremental ({}, {}, {})", status, 4 * byte(offsetof(layout::State, pause)),
+                     4 * byte(offsetof(layout::State, step_multiplier)),
+                     byte(offsetof(layout::State, step_size)));
 }
 
 std::vector<Entry> Reader::entries(Value table) const {
   const uint64_t at = table.bits;
-  const BytesView header = watched(at, Table::kUsedBytes);
-  uint64_t length = world_.read<uint32_t>(at + Table::kAlimit);
-  if ((header[Table::kFlags] & Table::kAlimitIsNoSize) != 0 && length > 0)
-    length = std::bit_ceil(length);
+  watched(at, offsetof(layout::Table, next_grey));
+  const uint64_t length = world_.read<layout::Table>(at).array_length();
   std::vector<Entry> entries;
   const BytesView array =
-      length > 0 ? watched(world_.read(at + Table::kArray), length * kValueBytes) : "";
+      length > 0 ? watched(world_.read(at + offsetof(layout::Table, array)), length * kValueBytes)
+                 : "";
   for (uint64_t i = 0; i < length; ++i) {
     const Value value = decode(&array[i * kValueBytes + kTag], &array[i * kValueBytes]);
     if (value.sort != Sort::kNil) entries.push_back({{Sort::kInteger, i + 1}, value});
   }
-  const uint64_t nodes = world_.read(at + Table::kNode);
+  const uint64_t nodes = world_.read(at + offsetof(layout::Table, nodes));
   if (!world_.has(nodes)) return entries;  // Tables with no hash part share a constant.
-  const BytesView hashed = watched(nodes, Table::kNodeBytes << (header[Table::kLsizenode] & 31));
-  for (uint64_t node = 0; node < hashed.size(); node += Table::kNodeBytes) {
+  const BytesView hashed =
+      watched(nodes, sizeof(layout::Node) << (header[offsetof(layout::Table, log2_nodes)] & 31));
+  for (uint64_t node = 0; node < hashed.size(); node += sizeof(layout::Node)) {
     const Value value = decode(&hashed[node + kTag], &hashed[node]);
     if (value.sort != Sort::kNil)
-      entries.push_back(
-          {decode(&hashed[node + Table::kKeyTag], &hashed[node + Table::kKey]), value});
+      entries.push_back({decode(&hashed[node + offsetof(layout::Node, key_tag)],
+                                &hashed[node + offsetof(layout::Node, key_bits)]),
+                         value});
   }
   return entries;
 }
 
 Value Reader::metatable(Value object) const {
   const uint64_t at =
-      object.bits + (object.sort == Sort::kTable ? Table::kMetatable : Udata::kMetatable);
+      object.bits + (object.sort == Sort::kTable ? offsetof(layout::Table, metatable)
+                                                 : offsetof(layout::Userdata, metatable));
   watched(at, sizeof at);
   const uint64_t table = world_.read(at);
   return table != 0 ? Value{Sort::kTable, table} : Value();
@@ -199,11 +170,11 @@ Value Reader::metatable(Value object) const {
 // A string never changes, but a step may free one and make another in its place.
 std::string_view Reader::text(Value string) const {
   const uint64_t at = string.bits;
-  const uint64_t length = world_.read<uint8_t>(at + kTag) == kShortString
-                              ? world_.read<uint8_t>(at + String::kShrlen)
-                              : world_.read(at + String::kLnglen);
+  const uint64_t length = world_.read<uint8_t>(at + kTag) == layout::kShortString
+                              ? world_.read<uint8_t>(at + offsetof(layout::String, short_length))
+                              : world_.read(at + offsetof(layout::String, long_length_or_next));
   if (length > world_.world().size()) fail(Cause::kDamaged, "a Lua string is damaged");
-  return watched(at, String::kContents + length).substr(String::kContents);
+  return watched(at, sizeof(layout::String) + length).substr(sizeof(layout::String));
 }
 
 // A script that was stripped has no names, so its variables go by number.
@@ -214,40 +185,45 @@ std::string Reader::name_at(uint64_t address, uint64_t otherwise) const {
 
 std::vector<Variable> Reader::upvalues(Value object) const {
   const uint64_t at = object.bits;
-  watched(at, Closure::kUpvalues);
+  watched(at, sizeof(layout::Closure));
   const bool is_userdata = object.sort == Sort::kUserdata;
-  const uint64_t count = is_userdata ? world_.read<uint16_t>(at + Udata::kNuvalue)
-                                     : world_.read<uint8_t>(at + Closure::kNupvalues);
+  const uint64_t count = is_userdata
+                             ? world_.read<uint16_t>(at + offsetof(layout::Userdata, value_count))
+                             : world_.read<uint8_t>(at + offsetof(layout::Closure, upvalue_count));
   std::vector<Variable> variables;
   for (uint64_t i = 0; i < count; ++i) {
     if (object.sort != Sort::kFunction) {
-      const uint64_t cell = at + (is_userdata ? Udata::kUv : Closure::kUpvalues) + i * kValueBytes;
+      const uint64_t cell =
+          at + (is_userdata ? sizeof(layout::Userdata) : sizeof(layout::Closure)) + i * kValueBytes;
       variables.push_back({std::to_string(i + 1), value_at(cell), cell});
       continue;
     }
-    watched(at + Closure::kUpvalues + 8 * i, 8);
-    const uint64_t upvalue = world_.read(at + Closure::kUpvalues + 8 * i);
+    watched(at + sizeof(layout::Closure) + 8 * i, 8);
+    const uint64_t upvalue = world_.read(at + sizeof(layout::Closure) + 8 * i);
     if (upvalue == 0) continue;
-    watched(upvalue + Closure::kUpValV, 8);
-    const uint64_t cell = world_.read(upvalue + Closure::kUpValV);
-    const uint64_t names = world_.read(world_.read(at + Closure::kCode) + Proto::kUpvalues);
-    variables.push_back({name_at(names + i * Proto::kUpvaldescBytes, i + 1), value_at(cell), cell});
+    watched(upvalue + offsetof(layout::Cell, place), 8);
+    const uint64_t cell = world_.read(upvalue + offsetof(layout::Cell, place));
+    const uint64_t names = world_.read(world_.read(at + offsetof(layout::Closure, code)) +
+                                       offsetof(layout::Prototype, upvalues));
+    variables.push_back(
+        {name_at(names + i * sizeof(layout::Prototype::Upvalue), i + 1), value_at(cell), cell});
   }
   return variables;
 }
 
 uint64_t Reader::c_function(Value closure) const {
-  return closure.sort == Sort::kCFunction ? closure.bits
-                                          : world_.read(closure.bits + Closure::kCode);
+  return closure.sort == Sort::kCFunction
+             ? closure.bits
+             : world_.read(closure.bits + offsetof(layout::Closure, code));
 }
 
 uint64_t Reader::code_hash(Value function) const {
-  return hash_prototype(world_.read(function.bits + Closure::kCode), 0, nullptr);
+  return hash_prototype(world_.read(function.bits + offsetof(layout::Closure, code)), 0, nullptr);
 }
 
 std::multiset<uint64_t> Reader::code_hashes_within(Value function) const {
   std::multiset<uint64_t> all;
-  hash_prototype(world_.read(function.bits + Closure::kCode), 0, &all);
+  hash_prototype(world_.read(function.bits + offsetof(layout::Closure, code)), 0, &all);
   return all;
 }
 
@@ -258,52 +234,68 @@ uint64_t Reader::hash_prototype(uint64_t prototype, int depth, std::multiset<uin
   };
   const auto array = [&](uint64_t offset) { return world_.read(prototype + offset); };
   const Reader unwatched(world_);
-  uint64_t hash = mix(0, world_.bytes(prototype + Proto::kNumparams, 2));
-  hash = mix(hash, world_.bytes(array(Proto::kCode), 4 * count(Proto::kSizecode)));
-  for (uint64_t i = 0; i < count(Proto::kSizek); ++i) {
-    const Value constant = unwatched.value_at(array(Proto::kK) + i * kValueBytes);
+  uint64_t hash = mix(0, world_.bytes(prototype + offsetof(layout::Prototype, parameters), 2));
+  hash = mix(hash, world_.bytes(array(offsetof(layout::Prototype, instructions)),
+                                4 * count(offsetof(layout::Prototype, instruction_count))));
+  for (uint64_t i = 0; i < count(offsetof(layout::Prototype, constant_count)); ++i) {
+    const Value constant =
+        unwatched.value_at(array(offsetof(layout::Prototype, constants)) + i * kValueBytes);
     hash = constant.sort == Sort::kString
                ? mix(hash, unwatched.text(constant))
                : mix(hash + constant.bits, "") + static_cast<int>(constant.sort);
   }
-  for (uint64_t i = 0; i < count(Proto::kSizeupvalues); ++i)
-    hash = mix(hash, unwatched.name_at(array(Proto::kUpvalues) + i * Proto::kUpvaldescBytes, i));
-  for (uint64_t i = 0; i < count(Proto::kSizep); ++i)
-    hash = mix(hash + hash_prototype(world_.read(array(Proto::kP) + 8 * i), depth + 1, all), "");
+  for (uint64_t i = 0; i < count(offsetof(layout::Prototype, upvalue_count)); ++i)
+    hash = mix(hash, unwatched.name_at(array(offsetof(layout::Prototype, upvalues)) +
+                                           i * sizeof(layout::Prototype::Upvalue),
+                                       i));
+  for (uint64_t i = 0; i < count(offsetof(layout::Prototype, inner_count)); ++i) {
+    const uint64_t inner = world_.read(array(offsetof(layout::Prototype, inner)) + 8 * i);
+    if (!world_.read<layout::Prototype>(inner).is_keeper())
+      hash = mix(hash + hash_prototype(inner, depth + 1, all), "");
+  }
   if (all != nullptr) all->insert(hash);
   return hash;
 }
 
-Prototype Reader::prototype(Value function) const {
-  return read_prototype(world_.read(function.bits + Closure::kCode), 0);
+uint64_t Reader::prototype(Value function) const {
+  return world_.read(function.bits + offsetof(layout::Closure, code));
 }
 
-Prototype Reader::read_prototype(uint64_t prototype, int depth) const {
+std::set<std::string> Reader::assigned_upvalues(Value function) const {
+  const uint64_t names = world_.read(prototype(function) + offsetof(layout::Prototype, upvalues));
+  std::set<std::string> assigned;
+  for (const uint32_t index : assigned_indexes(prototype(function), 0))
+    assigned.insert(name_at(names + index * sizeof(layout::Prototype::Upvalue), index + 1));
+  return assigned;
+}
+
+std::set<uint32_t> Reader::assigned_indexes(uint64_t address, int depth) const {
   if (depth == kDeepestFunctions) fail(Cause::kDamaged, "a Lua function is damaged");
-  const auto count = [&](uint64_t offset) { return world_.read<uint32_t>(prototype + offset); };
-  const auto array = [&](uint64_t offset) { return world_.read(prototype + offset); };
-  Prototype read;
-  for (uint64_t i = 0; i < count(Proto::kSizecode); ++i)
-    read.instructions.push_back(world_.read<uint32_t>(array(Proto::kCode) + 4 * i));
-  for (uint64_t i = 0; i < count(Proto::kSizek); ++i)
-    read.constants.push_back(scalar(value_at(array(Proto::kK) + i * kValueBytes)));
-  for (uint64_t i = 0; i < count(Proto::kSizeupvalues); ++i) {
-    const uint64_t at = array(Proto::kUpvalues) + i * Proto::kUpvaldescBytes;
-    read.upvalues.push_back({name_at(at, i + 1), world_.read<uint8_t>(at + Proto::kInstack) != 0,
-                             world_.read<uint8_t>(at + Proto::kIdx)});
+  const auto function = world_.read<layout::Prototype>(address);
+  std::set<uint32_t> indexes;
+  for (uint64_t i = 0; i < function.instruction_count; ++i) {
+    const auto instruction = world_.read<layout::Instruction>(function.instructions + 4 * i);
+    if (instruction.operation() == layout::Operation::kSetUpvalue) indexes.insert(instruction.b());
   }
-  for (uint64_t i = 0; i < count(Proto::kSizep); ++i)
-    read.inner.push_back(read_prototype(world_.read(array(Proto::kP) + 8 * i), depth + 1));
-  return read;
+  for (uint64_t i = 0; i < function.inner_count && !function.is_keeper(); ++i) {
+    const uint64_t inner = world_.read(function.inner + 8 * i);
+    for (const uint32_t index : assigned_indexes(inner, depth + 1)) {
+      const auto upvalue = world_.read<layout::Prototype::Upvalue>(
+          world_.read(inner + offsetof(layout::Prototype, upvalues)) +
+          index * sizeof(layout::Prototype::Upvalue));
+      if (upvalue.is_register == 0) indexes.insert(upvalue.index);
+    }
+  }
+  return indexes;
 }
 
 std::pair<uint64_t, uint64_t> Reader::memory(Value userdata) const {
   const uint64_t at = userdata.bits;
-  watched(at, Udata::kBareMemory);
-  const uint64_t values = world_.read<uint16_t>(at + Udata::kNuvalue);
-  const uint64_t begin =
-      at + (values == 0 ? Udata::kBareMemory : Udata::kUv + values * kValueBytes);
-  return {begin, world_.bytes(begin, world_.read(at + Udata::kLen)).size()};
+  watched(at, offsetof(layout::Userdata, next_grey));
+  const uint64_t values = world_.read<uint16_t>(at + offsetof(layout::Userdata, value_count));
+  const uint64_t begin = at + (values == 0 ? offsetof(layout::Userdata, next_grey)
+                                           : sizeof(layout::Userdata) + values * kValueBytes);
+  return {begin, world_.bytes(begin, world_.read(at + offsetof(layout::Userdata, size))).size()};
 }
 
 std::vector<Variable> Reader::cells(uint64_t begin, uint64_t end) const {
@@ -315,30 +307,35 @@ std::vector<Variable> Reader::cells(uint64_t begin, uint64_t end) const {
 
 // Where its caller put the function. One with varargs copies itself and its parameters above them.
 uint64_t Reader::start_of(uint64_t call) const {
-  const uint64_t base = world_.read(call + CallInfo::kFunc);
+  const uint64_t base = world_.read(call + offsetof(layout::Call, function));
   const Value function = value_at(base);
   if (function.sort != Sort::kFunction) return base;
-  const uint64_t prototype = world_.read(function.bits + Closure::kCode);
-  if (world_.read<uint8_t>(prototype + Proto::kIsVararg) == 0) return base;
-  return base - kValueBytes * (1 + world_.read<uint8_t>(prototype + Proto::kNumparams) +
-                               world_.read<uint32_t>(call + CallInfo::kNextraargs));
+  const uint64_t prototype = world_.read(function.bits + offsetof(layout::Closure, code));
+  if (world_.read<uint8_t>(prototype + offsetof(layout::Prototype, is_vararg)) == 0) return base;
+  return base - kValueBytes *
+                    (1 + world_.read<uint8_t>(prototype + offsetof(layout::Prototype, parameters)) +
+                     world_.read<uint32_t>(call + offsetof(layout::Call, extra_arguments)));
 }
 
 // `end` is where the next call starts, or zero if the thread will never go on.
 Frame Reader::frame_of(uint64_t call, uint64_t end) const {
-  const uint64_t base = world_.read(call + CallInfo::kFunc);
+  const uint64_t base = world_.read(call + offsetof(layout::Call, function));
   Frame frame{value_at(base)};
   if (frame.function.sort != Sort::kFunction) {
     frame.temporaries = cells(base + kValueBytes, end);
     return frame;
   }
-  const uint64_t prototype = world_.read(frame.function.bits + Closure::kCode);
-  frame.position =
-      (world_.read(call + CallInfo::kSavedpc) - world_.read(prototype + Proto::kCode)) / 4 - 1;
-  for (uint64_t i = 0; i < world_.read<uint32_t>(prototype + Proto::kSizelocvars); ++i) {
-    const uint64_t local = world_.read(prototype + Proto::kLocvars) + i * Proto::kLocVarBytes;
-    if (frame.position < world_.read<uint32_t>(local + Proto::kStartpc) ||
-        frame.position >= world_.read<uint32_t>(local + Proto::kEndpc)) {
+  const uint64_t prototype = world_.read(frame.function.bits + offsetof(layout::Closure, code));
+  frame.position = (world_.read(call + offsetof(layout::Call, next_instruction)) -
+                    world_.read(prototype + offsetof(layout::Prototype, instructions))) /
+                       4 -
+                   1;
+  for (uint64_t i = 0;
+       i < world_.read<uint32_t>(prototype + offsetof(layout::Prototype, local_count)); ++i) {
+    const uint64_t local = world_.read(prototype + offsetof(layout::Prototype, locals)) +
+                           i * sizeof(layout::Prototype::Local);
+    if (frame.position < world_.read<uint32_t>(local + offsetof(layout::Prototype::Local, begin)) ||
+        frame.position >= world_.read<uint32_t>(local + offsetof(layout::Prototype::Local, end))) {
       continue;
     }
     const uint64_t cell = base + (frame.locals.size() + 1) * kValueBytes;
@@ -346,23 +343,27 @@ Frame Reader::frame_of(uint64_t call, uint64_t end) const {
   }
   if (end == 0) return frame;
   frame.varargs = cells(
-      start_of(call) + kValueBytes * (1 + world_.read<uint8_t>(prototype + Proto::kNumparams)),
+      start_of(call) + kValueBytes * (1 + world_.read<uint8_t>(
+                                              prototype + offsetof(layout::Prototype, parameters))),
       base);
   // A metamethod is called from above all the registers, of which some are stale.
-  const auto instruction = world_.read<uint32_t>(world_.read(call + CallInfo::kSavedpc) - 4);
-  if ((instruction & 0x7f) == kOpCall) {
+  const auto instruction = world_.read<layout::Instruction>(
+      world_.read(call + offsetof(layout::Call, next_instruction)) - 4);
+  if (instruction.operation() == layout::Operation::kCall) {
     frame.temporaries = cells(base + (frame.locals.size() + 1) * kValueBytes,
-                              base + ((instruction >> 7 & 0xff) + 1) * kValueBytes);
+                              base + (instruction.a() + 1) * kValueBytes);
   }
   return frame;
 }
 
 bool Reader::is_dead(Value thread) const {
-  const auto status = static_cast<uint8_t>(watched(thread.bits, State::kUsedBytes)[State::kStatus]);
-  if (status != 0) return status != kYielded;
-  const uint64_t call = world_.read(thread.bits + State::kCi);
-  if (world_.read(call + CallInfo::kPrevious) != 0 ||
-      world_.read(thread.bits + State::kTop) != world_.read(call + CallInfo::kFunc) + kValueBytes)
+  const auto status = static_cast<uint8_t>(
+      watched(thread.bits, offsetof(layout::Thread, open_cells))[offsetof(layout::Thread, status)]);
+  if (status != 0) return status != layout::Thread::kYielded;
+  const uint64_t call = world_.read(thread.bits + offsetof(layout::Thread, call));
+  if (world_.read(call + offsetof(layout::Call, previous)) != 0 ||
+      world_.read(thread.bits + offsetof(layout::Thread, top)) !=
+          world_.read(call + offsetof(layout::Call, function)) + kValueBytes)
     return false;
   return std::ranges::none_of(entries(registry(thread.bits)), [&](const Entry& entry) {
     return entry.key == Value{Sort::kInteger, kMainThreadIndex} && entry.value == thread;
@@ -370,13 +371,16 @@ bool Reader::is_dead(Value thread) const {
 }
 
 std::vector<Frame> Reader::frames(Value thread) const {
-  watched(thread.bits, State::kUsedBytes);
+  watched(thread.bits, offsetof(layout::Thread, open_cells));
   std::vector<Frame> frames;
-  const uint64_t top = world_.read(thread.bits + State::kTop);
-  uint64_t end = world_.read<uint8_t>(thread.bits + State::kStatus) == kYielded ? top : 0;
-  for (uint64_t call = world_.read(thread.bits + State::kCi);;) {
-    watched(call, CallInfo::kBytes);
-    const uint64_t previous = world_.read(call + CallInfo::kPrevious);
+  const uint64_t top = world_.read(thread.bits + offsetof(layout::Thread, top));
+  uint64_t end = world_.read<uint8_t>(thread.bits + offsetof(layout::Thread, status)) ==
+                         layout::Thread::kYielded
+                     ? top
+                     : 0;
+  for (uint64_t call = world_.read(thread.bits + offsetof(layout::Thread, call));;) {
+    watched(call, layout::Call::kBytes);
+    const uint64_t previous = world_.read(call + offsetof(layout::Call, previous));
     if (previous == 0) break;
     if (frames.size() == kMostFrames) fail(Cause::kDamaged, "a Lua thread is damaged");
     frames.push_back(frame_of(call, end));
@@ -385,7 +389,8 @@ std::vector<Frame> Reader::frames(Value thread) const {
   }
   std::ranges::reverse(frames);
   if (!frames.empty()) return frames;
-  frames.emplace_back().locals = cells(world_.read(thread.bits + State::kStack) + kValueBytes, top);
+  frames.emplace_back().locals =
+      cells(world_.read(thread.bits + offsetof(layout::Thread, stack)) + kValueBytes, top);
   return frames;
 }
 
@@ -410,9 +415,10 @@ Scalar Reader::scalar(Value value) const {
     case Sort::kLightUserdata:
       return "light userdata";
     case Sort::kFunction: {
-      const uint64_t prototype = world_.read(value.bits + Closure::kCode);
-      return fmt::format("function at {:.40}:{}", name_at(prototype + Proto::kSource, 0),
-                         world_.read<int32_t>(prototype + Proto::kLinedefined));
+      const uint64_t prototype = world_.read(value.bits + offsetof(layout::Closure, code));
+      return fmt::format("function at {:.40}:{}",
+                         name_at(prototype + offsetof(layout::Prototype, source), 0),
+                         world_.read<int32_t>(prototype + offsetof(layout::Prototype, first_line)));
     }
     default: {
       const elf::Symbol* code = world_.program().file().symbol_at(c_function(value));
@@ -422,7 +428,7 @@ Scalar Reader::scalar(Value value) const {
 }
 
 bool is_userdata(const WorldView& world, uint64_t payload) {
-  return world.read<uint8_t>(payload + kTag) == kUserdataTag;
+  return world.read<uint8_t>(payload + kTag) == layout::kUserdata;
 }
 
 }  // namespace tickrec::types::lua

@@ -1,5 +1,4 @@
-// The one place that knows how Lua 5.4 lays out its objects. Every read is checked, and throws
-// kDamaged.
+// Reads the objects of Lua 5.4. Every read is checked, and throws kDamaged.
 #pragma once
 
 #include <functional>
@@ -59,21 +58,6 @@ struct Frame {
   std::vector<Variable> temporaries;
 };
 
-// A function's code, as it was compiled.
-struct Prototype {
-  // Where a closure gets one: from a register of the function around it, or an upvalue of that.
-  struct Upvalue {
-    std::string name;
-    bool is_register = false;
-    uint8_t index = 0;
-  };
-
-  std::vector<uint32_t> instructions;
-  std::vector<Scalar> constants;
-  std::vector<Upvalue> upvalues;
-  std::vector<Prototype> inner;
-};
-
 class Reader {
  public:
   // Told of each range that is read and that may change while its object lives.
@@ -106,7 +90,9 @@ class Reader {
   uint64_t code_hash(Value function) const;
   // Its own, and that of each function that it can make.
   std::multiset<uint64_t> code_hashes_within(Value function) const;
-  Prototype prototype(Value function) const;
+  uint64_t prototype(Value function) const;
+  // The names of those of its upvalues that it, or a function that it can make, assigns to.
+  std::set<std::string> assigned_upvalues(Value function) const;
   // The address and the size of a userdata's bytes.
   std::pair<uint64_t, uint64_t> memory(Value userdata) const;
   // As coroutine.status() says. The main thread never is.
@@ -121,7 +107,7 @@ class Reader {
   BytesView watched(uint64_t address, uint64_t size) const;
   std::string name_at(uint64_t address, uint64_t otherwise) const;
   uint64_t hash_prototype(uint64_t prototype, int depth, std::multiset<uint64_t>* all) const;
-  Prototype read_prototype(uint64_t prototype, int depth) const;
+  std::set<uint32_t> assigned_indexes(uint64_t prototype, int depth) const;
   std::vector<Variable> cells(uint64_t begin, uint64_t end) const;
   uint64_t start_of(uint64_t call) const;
   Frame frame_of(uint64_t call, uint64_t end) const;

@@ -1,0 +1,27 @@
+#include "rerun/trial/script_method.hpp"
+
+#include "sdk/capture/hasher.hpp"
+#include "state/scripts/swap.hpp"
+
+namespace tickrec::rerun {
+
+SwappedWorld swap_scripts_in(const Snapshot& base, const Occasion& occasion) {
+  const auto world = std::make_shared<WorldFile>();
+  world->clear(base.world->view().size());
+  world->write(0, base.world->view());
+  scripts::Swap swap = scripts::swap_scripts(world->bytes(), *base.program, *occasion.patched,
+                                             occasion.trial.player.afresh);
+  SwappedWorld swapped{.snapshot = base,
+                       .successors = std::move(swap.successors),
+                       .notes = std::move(swap.notes),
+                       .started_afresh = {swap.new_state.begin(), swap.new_state.end()}};
+  for (const auto& [reason, clause, asset] : swap.obstacles) {
+    swapped.obstacles.push_back(
+        {std::string(name_of(reason)), asset, clause, std::string(advice_on(reason))});
+  }
+  swapped.snapshot.world = world;
+  if (swapped.obstacles.empty()) swapped.snapshot.hash = capture::hash_from_scratch(world->view());
+  return swapped;
+}
+
+}  // namespace tickrec::rerun
