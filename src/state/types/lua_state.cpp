@@ -147,7 +147,7 @@ std::vector<Entry> Reader::entries(Value table) const {
   const uint64_t nodes = world_.read(at + offsetof(layout::Table, nodes));
   if (!world_.has(nodes)) return entries;  // Tables with no hash part share a constant.
   const BytesView hashed =
-      watched(nodes, sizeof(layout::Node) << (header[offsetof(layout::Table, log2_nodes)] & 31));
+      watched(nodes, sizeof(layout::Node) << (world_.read<layout::Table>(at).log2_nodes & 31));
   for (uint64_t node = 0; node < hashed.size(); node += sizeof(layout::Node)) {
     const Value value = decode(&hashed[node + kTag], &hashed[node]);
     if (value.sort != Sort::kNil)
