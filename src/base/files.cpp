@@ -81,10 +81,9 @@ void OutputFile::write(BytesView bytes) { write_all(file_.get(), bytes); }
 
 void OutputFile::finish() {
   if (draft_.empty()) return;
-  if (::fchmod(file_.get(), mode_) != 0 || ::fsync(file_.get()) != 0 ||
-      ::rename(draft_.c_str(), path_.c_str()) != 0) {
-    fail_errno(doing_);
-  }
+  // A share or a memory stick may have no modes. The draft is private, so nothing is given away.
+  std::ignore = ::fchmod(file_.get(), mode_);
+  if (::fsync(file_.get()) != 0 || ::rename(draft_.c_str(), path_.c_str()) != 0) fail_errno(doing_);
   draft_.clear();
   sync_name(path_);
 }
@@ -99,7 +98,8 @@ void sync_name(const std::filesystem::path& path) {
   const std::string doing = "sync the folder of " + printable(path.native());
   const auto named = std::filesystem::absolute(path.has_filename() ? path : path.parent_path());
   const Fd folder(::open(named.parent_path().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC), doing);
-  if (::fsync(folder.get()) != 0) fail_errno(doing);
+  // Some shares cannot sync a folder at all.
+  if (::fsync(folder.get()) != 0 && errno != EINVAL) fail_errno(doing);
 }
 
 }  // namespace tickrec

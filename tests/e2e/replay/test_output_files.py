@@ -98,3 +98,11 @@ def test_a_report_on_standard_output_joins_the_log_that_it_goes_to(desk, room, t
         print("later", file=log)
     text = (tmp_path / "log").read_text()
     assert text.startswith("earlier") and "</testsuite" in text and text.endswith("later\n")
+
+
+def test_an_output_reaches_a_share_that_has_no_modes(desk, command, tmp_path):
+    refuse = "#include <errno.h>\nint fchmod(int f, unsigned m) { errno = EPERM; return -1; }"
+    run("cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "share.so", env=None, input=refuse)
+    env = {**desk.env, "LD_PRELOAD": str(tmp_path / "share.so")}
+    run(BIN / "tickrec", *command, tmp_path / "out", env=env)
+    assert (tmp_path / "out").stat().st_size > 0
