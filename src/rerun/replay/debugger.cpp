@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/files.hpp"
+#include "rerun/process/interruption.hpp"
 #include "tickrec/game.h"
 
 namespace tickrec::rerun {
@@ -13,13 +14,16 @@ namespace {
 ProcessOptions gdb_for(pid_t game, const std::vector<std::string>& commands) {
   // By offset, since the build may have no debug information.
   const std::string stop_in_step = fmt::format(
-      "tbreak *(*(void**)((char*)&tickrec_game_definition + {}))", offsetof(tickrec_game, step));
+      "tbreak *(*(void**)((char*)&tickrec_game_definition + {:#x}))", offsetof(tickrec_game, step));
   const std::string pass_trapped_calls = "handle SIGSYS nostop noprint";  // For the sandbox.
-  ProcessOptions gdb{.arguments = {"gdb", "-quiet", "-p", std::to_string(game), "-ex",
-                                   pass_trapped_calls, "-ex", stop_in_step, "-ex", "continue"}};
-  for (const std::string& command : commands) {
+  // The user's own settings have been read by now. These commands must not depend on them.
+  std::vector<std::string> all{
+      "set non-stop off", fmt::format("with language c -- attach {:#x}", game), pass_trapped_calls,
+      "with language c -- " + stop_in_step, "continue"};
+  all.insert(all.end(), commands.begin(), commands.end());
+  ProcessOptions gdb{.arguments = {"gdb", "-quiet"}};
+  for (const std::string& command : all)
     gdb.arguments.insert(gdb.arguments.end(), {"-ex", command});
-  }
   return gdb;
 }
 
@@ -39,6 +43,8 @@ void feed_steps(Replay& replay, pid_t game) {
     if (stopped.stop().kind == Stop::Kind::kDiverged) {
       fmt::print(stderr, "tickrec: the game {}\n", stopped.stop().how);
     }
+  } catch (const Interrupted&) {
+    return;  // gdb has killed it, or says who has.
   } catch (const Error& error) {
     fmt::print(stderr, "tickrec: {}\n", error.what());
   }

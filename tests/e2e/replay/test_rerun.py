@@ -165,6 +165,18 @@ def test_debug_stops_in_gdb_just_before_the_step_with_symbols(desk, room):
     assert "$1 = 112" in done.stdout and "$2 = 2" in done.stdout
 
 
+@pytest.mark.parametrize("setting", ["", "set non-stop on", "set language ada", "set radix 16",
+                                     "set scheduler-locking on"])
+@pytest.mark.parametrize("ending", [["quit"], ["kill", "shell sleep 0.5", "quit"]])
+def test_debug_works_with_the_users_settings_and_ends_quietly(room, tmp_path, setting, ending):
+    desk = Desk(tmp_path)
+    desk.write(".gdbinit", setting + "\n")
+    commands = ["set language auto", "break duel::World::step", "continue", "p/d number", *ending]
+    done = desk.tickrec("debug", room.file, "--step", 112, *[f"--ex={c}" for c in commands])
+    assert "Temporary breakpoint 1," in done.stdout and "$1 = 112" in done.stdout
+    assert "tickrec:" not in done.stderr
+
+
 def test_serve_replays_the_steps_in_the_games_own_server(desk, room):
     done = desk.tickrec("rerun", room.file, "--serve", "--trust", "--",
                         BIN / "duel-server", "", "", "")
