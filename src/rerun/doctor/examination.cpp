@@ -104,6 +104,7 @@ class Examination {
     }
     exercise_.progress(++step_);
     const Bytes& actions = record.actions;
+    most_actions_ = std::max(most_actions_, unpack_actions(actions).size());
     const bool draws = step_.number() % kStepsBetweenDrawings == 0;
     occasion_ = kInRoom;
     live_.step(step_, actions, readings_for_room(record), false);
@@ -257,7 +258,8 @@ class Examination {
   // Returns the words that only playing on can judge.
   std::vector<uint64_t> check_pointers() {
     if (std::ranges::count(findings_, "escaped_pointer", &Finding::kind) > 0) return {};
-    rerun::EscapedPointers found = rerun::escaped_pointers(live_.world(), live_.pid());
+    rerun::EscapedPointers found =
+        rerun::escaped_pointers(live_.world(), live_.pid(), most_actions_);
     if (!found.certain.empty()) add_escaped_pointers(step_, std::move(found.certain));
     pointers_to_actions_ = std::move(found.to_actions);
     return std::move(found.words_to_actions);
@@ -319,6 +321,7 @@ class Examination {
   std::optional<GameProcess> restored_;
   std::optional<GameProcess> trapped_;
   std::vector<std::string> pointers_to_actions_;
+  size_t most_actions_ = 0;
   std::optional<Finding> stack_warning_;
   std::optional<Finding> build_warning_;
   std::optional<Finding> read_warning_;

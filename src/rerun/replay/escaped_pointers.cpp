@@ -46,9 +46,15 @@ std::vector<Region> regions_outside_game(pid_t pid) {
   return regions;
 }
 
+bool cannot_hold_address(const types::Type& type) {
+  return type.kind == types::Kind::kFloat ||
+         (type.is_number() && !type.is_byte() && type.size < sizeof(void*));
+}
+
 }  // namespace
 
-EscapedPointers escaped_pointers(const types::WorldView& world, std::optional<pid_t> pid) {
+EscapedPointers escaped_pointers(const types::WorldView& world, std::optional<pid_t> pid,
+                                 size_t most_actions) {
   std::vector<Region> regions =
       pid ? regions_outside_game(*pid)
           : std::vector<Region>{{kMovingBegin, kMovingEnd, "memory outside the world"}};
@@ -57,6 +63,8 @@ EscapedPointers escaped_pointers(const types::WorldView& world, std::optional<pi
   const uint64_t actions = kExchangeAddress + offsetof(Exchange, actions);
   regions.insert(regions.begin(), {actions, kExchangeAddress + sizeof(Exchange),
                                    "an action or the config, which lasts for one call"});
+  const uint64_t actions_end = actions + most_actions * sizeof(tickrec_action);
+  const uint64_t input = kExchangeAddress + offsetof(Exchange, input);
   const types::Locator places(world);
   EscapedPointers found;
   types::for_each_word(
@@ -64,9 +72,10 @@ EscapedPointers escaped_pointers(const types::WorldView& world, std::optional<pi
         if (value < regions.front().begin || value >= regions.back().end) return;
         const Region& region =
             *std::prev(std::ranges::upper_bound(regions, value, {}, &Region::begin));
-        if (value >= region.end) return;
+        if (value >= region.end || (value > actions_end && value < input)) return;
         // A buffer of bytes, such as a fibre's stack, declares no more than memory of no type does.
         const types::Type* const type = places.type_at(address);
+        if (type && cannot_hold_address(*type)) return;
         const bool may_be_unused = &region == &regions.front() && (!type || type->is_byte());
         if (may_be_unused) found.words_to_actions.push_back(address);
         std::vector<std::string>& list = may_be_unused ? found.to_actions : found.certain;

@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "game/runtime/exchange.hpp"
 #include "state/types/world_view.hpp"
 
 namespace tickrec::rerun {
@@ -20,7 +21,9 @@ struct EscapedPointers {
 };
 
 // Each word of `world` that points to memory of process `pid` which a restore does not bring back.
-// Without a process, to any address at which one may have such memory.
-EscapedPointers escaped_pointers(const types::WorldView& world, std::optional<pid_t> pid);
+// Without a process, to any address at which one may have such memory. No step has had more than
+// `most_actions`. What is declared as a number too narrow for an address is taken for none.
+EscapedPointers escaped_pointers(const types::WorldView& world, std::optional<pid_t> pid,
+                                 size_t most_actions = ingame::Exchange::kMostActions);
 
 }  // namespace tickrec::rerun

@@ -7,6 +7,7 @@ import pytest
 from duel import Desk, build, record_in
 from harness import (BIN, BUILD, CHECK_FAILED, COULD_NOT_RUN, INCONCLUSIVE, OK, REFUSED,
                      clean_environment, run)
+from workshop import Workshop, world
 
 GAMES = BUILD / "tests/games"
 CLOSE_FOR_ERRNO = ["--allow", "close"]  # Some games close(-1), to have errno set.
@@ -203,3 +204,13 @@ def test_another_kind_of_file_is_refused(tmp_path):
     done = run(BIN / "tickrec", "doctor", BIN / "tickrec", env=clean_environment(tmp_path),
                code=COULD_NOT_RUN)
     assert "tickrec_add_game" in done.stderr
+
+
+@pytest.mark.parametrize("storage", ["std::vector<int> indices = std::vector<int>(120'000);",
+                                     "int* indices = (int*)calloc(120'000, sizeof(int));"])
+def test_a_meshs_indices_are_not_taken_for_pointers(doctor, tmp_path, storage):
+    step = """if (n == 1) for (int i = 0; i < 120'000; ++i) indices[i] = i / 6 + i % 3;
+              for (int i = 0; i < 120'000; ++i) sum += indices[indices[i]];"""
+    game = Workshop(tmp_path).build(world(storage + "long sum = 0;", step,
+                                          headers=["vector", "cstdlib"]))
+    assert doctor(game, code=OK)["findings"] == []
