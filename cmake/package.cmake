@@ -4,7 +4,7 @@ install(FILES packaging/tickrec@.service DESTINATION lib/systemd/system)
 install(FILES packaging/completion.bash DESTINATION share/bash-completion/completions RENAME tickrec)
 install(DIRECTORY docs/ DESTINATION share/doc/tickrec/docs)
 install(FILES README.md CHANGELOG.md DESTINATION share/doc/tickrec)
-install(FILES packaging/seccomp.json DESTINATION share/doc/tickrec/packaging)
+install(FILES packaging/nginx.conf packaging/seccomp.json DESTINATION share/doc/tickrec/packaging)
 install(DIRECTORY examples DESTINATION share/doc/tickrec)
 include(cmake/licences.cmake)
 

@@ -1,5 +1,6 @@
 #include "http/message.hpp"
 
+#include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <nlohmann/json.hpp>
 
@@ -41,7 +42,9 @@ std::string value_in(const Fields& fields, const std::string& name) {
 Target parse_target(std::string_view target) {
   if (!target.starts_with('/')) fail(Cause::kInvalid, "the URL's path must start with /");
   Target parsed;
-  for (std::string_view path = take_until(target, '?'); !path.empty();) {
+  std::string_view path = take_until(target, '?');
+  parsed.depth = std::ranges::count(path, '/') - 1;
+  while (!path.empty()) {
     const std::string_view part = take_until(path, '/');
     if (!part.empty()) parsed.path.push_back(unescape(part, false));
   }

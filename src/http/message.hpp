@@ -19,6 +19,7 @@ using Fields = std::map<std::string, std::string>;
 struct Target {
   std::vector<std::string> path;  // "/api/v1/marks" has three parts, and "/" none.
   Fields query;
+  size_t depth = 0;  // How many times "../" leads a browser from there to "/".
 };
 // Throws kInvalid.
 Target parse_target(std::string_view target);

@@ -244,7 +244,7 @@ class Server::Acceptor {
       : real_(real),
         handler_(handler),
         acceptor_(os::bind_to(real.io(), address)),
-        tls_(acceptor_.local_endpoint().address(), identity),
+        tls_(acceptor_.local_endpoint().address(), identity, os::TlsContext::Side::kWebServer),
         tasks_(real.loop()) {
     acceptor_.non_blocking(true);
     tasks_.spawn(accept());

@@ -117,6 +117,7 @@ os::Task<Response> Site::answer(Request request) {
     co_return ask_for_another_token(error);
   }
   Response response;
+  const os::Time began = loop_.now();
   try {
     os::Task<Response> answering = route->answer(std::move(request));
     response = co_await answering;
@@ -126,6 +127,8 @@ os::Task<Response> Site::answer(Request request) {
     log::error("HTTP request failed", "route", route->path, "error", error.what());
     response = error_response(Error(Cause::kInternal, error.what()));
   }
+  const std::chrono::duration<double, std::milli> took = loop_.now() - began;
+  response.headers["Server-Timing"] = fmt::format("answer;dur={:.1f}", took.count());
   // Recordings hold users' text and images, none of which may ever run as a page.
   response.headers.insert(
       {{"Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'"},

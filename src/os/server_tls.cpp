@@ -16,9 +16,10 @@ bool starts_with_tls(Socket& socket) {
 
 }  // namespace
 
-ServerTls::ServerTls(const boost::asio::ip::address& bound, Credentials credentials)
-    : credentials_(std::move(credentials)) {
-  if (!is_loopback(bound)) context_.emplace(TlsContext::Side::kServer, credentials_);
+ServerTls::ServerTls(const boost::asio::ip::address& bound, Credentials credentials,
+                     TlsContext::Side side)
+    : credentials_(std::move(credentials)), side_(side) {
+  if (!is_loopback(bound)) context_.emplace(side_, credentials_);
 }
 
 std::unique_ptr<TlsSession> ServerTls::open(Socket& socket) {
@@ -26,7 +27,7 @@ std::unique_ptr<TlsSession> ServerTls::open(Socket& socket) {
   const bool local = is_loopback(socket.local_endpoint(error).address());
   if (error) fail(Cause::kUnavailable, "{}", error.message());
   if (local && !starts_with_tls(socket)) return nullptr;
-  if (!context_) context_.emplace(TlsContext::Side::kServer, credentials_);
+  if (!context_) context_.emplace(side_, credentials_);
   return context_->open();
 }
 

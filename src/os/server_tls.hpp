@@ -11,13 +11,15 @@ namespace tickrec::os {
 class ServerTls {
  public:
   // Throws kInvalid if `bound` is not loopback, and the credentials are not a server's.
-  ServerTls(const boost::asio::ip::address& bound, Credentials credentials);
+  ServerTls(const boost::asio::ip::address& bound, Credentials credentials,
+            TlsContext::Side side = TlsContext::Side::kServer);
 
   // Call it once the caller's first bytes can be read. It leaves them there. Null means plain.
   std::unique_ptr<TlsSession> open(Socket& socket);
 
  private:
   const Credentials credentials_;
+  const TlsContext::Side side_;
   std::optional<TlsContext> context_;  // On loopback, made on first use.
 };
 

@@ -104,8 +104,10 @@ void TlsSession::send(BytesView plain) {
 
 TlsContext::TlsContext(Side side, const Credentials& credentials)
     : side_(side), context_(SSL_CTX_new(TLS_method())) {
+  const int oldest = side == Side::kWebServer ? TLS1_2_VERSION : TLS1_3_VERSION;
   // A system may put P-384 first, which costs each end of each connection over a millisecond.
-  check(context_ != nullptr && SSL_CTX_set_min_proto_version(context_.get(), TLS1_3_VERSION) == 1 &&
+  check(context_ != nullptr && SSL_CTX_set_min_proto_version(context_.get(), oldest) == 1 &&
+            SSL_CTX_set_cipher_list(context_.get(), "ECDHE+AESGCM") == 1 &&
             SSL_CTX_set_ciphersuites(context_.get(), "TLS_AES_128_GCM_SHA256") == 1 &&
             SSL_CTX_set1_groups_list(context_.get(), "X25519:P-256:P-384") == 1,
         "set up TLS");

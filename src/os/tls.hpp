@@ -37,7 +37,8 @@ class TlsSession {
 // matter, since objects are checked by their hash. Clients prove themselves by token.
 class TlsContext {
  public:
-  enum class Side : uint8_t { kClient, kServer };
+  // A web server also takes TLS 1.2, which is the most that some proxies offer by default.
+  enum class Side : uint8_t { kClient, kServer, kWebServer };
 
   // Throws kInvalid if the credentials that this side needs are missing or malformed.
   TlsContext(Side side, const Credentials& credentials);

@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <boost/algorithm/string/replace.hpp>
 
 #include "base/files.hpp"
 #include "gateway/api/routes.hpp"
@@ -42,6 +43,12 @@ os::Task<http::Response> get_file(fs::path folder, http::Request request) {
     fail(Cause::kNotFound, "the web page has no such file");
   }
   http::Response response{200, type_of(file), read_file(file)};
+  if (file.extension() == ".html") {
+    // Relative, since a proxy may serve the page below any path.
+    std::string root = "\"./";
+    for (size_t level = 0; level < request.depth; ++level) root += "../";
+    boost::replace_all(response.body, "\"./", root);
+  }
   response.headers["Content-Security-Policy"] = kPagePolicy;
   co_return response;
 }
