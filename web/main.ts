@@ -5,26 +5,27 @@ import {
   isSignedOut,
   keepToken,
   onTokenOfAnotherTab,
+  persist,
   takeTokenFromLink,
 } from "./common/api";
 import { fill, h, link, problem } from "./common/dom";
 import { heartbeatBanner } from "./common/heartbeat";
 import { bindKeys, showKeys } from "./common/keys";
-import { navigate, onNavigation, type Visit } from "./common/router";
+import { address, navigate, onNavigation, ROOT, type Visit } from "./common/router";
 import type { Me } from "./common/types";
 import { healthView } from "./health/view";
 import { markView } from "./mark/view";
 import { marksView } from "./marks/view";
 
 const main = h("main", "");
-const tabs = [link("/", "", "Marks"), link("/cluster", "", "Cluster")] as const;
+const tabs = [link(address("/"), "", "Marks"), link(address("/cluster"), "", "Cluster")] as const;
 const account = h("span", "account");
 
 function topBar(): HTMLElement {
   return h(
     "header",
     "top",
-    link("/", "brand", h("img", { src: "/icon.svg", alt: "" }), "tickrec"),
+    link(address("/"), "brand", h("img", { src: address("/icon.svg"), alt: "" }), "tickrec"),
     h("nav", "", ...tabs),
     h("button", { className: "quiet", onclick: showKeys }, "Keys ", h("kbd", "", "?")),
     account,
@@ -67,7 +68,7 @@ async function viewOf(visit: Visit): Promise<HTMLElement> {
   const signOut = h("button", { className: "quiet", onclick: () => signIn("") }, "Sign out");
   fill(account, me.name, signOut);
 
-  const [, section, id] = location.pathname.split("/");
+  const [, section, id] = location.pathname.slice(ROOT.length).split("/");
   tabs[0].classList.toggle("current", section !== "cluster");
   tabs[1].classList.toggle("current", section === "cluster");
   if (section === "cluster") return healthView(visit);
@@ -77,17 +78,16 @@ async function viewOf(visit: Visit): Promise<HTMLElement> {
 async function show(visit: Visit): Promise<void> {
   bindKeys(visit, [{ keys: ["?"], does: "Show these keys", run: showKeys }]);
   fill(main, h("div", "loading"));
-  const view = await viewOf(visit).catch((error: unknown) =>
+  await takeTokenFromLink();
+  const notice = (error: unknown) =>
     isSignedOut(error)
       ? signInForm(error.message)
-      : h("div", "notice", h("h1", "", "This cannot be shown"), problem(error)),
-  );
+      : h("div", "notice", h("h1", "", "This cannot be shown"), problem(error));
+  const waiting = (error: unknown) => fill(main, notice(error));
+  const view = await persist(visit.signal, () => viewOf(visit), waiting).catch(notice);
   if (!visit.signal.aborted) fill(main, view);
 }
 
 document.body.append(h("div", "", topBar(), heartbeatBanner()), main);
 onTokenOfAnotherTab(startAgain);
-onNavigation((visit) => {
-  takeTokenFromLink();
-  void show(visit);
-});
+onNavigation((visit) => void show(visit));

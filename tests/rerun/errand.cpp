@@ -74,6 +74,7 @@ struct Errand {
     if (order == "fail") tickrec_fail("as ordered");
     if (order == "overflow") sum += overflow(0);
     if (order == "exit") std::exit(3);
+    while (order == "hang") asm volatile("");
     if (order == "exit-in-job") exit_in_job();
     if (order == "dig") sum += swap_deep_in_stack(sum | 1);
     if (order.starts_with("read ")) read(rest);

@@ -1,9 +1,10 @@
 // Calls to the gateway that served this page. docs/api.md has the routes.
 import { sleep } from "./async";
-import { address, type Params } from "./router";
+import { address, type Params, ROOT } from "./router";
 
-const TOKEN_KEY = "tickrec.token";
+const TOKEN_KEY = `tickrec.token${ROOT}`;
 const MOST_ATTEMPTS = 4;
+const RETRY_MS = 3000;
 
 export class ApiError extends Error {
   constructor(
@@ -23,6 +24,29 @@ export function isSignedOut(error: unknown): error is ApiError {
   return error instanceof ApiError && error.status === 401;
 }
 
+/** Otherwise it is a refusal, which would only come again, and may take a whole re-run to do so. */
+export function mayPass(error: unknown): boolean {
+  return error instanceof ApiError && [0, 429, 502, 503, 504].includes(error.status);
+}
+
+/** Repeats `call` for as long as it fails in a way that may pass, and tells `waiting` of each. */
+export async function persist<T>(
+  signal: AbortSignal,
+  call: () => Promise<T>,
+  waiting: (error: unknown) => void,
+): Promise<T> {
+  for (;;) {
+    signal.throwIfAborted();
+    try {
+      return await call();
+    } catch (error) {
+      if (signal.aborted || !mayPass(error)) throw error;
+      waiting(error);
+    }
+    await sleep(RETRY_MS);
+  }
+}
+
 export function hasToken(): boolean {
   return Boolean(localStorage.getItem(TOKEN_KEY));
 }
@@ -32,12 +56,18 @@ export function keepToken(text: string): void {
   localStorage.setItem(TOKEN_KEY, /tickrec1-\w+/.exec(text)?.[0] ?? text.replace(/[^!-~]/g, ""));
 }
 
-/** Removes the token from the address, so that a link copied from there gives no access. */
-export function takeTokenFromLink(): void {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+/**
+ * Removes the token from the address, so that a link copied from there gives no access. A guest's
+ * is used only if nobody is signed in.
+ */
+export async function takeTokenFromLink(): Promise<void> {
+  const fields = new URLSearchParams(location.hash.slice(1));
+  const token = fields.get("token") ?? fields.get("guest");
   if (!token) return;
-  keepToken(token);
   history.replaceState(null, "", location.pathname + location.search);
+  const isWanted =
+    fields.has("token") || !hasToken() || (await get("me", {}).then(() => false, isSignedOut));
+  if (isWanted) keepToken(token);
 }
 
 /** Tabs share the token, so one that went on would act for someone else. */
@@ -58,7 +88,7 @@ export async function request(path: string, params: Params, init: RequestInit): 
   const headers: HeadersInit = token ? { Authorization: `Bearer ${token}` } : {};
   for (let attempt = 1; ; attempt++) {
     const response = await fetch(address(`/api/v1/${path}`, params), { ...init, headers }).catch(
-      () => Promise.reject(new ApiError(0, "the gateway does not answer; any other one will do")),
+      noAnswer,
     );
     if (response.ok) return response;
     if (response.status !== 429 || attempt === MOST_ATTEMPTS) throw await failureOf(response);
@@ -66,12 +96,16 @@ export async function request(path: string, params: Params, init: RequestInit): 
   }
 }
 
+/** A connection can break in the middle of an answer too. */
+const noAnswer = () =>
+  Promise.reject(new ApiError(0, "the gateway does not answer; any other one will do"));
+
 export async function get<T>(
   path: string,
   params: Params,
   signal: AbortSignal | null = null,
 ): Promise<T> {
-  return (await (await request(path, params, { signal })).json()) as T;
+  return (await (await request(path, params, { signal })).json().catch(noAnswer)) as T;
 }
 
 export async function send<T>(
@@ -80,12 +114,12 @@ export async function send<T>(
   params: Params,
   body: BodyInit,
 ): Promise<T> {
-  return (await (await request(path, params, { method, body })).json()) as T;
+  return (await (await request(path, params, { method, body })).json().catch(noAnswer)) as T;
 }
 
 /** As `get`, but long integers arrive as BigInteger. */
 export async function getExact<T>(path: string, params: Params, signal: AbortSignal): Promise<T> {
-  const text = await (await request(path, params, { signal })).text();
+  const text = await (await request(path, params, { signal })).text().catch(noAnswer);
   // A Lua table can have any key, so this is one that the text lacks.
   let key = "#";
   while (text.includes(`"${key}"`)) key += "#";
@@ -101,7 +135,9 @@ export async function getExact<T>(path: string, params: Params, signal: AbortSig
 
 /** The address of an image, for as long as `signal` lasts. An <img> cannot send the token. */
 export async function getImage(path: string, signal: AbortSignal): Promise<string> {
-  const url = URL.createObjectURL(await (await request(path, {}, { signal })).blob());
+  const url = URL.createObjectURL(
+    await (await request(path, {}, { signal })).blob().catch(noAnswer),
+  );
   signal.addEventListener("abort", () => URL.revokeObjectURL(url));
   return url;
 }

@@ -1,5 +1,5 @@
 // A mark's owner, status and ticket, edited in place.
-import { ApiError, get, send } from "./api";
+import { ApiError, get, mayPass, send } from "./api";
 import type { Watched } from "./async";
 import { h, messageOf, toast } from "./dom";
 import type { Binding } from "./keys";
@@ -87,15 +87,26 @@ export class FactsEditor {
         this.mark.set(await patch(path, key, value, was));
         this.inputs[key].animate({ borderColor: ["var(--good)", "transparent"] }, 900);
       } catch (error) {
-        toast(`The ${key} was not saved. ${messageOf(error)}`, "bad");
-        if (error instanceof ApiError && error.status === 409) {
-          this.mark.set(await get<Mark>(path, {}).catch(() => this.mark.value));
-        }
+        // With no answer, only the mark itself can tell.
+        const fresh = await get<Mark>(path, {}).catch(() => undefined);
+        if (fresh) this.mark.set(fresh);
+        const outcome =
+          mayPass(error) && !isUnchecked(error) ? "may not be saved" : "was not saved";
+        if (!mayPass(error) || !fresh || (fresh.facts[key] ?? "") !== value)
+          toast(`The ${key} ${outcome}. ${messageOf(error)}`, "bad");
+        this.takeBack(key, value);
       }
       this.unsaved--;
       unsavedInPage--;
       this.show();
     });
+  }
+
+  /** Even from a box that has the focus, unless the user has typed something else since. */
+  private takeBack(key: Key, value: string): void {
+    if (this.seen[key] !== value) return;
+    this.seen[key] = this.mark.value.facts[key] ?? "";
+    if (this.inputs[key].value === value) this.inputs[key].value = this.seen[key];
   }
 
   private input(key: Key): HTMLInputElement {

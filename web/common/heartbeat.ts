@@ -3,6 +3,7 @@ import { get, hasToken, isSignedOut } from "./api";
 import { poll } from "./async";
 import { fill, h, link } from "./dom";
 import { time } from "./format";
+import { address } from "./router";
 
 const PAUSE_MS = 2000;
 /** A gateway that is paused or cut off refuses nothing: it only stays silent. */
@@ -12,7 +13,7 @@ export const PATIENCE_MS = 8000;
 async function trouble(): Promise<(string | HTMLElement)[]> {
   const signal = AbortSignal.timeout(PATIENCE_MS);
   try {
-    const health = await fetch("/health", { signal, cache: "no-store" });
+    const health = await fetch(address("/health"), { signal, cache: "no-store" });
     if (health.status === 503)
       return [`This gateway is in trouble: ${(await health.text()).trim()}.`];
     if (hasToken() && document.querySelector(".account button")) await get("me", {}, signal);

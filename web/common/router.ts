@@ -6,6 +6,9 @@ export interface Visit {
 
 export type Params = Record<string, string | number | undefined>;
 
+/** Empty, or the path below which a proxy serves the gateway, such as "/tickrec". */
+export const ROOT = new URL(".", import.meta.url).pathname.slice(0, -1);
+
 let begin: ((visit: Visit) => void) | undefined;
 let current = new AbortController();
 
@@ -34,14 +37,14 @@ export function navigate(address: string, how: "push" | "replace" = "push"): voi
   visit();
 }
 
-/** Empty and undefined parameters are left out. */
-export function address(path: string, params: Params): string {
+/** That of a path of the gateway's. Empty and undefined parameters are left out. */
+export function address(path: string, params: Params = {}): string {
   const query = new URLSearchParams();
   for (const [name, value] of Object.entries(params)) {
     if (value !== undefined && value !== "") query.set(name, String(value));
   }
   const text = query.toString();
-  return text ? `${path}?${text}` : path;
+  return ROOT + (text ? `${path}?${text}` : path);
 }
 
 export function numberIn(query: URLSearchParams, name: string): number | undefined {

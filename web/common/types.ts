@@ -39,6 +39,7 @@ export interface Mark {
   steps_per_second: number;
   bytes: number;
   holders: { machine: string }[];
+  signal?: number;
   backtrace?: string;
 }
 
@@ -112,6 +113,7 @@ export interface Report {
   proof: { verdict: string; explanation: string; advice: string | null } | null;
   first_step: number;
   last_step: number;
+  outlived_live_room: boolean;
   untried_steps: [first: number, last: number][];
   text: string;
   build: string;

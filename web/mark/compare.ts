@@ -1,5 +1,5 @@
 // A patched build: sending one to the worker, and what it changes.
-import { get, send } from "../common/api";
+import { get, persist, send } from "../common/api";
 import { badge, type Tone } from "../common/badges";
 import {
   button,
@@ -14,45 +14,49 @@ import {
   toast,
 } from "../common/dom";
 import { shortId, stepsText } from "../common/format";
-import { address, navigate } from "../common/router";
-import type { Report, Steps } from "../common/types";
+import { address, navigate, type Params } from "../common/router";
+import type { Report } from "../common/types";
+import { OUTLIVED } from "./heading";
 import type { Scene } from "./scene";
-import { asParams, contains, goTo, linkToStretch } from "./stretches";
+import { addressOf, asParams, goTo, stretchAround } from "./stretches";
 
-/** The report on the build that was just sent, which saves running it a second time. */
-let sent: { key: string; report: Report } | undefined;
+/** The last report, which saves making it again after an upload, or on a move to another stretch. */
+let last: { key: string; report: Report } | undefined;
 
-const keyOf = (mark: string, chosen: Steps | undefined, build: string) =>
-  [mark, chosen?.first, chosen?.last, build].join();
-
-export async function reportOn(
-  mark: string,
-  chosen: Steps | undefined,
-  build: string,
-  afresh: Scene["afresh"],
-  signal: AbortSignal,
-) {
-  if (!afresh && sent?.key === keyOf(mark, chosen, build)) return sent.report;
-  return get<Report>(`marks/${mark}/rerun/report`, { ...asParams(chosen), build, afresh }, signal);
+export async function reportOn(mark: string, comparison: Params, signal: AbortSignal) {
+  const key = address(mark, comparison);
+  if (last?.key === key) return last.report;
+  const report = await get<Report>(`marks/${mark}/rerun/report`, comparison, signal);
+  last = { key, report };
+  return report;
 }
 
-/** Asks for a game library, and opens the comparison with it. */
-export function patchChooser({ mark, playhead, signal }: Scene): HTMLElement {
+/** Says why a link's comparison is not shown, and opens it as soon as it can be. */
+export function awaitedBanner(scene: Scene, comparison: Params): HTMLElement {
+  const { mark, signal } = scene;
+  const banner = h("p", "banner warn awaited", "The comparison cannot be shown yet.");
+  const say = (when: string) => (error: unknown) =>
+    fill(banner, `The comparison cannot be shown${when}. ${messageOf(error)}`);
+  persist(signal, () => reportOn(mark.value.id, comparison, signal), say(" yet")).then(
+    () => signal.aborted || navigate(addressOf(scene), "replace"),
+    say(""),
+  );
+  return h("div", "cautions", banner);
+}
+
+/** Asks for a game library, and compares it as the command does, whatever is on the screen. */
+export function patchChooser({ mark, signal }: Scene): HTMLElement {
   const { id } = mark.value;
   const label = "Compare a patched build…";
   const input = h("input", { type: "file", hidden: true });
   const chooser = button("", () => input.click(), label);
   const upload = async (file: File) => {
-    const { steps } = playhead;
-    // Steps are chosen only by leaving the window, as with "Earlier".
-    const chosen = contains(mark.value.window, steps.first) ? undefined : steps;
-    const range = asParams(chosen);
     chooser.disabled = true;
     fill(chooser, `Re-running with ${file.name}…`);
     try {
-      const report = await send<Report>("POST", `marks/${id}/rerun/report`, range, file);
-      sent = { key: keyOf(id, chosen, report.build), report };
-      if (!signal.aborted) navigate(address(`/marks/${id}`, { build: report.build, ...range }));
+      const report = await send<Report>("POST", `marks/${id}/rerun/report`, {}, file);
+      last = { key: address(id, { build: report.build }), report };
+      if (!signal.aborted) navigate(address(`/marks/${id}`, { build: report.build }));
     } catch (error) {
       toast(messageOf(error), "bad");
     }
@@ -85,6 +89,13 @@ function afreshButton({ mark, chosen, build, afresh }: Scene, report: Report): C
   return !afresh && advice?.includes("--afresh") && button("afresh", again, "Compare afresh");
 }
 
+/** To another question, with a verdict of its own. */
+function earlierLink({ mark, held, build, afresh }: Scene, report: Report): HTMLElement {
+  const steps = asParams(stretchAround(report.first_step - 1, mark.value, held.value));
+  const comparison = address(`/marks/${mark.value.id}`, { build, afresh, ...steps });
+  return link(comparison, "", "compare earlier steps");
+}
+
 function explanation(scene: Scene, report: Report): Child[] {
   const { verdict, proof, reason, advice, text } = report;
   const say = (tone: Tone, ...sentences: (string | null | undefined)[]) =>
@@ -98,9 +109,7 @@ function explanation(scene: Scene, report: Report): Child[] {
   if (verdict === "differs") return [];
   if (verdict !== "identical") return [say("bad", text.split("\n")[0])];
   const steps = stepsText({ first: report.first_step, last: report.last_step });
-  const earlier =
-    report.first_step > scene.held.value.first &&
-    linkToStretch(scene, "earlier", "compare earlier steps");
+  const earlier = report.first_step > scene.held.value.first && earlierLink(scene, report);
   const nothing = say("warn", `The patch changes nothing in ${steps}`);
   if (report.first_step === 0) return [nothing];
   const command = `tickrec rerun ${shortId(scene.mark.value.id)} --build PATCHED.so --from 0`;
@@ -123,6 +132,7 @@ export function differencePanel(scene: Scene, report: Report): HTMLElement {
     return cells("differs", button("link", goThere, path), original, patched);
   });
   const notes = [
+    ...(report.outlived_live_room ? [OUTLIVED] : []),
     ...(difference?.more_fields ? ["More fields differ than are listed."] : []),
     ...(difference && cut ? [`Cut short in step ${cut.step}: ${cut.reason} ${cut.advice}`] : []),
     ...(report.from_step_0
@@ -137,9 +147,10 @@ export function differencePanel(scene: Scene, report: Report): HTMLElement {
   const heading = [
     h("h2", "", difference ? `First difference: step ${difference.step}` : "Patched build"),
     badge(toneOf(headline), "", headline.replace("_", " ")),
+    h("span", "dim compared", stepsText({ first: report.first_step, last: report.last_step })),
     afreshButton(scene, report),
     h("span", "spacer"),
-    link(`/marks/${scene.mark.value.id}`, "", "Close"),
+    link(address(`/marks/${scene.mark.value.id}`), "", "Close"),
   ];
   const body = h(
     "div",

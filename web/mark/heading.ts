@@ -5,6 +5,9 @@ import { dateTime, shortId } from "../common/format";
 import { address } from "../common/router";
 import type { Mark, Release } from "../common/types";
 
+export const OUTLIVED =
+  "The re-run passes the point at which the live room died or hung, so the cause was outside the game.";
+
 /** Things to read before trusting what the page shows. */
 function cautions({ facts, shortened, backtrace, proof, window, asked }: Mark): Child[] {
   const isWhole = window.first === asked.first && window.last === asked.last;

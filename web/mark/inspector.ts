@@ -1,5 +1,5 @@
 // The value at one path of the world, a level at a time. With a patched build, both values.
-import { ApiError } from "../common/api";
+import { ApiError, mayPass } from "../common/api";
 import { oneAtATime, Watched } from "../common/async";
 import { badge } from "../common/badges";
 import { button, cells, fill, h, messageOf, panel, problem, table } from "../common/dom";
@@ -17,11 +17,6 @@ type Answer = Inspection | Error;
 
 function isBadPath(error: unknown): error is ApiError {
   return error instanceof ApiError && (error.status === 400 || error.status === 404);
-}
-
-/** A refusal would only come again, and may take a whole re-run to do so. */
-function mayPass(error: unknown): boolean {
-  return error instanceof ApiError && [0, 429, 502, 503, 504].includes(error.status);
 }
 
 export class Inspector {

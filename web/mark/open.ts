@@ -1,8 +1,8 @@
 // From a mark's id and a link's parameters to a Scene.
-import { get } from "../common/api";
+import { get, mayPass } from "../common/api";
 import { poll, Watched } from "../common/async";
 import { messageOf, toast } from "../common/dom";
-import { clamp, stepsText } from "../common/format";
+import { clamp } from "../common/format";
 import { numberIn, type Params, type Visit } from "../common/router";
 import type { Mark, Report, Steps, Timeline } from "../common/types";
 import { differenceIn, firstDifferingPath, reportOn } from "./compare";
@@ -10,11 +10,13 @@ import { Film } from "./film";
 import { Playhead } from "./playhead";
 import { Rerun } from "./rerun";
 import type { Scene, Surroundings } from "./scene";
-import { contains, MOST_STEPS, notHeld, stretchAround, stretchIn } from "./stretches";
+import { asParams, contains, MOST_STEPS, stretchAround, stretchIn, whyNotShown } from "./stretches";
 
 const MOST_NEIGHBOURS = 200;
 /** Screenshots and the proof arrive in the seconds after F8. Little changes later. */
 const YOUNG_MS = 30_000;
+/** The signals by which a game ends itself: SIGILL, SIGTRAP, SIGABRT, SIGBUS, SIGFPE and SIGSEGV. */
+const FAULTS = [4, 5, 6, 7, 8, 11];
 
 export interface Opened {
   scene: Scene;
@@ -54,6 +56,7 @@ async function surroundingsOf(mark: Mark, signal: AbortSignal): Promise<Surround
   const inOrder = (a: { step: number }, b: { step: number }) => a.step - b.step;
   return {
     ...own,
+    isKnown: own !== NO_TIMELINE && mark.state !== "unreachable",
     checkpoints: union(own.checkpoints, sessions.checkpoints).sort(inOrder),
     screenshots: union(own.screenshots, sessions.screenshots).sort(inOrder),
     drops: union(own.drops, sessions.drops),
@@ -77,18 +80,17 @@ function stepsToPlay(mark: Mark, held: Steps, query: URLSearchParams): Steps {
   return stretchAround(step ?? mark.step, mark, held);
 }
 
-/**
- * Of the steps that a verdict is on, those that are shown. The patch takes over at the first, so
- * that is never after its first difference, where the mark holds one as early.
- */
-function stepsToCompare(mark: Mark, held: Steps, report: Report, difference?: number): Steps {
-  const around = stretchAround(difference === undefined ? mark.step : difference - 1, mark, held);
-  return { first: around.first, last: clamp(report.last_step, around.first, around.last) };
+/** Of the steps that a verdict is on, the stretch that has `wanted`. */
+function stepsToCompare(mark: Mark, held: Steps, compared: Steps, wanted: number): Steps {
+  const around = stretchAround(clamp(wanted, compared.first, compared.last), mark, held);
+  const first = clamp(compared.first, around.first, around.last);
+  return { first, last: clamp(compared.last, first, around.last) };
 }
 
 /** A worker takes ten seconds to find that a step hangs, and the one before comes at once. */
-function usualStep({ origin, step }: Mark): number {
-  return origin === "hang" ? step - 1 : step;
+function usualStep({ origin, signal, step }: Mark): number {
+  const mayHang = origin === "hang" || (origin === "crash" && !FAULTS.includes(signal ?? 0));
+  return mayHang ? step - 1 : step;
 }
 
 /** Adds the aftermath to the timeline. A comparison keeps to the steps that its verdict is on. */
@@ -118,28 +120,43 @@ function keepFresh({ mark, surroundings, held, signal }: Scene): void {
     held.set(heldSteps(fresh, around));
   };
   poll(signal, () => (isYoung() ? 1000 : 3000), refreshMark);
-  poll(signal, () => (isYoung() ? 1000 : 20_000), refreshSurroundings);
+  poll(
+    signal,
+    () => (isYoung() ? 1000 : surroundings.value.isKnown ? 20_000 : 3000),
+    refreshSurroundings,
+  );
 }
 
 const afreshIn = (query: URLSearchParams) => (query.get("afresh") === "1" ? 1 : undefined);
 
-/** If it cannot be had, as when a link outlives the worker's copy of a build, the mark opens alone. */
-async function comparisonOf(mark: Mark, chosen: Steps | undefined, { query, signal }: Visit) {
-  const build = query.get("build");
-  if (!build) return undefined;
-  return reportOn(mark.id, chosen, build, afreshIn(query), signal).catch((error: unknown) => {
-    if (!signal.aborted) toast(`The comparison cannot be shown. ${messageOf(error)}`, "bad");
-    return undefined;
-  });
+/**
+ * If it cannot be had, the mark opens alone. It is `awaited` if that may pass, as while no worker
+ * runs, and not if a link has outlived the workers' copies of its build.
+ */
+async function comparisonOf(
+  mark: Mark,
+  chosen: Steps | undefined,
+  { query, signal }: Visit,
+): Promise<{ report?: Report; awaited?: Params }> {
+  const [build, afresh] = [query.get("build"), afreshIn(query)] as const;
+  if (!build) return {};
+  const comparison = { build, afresh, ...asParams(chosen) };
+  try {
+    return { report: await reportOn(mark.id, comparison, signal) };
+  } catch (error) {
+    if (mayPass(error)) return { awaited: comparison };
+    toast(`The comparison cannot be shown. ${messageOf(error)}`, "bad");
+    return {};
+  }
 }
 
-function whyNotAt(query: URLSearchParams, { playhead, held }: Scene): string | undefined {
+function whyNotAt(query: URLSearchParams, scene: Scene): string | undefined {
+  const { playhead } = scene;
   const asked = numberIn(query, "step");
   if (!query.has("step") || asked === playhead.step.value) return undefined;
   const instead = `This is step ${playhead.step.value}.`;
   if (asked === undefined) return `The link's step is not a number. ${instead}`;
-  if (!contains(held.value, asked)) return `${notHeld(asked, held.value)} ${instead}`;
-  return `Step ${asked} is not in this comparison, of ${stepsText(playhead.steps)}. ${instead}`;
+  return `${whyNotShown(scene, asked)} ${instead}`;
 }
 
 export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
@@ -147,12 +164,14 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
   const surroundings = await surroundingsOf(mark, signal);
   const held = heldSteps(mark, surroundings);
   const chosen = stretchIn(query, held);
-  const report = await comparisonOf(mark, chosen, visit);
+  const { report, awaited } = await comparisonOf(mark, chosen, visit);
   const build = report?.build;
   const afresh = report && afreshIn(query);
   const firstDifference = report && (differenceIn(report) ?? report.patched?.stop)?.step;
-  const steps = report
-    ? (chosen ?? stepsToCompare(mark, held, report, firstDifference))
+  const compared = report && (chosen ?? { first: report.first_step, last: report.last_step });
+  const usual = firstDifference === undefined ? mark.step : firstDifference - 1;
+  const steps = compared
+    ? (chosen ?? stepsToCompare(mark, held, compared, numberIn(query, "step") ?? usual))
     : stepsToPlay(mark, held, query);
   const usualPath = report && !query.has("step") ? firstDifferingPath(report) : "";
   const differsHere = firstDifference !== undefined && contains(steps, firstDifference);
@@ -177,6 +196,8 @@ export async function openMark(mark: Mark, visit: Visit): Promise<Opened> {
     lastStep: new Watched(steps.last),
     firstShown: clamp(lostFrom, steps.first - MOST_STEPS, steps.first),
     build,
+    awaited,
+    compared,
     chosen: report && chosen,
     afresh,
     films: patched ? [original, patched] : [original],

@@ -1,10 +1,13 @@
 import type { Watched } from "../common/async";
+import type { Params } from "../common/router";
 import type { Mark, Steps, Timeline } from "../common/types";
 import type { Film } from "./film";
 import type { Playhead } from "./playhead";
 
 /** What lies around a mark. It grows for a while after F8, as uploads arrive. */
 export interface Surroundings extends Timeline {
+  /** False while the mark's holders cannot be asked, so that any list may lack entries. */
+  isKnown: boolean;
   /** The session's other marks. */
   neighbours: Mark[];
 }
@@ -22,6 +25,10 @@ export interface Scene {
   firstShown: number;
   /** The patched build, in a comparison. */
   build: string | undefined;
+  /** A link's comparison that cannot be shown yet. */
+  awaited: Params | undefined;
+  /** The steps that its verdict is on. It shows no others, so moving about never changes that. */
+  compared: Steps | undefined;
   /** The steps that the user chose for it. Otherwise it is on those that the command takes. */
   chosen: Steps | undefined;
   /** Set if its new state starts with no past. */

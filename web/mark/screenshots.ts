@@ -1,5 +1,5 @@
 // What a client's screen showed at the step.
-import { getImage } from "../common/api";
+import { getImage, persist } from "../common/api";
 import { oneAtATime } from "../common/async";
 import { badge } from "../common/badges";
 import { button, fill, h, panel, problem } from "../common/dom";
@@ -58,23 +58,33 @@ export class ScreenshotPanel {
 
   /** Nearest to the playhead first. */
   private async fetchImages(): Promise<void> {
-    const { mark, playhead, signal } = this.scene;
+    const { playhead, signal } = this.scene;
     const distance = (shot: Screenshot) => Math.abs(shot.step - playhead.step.value);
     while (!signal.aborted) {
       const missing = screenshotsOf(this.scene).filter(({ image }) => !this.images.has(image));
       const [next] = missing.sort((a, b) => distance(a) - distance(b));
       if (!next) return;
-      const path = `sessions/${mark.value.session}/images/${next.image}`;
-      const shown = await getImage(path, signal)
-        .then(async (src) => {
-          const image = h("img", { src, alt: `The screen at step ${next.step}` });
-          await image.decode();
-          return image;
-        })
-        .catch((error: unknown) => h("div", "overlay", problem(error)));
-      this.images.set(next.image, shown);
-      this.draw();
+      await new Promise<void>((onShown) => this.fetchImage(next, onShown));
     }
+  }
+
+  /** Shows the image, or else why not. One that is out of reach is shown when it is back. */
+  private fetchImage(shot: Screenshot, onShown: () => void): void {
+    const { mark, signal } = this.scene;
+    const path = `sessions/${mark.value.session}/images/${shot.image}`;
+    const show = (element: HTMLElement) => {
+      this.images.set(shot.image, element);
+      this.draw();
+      onShown();
+    };
+    const showProblem = (error: unknown) => show(h("div", "overlay", problem(error)));
+    persist(signal, () => getImage(path, signal), showProblem)
+      .then(async (src) => {
+        const image = h("img", { src, alt: `The screen at step ${shot.step}` });
+        await image.decode();
+        show(image);
+      })
+      .catch(showProblem);
   }
 
   private draw(): void {
@@ -86,7 +96,10 @@ export class ScreenshotPanel {
     if (!shot) {
       const next = all.find((it) => it.step > step);
       const jump = next && button("", () => playhead.seek(next.step), `Go to step ${next.step}`);
-      const text = all.length > 0 ? "No screenshot of this step." : "No screenshots have arrived.";
+      const none = all.length > 0 ? "No screenshot of this step." : "No screenshots have arrived.";
+      const text = this.scene.surroundings.value.isKnown
+        ? none
+        : "This mark's holders are out of reach, so its screenshots are not known.";
       fill(this.age);
       return fill(this.screen, h("div", "overlay", h("p", "", text), jump));
     }

@@ -27,30 +27,36 @@ export function stretchIn(query: URLSearchParams, held: Steps): Steps | undefine
   return { first: clamp(from, held.first, held.last), last: clamp(to, held.first, held.last) };
 }
 
-/** The stretch that has `step`, with the same comparison. It opens at `opening`, or as usual. */
-function addressOf(scene: Scene, step: number, opening?: number): string {
-  const { mark, held, build, afresh } = scene;
-  const steps = stretchAround(step, mark.value, held.value);
-  const comparison = build && { build, afresh, ...asParams(steps) };
-  const path = opening === undefined ? undefined : scene.path.value;
-  return address(`/marks/${mark.value.id}`, { step: opening, path, ...comparison });
+/** The same view at `step`, with the same comparison. */
+export function addressOf(scene: Scene, step = scene.playhead.step.value): string {
+  const { mark, path, client, build, afresh, chosen, awaited } = scene;
+  return address(`/marks/${mark.value.id}`, {
+    step,
+    path: path.value,
+    client: client.value === mark.value.client ? undefined : client.value,
+    ...(build ? { build, afresh, ...asParams(chosen) } : awaited),
+  });
 }
 
-/** A comparison opens at its first difference, and anything else next to the steps that it leaves. */
+const canShow = ({ held, compared }: Scene, step: number) =>
+  contains(held.value, step) && contains(compared ?? held.value, step);
+
+/** It opens next to the steps that it leaves. */
 export function linkToStretch(scene: Scene, way: "earlier" | "later", label: string) {
   const { first, last } = scene.playhead.steps;
   const step = way === "earlier" ? first - 1 : last + 1;
-  const opening = scene.build ? undefined : step;
-  return contains(scene.held.value, step) && link(addressOf(scene, step, opening), "", label);
+  return canShow(scene, step) && link(addressOf(scene, step), "", label);
 }
 
-export function notHeld(step: number, held: Steps): string {
-  return `This mark has no step ${step}: it holds ${stepsText(held)}.`;
+export function whyNotShown({ held, compared }: Scene, step: number): string {
+  return compared && contains(held.value, step)
+    ? `Step ${step} is not in this comparison, of ${stepsText(compared)}.`
+    : `This mark has no step ${step}: it holds ${stepsText(held.value)}.`;
 }
 
 /** Shows exactly that step, or says why not. */
 export function goTo(scene: Scene, step: number): void {
   if (contains(scene.playhead.steps, step)) scene.playhead.seek(step);
-  else if (contains(scene.held.value, step)) navigate(addressOf(scene, step, step));
-  else toast(notHeld(step, scene.held.value), "bad");
+  else if (canShow(scene, step)) navigate(addressOf(scene, step));
+  else toast(whyNotShown(scene, step), "bad");
 }

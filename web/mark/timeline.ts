@@ -1,6 +1,7 @@
 // The controls for playing, and the lanes of what happened when.
 import { button, fill, h, link, panel, toast } from "../common/dom";
 import { clamp, count, stepsText, visible } from "../common/format";
+import { address } from "../common/router";
 import type { Steps } from "../common/types";
 import type { Scene } from "./scene";
 import { screenshotsOf } from "./screenshots";
@@ -55,7 +56,7 @@ function lanes(scene: Scene): [name: string, events: HTMLElement[]][] {
     ...neighbours
       .filter(({ step }) => step >= shown.first && step <= shown.last)
       .map(({ id, step, note, tester }) => {
-        const pin = place(shown, only(step), link(`/marks/${id}`, "pin other"));
+        const pin = place(shown, only(step), link(address(`/marks/${id}`), "pin other"));
         pin.title = visible(`${tester}, at step ${step}: ${note}`);
         return pin;
       }),

@@ -1,34 +1,25 @@
 // One mark: its panels, its keys and its address.
 import { get } from "../common/api";
-import { button, copy, h, setTitle } from "../common/dom";
+import { button, copy, fill, h, setTitle } from "../common/dom";
 import { factKeys, FactsEditor, statusChoices } from "../common/facts";
 import { type Binding, bindKeys } from "../common/keys";
-import { address, type Visit } from "../common/router";
+import type { Visit } from "../common/router";
 import type { Mark, Me } from "../common/types";
 import { actionsPanel } from "./actions";
 import { Camera } from "./camera";
 import { commandsPanel, rerunCommand } from "./commands";
-import { differencePanel, patchChooser } from "./compare";
-import { heading, releasedNotice } from "./heading";
+import { awaitedBanner, differencePanel, patchChooser } from "./compare";
+import { heading, OUTLIVED, releasedNotice } from "./heading";
 import { Inspector } from "./inspector";
 import { openMark } from "./open";
 import type { Scene } from "./scene";
 import { ScreenshotPanel, screenshotsOf } from "./screenshots";
-import { asParams, goTo } from "./stretches";
+import { addressOf, contains, goTo } from "./stretches";
 import { timelinePanel } from "./timeline";
 import { WorldPanel } from "./world";
 
 /** Browsers limit how often a page may rewrite its address. */
 const ADDRESS_PAUSE_MS = 150;
-
-function linkTo({ mark, playhead, path, client, build, afresh, chosen }: Scene): string {
-  return address(`/marks/${mark.value.id}`, {
-    step: playhead.step.value,
-    path: path.value,
-    client: client.value === mark.value.client ? undefined : client.value,
-    ...(build && { build, afresh, ...asParams(chosen) }),
-  });
-}
 
 function keepAddress(scene: Scene): void {
   let timer = 0;
@@ -36,7 +27,7 @@ function keepAddress(scene: Scene): void {
     part.watch(() => {
       clearTimeout(timer);
       timer = setTimeout(() => {
-        if (!scene.signal.aborted) history.replaceState(null, "", linkTo(scene));
+        if (!scene.signal.aborted) history.replaceState(null, "", addressOf(scene));
       }, ADDRESS_PAUSE_MS);
     });
   }
@@ -47,6 +38,16 @@ function missedStepBanner({ playhead }: Scene, text: string): HTMLElement {
   const banner = h("div", "cautions", h("p", "banner warn", text));
   const opening = playhead.step.value;
   playhead.step.watch((step) => step !== opening && banner.remove());
+  return banner;
+}
+
+/** Appears if the failure that made the mark does not happen again. */
+function outlivedBanner({ mark, films, playhead }: Scene): HTMLElement {
+  const banner = h("div", "cautions");
+  films[0].rerun.end.watch((end) => {
+    const isOutlived = end && !end.stopped && contains(playhead.steps, mark.value.step);
+    fill(banner, isOutlived && h("p", "banner warn", OUTLIVED));
+  });
   return banner;
 }
 
@@ -118,7 +119,7 @@ export async function markView(id: string, me: Me, visit: Visit): Promise<HTMLEl
   if (path.value) camera.follow({ path: path.value });
   const inspector = new Inspector(scene);
   const editor = new FactsEditor(mark);
-  const copyLink = () => copy(location.origin + linkTo(scene));
+  const copyLink = () => copy(location.origin + addressOf(scene));
 
   bindKeys(visit, [
     ...playKeys(scene),
@@ -134,6 +135,8 @@ export async function markView(id: string, me: Me, visit: Visit): Promise<HTMLEl
     patchChooser(scene),
   );
   if (missedStep) head.append(missedStepBanner(scene, missedStep));
+  if (scene.awaited) head.append(awaitedBanner(scene, scene.awaited));
+  if (!report && ["crash", "hang"].includes(found.origin)) head.append(outlivedBanner(scene));
   return h(
     "div",
     films[1] ? "mark comparing" : "mark",

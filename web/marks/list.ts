@@ -1,5 +1,5 @@
 // One page of marks, grouped by room and time, with one of them selected.
-import { get, getImage } from "../common/api";
+import { get, getImage, persist } from "../common/api";
 import { sleep, Watched } from "../common/async";
 import { badgesOf, noteOf, tagsOf } from "../common/badges";
 import { fill, h, link, userText } from "../common/dom";
@@ -56,7 +56,7 @@ function headingOf(group: Group): HTMLElement {
 
 function rowOf(first: Mark): Row {
   const mark = new Watched(first);
-  const href = `/marks/${first.id}`;
+  const href = address(`/marks/${first.id}`);
   const thumbnail = h("a", { href, className: "thumbnail", tabIndex: -1 });
   const badges = h("div", "badges");
   mark.watch((now) => fill(badges, ...badgesOf(now)));
@@ -78,7 +78,10 @@ function rowOf(first: Mark): Row {
 
 async function showThumbnail(mark: Mark, place: HTMLElement, signal: AbortSignal): Promise<void> {
   for (let attempt = 1; !signal.aborted; attempt++) {
-    const src = await getImage(`marks/${mark.id}/thumbnail`, signal).catch(() => undefined);
+    const load = () => getImage(`marks/${mark.id}/thumbnail`, signal);
+    const src = await persist(signal, load, () => fill(place, "out of reach")).catch(
+      () => undefined,
+    );
     fill(place, src ? h("img", { src, alt: "" }) : "no image");
     const mayStillArrive = Date.now() - mark.made_unix_ms < UPLOAD_MS;
     if (src || !mayStillArrive || attempt === THUMBNAIL_ATTEMPTS) return;

@@ -1,10 +1,10 @@
 // The list of marks. The gateway searches, and the page holds one page of the answer at a time.
-import { get } from "../common/api";
+import { request } from "../common/api";
 import { poll } from "../common/async";
 import { badge } from "../common/badges";
 import { button, fill, h, link, problem, setTitle } from "../common/dom";
 import { factKeys, statusChoices } from "../common/facts";
-import { clamp, count } from "../common/format";
+import { clamp, count, time } from "../common/format";
 import { bindKeys } from "../common/keys";
 import { address, navigate, type Params, type Visit } from "../common/router";
 import type { MarkList, Me } from "../common/types";
@@ -26,7 +26,7 @@ function nothingFound(params: Params): HTMLElement {
     "notice",
     h("h1", "", filtered ? "No mark matches" : "No marks yet"),
     filtered
-      ? link("/", "", "Clear the filters")
+      ? link(address("/"), "", "Clear the filters")
       : h("p", "", "When a tester presses F8, the mark appears here."),
   );
 }
@@ -40,6 +40,7 @@ class Results {
   private showing = new AbortController();
   private readonly news = h("span", "");
   private readonly total = h("strong", "");
+  private readonly age = h("span", "dim age");
   private readonly silence = h("span", "");
 
   constructor(private readonly signal: AbortSignal) {
@@ -82,9 +83,13 @@ class Results {
   }
 
   private async search(signal: AbortSignal): Promise<MarkList> {
-    const began = performance.now();
-    const list = await get<MarkList>("marks", { ...this.params, limit: PAGE_MARKS }, signal);
-    this.pauseMs = clamp(PAUSE_PER_SEARCH_TIME * (performance.now() - began), ...PAUSE_LIMITS_MS);
+    const response = await request("marks", { ...this.params, limit: PAGE_MARKS }, { signal });
+    const list = (await response.json()) as MarkList;
+    const searchMs = Number(
+      /answer;dur=([\d.]+)/.exec(response.headers.get("Server-Timing") ?? "")?.[1] ?? 0,
+    );
+    this.pauseMs = clamp(PAUSE_PER_SEARCH_TIME * searchMs, ...PAUSE_LIMITS_MS);
+    fill(this.age, this.pauseMs > PAUSE_LIMITS_MS[0] && `as of ${time(Date.now())}`);
     return list;
   }
 
@@ -113,6 +118,7 @@ class Results {
       this.summary,
       this.total,
       total > marks.length && h("span", "dim", `${marks.length} on this page`),
+      this.age,
       this.silence,
       this.news,
       h("span", "spacer"),
@@ -146,7 +152,7 @@ export function marksView(me: Me, visit: Visit): HTMLElement {
 
   const open = () => {
     const row = results.rows?.selected;
-    if (row) navigate(`/marks/${row.mark.value.id}`);
+    if (row) navigate(address(`/marks/${row.mark.value.id}`));
   };
   const editorInSight = () => {
     const row = results.rows?.selected;

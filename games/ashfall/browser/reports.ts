@@ -21,7 +21,7 @@ function linkTo(mark: string): HTMLAnchorElement | string {
   const base = new URLSearchParams(location.hash.slice(1)).get("tickrec") ?? "";
   if (!/^https?:\/\//.test(base)) return "";
   const link = Object.assign(document.createElement("a"), { href: base, target: "_blank" });
-  link.pathname = `/marks/${mark}`;
+  link.pathname = `${link.pathname.replace(/\/$/, "")}/marks/${mark}`;
   // A click signs in, but the address that can be copied has no token.
   const signingIn = link.href;
   link.hash = "";

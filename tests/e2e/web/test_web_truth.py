@@ -1,5 +1,6 @@
 """What the page and the playable client show is true, or is marked as not yet known."""
 import json
+import re
 import signal
 
 import pytest
@@ -50,6 +51,25 @@ def test_a_comparison_shows_the_play_that_its_verdict_is_of(cluster, browser, tm
     open_mark(cluster, browser, mark, f"?build={report['build']}&step=1100&path=health{steps}")
     wait_until(lambda: f"value 90 {health}" in " ".join(browser.find("body").text.split()),
                "both values are shown")
+
+
+@pytest.mark.parametrize("changed_step", [5000, 8950])
+def test_moving_about_never_changes_a_verdict(cluster, browser, tmp_path, changed_step):
+    source = world("int health = 100;", f"if (n == {changed_step}) health -= 10;")
+    game, patch = Workshop(tmp_path).build_all(source, edited(source, "-= 10", "-= 20"))
+    mark = workshop_mark(cluster, game, 9000, lead=9000)
+    verdict = [f"First difference: step {changed_step}"]
+    open_mark(cluster, browser, mark, "?step=100")
+    shows_step(browser, 100)
+    browser.find("input[type=file]").send_keys(str(patch))
+    shows_step(browser, changed_step)
+    assert browser.texts(".difference h2") == verdict
+    for move in lambda: browser.press("m"), lambda: browser.click(".stretches a:first-child"):
+        before = step_on_screen(browser)
+        move()
+        wait_until(lambda: step_on_screen(browser) != before, "it has moved")
+        assert browser.texts(".difference h2") == verdict
+        assert "from=" not in browser.driver.current_url
 
 
 def test_a_comparison_leaves_out_the_aftermath_as_the_command_does(cluster, browser):
@@ -268,6 +288,20 @@ def test_the_link_to_a_new_mark_holds_no_token(demo, browser):
     browser.press("maya", Keys.ENTER)
     drive_and_press_f8(browser, "look")
     assert "token" not in browser.attributes(".saved a", "href")[0]
+
+
+def test_that_link_signs_nobody_else_out(demo, browser):
+    browser.driver.get(re.search(r"Marks: +(\S+)", demo.output.read_text())[1])
+    signed_in = wait_until(lambda: browser.texts(".account")[0], "someone is signed in")
+    browser.driver.get(demo.game)
+    browser.press("maya", Keys.ENTER)
+    drive_and_press_f8(browser, "look")
+    browser.click(".saved a")
+    wait_until(lambda: len(browser.driver.window_handles) == 2, "the link opens")
+    browser.driver.close()
+    browser.driver.switch_to.window(browser.driver.window_handles[0])
+    browser.expect("h1", "look")
+    assert browser.texts(".account") == [signed_in] and "token" not in demo.game
 
 
 def test_a_press_is_not_saved_in_the_rooms_next_session(cluster, game, browser):
