@@ -1,1 +1,1 @@
-tickrec_library(graft LINKS tickrec_types)
+tickrec_library(graft LINKS tickrec_types dep::capstone Threads::Threads)

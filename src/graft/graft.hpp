@@ -30,7 +30,9 @@ class Graft {
   const std::vector<Obstacle>& obstacles() const;
   // The further ones that depend on the world at which the patch takes over. `world` is all of its
   // bytes. It may be asked even if obstacles() has some, so that one run names them all.
-  std::vector<Obstacle> obstacles_in(BytesView world) const;
+  // `step_0` is the session's first world, if library() is known to make the same. The statics that
+  // were built by then are no obstacle.
+  std::vector<Obstacle> obstacles_in(BytesView world, BytesView step_0 = {}) const;
   // If not, obstacles_in() finds none in any world, which need not be fetched for it.
   bool depends_on_world() const;
   // Replaced code traps. If a play of library() crashes at such an instruction, the crash is no

@@ -8,29 +8,12 @@
 #include <memory>
 
 #include "base/error.hpp"
+#include "game/elf/pieces.hpp"
+#include "game/elf/tables.hpp"
 #include "game/runtime/gates.h"
 
 namespace tickrec::elf {
 namespace {
-
-BytesView slice(BytesView bytes, uint64_t offset, uint64_t size) {
-  if (offset > bytes.size() || size > bytes.size() - offset) {
-    fail(Cause::kInvalid, "the library is cut short or damaged; build or copy it again");
-  }
-  return bytes.substr(offset, size);
-}
-
-template <typename Entry>
-std::vector<Entry> table(BytesView bytes) {
-  std::vector<Entry> entries(bytes.size() / sizeof(Entry));
-  ByteReader in(bytes);
-  for (Entry& entry : entries) entry = in.fixed<Entry>();
-  return entries;
-}
-
-std::string_view string_in(BytesView strings, uint64_t offset) {
-  return slice(strings, offset, strings.find('\0', offset) - offset);
-}
 
 Elf64_Ehdr read_header(BytesView bytes) {
   if (bytes.size() >= sizeof(Elf64_Ehdr) && bytes.starts_with(ELFMAG)) {
@@ -58,12 +41,24 @@ std::optional<Symbol::Kind> kind_of(const Elf64_Sym& symbol) {
   }
 }
 
+// As -z pack-relative-relocs has them. An even entry is a word's address. An odd one has a bit for
+// each of the 63 words that come next.
+void unpack_relocations(BytesView packed, std::vector<uint64_t>& words) {
+  uint64_t last = 0;
+  for (const uint64_t entry : table<uint64_t>(packed)) {
+    if (entry % 2 == 0) words.push_back(last = entry);
+    for (unsigned bit = 1; entry % 2 != 0 && bit < 64; ++bit) {
+      last += sizeof last;
+      if ((entry >> bit & 1) != 0) words.push_back(last);
+    }
+  }
+}
+
 }  // namespace
 
 File::File(Bytes bytes) : bytes_(std::move(bytes)) {
   const Elf64_Ehdr header = read_header(bytes_);
-  for (const auto& segment :
-       table<Elf64_Phdr>(slice(bytes_, header.e_phoff, header.e_phnum * sizeof(Elf64_Phdr)))) {
+  for (const auto& segment : segment_headers(bytes_)) {
     if (segment.p_type != PT_LOAD) continue;
     segments_.push_back({.address = segment.p_vaddr,
                          .memory_bytes = segment.p_memsz,
@@ -71,16 +66,13 @@ File::File(Bytes bytes) : bytes_(std::move(bytes)) {
                          .is_code = (segment.p_flags & PF_X) != 0});
   }
 
-  const auto headers =
-      table<Elf64_Shdr>(slice(bytes_, header.e_shoff, header.e_shnum * sizeof(Elf64_Shdr)));
+  const auto headers = section_headers(bytes_);
   for (const Elf64_Shdr& section : headers) {
-    const bool is_empty = section.sh_type == SHT_NOBITS;
-    sections_.push_back(
-        {.type = section.sh_type,
-         .link = section.sh_link,
-         .address = section.sh_addr,
-         .offset = section.sh_offset,
-         .data = is_empty ? BytesView() : slice(bytes_, section.sh_offset, section.sh_size)});
+    sections_.push_back({.type = section.sh_type,
+                         .link = section.sh_link,
+                         .address = section.sh_addr,
+                         .offset = section.sh_offset,
+                         .data = contents_of(bytes_, section)});
   }
   for (size_t i = 0; i < headers.size(); ++i) {
     sections_[i].name = string_in(linked_data(sections_, header.e_shstrndx), headers[i].sh_name);
@@ -103,6 +95,17 @@ void File::read_symbols() {
     symbols_.push_back({name, is_private ? source : "", symbol.st_value, symbol.st_size, *kind,
                         static_cast<uint32_t>(symbols_.size())});
   }
+  std::ranges::stable_sort(symbols_, {}, &Symbol::address);
+
+  const Section* entries = section(kEntriesSection);
+  if (entries == nullptr) return;
+  std::vector<Symbol> named;
+  for (const Entry& entry : table<Entry>(entries->data)) {
+    if (const Symbol* function = symbol_at(entry.function))
+      named.push_back({function->name, function->source, entry.address, Entry::kBytes,
+                       function->kind, function->number});
+  }
+  symbols_.insert(symbols_.end(), named.begin(), named.end());
   std::ranges::stable_sort(symbols_, {}, &Symbol::address);
 }
 
@@ -168,6 +171,7 @@ std::vector<Import> File::imports() const {
 std::vector<uint64_t> File::relocated_words() const {
   std::vector<uint64_t> words;
   for (const Section& relocations : sections_) {
+    if (relocations.type == SHT_RELR) unpack_relocations(relocations.data, words);
     if (relocations.type != SHT_RELA) continue;
     for (const auto& relocation : table<Elf64_Rela>(relocations.data))
       words.push_back(relocation.r_offset);

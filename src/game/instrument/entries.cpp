@@ -80,6 +80,11 @@ std::vector<bool> find_entries(const elf::File& library, const Code& code) {
       fail(Cause::kRefused, "its code changes as it loads");
     if (code.contains(relocation.r_addend)) add(relocation.r_addend);
   });
+  for (const uint64_t word : library.relocated_words()) {  // A packed one has no addend.
+    uint64_t pointer = 0;
+    library.from(word).copy(reinterpret_cast<char*>(&pointer), sizeof pointer);
+    if (code.contains(pointer)) add(pointer);
+  }
   for (const Instruction& instruction : code) {
     const uint64_t target = instruction.operand_target;
     if (instruction.flow == Instruction::Flow::kCall) {

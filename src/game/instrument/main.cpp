@@ -4,6 +4,7 @@
 #include "base/error.hpp"
 #include "base/files.hpp"
 #include "game/instrument/instruction_stubs.hpp"
+#include "game/instrument/piece_finder.hpp"
 #include "game/instrument/section.hpp"
 
 namespace {
@@ -15,6 +16,9 @@ constexpr const char* kUsage =
     "need\n"
     "       tickrec-mark stubs LIBRARY            put them in\n"
     "       tickrec-mark marks LIBRARY SECTION    make its marked code\n"
+    "       tickrec-mark pieces LIBRARY SECTION MAP LINKED\n"
+    "                                             list what it is made of, for grafts. LINKED is "
+    "it without stubs\n"
     "tickrec-cc runs it for you.\n";
 
 void measure_stubs(const elf::File& library, const char* output) {
@@ -45,11 +49,27 @@ void make_marks(const elf::File& library, const std::filesystem::path& path, con
   }
 }
 
+// Nor is it one that it cannot be grafted.
+void list_pieces(const elf::File& library, const std::filesystem::path& path, const char* output,
+                 const char* map, const char* linked) {
+  try {
+    write_file(output,
+               marks::find_pieces(library, elf::File(read_file(linked)), read_file(map)).encode());
+  } catch (const Error& error) {
+    fmt::print("{} cannot be grafted, since {}. As a patch, it will be played from step 0.\n",
+               path.filename().string(), error.what());
+  }
+}
+
+int arguments_of(std::string_view job) {
+  return job == "stubs" ? 1 : job == "room" || job == "marks" ? 2 : job == "pieces" ? 4 : -2;
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   const std::string_view job = argc > 1 ? argv[1] : "";
-  if (job == "stubs" ? argc != 3 : argc != 4 || (job != "room" && job != "marks")) {
+  if (argc != 2 + arguments_of(job)) {
     std::fputs(kUsage, stderr);
     return 2;
   }
@@ -58,6 +78,7 @@ int main(int argc, char** argv) {
     if (job == "room") measure_stubs(library, argv[3]);
     if (job == "stubs") insert_stubs(library, argv[2]);
     if (job == "marks") make_marks(library, argv[2], argv[3]);
+    if (job == "pieces") list_pieces(library, argv[2], argv[3], argv[4], argv[5]);
     return 0;
   } catch (const Error& error) {
     fmt::print(stderr, "tickrec-mark: {}: {}\n", argv[2], error.what());

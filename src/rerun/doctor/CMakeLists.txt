@@ -1,1 +1,1 @@
-tickrec_library(doctor LINKS tickrec_rerun tickrec_compare tickrec_capture dep::capstone)
+tickrec_library(doctor LINKS tickrec_rerun tickrec_compare tickrec_capture tickrec_graft)

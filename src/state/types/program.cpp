@@ -6,6 +6,17 @@
 #include "state/types/schema_reader.hpp"
 
 namespace tickrec::types {
+namespace {
+
+// A grafted build has the recorded build's section, and the patch's.
+const elf::Section* constants_around(const elf::File& file, uint64_t address) {
+  const auto found = std::ranges::find_if(file.sections(), [&](const elf::Section& section) {
+    return address - section.address < section.data.size() && section.name == ".rodata";
+  });
+  return found != file.sections().end() ? &*found : nullptr;
+}
+
+}  // namespace
 
 Program::Program(Bytes library) : file_(std::move(library)), definition_(file_) {
   if (definition_.schema != 0) schema_ = &read_schema(file_, definition_.schema, described_);
@@ -17,11 +28,8 @@ const Catalogue& Program::types() const {
 }
 
 std::optional<std::string_view> Program::literal_at(uint64_t address) const {
-  const elf::Section* constants = file_.section(".rodata");
-  if (constants == nullptr || address - constants->address >= constants->data.size() ||
-      file_.symbol_at(address) != nullptr) {
-    return std::nullopt;
-  }
+  const elf::Section* constants = constants_around(file_, address);
+  if (constants == nullptr || file_.symbol_at(address) != nullptr) return std::nullopt;
   const BytesView rest = constants->data.substr(address - constants->address);
   return rest.substr(0, rest.find('\0'));
 }
@@ -29,7 +37,7 @@ std::optional<std::string_view> Program::literal_at(uint64_t address) const {
 std::optional<Program::WideText> Program::wide_literal_around(uint64_t address) const {
   constexpr uint32_t kLargestCodePoint = 0x10ffff;
   if (!literal_at(address)) return std::nullopt;
-  const elf::Section& constants = *file_.section(".rodata");
+  const elf::Section& constants = *constants_around(file_, address);
   for (const uint64_t width : {4, 2}) {
     if (address % width != 0) continue;
     // Any two bytes of a narrow text would pass for a larger character.

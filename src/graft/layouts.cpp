@@ -1,0 +1,250 @@
+#include "graft/layouts.hpp"
+
+#include <set>
+
+namespace tickrec::graft {
+namespace {
+
+using types::Catalogue;
+using types::Field;
+using types::Kind;
+using types::Type;
+using Difference = std::optional<std::string>;
+
+Obstacle other_layout(std::string_view subject, std::string_view difference) {
+  return {Reason::kLayout, std::string(subject),
+          fmt::format("the patch changes {}: {}", subject, difference), kKeepDeclarations};
+}
+
+Difference between_enums(const Type& before, const Type& after) {
+  const std::map numbers(after.enumerators.begin(), after.enumerators.end());
+  for (const auto& [name, number] : before.enumerators) {
+    if (const auto now = numbers.find(name); now != numbers.end() && now->second != number)
+      return fmt::format("{} was {}, and is {}", name, number, now->second);
+  }
+  return std::nullopt;
+}
+
+Difference between_fields(const Type& before, const Type& after) {
+  const auto is_alike = [](const Field& one, const Field& other) {
+    return one.name == other.name && one.offset == other.offset;
+  };
+  const auto [old, now] = std::ranges::mismatch(before.fields, after.fields, is_alike);
+  if (now != after.fields.end() &&
+      (old == before.fields.end() || before.field(now->name) == nullptr))
+    return fmt::format("it adds the field {}", now->name);
+  if (old == before.fields.end()) return std::nullopt;
+  return fmt::format("it {} the field {}", after.field(old->name) == nullptr ? "removes" : "moves",
+                     old->name);
+}
+
+// Each of the game's records is compared by itself, so a comparison stops where it meets another.
+class Shapes {
+ public:
+  Shapes(const Catalogue& before, const Catalogue& after) : before_(before), after_(after) {}
+
+  Difference between(const Type& before, const Type& after) {
+    Pairs seen;
+    std::vector<std::tuple<const Type*, const Type*, std::string_view>> parts{
+        {&before, &after, ""}};
+    while (!parts.empty()) {
+      const auto [old, now, field] = parts.back();
+      parts.pop_back();
+      if (old == nullptr || now == nullptr || old->kind >= Kind::kCode ||
+          now->kind >= Kind::kCode || (!seen.empty() && is_compared_elsewhere(*old, *now)) ||
+          same_.contains({old, now}) || !seen.emplace(old, now).second)
+        continue;
+      if (const Difference found = at_top(*old, *now))
+        return field.empty() ? found : fmt::format("in {}, {}", field, *found);
+      parts.emplace_back(old->element, now->element, field);
+      for (size_t i = 0; i < old->fields.size(); ++i)
+        parts.emplace_back(old->fields[i].type, now->fields[i].type,
+                           field.empty() ? old->fields[i].name : field);
+    }
+    same_.merge(seen);
+    return std::nullopt;
+  }
+
+  // For the type of a variable.
+  Difference between_uses(const Type& before, const Type& after) {
+    return is_compared_elsewhere(before, after) ? std::nullopt : between(before, after);
+  }
+
+ private:
+  using Pairs = std::set<std::pair<const Type*, const Type*>>;
+
+  static bool is_stored_alike(const Type& before, const Type& after) {
+    return before.bit_count == after.bit_count && before.first_bit == after.first_bit &&
+           before.flag_values == after.flag_values;
+  }
+
+  bool is_compared_elsewhere(const Type& before, const Type& after) const {
+    return before.name == after.name && is_stored_alike(before, after) &&
+           before_.records().count(before.name) == 1 && after_.records().count(after.name) == 1;
+  }
+
+  static Difference at_top(const Type& before, const Type& after) {
+    if (before.kind == after.kind) {
+      if (Difference found = between_fields(before, after)) return found;
+      if (Difference found = between_enums(before, after)) return found;
+    }
+    if (before.kind != after.kind || before.size != after.size) {
+      return describe(before) != describe(after)
+                 ? fmt::format("it has {} for {}", describe(after), describe(before))
+                 : fmt::format("it has {} bytes for {}", after.size, before.size);
+    }
+    if (!is_stored_alike(before, after) || before.alignment < after.alignment ||
+        before.rare_number != after.rare_number ||
+        before.character_bytes != after.character_bytes ||
+        before.is_polymorphic != after.is_polymorphic ||
+        before.keeps_hashes != after.keeps_hashes || before.place_in_node != after.place_in_node ||
+        before.virtual_bases.size() != after.virtual_bases.size())
+      return "it stores the value in another way";
+    if (before.ordering != after.ordering || before.has_equal_keys != after.has_equal_keys)
+      return "it orders the keys in another way";
+    for (const Field& base : before.bases) {
+      const auto is_namesake = [&](const Field& other) {
+        return other.type->name == base.type->name;
+      };
+      const auto is_alike = [&](const Field& other) {
+        return is_namesake(other) && other.offset == base.offset;
+      };
+      if (std::ranges::any_of(after.bases, is_namesake) &&
+          std::ranges::none_of(after.bases, is_alike))
+        return fmt::format("it moves the base {}", base.type->name);
+    }
+    return std::nullopt;
+  }
+
+  const Catalogue &before_, &after_;
+  Pairs same_;
+};
+
+void check_records(const Catalogue& before, const Catalogue& after, Shapes& shapes,
+                   Findings& findings) {
+  std::vector<const Type*> added;
+  for (const auto& [name, type] : after.records()) {
+    if (!before.records().contains(name)) added.push_back(type);
+  }
+  for (const auto& [name, type] : before.records()) {
+    std::vector<const Type*> candidates;
+    for (auto [next, end] = after.records().equal_range(name); next != end; ++next)
+      candidates.push_back(next->second);
+    // One that is gone may only be out of use. If a new one has its members, it is renamed.
+    const auto shares_a_name = [&, old = type](const Type* other) {
+      return !(old->fields.empty() && old->enumerators.empty()) &&
+             std::ranges::all_of(
+                 old->fields,
+                 [&](const Field& field) { return other->field(field.name) != nullptr; }) &&
+             std::ranges::all_of(old->enumerators, [&](const auto& one) {
+               return other->enumerator_value(one.first) != nullptr;
+             });
+    };
+    if (candidates.empty())
+      std::ranges::copy_if(added, std::back_inserter(candidates), shares_a_name);
+    Difference found;
+    for (const Type* candidate : candidates) {
+      found = shapes.between(*type, *candidate);
+      if (!found) break;
+    }
+    if (found) findings.obstacles.push_back(other_layout(name, *found));
+  }
+}
+
+// C uses these for constants too. Only a number that passes to another name shows that they stand
+// for states.
+void check_unnamed_enums(const Catalogue& before, const Catalogue& after, Findings& findings) {
+  std::multimap<std::string_view, const Type*> by_enumerator;
+  for (const Type* type : after.unnamed_enums()) {
+    for (const auto& [name, number] : type->enumerators) by_enumerator.emplace(name, type);
+  }
+  for (const Type* type : before.unnamed_enums()) {
+    for (const auto& [name, number] : type->enumerators) {
+      const auto [first, end] = by_enumerator.equal_range(name);
+      const auto passes_it_on = [&, &name = name, &number = number](const auto& entry) {
+        const std::string* const heir = entry.second->enumerator_name(number);
+        const int64_t* const heirs_own = heir != nullptr ? type->enumerator_value(*heir) : nullptr;
+        return *entry.second->enumerator_value(name) != number && heir != nullptr &&
+               (heirs_own == nullptr || *heirs_own != number);
+      };
+      if (first == end || !std::all_of(first, end, passes_it_on)) continue;
+      findings.obstacles.push_back(
+          other_layout(name, between_enums(*type, *first->second).value_or("")));
+      break;
+    }
+  }
+}
+
+// A pointer to a virtual method is the number of its slot.
+Difference between_vtables(const Placement& placement, const elf::Symbol& old,
+                           const elf::Symbol& now) {
+  const auto slots_of = [](const Build& build, const elf::Symbol& vtable) {
+    std::map<std::string_view, std::set<size_t>> slots;
+    for (size_t slot = 0;
+         const uint64_t word : elf::table<uint64_t>(build.bytes(vtable.address, vtable.size))) {
+      if (const elf::Symbol* method = build.file().symbol_at(word))
+        slots[method->name].insert(slot);
+      ++slot;
+    }
+    return slots;
+  };
+  const auto after = slots_of(placement.patch(), now);
+  for (const auto& [method, slots] : slots_of(placement.recorded(), old)) {
+    const auto found = after.find(method);
+    if (found != after.end() && slots.size() == 1 && !found->second.contains(*slots.begin()))
+      return fmt::format("it moves {}", elf::demangle(method));
+  }
+  return std::nullopt;
+}
+
+void check_symbols(const Placement& placement, Shapes& shapes, Findings& findings) {
+  const types::Program &recorded = placement.recorded().program(),
+                       &patched = placement.patch().program();
+  for (const elf::Symbol& old : recorded.file().symbols()) {
+    const elf::Symbol* const now = placement.counterparts().of(old);
+    if (now == nullptr) continue;
+    const auto *before = recorded.types().global(old), *after = patched.types().global(*now);
+    const Type *held = recorded.types().callable_of(old),
+               *holds = patched.types().callable_of(*now);
+    const Difference found =
+        before != nullptr && after != nullptr ? shapes.between_uses(*before->type, *after->type)
+        : held != nullptr && holds != nullptr ? shapes.between_uses(*held, *holds)
+        : types::is_vtable(old)               ? between_vtables(placement, old, *now)
+                                              : std::nullopt;
+    if (!found) continue;
+    if (old.address >= ingame::kGlobalsAddress) {
+      if (old.size == now->size)
+        findings.obstacles.push_back(other_layout(recorded.path_of(old), *found));
+    } else {
+      findings.if_pointed_to.push_back(
+          {old.address, held != nullptr ? 1 : old.size,
+           other_layout(
+               held != nullptr ? "what a stored lambda captures" : types::display_name(old),
+               *found)});
+    }
+  }
+}
+
+}  // namespace
+
+void check_layouts(const Placement& placement, Findings& findings) {
+  const Catalogue& before = placement.recorded().program().types();
+  const Catalogue& after = placement.patch().program().types();
+  if (!before.has_debug_information() || !after.has_debug_information()) {
+    findings.obstacles.push_back(
+        {Reason::kBuild, "",
+         fmt::format("the {} has no debug information, by which to compare their types",
+                     after.has_debug_information() ? "recorded build" : "patch"),
+         "Do not strip a game's library."});
+    return;
+  }
+  Shapes shapes(before, after);
+  check_records(before, after, shapes, findings);
+  check_unnamed_enums(before, after, findings);
+  check_symbols(placement, shapes, findings);
+  if (before.root() == nullptr || after.root() == nullptr) return;
+  if (const Difference found = shapes.between_uses(*before.root(), *after.root()))
+    findings.obstacles.push_back(other_layout("the world's root", *found));
+}
+
+}  // namespace tickrec::graft

@@ -1,0 +1,97 @@
+#include "graft/parked.hpp"
+
+#include <ucontext.h>
+
+#include <set>
+
+namespace tickrec::graft {
+namespace {
+
+constexpr uint64_t kWordBytes = 8;
+
+Obstacle parked_in(const elf::Symbol& function, std::string_view waiter) {
+  const std::string name = elf::demangle(function.name.substr(0, function.name.find('.')));
+  return {Reason::kParkedCode, name,
+          fmt::format("a {} waits inside {}, which the patch changes", waiter, name),
+          "Make the change in a function that does not wait, and that is not inlined into one."};
+}
+
+bool follows_a_call(const Build& build, uint64_t address) {
+  constexpr uint64_t kLongestCallBytes = 7;
+  const BytesView code = build.bytes(address - kLongestCallBytes, kLongestCallBytes);
+  for (size_t at = 0; at + 1 < code.size(); ++at) {
+    if ((code[at] == '\xff' && (code[at + 1] & 0x38) == 0x10) ||
+        (code[at] == '\xe8' && at + 1 + sizeof(int32_t) == code.size()))
+      return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+// Its frame points to the part that resumes it, and a compiler lays that frame out as it likes.
+void find_changed_coroutines(const Placement& placement, Findings& findings) {
+  for (const auto& [function, entry] : placement.entries()) {
+    const std::optional<PieceId> id = placement.patch().piece_at(function);
+    for (const elf::Symbol* old : placement.recorded().symbols_in(entry, 1)) {
+      const std::string stem = stem_of(old->name);
+      if (id && placement.is_changed(*id) &&
+          (stem.ends_with(".actor") || stem.ends_with(".resume")))
+        findings.if_pointed_to.push_back({entry, 1, parked_in(*old, "coroutine")});
+    }
+  }
+}
+
+std::vector<Obstacle> parked_fibres(const Placement& placement, BytesView world) {
+  const Build& recorded = placement.recorded();
+  if (recorded.file().symbol_named("__wrap_makecontext") == nullptr) return {};
+  const auto word = [&](uint64_t offset) {
+    uint64_t value = 0;
+    std::memcpy(&value, &world[offset], sizeof value);
+    return value;
+  };
+  constexpr uint64_t kRegisters = offsetof(ucontext_t, uc_mcontext.gregs);
+  std::set<uint64_t> returns;
+  std::map<uint64_t, uint64_t> stacks;  // The lowest offset in use, by that of the top.
+  for (uint64_t at = 0; at + sizeof(ucontext_t) <= world.size(); at += kWordBytes) {
+    const uint64_t next = word(at + kRegisters + REG_RIP * kWordBytes);
+    if (next < ingame::kLibraryAddress || next >= ingame::kRuntimeAddress) continue;
+    const uint64_t pointer = word(at + kRegisters + REG_RSP * kWordBytes) - ingame::kWorldAddress;
+    const uint64_t stack = word(at + offsetof(ucontext_t, uc_stack.ss_sp)) - ingame::kWorldAddress;
+    const uint64_t size = word(at + offsetof(ucontext_t, uc_stack.ss_size));
+    if (stack > world.size() || size > world.size() - stack || pointer - stack >= size) continue;
+    returns.insert(next);
+    stacks.emplace(stack + size, pointer);
+  }
+  for (uint64_t at = 0; const auto& [top, pointer] : stacks) {
+    for (at = std::max(at, pointer); at + kWordBytes <= top; at += kWordBytes) {
+      if (recorded.region_of(word(at)) == Region::kCode) returns.insert(word(at));
+    }
+  }
+
+  std::vector<Obstacle> obstacles;
+  for (const uint64_t address : returns) {
+    const elf::Symbol* const function = recorded.file().symbol_at(address - 1);
+    if (function == nullptr || address == function->address + function->size ||
+        !follows_a_call(recorded, address) ||
+        placement.kept().overlaps(function->address + function->size - 1))
+      continue;
+    obstacles.push_back(parked_in(*function, "fibre"));
+  }
+  return obstacles;
+}
+
+std::optional<Obstacle> replaced_code_at(const Placement& placement, uint64_t address) {
+  if (placement.recorded().region_of(address) != Region::kCode ||
+      placement.kept().overlaps(address))
+    return std::nullopt;
+  const elf::Symbol* const function = placement.recorded().file().symbol_at(address);
+  if (function != nullptr && function->address != address) return parked_in(*function, "fibre");
+  const std::string name = function != nullptr ? types::display_name(*function)
+                                               : fmt::format("the code at {:#x}", address);
+  return Obstacle{Reason::kRetiredSymbol, name,
+                  fmt::format("the world leads to {}, which the patch lacks", name),
+                  "Keep it in the patch as it was."};
+}
+
+}  // namespace tickrec::graft
