@@ -47,11 +47,13 @@ bool are_set_up_alike(const Snapshot& ours, const Snapshot& theirs, const Occasi
                           {.ignored_paths = occasion.trial.ignored_paths});
 }
 
-// The code that ran before step 1 has left its work in the world, and will not run again.
-std::optional<Obstacle> test_set_up(const Bytes& base, const Bytes& grafted, Occasion& occasion) {
+// The code that ran before step 1 has left its work in the world, and will not run again. Gives the
+// step 0 that both builds make, or else adds an obstacle to `found`.
+std::optional<Snapshot> shared_step_0(const Bytes& base, const Bytes& grafted, Occasion& occasion,
+                                      std::vector<Obstacle>& found) {
   auto opening = open_room(base, occasion.recording, occasion.trial.player);
   const auto theirs = open_room(grafted, occasion.recording, occasion.patch_player).get();
-  const auto ours = opening.get();
+  auto ours = opening.get();
   Obstacle obstacle = obstacle_of(graft::other_set_up());
   if (!ours) {
     obstacle.what = "the recorded build does not open its room again, so set-up cannot be compared";
@@ -59,9 +61,10 @@ std::optional<Obstacle> test_set_up(const Bytes& base, const Bytes& grafted, Occ
   } else if (!theirs) {
     obstacle.what = "the patched build cannot open a room as the recorded one did";
   } else if (ours->messages == theirs->messages && are_set_up_alike(*ours, *theirs, occasion)) {
-    return std::nullopt;
+    return ours;
   }
-  return obstacle;
+  found.push_back(std::move(obstacle));
+  return std::nullopt;
 }
 
 }  // namespace
@@ -79,18 +82,22 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
       *base.program, *occasion.patched, graft::Options{.afresh = occasion.trial.player.afresh});
   std::vector<Obstacle> found;
   std::ranges::transform(graft->obstacles(), std::back_inserter(found), obstacle_of);
-  std::ranges::transform(graft->obstacles_in(base.world->view()), std::back_inserter(found),
-                         obstacle_of);
   std::optional<SwappedWorld> swapped;
   if (scripts::changes_assets(*base.program, *occasion.patched)) {
     swapped = swap_scripts_in(base, occasion);
     found.insert(found.end(), swapped->obstacles.begin(), swapped->obstacles.end());
   }
+  std::vector<graft::Obstacle> in_world = graft->obstacles_in(base.world->view());
+  // Step 0 vouches for the statics that were built by then.
+  const bool doubts_statics =
+      std::ranges::count(in_world, graft::Reason::kStaticSetUp, &graft::Obstacle::reason) > 0;
   if (graft->obstacles().empty() &&
-      (swapped ? swapped->obstacles.empty() : graft->may_change_step_0())) {
-    if (auto obstacle = test_set_up(base.library, graft->library(), occasion))
-      found.push_back(*std::move(obstacle));
+      (swapped ? swapped->obstacles.empty() : graft->may_change_step_0() || doubts_statics)) {
+    const auto created = shared_step_0(base.library, graft->library(), occasion, found);
+    if (created && doubts_statics)
+      in_world = graft->obstacles_in(base.world->view(), created->world->view());
   }
+  std::ranges::transform(in_world, std::back_inserter(found), obstacle_of);
   for (const Obstacle& obstacle : found) occasion.note(obstacle);
   if (!found.empty()) return std::nullopt;
 
