@@ -9,6 +9,9 @@
 // objects of their own, which rooms that read the same files share. See docs/formats/readings.md.
 namespace tickrec::format {
 
+// More of one step's readings than this go into objects, which other rooms can share.
+constexpr size_t kReadingBytesInRun = 64 << 10;
+
 // Returns the readings with all but about twice `kept_bytes` of them replaced by the names of
 // objects, which it adds to `objects`.
 Bytes store_readings(BytesView readings, size_t kept_bytes, std::vector<Object>& objects);

@@ -8,8 +8,6 @@ namespace {
 
 // For a room that pauses or runs slowly. One that keeps time fills its runs sooner.
 constexpr os::Duration kMaxRunAge = std::chrono::milliseconds(1500);
-// More of one step's readings than this go into objects, which other rooms can share.
-constexpr size_t kReadingBytesInRun = 64 * limits::kKiB;
 
 }  // namespace
 
@@ -48,7 +46,8 @@ void LogWriter::append(StepRecord record) {
   skip_to(record.step);
   if (run_.empty()) run_started_ = session_.now();
   next_ = record.step + 1;
-  record.readings = format::store_readings(record.readings, kReadingBytesInRun, run_objects_);
+  record.readings =
+      format::store_readings(record.readings, format::kReadingBytesInRun, run_objects_);
   run_bytes_ += record.actions.size() + record.readings.size();
   run_.push_back(std::move(record));
   const uint64_t full_steps = std::min(format::kMaxRunSteps, session_.steps_in(1));

@@ -13,6 +13,7 @@
 #include "rerun/process/absent_chunks.hpp"
 #include "rerun/process/changed_lines.hpp"
 #include "rerun/process/channel.hpp"
+#include "rerun/process/conversion.hpp"
 #include "rerun/process/interruption.hpp"
 #include "rerun/process/player.pb.h"
 #include "rerun/process/sandbox.hpp"
@@ -92,6 +93,10 @@ class Child {
       case Order::MEASURE:
         begin_readings(order);
         answer_.set_world_bytes(game_->world_bytes(order.config()));
+        return true;
+      case Order::CONVERT:
+        begin_readings(order);
+        convert_world_file(order.conversion(), *game_, read_file(library_path()), answer_);
         return true;
       case Order::HASH_FROM_SCRATCH:
         find_changes();

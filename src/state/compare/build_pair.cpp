@@ -15,7 +15,6 @@
 namespace tickrec::types {
 namespace {
 
-// A control's build is the original with its symbols moved, and its debug information as it was.
 bool have_same_types(const Program& one, const Program& other) {
   const auto is_same = [&](std::string_view name) {
     const elf::Section* ours = one.file().section(name);
@@ -158,13 +157,13 @@ std::string_view coroutine_of(const elf::Symbol& code) {
 
 }  // namespace
 
-BuildPair::BuildPair(const Program& original, const Program& patched, MockChanges mocked)
+BuildPair::BuildPair(const Program& original, const Program& patched)
     : programs_{&original, &patched},
       types_(types_of(original, patched)),
       relocation_(original, patched),
       lambdas_(*this),
       renumbered_enums_(find_renumbered_enums(types_)),
-      matches_(std::move(mocked), renumbered_enums_, find_reshaped_structs(types_)) {
+      matches_(renumbered_enums_, find_reshaped_structs(types_)) {
   match_records();
   match_closures();
   match_globals();
@@ -380,15 +379,6 @@ bool BuildPair::may_be_taken_for(const Match& element, uint64_t block_bytes) con
            (other.fields.front().type == &type ||
             other.fields.front().type->size == type.fields.front().type->size);
   });
-}
-
-MockChanges BuildPair::changed_structs() const {
-  MockChanges names;
-  for (const Change& change : changes_) {
-    if (!change.is_closure && change.match->original().kind == Kind::kStruct)
-      names[change.scope] |= change.match->must_move;
-  }
-  return names;
 }
 
 const BuildPair::VtablePointer& BuildPair::vtable_pointer(uint64_t address) {

@@ -26,7 +26,7 @@ class BuildPair {
     bool is_closure = false;
   };
 
-  BuildPair(const Program& original, const Program& patched, MockChanges mocked = {});
+  BuildPair(const Program& original, const Program& patched);
   BuildPair(const BuildPair&) = delete;
 
   // For a graft, which has each thing at the address that the original has it at.
@@ -56,8 +56,6 @@ class BuildPair {
   // For values of the type `element` that were only inferred to fill a block: whether the patch
   // changes a type that the block may hold instead.
   bool may_be_taken_for(const Match& element, uint64_t block_bytes) const;
-  // The structs whose values a hand-over rebuilds.
-  MockChanges changed_structs() const;
 
   // Those in the world that both have, in the original's order.
   const std::vector<Global>& globals() const { return globals_; }

@@ -28,13 +28,6 @@ std::string plain_name_of(const elf::Symbol& symbol) {
   return name.substr(name.rfind(':') + 1);
 }
 
-// Not the compiler's, the standard library's or tickrec's, and not outside the world.
-bool is_own_data(const elf::Symbol& symbol) {
-  const bool is_outside =
-      symbol.address >= ingame::kRuntimeAddress && symbol.address < ingame::kGlobalsAddress;
-  return symbol.kind == elf::Symbol::Kind::kObject && !is_outside && !is_tools_own(symbol);
-}
-
 // A text by itself is preferred to the same letters at the end of a longer one.
 std::optional<uint64_t> find_text(const elf::File& file, std::string_view literal,
                                   uint64_t likely) {
@@ -214,41 +207,6 @@ std::vector<const elf::Symbol*> Relocation::duplicate_ids(const ByStem& symbols,
     return std::tuple(symbol->name.size(), symbol->name, symbol->number);
   });
   return found;
-}
-
-std::vector<elf::Run> Relocation::parted_data() const {
-  std::vector<elf::Run> runs;
-  std::optional<uint64_t> last_distance;
-  std::set<uint64_t> distances;
-  uint64_t taken_until = 0;
-  for (const elf::Symbol& symbol : original_.file().symbols()) {
-    const elf::Symbol* patched = is_own_data(symbol) ? counterpart(symbol) : nullptr;
-    if (patched == nullptr || symbol.address < taken_until) continue;
-    const uint64_t distance = patched->address - symbol.address;
-    const bool starts_globals =
-        taken_until < ingame::kGlobalsAddress && symbol.address >= ingame::kGlobalsAddress;
-    if (distance != last_distance || starts_globals) runs.emplace_back();
-    runs.back().push_back(&symbol);
-    distances.insert(distance);
-    last_distance = distance;
-    taken_until = symbol.address + symbol.size;
-  }
-  if (distances.size() < 2) runs.clear();
-  return runs;
-}
-
-bool Relocation::moves_code() const {
-  const auto literals = [](const Program& program) {
-    const elf::Section* section = program.file().section(".rodata");
-    return section != nullptr ? std::pair(section->address, section->data.size())
-                              : std::pair<uint64_t, size_t>();
-  };
-  if (literals(original_) != literals(patched_)) return true;
-  return std::ranges::any_of(original_.file().symbols(), [this](const elf::Symbol& symbol) {
-    const elf::Symbol* patched = counterpart(symbol);
-    return patched == nullptr ? symbol.kind == elf::Symbol::Kind::kFunction
-                              : patched->address != symbol.address;
-  });
 }
 
 std::optional<uint64_t> Relocation::translate(uint64_t address) {

@@ -4,7 +4,6 @@
 #include <unordered_map>
 #include <vector>
 
-#include "game/elf/displacement.hpp"
 #include "state/types/world_view.hpp"
 
 namespace tickrec::types {
@@ -26,10 +25,6 @@ class Relocation {
   bool has_namesakes(const elf::Symbol& original) const;
   // Whether no symbol of the original has this one of the patch's for its counterpart.
   bool is_new(const elf::Symbol& patched) const;
-  bool moves_code() const;
-  // The game's own constants and globals, cut wherever the patch changes the distance from one to
-  // the next. Empty if it changes none.
-  std::vector<elf::Run> parted_data() const;
 
   // For an address that the original holds(). Nothing if the patch has no such thing.
   std::optional<uint64_t> translate(uint64_t address);

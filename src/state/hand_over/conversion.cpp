@@ -21,27 +21,23 @@ bool can_be_zeros(const Type& type) {
                              [](const Field& field) { return can_be_zeros(*field.type); });
 }
 
-bool write_number(const Type& type, uint64_t address, int64_t number) {
-  const auto real = static_cast<double>(number);
-  const bool is_real = type.kind == Kind::kFloat;
-  const void* bytes = is_real ? static_cast<const void*>(&real) : &number;
-  return convert_number({.kind = is_real ? Kind::kFloat : Kind::kInt, .size = sizeof number},
-                        {static_cast<const char*>(bytes), sizeof number}, type, at(address));
-}
-
-// In a value that is all zeros. Its strings become empty ones.
-void make_up(const Type& type, uint64_t address, int64_t number) {
-  if (type.is_number()) {
-    while (!write_number(type, address, number) && number != 0) number /= 2;
-  } else if (type.kind == Kind::kString) {
+// In a value that is all zeros. Its strings become empty ones. False if it needs more than that.
+bool make_empty(const Type& type, uint64_t address) {
+  if (can_be_zeros(type)) return true;
+  bool is_whole = !type.is_polymorphic;
+  if (type.kind == Kind::kString) {
     const uint64_t text = address + type.size - kShortTextBytes;
     std::memcpy(at(text - 2 * sizeof text), &text, sizeof text);
   } else if (type.kind == Kind::kStruct) {
-    for (const Field& field : type.fields) make_up(*field.type, address + field.offset, number);
+    for (const Field& field : type.fields)
+      is_whole &= make_empty(*field.type, address + field.offset);
   } else if (type.kind == Kind::kArray) {
     for (uint64_t i = 0; i < type.length(); ++i)
-      make_up(*type.element, address + i * type.element->size, number);
+      is_whole &= make_empty(*type.element, address + i * type.element->size);
+  } else {
+    return false;
   }
+  return is_whole;
 }
 
 // An element that is in use got its new fields from the code that filled it in, not from the
@@ -58,7 +54,6 @@ class Converter {
       : game_(destination.game),
         patched_(destination.world),
         first_values_(destination.first_values),
-        made_up_(destination.made_up),
         is_dead_(is_dead) {}
 
   void convert_slot(const Match& match, const char* from, uint64_t to, Defaults defaults) {
@@ -84,7 +79,7 @@ class Converter {
   }
 
  private:
-  Destination destination() const { return {game_, patched_, first_values_, made_up_}; }
+  Destination destination() const { return {game_, patched_, first_values_}; }
 
   // Nothing would free what a dead value's constructor allocates.
   bool may_construct(const Type& type) const {
@@ -175,17 +170,13 @@ class Converter {
     const FirstValue* first = found != first_values_.end() ? &found->second : nullptr;
     const bool stays_blank =
         defaults == Defaults::kBlank && (first == nullptr || first->has_unused_zeros);
-    const bool may_be_zeros = stays_blank || defaults == Defaults::kZeros;
-    if (first != nullptr && first->unknown.empty() && !stays_blank) {
+    if (first != nullptr && !stays_blank) {
       place_copy(first->bytes, type, to);
-    } else if ((may_be_zeros || is_dead_) && may_construct(type)) {
+    } else if (may_construct(type)) {
       game_.construct(type.construct, to, 1);
-    } else if (is_dead_) {
-      made_up_.fields.insert(key);
-      make_up(type, to, made_up_.number);
-    } else if (!may_be_zeros || !can_be_zeros(type)) {
-      refuse_hand_over(fmt::format("{} is new, and nothing says what value it would have by now{}",
-                                   key, first != nullptr ? ": " + first->unknown : ""));
+    } else if (!make_empty(type, to) && !is_dead_) {
+      refuse_hand_over(
+          fmt::format("{} is new, and a new room does not show how to construct it", key));
     }
   }
 
@@ -252,7 +243,6 @@ class Converter {
   game::Game& game_;
   const WorldView& patched_;
   const FirstValues& first_values_;
-  MadeUp& made_up_;
   const bool is_dead_;
 };
 
@@ -283,25 +273,6 @@ void convert_remains(const Match& match, const char* from, uint64_t to, uint64_t
     std::fill_n(at(target), match.size(kPatched), '\0');
     converter.convert_each(match, value.data(), target, 1, Defaults::kNone);
   }
-}
-
-void add_fields_without_defaults(const Match& match, Defaults defaults,
-                                 std::set<std::string>& keys) {
-  const Type& patched = match.patched();
-  if (!match.has_new_fields || patched.kind == Kind::kUnion) return;
-  if (patched.construct != 0) defaults = Defaults::kInPlace;
-  if (patched.kind == Kind::kArray)
-    return add_fields_without_defaults(*match.element, for_elements(match, defaults), keys);
-  if (patched.kind == Kind::kOptional)
-    return add_fields_without_defaults(*match.element, Defaults::kNone, keys);
-  if (patched.kind == Kind::kVariant) defaults = Defaults::kNone;
-  for (const Field& field : patched.fields) {
-    if (patched.kind == Kind::kStruct && defaults != Defaults::kInPlace &&
-        match.is_new(field, kPatched))
-      keys.insert(key_of_field(patched, field));
-  }
-  for (const Match::Member& member : match.members)
-    add_fields_without_defaults(*member.match, defaults, keys);
 }
 
 }  // namespace tickrec::types

@@ -14,10 +14,6 @@ namespace tickrec::types {
 struct FirstValue {
   Bytes bytes;                    // As portable_copy() gives them.
   bool has_unused_zeros = false;  // Values that are all zeros are spare, and stay so.
-  std::string unknown;            // If it has no one first value: why, as a clause.
-  // Values that are made later may well start otherwise, as by a constructor's argument. Not so for
-  // the root, a described struct, or a counter: one that starts at zero and is seen to change.
-  bool may_vary = false;
 };
 using FirstValues = std::map<std::string, FirstValue>;  // By key_of_field().
 

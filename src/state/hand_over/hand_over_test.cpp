@@ -60,7 +60,7 @@ Outcome run_patched(const std::string& variant) {
   const HandOver hand_over(zoo::program("original"), zoo::program(variant));
   game::PrivateRoom room(zoo::library(variant));
   room.map(hand_over.world_bytes(original), original);
-  Outcome outcome{.notes = hand_over.carry_out(original, room.game()).notes};
+  Outcome outcome{.notes = hand_over.carry_out(original, room.game())};
 
   Comparison comparison({zoo::program("original"), original},
                         {zoo::program(variant), room.world()});
@@ -159,6 +159,14 @@ TEST(HandOver, FieldsAreAddedRemovedAndReorderedByName) {
   }
 }
 
+TEST(HandOver, ANewFieldOfWhichNothingIsKnownStartsAtZero) {
+  const Outcome outcome = run_patched("undescribed_field");
+  EXPECT_THAT(outcome.notes, Contains("zoo::Circling::radius is new"));
+  EXPECT_EQ(zoo::text_at({zoo::program("undescribed_field"), outcome.last_world},
+                         "animals[0].habit.radius"),
+            "0");
+}
+
 TEST(HandOver, AMapsElementsGainAField) { expect_same_behaviour(run_patched("field_in_map")); }
 
 TEST(HandOver, AnUndescribedHolderOfAChangedTypeIsRebuiltToo) {
@@ -189,7 +197,6 @@ TEST(HandOver, SavedStateGainsAField) {
 }
 
 TEST(HandOver, WhatCannotBeCarriedOverIsRefusedByName) {
-  expect_refusal("undescribed_field", "zoo::Circling::radius is new, and nothing says what value");
   expect_refusal("retyped_field", "from integer of 4 bytes to float");
   expect_refusal("retyped_global", "the global zoo::meals_served cannot be carried over");
   expect_refusal("narrowed", "unsigned integer of 4 bytes cannot hold");

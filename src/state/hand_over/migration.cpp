@@ -36,7 +36,7 @@ bool is_root(const Region& region) { return region.from == nullptr; }
 
 }  // namespace
 
-Migration::Migration(TypedWorld& original, const Census& census, bool is_control)
+Migration::Migration(TypedWorld& original, const Census& census)
     : original_(original), census_(census) {
   for (const Census::Leaf& container : census.packed_containers()) {
     if (container.match->element->same_bytes) continue;
@@ -44,11 +44,7 @@ Migration::Migration(TypedWorld& original, const Census& census, bool is_control
     containers_.emplace(container.address, container);
   }
   for (const Region& region : census.regions()) {
-    try {
-      if (region.match != nullptr && region.global == nullptr) plan(region);
-    } catch (const Error& error) {
-      if (!is_control || error.cause() != Cause::kRefused) throw;
-    }
+    if (region.match != nullptr && region.global == nullptr) plan(region);
   }
   std::ranges::sort(moves_, {}, &Move::from);
   const auto overlap = std::ranges::adjacent_find(
@@ -252,8 +248,8 @@ void Migration::rebuild(const Move& move, const Destination& destination) const 
     std::fill_n(at(region.address), values.size(), '\0');
   }
   if (!region.is_inferred) {
-    return convert_values(match, values.data(), move.to_first, region.count,
-                          is_root(region) ? Defaults::kZeros : Defaults::kNone, destination);
+    return convert_values(match, values.data(), move.to_first, region.count, Defaults::kNone,
+                          destination);
   }
   // The end of a block that a plain pointer leads to was never used, if it is zeros.
   const uint64_t used = (values.find_last_not_of('\0') + region.stride()) / region.stride();
@@ -266,7 +262,7 @@ void Migration::rebuild_saved_state(const Region& region, const Destination& des
   const BytesView saved =
       original_.bytes(world.root, std::max(world.saved_bytes, match.size(kOriginal)));
   std::fill_n(at(world.root), saved.size(), '\0');
-  convert_values(match, saved.data(), world.root, 1, Defaults::kZeros, destination);
+  convert_values(match, saved.data(), world.root, 1, Defaults::kNone, destination);
   std::ranges::copy(saved.substr(match.size(kOriginal)), at(world.root + match.size(kPatched)));
   world.saved_bytes = saved.size() - match.size(kOriginal) + match.size(kPatched);
 }

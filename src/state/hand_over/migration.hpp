@@ -10,9 +10,8 @@ namespace tickrec::types {
 // repairs containers, lists and a short string's pointer to itself alike.
 class Migration {
  public:
-  // Throws kRefused if some such value cannot be rebuilt. For a control, whose types are all as
-  // they were, such a value stays where it is.
-  Migration(TypedWorld& original, const Census& census, bool is_control);
+  // Throws kRefused if some such value cannot be rebuilt.
+  Migration(TypedWorld& original, const Census& census);
 
   // How much more heap the patched world needs.
   uint64_t spare_bytes() const;

@@ -1,5 +1,4 @@
 #include "base/error.hpp"
-#include "game/elf/displacement.hpp"
 #include "state/hand_over/hand_over.hpp"
 
 // Reads the input as a game's library: its ELF tables, its schema and its debug information.
@@ -9,7 +8,6 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const types::Program program(Bytes(reinterpret_cast<const char*>(data), size));
     program.file().imports();
     program.file().needed_libraries();
-    const elf::File displaced(elf::displace(program.file()));
     const types::HandOver hand_over(program, program);
   } catch (const Error&) {
     return 0;

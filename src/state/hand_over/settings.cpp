@@ -25,13 +25,13 @@ class Settings {
   Settings(BuildPair& builds, const WorldView& original, const WorldView& patched)
       : builds_(builds), worlds_{original, patched}, blocks_(patched) {}
 
-  std::set<const elf::Symbol*> to_replace(const std::set<uint64_t>& written) {
+  std::set<const elf::Symbol*> to_replace() {
     std::vector<const elf::Symbol*> changed;
     Both<std::vector<const elf::Symbol*>> fresh_and_kept{builds_.lone_globals(kPatched), {}};
     for (const BuildPair::Global& global : builds_.globals()) {
       const bool is_replaced =
           is_setting(*global.symbols[kOriginal], global.match->original(), global.is_const) &&
-          !written.contains(global.symbols[kOriginal]->address) && is_changed(global);
+          is_changed(global);
       if (is_replaced) changed.push_back(global.symbols[kOriginal]);
       fresh_and_kept[is_replaced ? 0 : 1].push_back(global.symbols[kPatched]);
     }
@@ -159,9 +159,8 @@ bool is_as_linked(const WorldView& world, const elf::Symbol& global) {
 }
 
 std::set<const elf::Symbol*> settings_to_replace(BuildPair& builds, const WorldView& original,
-                                                 const WorldView& patched,
-                                                 const std::set<uint64_t>& written) {
-  return Settings(builds, original, patched).to_replace(written);
+                                                 const WorldView& patched) {
+  return Settings(builds, original, patched).to_replace();
 }
 
 }  // namespace tickrec::types

@@ -15,11 +15,10 @@ bool is_setting(const elf::Symbol& global, const Type& type, bool is_const);
 bool is_as_linked(const WorldView& world, const elf::Symbol& global);
 
 // The original's constants for which the patch's constructors make other values. The world keeps
-// its own copy of any other, and of those at the `written` addresses. `patched` has the original's
+// its own copy of any other. `patched` has the original's
 // heap, and the globals that its own constructors made. Throws kRefused if the world points into
 // one of those constants, or the patch's own globals point into a copy of one that the world keeps.
 std::set<const elf::Symbol*> settings_to_replace(BuildPair& builds, const WorldView& original,
-                                                 const WorldView& patched,
-                                                 const std::set<uint64_t>& written);
+                                                 const WorldView& patched);
 
 }  // namespace tickrec::types

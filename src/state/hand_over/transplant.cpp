@@ -22,13 +22,12 @@ bool is_usual_tag(uint64_t tag) {
 
 }  // namespace
 
-bool Transplant::correct(uint64_t from, char* to, uint64_t size) {
+void Transplant::correct(uint64_t from, char* to, uint64_t size) {
   const ingame::WorldHeader header = original_.header();
   const uint64_t limit = migration_.is_empty() ? header.heap_begin : header.heap_end;
   // An unaligned pointer may begin in the last bytes.
   const uint64_t readable = std::min(size + sizeof(uint64_t), header.heap_end - from);
   const BytesView bytes = original_.bytes(from, readable);
-  bool points_into_library = false;
   for_each_possible_address(bytes, [&](size_t offset) {
     if (offset >= size || offset + sizeof(uint64_t) > readable) return;
     uint64_t word = 0;
@@ -48,16 +47,14 @@ bool Transplant::correct(uint64_t from, char* to, uint64_t size) {
     if (tag != 0 || use.kind == Use::kInteger || (!is_aligned && use.kind != Use::kPointer))
       return check_hidden_pointer(address, pointer, tag);
 
-    points_into_library = points_into_library || pointer < header.heap_begin;
     const std::optional<uint64_t> moved = corrected(address, pointer, use);
     const bool is_past_a_global = from < header.heap_begin && offset + sizeof word > size;
     if (!moved || *moved == pointer || is_past_a_global) return;
-    if (use.is_key && !is_control_)
+    if (use.is_key)
       refuse(address, pointer, "is a key of a table, and points to", "which the patch moves");
     std::memcpy(to + offset, &*moved, sizeof word);
   });
   migration_.replace_words(from, to, size);
-  return points_into_library;
 }
 
 // A pool may link its free slots through their first words, whatever their type has there.
@@ -75,7 +72,7 @@ bool Transplant::is_link_between_slots(uint64_t address, uint64_t pointer) const
     return pointer - bytes.address < size;
   }
   if (slot != census_.slot_at(pointer)) return false;
-  if (!is_control_ && !slot->keeps_first_word())
+  if (!slot->keeps_first_word())
     refuse(address, pointer, "may link a free slot to", "and the patch changes how a slot starts");
   return true;
 }
@@ -163,7 +160,7 @@ std::optional<uint64_t> Transplant::relocated(uint64_t address, uint64_t pointer
       refuse(address, pointer, "points to",
              "and the patch adds, removes or reorders lambdas beside that one, which have only "
              "their numbers for names");
-    if (!is_control_ && builds_.changes_coroutine(*symbol))
+    if (builds_.changes_coroutine(*symbol))
       refuse(address, pointer, "points to",
              "and the patch changes the code of that coroutine, which lays out its frame");
     const bool is_typed =
@@ -206,7 +203,7 @@ bool Transplant::moves(uint64_t pointer) {
 // One that is tagged, unaligned or kept in an integer. Six random bytes often spell some address in
 // a large world, so a tagged one must show more: journal/doubtful-hand-overs.md works out the odds.
 void Transplant::check_hidden_pointer(uint64_t address, uint64_t pointer, uint64_t tag) {
-  if (is_control_ || !moves(pointer)) return;
+  if (!moves(pointer)) return;
   const bool is_in_heap = pointer >= original_.header().heap_begin;
   if (tag != 0) {
     const elf::Symbol* symbol = original_.program().file().symbol_at(pointer);

@@ -14,16 +14,11 @@ namespace tickrec::types {
 class Transplant {
  public:
   Transplant(BuildPair& builds, TypedWorld& original, const Census& census,
-             const Migration& migration, bool is_control)
-      : builds_(builds),
-        original_(original),
-        census_(census),
-        migration_(migration),
-        is_control_(is_control) {}
+             const Migration& migration)
+      : builds_(builds), original_(original), census_(census), migration_(migration) {}
 
-  // For bytes of the original's that have been copied to `to`. Returns whether any word of them
-  // points into the library.
-  bool correct(uint64_t from, char* to, uint64_t size);
+  // For bytes of the original's that have been copied to `to`.
+  void correct(uint64_t from, char* to, uint64_t size);
 
  private:
   // What the type at a word says of it.
@@ -48,7 +43,6 @@ class Transplant {
   TypedWorld& original_;
   const Census& census_;
   const Migration& migration_;
-  const bool is_control_;
   std::set<std::pair<const elf::Symbol*, bool>> checked_targets_;
 };
 

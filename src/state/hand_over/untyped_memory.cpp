@@ -1,7 +1,6 @@
 #include "state/hand_over/untyped_memory.hpp"
 
 #include <algorithm>
-#include <regex>
 
 #include "state/compare/vtables.hpp"
 #include "state/hand_over/refusal.hpp"
@@ -82,15 +81,6 @@ class Checker {
     }
   }
 
-  std::set<std::string> take_guesses() { return std::move(guesses_); }
-
-  void note_reshaped_arrays() {
-    for (const Region& region : census_.regions()) {
-      if (region.is_inferred && is_reshaped_on_a_guess(region))
-        note_guess(sort_of(region), [&] { return census_.path_to(region, region.address); });
-    }
-  }
-
   void check() {
     for (const Region& region : census_.regions()) {
       if (is_runtimes(region) || is_spare_room_of_root(region)) continue;
@@ -100,15 +90,13 @@ class Checker {
           original_.text_at(region.address).value_or("").size() + Block::kMostSpareBytes >=
               region.count;
       const auto place = [&] { return census_.path_to(region, region.address); };
-      const Sort sort = sort_of(region);
       if (region.match != nullptr) {
-        if (region.match->original().is_byte())
-          check_bytes(sort, region.address, region.count, place);
+        if (region.match->original().is_byte()) check_bytes(region.address, region.count, place);
       } else if (!is_string && (!region.is_in_lua || lua::is_userdata(original_, region.address))) {
         const Type* declared =
             region.holder != nullptr ? region.holder->original().element : nullptr;
         if (declared != nullptr && declared->is_byte()) {
-          check_bytes(sort, region.address, region.count, place);
+          check_bytes(region.address, region.count, place);
         } else {
           check(structs_, region.address, region.count, place);
         }
@@ -119,7 +107,7 @@ class Checker {
       const Type& type = leaf.match->original();
       if (type.kind != Kind::kUnion &&
           (type.kind != Kind::kText || !is_only_text(original_.bytes(leaf.address, type.size))))
-        check_bytes({leaf.match, leaf.region->match}, leaf.address, type.size,
+        check_bytes(leaf.address, type.size,
                     [&] { return census_.path_to(*leaf.region, leaf.address); });
     }
     check_unreached_blocks();
@@ -130,18 +118,11 @@ class Checker {
     }
     const ingame::WorldHeader header = original_.header();
     if (const uint64_t size = untyped_saved_bytes(original_, census_); size > 0)
-      check_bytes({}, header.root + header.saved_bytes - size, size,
-                  [] { return "what save writes"; });
+      check_bytes(header.root + header.saved_bytes - size, size, [] { return "what save writes"; });
   }
 
  private:
-  // What holds some memory, and what holds that. One place stands for all of its sort.
-  using Sort = std::pair<const Match*, const Match*>;
   using Place = std::function<std::string()>;
-
-  static Sort sort_of(const Region& region) {
-    return {region.holder, region.from != nullptr ? region.from->match : nullptr};
-  }
 
   // As an allocator leaves it. If those zeros are values after all, they are right in any order,
   // unless something points to one.
@@ -169,23 +150,9 @@ class Checker {
     return !is_pointed_to;
   }
 
-  bool is_reshaped_on_a_guess(const Region& region) const {
-    return !region.match->same_bytes ||
-           builds_.may_be_taken_for(*region.match, region.end() - region.address);
-  }
-
-  // Without its indexes and sizes, a path is the same in any room.
-  void note_guess(Sort sort, const Place& place) {
-    static const std::regex kParticulars(R"(\[\d+\]|\+\d+| -> \(\d+ bytes\))");
-    if (guessed_sorts_.insert(sort).second)
-      guesses_.insert(std::regex_replace(place(), kParticulars, ""));
-  }
-
   // What is declared as bytes is taken to be no more, if the changed types have other homes.
-  void check_bytes(Sort sort, uint64_t address, uint64_t size, const Place& place) {
+  void check_bytes(uint64_t address, uint64_t size, const Place& place) {
     check(homeless_, address, size, place);
-    if (!guessed_sorts_.contains(sort) && find_fitting(structs_, address, size) != nullptr)
-      note_guess(sort, place);
   }
 
   // An offset or a scrambled pointer may lead to one.
@@ -245,16 +212,13 @@ class Checker {
   const BuildPair& builds_;
   TypedWorld& original_;
   const Census& census_;
-  std::set<Sort> guessed_sorts_;
-  std::set<std::string> guesses_;
   std::vector<const Change*> structs_;
   std::vector<const Change*> homeless_;  // Of those, the ones that nothing is declared to hold.
 };
 
 }  // namespace
 
-std::set<std::string> check_untyped_memory(BuildPair& builds, TypedWorld& original,
-                                           const Census& census) {
+void check_untyped_memory(BuildPair& builds, TypedWorld& original, const Census& census) {
   // A pointer to a member is only an offset, into its class or its vtable.
   std::optional<bool> moves_methods;
   for (const Census::Leaf& leaf : census.member_pointers()) {
@@ -267,13 +231,7 @@ std::set<std::string> check_untyped_memory(BuildPair& builds, TypedWorld& origin
                                    is_to_method ? "virtual functions" : "fields"));
     }
   }
-  Checker checker(builds, original, census);
-  if (!builds.changes().empty()) checker.check();
-  checker.note_reshaped_arrays();
-  std::set<std::string> guesses = checker.take_guesses();
-  if (untyped_saved_bytes(original, census) > 0 && builds.changes_save())
-    guesses.emplace(kNewSavedState);
-  return guesses;
+  if (!builds.changes().empty()) Checker(builds, original, census).check();
 }
 
 }  // namespace tickrec::types

@@ -227,6 +227,10 @@ void Catalogue::choose_root(const elf::File& library, uint64_t schema_address, c
   root_ = fitting.size() == 1 ? &add_description(*fitting.front(), schema) : &schema;
 }
 
+bool Catalogue::rename(const Rename& rename) {
+  return std::ranges::count_if(types_, [&](Type& type) { return rename.apply_to(type); }) > 0;
+}
+
 const Catalogue::Global* Catalogue::global(const elf::Symbol& symbol) const {
   const auto found = globals_.find(key_of(symbol));
   return found != globals_.end() ? &found->second : nullptr;

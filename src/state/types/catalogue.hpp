@@ -7,7 +7,7 @@
 
 #include "game/elf/file.hpp"
 #include "state/types/named_numbers.hpp"
-#include "state/types/type.hpp"
+#include "state/types/rename.hpp"
 
 namespace tickrec::types {
 
@@ -30,6 +30,9 @@ class Catalogue {
   Catalogue(const Catalogue&) = delete;
 
   bool has_debug_information() const { return has_debug_information_; }
+
+  // False if no type has that name.
+  bool rename(const Rename& rename);
 
   // Null if the game has no schema, which leaves root_candidates().
   const Type* root() const { return root_; }

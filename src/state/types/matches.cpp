@@ -293,13 +293,10 @@ const Match& Matches::match(const Type& original, const Type& patched) {
   known_[types] = &made;
 
   made.is_compatible = are_compatible(original, patched);
-  const auto mock = mocked_.find(original.name);
-  const bool is_mocked = mock != mocked_.end();
-  made.must_move = original.size != patched.size || (is_mocked && mock->second);
-  made.same_bytes = !made.must_move && !is_mocked && original.kind == patched.kind &&
-                    original.bit_count == patched.bit_count &&
-                    original.first_bit == patched.first_bit &&
-                    original.flag_values == patched.flag_values;
+  made.must_move = original.size != patched.size;
+  made.same_bytes =
+      !made.must_move && original.kind == patched.kind && original.bit_count == patched.bit_count &&
+      original.first_bit == patched.first_bit && original.flag_values == patched.flag_values;
   made.is_plain = original.is_number() || original.is_storage() || original.kind == Kind::kStruct ||
                   original.kind == Kind::kArray;
   made.same_bytes = made.same_bytes && made.is_compatible;

@@ -76,9 +76,6 @@ struct Match {
 
 bool is_one_or_array_of(const Type& type, const Type& wanted);
 
-// For a control: the structs that count as changed though they are not, each with its `must_move`.
-using MockChanges = std::map<std::string, bool>;
-
 // Matches two builds' types, field by field, by name.
 //
 // Raw memory that has room for as many values of a changed struct in one build as in the other is a
@@ -87,11 +84,9 @@ class Matches {
  public:
   // `renumbered` are enums, and `reshaped` are the structs whose size or number of fields the patch
   // changes.
-  explicit Matches(MockChanges mocked = {}, std::vector<Both<const Type*>> renumbered = {},
+  explicit Matches(std::vector<Both<const Type*>> renumbered = {},
                    std::vector<Both<const Type*>> reshaped = {})
-      : mocked_(std::move(mocked)),
-        renumbered_(std::move(renumbered)),
-        reshaped_(std::move(reshaped)) {}
+      : renumbered_(std::move(renumbered)), reshaped_(std::move(reshaped)) {}
   Matches(const Matches&) = delete;
 
   // It lasts as long as this does.
@@ -106,7 +101,6 @@ class Matches {
   void match_alternatives(Match& variant);
   void match_indexes(Match& array) const;
 
-  const MockChanges mocked_;
   const std::vector<Both<const Type*>> renumbered_;
   const std::vector<Both<const Type*>> reshaped_;
   std::deque<Type> pools_;

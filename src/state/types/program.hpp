@@ -24,6 +24,8 @@ class Program {
   const Type* schema() const { return schema_; }
   // The first call, from any thread, reads the debug information.
   const Catalogue& types() const;
+  // Before anything else has used its types. False if it has no such name.
+  bool rename(const Rename& rename) { return types(), types_->rename(rename); }
 
   // Whether `address` is in the library: its code, its constants or its globals.
   bool holds(uint64_t address) const {

@@ -1,0 +1,105 @@
+#include "rerun/rebase/conversion.hpp"
+
+#include "base/readings.hpp"
+#include "base/text.hpp"
+#include "sdk/capture/hasher.hpp"
+#include "state/hand_over/births.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+constexpr uint64_t kSecondsInNewRoom = 60;
+
+// The window's inputs, from step 2 on. Its players join in step 1.
+std::deque<StepRecord> steps_for_new_room(const Snapshot& recorded, const Occasion& occasion) {
+  const Bytes& set_up = occasion.recording.set_up_readings();
+  std::deque<StepRecord> steps{{.step = Step(0), .readings = set_up},
+                               {.step = Step(1), .readings = clock_after(set_up, 1)}};
+  const Step last =
+      std::min(occasion.trial.steps.last,
+               recorded.step + kSecondsInNewRoom * occasion.recording.session().steps_per_second());
+  std::set<uint32_t> seen{0};
+  for (const StepRecord& late : LogCursor(recorded.log_cursor).take({recorded.step + 1, last})) {
+    for (const Action& action : unpack_actions(late.actions)) {
+      if (seen.insert(action.client).second && action.kind != TICKREC_ACTION_JOIN)
+        append_action(steps[1].actions, {.kind = TICKREC_ACTION_JOIN, .client = action.client});
+    }
+    steps.push_back(
+        {.step = Step(steps.size()), .actions = late.actions, .readings = late.readings});
+  }
+  return steps;
+}
+
+// Debug information has no default values, so the build shows them in a room of its own.
+types::FirstValues learn_first_values(const Snapshot& recorded, const Occasion& occasion) {
+  types::Births births(*recorded.program, *occasion.patched);
+  if (births.has_seen_enough()) return {};
+  const format::SessionInfo& session = occasion.recording.session();
+  std::deque<StepRecord> steps = steps_for_new_room(recorded, occasion);
+  const StepRange all{Step(0), steps.back().step};
+  try {
+    Replay room(session,
+                {.library = *occasion.trial.patched,
+                 .log_cursor = LogCursor(std::move(steps)),
+                 .program = occasion.patched,
+                 .seed = session.seed()},
+                all, {.player = occasion.patch_player.silent(), .watch = true, .verify = false});
+    births.look(room.world().world());
+    while (!room.at_end() && !births.has_seen_enough()) {
+      room.advance();
+      births.look(room.world().world());
+    }
+  } catch (const Stopped&) {
+    return births.first_values();  // What it made until then still counts.
+  } catch (const Unrecorded&) {
+    return births.first_values();
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kRefused) throw;
+  }
+  return births.first_values();
+}
+
+}  // namespace
+
+Snapshot convert_world(const Snapshot& recorded, const std::vector<std::string>& renames,
+                       const Occasion& occasion, std::vector<std::string>& notes) {
+  const BytesView world = recorded.world->view();
+  Order order;
+  order.set_kind(Order::CONVERT);
+  Conversion& conversion = *order.mutable_conversion();
+  conversion.set_world_bytes(world.size());
+  conversion.set_library_bytes(recorded.library.size());
+  for (const std::string& rename : renames) conversion.add_renames(rename);
+  for (const auto& [key, value] : learn_first_values(recorded, occasion)) {
+    FirstValue& first = *conversion.add_first_values();
+    first.set_key(key);
+    first.set_value(value.bytes);
+    first.set_has_unused_zeros(value.has_unused_zeros);
+  }
+
+  Player player(occasion.patch_player);
+  WorldFile& file = player.file();
+  file.clear(world.size() + ingame::round_up(recorded.library.size(), ingame::kWorldGrainBytes));
+  file.write(0, world);
+  file.write(world.size(), recorded.library);
+  player.load(*occasion.trial.patched);
+  player.send_readings(occasion.recording.set_up_readings());  // For its constructors.
+  player.send(order);
+  const Answer answer = player.receive("while its world was converted");
+  for (const std::string& note : answer.notes()) notes.push_back(printable(note));
+
+  file.follow_size();
+  const BytesView converted = file.view().substr(0, answer.world_bytes());
+  Snapshot snapshot{.step = recorded.step,
+                    .hash = capture::hash_from_scratch(converted),
+                    .world = std::make_shared<WorldFile>(),
+                    .library = *occasion.trial.patched,
+                    .log_cursor = recorded.log_cursor,
+                    .program = occasion.patched,
+                    .messages = recorded.messages};
+  snapshot.world->clear(converted.size());
+  snapshot.world->write(0, converted);
+  return snapshot;
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "rerun/replay/replay.hpp"
+
+namespace tickrec::rerun {
+
+// What a new mark has of its own. The rest is as in the recording that it comes from.
+struct NewMark {
+  SessionId session;
+  MarkId mark;
+  Bytes hold;
+  std::string origin;  // Sentences that its note starts with.
+};
+
+// Plays the recording's inputs from `start` to `last`, and writes that to `file` as the export of a
+// mark in a new session. The build may stop in the last step, as a room does that dies. Throws
+// Stopped if it does so earlier, and Unrecorded.
+void record_new_session(Recording& recording, const Snapshot& start, Step last,
+                        const PlayerOptions& player, const NewMark& identity, int file);
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,183 @@
+#include "rerun/rebase/rebase.hpp"
+
+#include "base/text.hpp"
+#include "rerun/rebase/conversion.hpp"
+#include "rerun/rebase/new_session.hpp"
+#include "rerun/source/file_recording.hpp"
+#include "rerun/trial/patched_pair.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using Evidence = Rebased::Evidence;
+
+// The check and the comparison then know both builds' fields by their new names.
+Snapshot with_new_names(Snapshot recorded, const std::vector<std::string>& renames,
+                        const types::Program& later) {
+  if (renames.empty()) return recorded;
+  const auto program = std::make_shared<types::Program>(recorded.library);
+  for (const std::string& text : renames) {
+    const types::Rename rename = types::Rename::parse(text);
+    const auto has_new_name = [&](const auto& record) {
+      types::Type copy = *record.second;
+      return types::Rename{rename.type, rename.to, rename.to}.apply_to(copy);
+    };
+    if (!program->rename(rename))
+      fail(Cause::kInvalid, "the recorded build has no {}",
+           printable(rename.type + "::" + rename.from));
+    if (std::ranges::none_of(later.types().records(), has_new_name))
+      fail(Cause::kInvalid, "the new build has no {}", printable(rename.type + "::" + rename.to));
+  }
+  recorded.program = program;
+  return recorded;
+}
+
+Snapshot play_from_step_0(const Occasion& occasion) {
+  const Trial& trial = occasion.trial;
+  const format::SessionInfo& session = occasion.recording.session();
+  Replay room(
+      session,
+      {.library = *trial.patched,
+       .log_cursor = {occasion.recording, occasion.recording.plan({Step(0), trial.steps.last})},
+       .program = occasion.patched,
+       .seed = session.seed()},
+      trial.steps,
+      {.player = occasion.patch_player.silent(),
+       .watch = true,
+       .wait_at_first_step = true,
+       .verify = false});
+  catch_up(room, trial);
+  return room.snapshot();
+}
+
+std::optional<Step> first_failure_of(const Side& side) {
+  return side.check ? side.check->first_failure : std::nullopt;
+}
+
+std::string how_it_departs(const Report& report) {
+  if (!report.first_difference) return report.doubt.value().reason;
+  const types::Difference& first = report.first_difference->values.front();
+  return fmt::format("in step {} {} is {}, and was {}.", report.first_difference->step, first.path,
+                     first.patched, first.original);
+}
+
+// Rule 23. The explanation is a clause that ends in a full stop.
+std::optional<Evidence> judge(const Report& report, Step first, std::string& explanation) {
+  const Side &ours = report.original, &theirs = report.patched.value();
+  if (ours.stop && ours.stop->kind == Stop::Kind::kDiverged) throw Stopped(*ours.stop);
+  const auto end_of = [](const Side& side) {
+    return side.stop ? std::optional(std::pair(side.stop->kind, side.stop->step)) : std::nullopt;
+  };
+  const std::optional<Step> failure = first_failure_of(ours),
+                            new_failure = first_failure_of(theirs);
+  if (report.cut_short || (report.doubt && report.doubt->kind == Doubt::Kind::kUnrecorded)) {
+    explanation = report.cut_short ? report.cut_short->why.reason : report.doubt->reason;
+  } else if (end_of(ours) != end_of(theirs)) {
+    explanation = theirs.stop ? fmt::format("the build {}.", theirs.stop->how)
+                              : fmt::format("only the original {}.", ours.stop->how);
+  } else if (failure != new_failure) {
+    const auto result = [](std::optional<Step> step) {
+      return step ? fmt::format("first fails the check in step {}", *step) : "passes the check";
+    };
+    explanation =
+        fmt::format("the build {}, but the original {}.", result(new_failure), result(failure));
+  } else if (!report.first_difference && !report.doubt && !report.possible_difference) {
+    explanation = "every step has the live room's messages and values.";
+    return Evidence::kSamePlay;
+  } else if (failure > first) {
+    explanation =
+        fmt::format("the check first fails in step {}, as it does for the original.", *failure);
+    return Evidence::kSameFailure;
+  } else if (ours.stop && ours.stop->step > first + 1 && ours.stop->how == theirs.stop->how) {
+    explanation = fmt::format("the build {}, as the original did.", theirs.stop->how);
+    return Evidence::kSameStop;
+  } else {
+    explanation = how_it_departs(report);
+    if (ours.check)
+      explanation +=
+          failure ? " The check fails from the first step on." : " The original passes the check.";
+  }
+  return std::nullopt;
+}
+
+// Nothing unless the build plays as it should on that world. Either way `result` says why.
+std::optional<Snapshot> try_world(const std::function<Snapshot()>& make, std::string_view way,
+                                  const Snapshot& recorded, const Occasion& occasion,
+                                  Rebased& result) {
+  std::optional<Snapshot> world;
+  std::string clause;
+  try {
+    world = make();
+  } catch (const Stopped& stopped) {
+    clause = fmt::format("the build {}.", stopped.stop().how);
+  } catch (const Unrecorded& unrecorded) {
+    clause = fmt::format("the build {}.", unrecorded.what_it_does());
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kRefused) throw;
+    clause = printable(error.what()) + ".";
+  }
+  if (world) {
+    const PatchedStart start = occasion.start(Method::kFromStep0, recorded, *world);
+    const Report report =
+        play_pair(occasion.recording, occasion.trial, start, occasion.patch_player, {});
+    result.evidence = judge(report, recorded.step, clause);
+  }
+  if (result.evidence) result.explanation.clear();
+  result.explanation += fmt::format("{}{}, {}", result.explanation.empty() ? "" : " ", way, clause);
+  return result.evidence ? world : std::nullopt;
+}
+
+// The evidence came from another play than the one that was recorded.
+void require_exact_rerun(int file, const Trial& trial) {
+  FileRecording written(fmt::format("/proc/self/fd/{}", file));
+  const Report report = run_trial(written, {.steps = trial.steps, .player = trial.player.silent()});
+  if (report.verdict() == Verdict::kDiverged) throw Stopped(report.original.stop.value());
+}
+
+}  // namespace
+
+std::string_view name_of(Evidence evidence) {
+  constexpr std::string_view kNames[] = {"same_play", "same_failure", "same_stop"};
+  return kNames[static_cast<size_t>(evidence)];
+}
+
+Rebased rebase(Recording& recording, const Trial& trial, const std::vector<std::string>& renames,
+               os::Random& random, int file) {
+  TICKREC_ASSERT(recording.mark() != nullptr);
+  if (trial.steps.first >= trial.steps.last)
+    fail(Cause::kInvalid, "a rebase needs steps to play; give --from an earlier step");
+  const Occasion occasion(recording, trial);
+  const Snapshot recorded = with_new_names(occasion.recorded, renames, *occasion.patched);
+  Rebased result;
+  std::optional<Snapshot> world;
+  if (recorded.step != Step(0)) {
+    world = try_world([&] { return convert_world(recorded, renames, occasion, result.notes); },
+                      "With the world converted", recorded, occasion, result);
+    result.is_converted = world.has_value();
+  }
+  if (!world && recording.reaches({Step(0), trial.steps.last})) {
+    if (trial.announce && !result.explanation.empty())
+      trial.announce(result.explanation + " The build will now play from step 0.");
+    world = try_world([&] { return play_from_step_0(occasion); }, "Played from step 0", recorded,
+                      occasion, result);
+    if (world) result.notes.clear();
+  }
+  if (!world) {
+    result.advice =
+        trial.check ? "Use a build that still has the bug and is nearer to the recorded one, name "
+                      "renamed fields with --renamed, or start nearer to the bug with --from."
+                    : "If the build is meant to play otherwise, give a --check that the bug fails.";
+    return result;
+  }
+
+  TICKREC_ASSERT(result.evidence.has_value());  // Rule 23.
+  result.mark = random.id<MarkId>();
+  const NewMark identity{
+      random.id<SessionId>(), result.mark, random.id<HoldId>().bytes(),
+      fmt::format("Rebased from mark {}. {}", MarkId(recording.mark()->id()), result.explanation)};
+  record_new_session(recording, *world, trial.steps.last, occasion.patch_player, identity, file);
+  require_exact_rerun(file, trial);
+  return result;
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+
+#include "state/types/type.hpp"
+
+namespace tickrec::types {
+
+// A field or an enumerator that has another name in a later build.
+struct Rename {
+  std::string type;  // With all of its namespaces, or only the last of them, or none.
+  std::string from, to;
+
+  // From "Enemy::hp=health". Throws kInvalid.
+  static Rename parse(std::string_view text);
+  // Returns whether that type had it, as its own or from a base.
+  bool apply_to(Type& candidate) const;
+};
+
+}  // namespace tickrec::types
