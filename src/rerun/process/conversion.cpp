@@ -12,6 +12,9 @@
 namespace tickrec::rerun {
 namespace {
 
+// A world that grows may have no other room for a swap of scripts, once its reserve is used.
+constexpr uint64_t kSpareBytes = 4 * ingame::kWorldGrainBytes;
+
 // A script lives in the world, which would otherwise go on with the old one.
 void update_assets(const types::Program& original, const types::Program& later, game::Game& game,
                    std::span<char> world, Answer& answer) {
@@ -54,7 +57,7 @@ void convert_world_file(const Conversion& order, game::Game& game, BytesView lib
   for (const FirstValue& first : order.first_values())
     first_values[first.key()] = {first.value(), first.has_unused_zeros()};
 
-  const types::HandOver hand_over(original, later);
+  const types::HandOver hand_over(original, later, game.grows() ? kSpareBytes : 0);
   WorldCopy world(kWorldFd, hand_over.world_bytes(recorded), game::kWorldAddress);
   const std::span<char> added = world.bytes().subspan(recorded.size());
   std::ranges::fill(added.first(std::min(added.size(), file.size() - recorded.size())), '\0');

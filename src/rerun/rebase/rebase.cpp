@@ -56,7 +56,7 @@ std::optional<Step> first_failure_of(const Side& side) {
 
 std::string how_it_departs(const Report& report) {
   if (!report.first_difference) return report.doubt.value().reason;
-  const types::Difference& first = report.first_difference->values.front();
+  const types::Difference& first = report.first_difference->fields.front();
   return fmt::format("in step {} {} is {}, and was {}.", report.first_difference->step, first.path,
                      first.patched, first.original);
 }

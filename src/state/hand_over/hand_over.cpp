@@ -22,9 +22,6 @@ using ingame::kGlobalsAddress;
 using ingame::kPageBytes;
 using ingame::kWorldAddress;
 
-// In place of the reserve, which is now used: a later swap of scripts needs some room.
-constexpr uint64_t kLeastSpareBytes = 4 * ingame::kWorldGrainBytes;
-
 char* at(uint64_t address) { return reinterpret_cast<char*>(address); }
 
 uint64_t room_for_constructors(const WorldView& original) {
@@ -99,7 +96,8 @@ void note_globals(const BuildPair& builds, std::vector<std::string>& notes) {
 
 class HandOver::Plan {
  public:
-  Plan(const Program& original, const Program& patched) : builds_(original, patched) {
+  Plan(const Program& original, const Program& patched, uint64_t least_spare_bytes)
+      : builds_(original, patched), least_spare_bytes_(least_spare_bytes) {
     if (original.definition().owns_its_memory != patched.definition().owns_its_memory)
       refuse_hand_over("only one of the builds has save and load callbacks");
     check_thread_locals(builds_);
@@ -172,7 +170,7 @@ class HandOver::Plan {
  private:
   // Constants are left out, since the patch's constructors make those of a changed type anew.
   uint64_t spare_bytes(BytesView bytes) {
-    if (builds_.changes().empty()) return kLeastSpareBytes;
+    if (builds_.changes().empty()) return least_spare_bytes_;
     if (measured_.data() == bytes.data() && measured_.size() == bytes.size()) return spare_bytes_;
     std::set<const elf::Symbol*> constants;
     for (const BuildPair::Global& global : builds_.globals()) {
@@ -214,12 +212,13 @@ class HandOver::Plan {
   }
 
   BuildPair builds_;
+  const uint64_t least_spare_bytes_;
   BytesView measured_;  // The world that needs `spare_bytes_`.
   uint64_t spare_bytes_ = 0;
 };
 
-HandOver::HandOver(const Program& original, const Program& patched)
-    : plan_(std::make_unique<Plan>(original, patched)) {}
+HandOver::HandOver(const Program& original, const Program& patched, uint64_t spare_bytes)
+    : plan_(std::make_unique<Plan>(original, patched, spare_bytes)) {}
 HandOver::~HandOver() = default;
 
 uint64_t HandOver::world_bytes(BytesView original_world) const {

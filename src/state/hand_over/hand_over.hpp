@@ -16,8 +16,9 @@ namespace tickrec::types {
 // 23). A refusal's text is only the reason, for the caller to put in context.
 class HandOver {
  public:
-  // Compares the builds' types. Both must outlive it. Throws kRefused.
-  HandOver(const Program& original, const Program& patched);
+  // Compares the builds' types. Both must outlive it. The heap gains `spare_bytes` if no type
+  // changes, and else room enough. Throws kRefused.
+  HandOver(const Program& original, const Program& patched, uint64_t spare_bytes = 0);
   ~HandOver();
 
   // The size of the converted world, which is larger than the original. Throws kRefused.

@@ -15,23 +15,23 @@ KEEP = world("""
     for (const auto& action : actions) {
       Hero& hero = heroes[action.client];
       if (action.kind != 0 || enemies.empty()) continue;
-      enemies.back().hp -= kDamage, hero.mana -= 4, gold += g_bounty;
-      tickrec::send_message(action.client, hero.name + std::to_string(enemies.back().hp));
+      enemies.back().hits -= kDamage, hero.mana -= 4, gold += g_bounty;
+      tickrec::send_message(action.client, hero.name + std::to_string(enemies.back().hits));
     }
     for (auto& [id, hero] : heroes) if (n % 100 == 0) hero.mana = 10;""", """
     constexpr int kDamage = 5;
     int g_bounty = 3, g_spawned = 0;
     enum class Goal { Idle, Chase };
-    struct Enemy { int id; float x = 0; int hp = 90; Goal goal = Goal::Idle; };
+    struct Enemy { int id; float x = 0; int hits = 90; Goal goal = Goal::Idle; };
     struct Hero { std::string name = "a hero with a long name"; int mana = 10; };
     struct Weather { virtual ~Weather() = default; virtual float speed() = 0; };
     struct Rain : Weather { int drops = 0; float speed() override { return ++drops % 2; } };
     """, ["map", "memory", "string", "vector"])
 COMMITS = [
-    ("kDamage = 5", "kDamage = 6"), ("g_bounty = 3", "g_bounty = 4"), ("hp = 90", "hp = 120"),
+    ("kDamage = 5", "kDamage = 6"), ("g_bounty = 3", "g_bounty = 4"), ("hits = 90", "hits = 120"),
     ("int id;", "int id; short armour = 2;"), ("-= kDamage", "-= kDamage - enemies[0].armour"),
     ("gold", "coins"), ("drops % 2", "drops % 3"), ("> 6)", "> 8)"),
-    ("int mana = 10;", "int mana = 10; std::vector<int> runes;"), ("hp", "health"),
+    ("int mana = 10;", "int mana = 10; std::vector<int> runes;"), ("hits", "health"),
     ("Idle, Chase }", "Idle, Flee, Chase }"), ("n % 50", "n % 40"), ("mana", "energy"),
     ("int energy", "int level = 1; int energy"), ("float x = 0;", "float y = 1, x = 0;"),
     ("int drops = 0;", "double wind = 0.5; int drops = 0;"),
@@ -85,7 +85,7 @@ def test_a_mark_of_half_an_hour_is_carried_over_twenty_commits(shop, builds, old
     report = rebase(shop, old_mark, builds["later"], *check, *RENAMED)
     assert len(COMMITS) == 20 and report["evidence"] == "same_failure"
     assert "Enemy::armour is new" in report["carried_over"]
-    assert "Enemy::health has the value of hp, whose place it takes" in report["carried_over"]
+    assert "Enemy::health has the value of hits, whose place it takes" in report["carried_over"]
     file, bug = report["file"], HALF_AN_HOUR - 40
 
     def value(mark, path):

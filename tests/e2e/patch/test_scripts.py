@@ -1,7 +1,7 @@
-"""What running a script again does to its state is not put down to the patch."""
+"""A patch to a script changes its functions, and nothing else that the world holds."""
 import pytest
 
-from harness import DIFFERS, INCONCLUSIVE
+from harness import BUILD, DIFFERS, INCONCLUSIVE
 from workshop import LUA_HOST, Workshop, edited
 
 RULES = """
@@ -19,6 +19,16 @@ def shop(tmp_path):
     return Workshop(tmp_path)
 
 
+def outcome_of(report):
+    """How it was tried, and the step of its first difference or else its verdict."""
+    return report["method"], (report["first_difference"] or {}).get("step", report["verdict"])
+
+
+def try_edit(shop, script, *edits, steps=37001, flags=()):
+    original, patch = shop.build_scripts(script, edited(script, *edits))
+    return shop.json("rerun", shop.play(original, steps), "--build", patch, *flags, code=None)
+
+
 @pytest.mark.parametrize("top, step", [
     ("local buffs = {}",
      "if n == 200 then buffs.haste = 2 end state.x = state.x + (buffs.haste or 1)"),
@@ -29,11 +39,10 @@ def test_the_first_difference_is_the_patchs_own(shop, top, step):
     script = RULES % (top, step)
     original, patch = shop.build_scripts(script, edited(script, "HIT = 5", "HIT = 7"))
     report = shop.json("rerun", shop.play(original, 900), "--build", patch, code=DIFFERS)
-    assert report["first_difference"]["step"] == 800
-    assert "reloading the script changes" in report["from_step_0"]
+    assert outcome_of(report) == ("script_swap", 800)
 
 
-def test_a_script_that_keeps_its_state_is_reloaded(shop):
+def test_a_script_that_draws_random_numbers_is_tried_on_the_window(shop):
     script = RULES % ("", "state.x = state.x + math.random(6)")
     original, patch = shop.build_scripts(script, edited(script, "HIT = 5", "HIT = 7"))
     report = shop.json("rerun", shop.play(original, 900), "--build", patch, code=DIFFERS)
@@ -42,13 +51,13 @@ def test_a_script_that_keeps_its_state_is_reloaded(shop):
 
 @pytest.mark.parametrize("top, addition", [
     ("local stuck = false", "-- To do."), ("", "stuck = false")])
-def test_a_reload_that_only_resets_a_stuck_flag_proves_nothing(shop, top, addition):
+def test_a_stuck_flag_is_not_reset_by_a_patch_that_fixes_nothing(shop, top, addition):
     script = RULES % (top, "if n == 36500 then stuck = true end "
                            "state.x = stuck and n % 40 == 0 and 1 or 0")
     original, patch = shop.build_scripts(script, f"{script}\n{addition}")
     proof = shop.json("prove", shop.play(original, 37001), "--build", patch,
-                      *shop.check("expect(w.lua.state.x == 0)"), code=INCONCLUSIVE)
-    assert "stuck, which is the game's state" in proof["reason"]
+                      *shop.check("expect(w.lua.state.x == 0)"), code=None)
+    assert proof["verdict"] == "still_fails"
 
 
 @pytest.mark.parametrize("top, flag, old, new", [
@@ -61,21 +70,20 @@ def test_state_does_not_pass_for_a_constant_that_the_patch_edits(shop, top, flag
                            f"state.x = {flag} and n > 36800 and n % 40 == 0 and 1 or 0")
     original, patch = shop.build_scripts(script, edited(script, old, new))
     proof = shop.json("prove", shop.play(original, 37001), "--build", patch,
-                      *shop.check("expect(w.lua.state.x == 0)"), code=INCONCLUSIVE)
-    assert "stuck, which is the game's state" in proof["reason"]
+                      *shop.check("expect(w.lua.state.x == 0)"), code=None)
+    assert proof["verdict"] == "still_fails"
 
 
 @pytest.mark.parametrize("assign", [
     "flags[1] = n > 100", "set(flags, n > 100)",
-    pytest.param("set(n > 0 and flags or {}, n > 100)", marks=pytest.mark.xfail(
-        strict=True, reason="state that is set through an alias passes for a constant"))])
+    "set(n > 0 and flags or {}, n > 100)"])
 def test_state_that_is_set_by_index_does_not_pass_for_a_constant(shop, assign):
     script = RULES % ("local flags = { true } local function set(list, to) list[1] = to end",
                       f"if n == 100 or n == 36000 then {assign} end "
                       "state.x = flags[1] and n > 36800 and n % 40 == 0 and 1 or 0")
     original, patch = shop.build_scripts(script, edited(script, "{ true }", "{ false }"))
     proof = shop.prove(shop.play(original, 37001), patch, *shop.check("expect(w.lua.state.x == 0)"))
-    assert proof["verdict"] == "inconclusive" and "is the game's state" in proof["reason"]
+    assert proof["verdict"] == "still_fails", proof
 
 
 DOORS = """local Door = {} Door.__index = Door
@@ -99,7 +107,7 @@ def test_state_that_a_method_or_a_loop_sets_does_not_pass_for_a_constant(shop, a
                              "state.x = doors.front.stuck and n > 36800 and n % 40 == 0 and 1 or 0")
     original, patch = shop.build_scripts(script, edited(script, "true }", "false }"))
     proof = shop.prove(shop.play(original, 37001), patch, *shop.check("expect(w.lua.state.x == 0)"))
-    assert proof["verdict"] == "inconclusive" and "is the game's state" in proof["reason"]
+    assert proof["verdict"] == "still_fails", proof
 
 
 def test_a_table_that_functions_only_read_can_be_tuned(shop):
@@ -132,8 +140,8 @@ def test_a_table_that_is_written_under_its_own_name_elsewhere_is_state(shop, fir
     script = RULES % (ORCS % first,
                       step + WOUND % 0 + "if n == 36900 then state.x = DEFS.enemies.orc.hp end")
     original, patch = shop.build_scripts(script, edited(script, "hp = 5", "hp = 6"))
-    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=INCONCLUSIVE)
-    assert "enemies.orc.hp" in report["reason"]
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=DIFFERS)
+    assert outcome_of(report) == ("from_step_0", 36900)
 
 
 # The scratch table was once large, and is made again with room for nothing.
@@ -144,13 +152,13 @@ CLAIMS = RULES % ("local claims = {}", """
     if n >= 36980 then state.x = first end""")
 
 
-def test_an_order_that_a_reload_changes_proves_nothing(shop):
+def test_a_patch_leaves_the_order_of_a_table_alone(shop):
     original, patch = shop.build_scripts(CLAIMS, CLAIMS + "\n-- Only a comment.")
     file = shop.play(original, 37001)
-    report = shop.json("rerun", file, "--build", patch, code=INCONCLUSIVE)
-    assert "changes play by itself" in report["reason"]
+    report = shop.json("rerun", file, "--build", patch)
+    assert outcome_of(report) == ("script_swap", "equivalent")
     proof = shop.prove(file, patch, *shop.check("expect(w.lua.state.x ~= 37)"))
-    assert proof["verdict"] == "inconclusive", proof
+    assert proof["verdict"] == "still_fails", proof
 
 
 NO_HOOK = edited(LUA_HOST, "bool reload(", "bool unused(")
@@ -160,30 +168,30 @@ NO_HOOK = edited(LUA_HOST, "bool reload(", "bool unused(")
     (NO_HOOK, CLAIMS, CLAIMS + "\n-- Only a comment."),
     (edited(LUA_HOST, "return run(", "return false && (run(", "))), true;", "))), true);"),
      CLAIMS + "\n-- Only a comment.", CLAIMS)], ids=["none", "declines"])
-def test_nor_does_it_if_the_patch_brings_the_hook(shop, host, script, patched):
+def test_it_does_though_it_brings_a_reload_hook(shop, host, script, patched):
     file = shop.play(shop.build(host, script), 37001)
     proof = shop.prove(file, shop.build(LUA_HOST, patched),
                        *shop.check("expect(w.lua.state.x ~= 37)"))
-    assert proof["verdict"] == "inconclusive" and "changes play by itself" in proof["reason"], proof
+    assert proof["verdict"] == "still_fails", proof
 
 
 @pytest.mark.parametrize("step", [36900, 36980])
-def test_nor_if_its_code_changes_something_else_too(shop, step):
+def test_it_does_though_its_code_changes_something_else_too(shop, step):
     count = ("lua_State* lua =", "int count = 0; lua_State* lua =",
              "lua_getglobal(", f"count += n == {step} ? 1 : 0; lua_getglobal(")
     file = shop.play(shop.build(edited(NO_HOOK, *count), CLAIMS), 37001)
     patch = shop.build(edited(LUA_HOST, *count, "? 1", "? 2"), CLAIMS + "\n-- Only a comment.")
     proof = shop.prove(file, patch, *shop.check("expect(w.lua.state.x ~= 37)"))
-    assert proof["verdict"] != "proved"
+    assert proof["verdict"] == "still_fails", proof
 
 
-def test_nor_if_that_is_more_than_a_report_lists(shop):
+def test_it_does_though_that_is_more_than_a_report_lists(shop):
     count = ("lua_State* lua =", "int counts[64] = {}; lua_State* lua =",
              "lua_getglobal(", "for (int& one : counts) one += n == 36980 ? 1 : 0; lua_getglobal(")
     file = shop.play(shop.build(edited(NO_HOOK, *count), CLAIMS), 37001)
     patch = shop.build(edited(LUA_HOST, *count, "? 1", "? 2"), CLAIMS + "\n-- Only a comment.")
     proof = shop.prove(file, patch, *shop.check("expect(w.lua.state.x ~= 37)"))
-    assert proof["verdict"] == "inconclusive" and "too many other values" in proof["reason"], proof
+    assert proof["verdict"] == "still_fails", proof
 
 
 @pytest.mark.parametrize("script_edit, host_edit", [
@@ -198,15 +206,14 @@ def test_a_patch_that_brings_the_hook_is_tried_on_the_window(shop, script_edit, 
     assert report["first_difference"]["step"] == 36900 and report["from_step_0"] is None
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/reload-changes-order.md")
-def test_nor_does_it_if_only_the_patch_is_safe_to_reload(shop):
+def test_it_does_though_only_the_patch_is_safe_to_reload(shop):
     original, patch = shop.build_scripts(edited(CLAIMS, "state or ", ""), CLAIMS)
     proof = shop.prove(shop.play(original, 37001), patch,
                        *shop.check("expect(w.lua.state.x ~= 37)"))
-    assert proof["verdict"] != "proved"
+    assert proof["verdict"] == "still_fails", proof
 
 
-def test_only_the_patch_need_be_safe_to_reload(shop):
+def test_a_harmless_change_to_the_top_level_hides_no_difference(shop):
     patched = RULES % ("", "state.x = state.x + 1")
     original, patch = shop.build_scripts(edited(patched, "state or ", ""),
                                          edited(patched, "HIT = 5", "HIT = 7"))
@@ -230,17 +237,17 @@ def try_handler(shop, top, kept):
 
 
 @pytest.mark.parametrize("case", HANDLERS)
-def test_a_kept_function_is_stale_though_another_has_its_old_code(shop, case):
+def test_a_kept_function_is_edited_though_another_has_its_old_code(shop, case):
     report = try_handler(shop, *HANDLERS[case][:2])
-    assert report["verdict"] == "inconclusive" and "which the patch edits" in report["reason"]
+    assert outcome_of(report) == ("script_swap", 36900)
 
 
-def test_a_kept_function_is_not_stale_because_its_twin_is_edited(shop):
+def test_a_kept_function_is_not_edited_because_its_twin_is_edited(shop):
     top, _, twin = HANDLERS["named"]
     assert try_handler(shop, top, twin)["first_difference"]["step"] == 36950
 
 
-def test_a_kept_function_is_not_stale_because_a_slot_gets_another(shop):
+def test_a_kept_function_is_not_edited_because_a_slot_gets_another(shop):
     script = RULES % ("function walk() return 1 end function run() return 2 end GAITS = { walk }",
                       "if n == 100 then state.gait = walk end "
                       "if n == 36900 then state.x = GAITS[1]() end")
@@ -270,16 +277,15 @@ def test_a_kept_function_is_not_stale_because_a_slot_gets_another(shop):
     ("function idle() BODY end AI = { idle, idle }", "state.think = AI[1]",
      ("{ idle,", "{ function() state.hp = 1 end,")),
 ], ids=["wrapped", "shared", "computed_key", "copied", "relayed", "relayed_by_a_known_name", "row"])
-def test_it_is_if_it_may_have_come_from_that_slot(shop, top, keep, edit):
+def test_it_is_if_it_came_from_that_slot(shop, top, keep, edit):
     script = RULES % (top, f"if n == 5000 then {keep} end if n == 36900 then state.think() end")
     original, patch = shop.build_scripts(*(
         edited(text, "BODY", "state.x = 1") for text in (script, edited(script, *edit))))
-    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=INCONCLUSIVE)
-    assert "the world keeps the old script's function" in report["reason"], report
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=DIFFERS)
+    assert report["first_difference"]["step"] == 36900
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/kept-function-from-a-changed-slot.md")
-def test_but_not_if_a_setter_has_kept_it(shop):
+def test_nor_is_it_edited_if_a_setter_has_kept_it(shop):
     script = RULES % ("function walk() return 1 end function run() return 2 end GAITS = { walk } "
                       "local function set(one, gait) one.gait = gait end",
                       "if n == 100 then set(state, walk) end "
@@ -288,7 +294,6 @@ def test_but_not_if_a_setter_has_kept_it(shop):
     shop.json("rerun", shop.play(original, 37001), "--build", patch, code=DIFFERS)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/reload-changes-function-identity.md")
 def test_a_function_that_has_always_tested_two_values_can_be_edited(shop):
     script = RULES % ("""function chase() end
         state.think, state.ids = state.think or chase, state.ids or { 7, 8 }
@@ -322,7 +327,7 @@ def first_difference_with_a_kept_function(shop, top, step):
     ("local speeds = { [calm] = 1, [angry] = 2 }", "state.x = speeds[boss.think] or 0"),
     ("local function see(f) boss.seen[f] = (boss.seen[f] or 0) + 1 end", "see(angry)")])
 def test_a_kept_function_stays_equal_to_its_namesake(shop, top, step):
-    assert first_difference_with_a_kept_function(shop, top, step) == (0, 800)
+    assert first_difference_with_a_kept_function(shop, top, step) == (600, 800)
 
 
 @pytest.mark.parametrize("top, step", [
@@ -339,7 +344,6 @@ def test_a_kept_function_stays_one_key_in_a_helper(shop):
         "if n == 700 then see(boss.think) see(angry) end")[1] == 800
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/reload-changes-function-identity.md")
 def test_a_kept_function_stays_one_key_in_a_helper_that_only_the_patch_calls(shop):
     script = RULES % (MOODS % "function same(a, b) return ({ [a] = true })[b] end",
                       "if n == 100 then boss.think = angry end --[[more]]")
@@ -347,7 +351,7 @@ def test_a_kept_function_stays_one_key_in_a_helper_that_only_the_patch_calls(sho
         script, "--[[more]]",
         "if n == 36900 and not same(boss.think, angry) then state.hp = 1 end"))
     report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=None)
-    assert report["verdict"] != "differs"
+    assert report["verdict"] == "equivalent"
 
 
 def test_state_that_is_written_through_a_moving_variable_is_no_constant(shop):
@@ -358,13 +362,12 @@ def test_state_that_is_written_through_a_moving_variable_is_no_constant(shop):
         state.x = ROOMS.cellar.door.stuck and n > 36800 and n % 40 == 0 and 1 or 0""")
     original, patch = shop.build_scripts(script, edited(script, "true }", "false }"))
     proof = shop.prove(shop.play(original, 37001), patch, *shop.check("expect(w.lua.state.x == 0)"))
-    assert proof["verdict"] == "inconclusive", proof
+    assert proof["verdict"] == "still_fails", proof
 
 
 @pytest.mark.parametrize("call", [
     "pcall(reset, state, DEFS)", "each({state}, reset, DEFS)",
-    pytest.param("each(DEFS, function(kind, one) one.hp = kind.hp end)", marks=pytest.mark.xfail(
-        strict=True, reason="journal/bugs/lua-writes-followed-too-far.md"))])
+    "each(DEFS, function(kind, one) one.hp = kind.hp end)"])
 def test_a_table_that_a_callback_only_reads_can_be_tuned(shop, call):
     script = RULES % ("""local DEFS = { orc = { hp = 5 } }
         local function reset(one, kinds) one.hp = kinds.orc.hp end
@@ -392,10 +395,9 @@ def test_state_that_a_callback_sets_is_no_constant(shop, call):
         state.x = DOORS.cellar.stuck and n > 36800 and n % 40 == 0 and 1 or 0""")
     original, patch = shop.build_scripts(script, edited(script, "true }", "false }"))
     proof = shop.prove(shop.play(original, 37001), patch, *shop.check("expect(w.lua.state.x == 0)"))
-    assert proof["verdict"] == "inconclusive" and "is the game's state" in proof["reason"], proof
+    assert proof["verdict"] == "still_fails", proof
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/callback-writes-missed.md")
 @pytest.mark.parametrize("call", ["each_unit(2, heal, POTION)", "Squad.each(state, heal, POTION)",
                                   "apply(state.units[1], heal, POTION)"])
 def test_what_a_callback_gets_second_is_not_taken_for_its_first(shop, call):
@@ -419,10 +421,9 @@ def test_state_that_is_written_through_a_new_table_is_no_constant(shop):
         state.x = DEFS.door.stuck and n > 36800 and n % 40 == 0 and 1 or 0""")
     original, patch = shop.build_scripts(script, edited(script, "true }", "false }"))
     proof = shop.prove(shop.play(original, 37001), patch, *shop.check("expect(w.lua.state.x == 0)"))
-    assert proof["verdict"] == "inconclusive", proof
+    assert proof["verdict"] == "still_fails", proof
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/callback-writes-missed.md")
 def test_a_constant_can_be_tuned_though_a_function_makes_the_state_anew(shop):
     script = RULES % ("local DEFS = { boss = { hp = 5 } } function restart() state = { x = 0 } end",
                       "if n == 10 then state.boss = {} end if n == 20 then state.boss.hp = 2 end "
@@ -441,8 +442,8 @@ HAS_SNAPPED = "n == 36900 and boss.stack[#boss.stack] ~= ALL[1]"
 def test_a_patch_may_test_a_kept_function_against_an_entry(shop):
     script = RULES % (STACK, "if n < 0 then state.x = 1 end")
     original, patch = shop.build_scripts(script, edited(script, "n < 0", HAS_SNAPPED))
-    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=INCONCLUSIVE)
-    assert "may compare it with the reloaded one" in report["reason"]
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=None)
+    assert outcome_of(report) == ("script_swap", "equivalent")
 
 
 def test_or_have_an_old_helper_do_so(shop):
@@ -452,8 +453,8 @@ def test_or_have_an_old_helper_do_so(shop):
         end""", "if has(state, -1) or n < 0 then state.x = 1 end")
     original, patch = shop.build_scripts(
         script, edited(script, "n < 0", "n == 36900 and not has(ALL, boss.stack[1])"))
-    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=INCONCLUSIVE)
-    assert "may compare it with the reloaded one" in report["reason"]
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=None)
+    assert outcome_of(report) == ("script_swap", "equivalent")
 
 
 def test_even_one_of_a_list_that_gets_it_only_later(shop):
@@ -462,20 +463,137 @@ def test_even_one_of_a_list_that_gets_it_only_later(shop):
                       "if n < 0 then state.x = 1 end")
     original, patch = shop.build_scripts(
         script, edited(script, "n < 0", "n == 36900 and state.queue[1] ~= ALL[1]"))
-    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=INCONCLUSIVE)
-    assert "may compare it with the reloaded one" in report["reason"], report
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=None)
+    assert outcome_of(report) == ("script_swap", "equivalent")
 
 
 def test_or_make_an_old_such_test_matter(shop):
     script = RULES % (STACK, "if n == 36900 and boss.stack[1] == ALL[1] then state.x = 1 end")
     original, patch = shop.build_scripts(edited(script, "n == 36900", "n < 0"), script)
-    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=INCONCLUSIVE)
-    assert "may compare it with the reloaded one" in report["reason"], report
+    report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=None)
+    assert outcome_of(report) == ("script_swap", 36900)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/reload-changes-function-identity.md")
 def test_so_may_an_original_that_is_not_safe_to_reload(shop):
     script = RULES % (STACK, f"if {HAS_SNAPPED} then state.x = 1 end")
     original, patch = shop.build_scripts(edited(script, "boss or ", ""), script)
     report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=None)
-    assert report["verdict"] != "differs"
+    assert report["verdict"] == "equivalent"
+
+
+@pytest.mark.parametrize("top, step, old, new, reason", [
+    ("RENT = 2", "state.x = n >= 36900 and RENT or 0", "RENT = 2", "RENT = 3", "script_top_level"),
+    ("local list = { 1 }", "state.x = n >= 36900 and 0 or 0", "and 0", "and #list",
+     "script_lost_variable"),
+    ("function start() return 1 end state.seed = start()", "", "return 1", "return 2", "set_up"),
+    ("go = coroutine.wrap(function() while true do coroutine.yield() end end)", "go()", "while",
+     "local more = 1 while", "script_suspended_call")])
+def test_what_cannot_be_swapped_is_named_and_needs_the_start(shop, top, step, old, new, reason):
+    script = RULES % (top, step)
+    original, patch = shop.build_scripts(script, edited(script, old, new))
+    file, window = shop.play(original, 37001), shop.folder / "window.tickrec"
+    report = shop.json("rerun", file, "--build", patch, code=None)
+    assert report["method"] == "from_step_0"
+    assert [obstacle["reason"] for obstacle in report["obstacles"]] == [reason]
+    shop.tickrec("export", file, "--window-only", "-o", window)
+    report = shop.json("rerun", window, "--build", patch, code=INCONCLUSIVE)
+    assert report["doubt"] == "cannot_start"
+
+
+def test_a_script_and_its_host_may_change_together(shop):
+    script = RULES % ("", "")
+    host = edited(LUA_HOST, "check(lua_pcall(lua, 1,", "lua_pushinteger(lua, 2);check(lua_pcall(lua, 2,")
+    patch = shop.build(host, edited(script, "(n)", "(n, times)", "- HIT", "- HIT * times"))
+    report = shop.json("rerun", shop.play(shop.build(LUA_HOST, script), 900), "--build", patch,
+                       code=DIFFERS)
+    assert outcome_of(report) == ("script_swap", 800)
+    assert report["first_difference"]["fields"][0]["patched"] == "90"
+
+
+def test_an_order_that_goes_by_addresses_outlives_a_swap(shop):
+    script = RULES % ("", """local set = {} for i = 1, 9 do set[{ id = i }] = true end
+        state.x = next(set).id --[[more]]""")
+    report = try_edit(shop, script, "--[[more]]", "if n < 0 then error('a new text') end", steps=900)
+    assert outcome_of(report) == ("script_swap", "equivalent")
+
+
+def test_one_edited_function_in_place_of_another_is_a_difference(shop):
+    script = RULES % ("""local function walk() return function() return 1 end end
+        local function run() return function() return 2 end end""",
+                      "if n == 700 then state.gait = (n > 0 and walk or run)() end")
+    report = try_edit(shop, script, "return 1", "return 3", "return 2", "return 4", "n > 0", "n < 0",
+                      steps=900)
+    assert outcome_of(report) == ("script_swap", 700)
+
+
+BARD = BUILD / "tests/rerun/bard"
+VOICE_FIX = {"< -9 then": "<  0 then"}
+
+
+def bard(shop, edits, variant="original"):
+    library = (BARD / f"bard_{variant}.so").read_bytes()
+    for old, new in edits.items():
+        assert library.count(old.encode()) == 1 and len(old) == len(new)
+        library = library.replace(old.encode(), new.encode())
+    (shop.folder / "bard.so").write_bytes(library)
+    return ["--build", shop.folder / "bard.so"]
+
+
+def song(shop, config=""):
+    return shop.record(config, BARD / "bard_original.so").file
+
+
+def uncommented(*lines):
+    return {f"--[[ {line} ]]": f"     {line}   " for line in lines}
+
+
+@pytest.mark.parametrize("config", ["", "no reload"])
+def test_a_scripts_fix_is_proved_on_the_marks_own_window(shop, config):
+    proof = shop.json("prove", song(shop, config), *bard(shop, VOICE_FIX),
+                      *shop.check("expect(w.voice >= 0)"))
+    assert (proof["verdict"], proof["first_step"]) == ("proved", 100)
+    assert proof["first_difference"]["step"] == 145
+    assert proof["carried_over"] == ["sing (bard.lua:14) has its new body"]
+
+
+def test_a_scripts_new_counter_has_its_past_and_its_new_constant_needs_none(shop):
+    file = song(shop)
+    constant = uncommented("local sung = 0", "if sung == 25 then state.voice = 1 end")
+    assert shop.json("rerun", file, *bard(shop, constant))["first_step"] == 100
+    counter = bard(shop, uncommented("sung = sung + 1") | constant)
+    report = shop.json("rerun", file, *counter, "--from", 100, code=DIFFERS)
+    assert "`sung`" in report["from_step_0"] and report["first_difference"]["step"] == 125
+    report = shop.json("rerun", file, *counter, "--afresh")
+    assert (report["method"], report["started_afresh"]) == ("script_swap", ["sung of bard.lua"])
+
+
+@pytest.mark.parametrize("lines, in_window, from_step_0", [
+    (["if step % 30 == 0 then state.encores = (state.encores or 0) + 1 end"], 120, 30),
+    (["if step % 30 == 0 then bows = (bows or 0) + 1 end"], 120, 30),
+    (["if step == 50 then state.tired = true end",
+      "if step == 130 and not state.tired then state.voice = 1 end"], 130, 50),
+    (['if step == 50 then state["ti" .. "red"] = true end',
+      "if step == 130 and not state.tired then state.voice = 1 end"], 130, 50),
+    (["if step == 50 then state.promises.voice = 1 end",
+      "if step == 130 and not state.promises.voice then state.voice = 1 end"], 130, 50)])
+def test_a_new_key_has_its_past_only_from_step_0(shop, lines, in_window, from_step_0):
+    case = ["rerun", song(shop), *bard(shop, uncommented(*lines))]
+    assert outcome_of(shop.json(*case, code=DIFFERS)) == ("script_swap", in_window)
+    assert outcome_of(shop.json(*case, "--from", 0, code=DIFFERS))[1] == from_step_0
+
+
+@pytest.mark.parametrize("variant, edits, result", [
+    ("original", {"= state or {": "=          {"}, "equivalent"),
+    ("original", {"{ voice = 85,": "{ voice = 86,"}, 0),
+    ("new_binding", {"--[[ .. encore() ]]": "     .. encore()   "}, 5),
+    ("moved", {}, "equivalent")])
+def test_a_change_to_how_lua_is_set_up_is_played_from_step_0(shop, variant, edits, result):
+    report = shop.json("rerun", song(shop), *bard(shop, edits, variant), code=None)
+    assert outcome_of(report) == ("from_step_0", result)
+
+
+@pytest.mark.parametrize("config, edits", [("", {"applause + 20": "applause + 21"}),
+                                           ("cheers", {"CHEER = 1": "CHEER = 2"})])
+def test_a_closure_that_waits_is_played_with_its_new_rules(shop, config, edits):
+    report = shop.json("rerun", song(shop, config), *bard(shop, edits), code=DIFFERS)
+    assert outcome_of(report) == ("script_swap", 150)
