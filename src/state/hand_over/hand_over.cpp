@@ -43,11 +43,12 @@ struct Survey {
 
   const Census& checked_census(BuildPair& builds) {
     if (!builds.changes().empty()) census.follow_untyped();
-    check_untyped_memory(builds, world, census);
+    notes = check_untyped_memory(builds, world, census);
     check_holders(builds, world, census);
     return census;
   }
 
+  std::vector<std::string> notes;
   TypedWorld world;
   Census census;
   Migration migration;
@@ -145,6 +146,7 @@ class HandOver::Plan {
                                     display_name(*global.symbols[kOriginal])));
     }
     Survey survey(builds_, bytes, replaced);
+    notes.insert(notes.end(), survey.notes.begin(), survey.notes.end());
     check_table_order(builds_, survey.census, replaced);
     survey.migration.allocate(game);
     Transplant transplant(builds_, survey.world, survey.census, survey.migration);

@@ -81,7 +81,7 @@ class Checker {
     }
   }
 
-  void check() {
+  std::vector<std::string> check() {
     for (const Region& region : census_.regions()) {
       if (is_runtimes(region) || is_spare_room_of_root(region)) continue;
       const bool is_string =
@@ -119,6 +119,7 @@ class Checker {
     const ingame::WorldHeader header = original_.header();
     if (const uint64_t size = untyped_saved_bytes(original_, census_); size > 0)
       check_bytes(header.root + header.saved_bytes - size, size, [] { return "what save writes"; });
+    return notes_;
   }
 
  private:
@@ -190,11 +191,12 @@ class Checker {
   }
 
   void check(const std::vector<const Change*>& changes, uint64_t address, uint64_t size,
-             const Place& place) const {
+             const Place& place) {
     if (const Change* change = find_fitting(changes, address, size)) {
-      refuse_hand_over(
-          fmt::format("the patch changes {}, and {} has no known type and may hold one",
-                      name_of(*change), place()));
+      notes_.push_back(fmt::format("{} has no known type, and is not converted if it holds {}",
+                                   place(), name_of(*change)));
+      std::erase(structs_, change);
+      std::erase(homeless_, change);
     }
   }
 
@@ -212,13 +214,15 @@ class Checker {
   const BuildPair& builds_;
   TypedWorld& original_;
   const Census& census_;
+  std::vector<std::string> notes_;
   std::vector<const Change*> structs_;
   std::vector<const Change*> homeless_;  // Of those, the ones that nothing is declared to hold.
 };
 
 }  // namespace
 
-void check_untyped_memory(BuildPair& builds, TypedWorld& original, const Census& census) {
+std::vector<std::string> check_untyped_memory(BuildPair& builds, TypedWorld& original,
+                                              const Census& census) {
   // A pointer to a member is only an offset, into its class or its vtable.
   std::optional<bool> moves_methods;
   for (const Census::Leaf& leaf : census.member_pointers()) {
@@ -231,7 +235,8 @@ void check_untyped_memory(BuildPair& builds, TypedWorld& original, const Census&
                                    is_to_method ? "virtual functions" : "fields"));
     }
   }
-  if (!builds.changes().empty()) Checker(builds, original, census).check();
+  if (builds.changes().empty()) return {};
+  return Checker(builds, original, census).check();
 }
 
 }  // namespace tickrec::types

@@ -40,7 +40,8 @@ COMMITS = [
     ("g_spawned = 0;", "g_spawned = 0, g_waves = 0;"), ("Chase", "Hunt")]
 LATER = edited(KEEP, *(text for commit in COMMITS for text in commit))
 FIX = ("|| enemies.empty()", "|| enemies.empty() || hero.energy < 4")
-RENAMED = ["--renamed", "Hero::mana=energy", "--renamed", "Goal::Chase=Hunt"]
+RENAMED = ["--renamed=Hero::mana=energy", "--renamed", "Goal::Chase=Hunt",
+           "--renamed", "World::gold = World::coins"]
 NO_DEBT = "for _, hero in each(w.heroes) do expect(hero.second.energy >= 0) end"
 HALF_AN_HOUR = 54000
 
@@ -121,7 +122,7 @@ def test_a_build_that_plays_otherwise_needs_a_check_that_fails_alike(shop, build
 def test_a_build_that_plays_alike_needs_none_and_can_be_rebased_again(shop, old_mark):
     second = edited(KEEP, *COMMITS[3], *COMMITS[8])
     mark = old_mark
-    for build in shop.build_all(second, edited(second, *COMMITS[16])):
+    for build in shop.build_all(second, edited(second, *COMMITS[15])):
         report = rebase(shop, mark, build)
         assert (report["evidence"], report["converted"]) == ("same_play", True)
         mark = report["file"]

@@ -502,7 +502,8 @@ def test_what_cannot_be_swapped_is_named_and_needs_the_start(shop, top, step, ol
 
 def test_a_script_and_its_host_may_change_together(shop):
     script = RULES % ("", "")
-    host = edited(LUA_HOST, "check(lua_pcall(lua, 1,", "lua_pushinteger(lua, 2);check(lua_pcall(lua, 2,")
+    host = edited(LUA_HOST, "check(lua_pcall(lua, 1,",
+                  "lua_pushinteger(lua, 2); check(lua_pcall(lua, 2,")
     patch = shop.build(host, edited(script, "(n)", "(n, times)", "- HIT", "- HIT * times"))
     report = shop.json("rerun", shop.play(shop.build(LUA_HOST, script), 900), "--build", patch,
                        code=DIFFERS)
@@ -513,7 +514,8 @@ def test_a_script_and_its_host_may_change_together(shop):
 def test_an_order_that_goes_by_addresses_outlives_a_swap(shop):
     script = RULES % ("", """local set = {} for i = 1, 9 do set[{ id = i }] = true end
         state.x = next(set).id --[[more]]""")
-    report = try_edit(shop, script, "--[[more]]", "if n < 0 then error('a new text') end", steps=900)
+    report = try_edit(shop, script, "--[[more]]", "if n < 0 then error('a new text') end",
+                      steps=900)
     assert outcome_of(report) == ("script_swap", "equivalent")
 
 
@@ -521,8 +523,8 @@ def test_one_edited_function_in_place_of_another_is_a_difference(shop):
     script = RULES % ("""local function walk() return function() return 1 end end
         local function run() return function() return 2 end end""",
                       "if n == 700 then state.gait = (n > 0 and walk or run)() end")
-    report = try_edit(shop, script, "return 1", "return 3", "return 2", "return 4", "n > 0", "n < 0",
-                      steps=900)
+    report = try_edit(shop, script, "return 1", "return 3", "return 2", "return 4",
+                      "n > 0", "n < 0", steps=900)
     assert outcome_of(report) == ("script_swap", 700)
 
 
