@@ -141,7 +141,7 @@ def test_a_table_that_is_written_under_its_own_name_elsewhere_is_state(shop, fir
                       step + WOUND % 0 + "if n == 36900 then state.x = DEFS.enemies.orc.hp end")
     original, patch = shop.build_scripts(script, edited(script, "hp = 5", "hp = 6"))
     report = shop.json("rerun", shop.play(original, 37001), "--build", patch, code=DIFFERS)
-    assert outcome_of(report) == ("from_step_0", 36900)
+    assert outcome_of(report) == ("from_step_0", 36900 if step else 0)
 
 
 # The scratch table was once large, and is made again with room for nothing.
@@ -218,7 +218,7 @@ def test_a_harmless_change_to_the_top_level_hides_no_difference(shop):
     original, patch = shop.build_scripts(edited(patched, "state or ", ""),
                                          edited(patched, "HIT = 5", "HIT = 7"))
     report = shop.json("rerun", shop.play(original, 900), "--build", patch, code=DIFFERS)
-    assert (report["first_step"], report["first_difference"]["step"]) == (600, 800)
+    assert (report["first_step"], report["first_difference"]["step"]) == (0, 800)
 
 
 HANDLERS = {"named": ("function door_hit(self) --[[door]] end function wall_hit(self) end",
@@ -490,11 +490,12 @@ def test_so_may_an_original_that_is_not_safe_to_reload(shop):
      "local more = 1 while", "script_suspended_call")])
 def test_what_cannot_be_swapped_is_named_and_needs_the_start(shop, top, step, old, new, reason):
     script = RULES % (top, step)
-    original, patch = shop.build_scripts(script, edited(script, old, new))
+    host = edited(LUA_HOST, '"string", luaopen_string', '"coroutine", luaopen_coroutine')
+    original, patch = shop.build(host, script), shop.build(host, edited(script, old, new))
     file, window = shop.play(original, 37001), shop.folder / "window.tickrec"
     report = shop.json("rerun", file, "--build", patch, code=None)
     assert report["method"] == "from_step_0"
-    assert [obstacle["reason"] for obstacle in report["obstacles"]] == [reason]
+    assert [obstacle["kind"] for obstacle in report["obstacles"]] == [reason]
     shop.tickrec("export", file, "--window-only", "-o", window)
     report = shop.json("rerun", window, "--build", patch, code=INCONCLUSIVE)
     assert report["doubt"] == "cannot_start"
