@@ -25,6 +25,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Real C++ in a restored world](real-cpp-in-a-world.md)
 - [What a game may import from libc](imports-from-libc.md)
 - [Files, rand and the clock](recorded-readings.md)
+- [One table of calls, and plays that guess nothing](declared-calls.md)
 - [Checkpoints in a room with no idle time](starved-checkpoints.md)
 - [A world that grows](growing-worlds.md)
 - [The hash of a step that grows the world](growing-steps.md)

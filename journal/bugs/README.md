@@ -209,7 +209,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A pointer to the member after an array was taken for that array's end](next-member-taken-for-an-end.md): **partly fixed**
 - [A game that orders by address made a scratch allocation a difference](ordered-by-address.md): **partly fixed**
 - [A patch may use the result of a call that the original throws away](patch-uses-originals-call.md): **partly fixed**
-- [A proof's plays took a file from before the window not to be there](plays-forget-older-files.md): **partly fixed**
+- [A proof's plays took a file from before the window not to be there](plays-forget-older-files.md)
 - [A proof's plays met files and locks that were not there](plays-meet-guards-that-are-not-there.md): **partly fixed**
 - [A proof waived its play from step 0 if that was cut short](proof-waives-step-0.md): **partly fixed**
 - [A patch that only adds a comment was proved, since a reload changed which function is which](reload-changes-function-identity.md): **partly fixed**

@@ -1,5 +1,5 @@
 # A proof's plays took a file from before the window not to be there
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester of [the fix](plays-meet-guards-that-are-not-there.md) that caused it.
 
@@ -7,10 +7,12 @@ Kind: verdict. State: partly fixed.
 
 **Cause.** A name that the window never used was taken to be free.
 
-**Fix.** A proof reads the 20 minutes of log before its plays, and they start with the files and folders that the game made and left there. A play ends at such a file that must be new, unless something has shown since that it is there. To answer `EEXIST` was tried first, and proved a wrong patch where another program had taken the file away. To end a play at every unknown name was not done, since no fix could then be proved for a game that makes a new file after the bug.
+**First fix.** A proof read the 20 minutes of log before its plays, and they start with the files and folders that the game made and left there. A play ends at such a file that must be new, unless something has shown since that it is there. To answer `EEXIST` was tried first, and proved a wrong patch where another program had taken the file away. To end a play at every unknown name was not done, since no fix could then be proved for a game that makes a new file after the bug.
 
-Still open: a file that is older, or whose step is no longer kept, or that got its name by a rename, or was made before a `chdir`, or by another program. A folder that another program took away before the window is taken to be there.
+That left a file that is older, or whose step is no longer kept, or that got its name by a rename, or was made before a `chdir`, or by another program. A folder that another program took away before the window is taken to be there.
 
-**Cost.** Each proof reads up to 20 minutes more of the log.
+**Fix.** A play now ends at every unknown name, and a room logs which names are taken in a folder before it makes one: see [declared-calls.md](../declared-calls.md).
 
-**Test.** `tests/e2e/checks/test_locks.py::test_a_play_knows_what_was_made_before_the_window`. Without the fix, the games of `there` and `folder` were seen not to be proved, and that of `in_the_way` to be proved. The test after it is expected to fail.
+**Cost.** A true fix is `inconclusive` if its plays make a name in a folder in which the window made none.
+
+**Test.** `test_a_play_does_not_guess_what_was_made_before_the_window` and the two after it, in `tests/e2e/checks/test_locks.py`.

@@ -10,6 +10,7 @@
 #include <ranges>
 
 #include "game/io/file_changes.hpp"
+#include "game/io/folder_names.hpp"
 #include "game/runtime/exchange.hpp"
 
 namespace tickrec::game {
@@ -21,14 +22,7 @@ using Names = std::set<BytesView>;
 // They go to each play's process in one message, with the usual readings.
 constexpr size_t kMostLookBytes = 4 << 20;
 
-enum Part : uint8_t {
-  kLooks,
-  kChangedByOthers,
-  kRemovedByOthers,
-  kLinks,
-  kNewFolders,
-  kLastChange
-};
+enum Part : uint8_t { kLooks, kChangedByOthers, kLinks, kLastChange, kLocksOfOthers };
 
 std::vector<BytesView> parts_of(BytesView path) {
   std::vector<BytesView> parts;
@@ -65,8 +59,7 @@ bool is_opaque(const Reading& reading) {
 // Finds the files that changed while the game left them alone.
 class OthersFinder {
  public:
-  OthersFinder(FirstFiles& files, const MadeFiles& earlier)
-      : files_(files), ever_made_(earlier.names().begin(), earlier.names().end()) {}
+  explicit OthersFinder(FirstFiles& files) : files_(files) {}
 
   void note_step(std::span<const Reading> readings) {
     // A step logs only the first time that it makes a file.
@@ -81,7 +74,15 @@ class OthersFinder {
       if (is_opaque(reading))
         std::ranges::copy(parts_of(reading.path), std::inserter(made, made.end()));
     }
-    ever_made_.insert(made.begin(), made.end());
+    expected_.insert(made.begin(), made.end());
+    for (const Reading& reading : readings) {
+      if (reading.kind != kFolder || !listed_.insert(reading.path).second) continue;
+      for (BytesView rest = reading.answer; rest.size() > 1;) {
+        const BytesView name = rest.substr(1, rest.find('\0', 1) - 1);
+        expected_.insert(name);
+        rest.remove_prefix(std::min(name.size() + 2, rest.size()));
+      }
+    }
     for (const Reading& reading : readings) note(reading, made);
     for (const BytesView name : made)
       std::erase_if(is_there_[name], [](const auto& file) { return !file.second; });
@@ -96,7 +97,7 @@ class OthersFinder {
     if (reading.kind == kChangeFolder) is_there_.clear(), sizes_and_times_.clear();
     if (reading.kind == kRename && reading.error == 0) note_folders_of(reading);
     if (is_opaque(reading)) {
-      for (const BytesView part : parts_of(reading.path)) is_there_.erase(part);
+      for (const BytesView part : parts_of(reading.path)) forget_paths_with(part);
     }
     if (reading.kind == kStatus && FileChanges::is_untouched(reading.version)) note_status(reading);
     const std::optional<bool> was = was_there(reading);
@@ -105,14 +106,23 @@ class OthersFinder {
     std::map<BytesView, bool>& namesakes = is_there_[name];
     if (const auto known = namesakes.find(reading.path);
         was && known != namesakes.end() && known->second != *was) {
-      if (!*was) files_.removed_by_others.emplace(name);
       if (!*was || !made.contains(name)) files_.changed_by_others.emplace(name);
     }
     const bool removes = reading.kind == kRemove && reading.error == 0;
-    if (removes && !ever_made_.contains(name)) files_.changed_by_others.emplace(name);
+    if (removes && !expected_.contains(name)) files_.changed_by_others.emplace(name);
     if (removes && (reading.number & AT_REMOVEDIR) != 0) note_empty_folder(reading.path);
     if (removes) namesakes.clear();
     namesakes[reading.path] = makes(reading) || (was == true && !removes);
+  }
+
+  void forget_paths_with(BytesView name) {
+    if (is_there_.erase(name) == 0) return;
+    for (auto& [other, namesakes] : is_there_) {
+      std::erase_if(namesakes, [&](const auto& file) {
+        return file.first.find(name) != name.npos &&
+               std::ranges::count(parts_of(file.first), name) > 0;
+      });
+    }
   }
 
   // They are there, even if they were last seen missing.
@@ -147,19 +157,24 @@ class OthersFinder {
   using ByNameAndPath = std::map<BytesView, std::map<BytesView, Value>>;
 
   FirstFiles& files_;
-  Names ever_made_;
+  Names expected_;  // What the game has made, or found when it first listed a folder.
+  Names listed_;
   Names made_by_name_;  // In this step. A rename does not make the folders in its paths.
   ByNameAndPath<bool> is_there_;
   ByNameAndPath<std::pair<uint64_t, int64_t>> sizes_and_times_;
 };
 
 // `changed` has what FileChanges calls the files that earlier steps changed.
-bool is_first_look(const Reading& reading, const Names& changed) {
+bool is_untouched(const Reading& reading, const Names& changed) {
   const auto is_changed = [&](BytesView name) { return changed.contains(name); };
-  return (reading.kind == kBytes || was_there(reading).has_value()) &&
-         FileChanges::is_untouched(reading.version) &&
+  return FileChanges::is_untouched(reading.version) &&
          std::ranges::none_of(FileChanges::names_behind(reading.path, reading.kind == kFolder),
                               is_changed);
+}
+
+bool is_first_look(const Reading& reading, const Names& changed) {
+  return (reading.kind == kBytes || was_there(reading).has_value()) &&
+         is_untouched(reading, changed);
 }
 
 Bytes first_looks(std::span<const BytesView> steps, const Names& ever_changed) {
@@ -168,7 +183,27 @@ Bytes first_looks(std::span<const BytesView> steps, const Names& ever_changed) {
   std::set<std::tuple<ReadingKind, BytesView, uint64_t, size_t>> seen;
   for (const BytesView step : steps) {
     const std::vector<Reading> readings = unpack_readings(step);
+    const Bytes names = names_as_step_starts(readings, changed);
+    for (const Reading& folder : unpack_readings(names)) {
+      if (looks.size() + folder.answer.size() < kMostLookBytes && is_untouched(folder, changed) &&
+          seen.emplace(kFact, folder.path, 0, 0).second)
+        append_reading(looks, folder);
+    }
     for (const Reading& reading : readings) {
+      // It comes first, since the others' paths are read by it.
+      if (is_working_folder(reading) && is_untouched(reading, changed) &&
+          seen.emplace(kFact, reading.path, reading.number, 0).second) {
+        Bytes packed;
+        append_reading(packed, reading);
+        looks.insert(0, packed);
+      }
+      // A play may use the folder sooner than the room did.
+      const Reading folder{.kind = kAccess,
+                           .path = reading.path.substr(0, reading.path.rfind('/') + 1)};
+      if ((makes(reading) || was_there(reading) == true) && !folder.path.empty() &&
+          folder.path != reading.path && looks.size() < kMostLookBytes &&
+          is_untouched(folder, ever_changed) && seen.emplace(kAccess, folder.path, 0, 0).second)
+        append_reading(looks, folder);
       if ((reading.kind == kFolder || ever_changed.contains(name_of(reading.path))) &&
           looks.size() + reading.answer.size() < kMostLookBytes &&
           is_first_look(reading, changed) &&
@@ -185,6 +220,12 @@ Bytes first_looks(std::span<const BytesView> steps, const Names& ever_changed) {
 
 }  // namespace
 
+bool is_working_folder(const Reading& reading) {
+  return reading.kind == kFact &&
+         reading.number == static_cast<uint64_t>(ingame::Fact::kRealPath) && reading.path == "." &&
+         reading.error == 0;
+}
+
 std::optional<bool> was_there(const Reading& reading) {
   const bool may_make = reading.kind == kOpen && (reading.number & O_CREAT) != 0;
   if (reading.kind == kMakeFolder || (may_make && (reading.number & O_EXCL) != 0))
@@ -196,45 +237,27 @@ std::optional<bool> was_there(const Reading& reading) {
                                                        : std::nullopt;
 }
 
-void MadeFiles::note_step(BytesView readings) {
-  for (const Reading& reading : unpack_readings(readings)) {
-    ++count_;
-    if (reading.kind == kChangeFolder) made_.clear();
-    if (is_opaque(reading)) {
-      for (const BytesView part : parts_of(reading.path))
-        unsettled_[*names_.emplace(part).first] = count_;
-    }
-    const bool was_missing = was_there(reading) == false;
-    if (const auto made = was_missing ? made_.find(std::string(reading.path)) : made_.end();
-        made != made_.end() && is_there(made->first, made->second))
-      removed_by_others_.emplace(name_of(reading.path));
-    if (makes(reading)) {
-      made_[std::string(reading.path)] = count_;
-      names_.emplace(name_of(reading.path));
-    } else if (reading.kind == kRemove && reading.error == 0) {
-      unsettled_[std::string(name_of(reading.path))] = count_;
-    }
+Bytes names_as_step_starts(std::span<const Reading> step, const Names& changed) {
+  Bytes packed;
+  std::vector<BytesView> moved;  // Readings are logged in the order of the calls.
+  for (const Reading& reading : step) {
+    if (reading.kind == kRemove || is_opaque(reading))
+      std::ranges::copy(parts_of(reading.path), std::back_inserter(moved));
+    if (makes(reading)) moved.push_back(name_of(reading.path));
+    if (reading.kind != kFact || reading.number != folder_names::kFact || reading.error != 0)
+      continue;
+    Bytes entries(reading.answer);
+    ByteWriter out(entries);
+    for (const BytesView name : moved) out.fixed(folder_names::entry_of(name));
+    for (const BytesView name : changed) out.fixed(folder_names::entry_of(name));
+    append_reading(packed, {kFact, reading.path, reading.number, 0, 0, entries});
   }
+  return packed;
 }
 
-bool MadeFiles::is_there(const std::string& path, uint64_t made_at) const {
-  return std::ranges::none_of(parts_of(path), [&](BytesView part) {
-    const auto last = unsettled_.find(part);
-    return (last != unsettled_.end() && last->second > made_at) ||
-           removed_by_others_.contains(part);
-  });
-}
-
-void MadeFiles::append_to(Bytes& looks) const {
-  for (const auto& [path, made_at] : made_) {
-    if (looks.size() < 2 * kMostLookBytes && is_there(path, made_at))
-      append_reading(looks, {.kind = kAccess, .path = path, .version = kVersion});
-  }
-}
-
-FirstFiles FirstFiles::of(std::span<const BytesView> steps, const MadeFiles& earlier) {
+FirstFiles FirstFiles::of(std::span<const BytesView> steps) {
   FirstFiles files;
-  OthersFinder others(files, earlier);
+  OthersFinder others(files);
   uint64_t count = 0;
   Names changed;
   for (const BytesView step : steps) {
@@ -246,17 +269,12 @@ FirstFiles FirstFiles::of(std::span<const BytesView> steps, const MadeFiles& ear
       if (reading.kind == kWritten && !FileChanges::is_only_named(reading.version))
         files.last_changes[std::string(reading.path)] = count;
       if (reading.kind == kLink) files.has_links = true;
+      if (reading.kind == kLock && reading.error != 0) files.has_locks_of_others = true;
       if (reading.kind == kMakeFolder) changed.insert(name_of(reading.path));
-      if (reading.kind == kMakeFolder && reading.error == 0) files.makes_new_folders = true;
     }
   }
   files.looks = first_looks(steps, changed);
-  earlier.append_to(files.looks);
   return files;
-}
-
-bool FirstFiles::may_be_removed_by_others(BytesView path) const {
-  return removed_by_others.contains(name_of(path));
 }
 
 bool FirstFiles::is_changed_after(BytesView path, uint64_t steps) const {
@@ -270,21 +288,19 @@ void FirstFiles::append_to(Bytes& packed) const {
   };
   append(kLooks, looks);
   for (const std::string& name : changed_by_others) append(kChangedByOthers, name);
-  for (const std::string& name : removed_by_others) append(kRemovedByOthers, name);
   for (const auto& [name, step] : last_changes)
     append_reading(packed,
                    {.kind = kReadBack, .number = kLastChange, .version = step, .answer = name});
   if (has_links) append(kLinks);
-  if (makes_new_folders) append(kNewFolders);
+  if (has_locks_of_others) append(kLocksOfOthers);
 }
 
 void FirstFiles::add(const Reading& packed) {
   if (packed.number == kLooks) looks = packed.answer;
   if (packed.number == kChangedByOthers) changed_by_others.emplace(packed.answer);
-  if (packed.number == kRemovedByOthers) removed_by_others.emplace(packed.answer);
   if (packed.number == kLastChange) last_changes.emplace(packed.answer, packed.version);
   has_links |= packed.number == kLinks;
-  makes_new_folders |= packed.number == kNewFolders;
+  has_locks_of_others |= packed.number == kLocksOfOthers;
 }
 
 }  // namespace tickrec::game

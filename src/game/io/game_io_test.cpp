@@ -5,6 +5,7 @@
 #include <fstream>
 #include <map>
 
+#include "game/io/first_files.hpp"
 #include "game/loader/private_room.hpp"
 
 namespace tickrec::game {
@@ -36,6 +37,45 @@ TEST(GameIo, RecordNoMoreOfAFileThanTheGameRead) {
   room.create(1, "pieces " + folder.string());
   std::filesystem::remove_all(folder);
   EXPECT_EQ(runs_in(readings), words);
+}
+
+TEST(GameIo, RefusesACallThatIsNotDeclared) {
+  GameIo io;
+  const auto unknown = static_cast<ingame::Request>(UINT32_MAX);
+  EXPECT_EQ(io.answer(unknown, "path", 0, nullptr, 0, nullptr), -ENOSYS);
+  io.begin_recorded({});
+  EXPECT_EQ(io.answer(unknown, "path", 0, nullptr, 0, nullptr), -ENOSYS);
+}
+
+// A room makes one folder beside an older one. A play that no room has played then makes others.
+TEST(GameIo, SimulatesOnlyWhatFollowsFromTheRecording) {
+  const std::filesystem::path folder = testing::TempDir() + "saves-" + std::to_string(getpid());
+  std::filesystem::create_directories(folder / "older");
+  const auto make = [&](GameIo& io, const char* name) {
+    return io.answer(ingame::Request::kMakeFolder, (folder / name).c_str(), 0700, nullptr, 0,
+                     nullptr);
+  };
+  Bytes step, usual;
+  GameIo room, play;
+  room.log_to(step);
+  room.begin_live({});
+  ASSERT_EQ(make(room, "first"), 0);
+  room.end_step();
+  std::filesystem::remove_all(folder);
+  EXPECT_EQ(step.find("older"), step.npos);
+
+  const PrivateRoom loaded(TICKREC_BUILD_DIR "/tests/rerun/clerk_original.so");
+  FirstFiles::of(std::array{BytesView(step)}).append_to(usual);
+  play.simulate_other_play(usual);
+  play.note_restored_world();
+  play.begin_recorded({});
+  EXPECT_EQ(make(play, "second"), 0);
+  EXPECT_EQ(make(play, "second"), -EEXIST);
+  EXPECT_EQ(make(play, "older"), -EEXIST);
+  EXPECT_EQ(make(play, "missing/inner"), -ENOENT);
+  EXPECT_EQ(play.take_unrecorded(), std::nullopt);
+  EXPECT_EQ(make(play, "older/inner"), ingame::kUnrecorded);
+  EXPECT_NE(play.take_unrecorded(), std::nullopt);
 }
 
 }  // namespace

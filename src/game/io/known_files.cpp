@@ -9,6 +9,8 @@
 #include <cerrno>
 #include <utility>
 
+#include "game/io/folder_names.hpp"
+
 namespace tickrec::game {
 namespace {
 
@@ -21,10 +23,18 @@ constexpr unsigned kUsualMask = 022;
 constexpr const char* kAnyEntries = "//";
 constexpr const char* kUnnamedEntries = "/";
 
+uint64_t usual_mode_of(unsigned char type) {
+  return DTTOIF(type) | ((type == DT_DIR ? ACCESSPERMS : DEFFILEMODE) & ~kUsualMask);
+}
+
 }  // namespace
 
 KnownFiles::Place KnownFiles::find(std::string_view path) {
-  const std::filesystem::path whole = (folder_ / path).lexically_normal();
+  std::filesystem::path whole = (folder_ / path).lexically_normal();
+  if (whole.is_absolute() && !first_folder_.empty()) {
+    auto within = whole.lexically_relative(first_folder_);
+    if (!within.empty() && *within.begin() != "..") whole = std::move(within);
+  }
   Place place;
   auto part = whole.begin();
   for (; part != whole.end() && (*part == "/" || *part == ".."); ++part) place.root += *part;
@@ -47,6 +57,46 @@ KnownFiles::Place KnownFiles::find(std::string_view path) {
     place.file = entry;
   }
   return place;
+}
+
+KnownFiles::Place KnownFiles::look_for(std::string_view path) {
+  Place place = find(path);
+  if (!place.folder || !place.folder->names) return place;
+  File& file = *place.file;
+  const auto found = place.folder->names->find(folder_names::entry_of(place.name));
+  if (found == place.folder->names->end()) {
+    file.exists = file.exists.value_or(false);
+  } else if ((found->second == DT_REG || found->second == DT_DIR) && file.exists != false) {
+    file.exists = true;
+    if (file.status.mode == 0 && !file.is_new) file.status.mode = usual_mode_of(found->second);
+  }
+  return place;
+}
+
+void KnownFiles::learn_folders_of(std::string_view path) {
+  std::filesystem::path folder = std::filesystem::path(path).lexically_normal();
+  if (!folder.has_filename()) folder = folder.parent_path();
+  while ((folder = folder.parent_path()).has_relative_path()) {
+    File& known = *find(folder.native()).file;
+    if (known.exists) return;
+    known.exists = true;
+    known.status.mode = usual_mode_of(DT_DIR);
+  }
+}
+
+void KnownFiles::learn_fact(const Reading& fact) {
+  // What is known already by a whole path would be lost.
+  if (is_working_folder(fact) && folder_.empty() && fact.answer != "/" && !roots_.contains("/"))
+    first_folder_ = fact.answer;
+  if (fact.number != folder_names::kFact) return;
+  learn({.kind = ReadingKind::kAccess, .path = fact.path});
+  std::optional<std::map<uint64_t, unsigned char>>& names = find(fact.path).file->names;
+  if (names) return;
+  names.emplace();
+  for (ByteReader in(fact.answer); !in.done();) {
+    const auto entry = in.fixed<folder_names::Entry>();
+    (*names)[entry & ~folder_names::kTypeMask] = entry & folder_names::kTypeMask;
+  }
 }
 
 // One that was opened before these steps may or may not be what they have since put at its path.
@@ -101,16 +151,17 @@ void KnownFiles::start_as_recorded() {
 }
 
 void KnownFiles::learn(const Reading& reading, const Handle* file) {
+  if (reading.kind == ReadingKind::kFact) return learn_fact(reading);
   const std::optional<bool> is_there = reading.kind == ReadingKind::kBytes && reading.error == 0
                                            ? std::optional(true)
                                            : was_there(reading);
   if (!is_there || first_.has_links) return;
+  if (file == nullptr && (*is_there || reading.error == 0)) learn_folders_of(reading.path);
   File& known = *find(reading.path, file).file;
   if (known.exists.value_or(*is_there) != *is_there) {
     known.is_doubted |= !is_starting_;
     return;
   }
-  known.was_only_made = !known.exists && reading.version == MadeFiles::kVersion;
   known.exists = is_there;
   if (reading.error != 0) return;
   if (reading.kind == ReadingKind::kStatus) {
@@ -140,8 +191,7 @@ void KnownFiles::learn_entries(File& folder, BytesView listing) {
     std::shared_ptr<File>& entry = folder.entries[std::string(name)];
     if (!entry) entry = std::make_shared<File>();
     if (entry->status.mode == 0 && (type == DT_REG || type == DT_DIR))
-      entry->status.mode =
-          new_file(DTTOIF(type), type == DT_DIR ? ACCESSPERMS : DEFFILEMODE, false)->status.mode;
+      entry->status.mode = usual_mode_of(type);
   }
   for (const auto& [name, entry] : folder.entries) {
     entry->is_doubted |= entry->exists.value_or(types.contains(name)) != types.contains(name);
@@ -160,7 +210,7 @@ void KnownFiles::note_change(const Place& place) {
   place.file->status.modified_unix_ns = now_ns_;
 }
 
-// A change is taken to work even where the folder is missing, which is then in doubt.
+// If the recording has a change work where the folder seemed missing, that is in doubt.
 void KnownFiles::replace(Place& place, std::shared_ptr<File> file) {
   if (!place.folder) return note_link();  // It is a root, so no path means what it did.
   for (const std::string& name : {place.name, "/" + place.folder_name, std::string(kAnyEntries)})
@@ -172,6 +222,7 @@ void KnownFiles::replace(Place& place, std::shared_ptr<File> file) {
 }
 
 void KnownFiles::note_open(std::string_view path, const Handle& file, unsigned permissions) {
+  learn_folders_of(path);
   Place& place = opened_[file.slot] = find(path);
   if ((file.flags & O_CREAT) != 0 && (place.file->exists != true || (file.flags & O_EXCL) != 0)) {
     const bool is_new =
@@ -230,9 +281,9 @@ void KnownFiles::note_mode(std::string_view path, const Handle* file, unsigned p
   if (mode != 0) mode = (mode & S_IFMT) | (permissions & ALLPERMS);
 }
 
-void KnownFiles::note_folder(std::string_view path, unsigned permissions, bool is_new) {
+void KnownFiles::note_folder(std::string_view path, unsigned permissions) {
   Place place = find(path);
-  replace(place, new_file(S_IFDIR, permissions, is_new));
+  replace(place, new_file(S_IFDIR, permissions, true));
 }
 
 void KnownFiles::note_removal(std::string_view path) {
@@ -257,8 +308,20 @@ void KnownFiles::note_rename(std::string_view path, std::string_view new_path) {
   }
 }
 
+bool KnownFiles::may_be_locked(std::string_view path, const Handle& file) {
+  const Place& wanted = find_open(path, file);
+  return first_.has_locks_of_others || std::ranges::any_of(opened_, [&](const auto& opened) {
+           const auto& [slot, held] = opened;
+           return slot != file.slot && held.holds_lock &&
+                  (held.file == wanted.file ||
+                   (held.name == wanted.name && (first_.has_links || held.root != wanted.root ||
+                                                 held.folder == wanted.folder)));
+         });
+}
+
 std::optional<bool> KnownFiles::exists(std::string_view path) {
-  const Place place = find(path);
+  const Place place = look_for(path);
+  if (!place.folder) return true;
   return is_known(place) ? place.file->exists : std::nullopt;
 }
 
@@ -268,13 +331,17 @@ std::optional<bool> KnownFiles::has_folder_for(std::string_view path) {
 
 std::optional<int> KnownFiles::error_of_rename(std::string_view path, std::string_view new_path) {
   if (exists(path) == false || has_folder_for(new_path) == false) return ENOENT;
-  const bool replaces_folder =
-      exists(new_path) != false && S_ISDIR(find(new_path).file->status.mode);
-  return exists(path) == true && !replaces_folder ? std::optional(0) : std::nullopt;
+  const auto is_file = [&](std::string_view one) {
+    return exists(one) == true && S_ISREG(find(one).file->status.mode);
+  };
+  const bool is_free = exists(new_path) == false && has_folder_for(new_path) == true;
+  return (exists(path) == true && is_free) || (is_file(path) && is_file(new_path))
+             ? std::optional(0)
+             : std::nullopt;
 }
 
 std::optional<int> KnownFiles::error_of_open(std::string_view path, int flags) {
-  const Place place = find(path);
+  const Place place = look_for(path);
   if (!is_known(place) || (flags & O_CREAT) != 0) return std::nullopt;
   if (place.file->exists == false) return ENOENT;
   const uint64_t mode = place.file->status.mode;
@@ -284,7 +351,7 @@ std::optional<int> KnownFiles::error_of_open(std::string_view path, int flags) {
 }
 
 std::optional<int> KnownFiles::error_of_access(std::string_view path, int wanted) {
-  const Place place = find(path);
+  const Place place = look_for(path);
   if (!is_known(place)) return std::nullopt;
   if (place.file->exists == false) return ENOENT;
   constexpr int kOwnersShift = 6;
@@ -293,7 +360,7 @@ std::optional<int> KnownFiles::error_of_access(std::string_view path, int wanted
 }
 
 std::optional<int> KnownFiles::error_of_removal(std::string_view path, int flags) {
-  const Place place = find(path);
+  const Place place = look_for(path);
   if (!is_known(place)) return std::nullopt;
   if (place.file->exists == false) return ENOENT;
   const uint64_t mode = place.file->status.mode;
@@ -303,12 +370,12 @@ std::optional<int> KnownFiles::error_of_removal(std::string_view path, int flags
   const auto is_there = [&](const auto& entry) {
     return exists(std::string(path) + "/" + entry.first) == true;
   };
-  return std::ranges::any_of(place.file->entries, is_there) ? std::optional(ENOTEMPTY)
-                                                            : std::nullopt;
+  if (std::ranges::any_of(place.file->entries, is_there)) return ENOTEMPTY;
+  return list(path) ? std::optional(0) : std::nullopt;
 }
 
 std::optional<KnownFiles::Answer> KnownFiles::status(std::string_view path, const Handle* file) {
-  const Place place = find(path, file);
+  const Place place = file != nullptr ? find_open(path, *file) : look_for(path);
   if (!is_known(place)) return std::nullopt;
   File& known = *place.file;
   if (known.exists == false) return Answer{ENOENT};

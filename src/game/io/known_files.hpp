@@ -47,13 +47,15 @@ class KnownFiles {
   void note_overwrite(std::string_view path, const Handle& file, uint64_t offset, BytesView bytes);
   void note_size(std::string_view path, const Handle& file, uint64_t size);
   void note_mode(std::string_view path, const Handle* file, unsigned permissions);
-  // Unless it `is_new`, it may have been there with files in it.
-  void note_folder(std::string_view path, unsigned permissions, bool is_new);
+  void note_folder(std::string_view path, unsigned permissions);
+  void note_lock(std::string_view path, const Handle& file, bool holds) {
+    find_open(path, file).holds_lock = holds;
+  }
   void note_removal(std::string_view path);
   void note_rename(std::string_view path, std::string_view new_path);
 
-  // The game made it some time ago, and nothing has shown since that it is still there.
-  bool was_only_made(std::string_view path) { return find(path).file->was_only_made; }
+  // Whether another process, or another of the game's descriptors, may hold a lock on it.
+  bool may_be_locked(std::string_view path, const Handle& file);
 
   // ---- Each gives nothing if that is not known. An error is an errno, or 0. ----
   std::optional<bool> exists(std::string_view path);
@@ -72,13 +74,14 @@ class KnownFiles {
   struct File {
     std::optional<bool> exists;
     bool is_doubted = false;
-    bool was_only_made = false;
     bool is_new = false;          // The game made it in these steps.
     ingame::FileStatus status{};  // Its mode and its inode are 0 until they are known.
     std::optional<uint64_t> size;
     SparseBytes bytes;
     std::map<std::string, std::shared_ptr<File>, std::less<>> entries;
     bool has_all_entries = false;
+    // Types by hash, of the entries that the game has not met: see folder_names.hpp.
+    std::optional<std::map<uint64_t, unsigned char>> names;
   };
   // Paths from different roots, which are "/", "." and those above it, may lead to one file.
   struct Place {
@@ -86,15 +89,21 @@ class KnownFiles {
     std::shared_ptr<File> folder;  // Null for a root.
     std::string root, name, folder_name;
     bool is_below_doubt = false;
+    bool holds_lock = false;  // Of an open file.
   };
 
   Place find(std::string_view path);
+  // The same, to answer the game. If it has not met the file, its folder's names may tell.
+  Place look_for(std::string_view path);
+  // Something has been found at the path, so they are there.
+  void learn_folders_of(std::string_view path);
   Place& find_open(std::string_view path, const Handle& file);
   Place find(std::string_view path, const Handle* file);
   bool was_changed_from_other_root(const std::string& name, const std::string& root) const;
   bool may_differ(const std::string& name, const std::string& root) const;
   // Whether it is known to be there or not.
   bool is_known(const Place& place) const;
+  void learn_fact(const Reading& fact);
   void learn_entries(File& folder, BytesView listing);
   void note_change(const Place& place);
   void replace(Place& place, std::shared_ptr<File> file);
@@ -104,7 +113,8 @@ class KnownFiles {
   FirstFiles first_;
   bool is_starting_ = false;
   int64_t now_ns_ = 0;
-  std::filesystem::path folder_;  // Absolute, or from the first one.
+  std::filesystem::path folder_;        // Absolute, or from the first one.
+  std::filesystem::path first_folder_;  // Its whole path, once the game has been told that.
   std::map<std::string, std::shared_ptr<File>> roots_;
   std::map<int32_t, Place> opened_;  // By slot.
   // For each name, the roots from which it was changed. A folder's entries go by "/" and its name.

@@ -51,6 +51,7 @@ Result ask_machine(Fact fact, const char* subject) {
       return bytes_of(ingame::ProcessIds{getpid(), getppid(), getuid(), geteuid(), getgid(),
                                          getegid(), gettid()});
     case Fact::kState:
+    case Fact::kNames:
       break;
   }
   return {ENOSYS};

@@ -11,6 +11,8 @@
 #include <map>
 #include <memory>
 
+#include "game/io/folder_names.hpp"
+
 namespace tickrec::game {
 namespace {
 
@@ -290,6 +292,27 @@ MachineFiles::Result MachineFiles::list(const char* path, const Handle& folder) 
   Result result;
   for (const auto& [name, type] : types) result.bytes += static_cast<char>(type) + name + '\0';
   return result;
+}
+
+MachineFiles::Result MachineFiles::names_in(const char* folder) const {
+  constexpr size_t kMostNames = 512;
+  Result result;
+  ByteWriter out(result.bytes);
+  const auto is_full = [&] {
+    return result.bytes.size() > kMostNames * sizeof(folder_names::Entry);
+  };
+  if (const auto all = former_.all_entries(folder)) {
+    for (const auto& [name, type] : *all) out.fixed(folder_names::entry_of(name, type));
+  } else {
+    const std::unique_ptr<DIR, int (*)(DIR*)> stream(opendir(former_.to_read(folder).c_str()),
+                                                     closedir);
+    if (!stream) return {errno};
+    errno = 0;
+    for (const dirent* entry = nullptr; !is_full() && (entry = readdir(stream.get())) != nullptr;)
+      out.fixed(folder_names::entry_of(entry->d_name, entry->d_type));
+    if (errno != 0) return {errno};
+  }
+  return is_full() ? Result{E2BIG} : result;
 }
 
 MachineFiles::Result MachineFiles::status(const char* path, const Handle* file,

@@ -53,6 +53,8 @@ class MachineFiles {
   Result read_device(const char* path, const Handle* file, uint64_t size);
   // As Request::kList has it, in the order of the names.
   Result list(const char* path, const Handle& folder);
+  // The bytes are a folder_names::Entry for each name. It fails if there are hundreds.
+  Result names_in(const char* folder) const;
   // The bytes are a FileStatus.
   Result status(const char* path, const Handle* file, bool follows_links);
   Result status_of_open(const Handle& file);

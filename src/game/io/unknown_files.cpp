@@ -14,11 +14,10 @@ std::filesystem::path plain(const std::filesystem::path& path) {
   return normal == "." ? "" : normal.has_filename() ? normal : normal.parent_path();
 }
 
-bool add_with_parents(std::set<std::filesystem::path>& folders, std::string_view path) {
+void add_with_parents(std::set<std::filesystem::path>& folders, std::string_view path) {
   std::filesystem::path folder = plain(path);
   const bool is_new = folders.insert(folder).second;
   while (is_new && folder.has_relative_path()) folders.insert(folder = folder.parent_path());
-  return is_new;
 }
 
 bool is_of_a_file(ReadingKind kind) {
@@ -63,7 +62,9 @@ bool UnknownFiles::has_folder_for(std::string_view path) const {
          steps_folders_.contains(folder);
 }
 
-bool UnknownFiles::note_folder(std::string_view path) { return add_with_parents(folders_, path); }
+bool UnknownFiles::is_there(std::string_view path) const { return folders_.contains(plain(path)); }
+
+void UnknownFiles::note_folder(std::string_view path) { add_with_parents(folders_, path); }
 
 void UnknownFiles::forget_folder(std::string_view path) {
   folders_.erase(plain(path));

@@ -23,8 +23,9 @@ class UnknownFiles {
 
   // Whether the folder that would have this path in it is known to be there.
   bool has_folder_for(std::string_view path) const;
-  // False if it was known to be there already.
-  bool note_folder(std::string_view path);
+  // Whether it is known to have been there as the step started, or the game has made it since.
+  bool is_there(std::string_view path) const;
+  void note_folder(std::string_view path);
   void forget_folder(std::string_view path);
 
   // The unknown file that was written first, if such a reading could be of that.

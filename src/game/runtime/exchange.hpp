@@ -85,6 +85,7 @@ enum class Fact : uint8_t {
   kSystemNames = 6,  // A struct utsname.
   kProcessIds = 7,
   kState = 8,  // Only as Request::kLogState logs it.
+  kNames = 9,  // Not asked: see game/io/folder_names.hpp.
 };
 
 // The answer if a re-run asks for what the live room did not. No errno is that large.

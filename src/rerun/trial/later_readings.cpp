@@ -1,14 +1,10 @@
 #include "rerun/trial/later_readings.hpp"
 
-#include <fcntl.h>
-
 #include <algorithm>
 #include <map>
 #include <set>
 
 #include "game/io/first_files.hpp"
-#include "rerun/process/interruption.hpp"
-#include "rerun/source/log_cursor.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -17,8 +13,6 @@ namespace {
 constexpr size_t kMostUsualBytes = 16 << 20;
 // Each of a long play's 30,000 steps has its own.
 constexpr size_t kMostRandomBytes = 4096;
-// Every proof reads this much more of the log.
-constexpr uint64_t kEarlierSeconds = 1200;
 
 int64_t age_us_of(const StepRecord& record) {
   const std::vector<Reading> readings = unpack_readings(record.readings);
@@ -64,55 +58,16 @@ std::vector<Reading> last_readings(const std::deque<StepRecord>& recorded,
   return kept;
 }
 
-// Of the files that may have been there before these steps, though the game wants them new. If it
-// has met one such, there may be others, and the name is empty.
-std::set<BytesView> names_from_before(const std::deque<StepRecord>& recorded) {
-  std::set<BytesView> names, made;
-  for (const StepRecord& record : recorded) {
-    for (const Reading& reading : unpack_readings(record.readings)) {
-      const bool wants_new = reading.kind == ReadingKind::kOpen && (reading.number & O_EXCL) != 0;
-      if (wants_new && reading.error == EEXIST) return {""};
-      if (wants_new && reading.error == 0) made.insert(name_of(reading.path));
-      if (reading.kind == ReadingKind::kWritten && !made.contains(reading.path))
-        names.insert(reading.path);
-    }
-  }
-  return names;
-}
-
-// Up to and with step `last`, as far back as the log is kept.
-game::MadeFiles files_made(Recording& recording, Step last) {
-  game::MadeFiles files;
-  try {
-    const StepRange kept = recording.runnable_end_of(
-        {last - kEarlierSeconds * recording.session().steps_per_second(), last});
-    LogCursor log(recording, recording.plan(kept));
-    if (kept.first == Step(0)) files.note_step(log.set_up_readings());
-    for (Step step = kept.first; step <= last; ++step) {
-      files.note_step(log.at(step).readings);
-      log.forget_before(step);
-    }
-  } catch (const Interrupted&) {
-    throw;
-  } catch (const Error& error) {
-    if (error.cause() != Cause::kUnavailable && error.cause() != Cause::kDamaged) throw;
-    return {};
-  }
-  return files;
-}
-
 }  // namespace
 
-Bytes usual_readings(const std::deque<StepRecord>& recorded, Recording& recording) {
+Bytes usual_readings(const std::deque<StepRecord>& recorded, Recording& /*recording*/) {
   Bytes packed;
   for (const Reading& reading : last_readings(recorded, looks_at_a_file, kMostUsualBytes))
     append_reading(packed, reading);
-  for (const BytesView name : names_from_before(recorded))
-    append_reading(packed, {.kind = ReadingKind::kWritten, .path = name});
   std::vector<BytesView> steps;
   // The plays start after the first.
   for (size_t at = 1; at < recorded.size(); ++at) steps.emplace_back(recorded[at].readings);
-  game::FirstFiles::of(steps, files_made(recording, recorded.front().step)).append_to(packed);
+  game::FirstFiles::of(steps).append_to(packed);
   return packed;
 }
 

@@ -11,7 +11,6 @@
 namespace tickrec::rerun {
 
 // Of each file, as it was last seen. One that the game has changed since is not known.
-// `recording` is asked what the game made before `recorded`.
 Bytes usual_readings(const std::deque<StepRecord>& recorded, Recording& recording);
 
 // For the steps after the recording. The clock runs on, and there are new random bytes.

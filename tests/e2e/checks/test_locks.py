@@ -106,13 +106,15 @@ def test_a_play_may_list_a_folder_that_it_has_changed(shop):
 
 
 NEW_FILE = 'close(open("first-run", O_CREAT | O_EXCL | O_WRONLY, 0600)) == 0'
+NEW_FOLDER = 'mkdir("first-run", 0700) == 0'
 
 
-def proof_with_old_guard(shop, take, between, is_free, steps=2100):
+def proof_with_old_guard(shop, take, between, is_free, steps=2100, in_window=""):
     """The game takes a guard long before the window, and tries again just after the bug."""
     source = world("int hp = 100;", f"""
         if (n == 1 && !({take})) abort();
         if (n == 2) {{ {between}; }}
+        if (n == {steps} - 50) {{ {in_window}; }}
         if (n == {steps} + 200 && ({take}) != {int(is_free)}) abort();
         if (n == {steps}) hp -= 200;
         if (hp < 0) abort();""", headers=["cstdio", "fcntl.h", "sys/stat.h", "unistd.h"])
@@ -121,20 +123,28 @@ def proof_with_old_guard(shop, take, between, is_free, steps=2100):
     return "said to crash" if "but crashed" in proof["explanation"] else proof["verdict"]
 
 
-BY_OTHERS = 'tickrec::OutsideWorld outside; unlink("first-run")'
+BY_OTHERS = 'tickrec::OutsideWorld outside; remove("first-run")'
+
+
+@pytest.mark.parametrize("take, between, is_free", [
+    (NEW_FILE, "", False), (NEW_FILE, "", True), (NEW_FILE, BY_OTHERS, False),
+    (NEW_FILE, BY_OTHERS, True), (NEW_FOLDER, BY_OTHERS, False), (NEW_FOLDER, BY_OTHERS, True),
+    (NEW_FILE, 'rename("first-run", "old"), rename("old", "first-run")', True)],
+    ids=["there", "in_the_way", "missed", "taken", "folder_missed", "folder_taken", "renamed_back"])
+def test_a_play_does_not_guess_what_was_made_before_the_window(shop, take, between, is_free):
+    assert proof_with_old_guard(shop, take, between, is_free) == "inconclusive"
+
+
+def test_nor_if_that_was_over_20_minutes_before(shop):
+    assert proof_with_old_guard(shop, NEW_FILE, "", False, steps=38000) == "inconclusive"
 
 
 @pytest.mark.parametrize("take, between, is_free, verdict", [
-    (NEW_FILE, "", False, "inconclusive"), (NEW_FILE, "", True, "inconclusive"),
-    (NEW_FILE, BY_OTHERS, False, "inconclusive"), (NEW_FILE, BY_OTHERS, True, "inconclusive"),
+    (NEW_FILE, "", False, "proved"), (NEW_FILE, "", True, "said to crash"),
     (NEW_FILE, 'unlink("first-run")', True, "proved"),
     (NEW_FILE, 'rename("first-run", "old")', True, "proved"),
-    ('mkdir("first-run", 0700) == 0', "", False, "proved")],
-    ids=["there", "in_the_way", "missed", "taken", "removed", "renamed", "folder"])
-def test_a_play_knows_what_was_made_before_the_window(shop, take, between, is_free, verdict):
-    assert proof_with_old_guard(shop, take, between, is_free) == verdict
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/plays-forget-older-files.md")
-def test_also_if_that_was_over_20_minutes_before(shop):
-    assert proof_with_old_guard(shop, NEW_FILE, "", False, steps=38000) != "said to crash"
+    (NEW_FOLDER, "", False, "proved"), (NEW_FOLDER, BY_OTHERS, False, "said to crash")],
+    ids=["there", "in_the_way", "removed", "renamed", "folder", "folder_missed"])
+def test_it_knows_if_the_window_made_anything_in_that_folder(shop, take, between, is_free, verdict):
+    assert proof_with_old_guard(shop, take, between, is_free,
+                                in_window='mkdir("other", 0700)') == verdict

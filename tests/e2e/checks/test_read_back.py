@@ -74,7 +74,20 @@ def proof_of_fix(shop, habit, *edits, each_step=""):
     return shop.prove(shop.play(game, 1300, actions, crashes=True), fix)
 
 
-@pytest.mark.parametrize("habit", HABITS)
+def expect_no_verdict(proof):
+    """No recording says what another program would have done in a play."""
+    assert proof["verdict"] == "inconclusive" and "end early" in proof["proof"]["explanation"]
+
+
+WITH_OTHERS = ["others_make", "others_empty"]
+
+
+@pytest.mark.parametrize("habit", WITH_OTHERS)
+def test_a_play_that_needs_another_program_has_no_verdict(shop, habit):
+    expect_no_verdict(proof_of_fix(shop, HABITS[habit]))
+
+
+@pytest.mark.parametrize("habit", [habit for habit in HABITS if habit not in WITH_OTHERS])
 def test_a_true_fix_is_proved(shop, habit):
     proof = proof_of_fix(shop, HABITS[habit])
     assert proof["verdict"] == "proved", proof["proof"]
@@ -90,7 +103,7 @@ def test_a_folder_that_others_remove_is_no_guard(shop):
     proof = proof_of_fix(shop, """need(mkdir("outbox", 0700) == 0);
                                   tickrec::OutsideWorld outside;
                                   rmdir("outbox");""")
-    assert proof["verdict"] == "proved", proof["proof"]
+    expect_no_verdict(proof)
 
 
 PART = '("out/part" + std::to_string(saves))'
@@ -106,7 +119,7 @@ def test_a_folder_that_others_make_is_not_missing_for_good(shop, folder, save):
         shop, f"if (n > 700) {save};",
         each_step=f"""if (n == 500) mode = access("{folder}", F_OK) == 0;
                       if (tickrec::OutsideWorld outside; n == 600) mkdir("out", 0700);""")
-    assert proof["verdict"] == "proved", proof["proof"]
+    expect_no_verdict(proof)
 
 
 def test_a_file_is_not_given_what_the_room_wrote_only_later(shop):

@@ -120,7 +120,13 @@ def test_a_patchs_new_file_is_not_guessed_to_open_in_an_unknown_folder(desk, fol
     assert desk.json("rerun", *patch, "--afresh")["verdict"] == "identical"
 
 
-@pytest.mark.parametrize("folder", ["", "a/", "made/"])
+def test_nor_is_its_new_folder_guessed_to_be_new(desk):
+    patch = [desk.record("made/", game("filer")).file, "--build", game("filer_logging")]
+    assert "whether that name is free" in desk.json("rerun", *patch, code=INCONCLUSIVE)["reason"]
+    assert desk.json("rerun", *patch, "--afresh")["verdict"] == "identical"
+
+
+@pytest.mark.parametrize("folder", ["", "a/"])
 def test_but_it_opens_in_a_known_one(desk, folder):
     expect_no_difference(desk, desk.record(folder, game("filer")), game("filer_logging"))
 

@@ -1,0 +1,37 @@
+# One table of calls, and plays that guess nothing
+
+## The problem
+
+One class of 1,179 lines and 37 fields recorded, replayed and invented a game's answers. A model reviewer counted 50 lines that asked which of these it was doing.
+Sockets and threads were about to be added to it.
+
+In a proof's other plays, any change to a file was taken to work unless something was known against it. Each wrong proof had added knowledge: the play's own files, then
+the 20 minutes of log before the window. A file that was older still, or that another program had removed, [still gave a wrong proof](bugs/plays-forget-older-files.md).
+
+## The split
+
+| Option | Outcome |
+|---|---|
+| Three classes, each with its own version of all 37 calls | Rejected on reading. Most of a call is working out what its answer is filed under, and two copies of that would drift apart and break old recordings |
+| One function for each call, over a small interface with three sources | Chosen. A row of the table names that function, what a re-run does without a reading, and how the call is simulated |
+
+A row with no `simulate` function ends the play, so a new call denies by default.
+
+## Denying by default
+
+The earlier fix had rejected this, since no fix could then be proved for a game that writes numbered saves: nothing in a recording said that `save-0042` was free.
+So the room now records that. Before a step first makes a name in a folder, it logs a hash and the type of each name there.
+Hashes, because a log should not have names that the game never read. A log that is only opened, or a `mkdir` of a folder that is there, takes no listing, since some games do those in every step.
+
+That replaced the reading of earlier log, and the guess that a whole path is any relative one that it ends with. A play now relates the two only if the game has called `getcwd`.
+
+Of the existing tests in which a true fix was proved, ten became `inconclusive`:
+
+- In seven, another program makes or removes the game's files. They had been proved by assuming that it would do so in a play as well.
+- In three, the game last touched a name 2,000 steps before the window, and made nothing else in that folder. They are proved again once the window makes anything there.
+
+A patch's own `mkdir` now needs `--afresh` too.
+
+## What is still assumed
+
+The disk has room and lets the game write, a lock is free unless the room was ever refused one, and a name that `mkstemp` has just drawn is free.

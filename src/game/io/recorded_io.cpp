@@ -1,0 +1,139 @@
+#include "game/io/recorded_io.hpp"
+
+#include <fmt/format.h>
+
+#include "base/text.hpp"
+#include "game/io/call_table.hpp"
+#include "game/io/calls.hpp"
+#include "game/io/changed_answers.hpp"
+
+namespace tickrec::game {
+namespace {
+
+std::string describe(const IoQuestion& question, bool was_changed) {
+  const std::string path = printable(question.path);
+  if (question.kind == ReadingKind::kDevice)
+    return fmt::format("takes bytes from {} that the live room did not", path);
+  if (was_changed)
+    return fmt::format("reads {} after changing it otherwise than the live room", path);
+  return fmt::format("reads from {} what the live room did not", path);
+}
+
+}  // namespace
+
+void RecordedIo::begin_step(Bytes readings) {
+  forget_step();
+  live_changes_.clear();
+  passed_breakpoints_.reset();
+  recorded_ = std::move(readings);
+  const std::vector<Reading> unpacked = unpack_readings(recorded_);
+  if (state.held_files) state.held_files->note_readings(unpacked);
+  for (const Reading& reading : unpacked) {
+    if (reading.kind == ReadingKind::kClock) {
+      state.clock = times_of(reading);
+    } else if (reading.kind == ReadingKind::kWritten) {
+      live_changes_.emplace(reading.path, reading.version);
+    } else if (reading.kind == ReadingKind::kChanged) {
+      const auto [changed, history] = unpack_changed(reading);
+      state.changed_answers[{question_of(changed), history}] = {-changed.error, changed.answer};
+    } else {
+      state.answers[question_of(reading)] = {-reading.error, reading.answer};
+    }
+  }
+  for (const auto& [key, answer] : state.changed_answers)
+    state.answers[key.first].has_changed = true;
+  note_readings(unpacked);
+  if (has_passed_breakpoint() && !calls::is_handled_by_game(SIGTRAP)) passed_breakpoints_.emplace();
+}
+
+bool RecordedIo::has_passed_breakpoint() const {
+  return state.answers.contains({ReadingKind::kFact, kBreakpointSubject, 0, kStateFact});
+}
+
+void RecordedIo::end_step() {
+  state.changes.note_departures(state.changes.take(), std::exchange(live_changes_, {}));
+  forget_step();
+  passed_breakpoints_.reset();
+  Bytes().swap(recorded_);
+}
+
+bool RecordedIo::is_as_in_room(const char* path) const { return !state.changes.has_departed(path); }
+
+void RecordedIo::begin_results(ingame::ResultsStart& start) const {
+  using enum ingame::ResultsStart::Source;
+  if (state.still_step == ingame::exchange().step) {
+    start.source = kLogButStandStill;
+  } else {
+    start.source = state.invents_other_results ? kLogButInventOthers : kLog;
+  }
+}
+
+int64_t RecordedIo::answer(const CallRule& rule, const IoCall& call) {
+  // The game may go on for a while after a refusal, and no later answer must hide that.
+  std::optional<std::string> earlier = std::exchange(state.unrecorded, std::nullopt);
+  int64_t result = IoSource::answer(rule, call);
+  if (result == ingame::kUnrecorded && rule.if_unlogged == CallRule::IfUnlogged::kTryOtherTurns)
+    result = answer_in_other_turns(rule, call);
+  if (result == ingame::kUnrecorded) result = answer_unlogged(rule, call).value_or(result);
+  if (earlier || result != ingame::kUnrecorded) state.unrecorded = std::move(earlier);
+  return result;
+}
+
+std::optional<int64_t> RecordedIo::answer_unlogged(const CallRule& rule, const IoCall& call) {
+  if (rule.if_unlogged == CallRule::IfUnlogged::kMakeOnce)
+    return made_unlogged_.emplace(call.path).second ? 0 : -EEXIST;
+  return rule.if_unlogged == CallRule::IfUnlogged::kSucceed ? std::optional(0) : std::nullopt;
+}
+
+// A patch may look on the other side of a lock. Nothing need have changed at that lock.
+int64_t RecordedIo::answer_in_other_turns(const CallRule& rule, const IoCall& call) {
+  int64_t result = ingame::kUnrecorded;
+  const uint64_t now = state.changes.others_turns();
+  const std::optional<std::string> reason = state.unrecorded;
+  for (const uint64_t turns : other_turns_of(call.path)) {
+    state.changes.set_others_turns(turns);
+    state.cursor = {};
+    result = IoSource::answer(rule, call);
+    if (result != ingame::kUnrecorded) break;
+  }
+  state.changes.set_others_turns(now);
+  state.unrecorded = reason;
+  return result;
+}
+
+// Those in which the room asked about the path: the earlier from the last, and then the later.
+std::vector<uint64_t> RecordedIo::other_turns_of(const char* path) const {
+  std::set<uint64_t> found;
+  for (const auto& [question, answer] : state.answers) {
+    if (question.path != path) continue;
+    if (const auto turns = state.changes.turns_of(path, question.version)) found.insert(*turns);
+  }
+  const uint64_t now = state.changes.others_turns();
+  std::vector<uint64_t> turns(std::reverse_iterator(found.lower_bound(now)), found.rend());
+  turns.insert(turns.end(), found.upper_bound(now), found.end());
+  return turns;
+}
+
+const IoAnswer& RecordedIo::find(const IoQuestion& question, const AskMachine& /*ask_machine*/,
+                                 Asked asked) {
+  const FileChanges& changes = state.changes;
+  if (asked == Asked::kLook &&
+      (changes.has_departed(question.path) ||
+       (question.kind == ReadingKind::kFolder && changes.has_listing_departed(question.path))))
+    return refuse(describe(question, true));
+  const auto first = state.answers.find(question);
+  if (first == state.answers.end())
+    return refuse(describe(question, changes.own_version_of(question.path) != 0));
+  if (!first->second.has_changed || !may_change(question)) return first->second;
+  const auto changed = state.changed_answers.find({question, changes.history()});
+  return changed != state.changed_answers.end() ? changed->second
+                                                : refuse(describe(question, true));
+}
+
+const IoAnswer& RecordedIo::refuse(std::string what) {
+  static const IoAnswer unrecorded{ingame::kUnrecorded};
+  state.unrecorded = std::move(what);
+  return unrecorded;
+}
+
+}  // namespace tickrec::game

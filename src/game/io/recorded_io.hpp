@@ -1,0 +1,45 @@
+#pragma once
+
+#include <span>
+
+#include "game/io/breakpoints.hpp"
+#include "game/io/io_source.hpp"
+
+namespace tickrec::game {
+
+// A re-run's input: the step's log is all there is, and nothing is done to this machine.
+class RecordedIo : public IoSource {
+ public:
+  using IoSource::IoSource;
+
+  // Throws kDamaged.
+  void begin_step(Bytes readings);
+  int64_t answer(const CallRule& rule, const IoCall& call) override;
+  void end_step() override;
+
+  bool is_live() const override { return false; }
+  bool is_as_in_room(const char* path) const override;
+  void begin_results(ingame::ResultsStart& start) const override;
+
+ protected:
+  // They last until the step ends.
+  virtual void note_readings(std::span<const Reading> /*readings*/) {}
+  virtual bool has_passed_breakpoint() const;
+  // What the game gets if the log lacks the answer. With nothing, the step ends.
+  virtual std::optional<int64_t> answer_unlogged(const CallRule& rule, const IoCall& call);
+  const IoAnswer& find(const IoQuestion& question, const AskMachine& ask_machine,
+                       Asked asked) override;
+  // `what` completes "the game ...".
+  const IoAnswer& refuse(std::string what);
+
+ private:
+  int64_t answer_in_other_turns(const CallRule& rule, const IoCall& call);
+  std::vector<uint64_t> other_turns_of(const char* path) const;
+
+  std::set<std::string> made_unlogged_;
+  Bytes recorded_;
+  FileChanges::Digests live_changes_;
+  std::optional<PassedBreakpoints> passed_breakpoints_;
+};
+
+}  // namespace tickrec::game
