@@ -19,7 +19,8 @@ constexpr std::string_view kReproducible =
     "@(str|wcs)@(?(n)len|?(n)cpy|?(n)cat|l@(cpy|cat)|?(n)cmp|?(r)chr|chrnul|?(c)spn|pbrk|str) "
     "@(str|wcs)@(?(n)casecmp|coll|xfrm)?(_l) @(st|wc)p?(n)cpy str@(casestr|sep|tok_r|verscmp) "
     "wcstok "
-    "@(str|wcs)to@(d|f|ld|l|ll|ul|ull)?(_l) @(str|wcs)to@(i|u)max ato@(f|i|l|ll) strfrom@(d|f|l) "
+    "@(str|wcs)to@(d|f|ld|l|ll|ul|ull)?(_l) @(str|wcs)to@(i|u)max ato@(f|i|l|ll) "
+    "strfrom@(d|f|l|f128) strtof128 "
     "?(v)s?(n|w)printf ?(v)s?(w)scanf xpg_strerror_r "
     "is?(w)@(alnum|alpha|blank|cntrl|digit|graph|lower|print|punct|space|upper|xdigit)?(_l) "
     "to?(w)@(lower|upper)?(_l) @(is|to)ascii btowc wctob mbsinit mb?(r)len mb?(r)towc wc?(r)tomb "
@@ -88,7 +89,9 @@ constexpr std::array kWrappedLately{
 
 constexpr std::string_view kRuntimesOwn =
     "m@(map|unmap|protect|advise) dl_iterate_phdr fnmatch fopencookie syscall secure_getenv "
-    "uselocale iconv?(_open|_close) bind_textdomain_codeset "
+    "uselocale nl_langinfo iconv?(_open|_close) bind_textdomain_codeset "
+    // The unwinder of g++ 13, for code that another thread registers.
+    "pthread_cond_wait "
     // File streams, and those in step with stdio.
     "read write?(v) lseek64 fstat?(64) ioctl poll fseeko64 ftello64";
 

@@ -10,11 +10,11 @@
 namespace tickrec::doctor {
 namespace {
 
-// The parts of libstdc++ that call libc only to wait for another thread, for a locale that is not
-// the C one, or for a file that they opened. A step has none of those.
+// The parts of libstdc++ and libgcc that call libc only to wait for another thread, for a locale
+// that is not the C one, or for a file that they opened. A step has none of those.
 bool is_idle_in_a_step(const elf::Symbol& function) {
   constexpr std::array kPrefixes{"__cxa_guard_", "_ZSt24__narrow_multibyte_chars",
-                                 "_ZNSt12__basic_fileIcE"};
+                                 "_ZNSt12__basic_fileIcE", "version_lock_"};
   return std::ranges::any_of(kPrefixes,
                              [&](const char* prefix) { return function.name.starts_with(prefix); });
 }
@@ -26,10 +26,18 @@ std::string source_name(const elf::Symbol& function) {
 }
 
 bool is_runtime(const elf::Symbol& symbol) {
-  constexpr std::array kPrefixes{
-      "_ZSt",        "_ZNSt",           "_ZNKSt", "_ZZNSt",   "_ZN9__gnu_",
-      "_ZNK9__gnu_", "_ZN10__cxxabiv1", "__",     "_Unwind_", "_ZN7tickrec6ingame",
-      "tickrec_"};
+  constexpr std::array kPrefixes{"_ZSt",
+                                 "_ZNSt",
+                                 "_ZNKSt",
+                                 "_ZZNSt",
+                                 "_ZN9__gnu_",
+                                 "_ZNK9__gnu_",
+                                 "_ZN10__cxxabiv1",
+                                 "__",
+                                 "_Unwind_",
+                                 "_ZN7tickrec6ingame",
+                                 "tickrec_",
+                                 "_ZZN7tickrec6ingame"};
   return symbol.source.starts_with("eh_") ||
          std::ranges::any_of(kPrefixes,
                              [&](const char* prefix) { return symbol.name.starts_with(prefix); });

@@ -7,6 +7,7 @@
 #include <array>
 #include <atomic>
 #include <cerrno>
+#include <climits>
 #include <string_view>
 
 namespace tickrec::rerun::pretended_disk {
@@ -32,7 +33,7 @@ std::atomic<uint64_t>& place_of(const char* path) { return names[hash_of(path) %
 
 // 0 if there is nothing of that name.
 mode_t type_of(const char* path) {
-  if (from_root(path).empty()) return S_IFDIR;
+  if (from_root(path).empty() || from_root(path) == "tmp") return S_IFDIR;
   const uint64_t name = place_of(path);
   return (name & ~kTypeBits) == (hash_of(path) & ~kTypeBits) ? name & kTypeBits : 0;
 }
@@ -74,6 +75,25 @@ int64_t status(const char* path, struct stat* out) {
 int64_t make_folder(const char* path) {
   if (type_of(path) != 0) return -EEXIST;
   make(path, S_IFDIR);
+  return 0;
+}
+
+int64_t make_file(const char* path) {
+  make(path, S_IFREG);
+  return 0;
+}
+
+int64_t link_target(const char* path, char* to, size_t room) {
+  if (from_root(path) != "proc/self/exe") return -EINVAL;
+  return static_cast<int64_t>(std::string_view("/server").copy(to, room));
+}
+
+int64_t space(struct statfs* out) {
+  constexpr uint64_t kBlockBytes = 4096, kBlocks = 1 << 28;
+  *out = {};
+  out->f_bsize = out->f_frsize = kBlockBytes;
+  out->f_blocks = out->f_bfree = out->f_bavail = out->f_files = out->f_ffree = kBlocks;
+  out->f_namelen = NAME_MAX;
   return 0;
 }
 

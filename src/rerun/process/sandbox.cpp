@@ -38,11 +38,14 @@ constexpr std::array kHarmlessCalls = {
 constexpr std::array kPathCalls = {
     SYS_openat, SYS_newfstatat, SYS_access, SYS_faccessat, SYS_faccessat2, SYS_mkdir, SYS_mkdirat,
     SYS_unlink, SYS_rmdir, SYS_unlinkat, SYS_rename, SYS_renameat, SYS_getcwd,
-    SYS_ftruncate, SYS_fallocate};
+    SYS_ftruncate, SYS_fallocate, SYS_creat, SYS_renameat2, SYS_readlink, SYS_readlinkat,
+    SYS_statfs, SYS_fstatfs, SYS_link, SYS_linkat};
 // A logger may make these of its file. The kernel says that they worked, and does nothing.
 constexpr std::array kIgnoredCalls = {
     SYS_fsync, SYS_fdatasync, SYS_flock, SYS_fchmod, SYS_chmod, SYS_fchmodat, SYS_symlink,
-    SYS_getdents64, SYS_msync};
+    SYS_getdents64, SYS_msync, SYS_truncate, SYS_symlinkat, SYS_utimensat, SYS_chdir, SYS_fchdir,
+    SYS_chown, SYS_fchown, SYS_lchown, SYS_fchownat, SYS_umask, SYS_fadvise64, SYS_sync,
+    SYS_syncfs, SYS_sync_file_range, SYS_sendfile, SYS_copy_file_range};
 // clang-format on
 
 constexpr uint64_t kIoctlTypeMask = 0xff00;
@@ -101,7 +104,20 @@ int64_t answer_path_call(int call, const std::array<greg_t, 4>& arguments) {
       return pretended_disk::resize(number(0), arguments[call == SYS_ftruncate ? 1 : 3]);
     case SYS_rename:
       return pretended_disk::rename(text(0), text(1));
+    case SYS_creat:
+      return pretended_disk::open(text(0), O_CREAT);
+    case SYS_link:
+    case SYS_linkat:
+      return pretended_disk::make_file(text(call == SYS_link ? 1 : 3));
+    case SYS_readlink:
+      return pretended_disk::link_target(text(0), text(1), arguments[2]);
+    case SYS_readlinkat:
+      return pretended_disk::link_target(text(1), text(2), arguments[3]);
+    case SYS_statfs:
+    case SYS_fstatfs:
+      return pretended_disk::space(reinterpret_cast<struct statfs*>(arguments[1]));
     case SYS_renameat:
+    case SYS_renameat2:
       return pretended_disk::rename(text(1), text(3));
     default:
       return pretended_disk::working_folder(text(0), arguments[1]);
@@ -146,6 +162,10 @@ void load_filter() {
   for (const int call : kIgnoredCalls) always(SCMP_ACT_ERRNO(0), call);
   for (const int command : {F_GETFD, F_SETFD, F_GETFL, F_SETFL})  // As fdopen() needs.
     allow_if(SYS_fcntl, 1, kIoctlMask, command);
+  for (const int command : {F_SETLK, F_SETLKW, F_OFD_SETLK, F_OFD_SETLKW}) {
+    const scmp_arg_cmp is_lock{1, SCMP_CMP_MASKED_EQ, kIoctlMask, static_cast<uint64_t>(command)};
+    check(seccomp_rule_add_array(filter.get(), SCMP_ACT_ERRNO(0), SYS_fcntl, 1, &is_lock));
+  }
   // A filter cannot read clone3's flags. Told that it does not exist, glibc uses clone.
   always(SCMP_ACT_ERRNO(ENOSYS), SYS_clone3);
   allow_if(SYS_clone, 0, CLONE_THREAD, CLONE_THREAD);

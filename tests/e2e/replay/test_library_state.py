@@ -236,3 +236,27 @@ def test_a_stream_of_the_games_own_must_be_closed_in_its_step(shop):
     assert shop.json("rerun", shop.play(closed, 100, lead=50))["verdict"] == "identical"
     done = serve(kept, shop.new_folder(), 100, (), 50, shop.env, code=None)
     assert "cannot be re-run" in done.stderr and "fopencookie" in done.stderr
+
+
+def test_a_logger_may_make_any_ordinary_call_about_its_files(shop, tmp_path, monkeypatch):
+    """Each of these throws if it fails. The folder was made before the steps that are re-run."""
+    monkeypatch.chdir(tmp_path)
+    shop.env["TMPDIR"] = str(tmp_path)
+    game = shop.build(world("", """
+        namespace fs = std::filesystem;
+        const tickrec::OutsideWorld outside;
+        if (n == 1) fs::create_directories(fs::temp_directory_path() / "logs");
+        const fs::path folder = fs::canonical(fs::temp_directory_path() / "logs");
+        const fs::path log = folder / "game.log";
+        if (fs::space(folder).available < 1000) abort();
+        fs::current_path(folder);
+        std::ofstream(log, std::ios::app) << fs::read_symlink("/proc/self/exe");
+        fs::copy_file(log, folder / "old.log", fs::copy_options::overwrite_existing);
+        fs::resize_file(log, 0);
+        fs::last_write_time(log, fs::last_write_time(log));
+        fs::permissions(log, fs::perms::owner_all);
+        fs::create_hard_link(log, folder / "latest"), fs::remove(folder / "latest");
+        const int file = creat(fs::weakly_canonical(folder / "lock").c_str(), 0600);
+        if (lockf(file, F_LOCK, 0) != 0 || close(file) != 0) abort();
+        """, headers=["fcntl.h", "filesystem", "fstream", "unistd.h"]))
+    assert shop.json("rerun", shop.play(game, 100, lead=50))["verdict"] == "identical"
