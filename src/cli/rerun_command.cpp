@@ -7,6 +7,7 @@
 #include "cli/mark_choice.hpp"
 #include "cli/target.hpp"
 #include "format/imported_build.hpp"
+#include "protocol/cluster_name.hpp"
 #include "rerun/trial/serving.hpp"
 #include "sdk/room/resume.hpp"
 
@@ -31,7 +32,8 @@ Exit exit_for(const Report& report) {
 // Even with --build, since the recorded world's pointers can lead a patched build anywhere.
 void ask_whether_to_trust() {
   constexpr std::string_view kRisk =
-      "this recording came from a file, and the server would run its build outside the sandbox, "
+      "this recording may have come from a file, and the server would run its build outside the "
+      "sandbox, "
       "with your files and settings";
   if (isatty(STDIN_FILENO) != 1)
     fail(Cause::kRefused, "{}. If you trust where it came from, add --trust", kRisk);
@@ -76,17 +78,28 @@ struct Rerun {
            (recording.mark() != nullptr && is_import(*recording.mark()));
   }
 
+  // Only a session's own room makes such a mark.
+  static bool is_rooms_own(const format::MarkInfo& mark) {
+    return !mark.salt().empty() && !is_import(mark);
+  }
+
+  // An import by e554561 left no trace, so a session has to show that it was recorded here.
+  bool shows_that_it_is_ours(Context& context, const rerun::Recording& recording) const {
+    return !came_from_a_file(recording) &&
+           (recording.session().recorded_to() ==
+                protocol::cluster_name(context.settings().credentials) ||
+            (recording.mark() != nullptr && is_rooms_own(*recording.mark())));
+  }
+
   bool may_be_a_strangers(Context& context, const rerun::Recording& recording) const {
     if (came_from_a_file(recording)) return true;
-    // Only the session's own room makes these.
-    if (recording.mark() != nullptr && !recording.mark()->salt().empty()) return false;
-    // An earlier release's import says so only in its mark.
+    if (shows_that_it_is_ours(context, recording)) return false;
     protocol::MarkFilter filter;
     filter.set_session(to_hex(recording.session().id()));
     for (int state = 0; state < protocol::MarkSummary::State_ARRAYSIZE; ++state)
       filter.add_states(static_cast<protocol::MarkSummary::State>(state));
-    return std::ranges::any_of(search_marks(context, filter).marks(), is_import,
-                               &protocol::MarkSummary::mark);
+    return std::ranges::none_of(search_marks(context, filter).marks(), is_rooms_own,
+                                &protocol::MarkSummary::mark);
   }
 
   // A watcher sees the window and what follows it. A take-over starts at the marked step.
@@ -118,7 +131,10 @@ struct Rerun {
 
   // Returns only if a patch cannot be served.
   Exit become_server(Context& context, rerun::Recording& recording, rerun::Trial trial) const {
-    if (!trust && may_be_a_strangers(context, recording)) ask_whether_to_trust();
+    // With --trust, no gateway is needed.
+    const bool is_doubted =
+        trust ? !shows_that_it_is_ours(context, recording) : may_be_a_strangers(context, recording);
+    if (is_doubted && !trust) ask_whether_to_trust();
     const StepRange window = std::exchange(trial.steps, steps_to_serve(recording, trial.steps));
     rerun::Trial tried = trial;
     if (take_over) tried.steps = steps_to_try(recording, window, trial.steps.first);
@@ -141,7 +157,7 @@ struct Rerun {
     setenv(room::kResumeVariable, resume_point.c_str(), 1);
     std::error_code removed;
     setenv(room::kLaunchFolderVariable, std::filesystem::current_path(removed).c_str(), 1);
-    if (came_from_a_file(recording)) setenv(format::kImportedBuildVariable, "1", 1);
+    if (is_doubted) setenv(format::kImportedBuildVariable, "1", 1);
     if (context.flags().contains("config"))
       setenv("TICKREC_CONFIG", context.settings().file.c_str(), 1);
     fmt::print(stderr, "{} {} in {}, outside the sandbox\n",

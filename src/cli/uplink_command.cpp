@@ -13,6 +13,7 @@
 #include "cli/command.hpp"
 #include "os/real_disk.hpp"
 #include "os/scope.hpp"
+#include "protocol/cluster_name.hpp"
 #include "sdk/capture/mapping.hpp"
 #include "sdk/shared_memory/shared.hpp"
 #include "sdk/shared_memory/shared_feed.hpp"
@@ -99,7 +100,7 @@ uplink::UplinkOptions cluster_options(const protocol::Settings& settings) {
                                 .copies = settings.copies,
                                 .machine = settings.machine,
                                 .writer = short_digest(settings.credentials.authority + name),
-                                .cluster = short_digest(settings.credentials.authority)};
+                                .cluster = protocol::cluster_name(settings.credentials)};
   uplink::choose_folders(settings, options);
   return options;
 }

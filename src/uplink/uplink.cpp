@@ -66,6 +66,7 @@ LiveSession& open(LiveSession& session, History& history,
   }
   format::PackedBuild build = load_build();
   session.info = describe(session.room.start(), build, session.options.machine);
+  session.info.set_recorded_to(session.options.cluster);
   std::vector<format::Object> objects;
   objects.reserve(build.objects.size());
   for (Bytes& content : build.objects) objects.emplace_back(std::move(content));

@@ -13,7 +13,8 @@ std::filesystem::path database_of(const std::filesystem::path& journal);
 // Closing the file drops this process's locks on it, so these are never given a room's own file as
 // `former`.
 bool is_database(const std::filesystem::path& former);
-// As it is between two commits, if such a time comes soon. A dead writer's journal goes with it.
+// As it is between two commits, if such a time comes soon. A journal that undoes half a change
+// goes with it. If no whole copy can be had, it leaves none, and gives false.
 bool copy_database(const std::filesystem::path& former, const std::filesystem::path& own,
                    bool with_log);
 // Whether this is the journal or log of a database of which the room has its own, or which it has

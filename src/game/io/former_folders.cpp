@@ -322,9 +322,9 @@ bool FormerFolders::is_untouched(const Path& own) const {
   return type_of(own) == 0 && !gone_.contains(own);
 }
 
-void FormerFolders::copy(const Places& places, Content content) {
+bool FormerFolders::copy(const Places& places, Content content) {
   const std::vector<Path> formers = formers_of(places);
-  if (formers.empty() || formers.front() == here_) return;
+  if (formers.empty() || formers.front() == here_) return true;
   const Path &former = formers.front(), &own = places.own;
   std::error_code left_to_the_call;
   if (type_of(own) != 0) {
@@ -336,20 +336,25 @@ void FormerFolders::copy(const Places& places, Content content) {
   } else if (is_database(former) ? copy_database(former, own, is_untouched(log_of(own)))
                                  : fs::copy_file(former, own, left_to_the_call)) {
     fs::last_write_time(own, fs::last_write_time(former, left_to_the_call), left_to_the_call);
+  } else if (is_database(former)) {
+    return false;
   }
-  if (type_of(own) == S_IFLNK) return;
+  if (type_of(own) == S_IFLNK) return true;
   if (const auto original = identity_at(formers.back()), copy = identity_at(own); original && copy)
     originals_[*copy] = *original;
-  if (content != Content::kAllBelow || type_of(former) != S_IFDIR) return;
-  for (const auto& [name, type] : former_entries(places))
-    copy({places.former / name, own / name}, Content::kNeeded);
+  if (content != Content::kAllBelow || type_of(former) != S_IFDIR) return true;
+  for (const auto& [name, type] : former_entries(places)) {
+    if (!copy({places.former / name, own / name}, Content::kNeeded)) return false;
+  }
   for (fs::directory_iterator entry(own, left_to_the_call), end; entry != end;
        entry.increment(left_to_the_call)) {
-    if (type_of(entry->path()) == S_IFDIR)
-      copy({places.former / entry->path().filename(), entry->path()}, content);
+    if (type_of(entry->path()) == S_IFDIR &&
+        !copy({places.former / entry->path().filename(), entry->path()}, content))
+      return false;
   }
   // It is about to be moved, and the working folder must go with it.
   if (real(".") == places.former) fs::current_path(own, left_to_the_call);
+  return true;
 }
 
 std::string FormerFolders::followed(const char* path) const {
@@ -379,7 +384,7 @@ std::string FormerFolders::to_write(const char* path, Content content) {
   std::error_code left_to_the_call;
   if (type_of(visible({former.parent_path(), own.parent_path()}), stat) == S_IFDIR)
     fs::create_directories(own.parent_path(), left_to_the_call);
-  if (content != Content::kNotNeeded) copy(*places, content);
+  if (content != Content::kNotNeeded && !copy(*places, content)) return "";
   return own;
 }
 

@@ -38,6 +38,7 @@ class FormerFolders {
   // Where the path leads, if its last part is a link. That may be into a former folder.
   std::string followed(const char* path) const;
   std::string to_read(const char* path) const;
+  // Empty, with which any call fails, if it is a database that cannot be copied whole now.
   std::string to_write(const char* path, Content content);
   // The game has removed it, or moved it or another in its place. Nothing former shows there now.
   void note_gone(const char* path);
@@ -74,7 +75,8 @@ class FormerFolders {
   Entries former_entries(const Places& places) const;
   // Whether this room has neither made nor removed it.
   bool is_untouched(const Path& own) const;
-  void copy(const Places& places, Content content);
+  // False if it is, or has, a database that cannot be copied whole now.
+  bool copy(const Places& places, Content content);
 
   Path here_;
   Path elsewhere_;  // The root's stand-in.

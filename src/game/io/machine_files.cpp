@@ -65,6 +65,7 @@ MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
       (file.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY
           ? before
           : former_.to_write(target.c_str(), starts_empty ? kNotNeeded : kNeeded);
+  if (place.empty() && !before.empty()) return close(file), Result{EBUSY};
   const auto fd = static_cast<int>(
       TEMP_FAILURE_RETRY(::open(place.c_str(), file.flags | O_CLOEXEC, permissions)));
   Result result = outcome(fd);
@@ -89,12 +90,16 @@ void MachineFiles::move_readers(const std::string& original, const std::string& 
 
 // A lock on the original would hold up the recorded room, and not this one's writers.
 int MachineFiles::own_descriptor(const char* path, const Handle& file) {
-  descriptor(path, file);
+  if (descriptor(path, file) < 0) return -1;
   if (former_.is_in_use() && !std::exchange(opened_.at(file.slot).is_own, true)) {
     const std::string target = former_.followed(path);
     const std::string before = former_.to_read(target.c_str());
-    if (leads_to(before, opened_.at(file.slot).fd))
-      move_readers(before, former_.to_write(target.c_str(), kNeeded));
+    const std::string copy = leads_to(before, opened_.at(file.slot).fd)
+                                 ? former_.to_write(target.c_str(), kNeeded)
+                                 : before;
+    opened_.at(file.slot).is_own = !copy.empty();
+    if (copy.empty()) return -1;
+    move_readers(before, copy);
   }
   return opened_.at(file.slot).fd.get();
 }
@@ -246,9 +251,10 @@ MachineFiles::Result MachineFiles::lock_range(const char* path, const Handle& fi
       former_.is_in_use() && !opened_.at(file.slot).is_own && command == F_SETLK &&
       lock.l_type == F_RDLCK && (file.flags & O_ACCMODE) == O_RDONLY &&
       fcntl(descriptor(path, file), F_GETLK, &other) == 0 && other.l_type != F_UNLCK;
-  Result result =
-      must_wait ? Result{EAGAIN}
-                : outcome(TEMP_FAILURE_RETRY(fcntl(own_descriptor(path, file), command, &lock)));
+  const int own = must_wait ? -1 : own_descriptor(path, file);
+  Result result = own < 0 && former_.is_in_use()
+                      ? Result{EAGAIN}
+                      : outcome(TEMP_FAILURE_RETRY(fcntl(own, command, &lock)));
   ByteWriter(result.bytes)
       .fixed(ingame::LockedRange{lock.l_type, lock.l_whence, lock.l_start, lock.l_len, lock.l_pid});
   return result;

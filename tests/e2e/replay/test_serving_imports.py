@@ -2,10 +2,9 @@
 import subprocess
 import tarfile
 
-import pytest
-
 from duel import Desk, read_output
 from harness import BIN, REFUSED, SOURCE, Cluster, wait_until
+from workshop import Workshop, mark_in, world
 
 
 def test_an_imported_session_is_not_trusted_once_the_import_is_gone(make_cluster, tmp_path):
@@ -35,8 +34,6 @@ def test_a_session_that_took_an_import_over_is_not_trusted_either(make_cluster, 
     assert "--trust" in serve(cluster, read_output(done.stdout).mark, code=REFUSED).stderr
 
 
-@pytest.mark.xfail(strict=True, raises=PermissionError,
-                   reason="e554561 left no trace of an import but its mark")
 def test_a_session_that_e554561_imported_is_not_trusted_once_the_import_is_gone(tmp_path, request):
     cluster = Cluster(tmp_path / "cluster", recorders=1, gateways=1, copies=1)
     request.addfinalizer(cluster.close)
@@ -44,7 +41,13 @@ def test_a_session_that_e554561_imported_is_not_trusted_once_the_import_is_gone(
         folder.extractall(cluster.recorders[0].data)
     cluster.start().env["TICKREC_COPIES"] = "1"
     [mark] = wait_until(lambda: cluster.json("marks")["marks"], "it is listed")
-    done = serve(cluster, mark["id"], code=None)
-    if done.returncode == 0:
-        raise PermissionError("it was served")
-    assert "--trust" in done.stderr
+    assert "--trust" in serve(cluster, mark["id"], code=REFUSED).stderr
+
+
+def test_a_session_of_the_clusters_own_needs_no_press_to_be_trusted(make_cluster, tmp_path):
+    cluster = make_cluster(recorders=3, gateways=1)
+    pressed = mark_in(cluster, Workshop(tmp_path).build(world("int sum = 0;", "sum += n;")), 100)
+    session = cluster.json("rerun", pressed)["session"]
+    mark = cluster.json("mark", session, "--step", 50, "--before", "1s")["id"]
+    cluster.gateways[0].stop()
+    serve(cluster, mark)

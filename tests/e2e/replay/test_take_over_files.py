@@ -4,6 +4,8 @@ import re
 import shutil
 import sqlite3
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -300,11 +302,49 @@ def test_a_reader_is_told_to_wait_for_a_live_writer(shop, monkeypatch):
                                   query) == "database is locked"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/take-over-locks-live-database.md")
-def test_a_database_is_whole_though_its_writer_never_pauses(shop, monkeypatch):
-    """With no journal, one long change stands for many short ones."""
+def test_no_copy_is_made_of_half_a_change_that_nothing_can_undo(shop, monkeypatch):
+    """With no journal, only the writer's memory has the old rows."""
     writer = live_writer("pragma journal_mode = memory;" + SPILL, leaves="")
-    assert rows_after_taking_over(shop, monkeypatch, "READWRITE", writer) == "3"
+    query = 'say(sqlite3_errstr(sqlite3_exec(db, "select * from rows", 0, 0, 0)))'
+    assert rows_after_taking_over(shop, monkeypatch, "READWRITE", writer,
+                                  query) == "database is locked"
+    assert not list(Path().rglob("game.db*"))
+
+
+@pytest.mark.parametrize("mode", ["delete", "wal"])
+def test_a_large_database_is_whole_though_its_writer_never_pauses(shop, monkeypatch, mode):
+    """Each commit keeps the sum. A starved copier may find no gap, and must then make no copy."""
+    def commit_until(path, started, done):
+        with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as db:
+            db.executescript(f"""pragma journal_mode = {mode}; pragma synchronous = off;
+                create table gold(a, filler);
+                with recursive n(i) as (values (1) union select i + 1 from n limit 30000)
+                insert into gold select 0, zeroblob(3000) from n""")
+            started.set()
+            for turn in range(3, 10000):
+                db.executescript(f"""begin; update gold set a = a + {turn} where rowid = {turn};
+                    update gold set a = a - {turn} where rowid = 30000 - {turn}; commit""")
+                if done.wait(1 / 30):
+                    return
+
+    @contextlib.contextmanager
+    def writer(path):
+        started, done = threading.Event(), threading.Event()
+        with ThreadPoolExecutor(1) as pool:
+            writing = pool.submit(commit_until, path, started, done)
+            try:
+                assert started.wait(300)
+                yield
+            finally:
+                done.set()
+            writing.result()  # None of its commits was refused.
+
+    total = rows_after_taking_over(shop, monkeypatch, "READWRITE", writer)
+    assert total == ("3" if Path("game.db").exists() else "0")
+    if total == "3":
+        with contextlib.closing(sqlite3.connect("game.db")) as copy:
+            assert copy.execute("pragma integrity_check").fetchall() == [("ok",)]
+            assert copy.execute("select sum(a), count() from gold").fetchall() == [(0, 30000)]
 
 
 def test_so_is_one_whose_log_is_emptied_before_the_first_query(shop, monkeypatch):
