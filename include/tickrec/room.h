@@ -138,8 +138,8 @@ typedef struct tickrec_answer {
   tickrec_outcome outcome;
   char mark[21];                   // The mark's id in hex, unless refused.
   uint64_t first_step, last_step;  // The steps guaranteed to re-run exactly; none if first > last.
-  char reason[32];                 // If shortened or refused: a word, such as "share_full".
-  char text[512];                  // The same, as a sentence for the tester.
+  char reason[32];                 // A word, such as "share_full". If saved, "diverged" or empty.
+  char text[512];                  // A sentence for the tester.
   char holders[256];               // The recorders that hold it, separated by commas.
 } tickrec_answer;
 

@@ -16,7 +16,8 @@ using protocol::SearchMarks;
 std::string condition_of(const MarkSummary& mark) {
   if (mark.has_release()) return "released by " + mark.release().by();
   if (mark.state() != MarkSummary::HELD) return std::string(api::name_of(mark.state()));
-  return api::proof_of(mark);
+  const std::string proof = api::proof_of(mark);
+  return proof == "saved" ? "not yet verified" : proof;
 }
 
 struct Marks {

@@ -87,6 +87,7 @@ Inventory::Reply Gateway::hear(const Inventory& inventory) {
   reply.set_gateway_boot(peers_.boot());
   if (server_.is_behind()) reply.set_news_gap_ms(kGapWhenBehind * reply.news_gap_ms());
   old_releases_.qualify(reply);
+  workers_.diverged_builds().name_in(reply);
   peers_.name_gateways(reply);
   return reply;
 }

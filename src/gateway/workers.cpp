@@ -160,6 +160,7 @@ std::vector<os::Address> Workers::ranked_for(BytesView key) const {
 bool Workers::any_expected() const { return clock_.now() < last_heard_ + protocol::kWorkerReturn; }
 
 void Workers::review(const Mark& mark) {
+  diverged_builds_.review(mark);
   const bool readable =
       mark.state == protocol::MarkSummary::HELD || mark.state == protocol::MarkSummary::SHORT;
   if (readable && mark.fact("proof").empty()) {

@@ -5,6 +5,7 @@
 #include <set>
 #include <unordered_map>
 
+#include "gateway/diverged_builds.hpp"
 #include "gateway/index/index.hpp"
 #include "os/network.hpp"
 
@@ -25,6 +26,7 @@ class Workers {
   // Whether one is up, or may only be restarting.
   bool any_expected() const;
   void review(const Mark& mark);
+  DivergedBuilds& diverged_builds() { return diverged_builds_; }
 
  private:
   // Newest first.
@@ -65,6 +67,7 @@ class Workers {
   std::unordered_map<MarkId, Unproved> unproved_;
   std::deque<std::pair<os::Time, MarkId>> offers_;  // With the time at which each runs out.
   std::map<Bytes, Build> sampled_builds_;           // Or on offer.
+  DivergedBuilds diverged_builds_;
   os::Time next_sampling_;
   os::Time next_roll_call_;
 };

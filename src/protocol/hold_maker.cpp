@@ -165,6 +165,7 @@ class Attempt {
       candidate.state = State::kHeld;
       lateness_.note_held(host_.loop.now() - candidate.asked_at);
       result_.holders.push_back(candidate.info);
+      result_.build_has_diverged |= reply.build_has_diverged();
       const auto share_bytes = static_cast<double>(std::max<uint64_t>(1, reply.share_bytes()));
       result_.share_used =
           std::max(result_.share_used, static_cast<double>(reply.held_bytes()) / share_bytes);

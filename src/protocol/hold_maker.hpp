@@ -58,6 +58,7 @@ struct HoldResult {
   std::vector<RecorderInfo> holders;
   std::vector<os::Address> asked;  // Any of these may have the hold.
   std::set<ObjectId> gone;
+  bool build_has_diverged = false;
   double share_used = 0;  // Of the fullest holder, from 0 to 1.
   // Of kShareFull: the shares would not be called full, but are past `up_to_percent`.
   bool only_past_limit = false;

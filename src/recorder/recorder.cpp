@@ -139,6 +139,7 @@ class Recorder::Service {
           revocations_->hear_from_gateway(reply);
           gatewayless_repair_->hear_from_gateway(reply);
           check_namesake(reply.namesake());
+          if (reply.caught_up()) diverged_builds_ = reply.diverged_builds();
         });
     scrubber_.emplace(host_.loop, *store_, identity_);
     directory_.emplace(host_, *store_, info_, options_,
@@ -269,6 +270,8 @@ class Recorder::Service {
     if (!request.repair()) note = calendar_notes_->note_for(request.hold());
     const SessionId session(request.hold().session().id());
     const bool borrow = request.borrow();
+    const bool has_diverged =
+        std::ranges::count(diverged_builds_, request.hold().session().build()) > 0;
     const bool gives_way = request.hold().purpose() >= format::Hold::SHORTCUT && is_bulky(request);
     const bool is_awaited = request.hold().purpose() <= format::Hold::SHORTCUT && !request.repair();
     Answer<protocol::Keep> keeping = store_->keep(std::move(request), std::move(note));
@@ -277,6 +280,7 @@ class Recorder::Service {
     require_open();  // A drain that began meanwhile may have been called safe without this copy.
     if (const std::set<std::string> zones = directory_->zones(); zones.size() > 1)
       reply.mutable_zones()->Add(zones.begin(), zones.end());
+    reply.set_build_has_diverged(has_diverged);
     reply.set_settling(store_->is_settling(reporters_->all_failing()));
     if (is_awaited && !reply.missing().empty()) awaited_.note(reply.missing_size());
     if (borrow) borrower_->borrow(session, to_ids<ObjectId>(reply.missing()));
@@ -475,6 +479,7 @@ class Recorder::Service {
   std::optional<CalendarNotes> calendar_notes_;
   std::optional<Reporters> reporters_;
   std::optional<Directory> directory_;
+  google::protobuf::RepeatedPtrField<Bytes> diverged_builds_;  // As a gateway last said.
   std::optional<Borrower> borrower_;
   std::optional<Repairer> repairer_;
   std::optional<GatewaylessRepair> gatewayless_repair_;

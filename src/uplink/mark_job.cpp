@@ -6,6 +6,7 @@
 #include "format/log.hpp"
 #include "uplink/follow_ups.hpp"
 #include "uplink/saved_answers.hpp"
+#include "uplink/verification.hpp"
 
 namespace tickrec::uplink {
 namespace {
@@ -267,6 +268,7 @@ shared_memory::Answer MarkJob::answer_for(const std::optional<Result>& result) c
                                .reason = record_.shortened_by(),
                                .text = hold.shortened()};
   for (const RecorderInfo& holder : result->holders) answer.holders.push_back(holder.address());
+  tell_of_verification(answer, result->build_has_diverged);
   return answer;
 }
 

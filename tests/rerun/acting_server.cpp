@@ -42,6 +42,7 @@ int main(int argc, char** argv) try {
     poll(&readable, 1, -1);
   }
   if (answer->outcome == TICKREC_REFUSED) throw std::runtime_error(answer->text);
+  fmt::print(stderr, "{}\n", answer->text);
   fmt::print("{}\n", answer->mark);
   return room.finish() ? 0 : 1;
 } catch (const std::exception& error) {

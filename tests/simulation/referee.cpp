@@ -57,7 +57,7 @@ void Referee::on_answer(const FakeRoom& room, const shared_memory::Press& press,
   claim.mutable_mark()->set_id(press.mark.bytes());
   *claim.mutable_asked() = format::to_steps(asked);
   *claim.mutable_steps() = format::to_steps(answer.steps);
-  claim.set_shortened(answer.text);
+  if (!saved) claim.set_shortened(answer.text);
   const SeenHold* seen = on_acknowledged(room, claim);
   if (seen == nullptr) return;
   const StepRange window = format::to_range(seen->hold.window());

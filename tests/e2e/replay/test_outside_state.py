@@ -3,7 +3,8 @@ import pytest
 
 from duel import Desk
 from habits import game
-from harness import BIN, CHECK_FAILED, DIFFERS, run
+from harness import CHECK_FAILED, DIFFERS, wait_until
+from workshop import Workshop, edited, serve, world
 
 
 @pytest.fixture
@@ -37,10 +38,28 @@ def test_a_window_that_does_not_use_the_outside_state_reruns(desk, habit):
     assert desk.json("rerun", file)["verdict"] == "identical"
 
 
-@pytest.mark.xfail(strict=True, reason="a room does not see that its world depends on the outside")
-@pytest.mark.parametrize("habit", ["combo", "pointer"])
-def test_a_mark_that_is_called_saved_reruns(desk, habit):
-    said = run(BIN / "duel-server", game("stray"), habit, desk.folder / "room", env=desk.env,
-               code=None)
-    if "cannot be re-run" not in said.stderr:
-        desk.tickrec("rerun", *desk.folder.glob("room/*.tickrec"))
+def answer_to_press(cluster, built):
+    env = {**cluster.env, "TICKREC_CONFIG": str(cluster.folder / "room.toml"),
+           "TICKREC_MACHINE": "rooms"}
+    return serve(built, "", 100, (), 50, env).stderr
+
+
+def test_a_mark_is_not_called_verified_until_it_has_rerun(make_cluster, tmp_path):
+    cluster = make_cluster(recorders=3, gateways=1)
+    built = Workshop(tmp_path).build(world("int sum = 0;", "sum += n;"))
+    assert "not yet verified" in answer_to_press(cluster, built)
+    wait_until(lambda: "not yet verified" in cluster.tickrec("marks").stdout, "it is listed so")
+
+
+def test_once_a_build_has_diverged_its_presses_are_told_so(make_cluster, tmp_path):
+    cluster = make_cluster(recorders=3, gateways=1, workers=1)
+    source = world("int sum = 0;", """
+        if (tickrec::OutsideWorld outside; true) is_live = getenv("TICKREC_CONFIG") != nullptr;
+        sum += is_live;""", "TICKREC_OUTSIDE bool is_live;", ["cstdlib"])
+    broken, sound = Workshop(tmp_path).build_all(source, edited(source, "+= is_live", "+= n"))
+    assert "not yet verified" in answer_to_press(cluster, broken)
+    wait_until(lambda: cluster.json("marks", "--proof", "diverged")["marks"], "it has diverged")
+    wait_until(lambda: "did not re-run" in answer_to_press(cluster, broken), "a press is told")
+    cluster.gateways[0].stop()
+    assert "did not re-run" in answer_to_press(cluster, broken)
+    assert "not yet verified" in answer_to_press(cluster, sound)

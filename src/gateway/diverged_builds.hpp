@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "gateway/index/mark.hpp"
+#include "protocol/inventory.pb.h"
+
+namespace tickrec::gateway {
+
+// The builds of which a kept mark has diverged. Recorders are told of them, and tell a room as it
+// saves a mark, so F8 needs no gateway for that.
+class DivergedBuilds {
+ public:
+  // Call it whenever the mark has changed.
+  void review(const Mark& mark) {
+    const bool is_kept =
+        mark.state == protocol::MarkSummary::HELD || mark.state == protocol::MarkSummary::SHORT;
+    const Entry entry{mark.info.made_unix_ms(), mark.id};
+    // A file can claim any build.
+    if (is_kept && !mark.session.imported() && mark.fact("proof").starts_with("diverged")) {
+      if (marks_[mark.session.build()].insert(entry).second) newest_.clear();
+    } else if (const auto build = marks_.find(mark.session.build());
+               build != marks_.end() && build->second.erase(entry) > 0) {
+      if (build->second.empty()) marks_.erase(build);
+      newest_.clear();
+    }
+  }
+
+  void name_in(protocol::Inventory::Reply& reply) {
+    if (newest_.empty()) {
+      for (const auto& [build, marks] : marks_) {
+        newest_.emplace(*marks.rbegin(), build);
+        if (newest_.size() > kMostNamed) newest_.erase(newest_.begin());
+      }
+    }
+    for (const auto& [mark, build] : newest_) reply.add_diverged_builds(build);
+  }
+
+ private:
+  // Every heartbeat's reply has them, and few rooms run an older build.
+  static constexpr size_t kMostNamed = 16;
+  using Entry = std::pair<int64_t, MarkId>;  // With the time at which it was made.
+
+  std::map<Bytes, std::set<Entry>> marks_;  // By build.
+  std::map<Entry, Bytes> newest_;           // Empty if it must be worked out again.
+};
+
+}  // namespace tickrec::gateway
