@@ -80,6 +80,7 @@ InstructionStubs::InstructionStubs(const elf::File& library)
   for (size_t index = 0, count = runs_.size(); index < count; ++index) {
     if (bytes_of(runs_[index]) < kJumpBytes) add_host(index, is_taken);
   }
+  unmovable_.insert(unmovable_.end(), code_.doubtful().begin(), code_.doubtful().end());
 }
 
 uint64_t InstructionStubs::bytes_of(const Run& run) const {
@@ -138,9 +139,10 @@ void InstructionStubs::add_host(size_t cramped, std::vector<bool>& is_taken) {
 InstructionStubs::Room InstructionStubs::room_needed() const {
   const uint64_t count = std::ranges::count_if(
       code_, [](const Instruction& instruction) { return instruction.asks != Asks::kNothing; });
-  if (count == 0) return {};
-  return {kMostStubBytes * count, bytes_of_places(kMostCallsInStub * count +
-                                                  calls_towards_results(library_, code_).size())};
+  if (count == 0 && unmovable_.empty()) return {};
+  return {
+      kMostStubBytes * std::max<uint64_t>(count, 1),
+      bytes_of_places(kMostCallsInStub * count + calls_towards_results(library_, code_).size())};
 }
 
 Bytes InstructionStubs::insert() const {

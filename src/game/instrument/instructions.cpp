@@ -178,7 +178,7 @@ class Tracer {
     }
   }
 
-  std::map<uint64_t, Instruction> trace() && {
+  const std::map<uint64_t, Instruction>& trace() {
     while (!certain_.empty() || !likely_.empty()) {
       const bool is_certain = !certain_.empty();
       std::vector<uint64_t>& starts = is_certain ? certain_ : likely_;
@@ -190,7 +190,27 @@ class Tracer {
         note_ways_from(instruction);
       }
     }
-    return std::move(found_);
+    return found_;
+  }
+
+  // After trace(). What is only pointed to may be a table, and so cannot be changed. Gives the
+  // instructions there whose results would have to be recorded if it is code.
+  std::vector<uint64_t> doubtful() {
+    std::set<uint64_t> starts = pointed_to_;
+    for (const uint64_t word : library_.relocated_words()) {
+      if (const BytesView bytes = library_.from(word); bytes.size() >= sizeof word)
+        starts.insert(ByteReader(bytes).fixed<uint64_t>());
+    }
+    std::erase_if(starts,
+                  [&](uint64_t start) { return operands_.contains(start) || !is_free(start, 1); });
+    const std::map<uint64_t, Instruction> certain = found_;
+    certain_.assign(starts.begin(), starts.end());
+    std::vector<uint64_t> addresses;
+    for (const auto& [address, instruction] : trace()) {
+      if (instruction.asks != Asks::kNothing && !certain.contains(address))
+        addresses.push_back(address);
+    }
+    return addresses;
   }
 
  private:
@@ -295,7 +315,9 @@ void Code::decode_functions(const elf::File& library) {
 
 // Most games' is only the linker's and the runtime's, and is better left alone.
 void Code::add_unsized(const elf::File& library) {
-  const std::map<uint64_t, Instruction> unsized = Tracer(library, *this).trace();
+  Tracer tracer(library, *this);
+  const std::map<uint64_t, Instruction> unsized = tracer.trace();
+  doubtful_ = tracer.doubtful();
   if (std::ranges::all_of(unsized,
                           [](const auto& one) { return one.second.asks == Asks::kNothing; }))
     return;

@@ -108,6 +108,9 @@ class Code {
     return address - segment_.address < segment_.data.size();
   }
 
+  // Where an instruction such as rdtsc lies, if bytes that may as well be data are code.
+  const std::vector<uint64_t>& doubtful() const { return doubtful_; }
+
   size_t size() const { return instructions_.size(); }
   const Instruction& operator[](size_t index) const { return instructions_[index]; }
   auto begin() const { return instructions_.begin(); }
@@ -125,6 +128,7 @@ class Code {
   Extent extent_;
   elf::Segment segment_;
   std::vector<Instruction> instructions_;
+  std::vector<uint64_t> doubtful_;
 };
 
 }  // namespace tickrec::marks

@@ -33,8 +33,9 @@ void insert_stubs(const elf::File& library, const char* path) {
   std::filesystem::permissions(path, permissions);
   if (stubs.unmovable().empty()) return;
   fmt::print(
-      "{} has an instruction such as rdtsc with no room to be recorded, at {:#x}, so its marks "
-      "will be answered cannot_rerun. Put three nops after it.\n",
+      "{} has an instruction such as rdtsc with no room to be recorded, or in assembly that may be "
+      "data, at {:#x}, so its marks "
+      "will be answered cannot_rerun. Put three nops after it, and give its function a .type.\n",
       std::filesystem::path(path).filename().string(), fmt::join(stubs.unmovable(), ", "));
 }
 

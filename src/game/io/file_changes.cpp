@@ -27,8 +27,6 @@ constexpr const char* kLinkedListing = "/..";  // Of a folder that was reached t
 
 // Stands for all that is done through links.
 constexpr const char* kLinks = "//";
-// Stands for every move to another working folder.
-constexpr const char* kWorkingFolder = "//.";
 
 constexpr uint64_t kVersionsInTurn = 1 << 16;  // A file's making and its slot add less.
 constexpr uint64_t kMostTurns = 1 << 24;       // A version further off is another digest.

@@ -20,6 +20,8 @@ namespace tickrec::game {
 class FileChanges {
  public:
   using Digests = std::map<std::string, uint64_t, std::less<>>;
+  // Among those, it stands for every move to another working folder.
+  static constexpr const char* kWorkingFolder = "//.";
 
   // With no offset, it appends.
   void note_write(std::string_view path, std::optional<uint64_t> offset, BytesView bytes);

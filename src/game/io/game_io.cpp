@@ -59,6 +59,14 @@ void GameIo::stand_still_in(uint64_t step) { sources_->state.still_step = step; 
 void GameIo::log_unfinished_results() { sources_->state.log.append_unfinished_results(); }
 void GameIo::note_breakpoint() { sources_->live.note_breakpoint(); }
 
+void GameIo::log_outlived_breakpoints() {
+  if (sources_->current->is_live()) sources_->live.log_outlived_breakpoints();
+}
+
+std::map<std::string, uint64_t> GameIo::other_settings() const {
+  return sources_->for_readings->other_settings();
+}
+
 void GameIo::get_unfinished_results_from(ingame::PackResults* pack) {
   sources_->state.log.get_unfinished_results_from(pack);
 }
@@ -86,6 +94,8 @@ int64_t GameIo::answer(Request request, const char* path, uint64_t number, void*
 }
 
 std::optional<std::string> GameIo::take_unrecorded() {
+  if (sources_->simulated.has_passed_unknown_breakpoint())
+    return "runs a breakpoint instruction, which the live room may or may not have outlived";
   return std::exchange(sources_->state.unrecorded, std::nullopt);
 }
 

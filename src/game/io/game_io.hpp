@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 
@@ -57,6 +58,13 @@ class GameIo {
   // The step has run a breakpoint instruction, which is logged if it ends all the same. Safe in a
   // signal handler.
   void note_breakpoint();
+  // The step is dying of something else, so it has outlived any such instruction. The same.
+  void log_outlived_breakpoints();
+
+  // For a re-run: each setting of the process, outside the world, that the game has left otherwise
+  // than the live room, with a digest of what it did. The recorded build may have such too, through
+  // its OutsideWorld scopes. A name is such as "the format of std::cout".
+  std::map<std::string, uint64_t> other_settings() const;
 
   // ---- For the Game ----
   void get_unfinished_results_from(ingame::PackResults* pack);

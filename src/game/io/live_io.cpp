@@ -1,6 +1,5 @@
 #include "game/io/live_io.hpp"
 
-#include "game/io/breakpoints.hpp"
 #include "game/io/changed_answers.hpp"
 
 namespace tickrec::game {
@@ -16,6 +15,7 @@ void LiveIo::begin_step(ClockTimes now) {
   state.clock = now;
   state.log.begin_step();
   has_met_breakpoint_ = false;
+  breakpoint_watch_.begin_step();
   clock_.clear();
   append_clock(clock_, now);
   state.log.append_packed(clock_);
@@ -45,9 +45,19 @@ void LiveIo::log_held_files() {
   }
 }
 
+void LiveIo::log_outlived_breakpoints() {
+  if (!state.clock || (!has_met_breakpoint_ && !breakpoint_watch_.may_have_missed())) return;
+  state.log.append_last({ReadingKind::kFact,
+                         has_met_breakpoint_ ? kBreakpointSubject : kUnseenBreakpointSubject,
+                         kStateFact});
+}
+
 void LiveIo::end_step() {
+  {
+    const ReadingLog::InUse takes_back(state.log);
+  }  // The server may have recovered from a fault.
   settle_runs();
-  if (has_met_breakpoint_) log({ReadingKind::kFact, kBreakpointSubject, kStateFact});
+  log_outlived_breakpoints();
   for (const auto& [name, digest] : state.changes.take())
     log({.kind = ReadingKind::kWritten, .path = name, .version = digest});
   read_back_paths_.clear();

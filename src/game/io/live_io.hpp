@@ -3,6 +3,7 @@
 #include <atomic>
 #include <deque>
 
+#include "game/io/breakpoints.hpp"
 #include "game/io/io_source.hpp"
 
 namespace tickrec::game {
@@ -14,8 +15,9 @@ class LiveIo final : public IoSource {
 
   void begin_step(ClockTimes now);
   void end_step() override;
-  // Safe in a signal handler.
+  // These two are safe in a signal handler.
   void note_breakpoint() { has_met_breakpoint_ = true; }
+  void log_outlived_breakpoints();
 
   bool is_live() const override { return true; }
   void log(const Reading& reading) override;
@@ -46,6 +48,7 @@ class LiveIo final : public IoSource {
   void log_held_files();
   UnsettledRun* unsettled_run(const IoQuestion& question);
 
+  BreakpointWatch breakpoint_watch_;
   std::atomic<bool> has_met_breakpoint_ = false;
   Bytes clock_;                              // Packed.
   std::deque<UnsettledRun> unsettled_runs_;  // They are the log's last readings, in order.

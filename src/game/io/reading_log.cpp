@@ -11,6 +11,7 @@ namespace {
 
 // No signal's handler may allocate. Few steps' results take a hundredth of this.
 constexpr size_t kMostUnfinishedResultBytes = 2 << 20;
+constexpr size_t kShortReadingBytes = 64;
 
 }  // namespace
 
@@ -33,14 +34,15 @@ ReadingLog::Sink ReadingLog::sink_to(Bytes& readings, size_t most_bytes) {
 }
 
 ReadingLog::InUse::InUse(ReadingLog& log) : log_(log) {
-  if (log_.pack_results_ == nullptr) return;
-  while (log_.is_in_use_.test_and_set()) sched_yield();
+  while (log_.pack_results_ != nullptr && log_.is_in_use_.test_and_set()) sched_yield();
   log_.take_back_unfinished_results();
 }
 
 ReadingLog::InUse::~InUse() {
   if (log_.pack_results_ != nullptr) log_.is_in_use_.clear();
 }
+
+ReadingLog::ReadingLog() { unfinished_results_.reserve(kShortReadingBytes); }
 
 void ReadingLog::begin_step() {
   unfinished_results_.clear();
@@ -90,6 +92,16 @@ void ReadingLog::append_unfinished_results() {
                     static_cast<uint64_t>(ingame::Fact::kState), 0, 0, results});
     sink_.append(unfinished_results_);
   }
+  is_in_use_.clear();
+}
+
+void ReadingLog::append_last(const Reading& reading) {
+  const size_t before = unfinished_results_.size();
+  if (!sink_.append || unfinished_results_.capacity() - before < kShortReadingBytes ||
+      is_in_use_.test_and_set())
+    return;
+  append_reading(unfinished_results_, reading);
+  sink_.append(BytesView(unfinished_results_).substr(before));
   is_in_use_.clear();
 }
 

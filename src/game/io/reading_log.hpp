@@ -33,6 +33,8 @@ class ReadingLog {
     ReadingLog& log_;
   };
 
+  ReadingLog();
+
   void send_to(Sink sink) { sink_ = std::move(sink); }
   // The server may have jumped out of the last step.
   void begin_step();
@@ -50,6 +52,8 @@ class ReadingLog {
   BytesView unfinished_results() const;
   // Safe in a signal handler, on a thread that is playing the step.
   void append_unfinished_results();
+  // The same for a short reading, as the step ends or dies. If it does go on, that is taken back.
+  void append_last(const Reading& reading);
 
  private:
   void take_back_unfinished_results();

@@ -10,6 +10,8 @@
 namespace tickrec::game {
 namespace {
 
+constexpr const char* kConsoleSetting = "the format of a standard stream";
+
 std::string describe(const IoQuestion& question, bool was_changed) {
   const std::string path = printable(question.path);
   if (question.kind == ReadingKind::kDevice)
@@ -43,15 +45,44 @@ void RecordedIo::begin_step(Bytes readings) {
   for (const auto& [key, answer] : state.changed_answers)
     state.answers[key.first].has_changed = true;
   note_readings(unpacked);
-  if (has_passed_breakpoint() && !calls::is_handled_by_game(SIGTRAP)) passed_breakpoints_.emplace();
+  const bool may_have_passed =
+      has_passed_breakpoint() ||
+      state.answers.contains({ReadingKind::kFact, kUnseenBreakpointSubject, 0, kStateFact});
+  if (may_have_passed && !calls::is_handled_by_game(SIGTRAP)) passed_breakpoints_.emplace();
 }
 
 bool RecordedIo::has_passed_breakpoint() const {
   return state.answers.contains({ReadingKind::kFact, kBreakpointSubject, 0, kStateFact});
 }
 
+void RecordedIo::log(const Reading& reading) {
+  if (reading.path != ingame::kChangedConsoleSubject) return;
+  has_changed_console_ = true;
+  const auto rooms = state.answers.find(question_of(reading));
+  if (rooms != state.answers.end() && rooms->second.bytes == reading.answer) {
+    other_settings_.erase(kConsoleSetting);
+  } else {
+    other_settings_[kConsoleSetting] = XXH64(reading.answer.data(), reading.answer.size(), 0);
+  }
+}
+
+// Any other game has its variables and its working folder in its world.
+void RecordedIo::compare_engines_settings(const FileChanges::Digests& own) {
+  std::vector<std::pair<std::string, uint64_t>> others;
+  std::ranges::set_symmetric_difference(own, live_changes_, std::back_inserter(others));
+  for (const auto& [name, digest] : others) {
+    if (name.starts_with('$')) other_settings_["the variable " + name] += digest;
+    if (name == FileChanges::kWorkingFolder) other_settings_["the working folder"] += digest;
+  }
+}
+
 void RecordedIo::end_step() {
-  state.changes.note_departures(state.changes.take(), std::exchange(live_changes_, {}));
+  if (!std::exchange(has_changed_console_, false) &&
+      state.answers.contains({ReadingKind::kFact, ingame::kChangedConsoleSubject, 0, kStateFact}))
+    other_settings_[kConsoleSetting] = 0;
+  const FileChanges::Digests own = state.changes.take();
+  if (state.held_files) compare_engines_settings(own);
+  state.changes.note_departures(own, std::exchange(live_changes_, {}));
   forget_step();
   passed_breakpoints_.reset();
   Bytes().swap(recorded_);

@@ -16,7 +16,10 @@ class RecordedIo : public IoSource {
   void begin_step(Bytes readings);
   int64_t answer(const CallRule& rule, const IoCall& call) override;
   void end_step() override;
+  // As GameIo's.
+  const std::map<std::string, uint64_t>& other_settings() const { return other_settings_; }
 
+  void log(const Reading& reading) override;
   bool is_live() const override { return false; }
   bool is_as_in_room(const char* path) const override;
   void begin_results(ingame::ResultsStart& start) const override;
@@ -24,7 +27,8 @@ class RecordedIo : public IoSource {
  protected:
   // They last until the step ends.
   virtual void note_readings(std::span<const Reading> /*readings*/) {}
-  virtual bool has_passed_breakpoint() const;
+  virtual bool has_passed_breakpoint() const;  // As far as is known of the room.
+  bool passes_breakpoints() const { return passed_breakpoints_.has_value(); }
   // What the game gets if the log lacks the answer. With nothing, the step ends.
   virtual std::optional<int64_t> answer_unlogged(const CallRule& rule, const IoCall& call);
   const IoAnswer& find(const IoQuestion& question, const AskMachine& ask_machine,
@@ -34,8 +38,11 @@ class RecordedIo : public IoSource {
 
  private:
   int64_t answer_in_other_turns(const CallRule& rule, const IoCall& call);
+  void compare_engines_settings(const FileChanges::Digests& own);
   std::vector<uint64_t> other_turns_of(const char* path) const;
 
+  std::map<std::string, uint64_t> other_settings_;
+  bool has_changed_console_ = false;  // In this step.
   std::set<std::string> made_unlogged_;
   Bytes recorded_;
   FileChanges::Digests live_changes_;

@@ -44,6 +44,10 @@ bool SimulatedIo::has_passed_breakpoint() const {
   return RecordedIo::has_passed_breakpoint() || usual_by_path_.contains(kBreakpointSubject);
 }
 
+bool SimulatedIo::has_passed_unknown_breakpoint() const {
+  return passes_breakpoints() && PassedBreakpoints::has_passed_any() && !has_passed_breakpoint();
+}
+
 void SimulatedIo::end_step() {
   if (steps_since_restore_) ++*steps_since_restore_;
   usual_paths_in_step_.clear();

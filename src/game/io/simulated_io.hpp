@@ -17,6 +17,8 @@ class SimulatedIo final : public RecordedIo {
   void simulate_for_patch() { unknown_files_.emplace(); }
   void simulate_other_play(Bytes usual_readings);
   void note_restored_world();
+  // In this step, though the room is not known to have.
+  bool has_passed_unknown_breakpoint() const;
 
   int64_t answer(const CallRule& rule, const IoCall& call) override;
   void end_step() override;

@@ -80,6 +80,7 @@ class Game {
   // As those of GameIo, for the process's game, which must be in a step.
   static void log_unfinished_results();
   static void note_breakpoint();
+  static void log_outlived_breakpoints();
 
   // The size to start with, a multiple of ingame::kWorldGrainBytes. Call it before mapping the
   // world.

@@ -122,6 +122,8 @@ void Game::log_unfinished_results() { the_io->log_unfinished_results(); }
 
 void Game::note_breakpoint() { the_io->note_breakpoint(); }
 
+void Game::log_outlived_breakpoints() { the_io->log_outlived_breakpoints(); }
+
 void unmap_world() { munmap(at(kWorldAddress), kWorldLimitAddress - kWorldAddress); }
 
 bool discard_pages(void* address, size_t size) {

@@ -28,6 +28,10 @@ constexpr const char* kLoadedLibrary =
 constexpr const char* kOwnStream =
     "the game leaves a stream from fopencookie open, which a re-run would lack. Close it in the "
     "same step, or open it in an OutsideWorld scope";
+constexpr const char* kThreadsResult =
+    "a thread of the game's own uses an instruction such as rdtsc, which a room cannot record "
+    "there. "
+    "If nothing of it reaches the world, name rdtsc in TICKREC_ALLOW_IMPORTS";
 constexpr const char* kStrayThreadLocals =
     "the game has thread_local variables that stay outside its world. Compile them through "
     "tickrec-cc, with no tls_model attribute";
@@ -59,8 +63,10 @@ std::string kept_processor_reading(uint64_t instruction) {
 
 std::string unrecorded_instruction(uint64_t address) {
   return fmt::format(
-      "the game has an instruction such as rdtsc with no room to be recorded. addr2line finds it "
-      "at {:#x}. Put three nops after it. If nothing of it reaches the world, name rdtsc in "
+      "the game has an instruction such as rdtsc with no room to be recorded, or in assembly that "
+      "may be data. addr2line finds it "
+      "at {:#x}. Put three nops after it, and give its function a .type. If nothing of it reaches "
+      "the world, name rdtsc in "
       "TICKREC_ALLOW_IMPORTS",
       address);
 }
@@ -123,6 +129,9 @@ Obstacles::Obstacles(const elf::File& library, const Definition& game, ingame::L
   }
   watches_streams_ = library.symbol_named(ingame::Leftovers::kStreamsSymbol) != nullptr &&
                      !is_allowed("fopencookie", game);
+  watches_threads_results_ =
+      library.symbol_named(ingame::Leftovers::kThreadsResultSymbol) != nullptr &&
+      !is_allowed("rdtsc", game);
   watches_system_calls_ =
       library.symbol_named(ingame::kRecorderSymbol) != nullptr && !is_allowed("syscall", game);
 }
@@ -158,6 +167,7 @@ void Obstacles::look() {
   if (leftovers_->threads > 0) return report(kThread);
   if (leftovers_->libraries > 0) return report(kLoadedLibrary);
   if (watches_streams_ && leftovers_->streams > 0) return report(kOwnStream);
+  if (watches_threads_results_ && leftovers_->has_threads_result) return report(kThreadsResult);
   if (watches_system_calls_ && leftovers_->system_call >= 0)
     return report(unrecorded_call(fmt::format("syscall {}", leftovers_->system_call.load())));
   if (!watched_.empty() && leftovers_->watched_import != 0)

@@ -49,6 +49,7 @@ class Obstacles {
   ingame::Import* gates_ = nullptr;
   std::map<uint64_t, std::string> watched_;  // Their names, by gate.
   bool watches_streams_ = false;
+  bool watches_threads_results_ = false;
   bool watches_system_calls_ = false;
   bool watches_processor_readings_ = false;
   std::string text_;

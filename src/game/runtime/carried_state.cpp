@@ -163,6 +163,7 @@ void take_state(int) {
 void put_state(int) {
   if (log_instruction_results != nullptr) log_instruction_results();
   wipe_input();
+  log_changed_console_formats();
   const Call call = exchange().call;
   if (call == Call::kCreate || call == Call::kStep || call == Call::kReload) {
     const uint64_t modes = float_modes() != first_float_modes ? float_modes() : 0;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdio>
+#include <optional>
 
 namespace tickrec::ingame {
 
@@ -10,6 +11,9 @@ namespace tickrec::ingame {
 bool is_console(const FILE* stream);
 // Whether it is one for any standard stream, or for a file of the game's.
 bool is_stand_in(const FILE* stream);
+// Those of stdin, stdout and stderr come first.
+std::optional<int> number_of_stand_in(const FILE* stream);
+FILE* stand_in_numbered(int number);
 
 // Once std::cout and its kin are constructed.
 void remember_first_console_formats();
@@ -18,6 +22,8 @@ void remember_first_console_pointers();
 void take_console_pointers_from_world();
 void carry_console_formats();
 void put_console_pointers_in_world();
+// After each such call too, so that a patch which changes only a format is noticed.
+void log_changed_console_formats();
 // Likewise, for what the game has assigned to stdin, stdout and stderr.
 void take_standard_files_from_world();
 void put_standard_files_in_world();

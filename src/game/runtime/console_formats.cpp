@@ -31,7 +31,7 @@ struct Formats {
 };
 constexpr const char* kSubject = "its console";
 
-Formats first_formats;
+Formats first_formats, formats_before_step;
 bool has_streams = false;
 bool is_restored = false;  // And has not stepped since.
 
@@ -114,8 +114,15 @@ void carry_console_formats() {
     ask_loader(Request::kRecallState, kSubject, 0, &logged, sizeof logged);
     set_formats(logged);
   }
-  if (Formats now = formats_now(); now != first_formats)
-    ask_loader(Request::kLogState, kSubject, 0, &now, sizeof now);
+  formats_before_step = formats_now();
+  if (formats_before_step != first_formats)
+    ask_loader(Request::kLogState, kSubject, 0, &formats_before_step, sizeof formats_before_step);
+}
+
+void log_changed_console_formats() {
+  if (!has_streams || exchange().call != Call::kStep) return;
+  if (Formats now = formats_now(); now != formats_before_step)
+    ask_loader(Request::kLogState, kChangedConsoleSubject, 0, &now, sizeof now);
 }
 
 }  // namespace tickrec::ingame

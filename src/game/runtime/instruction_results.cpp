@@ -301,9 +301,16 @@ extern "C" [[gnu::retain, gnu::used]] PackedResults tickrec_pack_results() {
   return is_log_due ? pack() : PackedResults{};
 }
 
+// Nothing orders such a thread's results, so they cannot be given again. It may wait by a raw call.
+extern "C" [[gnu::noinline, gnu::used]] void tickrec_note_threads_result(Event event) {
+  if (event != Event::kBeforeSystemCall && event != Event::kSystemCall)
+    exported_tickrec_leftovers.has_threads_result = true;
+}
+
 // The event is below the registers, and below that is the address in the stub to return to.
 extern "C" void tickrec_take_result(Event event, uint64_t* registers, uint64_t frame_pointer) {
-  if (!must_be_reproducible() || !is_in_call() || !process.may_change_world) return;
+  if (!must_be_reproducible() || !process.may_change_world) return;
+  if (!is_in_call()) return tickrec_note_threads_result(event);
   LaneResults& lane = lanes[lane_number()];
   const auto path = [&] { return call_path(registers - 1, frame_pointer); };
   switch (event) {

@@ -20,6 +20,10 @@ struct Leftovers {
   // Those from fopencookie() that it has not closed. Only in a build that has this symbol.
   static constexpr const char* kStreamsSymbol = "__wrap_fopencookie";
   int64_t streams = 0;
+  // A thread of an engine that owns its memory has used an instruction such as rdtsc. Only in a
+  // build that has this symbol.
+  static constexpr const char* kThreadsResultSymbol = "tickrec_note_threads_result";
+  std::atomic<bool> has_threads_result = false;
 };
 
 // For the runtime: one of libc's own.

@@ -55,9 +55,6 @@ IN_WORLD(pushed_back) PushedBack tickrec_more_pushed_back[tickrec::ingame::FileH
 FILE* __wrap_stdin = &tickrec_stream_stand_ins[0].file;
 FILE* __wrap_stdout = &tickrec_stream_stand_ins[1].file;
 FILE* __wrap_stderr = &tickrec_stream_stand_ins[2].file;
-// For each of those three, one more than the number of the stand-in that it has been pointed at.
-// Zero while it has its own. A patch takes it over by its name and size.
-IN_WORLD(standard_files) uint8_t tickrec_standard_files[3];
 }
 
 namespace tickrec::ingame {
@@ -65,21 +62,6 @@ namespace {
 
 constexpr int kStandardStreams = 3;
 static_assert(STREAM_COUNT == kStandardStreams + FileHandle::kCount);
-constexpr FILE** kStandardFiles[] = {&__wrap_stdin, &__wrap_stdout, &__wrap_stderr};
-// What each is in a scope, if a scope has chosen, and unless it is one of the world's files.
-FILE* scopes_files[kStandardStreams];
-// What each was before the last scope, and what that scope was given.
-FILE* steps_files[kStandardStreams];
-FILE* given_files[kStandardStreams];
-// What each was when last seen, and the number of the stand-in that it then counted as. A log
-// counts as the one whose place it took, which is what a process without that log has there.
-struct Seen {
-  const FILE* stream;
-  int number;
-};
-constinit std::array<Seen, kStandardStreams> seen_files{{{&tickrec_stream_stand_ins[0].file, 0},
-                                                         {&tickrec_stream_stand_ins[1].file, 1},
-                                                         {&tickrec_stream_stand_ins[2].file, 2}}};
 constexpr int kKeptFlags = _IO_EOF_SEEN | _IO_ERR_SEEN;
 constexpr int kHasPushedBack = 0x100;  // glibc's _IO_IN_BACKUP.
 constexpr unsigned kNewFilePermissions = 0666;
@@ -265,22 +247,6 @@ FILE* open_stream(const char* path, const char* mode, int slot = -1) {
   return opened < 0 ? nullptr : give_stream(file_in(static_cast<int>(opened)));
 }
 
-void see(int which, int number_of_a_log) {
-  const FILE* const now = *kStandardFiles[which];
-  seen_files[which] = {now, is_stand_in(now) ? slot_of(now) + kStandardStreams : number_of_a_log};
-}
-
-// The step may have copied one to another.
-void see_steps_files() {
-  const auto before = seen_files;
-  for (int which = 0; which < kStandardStreams; ++which) {
-    const FILE* const now = *kStandardFiles[which];
-    if (now == before[which].stream) continue;
-    const auto* const copied = std::ranges::find(before, now, &Seen::stream);
-    see(which, copied != before.end() ? copied->number : which);
-  }
-}
-
 FILE* refuse(int reason) {
   errno = reason;
   return nullptr;
@@ -300,63 +266,11 @@ bool is_console(const FILE* stream) {
 
 bool is_stand_in(const FILE* stream) { return slot_of(stream) < FileHandle::kCount; }
 
-void take_standard_files_from_world() {
-  for (int which = 0; which < kStandardStreams; ++which) {
-    FILE*& now = *kStandardFiles[which];
-    const int kept = tickrec_standard_files[which];
-    const int number = kept != 0 ? kept - 1 : which;
-    const bool is_as_left = now == seen_files[which].stream && number == seen_files[which].number;
-    if (!is_as_left && (kept != 0 || is_stand_in(now)))
-      now = &tickrec_stream_stand_ins[number].file;
-    see(which, number);
-  }
+std::optional<int> number_of_stand_in(const FILE* stream) {
+  return is_stand_in(stream) ? std::optional(slot_of(stream) + kStandardStreams) : std::nullopt;
 }
 
-void note_standard_files_before_jobs() {
-  see_steps_files();
-  for (int which = 0; which < kStandardStreams; ++which)
-    given_files[which] = steps_files[which] = *kStandardFiles[which];
-}
-
-void note_standard_files_before_scope() {
-  note_standard_files_before_jobs();
-  for (int which = 0; which < kStandardStreams; ++which) {
-    FILE*& now = *kStandardFiles[which];
-    if (slot_of(now) < 0 && scopes_files[which] != nullptr)
-      given_files[which] = now = scopes_files[which];
-  }
-}
-
-// A change to or from one of the world's files is the world's, as whatever is printed there is.
-void note_standard_files_after_scope() {
-  for (int which = 0; which < kStandardStreams; ++which) {
-    FILE*& now = *kStandardFiles[which];
-    FILE* const steps = steps_files[which];
-    const bool is_worlds = is_files(now) || is_files(steps);
-    const int number = is_worlds ? which : seen_files[which].number;
-    FILE* const back = &tickrec_stream_stand_ins[number].file;
-    if (is_worlds) {
-      // It stays as the scope left it.
-    } else if (now == given_files[which]) {
-      now = steps;
-    } else if ((number == which || !is_stand_in(steps)) && !is_stand_in(now)) {
-      scopes_files[which] = nullptr;  // It is a log, to which steps print too.
-    } else {
-      scopes_files[which] = now != back ? now : nullptr;
-      now = back;
-    }
-    see(which, number);
-  }
-}
-
-void put_standard_files_in_world() {
-  see_steps_files();
-  for (int which = 0; which < kStandardStreams; ++which) {
-    const int number = seen_files[which].number;
-    const auto kept = static_cast<uint8_t>(number != which ? number + 1 : 0);
-    if (tickrec_standard_files[which] != kept) tickrec_standard_files[which] = kept;
-  }
-}
+FILE* stand_in_numbered(int number) { return &tickrec_stream_stand_ins[number].file; }
 
 void flush_files() {
   if (!is_playing_here()) return;

@@ -20,6 +20,7 @@ int folder = -1;  // The sandbox lists no names in it.
 // place the later stays, which a logger's few names hardly ever do.
 std::array<std::atomic<uint64_t>, 1 << 16> names;
 constexpr uint64_t kTypeBits = S_IFMT;
+constexpr std::string_view kOwnProgram = "proc/self/exe";
 
 // The working folder is the root.
 std::string_view from_root(std::string_view path) {
@@ -34,6 +35,7 @@ std::atomic<uint64_t>& place_of(const char* path) { return names[hash_of(path) %
 // 0 if there is nothing of that name.
 mode_t type_of(const char* path) {
   if (from_root(path).empty() || from_root(path) == "tmp") return S_IFDIR;
+  if (from_root(path) == kOwnProgram) return S_IFLNK;
   const uint64_t name = place_of(path);
   return (name & ~kTypeBits) == (hash_of(path) & ~kTypeBits) ? name & kTypeBits : 0;
 }
@@ -84,7 +86,7 @@ int64_t make_file(const char* path) {
 }
 
 int64_t link_target(const char* path, char* to, size_t room) {
-  if (from_root(path) != "proc/self/exe") return -EINVAL;
+  if (type_of(path) != S_IFLNK) return -EINVAL;
   return static_cast<int64_t>(std::string_view("/server").copy(to, room));
 }
 

@@ -142,11 +142,13 @@ void repeat_fault_in_original_code(void* context) {
 
 using Handler = void (*)(int, siginfo_t*, void*);
 
-Handler handler_of(int signal) {
+struct sigaction action_of(int signal) {
   struct sigaction current{};
   sigaction(signal, nullptr, &current);
-  return current.sa_sigaction;
+  return current;
 }
+
+Handler handler_of(int signal) { return action_of(signal).sa_sigaction; }
 
 void on_signal(int signal, siginfo_t* info, void* context);
 
@@ -167,6 +169,13 @@ void log_unfinished_results(const shared_memory::Shared& shared) {
   }
 }
 
+// A crash reporter may abort() while it handles one.
+bool may_be_from_breakpoint(int signal, void* context) {
+  return signal == SIGTRAP ||
+         sigismember(&static_cast<ucontext_t*>(context)->uc_sigmask, SIGTRAP) != 0 ||
+         (signal == SIGABRT && (action_of(SIGTRAP).sa_flags & SA_NODEFER) != 0);
+}
+
 void on_signal(int signal, siginfo_t* info, void* context) {
   if (signal == SIGSEGV && unwinding_thread == gettid())
     siglongjmp(unwinding_ended, 1);  // NOLINT(cert-err52-cpp)
@@ -179,6 +188,8 @@ void on_signal(int signal, siginfo_t* info, void* context) {
     if (signal == SIGTRAP && game::is_from_breakpoint(*info) && is_playing_step(*shared))
       game::Game::note_breakpoint();
     log_unfinished_results(*shared);
+    if (is_playing_step(*shared) && !may_be_from_breakpoint(signal, context))
+      game::Game::log_outlived_breakpoints();
     const bool is_at_no_code = signal == SIGSEGV && info->si_code > 0 &&
                                reinterpret_cast<greg_t>(info->si_addr) == next_instruction(context);
     note_backtrace(*shared, context, is_at_no_code);
@@ -276,6 +287,7 @@ CrashReport::CrashReport(shared_memory::Shared& shared, int lifeline) {
 
   TICKREC_ASSERT(report_to.exchange(&shared) == nullptr);
   own_lifeline = lifeline;
+  game::breakpoint_handler = on_signal;
   for (const int signal : kFatalSignals) take_signal(signal, on_signal);
   take_unused_signal(shared_memory::kBacktraceSignal, on_signal);
   for (const int signal : kStopSignals) {

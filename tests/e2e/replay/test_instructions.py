@@ -7,7 +7,7 @@ import pytest
 
 from duel import Desk
 from harness import BIN, BUILD, CHECK_FAILED, SOURCE, run, wait_until
-from workshop import Workshop, world
+from workshop import Workshop, engine, serve, world
 
 
 @pytest.fixture(params=["O0", "O2"])
@@ -212,10 +212,8 @@ BY_POINTER = "[] { unsigned (*volatile pointer)() = stamp; return pointer(); }()
     ("stamp: call 1f; jmp 2f; 1: xor %eax, %eax; ret; .byte 6; 2: lfence; rdtsc; ret", CALL),
     ("stamp: jmp 2f; 1: rdtsc; ret; 2: test %rsp, %rsp; jnz 1b; call abort@plt", CALL),
     ("stamp: lea 2f(%rip), %rcx; call 1f; rdtsc; nop; nop; nop; 2: ret; 1: ret", CALL),
-    (".type stamp, @function; stamp: lfence; rdtsc; ret", BY_POINTER),
-    pytest.param("stamp: lfence; rdtsc; ret", BY_POINTER, marks=pytest.mark.xfail(
-        strict=True, reason="nothing tells it from a table"))],
-    ids=["called", "cramped", "behind_data", "before_table", "with_label", "typed", "untyped"])
+    (".type stamp, @function; stamp: lfence; rdtsc; ret", BY_POINTER)],
+    ids=["called", "cramped", "behind_data", "before_table", "with_label", "typed"])
 def test_an_instruction_in_assembly_with_no_size_is_given_again(tmp_path, code, call):
     shop = Workshop(tmp_path)
     before = f"""asm(".text; .byte 0xcc; .hidden stamp, table; {code};"
@@ -225,6 +223,22 @@ def test_an_instruction_in_assembly_with_no_size_is_given_again(tmp_path, code, 
     step = f'luck += {call}; if (table[0] != 0x0f) tickrec_fail("the table has changed");'
     file = shop.play(shop.build(world("unsigned luck = 0;", step, before)), 100)
     assert shop.json("rerun", file, code=None)["verdict"] == "identical"
+
+
+@pytest.mark.parametrize("source, options, words", [
+    (world("unsigned luck = 0;", f"luck += {BY_POINTER};",
+           """asm(".text; .byte 0xcc; .hidden stamp; stamp: lfence; rdtsc; ret");
+              extern "C" unsigned stamp();"""), [], ".type"),
+    (engine("", "std::thread([&] { drops = {int(__builtin_ia32_rdtsc())}; }).join();",
+            "#include <thread>"), ["--tickrec-own-memory"], "a thread of the game's own")],
+    ids=["may_be_data", "engines_thread"])
+def test_a_press_is_told_of_one_that_cannot_be_recorded(tmp_path, source, options, words):
+    shop = Workshop(tmp_path)
+    built = shop.build(source, options=options)
+    answer = serve(built, shop.new_folder(), 100, (), 50, shop.env).stderr.splitlines()[-1]
+    assert "rdtsc" in answer and words in answer
+    allowed = {**shop.env, "TICKREC_ALLOW_IMPORTS": "rdtsc"}
+    assert "cannot be re-run" not in serve(built, shop.new_folder(), 100, (), 50, allowed).stderr
 
 
 @pytest.mark.parametrize("padding", [".p2align 4; nop", "int3; int3"], ids=["nop", "int3"])

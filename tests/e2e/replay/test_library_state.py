@@ -1,6 +1,7 @@
 """What libc and libstdc++ keep from step to step is in the world, or F8 says that it is not."""
 import pytest
 
+from harness import BIN, run
 from workshop import Workshop, edited, serve, world
 
 HEADERS = ["climits", "cstdio", "ext/bitmap_allocator.h", "ext/pool_allocator.h", "list", "mutex",
@@ -65,7 +66,6 @@ def live_only(work):
 
 
 TO_A_LOG = 'stderr = fopen("/dev/null", "a")'
-SCOPE_LEAKS = pytest.mark.xfail(strict=True, reason="journal/bugs/scope-writes-library-state.md")
 
 
 @pytest.mark.parametrize("first, later", [
@@ -77,10 +77,10 @@ SCOPE_LEAKS = pytest.mark.xfail(strict=True, reason="journal/bugs/scope-writes-l
     (live_only(TO_A_LOG), f'stdout = stderr; {live_only("stdout = tmpfile()")}'),
     (live_only(TO_A_LOG) + "stdout = stderr;", live_only("stdout = stdin")),
     (live_only(TO_A_LOG), "std::swap(stdout, stderr);"),
-    pytest.param(live_only("stdout = " + TO_A_LOG), "stdout = stderr;", marks=SCOPE_LEAKS),
-    pytest.param(live_only(TO_A_LOG), f"""FILE* saved = stderr;
-        {live_only("stdout = stderr, " + TO_A_LOG)} stderr = saved;""", marks=SCOPE_LEAKS),
-    pytest.param(TO_A_LOG + ";", live_only("stderr = stdout"), marks=SCOPE_LEAKS)],
+    (live_only("stdout = " + TO_A_LOG), "stdout = stderr;"),
+    (live_only(TO_A_LOG), f"""FILE* saved = stderr;
+        {live_only("stdout = stderr, " + TO_A_LOG)} stderr = saved;"""),
+    (TO_A_LOG + ";", live_only("stderr = stdout"))],
     ids=["after_a_log", "after_a_step", "log_after_a_step", "in_jobs", "copied", "copy_moved",
          "copy_left", "swapped", "one_log", "restored", "worlds_file"])
 def test_nor_does_the_world_whatever_they_were_before(shop, first, later):
@@ -183,13 +183,38 @@ def test_so_does_a_patch_but_only_in_that_step(shop):
     assert (stop["kind"], stop["step"]) == ("crashed", 71)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/outlived-signal-ends-rerun.md")
 def test_a_rerun_passes_a_breakpoint_whose_handler_came_after_the_room_opened(shop):
     handle = edited(IGNORE, "SIG_IGN", "[](int) {}")
     game = shop.build(world("", f'{handle} if (n == 70) asm("int3");',
                             headers=["csignal", "cstdlib"]))
     shop.env["LIVE"] = "1"
     assert shop.json("rerun", shop.play(game, 100, lead=50), code=None)["verdict"] == "identical"
+
+
+def test_a_patch_that_meets_one_there_has_no_verdict(shop):
+    source = world("", edited(IGNORE, "SIG_IGN", "[](int) {}") + f"if (n == 700) {BREAK};",
+                   headers=TRAP_HEADERS)
+    shop.env["LIVE"] = "1"
+    report = shop.try_patch(source, "700", "70")
+    assert report["verdict"] == "inconclusive" and "breakpoint" in report["reason"]
+
+
+def test_a_rerun_passes_a_breakpoint_that_a_debugger_let_pass(shop):
+    game = shop.build(world("", f"if (n == 70) {BREAK};"))
+    folder = shop.new_folder()
+    run("gdb", "-nx", "-batch", "-ex", "run", "-ex", "continue", "--args", BIN / "acting-server",
+        game, folder, 100, 50, env=shop.env, input="")
+    report = shop.json("rerun", shop.marked_file_in(folder))
+    assert (report["verdict"], report["last_step"]) == ("identical", 100)
+
+
+@pytest.mark.parametrize("handler, signal", [("", "signal 11 "), ("abort();", "signal 5 ")])
+def test_a_step_crashes_again_after_a_breakpoint_only_if_it_outlived_that(shop, handler, signal):
+    members = edited(HANDLED, "(int) {}", f"(int) {{ {handler} }}")
+    game = shop.build(world(members, f"if (n == 70) {{ {BREAK}; *(volatile int*)0 = 1; }}",
+                            headers=TRAP_HEADERS))
+    shop.env["LIVE"] = "1"
+    assert signal in shop.tickrec("rerun", shop.play(game, 100, crashes=True), code=None).stdout
 
 
 def test_a_rerun_passes_an_int1(shop):

@@ -36,7 +36,7 @@ def newer_libm(folder):
 
 
 def test_a_game_for_a_newer_glibc_needs_only_2_36(shop):
-    game = shop.build(world("double rest = 0;", """
+    source = world("double rest = 0;", """
         char *end, text[6];
         const std::string ones = "0b" + std::string(64, '1');
         READS(parse, " -0b101x", 0, -5, "x") READS(parse, "0B11", 2, 3, "")
@@ -53,8 +53,8 @@ def test_a_game_for_a_newer_glibc_needs_only_2_36(shop):
         NEED(copy(text, "abc", 6) == 3 && append(text, "defg", 6, 6) == 7)
         NEED(std::string(text) == "abcde")
         rest = std::fmod(n, 2.5);
-        NEED(n != 6 || rest == 1)""", NEWER_GLIBC, ["cmath", "string"]),
-        options=[newer_libm(shop.new_folder())])
+        NEED(n != 6 || rest == 1)""", NEWER_GLIBC, ["cmath", "string"])
+    game = shop.build(source, options=[newer_libm(shop.new_folder())])
     versions = re.findall(r"GLIBC_2\.(\d+)", run("objdump", "-T", game, env=None).stdout)
     assert max(map(int, versions)) <= 36
     assert shop.json("rerun", shop.play(game, 100, lead=50))["verdict"] == "identical"
