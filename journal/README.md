@@ -26,6 +26,8 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [What a game may import from libc](imports-from-libc.md)
 - [Files, rand and the clock](recorded-readings.md)
 - [One table of calls, and plays that guess nothing](declared-calls.md)
+- [Games that are built against a newer glibc](newer-toolchains.md)
+- [Telling a press what is verified](telling-what-is-verified.md)
 - [Checkpoints in a room with no idle time](starved-checkpoints.md)
 - [A world that grows](growing-worlds.md)
 - [The hash of a step that grows the world](growing-steps.md)

@@ -21,7 +21,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Pending presses and the crash mark went when a room was killed with its uplink](room-and-uplink-killed.md): **partly fixed**
 - [A take-over of a taken-over session lost what the first had written](second-take-over-loses-files.md): **partly fixed**
 - [A release by age took a young mark whose room and holders still had slow clocks](slow-holders-age-a-mark.md): **partly fixed**
-- [A take-over's query made the live room's writes fail](take-over-locks-live-database.md): **partly fixed**
+- [A take-over's query made the live room's writes fail](take-over-locks-live-database.md)
 - [A release by filter took a mark whose last disk was only not mounted](absent-disk-lets-filter-release.md)
 - [A descriptor that appends had the wrong position, and could overwrite its file](append-offsets.md)
 - [A release by a text of only a form feed took every mark](blank-text-matches-all.md)
@@ -125,14 +125,14 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Marks that do not re-run
 
-- [A game that breaks the rules on outside state is told "saved", and its mark never re-runs](known-2-state-outside.md): **open**
+- [A game that breaks the rules on outside state is told "saved", and its mark never re-runs](known-2-state-outside.md): **partly fixed**
 - [A write that capture misses gives a wrong live hash, and goes unnoticed if it is soon overwritten](missed-write-goes-unnoticed.md): **open**
 - [A mark never re-ran if the world kept what rdtsc, cpuid or a raw syscall gave](known-1-unrecorded-instructions.md): **partly fixed**
-- [A signal that the room outlived ended its re-run](outlived-signal-ends-rerun.md): **partly fixed**
+- [A signal that the room outlived ended its re-run](outlived-signal-ends-rerun.md)
 - [A restored engine's static asked what its step had not](own-memory-lazy-static.md): **partly fixed**
 - [An engine that owns its memory never re-ran if it kept a file open](own-memory-open-file.md): **partly fixed**
 - [One more rdtsc than the room ran shifted the readings that the world keeps](rdtsc-saved-but-diverges.md): **partly fixed**
-- [Work in an `OutsideWorld` scope reached the world through libc and libstdc++](scope-writes-library-state.md): **partly fixed**
+- [Work in an `OutsideWorld` scope reached the world through libc and libstdc++](scope-writes-library-state.md)
 - [An action that `on_hash` added was applied and not logged, or dropped; and a throw from it doubled a step's inputs](add-from-on-hash.md)
 - [What a game assigned to `stderr` was outside its world](assigned-stderr-is-outside.md)
 - [A library that was rebuilt while its room opened was stored in place of the one that ran](build-replaced-while-opening.md)
@@ -404,7 +404,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An expired token released a mark through a slow clock, and a fast clock locked a good token out](expired-token.md): **partly fixed**
 - [A replaced disk let a revoked token release marks](new-disk-hides-a-revocation.md): **partly fixed**
 - [A released mark re-ran from a holder that had missed its release, and a held one was refused](released-reruns.md): **partly fixed**
-- [`--serve` ran a stranger's build outside the sandbox without asking](serve-trusts-released-import.md): **partly fixed**
+- [`--serve` ran a stranger's build outside the sandbox without asking](serve-trusts-released-import.md)
 - [A check took gigabytes, past its limit](check-passes-memory-limit.md)
 - [A worker that heard no gateway re-ran marks for a revoked token, and `revoke` did not name it](cut-off-worker-takes-revoked-token.md)
 - [A drained recorder that still ran let half the machines release with a revoked token](drained-recorder-tips-the-vote.md)

@@ -1,5 +1,5 @@
 # A game that breaks the rules on outside state is told "saved", and its mark never re-runs
-Kind: re-run. State: open.
+Kind: re-run. State: partly fixed.
 
 **Found by** the model that wrote the obstacles.
 
@@ -13,6 +13,8 @@ To log the outside globals and restore them fails for the same games that the ma
 
 So the proof, and `tickrec rerun`, now name the suspects of a divergence: each pointer that leaves the world, the `TICKREC_OUTSIDE` globals, and jobs.
 
+F8 and the list [say what is known](../telling-what-is-verified.md).
+
 **Cost.** A divergence takes one more short replay to explain.
 
-**Test.** In `tests/e2e/replay/test_outside_state.py`, `test_a_divergence_names_the_outside_state` and `test_a_window_that_does_not_use_the_outside_state_reruns`. `test_a_mark_that_is_called_saved_reruns` is expected to fail.
+**Test.** In `tests/e2e/replay/test_outside_state.py`, `test_a_divergence_names_the_outside_state` and `test_a_window_that_does_not_use_the_outside_state_reruns`. The two after them are of what F8 says.

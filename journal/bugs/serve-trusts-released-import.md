@@ -1,5 +1,5 @@
 # `--serve` ran a stranger's build outside the sandbox without asking
-Kind: access. State: partly fixed.
+Kind: access. State: fixed.
 
 **Found by** a model tester, who imported a file, marked another moment of it, and released the import.
 
@@ -7,10 +7,10 @@ Kind: access. State: partly fixed.
 
 **Cause.** Only the imported mark said where the session came from.
 
-**Fix.** An import sets `imported` in the session's description, which every later hold copies. A session that an earlier release
-imported has no such field, and is still known only by its imported mark. Once that is released, what is stored is the same as for
-an evicted session of the studio's own, so to ask about it would stop every script that serves those. The changelog says to release such marks together.
+**Fix.** An import sets `imported` in the session's description, which every later hold copies. A session that e554561
+imported has no such field. So the question is now the other way round: a session must show that it was recorded to this cluster. A room writes the cluster's
+digest into the description. A plain flag would not do, since an old `import` passes on whatever a file claims. An older session shows it by a mark that its room made.
 
-**Cost.** A new field, which old programs pass on unread.
+**Cost.** Two new fields, which old programs pass on unread. An older session with no press left needs `--trust`.
 
-**Test.** `tests/e2e/replay/test_serving_imports.py`, seen to fail without the fix. Its last test, on a folder of e554561, is expected to fail.
+**Test.** `tests/e2e/replay/test_serving_imports.py`, seen to fail without the fix.
