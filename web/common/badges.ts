@@ -26,7 +26,7 @@ export function badgesOf(mark: Mark): Child[] {
   const state = STATES[mark.state];
   const died = mark.origin === "crash" || mark.origin === "hang";
   return [
-    badge(...PROOFS[mark.proof], mark.proof),
+    badge(...PROOFS[mark.proof], mark.proof === "saved" ? "not yet verified" : mark.proof),
     state && badge(...state, mark.state),
     died && badge("bad", "The room made this mark as it died", mark.origin),
     mark.shortened && badge("warn", mark.shortened, "shortened"),

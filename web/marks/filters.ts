@@ -24,7 +24,10 @@ function choices(me: Me): HTMLSelectElement[] {
       ["none", "no owner"],
     ]),
     choice("status", "Any status", [["none", "no status"], ...plain(...STATUSES)]),
-    choice("proof", "Any proof", plain("verified", "diverged", "failed", "saved")),
+    choice("proof", "Any proof", [
+      ...plain("verified", "diverged", "failed"),
+      ["saved", "not yet verified"],
+    ]),
     choice("newer_than", "Any time", [
       ["1h", "past hour"],
       ["1d", "past day"],
