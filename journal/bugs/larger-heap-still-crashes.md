@@ -13,4 +13,4 @@ the difference as a second region would not be the patch's heap: a large block f
 
 **Cost.** On a mark after 20 minutes such a patch needs `--from 0`.
 
-**Test.** `tests/e2e/patch/test_guessed_hand_overs.py::test_a_patch_is_tried_with_its_own_heap`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_guessed_types.py::test_a_patch_is_tried_with_its_own_heap`, seen to fail without the fix.

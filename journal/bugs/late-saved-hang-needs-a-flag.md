@@ -11,4 +11,4 @@ Kind: re-run. State: fixed.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/patch/test_controls.py::test_so_it_is_if_the_stalls_mark_was_refused_and_saved_later`, seen to fail without the fix, and at its import without the note.
+**Test.** `tests/e2e/patch/test_stalled_steps.py::test_so_it_is_if_the_stalls_mark_was_refused_and_saved_later`, seen to fail without the fix, and at its import without the note.

@@ -14,4 +14,4 @@ now always played on such a mark.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/patch/test_controls.py`, seen to fail without the fix.
+**Test.** `tests/e2e/patch/test_stalled_steps.py`, seen to fail without the fix.

@@ -21,5 +21,5 @@ in which the new key is first set, as the manual says it will.
 
 **Cost.** With `--afresh`, a patch that adds a field plays the session from step 0 as well, however long it is, and says so.
 
-**Test.** `tests/e2e/patch/test_guessed_hand_overs.py::test_a_lua_key_that_a_helper_sets_has_its_past` and
+**Test.** `tests/e2e/patch/test_guessed_types.py::test_a_lua_key_that_a_helper_sets_has_its_past` and
 `test_afresh_does_not_blame_a_patch_for_a_guessed_first_value`, seen to fail without the fix.

@@ -17,5 +17,5 @@ it.
 **Cost.** A patch that renames a field and also changes code starts from step 0, and on a mark after 20 minutes needs
 `--from 0`.
 
-**Test.** `tests/e2e/patch/test_guessed_hand_overs.py::test_a_new_variable_does_not_get_the_value_of_a_removed_one`, seen to
+**Test.** `tests/e2e/patch/test_guessed_types.py::test_a_new_variable_does_not_get_the_value_of_a_removed_one`, seen to
 fail without the fix.

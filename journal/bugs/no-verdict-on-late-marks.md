@@ -18,5 +18,5 @@ see `widened-byte-array` and `new-field-takes-removed-ones-value`.
 
 **Cost.** None.
 
-**Test.** `tests/e2e/patch/test_guessed_hand_overs.py::test_a_patch_with_new_state_gets_a_verdict_on_a_late_mark`, expected to
+**Test.** `tests/e2e/patch/test_guessed_types.py::test_a_patch_with_new_state_gets_a_verdict_on_a_late_mark`, expected to
 fail.

@@ -12,5 +12,5 @@ Kind: verdict. State: fixed.
 **Cost.** Such a patch is inconclusive.
 
 **Test.**
-`tests/e2e/patch/test_guessed_hand_overs.py::test_moving_fields_in_memory_of_a_guessed_type_is_no_difference[shared]`. The
+`tests/e2e/patch/test_guessed_types.py::test_moving_fields_in_memory_of_a_guessed_type_is_no_difference[shared]`. The
 tester's script was seen to fail without the fix.

@@ -23,6 +23,6 @@ untyped saved bytes is inconclusive, though the compiler may only have inlined d
 library functions that it uses too doubted 7 of 10 trial engines whose `save` was not edited. Without those it is 1 of
 10.
 
-**Test.** `tests/e2e/patch/test_guessed_hand_overs.py::test_moving_fields_in_memory_of_a_guessed_type_is_no_difference`,
+**Test.** `tests/e2e/patch/test_guessed_types.py::test_moving_fields_in_memory_of_a_guessed_type_is_no_difference`,
 `test_a_rehearsal_does_not_vouch_for_memory_that_a_new_room_has_not_used`, `test_an_array_of_bytes_is_widened` and
 `test_a_patch_that_saves_in_another_order_is_not_said_to_differ`, seen to fail without the fix.

@@ -13,4 +13,4 @@ To wait for as long as the live room did would take that time from the log, and 
 
 **Cost.** None.
 
-**Test.** `tests/e2e/patch/test_controls.py::test_so_it_is_once_its_mark_is_widened`, seen to fail without the fix. The test after it is expected to fail.
+**Test.** `tests/e2e/patch/test_stalled_steps.py::test_so_it_is_once_its_mark_is_widened`, seen to fail without the fix. The test after it is expected to fail.

@@ -6,8 +6,7 @@
 
 namespace tickrec::rerun {
 
-std::shared_ptr<const Imports> imports_allowed_in(const format::SessionInfo& session,
-                                                  const elf::File& original) {
+std::shared_ptr<const Imports> imports_allowed_in(const format::SessionInfo& session) {
   auto names = std::make_shared<Imports>();
   const auto add_list = [&](std::string_view list) {
     for (const auto name : std::views::split(list, ',')) names->emplace(name.begin(), name.end());
@@ -15,11 +14,7 @@ std::shared_ptr<const Imports> imports_allowed_in(const format::SessionInfo& ses
   if (const char* const users = std::getenv("TICKREC_ALLOW_IMPORTS")) add_list(users);
   const std::vector<Reading> readings = unpack_readings(session.set_up_readings());
   const auto rooms = std::ranges::find(readings, ReadingKind::kAllowedImports, &Reading::kind);
-  if (rooms != readings.end()) {
-    add_list(rooms->answer);
-  } else {
-    for (const elf::Import& import : original.imports()) names->emplace(import.name);
-  }
+  if (rooms != readings.end()) add_list(rooms->answer);
   return names;
 }
 

@@ -5,8 +5,7 @@
 namespace tickrec::rerun {
 
 // Those that a patch may call though no room records them: what TICKREC_ALLOW_IMPORTS names, here
-// or in the room. If the room is too old to say, all that `original` imports.
-std::shared_ptr<const Imports> imports_allowed_in(const format::SessionInfo& session,
-                                                  const elf::File& original);
+// or in the room.
+std::shared_ptr<const Imports> imports_allowed_in(const format::SessionInfo& session);
 
 }  // namespace tickrec::rerun

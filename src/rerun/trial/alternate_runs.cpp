@@ -47,6 +47,9 @@ constexpr size_t kMostCounters = 8;
 
 // The reference room replays this in about half a minute.
 constexpr uint64_t kLongestReplaySeconds = 20 * 60;
+// For the one play from step 0. It costs about as much as all the others, and has its log in
+// memory.
+constexpr uint64_t kLongestSessionSeconds = 2 * 60 * 60;
 
 using enum Ending::Kind;
 
@@ -569,8 +572,9 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Pa
   const Step first = can_start_later ? std::max(report.steps.first, lead) : report.steps.first;
   Plays plays(recording, trial, run, failure, first);
   if (search != Search::kForFailures) plays.add_other_rooms(recording);
-  const bool tries_step_0 = report.untried && !trial.first_step_is_chosen && !trial.player.afresh &&
-                            can_replay_from_step_0(recording, report.steps.last);
+  const bool tries_step_0 =
+      report.untried && !trial.first_step_is_chosen && report.started_afresh.empty() &&
+      report.steps.last <= Step(kLongestSessionSeconds * recording.session().steps_per_second());
   std::future<Ending> whole;
   if (auto log = tries_step_0 ? read_first_steps(recording, report.steps.last) : std::nullopt)
     whole = std::async(std::launch::async, &Plays::play_from_step_0, &plays, *std::move(log));

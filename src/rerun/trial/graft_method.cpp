@@ -6,6 +6,7 @@
 #include "graft/graft.hpp"
 #include "rerun/trial/script_method.hpp"
 #include "rerun/trial/side_by_side.hpp"
+#include "state/compare/renumbered_names.hpp"
 #include "state/scripts/swap.hpp"
 
 namespace tickrec::rerun {
@@ -14,6 +15,17 @@ namespace {
 Obstacle obstacle_of(const graft::Obstacle& found) {
   return {std::string(name_of(found.reason)), printable(found.subject), printable(found.what),
           printable(found.advice)};
+}
+
+// Any integer of the world may hold such a number, which the patch would take for another name.
+void add_renumberings(const types::Program& base, const types::Program& patched,
+                      std::vector<Obstacle>& found) {
+  for (const auto& [name, numbers] : types::find_renumbered_names(base.types(), patched.types())) {
+    found.push_back(obstacle_of({graft::Reason::kLayout, name,
+                                 fmt::format("the patch renumbers {} from {} to {}", name,
+                                             numbers[types::kOriginal], numbers[types::kPatched]),
+                                 "Add new numbers last."}));
+  }
 }
 
 // Step 0 of the session, as that build makes it. Nothing if it cannot.
@@ -82,6 +94,7 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
       *base.program, *occasion.patched, graft::Options{.afresh = occasion.trial.player.afresh});
   std::vector<Obstacle> found;
   std::ranges::transform(graft->obstacles(), std::back_inserter(found), obstacle_of);
+  add_renumberings(*base.program, *occasion.patched, found);
   std::optional<SwappedWorld> swapped;
   if (scripts::changes_assets(*base.program, *occasion.patched)) {
     swapped = swap_scripts_in(base, occasion);

@@ -65,11 +65,8 @@ std::optional<Doubt> doubt_order(const Occasion& occasion, const PatchedStart& s
 
 // A patch that an older tickrec has built reads the processor itself.
 std::optional<Doubt> doubt_older_sdk(const Occasion& occasion, Step departure) {
-  // It came in the same release.
-  constexpr const char* kNewerGlobal = "tickrec_cxx_state";
-  if (occasion.recorded.program->file().section(ingame::kPlacesSection) == nullptr ||
-      occasion.recorded.program->file().symbol_named(kNewerGlobal) == nullptr ||
-      occasion.patched->file().symbol_named(kNewerGlobal) != nullptr)
+  if (!occasion.has_older_patch() ||
+      occasion.recorded.program->file().section(ingame::kPlacesSection) == nullptr)
     return std::nullopt;
   const Doubt doubt{kProcessorReading,
                     "an older tickrec built the patch, so it cannot be given what rdtsc and the "

@@ -92,7 +92,8 @@ std::optional<PatchedStart> start_from_step_0(Occasion& occasion) {
     trial.announce(fmt::format("The patch must play from step 0, because {}.",
                                occasion.obstacles.front().what));
   }
-  if (is_asked || trial.shown || !reach(created, start, occasion)) return start;
+  if (is_asked || trial.shown || occasion.has_older_patch() || !reach(created, start, occasion))
+    return start;
   if (std::optional<Snapshot> reached = reach(occasion.recorded, start, occasion)) {
     if (const auto cache = cache_for(occasion)) cache->keep(*reached);
     return occasion.start(Method::kFromStep0, occasion.recorded, *std::move(reached));

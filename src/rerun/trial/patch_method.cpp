@@ -19,10 +19,9 @@ Snapshot restore_beside(const types::Program& patched, Recording& recording, con
   return recorded_at(recording, trial.steps, trial, &checkpoint_step);
 }
 
-PlayerOptions for_patch(PlayerOptions player, const format::SessionInfo& session,
-                        const types::Program& original) {
+PlayerOptions for_patch(PlayerOptions player, const format::SessionInfo& session) {
   player.is_patch = true;
-  player.allowed_imports = imports_allowed_in(session, original.file());
+  player.allowed_imports = imports_allowed_in(session);
   return player;
 }
 
@@ -33,13 +32,19 @@ Occasion::Occasion(Recording& recording, const Trial& trial)
       trial(trial),
       patched(std::make_shared<types::Program>(trial.patched.value())),
       recorded(restore_beside(*patched, recording, trial, checkpoint_step)),
-      patch_player(for_patch(trial.player, recording.session(), *recorded.program)) {
+      patch_player(for_patch(trial.player, recording.session())) {
   const std::string &name = patched->definition().name,
                     &recorded_name = recorded.program->definition().name;
   if (name != recorded_name) {
     fail(Cause::kInvalid, "the build is of the game '{}', and the recording is of '{}'",
          printable(name), printable(recorded_name));
   }
+}
+
+bool Occasion::has_older_patch() const {
+  constexpr const char* kNewerGlobal = "tickrec_cxx_state";
+  return recorded.program->file().symbol_named(kNewerGlobal) != nullptr &&
+         patched->file().symbol_named(kNewerGlobal) == nullptr;
 }
 
 void Occasion::note(const Obstacle& obstacle) {

@@ -29,6 +29,9 @@ struct Occasion {
   // does, and kInvalid if the patch is of another game.
   Occasion(Recording& recording, const Trial& trial);
 
+  // Whether e554561 built the patch and not the original. It then reads the processor itself, and
+  // keeps the state of its streams outside its world.
+  bool has_older_patch() const;
   // Adds it, unless it is there already.
   void note(const Obstacle& obstacle);
   // With nothing but the method, the snapshots and the ignored paths filled in.

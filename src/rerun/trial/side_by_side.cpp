@@ -7,7 +7,7 @@ namespace {
 
 // Once bytes are unexplained, each comparison walks both worlds whole. This much is walked for each
 // step, on average.
-constexpr uint64_t kWalkedBytesInStep = 2 * limits::kMiB;
+constexpr uint64_t kWalkedBytesInStep = 8 * limits::kMiB;
 
 void add_changes(const Replay& replay, types::Changes& changes) {
   const WatchedWorld& world = replay.player().world();

@@ -334,7 +334,19 @@ class ContainerComparer {
       return walk_.leads_to({.form = Form::kLookalikes, .match = &match_, .at = at_},
                             Stage::kWithinBlock, true);
     if (is_ordered_by_address() && is_reordered(all)) walk_.note_reordered_table();
-    are_in_one_order ? compare_in_order() : pair_by(all, {});
+    are_in_one_order ? compare_in_order() : pair_by(all, prints_of_several_keys(all));
+  }
+
+  // In a hash table, whose order does not pair them either.
+  std::set<uint64_t> prints_of_several_keys(const Prints& all) const {
+    const Type& type = match_.original();
+    const bool repeats_keys = type.name.find("multi") < type.name.find('<');
+    std::set<uint64_t> seen, shared;
+    if (type.kind == Kind::kTree || repeats_keys) return shared;
+    for (const uint64_t print : all[kOriginal]) {
+      if (!seen.insert(print).second) shared.insert(print);
+    }
+    return shared;
   }
 
   // Elements whose keys have no equal in the other table are paired as they come, and so differ.

@@ -427,6 +427,16 @@ class TargetComparer {
       return;
     }
     const uint64_t within = offset % match.size(kOriginal);
+    // The part is only the base or the first member of the target, which was reached before it.
+    if (part.count == 1 && part.at == at_ && match_ != nullptr &&
+        match_->size(kOriginal) > match.size(kOriginal) &&
+        std::ranges::all_of(
+            kSides,
+            [&](Side side) { return starts_with(*match_->types[side], *match.types[side]); }) &&
+        !match.same_bytes) {
+      known.agrees = true;
+      return;
+    }
     auto place = match.place_of(within, match_ != nullptr ? &match_->original() : nullptr);
     using enum Match::Place::Holds;
     const auto holds =

@@ -5,7 +5,7 @@ from xml.etree import ElementTree
 import pytest
 
 from duel import Desk
-from harness import BUILD, CANNOT_BE_TESTED, INCONCLUSIVE
+from harness import BUILD, CANNOT_BE_TESTED, DIFFERS, INCONCLUSIVE
 
 GAMES = BUILD / "tests" / "rerun"
 PURSE_CHECK = 'function check(world) expect(world.purse >= 0, "the purse has %d", world.purse) end'
@@ -49,11 +49,11 @@ def test_no_patch_that_only_steers_is_proved(desk, quirk):
 
 
 @pytest.mark.parametrize("quirk", ["", "crash", "curse"])
-@pytest.mark.parametrize("draws, evidence", [(0, "changes nothing before"), (3, "original fails")])
-def test_a_real_fix_is_proved_even_if_it_steers_too(desk, quirk, draws, evidence):
+@pytest.mark.parametrize("draws", [0, 3])
+def test_a_real_fix_is_proved_even_if_it_steers_too(desk, quirk, draws):
     proof = desk.json("prove", *bug_in(desk, quirk), "--build", steering(desk, draws, "fixed"))
-    assert evidence in proof["explanation"]
-    assert ("changes nothing" in proof["explanation"]) == (draws == 0)
+    assert f"passed {proof['plays_passed']} other plays" in proof["explanation"]
+    assert ("the original failed" in proof["explanation"]) == (draws > 0)
 
 
 def test_a_patch_that_only_makes_the_bug_rare_is_not_proved(desk):
@@ -101,7 +101,7 @@ def test_every_command_gives_a_lucky_patch_the_same_verdict(desk):
     _, proof = next(lucky_ones(desk, bug, 30))
     case = [*bug, "--from", 100, "--build", desk.folder / "patch.so"]
     desk.tickrec("prove", *case, code=INCONCLUSIVE)
-    assert desk.json("rerun", *case, code=INCONCLUSIVE)["proof"] == proof["proof"]
+    assert desk.json("rerun", *case, code=DIFFERS)["proof"] is None
 
     junit = desk.folder / "out.xml"
     one, = desk.json("batch", *case, "--jobs", 1, "--junit", junit, code=CANNOT_BE_TESTED)["cases"]

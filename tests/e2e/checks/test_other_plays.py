@@ -1,6 +1,4 @@
 """A proof's other plays pass, fail or say nothing, and each is one that a room could have had."""
-import re
-
 import pytest
 
 from workshop import BACKEND, CUSTOM, INPUT, JOIN, LEAVE, Workshop, edited, world
@@ -558,30 +556,27 @@ def test_a_patch_that_counts_its_cures_must_have_no_limit(shop, state, cure, ver
     assert ("cures has counted far enough" in proof["explanation"]) == (verdict != "proved")
 
 
-@pytest.mark.xfail(strict=True, reason="a patch that stops curing at a far limit is proved")
-def test_a_patch_that_cures_the_bug_only_for_so_many_hits_is_not_proved(shop):
-    proof = proof_of(shop, SHIELD, ("? -5 :", "? (hits < 1000 ? 0 : -5) :"), 900, SHIELD_BUG,
-                     *shop.check(NO_HEALING))
-    assert proof["verdict"] != "proved"
+def assert_claims_only_its_plays(proof):
+    """Some wrong patch passes any finite set of plays: journal/verdicts-by-graft.md."""
+    failure = proof["original"]["check"]["first_failure"]
+    assert proof["verdict"] == "proved" and proof["explanation"] == (
+        f"the recorded failure of step {failure} is gone, and the patch passed "
+        f"{proof['plays_passed']} other plays.")
 
 
-def test_a_proof_says_how_rare_a_failure_it_could_miss(shop):
-    def steps_tested(condition):
-        proof = proof_of(shop, SHIELD, ("? -5 :", "? 0 :"), 900, SHIELD_BUG,
-                         *shop.check(f"if {condition} then {NO_HEALING} end"))
-        return int(re.search(r"rarer than once in (\d+) tested steps", proof["explanation"])[1])
-    assert steps_tested("true") > steps_tested("step.number < 1000") > 48
+def test_nothing_is_claimed_of_a_limit_that_no_play_reaches(shop):
+    assert_claims_only_its_plays(proof_of(shop, SHIELD, ("? -5 :", "? (hits < 1000 ? 0 : -5) :"),
+                                          900, SHIELD_BUG, *shop.check(NO_HEALING)))
 
 
-@pytest.mark.xfail(strict=True, reason="a patch that makes the bug far rarer is proved")
-def test_a_patch_that_makes_the_bug_far_rarer_is_not_proved(shop):
+def test_nothing_is_claimed_of_a_bug_that_is_too_rare_for_any_play(shop):
     game = world("bool misfired = false; uint64_t dice = 7;", """
         dice = dice * 6364136223846793005 + 1442695040888963407;
         misfired = !actions.empty() && (dice >> 33) % 100 == 0;""")
     proof = proof_of(shop, game, ("% 100 ", "% 100000007 "), 900,
                      [(step, INPUT, 1, "fire") for step in range(601, 901)],
                      *shop.check("expect(not w.misfired)"))
-    assert proof["verdict"] not in ("proved", "not_reproduced")
+    assert_claims_only_its_plays(proof)
 
 
 def test_a_check_that_applies_in_no_other_play_proves_nothing(shop):

@@ -70,57 +70,47 @@ def late_mark(tmp_path_factory):
     return functools.cache(lambda way: desk.record_late(way, GAMES / "hoarder_original.so"))
 
 
-def test_a_doubtful_hand_over_is_inconclusive_unless_the_patch_can_start_at_step_0(desk, late_mark):
-    patch = ["--build", GAMES / "hoarder_unoptimised.so"]
-    file = late_mark("high tag")
-    for command in ("rerun", "prove"):
-        report = desk.json(command, file, *patch, code=INCONCLUSIVE)
-        assert report["verdict"] == "inconclusive"
-        assert "appraise" in report["reason"] and "--from 0" in report["advice"]
-    assert desk.json("batch", file, *patch, code=CANNOT_BE_TESTED)["inconclusive"] == 1
-    desk.tickrec("rerun", file, *patch, "--serve", "--trust", "--", "true", code=INCONCLUSIVE)
-    file = desk.record("high tag", GAMES / "hoarder_original.so").file
-    assert "appraise" in desk.why_not_handed_over(file, patch[1])
+def test_a_tagged_pointer_to_a_function_is_no_obstacle(desk, late_mark):
+    report = desk.json("rerun", late_mark("high tag"), "--build", GAMES / "hoarder_unoptimised.so")
+    assert (report["verdict"], report["method"]) == ("identical", "graft")
 
 
-@pytest.mark.parametrize("way, variant", [
-    ("offset", "generous"), ("hash", "generous"), ("constant key", "generous"),
-    ("global key", "generous"), ("constant offset", "generous"), ("global offset", "generous")])
-def test_a_patch_is_not_blamed_for_an_address_that_its_hand_over_cannot_see(desk, way, variant):
+@pytest.mark.parametrize("way", ["offset", "hash", "constant key", "global key", "constant offset",
+                                 "global offset"])
+def test_nor_is_a_hidden_address(desk, way):
     file = desk.record(way, GAMES / "hoarder_original.so").file
-    report = desk.json("rerun", file, "--build", GAMES / f"hoarder_{variant}.so", "--to", 155,
-                       *["--afresh"] * (variant == "generous"), code=None)
-    assert report["from_step_0"] and report["verdict"] in ("identical", "inconclusive"), report
+    report = desk.json("rerun", file, "--build", GAMES / "hoarder_generous.so", "--to", 155,
+                       "--afresh")
+    assert (report["verdict"], report["method"]) == ("identical", "graft")
 
 
-def test_a_table_of_the_games_own_whose_keys_move_is_not_handed_over(desk):
+def test_a_table_of_the_games_own_whose_keys_move_is_made_anew(desk):
     file = desk.record("coin key", GAMES / "hoarder_original.so").file
     report = desk.json("rerun", file, "--build", GAMES / "hoarder_new_field.so", code=None)
-    assert "points to coins[2]" in report["from_step_0"]
+    assert "Coin" in report["from_step_0"]
     # In a world of its own the key has another slot, and the game plays the same.
     assert desk.json("rerun", file, "--build", GAMES / "hoarder_new_field.so", "--ignore",
-                     "registry")["verdict"] == "identical"
+                     "registry")["verdict"] == "equivalent"
 
 
-@pytest.mark.parametrize("flags", [["--serve"], ["--take-over"]])
-def test_a_patched_world_is_not_served_if_its_control_fails(desk, late_mark, flags):
-    def serve(way, code):
-        return desk.tickrec("rerun", late_mark(way), "--build", GAMES / "hoarder_generous.so",
-                            *flags, "--afresh", "--trust", "--", "true", code=code).stderr
-    assert "With no patch" in serve("hash", INCONCLUSIVE)
-    assert "outside the sandbox" in serve("lambda", OK)
+@pytest.mark.parametrize("flag, words", [("--serve", "Started afresh at step 36100"),
+                                         ("--take-over", "Replayed from step 0")])
+def test_a_new_session_has_no_globals_outside_its_world(desk, late_mark, flag, words):
+    said = desk.tickrec("rerun", late_mark("hash"), "--build", GAMES / "hoarder_generous.so", flag,
+                        "--afresh", "--trust", "--", "true").stderr
+    assert words in said and "outside the sandbox" in said
 
 
-def test_offsets_into_a_struct_that_the_patch_reshapes_are_not_handed_over(desk):
+def test_offsets_into_a_struct_that_the_patch_reshapes_settle_nothing(desk):
     file = desk.record("", GAMES / "hoarder_tween.so").file
-    assert "tweens[0].field is a pointer to a member" in desk.why_not_handed_over(
-        file, GAMES / "hoarder_tween_new_field.so")
+    report = desk.json("rerun", file, "--build", GAMES / "hoarder_tween_new_field.so", code=None)
+    assert report["from_step_0"] and "tweens[0].field" in report["reason"]
 
 
 def test_the_address_of_a_libc_function_follows_a_patch(desk):
     file = desk.record("addresses", GAMES / "borrower_original.so").file
     report = desk.json("rerun", file, "--build", GAMES / "borrower_new_import.so")
-    assert report["verdict"] == "identical"
+    assert report["verdict"] in ("identical", "equivalent") and report["method"] == "graft"
 
 
 def test_a_proof_does_not_rest_on_an_unseen_address_that_is_used_late(desk, late_mark):
@@ -131,16 +121,15 @@ def test_a_proof_does_not_rest_on_an_unseen_address_that_is_used_late(desk, late
           before = world.total
         end""")
     proof = desk.json("prove", late_mark("hash"), "--build", GAMES / "hoarder_generous.so",
-                      "--afresh", "--check", check, code=INCONCLUSIVE)
-    assert "With no patch" in proof["reason"]
+                      "--afresh", "--check", check, code=CHECK_FAILED)
+    assert (proof["verdict"], proof["method"]) == ("still_fails", "graft")
 
 
-def test_a_control_that_agrees_leaves_the_difference_to_the_patch(desk):
+def test_a_kept_lambda_hides_no_difference(desk):
     file = desk.record("lambda", GAMES / "hoarder_original.so").file
     report = desk.json("rerun", file, "--build", GAMES / "hoarder_generous.so", "--afresh",
                        code=DIFFERS)
     assert (report["first_step"], report["first_difference"]["step"]) == (100, 160)
-    assert "control" in report["times_ms"]
 
 
 @pytest.mark.parametrize("flag", ["--step", "--from"])

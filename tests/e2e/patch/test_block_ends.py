@@ -79,10 +79,10 @@ def test_a_moved_end_or_iterator_differs(shop, case, change):
     assert outcome(report) == ("differs", 70), report
 
 
-def test_a_hand_over_keeps_an_end_with_its_array(shop):
+def test_an_end_moves_with_its_array(shop):
     report = shop.try_patch(shooter("member"), "Shot ring[5]; Shot* next = ring;",
                             "Shot* next = ring; Shot ring[5];", "80 ? 2", "80 ? 3")
-    assert outcome(report) == ("differs", 80) and report["from_step_0"] is None, report
+    assert outcome(report) == ("differs", 80), report
 
 
 def test_a_cursor_in_a_constant_table_is_not_a_text(shop):
@@ -92,26 +92,26 @@ def test_a_cursor_in_a_constant_table_is_not_a_text(shop):
     assert outcome(shop.try_patch(game, "next += 0", "next += 1")) == ("differs", 80)
 
 
-LATE = 36_100  # Past the 20 minutes that are played from step 0 unasked.
+LATE = 36_100  # Over 20 minutes.
 
 
-@pytest.mark.parametrize("second, target, verdict", [
-    ("char title[16] = {};", "title", "differs"),
-    ("std::variant<int, long> title;", "(char*)&title", "differs"),
-    ("long title = 0;", "(char*)&title", "inconclusive")], ids=["text", "variant", "number"])
-def test_a_pointer_to_the_next_member_is_not_taken_for_an_end(shop, second, target, verdict):
+@pytest.mark.parametrize("second, target", [
+    ("char title[16] = {};", "title"),
+    ("std::variant<int, long> title;", "(char*)&title"),
+    ("long title = 0;", "(char*)&title")], ids=["text", "variant", "number"])
+def test_a_pointer_to_the_next_member_is_not_taken_for_an_end(shop, second, target):
     first = "alignas(8) char name[16] = {};"
     game = world(f"{first} {second} long spare[4] = {{}}; char* shown = nullptr; int score = 0;",
                  f"if (n == 5000) shown = {target}; if (n == {LATE - 30}) *shown = 1;"
                  f"if (n == {LATE - 20}) score = 5;", headers=["variant"])
     report = shop.try_patch(game, f"{first} {second}", f"{second} {first}", "score = 5",
                             "score = 7", steps=LATE)
-    assert outcome(report) == (verdict, LATE - 20 if verdict == "differs" else None), report
+    assert outcome(report) == ("differs", LATE - 20), report
 
 
 def test_another_object_after_an_array_is_not_the_same_end(shop):
     game = world("Shot ring[4]; Shot boss; Shot pet; Shot* aim = nullptr;",
-                 "if (n == 80) aim = &boss;", SHOT)
+                 "++boss.damage; if (n == 80) aim = &boss;", SHOT)
     report = shop.try_patch(game, "Shot boss; Shot pet;", "Shot pet; Shot boss;", "&boss", "&pet")
     assert report["verdict"] in ("differs", "inconclusive"), report
 
@@ -124,11 +124,12 @@ def test_an_array_of_structs_that_end_in_one_byte_is_no_header(shop):
     assert outcome(report) == ("differs", 80), report
 
 
-def test_one_text_in_two_constants_is_no_difference(shop):
+def test_one_text_in_two_constants_settles_nothing(shop):
     game = world("const char* mood = nullptr; const char* all[2] = {kIdle, kNames[0]};",
                  "if (n == 80) mood = kNames[0];",
                  'const char kIdle[] = "idle", kNames[2][8] = {"idle", "busy"};')
-    assert outcome(shop.try_patch(game, "mood = kNames[0]", "mood = kIdle")) == ("identical", None)
+    report = shop.try_patch(game, "mood = kNames[0]", "mood = kIdle")
+    assert (report["doubt"], report["first_byte_difference"]) == ("unexplained_bytes", 80)
 
 
 @pytest.mark.parametrize("table, first, second", [
@@ -152,20 +153,18 @@ def test_nor_is_it_the_same_if_the_first_is_gone_or_shorter(shop, table, first, 
     assert report["verdict"] in ("differs", "inconclusive"), report
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/end-before-raw-memory.md")
 def test_a_pointer_to_a_base_in_a_variant_is_not_an_end(shop):
     ring, slot = "Shot ring[4];", "std::variant<Big, int> slot;"
     game = world(f"{ring} {slot} Shot* aim = &std::get<0>(slot); int score = 0;",
                  "score += n == 80;", SHOT + "struct Big : Shot { int more = 0; };", ["variant"])
     report = shop.try_patch(game, f"{ring} {slot}", f"{slot} {ring}", "n == 80", "n == 81")
-    assert outcome(report) == ("differs", 80) and report["from_step_0"] is None, report
+    assert outcome(report) == ("differs", 80), report
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/cursor-in-constant-table.md")
-def test_one_text_in_a_renamed_pack_is_no_difference(shop):
+def test_one_text_in_a_renamed_pack_settles_nothing(shop):
     game = world("const char* mood = nullptr;", "if (n == 80) mood = kMoods;",
                  r'const char kMoods[] = "idle\0walk";')
-    assert shop.try_patch(game, "kMoods", "kAll", "walk", r"walk\0run")["verdict"] == "identical"
+    assert shop.try_patch(game, "kMoods", "kAll", "walk", r"walk\0run")["verdict"] == "inconclusive"
 
 
 def try_end(shop, following, steps):
@@ -191,7 +190,6 @@ def test_an_end_before_a_variant_of_numbers_is_an_end(shop, steps):
     assert try_end(shop, "std::variant<int, float> cost;", steps) == ("differs", steps - 20)
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/end-before-raw-memory.md")
 @pytest.mark.parametrize("following", ["Shot boss;", "std::variant<Shot, int> held;"])
 def test_an_end_before_a_value_of_its_type_is_not_taken_for_that(shop, following):
     assert try_end(shop, following, LATE) in (("inconclusive", None), ("differs", LATE - 20))
@@ -207,7 +205,6 @@ def test_a_pointer_to_what_a_variant_holds_is_no_end(shop):
     assert outcome(report) == ("differs", LATE - 20), report
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/next-member-taken-for-an-end.md")
 def test_the_fields_of_a_header_that_ends_in_one_byte_may_change_places(shop):
     game = world("Row* row = (Row*)calloc(1, sizeof(Row) + 60); int score = 0;",
                  "if (n < 60) row->kind = 2, ((volatile char*)row)[8 + n] = n; score += n == 80;",
@@ -234,17 +231,15 @@ def try_arms(shop, constants, first, second, beside="long unused[2] = {};",
     ("const Arm kFirst{1}; /*NEW*/ const Arm kLast{2};", "&kLast"),
     ("const Arm kFirst[2]{{1}}; /*NEW*/ const Arm kLast{2};", "&kLast"),
     ("const Arm kFirst[2]{{1}}; /*NEW*/ const long kLast[4]{2};", "kFirst + 2"),
-    pytest.param("alignas(256) const Arm kFirst[2]{{1}}; /*NEW*/ alignas(256) const int kLast{2};",
-                 "kFirst + 2", marks=pytest.mark.xfail(
-                     strict=True, reason="journal/bugs/new-constant-taken-for-an-end.md"))],
+    ("alignas(256) const Arm kFirst[2]{{1}}; /*NEW*/ alignas(256) const int kLast{2};",
+     "kFirst + 2")],
     ids=["neighbour", "after_a_table", "end", "end_before_padding"])
 def test_a_new_constant_is_not_taken_for_the_end_of_the_last(shop, constants, first):
     report = try_arms(shop, constants, first, "&kNew")
-    assert report["verdict"] == "inconclusive", report
-    assert "step 80" in report["reason"] and "kNew" in report["reason"], report
+    assert outcome(report) == ("differs", 80), report
+    assert report["first_difference"]["fields"][0]["patched"] == "&kNew", report
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/new-constant-taken-for-an-end.md")
 def test_nor_is_it_beside_a_pointer_to_the_last_table(shop):
     report = try_arms(shop, "const Arm kFirst[2]{{1}}; /*NEW*/ const Arm kLast{2};", "&kLast",
                       "&kNew", beside="const Arm* spare = kFirst;")
@@ -275,14 +270,12 @@ def test_a_global_that_takes_the_place_of_a_dropped_one_is_not_that(shop, order)
     assert report["verdict"] in ("differs", "inconclusive"), report
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/pointer-to-another-instance.md")
 def test_a_pointer_to_another_instance_of_a_template_is_not_the_same(shop):
     game = world("long (*shoot)(long) = nullptr;", "if (n == 80) shoot = fire<3>;",
                  "template <int kDamage> long fire(long hp) { return hp - kDamage; }")
-    assert shop.try_patch(game, "fire<3>", "fire<5>")["verdict"] != "identical"
+    assert shop.try_patch(game, "fire<3>", "fire<5>")["verdict"] in ("differs", "inconclusive")
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/new-constant-taken-for-an-end.md")
 def test_a_cursor_that_has_run_to_its_tables_end_is_not_in_doubt(shop):
     game = world("const Arm* next = kFirst; long unused[2] = {}; const Arm* used = &kLast;",
                  "if (n == 70 || n == 80) ++next;",
@@ -292,11 +285,10 @@ def test_a_cursor_that_has_run_to_its_tables_end_is_not_in_doubt(shop):
     assert report["verdict"] == "identical", report
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/new-constant-taken-for-an-end.md")
 def test_nor_does_it_differ_if_it_got_there_before_the_window(shop):
     game = world("const Arm* next = kFirst; int dealt = 0; const Arm* used = &kLast;",
                  "if (n % 10 == 0 && next != kFirst + 2) dealt += next++->damage;",
                  ARMS + "const Arm kFirst[2]{{1}}; /*NEW*/ const Arm kLast{2};")
     report = shop.try_patch(game, "/*NEW*/", "const Arm kNew{7};", "if (n % 10",
                             "if (n == 999) used = &kNew; if (n % 10", options=IN_ORDER)
-    assert report["verdict"] in ("identical", "inconclusive"), report
+    assert report["verdict"] == "identical", report

@@ -74,12 +74,13 @@ def test_a_functions_constant_hides_no_state(shop, members, step):
     assert step == 80 and set(fields.values()) == {("95", "93")}
 
 
-def test_a_functions_constant_counts_only_by_its_effect(shop):
+def test_a_functions_constant_differs_when_it_is_built(shop):
     game = world("int hp = 100;", """
         if (n < 60) return;
         static const std::vector<int> damage{0, 5};
         hp -= damage[n == 80];""", "", HEADERS)
-    assert first_difference(shop.try_patch(game, "0, 5", "0, 7")) == (80, {"hp": ("95", "93")})
+    assert first_difference(shop.try_patch(game, "0, 5", "0, 7")) == (
+        60, {"World::step::damage[1]": ("5", "7")})
 
 
 def test_a_short_array_behind_a_plain_pointer_is_compared_whole(shop):
@@ -99,7 +100,7 @@ def test_the_spare_elements_of_a_shortened_array_are_none(shop):
     game = world("std::array<int, 8> bag = {-1, -1, -1, -1, -1, -1, -1, -1};", "bag[n % 4] = n;",
                  "", ["array"])
     report = shop.try_patch(game, "int, 8> bag = {-1, -1, -1, -1, ", "int, 4> bag = {")
-    assert report["verdict"] == "identical", report
+    assert report["verdict"] == "equivalent", report
 
 
 @pytest.mark.parametrize("before, step", [
@@ -138,9 +139,7 @@ def test_a_longer_saved_state_is_noticed_though_a_type_changes(shop):
 
 
 @pytest.mark.parametrize("first, unit, verdict", [
-    (1, "char", "identical"), (2, "char", "inconclusive"),
-    pytest.param(2, "int", "inconclusive", marks=pytest.mark.xfail(
-        strict=True, reason="blocks behind scaled offsets that swap contents pass for leaks"))],
+    (1, "char", "equivalent"), (2, "char", "inconclusive"), (2, "int", "inconclusive")],
     ids=["same", "swapped", "scaled"])
 def test_equal_offsets_from_other_places_lead_to_the_same_contents(shop, first, unit, verdict):
     game = world("Owner* owners[2] = {}; std::vector<char> scratch;", """

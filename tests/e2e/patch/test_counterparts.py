@@ -4,7 +4,7 @@ import pytest
 from workshop import LUA_HOST, Workshop, edited, world
 
 COMPILERS = ["g++", "clang++-19"]
-LATE = 36_100  # Past the 20 minutes that are played from step 0 unasked.
+LATE = 36_100  # Over 20 minutes.
 
 
 @pytest.fixture(scope="module")
@@ -20,9 +20,17 @@ def try_patch(shop, before, members, step, *edits, steps=100, **options):
 
 
 def outcome(report):
-    """The verdict, its step, and whether the patch took the world over."""
+    """The verdict, its step, and whether the patch was grafted."""
+    assert report["verdict"] != "differs" or not report["possible_difference"], report
     return (report["verdict"], (report["first_difference"] or {}).get("step"),
             report["from_step_0"] is None)
+
+
+def doubt_before_the_score(report, steps=100):
+    """Why the first difference may lie before that one, which is the first that is certain."""
+    found = report["first_difference"]
+    assert (found["step"], [one["path"] for one in found["fields"]]) == (steps - 20, ["score"])
+    return report["possible_difference"]["reason"]
 
 
 TASK = """struct Task {
@@ -58,8 +66,8 @@ def try_coroutine(shop, body, *edits, **options):
 ], ids=["swapped_branches", "new_await", "new_local"])
 def test_an_edited_coroutine_does_not_get_its_old_frame(shop, compiler, body, edited_body):
     report = try_coroutine(shop, body, body, edited_body, compiler=compiler)
-    assert "code of that coroutine" in report["from_step_0"], report
-    assert report["verdict"] == "inconclusive" and "guard.handle" in report["reason"], report
+    assert "parked_code" in [one["kind"] for one in report["obstacles"]], report
+    assert "guard.handle" in doubt_before_the_score(report), report
 
 
 @pytest.mark.parametrize("compiler", COMPILERS)
@@ -89,7 +97,7 @@ def test_each_base_keeps_its_own_virtual_functions(shop, edits, compiler, option
                        """if (n == 10) targets.push_back(new Crate);
                           for (Damageable* target : targets) total += target->health();""",
                        *edits, compiler=compiler, options=options)
-    assert outcome(report) == ("differs", 80, True), report
+    assert outcome(report) == ("differs", 80, False), report
 
 
 @pytest.mark.parametrize("edits", [
@@ -100,7 +108,7 @@ def test_virtual_bases_that_change_places_are_no_difference(shop, edits):
                    "y = 2", "y = 2, z = 9")
     report = try_patch(shop, crate, "Crate* crate = nullptr; int total = 0;",
                        "if (n == 10) crate = new Crate; if (crate) total += crate->y;", *edits)
-    assert report["verdict"] == "inconclusive", outcome(report)
+    assert doubt_before_the_score(report)
     assert "Crate" in report["from_step_0"]
 
 
@@ -110,8 +118,8 @@ def test_a_pointer_to_a_virtual_function_is_not_kept_when_they_are_reordered(sho
                        "Legs* legs = new Legs; int (Legs::*gait)() = nullptr; int x = 0;",
                        "if (n == 10) gait = &Legs::run; if (gait) x += (legs->*gait)();",
                        walk + run, run + walk)
-    assert report["verdict"] == "inconclusive", report
-    assert "moves virtual functions" in report["from_step_0"]
+    assert "gait" in doubt_before_the_score(report)
+    assert "Legs" in report["from_step_0"]
 
 
 EVERY = "#define EVERY(steps, what) { static int timer; if (++timer == steps) timer = 0, what; }"
@@ -127,8 +135,7 @@ FIRST, SECOND = "EVERY(7, ++a);", "EVERY(11, ++b);"
 def test_statics_of_one_name_that_change_places_are_no_difference(shop, macro, steps):
     report = try_patch(shop, macro, "int a = 0, b = 0;", FIRST + SECOND, FIRST + SECOND,
                        SECOND + FIRST, steps=steps)
-    assert report["verdict"] == "inconclusive", report
-    assert "name does not show" in report["reason"]
+    assert "name does not show" in doubt_before_the_score(report, steps)
 
 
 @pytest.mark.parametrize("steps", [100, LATE])
@@ -150,7 +157,7 @@ def test_a_templates_static_with_a_new_value_is_a_difference(shop, steps):
 def test_but_not_if_a_new_instance_may_have_moved_the_others(shop):
     report = try_patch(shop, COUNTED, "int a = 0, b = 0;", FIRST + SECOND, FIRST,
                        "EVERY(500, ++a);" + FIRST)
-    assert report["verdict"] == "inconclusive", report
+    assert doubt_before_the_score(report)
 
 
 TALLY = """template <int> struct Tally { static inline long total = 0; };
@@ -161,7 +168,7 @@ TALLY = """template <int> struct Tally { static inline long total = 0; };
 def test_counted_static_members_that_change_places_are_no_difference(shop, compiler):
     report = try_patch(shop, TALLY, "", "TALLY(1) TALLY(10)", "TALLY(1) TALLY(10)",
                        "TALLY(10) TALLY(1)", compiler=compiler)
-    assert report["verdict"] == "inconclusive" or outcome(report)[1] == 80
+    assert report["first_difference"]["step"] == 80, report
 
 
 @pytest.mark.parametrize("spelling", ["Tally <", pytest.param("Tal##ly<", marks=pytest.mark.xfail(
@@ -169,7 +176,7 @@ def test_counted_static_members_that_change_places_are_no_difference(shop, compi
 def test_however_the_macro_spells_the_template(shop, spelling):
     report = try_patch(shop, edited(TALLY, "Tally<", spelling), "", "TALLY(1) TALLY(10)",
                        "TALLY(1) TALLY(10)", "TALLY(10) TALLY(1)")
-    assert report["verdict"] == "inconclusive" or outcome(report)[1] == 80
+    assert report["first_difference"]["step"] == 80, report
 
 
 COUNTED_MEMBER = """template <int> struct Timer { static inline int t = 0; };
@@ -183,7 +190,7 @@ COUNTED_MEMBER = """template <int> struct Timer { static inline int t = 0; };
 def test_nor_are_those_whose_functions_stay_as_they_were(shop, macro, steps):
     report = try_patch(shop, macro, "int a = 0, b = 0;", FIRST + SECOND, FIRST + SECOND,
                        SECOND + FIRST, steps=steps, options=["-O0"])
-    assert report["verdict"] == "inconclusive", report
+    assert doubt_before_the_score(report, steps)
 
 
 @pytest.mark.parametrize("steps", [100, LATE])
@@ -238,7 +245,7 @@ HELPERS = f"""void spawn(int& a) {{ {COUNT} ++a; }}
 def test_a_new_static_does_not_get_the_value_of_another_functions(shop):
     report = try_patch(shop, HELPERS, "int a = 0, b = 0;", "spawn(a), heal(b, n);", COUNT, "",
                        "/* new */", "static int timer; if (n >= 70 && ++timer > 20) ++b;")
-    assert report["verdict"] == "inconclusive", report
+    assert doubt_before_the_score(report)
 
 
 def test_a_static_keeps_its_value_when_its_function_is_renamed(shop):
@@ -249,29 +256,29 @@ def test_a_static_keeps_its_value_when_its_function_is_renamed(shop):
 AMMO, TARGET = "union { int ammo; float fuel; };", "union { int target; float range; };"
 
 
-@pytest.mark.parametrize("before, after, takes_over", [
-    (AMMO, TARGET + AMMO, False), (AMMO + TARGET, TARGET + AMMO, True),
-    (TARGET + AMMO, AMMO, True)], ids=["added", "swapped", "removed"])
-def test_an_anonymous_union_goes_by_its_members(shop, before, after, takes_over):
+@pytest.mark.parametrize("before, after", [
+    (AMMO, TARGET + AMMO), (AMMO + TARGET, TARGET + AMMO),
+    (TARGET + AMMO, AMMO)], ids=["added", "swapped", "removed"])
+def test_an_anonymous_union_goes_by_its_members(shop, before, after):
     report = try_patch(shop, f"struct Unit {{ int kind; {before} }};", "Unit unit{};",
                        "++unit.ammo;", before, after)
-    assert outcome(report) == ("differs", 80, takes_over), report
+    assert outcome(report) == ("differs", 80, False), report
 
 
-def test_a_subclass_that_no_block_needs_is_no_obstacle(shop):
+def test_a_subclass_that_no_block_needs_raises_no_doubt(shop):
     report = try_patch(shop, "struct Vec { float x = 1, y; }; struct Tagged : Vec { int a, b; };",
                        "Vec* place = new Vec{}; Tagged tagged{};", "place->x += ++tagged.a;",
                        "int a, b;", "int b, a;")
-    assert outcome(report) == ("differs", 80, True), report
+    assert outcome(report) == ("differs", 80, False), report
 
 
-def test_a_pointer_to_a_member_of_such_a_subclass_is_an_obstacle(shop):
+def test_a_pointer_to_a_member_of_such_a_subclass_follows_that_member(shop):
     report = try_patch(
         shop, "struct Base { long kind = 1; }; struct Gun : Base { int ammo = 0, heat = 0; };",
         "Base* gun = new Gun; int* ammo = &((Gun*)gun)->ammo; int shots = 0;",
         f"if (n == {LATE - 30}) *ammo = 5, shots = ((Gun*)gun)->ammo, *ammo = 0;",
         "ammo = 0, heat = 0", "heat = 0, ammo = 0", steps=LATE)
-    assert report["verdict"] == "inconclusive" and "the patch changes Gun" in report["reason"]
+    assert outcome(report) == ("differs", LATE - 20, False), report
 
 
 def try_script(shop, script, *edits, steps=100, flags=()):

@@ -44,4 +44,4 @@ def test_what_a_variants_last_value_left_beside_one_is_no_state(shop):
                  'if (n == 70) held = Move{1, 2, 3, 4}; if (n == 80) held.emplace<1>("red");',
                  "struct Move { long from, to, cost, turn; };", HEADERS)
     report = shop.try_patch(game, "cost, turn;", "turn, cost;", "3, 4", "4, 3")
-    assert report["verdict"] == "identical", report
+    assert report["verdict"] == "equivalent", report

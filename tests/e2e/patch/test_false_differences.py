@@ -18,7 +18,7 @@ def test_an_enumerator_is_not_known_by_the_marker_of_its_range(shop):
                  "if (n == 35 || n == 80) kind = kImp; if (n == 60) kind = kDemon;",
                  "enum Kind { kPlayer, kFirstMonster, kImp = kFirstMonster, kDemon };")
     added = "kImp = kFirstMonster", "kBat = kFirstMonster, kImp"
-    assert shop.try_patch(game, *added)["verdict"] == "identical"
+    assert shop.try_patch(game, *added)["verdict"] == "equivalent"
     report = shop.try_patch(game, *added, "kind = kImp", "kind = n == 80 ? kBat : kImp")
     assert report["first_difference"]["step"] == 80
 
@@ -53,7 +53,7 @@ SWAP = "x = 0, hp = 100", "hp = 100, x = 0"
 
 
 def test_a_build_that_asks_for_split_debug_information_keeps_its_types(shop):
-    assert shop.try_patch(MOVERS, *SWAP, options=["-gsplit-dwarf"])["verdict"] == "identical"
+    assert shop.try_patch(MOVERS, *SWAP, options=["-gsplit-dwarf"])["verdict"] == "equivalent"
 
 
 def test_without_debug_information_bytes_settle_nothing(shop):
@@ -69,7 +69,7 @@ def rerun_script(shop, script, line):
 def test_what_luas_own_library_notes_is_no_state(shop):
     report = rerun_script(shop, "function on_step(n) end",
                           'if n == 80 then string.rep("=", 2000) end')
-    assert report["verdict"] == "identical", report
+    assert report["verdict"] == "equivalent", report
 
 
 def test_what_a_weak_table_loses_settles_nothing(shop):
@@ -88,10 +88,8 @@ DEFINE, CONSTANT = "\n#define {} {}\n", "\nconstexpr int {} = {};\n"
 
 @pytest.mark.parametrize("declare, after", [
     (DEFINE, {"IDLE": 0, "WALK": 1, "JOG": 2, "RUN": 3}),
-    (CONSTANT, {"IDLE": 0, "WALK": 2, "RUN": 1}),
-    pytest.param(DEFINE, {"IDLE": 0, "WALK": 1, "RUN": 20}, marks=pytest.mark.xfail(
-        strict=True, reason="a number that is renumbered by itself looks like a tuned one"))],
-    ids=["inserted", "swapped", "alone"])
+    (CONSTANT, {"IDLE": 0, "WALK": 2, "RUN": 1})],
+    ids=["inserted", "swapped"])
 def test_a_renumbered_name_settles_nothing(shop, declare, after):
     before = modes(declare, {"IDLE": 0, "WALK": 1, "RUN": 2})
     report = shop.try_patch(world("int mode = IDLE, x = 0;", MODE, before),
@@ -99,7 +97,15 @@ def test_a_renumbered_name_settles_nothing(shop, declare, after):
     assert_doubts(report, "renumbers RUN")
 
 
-def test_nor_does_it_in_a_build_by_clang(shop):
+def test_a_name_that_is_renumbered_alone_differs_as_a_tuned_one_does(shop):
+    game = world("int mode = IDLE, x = 0;", MODE, modes(DEFINE, {"IDLE": 0, "WALK": 1, "RUN": 2}))
+    assert shop.try_patch(game, "RUN 2", "RUN 20")["first_difference"]["step"] == 51
+    found = shop.try_patch(game, "RUN 2", "RUN 20", flags=["--from", 0])["first_difference"]
+    assert (found["step"], found["fields"]) == (
+        35, [{"path": "mode", "original": "2", "patched": "20"}])
+
+
+def test_a_renumbered_list_settles_nothing_in_a_build_by_clang(shop):
     before = modes(DEFINE, {"IDLE": 0, "WALK": 1, "RUN": 2})
     report = shop.try_patch(world("int mode = IDLE, x = 0;", MODE, before), before,
                             modes(DEFINE, {"IDLE": 0, "WALK": 1, "JOG": 2, "RUN": 3}),
@@ -116,10 +122,9 @@ def test_a_tuned_number_is_a_difference(shop, compiler):
 
 @pytest.mark.parametrize("holder, add", [
     ("std::set<Enemy*>", "for (Enemy* e : made) enemies.insert(e);"),
-    pytest.param("std::vector<Enemy*>", "std::ranges::sort(made); enemies.assign(made, made + 2);",
-                 marks=pytest.mark.xfail(strict=True, reason="sorting by address is not noticed"))],
+    ("std::vector<Enemy*>", "std::ranges::sort(made); enemies.assign(made, made + 2);")],
     ids=["set", "sorted"])
-def test_an_order_by_address_settles_nothing(shop, holder, add):
+def test_an_order_by_address_differs_if_the_game_goes_by_it(shop, holder, add):
     game = world(f"{holder} enemies; int first = 0;", f"""
         if (n != 80) return;
         Enemy* volatile scratch = nullptr;
@@ -129,16 +134,19 @@ def test_an_order_by_address_settles_nothing(shop, holder, add):
         {add}
         first = (*enemies.begin())->id;""", "struct Enemy { int id; };",
                  ["algorithm", "set", "vector"])
-    assert_doubts(shop.try_patch(game, "= nullptr", "= new Enemy{}"), "keyed by addresses")
+    found = shop.try_patch(game, "= nullptr", "= new Enemy{}")["first_difference"]
+    assert found["step"] == 80
+    assert {"path": "first", "original": "1", "patched": "2"} in found["fields"]
 
 
-@pytest.mark.xfail(strict=True, reason="nothing says which member of a union is in use")
-def test_what_a_unions_other_member_left_behind_is_no_difference(shop):
+def test_what_a_unions_other_member_left_behind_is_state(shop):
     game = world("int kind = 0; union { int key; int place[2]; } event{};", """
         if (n == 70) kind = 1, event.place[0] = event.place[1] = 7;
         if (n == 80) kind = 2, event.key = 5;""")
     report = shop.try_patch(game, "kind = 2,", "kind = 2, event = {},")
-    assert report["verdict"] != "differs"
+    assert report["first_difference"]["step"] == 80
+    assert report["first_difference"]["fields"] == [
+        {"path": "event[4]", "original": "7", "patched": "0"}]
 
 
 def test_a_class_that_is_only_renamed_is_no_difference(shop):
@@ -146,4 +154,4 @@ def test_a_class_that_is_only_renamed_is_no_difference(shop):
         struct Creep { virtual int speed() { return 1; } };
         struct Runner : Creep { int speed() override { return 2; } };""")
     report = shop.try_patch(game, "Runner", "Sprint")
-    assert report["verdict"] == "identical", report
+    assert report["verdict"] == "equivalent", report

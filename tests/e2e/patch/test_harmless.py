@@ -17,13 +17,13 @@ def test_what_an_open_file_has_yet_to_write_settles_nothing(tmp_path, habit, ori
     case = [desk.record(f"{habit} {tmp_path}/log", porter(original)).file, "--build", porter(patch)]
     assert "in step 150" in desk.json("rerun", *case, code=INCONCLUSIVE)["reason"]
     path = "log" if habit == "owned" else "untyped_log"
-    assert desk.json("rerun", *case, "--ignore", path)["verdict"] == "identical"
+    assert desk.json("rerun", *case, "--ignore", path)["verdict"] == "equivalent"
 
 
 def test_nor_does_a_pointer_whose_freed_target_is_used_again_as_the_heaps_part(tmp_path):
     desk = Desk(tmp_path)
     case = [desk.record("dangling", porter("original")).file, "--build", porter("temporary")]
     report = desk.json("rerun", *case, code=None)
-    assert report["verdict"] in ("identical", "inconclusive")
-    assert "last_delivered" in report["from_step_0"]
-    assert "freed and used again" in report["from_step_0"]
+    assert report["verdict"] == "inconclusive"
+    assert "last_delivered" in report["reason"]
+    assert "freed and used again" in report["reason"]

@@ -36,12 +36,13 @@ def test_in_a_session_that_does_not_say_what_its_room_allowed(shop, first):
                                      edited(source, "== 150", "== 160"),
                                      options=["-O2", "-fvisibility=hidden"])
     rerun = ["rerun", OLDER / "caller.tickrec", "--from", first, "--build"]
+    shop.env = {**shop.env, "TICKREC_ALLOW_IMPORTS": "getpriority"}
     assert "calls pipe" in shop.json(*rerun, patch, code=INCONCLUSIVE)["reason"]
-    assert shop.json(*rerun, harmless)["verdict"] == "identical"
+    assert shop.json(*rerun, harmless)["verdict"] in ("identical", "equivalent")
 
 
 @pytest.mark.parametrize("when", ["n == 1", "n % 10 == 0", "made"])
-def test_the_originals_own_call_is_not_put_down_to_the_patch(shop, when):
+def test_the_originals_own_call_can_be_allowed_to_the_patch(shop, when):
     source = world("int hp = 100; bool made = " + ("getpgrp() < -1;" if when == "made" else "0;"),
                    f"if ({when}) getpgrp(); if (n == 80) {{ hp -= 1; }} if (n == 999) {{ {PIPE} }}",
                    headers=["unistd.h"])
@@ -50,16 +51,19 @@ def test_the_originals_own_call_is_not_put_down_to_the_patch(shop, when):
     said = serve(original, folder := shop.new_folder(), 100, (), 50, shop.env, code=None).stderr
     assert "cannot be re-run" in said
     rerun = ["rerun", shop.marked_file_in(folder), "--build"]
+    shop.env = {**shop.env, "TICKREC_ALLOW_IMPORTS": "getpgrp"}
     assert shop.json(*rerun, original)["verdict"] == "identical"
     assert shop.json(*rerun, patch, code=DIFFERS)["first_difference"]["step"] == 80
     assert "calls pipe" in shop.json(*rerun, caller, code=INCONCLUSIVE)["reason"]
 
 
-def test_nor_if_the_patch_is_also_tried_from_step_0(shop):
+def test_until_then_it_ends_a_proof(shop):
     source = world("int hp = 100;", "getpgrp(); if (n == 280) hp -= 200; if (hp < 0) abort();",
                    headers=["unistd.h"])
     original, fix = shop.build_all(source, edited(source, "hp -= 200", "hp = 0"))
     file = shop.play(original, 300, lead=50, crashes=True)
+    assert shop.prove(file, fix)["doubt"] == "unrecorded"
+    shop.env = {**shop.env, "TICKREC_ALLOW_IMPORTS": "getpgrp"}
     assert shop.prove(file, fix)["verdict"] == "proved"
 
 
@@ -93,20 +97,12 @@ def prove_with_own_call(shop, when, *patch):
 USES_THE_RESULT = ("hp -= 200", "hp -= getpgrp() > 1 ? 200 : 0")
 
 
-@pytest.mark.parametrize("when", ["n == 10", "n % 100 == 0", "getsid(0), n == 10"])
+@pytest.mark.parametrize("when", ["n == 10", "n % 100 == 0", "true", "n == 279"])
 def test_a_proof_does_not_rest_on_a_new_use_of_the_originals_call(shop, when):
     proof = prove_with_own_call(shop, when, *USES_THE_RESULT)
-    assert proof["verdict"] == "inconclusive" and "getpgrp in step 280" in proof["reason"]
-    assert prove_with_own_call(shop, when, "hp -= 200", "hp = 0")["verdict"] == "proved"
+    assert proof["verdict"] == "inconclusive" and "calls getpgrp" in proof["reason"]
 
 
-@pytest.mark.xfail(strict=True, reason="a patch may use what the original calls in that step")
-@pytest.mark.parametrize("when", ["true", "n == 279"])
-def test_nor_on_one_in_a_step_in_which_the_original_makes_it(shop, when):
-    assert prove_with_own_call(shop, when, *USES_THE_RESULT)["verdict"] != "proved"
-
-
-@pytest.mark.xfail(strict=True, reason="a room of e554561 may have allowed any call that it made")
 def test_nor_on_a_session_that_does_not_say_what_its_room_allowed(shop):
     cure = "if (number == 180 && getpriority(PRIO_PROCESS, 0) == -1) health = 1; if (int ends"
     patch = shop.build(edited((OLDER / "caller.cpp").read_text(), "if (int ends", cure),

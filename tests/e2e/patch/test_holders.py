@@ -1,10 +1,10 @@
 """A patch that leaves values as they are, and changes how they are held, is not blamed for that."""
 import pytest
 
-from workshop import INPUT, Workshop, edited, world
+from workshop import Workshop, edited, world
 
 COMPILERS = ["g++", "clang++-19"]
-LATE = 36_100  # Past the 20 minutes that are played from step 0 unasked.
+LATE = 36_100  # Over 20 minutes.
 
 
 @pytest.fixture(scope="module")
@@ -20,7 +20,7 @@ def try_patch(shop, before, members, step, *edits, steps=100, **options):
 
 
 def outcome(report):
-    """The verdict, its step, and whether the patch took the world over."""
+    """The verdict, its step, and whether the patch was grafted."""
     return (report["verdict"], (report["first_difference"] or {}).get("step"),
             report["from_step_0"] is None)
 
@@ -35,60 +35,57 @@ COUNTER = """struct Counter {
 HASHER = "struct Hasher { size_t operator()(int key) const noexcept { return key * 31u; } };"
 RENEW = "if (n % 50 == 10) delete[] cells, cells = new Cell[40]; if (cells) ++cells[3].hits;"
 
-# The words that the reason must have, and then the arguments of try_patch.
+# The arguments of try_patch.
 CHANGED = {
     "member_to_owner": (
-        "target is declared to lead to Body",
         "struct Body { float x = 0; }; struct Unit { int hp = 0; Body body; };",
         "Unit unit; Body* target = nullptr;",
         "if (n == 10) target = &unit.body; if (target) target->x += 1;",
         "Body* target", "Unit* target", "&unit.body", "&unit", "target->x", "target->body.x"),
     "class_to_second_base": (
-        "target is declared to lead to Unit",
         "struct A { int a = 0; }; struct B { int b = 0; }; struct Unit : A, B {};",
         "Unit unit; Unit* target = nullptr;",
         "if (n == 10) target = &unit; if (target && n % 50 == 15) ++target->b;"
         "if (n % 50 == 16) unit.b = 0;",
         "Unit* target", "B* target"),
     "row_of_a_constant": (
-        "target is declared to lead to Body",
         "struct Body { int x; }; struct Unit { int hp; Body body; };"
         "const Unit kUnits[] = {{1, {2}}, {3, {4}}, {5, {6}}};",
         "const Body* target = nullptr; int sum = 0;",
         "if (n == 10 || n == 11) target = &kUnits[n % 2].body; if (target) sum += target->x;",
         "Body* target", "Unit* target", "2].body", "2]", "target->x", "target->body.x"),
     "array_gains_a_destructor": (
-        "Cell has a destructor in only one build", CELL, "Cell* cells = nullptr;", RENEW,
+        CELL, "Cell* cells = nullptr;", RENEW,
         "/* more */", DESTRUCTOR),
     "array_loses_its_destructor": (
-        "Cell has a destructor in only one build", CELL.replace("/* more */", DESTRUCTOR),
+        CELL.replace("/* more */", DESTRUCTOR),
         "Cell* cells = nullptr;", RENEW, DESTRUCTOR, ""),
     "owned_array_of_one": (
-        "Cell has a destructor in only one build", CELL, "std::unique_ptr<Cell[]> cells;",
+        CELL, "std::unique_ptr<Cell[]> cells;",
         "if (n % 50 == 10) cells.reset(new Cell[1]); if (cells) ++cells[0].hits;",
         "/* more */", DESTRUCTOR),
     "callable_gains_a_copy_constructor": (
-        "how its callable is copied", COUNTER, "std::function<int()> next; int sum = 0;",
+        COUNTER, "std::function<int()> next; int sum = 0;",
         "if (n == 10) next = Counter(); if (next) sum += next();",
         "/* more */", "Counter(const Counter& other) : count(other.count) {}"),
     "hasher_loses_its_noexcept": (
-        "keeps a hash with each key", HASHER, "std::unordered_map<int, int, Hasher> hits;",
+        HASHER, "std::unordered_map<int, int, Hasher> hits;",
         "if (n >= 10) ++hits[n % 23];", " noexcept", ""),
 }
 
 
 @pytest.mark.parametrize("case", CHANGED)
 def test_it_plays_from_step_0(shop, case):
-    report = try_patch(shop, *CHANGED[case][1:])
+    report = try_patch(shop, *CHANGED[case])
     assert outcome(report) == ("differs", 80, False), report
 
 
 @pytest.mark.parametrize("compiler", COMPILERS)
 @pytest.mark.parametrize("case", CHANGED)
-def test_a_late_mark_is_inconclusive_and_says_why(shop, case, compiler):
-    reason, *game = CHANGED[case]
-    report = try_patch(shop, *game, steps=LATE, compiler=compiler)
-    assert report["verdict"] == "inconclusive" and reason in str(report), report
+def test_so_it_does_for_a_late_mark(shop, case, compiler):
+    report = try_patch(shop, *CHANGED[case], steps=LATE, compiler=compiler)
+    assert outcome(report) == ("differs", LATE - 20, False), report
+    assert "layout" in [obstacle["kind"] for obstacle in report["obstacles"]], report
 
 
 @pytest.mark.parametrize("case, old, new", [
@@ -98,7 +95,7 @@ def test_a_late_mark_is_inconclusive_and_says_why(shop, case, compiler):
     ("array_loses_its_destructor", "++cells[3].hits", "++cells[3].hits, cells[39].hits += n == 70"),
 ])
 def test_a_real_change_beside_it_is_seen(shop, case, old, new):
-    report = try_patch(shop, *CHANGED[case][1:], old, new)
+    report = try_patch(shop, *CHANGED[case], old, new)
     assert outcome(report) == ("differs", 70, False), report
 
 
@@ -117,9 +114,9 @@ HARMLESS = {
 
 
 @pytest.mark.parametrize("case", HARMLESS)
-def test_what_keeps_its_place_is_still_handed_over(shop, case):
+def test_what_keeps_its_place_is_no_difference(shop, case):
     report = try_patch(shop, *HARMLESS[case], steps=LATE)
-    assert outcome(report) == ("differs", LATE - 20, True), report
+    assert outcome(report) == ("differs", LATE - 20, case != "class_to_first_base"), report
 
 
 @pytest.mark.parametrize("compiler", COMPILERS)
@@ -133,19 +130,23 @@ def test_a_small_callable_that_is_kept_on_the_heap_is_compared_there(shop, compi
     assert report["first_difference"]["fields"][0]["path"].endswith("count"), report
 
 
-@pytest.mark.parametrize("steps", [100, LATE])
-@pytest.mark.parametrize("otherwise", ["__builtin_trap();", "return;"], ids=["crash", "difference"])
-def test_what_a_world_of_the_patchs_own_does_not_show_is_not_reported(shop, otherwise, steps):
+@pytest.mark.parametrize("steps, early", [(100, 5), (LATE, 5), (LATE, 5000)])
+@pytest.mark.parametrize("otherwise, verdict", [("__builtin_trap();", "crashed"),
+                                                ("return;", "differs")])
+def test_a_patch_that_needs_its_own_past_gets_it_from_step_0(shop, otherwise, verdict, steps,
+                                                             early):
     """No type shows this: the patch relies on room that its own earlier step has reserved."""
-    report = try_patch(
-        shop, "", "std::vector<int> hits;",
-        "/* first */ if (n > 50 && n % 7 == 0) hits = {int(n)};", "/* first */",
-        f"if (n == 5) hits.reserve(64); if (n > 5 && hits.capacity() < 64) {otherwise}",
-        steps=steps)
-    if steps == LATE:
-        assert report["verdict"] == "inconclusive" and "needs a world of its own" in str(report)
-    else:
-        assert outcome(report) == ("differs", 80, False), report
+    def rerun(*flags):
+        return try_patch(
+            shop, "", "std::vector<int> hits;",
+            "/* first */ if (n > 50 && n % 7 == 0) hits = {int(n)};", "/* first */",
+            f"if (n == {early}) hits.reserve(64);"
+            f"if (n > {early} && hits.capacity() < 64) {otherwise}", steps=steps, flags=flags)
+    report = rerun()
+    assert (report["verdict"], report["question"], report["untried_steps"]) == (
+        verdict, "window", [[1, steps - 50]])
+    report = rerun("--from", 0)
+    assert (report["first_byte_difference"], outcome(report)[1]) == (early, steps - 20), report
 
 
 TURRET = world("std::vector<int> shots; int dropped = 0;", """
@@ -153,35 +154,25 @@ TURRET = world("std::vector<int> shots; int dropped = 0;", """
     dropped = shots.size() >= 40;
     if (!dropped) shots.push_back(int(n));
     /* more */""", headers=["cstdlib", "vector"])
-# It changes nothing, but a vector that is handed over has room for 64.
+# It changes nothing, but the recorded vector has room for 64.
 BY_CAPACITY = ("dropped = shots.size() >= 40;",
                "if (n == 1) shots.reserve(40); dropped = shots.size() == shots.capacity();")
 
 
-@pytest.mark.parametrize("steps, flags", [(LATE, []), (1000, ["--from", 950])])
+@pytest.mark.parametrize("steps", [1000, LATE])
 @pytest.mark.parametrize("crashes", [False, True])
-def test_nor_does_it_prove_the_patch(shop, steps, flags, crashes):
+def test_a_patch_that_passes_only_without_its_own_past_is_not_proved(shop, steps, crashes):
     crash = f"if (dropped && n > {steps - 20}) abort();"
     game = edited(TURRET, "/* more */", crash if crashes else "")
     original, patch = shop.build_all(game, edited(game, *BY_CAPACITY))
     file = shop.play(original, steps, lead=45, crashes=crashes)
     check = [] if crashes else shop.check("expect(w.dropped == 0)")
-    proof = shop.prove(file, patch, *flags, *check)
+    proof = shop.prove(file, patch, *check)
     assert proof["verdict"] in ("inconclusive", "still_fails", "crashed"), proof
 
 
-def test_nor_is_it_a_difference_in_a_batch(shop):
+def test_nor_is_it_a_difference_in_a_batch_from_step_0(shop):
     original, patch = shop.build_all(TURRET, edited(TURRET, *BY_CAPACITY))
     file = shop.play(original, 1000, lead=45)
-    case, = shop.json("batch", file, "--build", patch, code=None)["cases"]
-    assert (case["outcome"], case["verdict"]) == ("passed", "identical")
-
-
-@pytest.mark.xfail(strict=True, reason="journal/bugs/difference-that-the-hand-over-made.md")
-def test_nor_is_what_a_late_marks_first_minute_does_not_need(shop):
-    report = try_patch(
-        shop, "", "std::vector<int> hits;",
-        "/* first */ if (n > 6000 && n % 7 == 0) hits = {int(n)};", "/* first */",
-        "if (n == 5000) hits.reserve(64); if (n > 5000 && hits.capacity() < 64) return;",
-        steps=LATE)
-    assert report["verdict"] == "inconclusive" or outcome(report)[1] == LATE - 20, report
+    case, = shop.json("batch", file, "--build", patch, "--from", 0, code=None)["cases"]
+    assert (case["outcome"], case["verdict"]) == ("passed", "equivalent")

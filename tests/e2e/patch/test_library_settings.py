@@ -83,7 +83,7 @@ def try_step(shop, step, *edits, **options):
     ('if (n == 80) chdir("/");', ('chdir("/")', ""), "the working folder is / in the original"),
 ], ids=["last_step", "before_the_window", "removed", "member", "folder"])
 def test_the_setting_is_named(shop, step, edit, told):
-    report = try_step(shop, step, *edit)
+    report = try_step(shop, step, *edit, flags=["--from", 0])
     assert report["verdict"] == "inconclusive" and told in report["reason"], report
 
 
@@ -94,13 +94,13 @@ def test_the_setting_is_named(shop, step, edit, told):
     ("/**/", ("/**/", "if (n == 80) std::cout << std::fixed << std::setprecision(2) << 0.5;")),
 ], ids=["order", "cache", "put_back", "debug_print"])
 def test_what_leaves_the_same_settings_is_no_difference(shop, step, edit):
-    assert try_step(shop, step, *edit)["verdict"] == "identical"
+    assert try_step(shop, step, *edit)["verdict"] in ("identical", "equivalent")
 
 
 @pytest.mark.xfail(strict=True, reason="the world does not say whether the server had the variable")
 def test_nor_is_a_variable_that_is_set_and_removed_again(shop):
     report = try_step(shop, "/**/", "/**/", 'if (n == 80) { SET(UNUSED, 1) unsetenv("UNUSED"); }')
-    assert report["verdict"] == "identical"
+    assert report["verdict"] == "equivalent"
 
 
 def test_a_setting_hides_no_later_difference(shop):
@@ -121,5 +121,5 @@ def test_what_luas_collector_is_told_is_noticed_and_what_it_does_is_not(shop, fi
     script = first + " function on_step(n) if n == 100 then --[[more]] end end"
     game, patch = shop.build_scripts(script, edited(script, "--[[more]]", change))
     report = shop.json("rerun", shop.play(game, 100, lead=50), "--build", patch, code=None)
-    assert report["verdict"] == ("inconclusive" if told else "identical"), report
+    assert report["verdict"] == ("inconclusive" if told else "equivalent"), report
     assert not told or told in report["reason"], report

@@ -91,17 +91,15 @@ def test_what_takes_the_place_of_an_unlinked_symbol_is_not_that(shop, member, ol
 
 
 @pytest.mark.parametrize("letter, start", [
-    ("wchar_t", 'L"'), ("char16_t", 'u"'), pytest.param("char", '"a\\0', marks=pytest.mark.xfail(
-        strict=True, reason="a narrow literal is taken to end at its first zero"))])
+    ("wchar_t", 'L"'), ("char16_t", 'u"'), ("char", '"a\\0')])
 def test_a_literal_is_compared_whole(shop, letter, start):
     game = world(f"const {letter}* goal = nullptr;", f'goal = {start}hunt";')
     report = shop.try_patch(game, "goal = " + start, f'goal = n >= 80 ? {start}hide" : {start}')
     assert departs_in_step_80(report), report
 
 
-@pytest.mark.parametrize("target, verdict", [
-    ("unsigned char", "inconclusive"), ("void", "inconclusive")])
-def test_a_letter_does_not_differ_by_the_letters_beside_it(shop, target, verdict):
+@pytest.mark.parametrize("target", ["unsigned char", "void"])
+def test_a_letter_does_not_differ_by_the_letters_beside_it(shop, target):
     game = world(f"const {target}* grade = nullptr; const char* others[4] = {{}};", f"""
         if (n == 99999) tickrec_fail("PAD");
         if (n == 80) grade = (const {target}*)"A";
@@ -109,10 +107,10 @@ def test_a_letter_does_not_differ_by_the_letters_beside_it(shop, target, verdict
     # One of these puts the letters at an even address, as a 16-bit text has.
     reports = [shop.try_patch(edited(game, "PAD", pad), '"B"', '"E"', compiler=CLANG,
                               options=["-O2"]) for pad in ("z", "xz")]
-    assert {report["verdict"] for report in reports} == {"identical", verdict}, reports
+    assert {report["verdict"] for report in reports} == {"identical"}, reports
 
 
-def test_a_hand_over_finds_a_wide_literal_whole(shop):
+def test_a_graft_finds_a_wide_literal_whole(shop):
     game = world("const wchar_t* goal = nullptr; int total = 0;", """/* log */
         if (n == 10) goal = L"hunt";
         if (goal) total += goal[1];
@@ -158,7 +156,7 @@ def report_on_lookalikes(shop, table, step, old, new):
     ("std::map<std::weak_ptr<Enemy>, int, std::owner_less<>>", "alerted[it] = n;")])
 def test_keys_that_look_alike_are_paired_as_their_owners_are(shop, table, addition):
     report = report_on_lookalikes(shop, table, "all.push_back(it); " + addition, "/*a*/", TEMPORARY)
-    assert report["verdict"] == "identical", report
+    assert report["verdict"] == "equivalent", report
 
 
 @pytest.mark.parametrize("step, old, new", [
@@ -172,7 +170,7 @@ def test_a_change_among_keys_that_look_alike_is_seen(shop, step, old, new):
 def test_keys_that_nothing_tells_apart_make_no_false_difference(shop):
     report = report_on_lookalikes(shop, "std::map<std::shared_ptr<Enemy>, int>", "alerted[it] = n;",
                                   "/*a*/", TEMPORARY)
-    assert report["verdict"] in ("identical", "inconclusive"), report
+    assert report["verdict"] in ("equivalent", "inconclusive"), report
 
 
 QUEUED = ALIKE + """
@@ -223,7 +221,7 @@ def test_an_order_by_a_pointer_within_a_key_settles_nothing(shop):
         shop, "struct Ref { Foe* foe; auto operator<=>(const Ref&) const = default; };",
         "std::vector<std::shared_ptr<Foe>> all; std::multimap<Ref, int> seen;",
         "all.push_back(std::make_shared<Foe>(int(n))); seen.emplace(Ref{&*all.back()}, n);")
-    assert report["verdict"] in ("identical", "inconclusive"), report
+    assert report["verdict"] in ("equivalent", "inconclusive"), report
 
 
 @pytest.mark.parametrize("queued, edit", [
@@ -262,7 +260,7 @@ def test_an_ignored_field_does_not_pair_lookalikes(shop):
         shop, "struct Note { int born, debug; };", "std::map<std::shared_ptr<Foe>, Note> seen;",
         "seen[std::make_shared<Foe>()] = {int(n), 1};", ", 1}", ", 2}",
         flags=["--ignore", "seen[].second.debug"])
-    assert report["verdict"] in ("identical", "inconclusive"), report
+    assert report["verdict"] in ("equivalent", "inconclusive"), report
 
 
 def test_a_wide_text_that_is_kept_as_bytes_is_not_its_first_letter(shop):

@@ -23,7 +23,7 @@ def file(tmp_path_factory):
 @pytest.fixture
 def shop(tmp_path):
     """Its cache is empty."""
-    return Workshop(tmp_path)
+    return Workshop(tmp_path, caches=True)
 
 
 def rerun(shop, file, *edits, flags=()):
@@ -134,4 +134,5 @@ def test_a_proof_prints_the_window_first_and_claims_only_what_it_played(shop, fi
     assert [line for line in lines if line.startswith("Differs")] == lines[:1]
     plays = shop.json("prove", *case)["plays_passed"]
     assert plays >= 48 and lines[-1] == (
-        f"Fixed: the recorded failure of step 80 is gone, and the patch passed {plays} other plays.")
+        f"Fixed: the recorded failure of step 80 is gone, and the patch passed {plays} other "
+        "plays.")

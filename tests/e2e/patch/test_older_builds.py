@@ -53,7 +53,7 @@ def test_the_doctor_names_the_instruction_when_an_older_build_diverges(shop, old
 
 def test_an_older_patch_that_cannot_take_the_console_over_starts_from_step_0(shop, older, newer):
     report = shop.json("rerun", shop.record("console", newer).file, "--build", older)
-    assert report["verdict"] == "identical" and "an older tickrec" in report["from_step_0"]
+    assert report["verdict"] == "equivalent" and report["obstacles"][0]["kind"] == "build"
 
 
 def test_an_older_patch_is_not_blamed_for_its_own_readings(shop, older, newer):
@@ -67,6 +67,6 @@ def test_an_older_patch_is_blamed_for_what_it_changes(shop, older):
     assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 150)
 
 
-def test_a_newer_patch_takes_an_older_builds_world_over(shop, older, newer):
+def test_a_newer_patch_is_tried_on_an_older_builds_window(shop, older, newer):
     report = shop.json("rerun", shop.record("profiler", older).file, "--build", newer)
-    assert (report["verdict"], report["from_step_0"]) == ("identical", None)
+    assert report["verdict"] in ("identical", "equivalent") and report["first_step"] == 100

@@ -1,4 +1,4 @@
-"""Everyday patches. A re-run from step 0 needs no hand-over, so it tells what each really does."""
+"""Everyday patches. A re-run from step 0 tells what each really does."""
 import functools
 
 import pytest
@@ -22,52 +22,31 @@ def rerun(tmp_path_factory):
 
 @pytest.mark.parametrize("patch", [
     "sentry_original", "sentry_last_state", "sentry_before_count", "sentry_new_text",
-    "sentry_before_last_state", "sentry_before_unlisted", "sentry_in_namesake_enum",
-    "sentry_new_alternative",
-    "tailor_renamed", "tailor_wider_in_map", "tailor_local_enum",
-    "tailor_kept_local_enum",
-    "tinkerer_original", "tinkerer_edited_row", "tinkerer_last_row", "tinkerer_row_before_all",
-    "tinkerer_wider_rows", "tinkerer_new_parameter", "tinkerer_made_static",
-    "saver_new_member", "miser_new_scratch", "miser_reordered_part"])
-def test_a_harmless_patch_takes_the_world_over_and_makes_no_difference(rerun, patch):
-    assert rerun(patch, "--from", 0)["verdict"] == "identical"
+    "sentry_new_table", "tailor_renamed", "tailor_passing_captures", "tailor_appended",
+    "tinkerer_original", "tinkerer_new_parameter", "tinkerer_made_static",
+    "tinkerer_swapped_statics"])
+def test_a_harmless_patch_that_suits_the_world_is_grafted_and_identical(rerun, patch):
+    assert rerun(patch, "--from", 0)["verdict"] in ("identical", "equivalent")
     report = rerun(patch)
-    assert (report["verdict"], report["from_step_0"]) == ("identical", None)
+    assert (report["verdict"], report["method"]) == ("identical", "graft")
 
 
 @pytest.mark.parametrize("patch", [
-    "sentry_derived_field", "sentry_first_field", "tinkerer_loose_in_global",
-    "tinkerer_loose_in_member", "saver_new_field", "tailor_appended"])
-def test_a_harmless_patch_with_new_state_takes_the_world_over_only_if_asked(rerun, patch):
-    report = rerun(patch)
-    assert (report["verdict"], report["first_step"]) == ("identical", 0)
-    assert " is new" in report["from_step_0"]
-    report = rerun(patch, "--afresh")
-    assert (report["verdict"], report["from_step_0"]) == ("identical", None)
-
-
-@pytest.mark.parametrize("patch, words", [
-    ("sentry_in_key_enum", "the patch changes the keys of its table"),
-    ("sentry_new_comparator", "the patch changes the order of its table"),
-    ("sentry_new_reference", "g_first_laps points into another copy"),
-    ("sentry_new_alias", "kGate points into another copy"),
-    ("sentry_new_first_value", "g_stunned_steps from 0 to 3"),
-    ("sentry_new_table", "With no patch"),
-    ("sentry_transposed", "may be a tagged, unaligned or integer pointer"),
-    ("tailor_longer_arrays", "may be a tagged, unaligned or integer pointer"),
-    ("tailor_undescribed_field", "may be a tagged, unaligned or integer pointer"),
-    ("tailor_globals_field", "Receipt::tip is new, and nothing says what it would hold"),
-    ("tailor_passing_captures", "the captures of a lambda of make_delegate"),
-    ("tinkerer_longer_vector", "depth points into tinkerer::kDepths"),
-    ("tinkerer_swapped_statics", "whether its count"),
-    ("tinkerer_new_static", "whether its tinkerer::next_ticket"),
-    ("tinkerer_retyped_buffer", "readings[0] cannot be carried over"),
-    ("tinkerer_first_row", "kSizes"),
-    ("tinkerer_swapped_rows", "kSizes"),
-    ("tinkerer_new_and_edited_rows", "kSizes")])
-def test_a_harmless_patch_that_could_misread_the_world_makes_its_own(rerun, patch, words):
-    report = rerun(patch)
-    assert words in report["from_step_0"] and report["verdict"] == "identical", report
+    "sentry_before_last_state", "sentry_before_unlisted", "sentry_in_namesake_enum",
+    "sentry_new_alternative", "sentry_derived_field", "sentry_first_field", "sentry_in_key_enum",
+    "sentry_new_comparator", "sentry_new_reference", "sentry_new_alias", "sentry_new_first_value",
+    "sentry_transposed", "tailor_wider_in_map", "tailor_local_enum", "tailor_kept_local_enum",
+    "tailor_longer_arrays", "tailor_undescribed_field", "tailor_globals_field",
+    "tinkerer_edited_row", "tinkerer_last_row", "tinkerer_row_before_all", "tinkerer_wider_rows",
+    "tinkerer_loose_in_global", "tinkerer_loose_in_member", "tinkerer_longer_vector",
+    "tinkerer_new_static", "tinkerer_retyped_buffer", "tinkerer_first_row",
+    "tinkerer_swapped_rows", "tinkerer_new_and_edited_rows", "saver_new_member", "saver_new_field",
+    "miser_new_scratch", "miser_reordered_part"])
+def test_a_harmless_patch_that_could_misread_the_world_makes_its_own(rerun, patch):
+    for flags in [], ["--from", 0]:
+        report = rerun(patch, *flags)
+        assert (report["verdict"], report["method"]) == ("equivalent", "from_step_0"), report
+        assert report["obstacles"]
 
 
 @pytest.mark.parametrize("patch, words", [
@@ -90,7 +69,7 @@ def test_numbers_whose_meaning_a_patch_changes_settle_nothing(rerun, patch, word
 
 
 @pytest.mark.parametrize("patch, path", [
-    ("sentry_tuned_static", "total"), ("sentry_tuned_unnamed_enum", "total"),
+    ("sentry_tuned_unnamed_enum", "total"),
     ("sentry_edited_text", "challenge"), ("tinkerer_new_listing", "tinkerer::catalogue"),
     ("tinkerer_new_id", "tinkerer::ids_taken")])
 def test_a_change_is_found_where_a_run_from_step_0_finds_it(rerun, patch, path):
@@ -101,3 +80,8 @@ def test_a_change_is_found_where_a_run_from_step_0_finds_it(rerun, patch, path):
 
 def test_a_pointer_into_a_table_of_numbers_keeps_its_place(rerun):
     assert rerun("sentry_swapped_rows")["first_difference"]["fields"][0]["path"] == "total"
+
+
+def test_a_tuned_static_differs_when_it_is_built_or_else_when_it_is_used(rerun):
+    for flags, path in (["--from", 0], "sentry::fine::kFines[1]"), ([], "total"):
+        assert rerun("sentry_tuned_static", *flags)["first_difference"]["fields"][0]["path"] == path

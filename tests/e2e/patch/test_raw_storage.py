@@ -21,19 +21,19 @@ def test_a_shrunken_value_in_a_node_handle_is_no_difference(shop):
     assert verdict_without_a_field(
         shop, "std::map<int, Shot> shots; std::map<int, Shot>::node_type held;", """
         if (n == 5) shots[1], held = shots.extract(1);
-        if (held) held.mapped().damage++;""") in ("identical", "inconclusive")
+        if (held) held.mapped().damage++;""") in ("equivalent", "inconclusive")
 
 
-@pytest.mark.parametrize("kept", [
-    "std::string kept = std::string(64, 0);", pytest.param("uint64_t kept[8] = {};", marks=(
-        pytest.mark.xfail(strict=True, reason="nothing shows that numbers are a struct's bytes")))
+@pytest.mark.parametrize("kept, verdict", [
+    ("std::string kept = std::string(64, 0);", "inconclusive"),
+    ("uint64_t kept[8] = {};", "differs")
 ], ids=["string", "numbers"])
-def test_a_struct_that_is_copied_into_another_type_is_no_difference(shop, kept):
+def test_a_struct_that_is_copied_differs_only_as_numbers(shop, kept, verdict):
     assert verdict_without_a_field(shop, kept, """
         Shot shot;
         std::memcpy(&shot, &kept[0], sizeof shot);
         shot.damage++;
-        std::memcpy(&kept[0], &shot, sizeof shot);""") != "differs"
+        std::memcpy(&kept[0], &shot, sizeof shot);""") == verdict
 
 
 @pytest.mark.parametrize("steps", [100, 36_100])

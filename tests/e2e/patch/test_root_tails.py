@@ -69,16 +69,16 @@ def test_what_follows_the_root_is_compared(shop, case):
 
 
 @pytest.mark.parametrize("case", ["flexible", "undescribed"])
-def test_the_roots_array_is_handed_over_in_its_new_shape(shop, case):
+def test_the_roots_array_is_compared_in_its_new_shape(shop, case):
     report = try_patch(shop, case, *SWAP, "score = 1", "score = 2")
-    assert outcome(report) == ("differs", 80) and report["from_step_0"] is None, report
+    assert outcome(report) == ("differs", 80), report
 
 
 @pytest.mark.parametrize("case", ["flexible", "undescribed"])
 @pytest.mark.parametrize("old, new", [
     ("int health;", "long health;"), ("uint64_t count;", "uint64_t count; long spare[9];")],
     ids=["element", "root"])
-def test_an_array_that_would_not_fit_is_not_handed_over(shop, case, old, new):
+def test_an_array_that_would_not_fit_is_made_anew(shop, case, old, new):
     report = try_patch(shop, case, old, new, "score = 1", "score = 2")
     assert outcome(report) == ("differs", 80) and report["from_step_0"], report
 
@@ -93,7 +93,7 @@ def test_a_changed_type_in_an_untyped_tail_is_no_difference(shop, case):
 def test_an_array_does_not_hinder_a_change_to_another_type(shop, case):
     report = try_patch(shop, case, "int bite; int heal;", "int heal; int bite;",
                        "rules.bite++", "rules.bite += 1 + (n == 70)")
-    assert outcome(report) == ("differs", 70) and report["from_step_0"] is None, report
+    assert outcome(report) == ("differs", 70) and not report["possible_difference"], report
 
 
 @pytest.mark.parametrize("case", ["flexible", "first_member"])
@@ -131,25 +131,23 @@ def try_root(shop, members, step, *edits):
                          ids=["root", "other"])
 def test_zeros_after_the_root_do_not_hinder_a_new_order(shop, edit):
     report = try_root(shop, ROUNDED + "Player one{};", "one.health++;", *edit)
-    assert outcome(report) == ("differs", 80) and report["from_step_0"] is None, report
+    assert outcome(report) == ("differs", 80) and not report["possible_difference"], report
 
 
 @pytest.mark.parametrize("kept", ["void*", "int*", "uintptr_t"])
-def test_they_do_if_something_points_among_them(shop, kept):
+def test_nor_does_a_pointer_among_them_differ(shop, kept):
     report = try_root(shop, ROUNDED + f"{kept} kept = 0;",
                       f"if (n == 10) kept = ({kept})&((Player*)(this + 1))[3].score;", *SWAP)
-    assert report["from_step_0"] and "the patch cannot take over" in report["from_step_0"], report
+    assert outcome(report) == ("differs", 80) and report["from_step_0"], report
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/zeros-after-the-root.md")
 @pytest.mark.parametrize("members", [ROUNDED + "long first = 0;", "long first = 0; int rest[0];"],
                          ids=["rounded", "empty_array"])
 def test_a_root_with_zeros_after_it_may_grow(shop, members):
     report = try_root(shop, members, "", "int score = 0", "long score = 0")
-    assert outcome(report) == ("differs", 80) and report["from_step_0"] is None, report
+    assert outcome(report) == ("differs", 80) and not report["possible_difference"], report
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/padding-hides-a-difference.md")
 def test_padding_behind_a_plain_pointer_hides_no_later_difference(shop):
     game = world("Shot* shots = (Shot*)calloc(16, sizeof(Shot)); int score = 0;", """
         if (n == 60) memset(shots + 3, 0xff, sizeof(Shot)), shots[3].kind = 1, shots[3].x = 2;

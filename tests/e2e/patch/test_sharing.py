@@ -31,7 +31,7 @@ def try_kit(shop, case, shares, *edits, fields="int ammo = 30;"):
 @pytest.mark.parametrize("case", KITS)
 def test_new_sharing_of_a_changed_struct_differs(shop, case, fields, shares):
     assert try_kit(shop, case, shares, "int ammo", fields) == (
-        ("differs", 80) if shares else ("identical", None))
+        ("differs", 80) if shares else ("equivalent", None))
 
 
 @pytest.mark.parametrize("case", KITS)
@@ -46,7 +46,7 @@ def test_a_stale_pointer_that_meets_a_resized_struct_does_not_share_it(shop):
                  "struct Kit { int ammo = 30; short grenades = 2; double weight = 1.5; };",
                  ["deque", "vector"])
     report = shop.try_patch(game, "int ammo", "long ammo", flags=["--from", "0"])
-    assert report["verdict"] in ("identical", "inconclusive"), report
+    assert report["verdict"] == "equivalent" or "seen" in report["possible_difference"]["reason"]
 
 
 @pytest.mark.parametrize("members, tiles", [
@@ -54,7 +54,7 @@ def test_a_stale_pointer_that_meets_a_resized_struct_does_not_share_it(shop):
      "bool is_set = (active = std::span(chunks).subspan(2, 3), true);", "chunks[3].tiles"),
     ("std::variant<int, Chunk> zone = Chunk(); Chunk* current = &std::get<1>(zone);",
      "std::get<1>(zone).tiles")], ids=["span", "variant"])
-@pytest.mark.parametrize("tile, verdict", [(7, "differs"), (1, "identical")])
+@pytest.mark.parametrize("tile, verdict", [(7, "differs"), (1, "equivalent")])
 def test_the_bytes_of_a_changed_struct_are_compared_though_two_routes_lead_there(
         shop, members, tiles, tile, verdict):
     game = world(members, f"if (n == 80) {tiles}[9] = 1;",
@@ -81,7 +81,7 @@ def test_an_object_that_only_the_patch_frees_is_not_passed(shop):
 
 def test_one_that_both_free_is(shop):
     report = try_shield(shop, "if (n == 80) delete shield;")
-    assert report["verdict"] == "identical", report
+    assert report["verdict"] == "equivalent", report
 
 
 def test_a_pointer_into_a_structs_own_text_leaves_its_reorder_harmless(shop):
@@ -90,7 +90,7 @@ def test_a_pointer_into_a_structs_own_text_leaves_its_reorder_harmless(shop):
                  'struct Player { int hp = 9, team = 1; char name[16] = "ann"; long score = 0; };')
     report = shop.try_patch(game, 'char name[16] = "ann"; long score = 0;',
                             'long score = 0; char name[16] = "ann";')
-    assert report["verdict"] == "identical", report
+    assert report["verdict"] == "equivalent", report
 
 
 @pytest.mark.xfail(strict=True, reason="journal/bugs/freed-in-one-world.md")
@@ -101,14 +101,13 @@ def test_a_block_that_both_free_and_one_uses_again_at_once_is_no_difference(shop
                  "struct Shield { int charge = 75; long id = 1; double x = 0, unused[3]{}; };",
                  ["string", "vector"])
     report = shop.try_patch(game, ", unused[3]{}", "")
-    assert report["verdict"] == "identical", report
+    assert report["verdict"] == "equivalent", report
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/base-reached-first.md")
 def test_a_base_that_is_reached_before_its_subclass_may_be_reordered(shop):
     game = world("std::vector<Unit*> units; std::vector<Boss*> bosses;",
                  "if (n == 70) bosses.push_back(new Boss), units.push_back(bosses.back());",
                  "struct Unit { long id = 3; long hp = 1; }; struct Boss : Unit { int rage = 2; };",
                  ["vector"])
     report = shop.try_patch(game, "long id = 3; long hp = 1;", "long hp = 1; long id = 3;")
-    assert report["verdict"] == "identical", report
+    assert report["verdict"] == "equivalent", report

@@ -34,7 +34,6 @@ def test_another_order_hides_no_later_difference(shop, case):
     assert (difference["step"], len(difference["fields"])) == (80, 1), report
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/table-keys-paired-by-order.md")
 def test_keys_that_are_unions_of_pointers_are_not_paired_by_order(shop):
     game = world("int units[40] = {}; std::unordered_map<Key, int, Hash> table;",
                  "for (int i = 0; n == 70 && i < 40; ++i) table[Key{units + i}] = i;",
@@ -46,7 +45,6 @@ def test_keys_that_are_unions_of_pointers_are_not_paired_by_order(shop):
     assert report["verdict"] != "differs", report
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/table-keys-paired-by-order.md")
 def test_nor_are_optional_pointers_to_equal_values(shop):
     game = world("int units[40] = {}; std::unordered_map<std::optional<int*>, int> table;",
                  "for (int i = 0; n == 70 && i < 40; ++i) table[units + i] = i;",

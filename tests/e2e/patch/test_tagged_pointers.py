@@ -37,11 +37,10 @@ def test_an_equal_tag_is_no_difference(shop):
         node = (Node*)((uintptr_t) new Node() | 1);
         delete[] scratch;""", NODE)
     report = shop.try_patch(game, "scratch = nullptr", "scratch = new char[16]")
-    assert report["verdict"] == "identical", report
+    assert report["verdict"] == "equivalent", report
 
 
-@pytest.mark.xfail(strict=True, reason="another place in an arena need not be aligned")
 def test_a_tag_is_noticed_at_another_place_in_an_arena(shop):
     game = world("alignas(16) char arena[256] = {}; Node* node = nullptr;",
                  "if (n == 80) node = (Node*)(arena + 32);", NODE)
-    assert shop.try_patch(game, "+ 32", "+ (64 | 1)")["verdict"] != "identical"
+    assert shop.try_patch(game, "+ 32", "+ (64 | 1)")["verdict"] == "inconclusive"

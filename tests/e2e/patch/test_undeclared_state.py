@@ -41,7 +41,7 @@ def test_a_constant_that_play_has_written_keeps_its_value(shop):
     file = shop.play(game, 100, lead=50)
     assert shop.json("rerun", file, "--build", game, code=None)["verdict"] == "identical"
     report = shop.json("rerun", file, "--build", patch, code=None)
-    assert first_difference(report) == (80, ["fall"]) and took_over(report)
+    assert first_difference(report) == (80, ["fall"])
 
 
 def test_a_patch_to_such_a_constant_changes_the_set_up(shop):
@@ -72,7 +72,6 @@ def test_a_constant_that_only_views_a_variable_is_not_written(shop, variable, vi
     game = world("int hp = 0;", f"{part}[0] = n; if (n == 80) hp = g_rules.speed;", rules, HEADERS)
     report = shop.try_patch(game, "speed = 3", "speed = 4")
     assert first_difference(report) == (80, ["hp"])
-    assert took_over(report), report
 
 
 def test_one_that_views_the_heap_is_carried_over(shop):
@@ -159,9 +158,9 @@ def test_swapping_their_fields_is_no_difference(shop, member, amount, swap, is_t
     game = world("long sum = 0;" + member, f"sum += {amount};", EVENTS, HEADERS)
     report = shop.try_patch(game, *swap)
     if is_typed:
-        assert report["verdict"] == "identical" and took_over(report), report
+        assert report["verdict"] == "equivalent" and took_over(report), report
     else:
-        assert report["verdict"] in ("identical", "inconclusive"), report
+        assert report["verdict"] in ("equivalent", "inconclusive"), report
 
 
 def test_spans_into_an_arena_make_no_array_of_it(shop):
@@ -171,7 +170,7 @@ def test_spans_into_an_arena_make_no_array_of_it(shop):
         EVENTS, HEADERS)
     report = shop.try_patch(game, "int amount = 1; int dealer = 2;",
                             "int dealer = 2; int amount = 1;")
-    assert report["verdict"] == "identical", report
+    assert report["verdict"] == "equivalent", report
 
 
 def test_another_position_in_a_file_settles_nothing(shop):
@@ -190,7 +189,7 @@ def test_the_metatable_of_strings_is_compared(shop):
 
 
 @pytest.mark.parametrize("use, verdict", [("ammo = ammo - 1", "inconclusive"),
-                                          ("return ammo", "identical")])
+                                          ("return ammo", "equivalent")])
 def test_whether_closures_share_an_upvalue_matters_if_they_assign_to_it(shop, use, verdict):
     script = """function on_step(n)
       if n ~= 80 then return end
@@ -277,7 +276,7 @@ def test_an_alias_does_not_undo_what_is_ignored(shop, members):
         if (n % 40 == 1) all = std::make_shared<Damage>(), part = {all, &all->dealer};
         all->amount += 1;""", EVENTS, HEADERS)
     report = shop.try_patch(game, "+= 1", "+= 2", flags=["--ignore", "all.amount"])
-    assert report["verdict"] == "identical", report
+    assert report["verdict"] == "equivalent", report
 
 
 def test_a_deleter_that_only_one_build_has_is_no_obstacle(shop):

@@ -28,8 +28,7 @@ def rerun(tmp_path_factory):
 def test_a_patch_that_changes_one_is_inconclusive(rerun, way, patch):
     report = rerun(way, patch)
     assert report["verdict"] == "inconclusive"
-    for reason in report["from_step_0"], report["reason"]:
-        assert "in step 150" in reason and "no pointer leads to" in reason
+    assert "in step 150" in report["reason"] and "no pointer leads to" in report["reason"]
 
 
 @pytest.mark.parametrize("way", WAYS)
@@ -39,21 +38,21 @@ def test_a_patch_that_leaves_them_alone_makes_no_difference(rerun, way, patch):
     assert (report["verdict"], report["from_step_0"]) == ("identical", None), report
 
 
-def test_one_that_may_hold_a_changed_type_is_not_handed_over(rerun):
+def test_one_that_may_hold_a_changed_type_is_made_anew(rerun):
     report = rerun("offset", "swapped_fields", "--ignore", "(unreached)")
-    assert report["verdict"] == "identical"
-    assert "no pointer leads to has no known type" in report["from_step_0"]
+    assert report["verdict"] == "equivalent"
+    assert "Crate" in report["from_step_0"]
 
 
 def test_a_leak_counts_only_if_both_builds_have_it_and_can_be_ignored(rerun):
-    assert rerun("offset", "no_leak")["verdict"] == "identical"
+    assert rerun("offset", "no_leak")["verdict"] == "equivalent"
     assert "--ignore '(unreached)'" in rerun("offset", "other_leak")["advice"]
     report = rerun("offset", "other_leak", "--ignore", "(unreached)")
-    assert (report["verdict"], report["not_compared"]) == ("identical", ["(unreached) (ignored)"])
+    assert (report["verdict"], report["not_compared"]) == ("equivalent", ["(unreached) (ignored)"])
 
 
-def test_the_same_leaks_in_other_places_make_no_difference(rerun):
-    report = rerun("litter", "drafts", "--from", 0)
-    assert report["verdict"] == "identical", report
-    report = rerun("litter", "other_litter", "--from", 0)
-    assert report["verdict"] == "inconclusive" and "in step 150" in report["reason"]
+def test_leaks_in_other_places_are_not_taken_for_the_same(rerun):
+    for patch in "drafts", "other_litter":
+        assert rerun("litter", patch, "--from", 0)["doubt"] == "unexplained_bytes"
+    report = rerun("litter", "drafts", "--from", 0, "--ignore", "(unreached)")
+    assert report["verdict"] == "equivalent", report

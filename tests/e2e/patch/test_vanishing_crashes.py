@@ -1,11 +1,11 @@
-"""A crash that only the hand-over makes go away is not proved fixed."""
+"""Another layout does not make a crash go away, even one that depends on dead values."""
 import pytest
 
 from workshop import INPUT, Workshop, edited, world
 
 ENEMY = "struct Enemy { int hp = 5, id = 2; };"
 ENEMIES = "std::vector<Enemy> enemies = std::vector<Enemy>(100); int sum = 0;"
-LATE = 37_000  # Past the 20 minutes that are played from step 0 unasked.
+LATE = 37_000  # Over 20 minutes.
 SWAP = ("hp = 5, id = 2", "id = 2, hp = 5")
 
 
@@ -24,18 +24,18 @@ def late_proof(shop, game, edits, actions, *flags):
 
 
 @pytest.mark.parametrize("heap, edits", [(heap_of(1 << 16), ()), ("", SWAP)], ids=["same", "swap"])
-def test_a_larger_world_does_not_fix_a_bad_index(shop, heap, edits):
+def test_another_build_does_not_fix_a_bad_index(shop, heap, edits):
     game = world(ENEMIES + heap, "for (auto& a : actions) sum += enemies[0xffff * a.client].hp;",
                  ENEMY, ["vector"])
     proof = late_proof(shop, game, edits, [(LATE, INPUT, 1, "hit")])
-    assert proof["verdict"] == "inconclusive" and "handed over" in proof["reason"], proof
+    assert proof["verdict"] == "crashed", proof
 
 
-def test_a_larger_heap_does_not_fix_a_leak(shop):
+def test_another_build_does_not_fix_a_leak(shop):
     game = world(ENEMIES + "std::list<long> log;" + heap_of(1 << 20),
                  "if (n % 2) log.push_back(n);", ENEMY, ["list", "vector"])
     proof = late_proof(shop, game, SWAP, [])
-    assert proof["verdict"] == "inconclusive" and "handed over" in proof["reason"], proof
+    assert proof["verdict"] == "crashed", proof
 
 
 @pytest.mark.parametrize("edits, verdict", [
@@ -78,7 +78,7 @@ def graveyard(grave, use, enemy=NAMED):
     *[(grave, SWAP, "crashed") for grave in ("deque", "queue", "pointer", "optional", "global")],
     *[(grave, (*SWAP, "hp - 1", "hp + 1"), "proved") for grave in ("deque", "optional")],
     *[(grave, ADD_TEXT, "crashed") for grave in ("vector", "emptied", "optional", "pool")],
-    ("deque", ADD_TEXT, "inconclusive"), ("variant", SWAP, "inconclusive")])
+    ("deque", ADD_TEXT, "crashed"), ("variant", SWAP, "crashed")])
 def test_a_dead_value_still_crashes_a_patch_that_only_changes_its_type(shop, grave, edits, verdict):
     game = graveyard(grave, "if (!actions.empty()) sum = 100 / (DEAD.hp - 1);")
     proof = late_proof(shop, game, edits, [(LATE, INPUT, 1, "hit")], "--afresh")
@@ -93,15 +93,14 @@ def test_a_dead_value_still_crashes_a_patch_that_only_changes_its_type(shop, gra
 def test_a_dead_value_reads_the_same_if_only_its_type_changes(shop, grave, edits, read):
     game = graveyard(grave, f"if (n == {LATE - 9}) sum = {read};")
     report = shop.try_patch(game, *edits, flags=["--afresh"], steps=LATE)
-    assert report["verdict"] == "identical", report.get("reason")
+    assert report["verdict"] == "equivalent", report.get("reason")
 
 
 @pytest.mark.parametrize("field, guard, verdict", [
-    ("bool is_alive = true;", "all[8].is_alive", "inconclusive"),
-    ("float weight = 80;", "all[8].weight > 50", "inconclusive"),
-    ("short target = -1;", "all[8].target < 0", "inconclusive"),
-    pytest.param("int team = 7;", "all[8].team == 7", "inconclusive", marks=pytest.mark.xfail(
-        strict=True, reason="no made-up value is the one that the patch tests for")),
+    ("bool is_alive = true;", "all[8].is_alive", "crashed"),
+    ("float weight = 80;", "all[8].weight > 50", "crashed"),
+    ("short target = -1;", "all[8].target < 0", "crashed"),
+    ("int team = 7;", "all[8].team == 7", "crashed"),
     ("bool is_alive = true;", "all.size() > 8", "proved")],
     ids=["flag", "float", "negative", "equal", "fix"])
 def test_a_new_field_of_a_dead_value_fixes_no_crash_by_being_zero(shop, field, guard, verdict):
@@ -109,4 +108,3 @@ def test_a_new_field_of_a_dead_value_fixes_no_crash_by_being_zero(shop, field, g
     edits = ("int hp", f"{field} int hp", "!actions.empty()", f"!actions.empty() && {guard}")
     proof = late_proof(shop, game, edits, [(LATE, INPUT, 1, "hit")])
     assert proof["verdict"] == verdict, proof.get("reason")
-    assert verdict == "proved" or "a value that died" in proof["reason"]

@@ -1,12 +1,10 @@
-"""All of a patch runs: its set-up, initialisers and assets too. Or else it is inconclusive."""
+"""All of a patch runs: its set-up and initialisers too. Or else it is inconclusive."""
 import pytest
 
 from duel import Desk
-from harness import BUILD, CHECK_FAILED, DIFFERS, INCONCLUSIVE, OK
+from harness import BUILD, CHECK_FAILED, DIFFERS, INCONCLUSIVE
 
 GAMES = BUILD / "tests" / "rerun"
-VOICE_CHECK = "function check(world) expect(world.voice >= 0) end"
-FIX = {"< -9 then": "<  0 then"}
 
 
 def gambler(variant):
@@ -28,35 +26,32 @@ def late(desk):
     return desk.record_late("", gambler("original"))
 
 
-@pytest.mark.parametrize("variant, step, path, reason", [
-    ("new_start", 0, "purse", "how a room is set up"),
-    ("new_first_step", 1, "tables", "the room's start"),
+@pytest.mark.parametrize("variant, step, path, kind", [
+    ("new_start", 0, "purse", "set_up"),
     # With the old static it would first differ in step 180, where it changes a rule too.
-    ("new_bonus", 60, "tips", "a static's initialiser")])
-def test_what_ran_before_the_window_is_run_again(desk, early, late, variant, step, path, reason):
-    report = desk.json("rerun", early, "--build", gambler(variant), code=DIFFERS)
-    difference = report["first_difference"]
-    assert (difference["step"], difference["fields"][0]["path"]) == (step, path)
-    assert reason in report["from_step_0"]
+    ("new_bonus", 60, "tips", "static_set_up")])
+def test_what_ran_before_the_window_is_run_again(desk, early, late, variant, step, path, kind):
+    for mark in early, late:
+        report = desk.json("rerun", mark, "--build", gambler(variant), code=DIFFERS)
+        difference = report["first_difference"]
+        assert (difference["step"], difference["fields"][0]["path"]) == (step, path)
+        assert [obstacle["kind"] for obstacle in report["obstacles"]] == [kind]
 
-    report = desk.json("rerun", late, "--build", gambler(variant), code=INCONCLUSIVE)
-    assert report["verdict"] == "inconclusive"
-    assert reason in report["reason"] and "--from 0" in report["advice"]
+    report = desk.json("rerun", desk.without_start(late), "--build", gambler(variant),
+                       code=INCONCLUSIVE)
+    assert (report["doubt"], report["obstacles"][0]["kind"]) == ("cannot_start", kind)
 
 
-def test_a_patch_that_leaves_set_up_alone_starts_at_the_window(desk, late):
-    assert desk.tickrec("rerun", late, "--build", gambler("original")).stdout == (
-        "No difference in state or messages, in steps 36100 to 36200.\n")
-    other = desk.folder / "other.so"
-    other.write_bytes(gambler("original").read_bytes().replace(b"extra draws:", b"other draws:"))
-    assert desk.tickrec("rerun", late, "--build", other, "--from", 36100).stdout == (
-        "No difference in state or messages, in steps 36100 to 36200, from the recorded world of "
-        "step 36100.\nThe patch did not play steps 31 to 36100. With --from 0 it plays them too.\n")
+def test_a_first_step_is_no_set_up(desk, late):
+    rerun = ["rerun", late, "--build", gambler("new_first_step")]
+    assert desk.json(*rerun)["untried_steps"] == [[1, 36100]]
+    difference = desk.json(*rerun, "--from", 0, code=DIFFERS)["first_difference"]
+    assert (difference["step"], difference["fields"][0]["path"]) == (1, "tables")
 
 
 def test_a_value_can_be_ignored(desk, early):
-    patch = ["--build", gambler("new_first_step"), "--ignore", "tables"]
-    assert desk.json("rerun", early, *patch)["first_step"] == 100
+    patch = ["--build", gambler("new_first_step"), "--ignore", "tables", "--from", 0]
+    assert desk.json("rerun", early, *patch)["verdict"] == "equivalent"
     assert desk.json("batch", early, *patch)["passed"] == 1
 
 
@@ -72,8 +67,8 @@ def test_a_build_that_cannot_open_a_room_passes_nothing(desk, request, mark):
     assert desk.json("batch", *case, *check, code=None)["failed"] == 1
 
 
-def test_a_difference_that_moving_code_would_cause_is_not_put_down_to_a_patch(desk):
+def test_a_hash_of_an_address_is_the_same_after_a_graft(desk):
     file = desk.record("visible hash", BUILD / "tests/games/hoarder_original.so").file
     report = desk.json("rerun", file, "--build", BUILD / "tests/games/hoarder_unoptimised.so",
-                       "--from", 0, code=INCONCLUSIVE)
-    assert report["verdict"] == "inconclusive"
+                       "--from", 0)
+    assert report["verdict"] == "identical"

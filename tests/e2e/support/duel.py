@@ -1,5 +1,6 @@
 """Records tests/rerun/duel.cpp, whose bug starts in step 112 and first shows in step 130."""
 import json
+import tempfile
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -41,11 +42,16 @@ def record_in(cluster, quirk="", game=build("original")):
 class Desk:
     """An engineer with a folder and no cluster."""
 
-    def __init__(self, folder):
+    def __init__(self, folder, caches=False):
         self.folder, self.env = Path(folder), clean_environment(folder)
+        self.caches = caches  # If not, no patch is grafted onto what an earlier one has made.
 
     def tickrec(self, *arguments, code=OK):
-        return run(BIN / "tickrec", *arguments, env=self.env, code=code)
+        if self.caches or "--build" not in arguments:
+            return run(BIN / "tickrec", *arguments, env=self.env, code=code)
+        with tempfile.TemporaryDirectory() as cache:
+            return run(BIN / "tickrec", *arguments, env={"TICKREC_CACHE": cache, **self.env},
+                       code=code)
 
     def json(self, *arguments, code=OK):
         return json.loads(self.tickrec(*arguments, "--json", code=code).stdout)

@@ -1,4 +1,4 @@
-"""No verdict rests on what a hand-over can only guess."""
+"""No verdict rests on a name or a type that can only be guessed."""
 import pytest
 
 from workshop import Workshop, edited, engine, world
@@ -15,8 +15,8 @@ def test_a_new_variable_does_not_get_the_value_of_a_removed_one(shop, member, be
     game = world("int x = 0;" + member, "if (n == 35) spawned = n; ++x;", before)
     report = shop.try_patch(game, "int spawned", "int stun", "if (n == 35) spawned = n; ++x;",
                             "if (stun > 0) --stun; else ++x; if (n == 80) stun = 9;")
-    assert "whether its stun takes that one's place" in report["from_step_0"]
-    assert report["verdict"] == "inconclusive" and "in step 35" in report["reason"]
+    assert "stun" in report["from_step_0"]
+    assert (report["possible_difference"]["step"], report["first_difference"]["step"]) == (35, 81)
 
 
 def test_a_new_enumerator_does_not_get_the_values_of_a_removed_one(shop):
@@ -40,7 +40,7 @@ def test_a_patch_that_only_renames_takes_the_world_over(shop):
     assert (report["verdict"], report["from_step_0"]) == ("identical", None)
 
 
-LATE = 36_100  # Past the 20 minutes that are played from step 0 unasked.
+LATE = 36_100  # Over 20 minutes.
 MOVER = "struct Mover { int x, speed; };"
 SWAP = "x, speed;", "speed, x;"
 # Games that start to use some memory in step kStart, and patches that only reshape what it holds.
@@ -83,12 +83,15 @@ def reshaped(way, start):
 @pytest.mark.parametrize("way", RESHAPED)
 def test_moving_fields_in_memory_of_a_guessed_type_is_no_difference(shop, way):
     report = shop.try_patch(reshaped(way, 35), *SWAP)
-    assert report["verdict"] == "inconclusive" and report["first_step"] == 0, report
+    if way in ("header", "shared"):  # Nothing uses those fields, so both have the same code.
+        assert report["verdict"] == "identical", report
+    else:
+        assert report["verdict"] == "inconclusive" and report["first_step"] == 0, report
 
 
-def test_a_rehearsal_does_not_vouch_for_memory_that_a_new_room_has_not_used(shop):
+def test_nor_is_it_if_that_memory_is_first_used_late(shop):
     report = shop.try_patch(reshaped("column", 5000), *SWAP, steps=LATE)
-    assert report["verdict"] == "inconclusive" and "column holds" in report["reason"], report
+    assert report["verdict"] == "inconclusive" and "step 5000: column" in report["reason"], report
 
 
 def test_bytes_that_are_only_bytes_cost_a_late_mark_no_verdict(shop):
@@ -104,7 +107,7 @@ def test_an_array_of_bytes_is_widened(shop, count):
                  f"heat[n % {count}] += n == 80 ? 255 : 1; total += heat[n * 7 % {count}];",
                  "using Cell = uint8_t;", ["memory"])
     report = shop.try_patch(game, "uint8_t", "uint16_t")
-    assert (report["first_difference"]["step"], report["from_step_0"]) == (80, None), report
+    assert (report["first_difference"]["step"], report["first_step"]) == (80, 50), report
 
 
 def test_a_patch_that_saves_in_another_order_is_not_said_to_differ(shop):
@@ -141,10 +144,10 @@ def test_a_patch_is_tried_with_its_own_heap(shop):
     small, large = shop.build_all(game, edited(game, "2 << 20", "8 << 20"))
     report = shop.json("rerun", shop.play(small, 100, lead=30, crashes=True), "--build", large,
                        "--from", 50, code=None)
-    assert report["verdict"] == "differs" and "heap" in report["from_step_0"], report
+    assert report["verdict"] == "differs" and report["method"] == "from_step_0", report
     report = shop.json("rerun", shop.play(large, 100, lead=50), "--build", small, "--from", 50,
                        code=None)
-    assert report["verdict"] == "crashed" and "heap" in report["from_step_0"], report
+    assert report["verdict"] == "crashed" and report["method"] == "from_step_0", report
 
 
 COUNTS = """state = state or {hp = 100, counts = {}, more = {}}
@@ -153,10 +156,11 @@ COUNTS = """state = state or {hp = 100, counts = {}, more = {}}
 
 
 @pytest.mark.parametrize("call", ['count(state.counts, "streak")', 'count(state.more, "hits")'])
-def test_a_lua_key_that_a_helper_sets_has_its_past(shop, call):
+def test_a_lua_key_that_a_helper_sets_has_its_past_from_step_0(shop, call):
     game, patch = shop.build_scripts(COUNTS, edited(COUNTS, '"hits")', f'"hits"); {call}'))
-    report = shop.json("rerun", shop.play(game, 100, lead=50), "--build", patch, code=None)
-    assert report["first_difference"]["step"] == 35
+    rerun = ["rerun", shop.play(game, 100, lead=50), "--build", patch]
+    assert shop.json(*rerun, code=None)["first_difference"]["step"] == 75
+    assert shop.json(*rerun, "--from", 0, code=None)["first_difference"]["step"] == 35
 
 
 @pytest.mark.parametrize("steps", [3000, LATE])
@@ -168,7 +172,7 @@ def test_afresh_does_not_blame_a_patch_for_a_guessed_first_value(shop, steps):
     report = shop.try_patch(game, "int hp;", "int hp, most;", "hp(full)", "hp(full), most(full)",
                             "/* clamp */", "for (Enemy& e : enemies) e.hp = e.most;",
                             flags=["--afresh"], steps=steps)
-    assert report["verdict"] in ("identical", "inconclusive"), report
+    assert report["verdict"] == "equivalent", report
 
 
 def test_afresh_does_not_blame_a_patch_for_a_flag_that_was_false_at_first(shop):
@@ -178,10 +182,9 @@ def test_afresh_does_not_blame_a_patch_for_a_flag_that_was_false_at_first(shop):
                  "struct Enemy { int hp; Enemy(int full) : hp(full) {} };", ["vector"])
     report = shop.try_patch(game, "int hp;", "int hp; bool is_boss = hp > 400;", "e.hp > 400",
                             "e.is_boss", flags=["--afresh"], steps=LATE)
-    assert report["verdict"] == "inconclusive" and "world of its own" in report["reason"], report
+    assert report["verdict"] == "equivalent", report
 
 
-@pytest.mark.xfail(strict=True, reason="a patch with new state gets no verdict on a late mark")
 def test_a_patch_with_new_state_gets_a_verdict_on_a_late_mark(shop):
     game = world("int hp = 0;", f"if (n == {LATE - 20}) hp += 5;")
     report = shop.try_patch(game, "int hp", "int hits = 0, hp", "hp += 5", "hp += ++hits",

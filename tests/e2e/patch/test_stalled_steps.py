@@ -1,4 +1,4 @@
-"""The moved copy of a game fails as the game does, so its addresses are not blamed."""
+"""The fix of a crash or a stall is proved, even if the room came out of it."""
 import signal
 
 import pytest
