@@ -31,6 +31,7 @@ class BuildPair {
 
   // For a graft, which has each thing at the address that the original has it at.
   void assume_same_addresses() { has_same_addresses_ = true; }
+  bool has_same_addresses() const { return has_same_addresses_; }
 
   const Program& program(Side side) const { return *programs_[side]; }
   const Catalogue& types(Side side) const { return *types_[side]; }

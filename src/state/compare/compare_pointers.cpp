@@ -169,7 +169,7 @@ void compare_constant_pointers(Walk& walk, const Match* pointer, uint64_t addres
   const Walk::Texts texts = texts_of(walk, pointer, values);
   const auto symbols =
       for_both([&](Side side) { return builds.program(side).file().symbol_at(values[side]); });
-  if (walk.is_strict) {
+  if (builds.has_same_addresses()) {
     if (!may_mean_the_same(walk, target, symbols, values)) return walk.differs(address, texts);
     return walk.is_unsettled("that may be the same thing, renamed, moved or copied", texts);
   }
@@ -261,7 +261,11 @@ class TargetComparer {
       walk_.is_unsettled("its low bits may be a tag, or its target may not be aligned", texts());
     }
     // Only its type, which nothing vouches for there, would make another place as good.
-    if (walk_.is_strict && is_paired_otherwise && walk_.is_part_equal()) check_offsets(known);
+    if (is_paired_otherwise && walk_.is_part_equal() &&
+        (walk_.builds.has_same_addresses() ||
+         (at_[kOriginal] - at_[kPatched]) % std::max<uint64_t>(match_->original().alignment, 1) !=
+             0))
+      check_offsets(known);
     if (!is_in_values) compare_padding(blocks[kOriginal], known);
     if (!blocks[kOriginal] || !blocks[kPatched]) return compare_outside_blocks(blocks, known);
     if (is_plain() && !known.is_owned && !known.agrees && !known.is_in_storage &&

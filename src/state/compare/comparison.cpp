@@ -41,10 +41,10 @@ class WorldComparer {
         word_comparison_(builds_, worlds),
         walk_(builds_, worlds, ignored_, options.had_same_bytes),
         lua_(walk_, options.lua_successors),
-        unreached_(walk_, !options.ignored_paths.empty()),
+        unreached_(walk_),
         compares_unreached_(std::ranges::count(options.ignored_paths, kUnreachedPath) == 0),
         are_alike_(!options.had_same_bytes) {
-    if (options.had_same_bytes) builds_.assume_same_addresses();
+    if (options.had_same_bytes || options.lua_successors) builds_.assume_same_addresses();
   }
 
   // Without `changes`, every byte counts as changed.

@@ -139,8 +139,10 @@ void Relocation::pair_renumbered_instances() {
     }
   }
   for (const auto& [name, both] : instances) {
-    if (both[0].size() == 1 && both[1].size() == 1 && both[0][0]->size == both[1][0]->size)
-      rescoped_[both[0][0]] = both[1][0];
+    if (both[0].size() != 1 || both[1].size() != 1 || both[0][0]->size != both[1][0]->size)
+      continue;
+    // A function's number may be part of what it does.
+    if (both[0][0]->kind == elf::Symbol::Kind::kObject) rescoped_[both[0][0]] = both[1][0];
   }
 }
 

@@ -10,42 +10,6 @@ using ingame::kWorldAddress;
 
 Side other_than(Side side) { return side == kOriginal ? kPatched : kOriginal; }
 
-// Then offsets from one base could be the same in both worlds.
-bool are_spaced_alike(const Both<std::vector<Block>>& blocks) {
-  return std::ranges::equal(blocks[kOriginal], blocks[kPatched], [&](Block ours, Block theirs) {
-    return ours.payload - blocks[kOriginal][0].payload ==
-           theirs.payload - blocks[kPatched][0].payload;
-  });
-}
-
-// Its bits, and which base it is counted from.
-using Offset = std::pair<uint32_t, size_t>;
-
-// The changed numbers of the state that lead to one of `blocks`, which are in order: from where
-// they lie themselves, or from the start of the world, the heap or the root.
-std::multimap<Offset, Block> offsets_to(const std::vector<Block>& blocks, const Walk& walk,
-                                        Side side, const Changes& changes) {
-  std::multimap<Offset, Block> found;
-  const WorldView& world = walk.worlds[side];
-  const ingame::WorldHeader header = world.header();
-  for (const auto& [begin, end] : changes) {
-    const uint64_t last = kWorldAddress + std::min<uint64_t>(end, world.world().size());
-    for (uint64_t at = kWorldAddress + begin - begin % sizeof(int32_t); at < last;
-         at += sizeof(int32_t)) {
-      const auto number = world.read<int32_t>(at);
-      const std::array<uint64_t, 4> bases{at, kWorldAddress, header.heap_begin, header.root};
-      for (size_t base = 0; number != 0 && base < bases.size(); ++base) {
-        const uint64_t target = bases.at(base) + number;
-        const auto block = std::ranges::lower_bound(blocks, target, {}, &Block::payload);
-        if (block != blocks.end() && block->payload == target &&
-            walk.graph.covers(side, at, sizeof number))
-          found.emplace(Offset(number, base), *block);
-      }
-    }
-  }
-  return found;
-}
-
 // Nothing if several values have the byte, as in a pool, or if its type was only inferred.
 std::optional<Run> declared_value_at(const Walk& walk, Side side, uint64_t address) {
   std::optional<Run> found;
@@ -70,8 +34,8 @@ std::string doubt_about(const Block& block, std::string_view what) {
 
 }  // namespace
 
-UnreachedComparer::UnreachedComparer(Walk& walk, bool may_ignore_offsets)
-    : walk_(walk), may_ignore_offsets_(may_ignore_offsets), reachability_(for_both([&](Side side) {
+UnreachedComparer::UnreachedComparer(Walk& walk)
+    : walk_(walk), reachability_(for_both([&](Side side) {
         return Reachability(
             walk.worlds[side],
             [&walk, side](uint64_t address, uint64_t size) {
@@ -99,12 +63,7 @@ std::optional<std::string> UnreachedComparer::compare(const std::optional<Change
     return new_among(
         side, is_whole ? walk_.worlds[side].blocks().all() : blocks_at_stake(side, *changes));
   });
-  const bool are_of_this_step = std::exchange(has_looked_, true);
-  std::optional<std::string> doubt = meet(blocks);
-  if (doubt && !walk_.is_first && !walk_.is_strict &&
-      excuse_as_leaks(blocks, are_of_this_step, is_whole ? everything : *changes))
-    return std::nullopt;
-  return doubt;
+  return meet(blocks);
 }
 
 // The walk tries every word of bytes, and every wide integer, for a pointer.
@@ -240,50 +199,6 @@ std::optional<std::string> UnreachedComparer::meet(Blocks blocks) {
     }
   }
   return std::nullopt;
-}
-
-// Heaps that have parted put the same leaks in other places, and in another order. An offset to one
-// would differ, unless the user ignores it, so they become lone blocks. Older blocks at one address
-// in both must be alike.
-bool UnreachedComparer::excuse_as_leaks(const Blocks& blocks, bool are_of_this_step,
-                                        const Changes& changes) {
-  if (may_ignore_offsets_) return false;
-  Blocks leaks;
-  for (const Side side : kSides) {
-    for (const Block& block : blocks[side]) {
-      const std::optional<Block> partner = known_[side].at(block.end()).partner;
-      if (are_of_this_step || !partner || partner->payload != block.payload) {
-        leaks[side].push_back(block);
-      } else if (side == kOriginal && !are_alike({block, *partner})) {
-        return false;
-      }
-    }
-  }
-  if (leaks[kOriginal].size() != leaks[kPatched].size() || are_spaced_alike(leaks) ||
-      has_offset_to_unlike(leaks, changes))
-    return false;
-  for (const Side side : kSides) {
-    for (const Block& leak : leaks[side]) note_lone(side, leak);
-  }
-  std::vector<Block>& unmatched = leaks[kPatched];
-  return std::ranges::all_of(leaks[kOriginal], [&](const Block& ours) {
-    const auto match =
-        std::ranges::find_if(unmatched, [&](Block theirs) { return are_alike({ours, theirs}); });
-    if (match == unmatched.end()) return false;
-    unmatched.erase(match);
-    return true;
-  });
-}
-
-// Whether one number that has just been written leads, in the two worlds, to blocks that differ.
-bool UnreachedComparer::has_offset_to_unlike(const Blocks& blocks, const Changes& changes) {
-  const auto offsets =
-      for_both([&](Side side) { return offsets_to(blocks[side], walk_, side, changes); });
-  return std::ranges::any_of(offsets[kOriginal], [&](const auto& ours) {
-    const auto [first, end] = offsets[kPatched].equal_range(ours.first);
-    return std::any_of(
-        first, end, [&](const auto& theirs) { return !are_alike({ours.second, theirs.second}); });
-  });
 }
 
 void UnreachedComparer::note_lone(Side side, const Block& block) {

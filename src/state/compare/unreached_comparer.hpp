@@ -10,12 +10,11 @@ namespace tickrec::types {
 // Compares, by their shape, the blocks that no pointer leads to. Nothing tells a leak from a block
 // that an offset or a scrambled pointer leads to, so a difference among them settles nothing.
 //
-// One that only one world has is a leak, or was left by the hand-over, for as long as it is not
+// One that only one world has is a leak, for as long as it is not
 // written: an offset to it would be a difference in what the walk compares.
 class UnreachedComparer {
  public:
-  // `may_ignore_offsets` if the walk leaves any value out.
-  UnreachedComparer(Walk& walk, bool may_ignore_offsets);
+  explicit UnreachedComparer(Walk& walk);
 
   // After a walk that found the worlds equal. Says why they may differ all the same, as a clause.
   // Without `changes`, every byte counts as changed. They are in order.
@@ -37,8 +36,6 @@ class UnreachedComparer {
   std::optional<std::string> look_again(Side side, const Changes& changes);
   std::optional<std::string> look_again(Side side, const Unreached& known);
   std::optional<std::string> meet(Blocks blocks);
-  bool excuse_as_leaks(const Blocks& blocks, bool are_of_this_step, const Changes& changes);
-  bool has_offset_to_unlike(const Blocks& blocks, const Changes& changes);
   void note_lone(Side side, const Block& block);
   bool are_alike(Both<Block> blocks);
   bool lead_to_one_place(Both<uint64_t> pointers);
@@ -46,11 +43,9 @@ class UnreachedComparer {
   BytesView bytes_of(Side side, const Block& block) const;
 
   Walk& walk_;
-  const bool may_ignore_offsets_;
   Both<Reachability> reachability_;
   Both<std::map<uint64_t, Unreached>> known_;  // By their ends.
   bool is_up_to_date_ = false;
-  bool has_looked_ = false;
 };
 
 }  // namespace tickrec::types
