@@ -274,8 +274,11 @@ std::string untried_line(const Report& report) {
 
 std::string start_lines(const Report& report) {
   std::string text;
-  if (report.from_step_0)
-    text = fmt::format("Replayed from step 0, because {}\n", *report.from_step_0);
+  if (report.from_step_0) {
+    text = fmt::format("Replayed from step 0, because {}\n",
+                       report.obstacles.empty() ? *report.from_step_0
+                                                : "the recorded world does not suit the patch.");
+  }
   if (report.from_step_0 || !report.method) text += obstacle_lines(report);
   if (!report.started_afresh.empty()) {
     text += fmt::format("Started afresh at step {}: {}\n", report.steps.first,

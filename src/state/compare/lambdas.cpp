@@ -37,16 +37,16 @@ bool Lambdas::may_be_renumbered(const elf::Symbol& symbol) {
   return true;
 }
 
-// The numbers are the same after a swap, but the code then looks more like another one's.
+// The numbers are the same after a swap, but two of them then have other code. So they do if both
+// are edited, and nothing tells that from a swap with an edit.
 bool Lambdas::is_swapped(const elf::Symbol& symbol, const std::string& family) const {
   const Family& before = original_families_->at(family);
   const auto after = patched_families_->find(family);
   if (after == patched_families_->end() || !after->second.contains(symbol.name)) return false;
+  if (is_unchanged(symbol, *after->second.at(symbol.name))) return false;
   return std::ranges::any_of(after->second, [&](const auto& other) {
-    if (other.first == symbol.name || !before.contains(other.first)) return false;
-    const int to_ours = likeness(symbol, *other.second);
-    return to_ours > likeness(symbol, *after->second.at(symbol.name)) &&
-           to_ours > likeness(*before.at(other.first), *other.second);
+    return other.first != symbol.name && before.contains(other.first) &&
+           !is_unchanged(*before.at(other.first), *other.second);
   });
 }
 
@@ -77,10 +77,9 @@ Lambdas::Families Lambdas::families_of(const Program& program) {
   return families;
 }
 
-// 2 for the same code, 1 for code of the same size, and otherwise 0.
-int Lambdas::likeness(const elf::Symbol& original, const elf::Symbol& patched) const {
-  if (original.kind != elf::Symbol::Kind::kFunction || original.size != patched.size) return 0;
-  return have_same_body(builds_, original, patched) ? 2 : 1;
+bool Lambdas::is_unchanged(const elf::Symbol& original, const elf::Symbol& patched) const {
+  return original.kind != elf::Symbol::Kind::kFunction ||
+         (original.size == patched.size && have_same_body(builds_, original, patched));
 }
 
 }  // namespace tickrec::types

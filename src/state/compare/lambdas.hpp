@@ -32,7 +32,7 @@ class Lambdas {
   static Families families_of(const Program& program);
   bool is_swapped(const elf::Symbol& symbol, const std::string& family) const;
   bool is_of_swapped_lambda(const elf::Symbol& symbol);
-  int likeness(const elf::Symbol& original, const elf::Symbol& patched) const;
+  bool is_unchanged(const elf::Symbol& original, const elf::Symbol& patched) const;
 
   BuildPair& builds_;
   std::optional<Families> original_families_;

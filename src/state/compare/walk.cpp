@@ -139,7 +139,7 @@ void Walk::differs(uint64_t address, const Texts& texts, Weight weight) {
   is_part_equal_ = false;
   if (!explains_ || !reported_.insert(address).second) return;
   ++difference_count_;
-  add(may_be_by_enum_ ? Weight::kNumberDiffers : weight, texts);
+  add(may_be_by_enum_ && weight != Weight::kNewEnumerator ? Weight::kNumberDiffers : weight, texts);
 }
 
 // It is if it has differed ever since it was built. If it comes to differ later, it is state.

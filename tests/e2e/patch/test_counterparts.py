@@ -108,8 +108,7 @@ def test_virtual_bases_that_change_places_are_no_difference(shop, edits):
                    "y = 2", "y = 2, z = 9")
     report = try_patch(shop, crate, "Crate* crate = nullptr; int total = 0;",
                        "if (n == 10) crate = new Crate; if (crate) total += crate->y;", *edits)
-    assert doubt_before_the_score(report)
-    assert "Crate" in report["from_step_0"]
+    assert "crate" in doubt_before_the_score(report)
 
 
 def test_a_pointer_to_a_virtual_function_is_not_kept_when_they_are_reordered(shop):

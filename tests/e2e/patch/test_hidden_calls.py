@@ -36,7 +36,7 @@ def test_in_a_session_that_does_not_say_what_its_room_allowed(shop, first):
                                      edited(source, "== 150", "== 160"),
                                      options=["-O2", "-fvisibility=hidden"])
     rerun = ["rerun", OLDER / "caller.tickrec", "--from", first, "--build"]
-    shop.env = {**shop.env, "TICKREC_ALLOW_IMPORTS": "getpriority"}
+    shop.env = {**shop.env, "TICKREC_ALLOW_IMPORTS": "getpgrp,getpriority"}
     assert "calls pipe" in shop.json(*rerun, patch, code=INCONCLUSIVE)["reason"]
     assert shop.json(*rerun, harmless)["verdict"] in ("identical", "equivalent")
 
