@@ -32,6 +32,15 @@ Of the existing tests in which a true fix was proved, ten became `inconclusive`:
 
 A patch's own `mkdir` now needs `--afresh` too.
 
+## Settings outside the world
+
+A patch that only changed `std::cout`'s format, or an `OWN_MEMORY` engine's environment, had all the live room's hashes and was called identical.
+To move the format into the world was rejected: a logger's thread shares it, and would make the hash depend on timing. It would also give older recordings other hashes.
+To refuse the call would refuse every `std::setprecision`.
+
+So a re-run compares these settings with what the room logged. If the patch's are others, the original is played too, since a scope that ran only in the room changes them for both.
+Only a setting that differs from both makes the verdict `inconclusive`.
+
 ## What is still assumed
 
 The disk has room and lets the game write, a lock is free unless the room was ever refused one, and a name that `mkstemp` has just drawn is free.

@@ -56,14 +56,24 @@ bool RecordedIo::has_passed_breakpoint() const {
 }
 
 void RecordedIo::log(const Reading& reading) {
-  if (reading.path != ingame::kChangedConsoleSubject) return;
-  has_changed_console_ = true;
-  const auto rooms = state.answers.find(question_of(reading));
-  if (rooms != state.answers.end() && rooms->second.bytes == reading.answer) {
+  if (reading.path == ingame::kConsoleSubject) console_before_ = reading.answer;
+  if (reading.path == ingame::kChangedConsoleSubject) console_after_ = reading.answer;
+}
+
+// An older room logged only how each step began.
+void RecordedIo::compare_console() {
+  const auto rooms = [this](const char* subject, BytesView otherwise) {
+    const auto found = state.answers.find({ReadingKind::kFact, subject, 0, kStateFact});
+    return found != state.answers.end() ? found->second.bytes : otherwise;
+  };
+  const Bytes& own = console_after_.empty() ? console_before_ : console_after_;
+  if (own == rooms(ingame::kChangedConsoleSubject, rooms(ingame::kConsoleSubject, {}))) {
     other_settings_.erase(kConsoleSetting);
   } else {
-    other_settings_[kConsoleSetting] = XXH64(reading.answer.data(), reading.answer.size(), 0);
+    other_settings_[kConsoleSetting] = XXH64(own.data(), own.size(), 0);
   }
+  console_before_.clear();
+  console_after_.clear();
 }
 
 // Any other game has its variables and its working folder in its world.
@@ -77,9 +87,7 @@ void RecordedIo::compare_engines_settings(const FileChanges::Digests& own) {
 }
 
 void RecordedIo::end_step() {
-  if (!std::exchange(has_changed_console_, false) &&
-      state.answers.contains({ReadingKind::kFact, ingame::kChangedConsoleSubject, 0, kStateFact}))
-    other_settings_[kConsoleSetting] = 0;
+  compare_console();
   const FileChanges::Digests own = state.changes.take();
   if (state.held_files) compare_engines_settings(own);
   state.changes.note_departures(own, std::exchange(live_changes_, {}));

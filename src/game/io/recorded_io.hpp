@@ -38,11 +38,12 @@ class RecordedIo : public IoSource {
 
  private:
   int64_t answer_in_other_turns(const CallRule& rule, const IoCall& call);
+  void compare_console();
   void compare_engines_settings(const FileChanges::Digests& own);
   std::vector<uint64_t> other_turns_of(const char* path) const;
 
   std::map<std::string, uint64_t> other_settings_;
-  bool has_changed_console_ = false;  // In this step.
+  Bytes console_before_, console_after_;  // As this step would have logged them.
   std::set<std::string> made_unlogged_;
   Bytes recorded_;
   FileChanges::Digests live_changes_;

@@ -29,7 +29,6 @@ struct Formats {
 
   bool operator==(const Formats&) const = default;
 };
-constexpr const char* kSubject = "its console";
 
 Formats first_formats, formats_before_step;
 bool has_streams = false;
@@ -111,12 +110,13 @@ void carry_console_formats() {
   if (call != Call::kStep) return;
   if (std::exchange(is_restored, false)) {
     Formats logged = first_formats;
-    ask_loader(Request::kRecallState, kSubject, 0, &logged, sizeof logged);
+    ask_loader(Request::kRecallState, kConsoleSubject, 0, &logged, sizeof logged);
     set_formats(logged);
   }
   formats_before_step = formats_now();
   if (formats_before_step != first_formats)
-    ask_loader(Request::kLogState, kSubject, 0, &formats_before_step, sizeof formats_before_step);
+    ask_loader(Request::kLogState, kConsoleSubject, 0, &formats_before_step,
+               sizeof formats_before_step);
 }
 
 void log_changed_console_formats() {

@@ -88,7 +88,8 @@ enum class Fact : uint8_t {
   kNames = 9,  // Not asked: see game/io/folder_names.hpp.
 };
 
-// For kLogState: the standard streams' formats after a step that has changed them.
+// For kLogState: the standard streams' formats before a step, and after one that changed them.
+constexpr const char* kConsoleSubject = "its console";
 constexpr const char* kChangedConsoleSubject = "its changed console";
 
 // The answer if a re-run asks for what the live room did not. No errno is that large.

@@ -8,6 +8,7 @@
 
 #include "base/files.hpp"
 #include "base/limits.hpp"
+#include "base/text.hpp"
 #include "game/io/game_io.hpp"
 #include "game/loader/game.hpp"
 #include "rerun/process/absent_chunks.hpp"
@@ -113,6 +114,8 @@ class Child {
     }
     answer_.set_unrecorded_call(game_->take_unrecorded_call().value_or(""));
     if (const char* const obstacle = game_->obstacle()) answer_.set_obstacle(obstacle);
+    for (const auto& [name, digest] : game_->io().other_settings())
+      (*answer_.mutable_other_settings())[printable(name)] = digest;
     describe_step(order);
     return true;
   }

@@ -13,7 +13,8 @@ struct Stop {
 
   Kind kind;
   Step step;
-  std::string how;  // Completes "the game ...", and names the step.
+  std::string how;             // Completes "the game ...", and names the step.
+  bool lacks_reading = false;  // It diverged by asking for what the live room did not.
 };
 
 // Thrown to a caller that only wanted the world, and caught by one that reports on builds.

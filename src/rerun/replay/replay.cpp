@@ -155,7 +155,10 @@ void Replay::advance() {
   } catch (const Unrecorded& unrecorded) {
     if (!options_.verify) throw;
     if (!next_record().messages) throw PastLiveRoomsDeath(unrecorded);
-    throw Stopped({Stop::Kind::kDiverged, step_ + 1, unrecorded.what_it_does()});
+    throw Stopped({.kind = Stop::Kind::kDiverged,
+                   .step = step_ + 1,
+                   .how = unrecorded.what_it_does(),
+                   .lacks_reading = true});
   }
   was_played_ = true;
   opening_.log_cursor.forget_before(step_);

@@ -47,7 +47,7 @@ Step last_step_like_live_room(const Occasion& occasion, const PatchedStart& star
                    &start.patched.library);
     while (!patched.at_end()) {
       patched.advance();
-      if (!patched.record().hash) break;
+      if (!patched.record().hash || !patched.answer().other_settings().empty()) break;
       on_step(patched);
       agreed = patched.step();
       if (trial.progress) trial.progress(agreed, trial.steps);
@@ -125,6 +125,12 @@ PatchRun run_patch(Recording& recording, const Trial& trial, StageTimes& stage_t
   alone.player = trial.player.silent();
   // It hashes every step, and so names the first. If it passes, only the restoring was unfaithful.
   Report plain = run_plain(recording, alone, stage_times);
+  if (plain.verdict() != Verdict::kDiverged && plain.checkpoint_step == Step(0) &&
+      trial.steps.first != Step(0)) {
+    Trial whole = trial;  // An engine that owns its memory could not be restored.
+    whole.steps.first = Step(0);
+    return run_patch(recording, whole, stage_times);
+  }
   return {plain.verdict() == Verdict::kDiverged ? std::move(plain) : std::move(run.report)};
 }
 

@@ -121,7 +121,8 @@ class PatchedPair {
     if (!patched_.replay || step == stalled_step_) return false;
     const StepRecord& live = patched_.replay->record();
     const Answer& answer = patched_.replay->answer();
-    return live.hash == StateHash{answer.hash()} && live.messages == MessageDigest{answer.digest()};
+    return live.hash == StateHash{answer.hash()} &&
+           live.messages == MessageDigest{answer.digest()} && answer.other_settings().empty();
   }
 
   bool has_played_enough(Step step) const {
@@ -180,6 +181,7 @@ class PatchedPair {
       report_.first_byte_difference = step;
       values_.emplace(*original_.replay, *patched_.replay, start_.comparing, report_);
     }
+    if (step == trial_.steps.last) note_other_setting(step);
     std::vector<types::Difference> found;
     if (const auto message = other_message()) found.push_back(*message);
     if (values_) {
@@ -189,6 +191,23 @@ class PatchedPair {
     }
     if (const auto result = report_.first_difference ? std::nullopt : other_result_of_check())
       report_.first_difference = {step, {*result}};
+  }
+
+  // Such a setting is outside the world, so no hash covers it.
+  void note_other_setting(Step step) {
+    const auto& originals = original_.replay->answer().other_settings();
+    for (const auto& [name, digest] : patched_.replay->answer().other_settings()) {
+      if (report_.possible_difference || (originals.contains(name) && originals.at(name) == digest))
+        continue;
+      report_.possible_difference = {
+          step,
+          {Doubt::Kind::kSetting,
+           fmt::format(
+               "after step {} {} is not as in the original, which later steps may depend on.", step,
+               printable(name)),
+           "Nothing else differs in these steps. Put that setting back, or change it in a patch of "
+           "its own."}};
+    }
   }
 
   std::optional<types::Difference> other_message() {

@@ -1,5 +1,6 @@
 #include "rerun/trial/plain_run.hpp"
 
+#include "rerun/trial/patch_method.hpp"
 #include "rerun/trial/runner.hpp"
 
 namespace tickrec::rerun {
@@ -25,6 +26,20 @@ void play(Recording& recording, Runner& original, Report& report) {
   }
 }
 
+Report finish(Recording& recording, Runner& original, StageTimes& stage_times) {
+  const Trial& trial = original.trial;
+  Report report = blank_report(recording, trial.steps);
+  report.checkpoint_step = original.replay->checkpoint_step();
+  stage_times.end("restore");
+  while (original.replay && original.replay->step() < trial.steps.first)
+    advance_original(original, recording);
+  stage_times.end("catch_up");
+  play(recording, original, report);
+  stage_times.end("play");
+  report.original = original.side();
+  return report;
+}
+
 // Nothing if it diverged after a short cut. A game that keeps state outside its world, or hands the
 // world to the system, can do so for that reason alone.
 std::optional<Report> run(Recording& recording, const Trial& trial, StageTimes& stage_times,
@@ -39,22 +54,30 @@ std::optional<Report> run(Recording& recording, const Trial& trial, StageTimes& 
                     .uses_spare_cores = is_quick && trial.jobs > 1,
                     .restoring = is_quick && !watch ? Restoring::kOnDemand : Restoring::kWhole});
   const bool took_short_cut = original.replay->is_paged() || original.replay->is_segmented();
-  Report report = blank_report(recording, trial.steps);
-  report.checkpoint_step = original.replay->checkpoint_step();
-  stage_times.end("restore");
-  while (original.replay && original.replay->step() < trial.steps.first)
-    advance_original(original, recording);
-  stage_times.end("catch_up");
-  play(recording, original, report);
-  stage_times.end("play");
-  report.original = original.side();
+  Report report = finish(recording, original, stage_times);
   if (took_short_cut && report.verdict() == Verdict::kDiverged) return std::nullopt;
   return report;
 }
 
-}  // namespace
+// The statics of an engine that owns its memory are not restored, so it may read again what the
+// room read long before. One that plays the whole session does not. Nothing if it cannot, or
+// diverges too.
+std::optional<Report> run_new_engine(Recording& recording, const Trial& trial,
+                                     StageTimes& stage_times) {
+  const StepRange all{Step(0), trial.steps.last};
+  if (!recording.session().parent_session().empty() || !recording.reaches(all)) return std::nullopt;
+  Snapshot start = recorded_at(recording, all, trial);
+  if (!start.program->definition().owns_its_memory) return std::nullopt;
+  start.world = nullptr;
+  start.seed = recording.session().seed();
+  Runner original(trial);
+  original.replay.emplace(recording.session(), std::move(start), trial.steps,
+                          ReplayOptions{.player = trial.player, .watch = trial.check.has_value()});
+  Report report = finish(recording, original, stage_times);
+  return report.verdict() != Verdict::kDiverged ? std::optional(std::move(report)) : std::nullopt;
+}
 
-Report run_plain(Recording& recording, const Trial& trial, StageTimes& stage_times) {
+Report run_restored(Recording& recording, const Trial& trial, StageTimes& stage_times) {
   try {
     if (!trial.hash_from_scratch) {
       if (auto report = run(recording, trial, stage_times, Way::kQuick)) return *std::move(report);
@@ -63,6 +86,14 @@ Report run_plain(Recording& recording, const Trial& trial, StageTimes& stage_tim
     stage_times.end("restore");
   }
   return run(recording, trial, stage_times, Way::kPlain).value();
+}
+
+}  // namespace
+
+Report run_plain(Recording& recording, const Trial& trial, StageTimes& stage_times) {
+  Report report = run_restored(recording, trial, stage_times);
+  if (report.verdict() != Verdict::kDiverged || !report.original.stop->lacks_reading) return report;
+  return run_new_engine(recording, trial, stage_times).value_or(std::move(report));
 }
 
 }  // namespace tickrec::rerun

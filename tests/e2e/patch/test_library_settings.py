@@ -48,16 +48,31 @@ def test_a_setting_counts_once_the_game_reads_it(shop, case):
     assert report["verdict"] in ("differs", "inconclusive"), report
 
 
-@pytest.mark.parametrize("case", ["variable", "locale", pytest.param(
-    "format", marks=pytest.mark.xfail(strict=True, reason="a console's format is not compared"))])
+@pytest.mark.parametrize("case", ["variable", "locale", "format"])
 def test_a_setting_that_nothing_reads_yet_is_noticed(shop, case):
     assert try_setting(shop, SETTINGS[case][0], "1")["verdict"] != "identical"
 
 
-@pytest.mark.xfail(strict=True, reason="such an engine's world does not list its settings")
 def test_so_is_that_of_an_engine_that_owns_its_memory(shop):
     game = engine("", 'if (n == 80) setenv("HARD", "0", 1);', "#include <cstdlib>")
-    assert shop.try_patch(game, '"0"', '"1"')["verdict"] != "identical"
+    report = shop.try_patch(game, '"0"', '"1"', options=["--tickrec-own-memory"])
+    assert report["verdict"] == "inconclusive" and "$HARD" in report["reason"]
+
+
+def test_a_debug_print_counts_only_if_it_leaves_another_format(shop):
+    printed = "if (n == 80) std::cout << std::setprecision(2) << 0.5"
+    assert "format" in try_step(shop, "/**/", "/**/", f"{printed};")["reason"]
+    report = try_step(shop, "/**/", "/**/", f"{printed} << std::setprecision(6);")
+    assert report["verdict"] == "identical"
+
+
+def test_a_loggers_format_is_not_put_down_to_the_patch(shop, monkeypatch):
+    monkeypatch.setitem(shop.env, "LIVE", "1")
+    game = world("int sum = 0;", """
+        if (tickrec::OutsideWorld outside; n == 70 && getenv("LIVE")) std::cout << std::hex;
+        if (n == 80) std::cout.precision(3);
+        sum += 2 * n;""", headers=["cstdlib", "iostream"])
+    assert shop.try_patch(game, "2 * n", "n + n")["verdict"] == "identical"
 
 
 POINT = """struct Point : std::numpunct<char> {
@@ -91,8 +106,7 @@ def test_the_setting_is_named(shop, step, edit, told):
     ("if (n == 80) { SET(A, 1) SET(B, 2) }", ("SET(A, 1) SET(B, 2)", "SET(B, 2) SET(A, 1)")),
     ("if (n == 10) USE(',') /**/", ("/**/", "std::ostringstream() << 1.5 * n;")),
     ("/**/", ("/**/", "auto old = USE(',') std::locale::global(old);")),
-    ("/**/", ("/**/", "if (n == 80) std::cout << std::fixed << std::setprecision(2) << 0.5;")),
-], ids=["order", "cache", "put_back", "debug_print"])
+], ids=["order", "cache", "put_back"])
 def test_what_leaves_the_same_settings_is_no_difference(shop, step, edit):
     assert try_step(shop, step, *edit)["verdict"] in ("identical", "equivalent")
 

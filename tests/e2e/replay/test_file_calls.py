@@ -107,10 +107,14 @@ def test_constructors_act_on_the_disk_once(desk):
     expect_no_difference(desk, room, game("opener"), "--from", 0)
 
 
-@pytest.mark.parametrize("habit", ["", "header", pytest.param("whole", marks=pytest.mark.xfail(
-    strict=True, reason="a restored engine reads over 30 kB that the room read long before"))])
+@pytest.mark.parametrize("habit", ["", "header"])
 def test_an_engine_that_owns_its_memory_may_keep_files_open(desk, habit):
     expect_exact_rerun(desk, desk.record(habit, game("hermit")))
+
+
+def test_one_that_reads_much_of_them_again_is_played_from_step_0(desk):
+    report = desk.json("rerun", desk.record("whole", game("hermit")).file)
+    assert (report["verdict"], report["checkpoint_step"]) == ("identical", 0)
 
 
 @pytest.mark.parametrize("folder", ["logs/", "logs/new/"])

@@ -59,8 +59,7 @@ def test_an_engines_patch_that_draws_one_more_number_differs(shop, edit, verdict
 
 @pytest.mark.parametrize("question", [
     'atoi(getenv("LEVEL"))', 'getenv("UNSET") == nullptr', "std::thread::hardware_concurrency()",
-    "getpid()", f"{NOW} > 0", pytest.param('access("rules", F_OK)', marks=ASKS_AGAIN),
-    pytest.param("(arc4random(), 1)", marks=ASKS_AGAIN)],
+    "getpid()", f"{NOW} > 0", 'access("rules", F_OK)', "arc4random()"],
     ids=["variable", "unset", "cores", "id", "clock", "file", "random"])
 def test_an_engines_static_may_ask_the_machine(shop, question):
     source = engine("", f"static const int answer = {question}; drops = {{answer}};", INCLUDES)
@@ -68,6 +67,19 @@ def test_an_engines_static_may_ask_the_machine(shop, question):
     file = shop.play(shop.build(source, options=OWN_MEMORY), 300, lead=50)
     shop.env["LEVEL"] = "4"
     expect_exact_rerun(shop, file)
+
+
+LAZY = engine("", 'static const int answer = access("rules", F_OK); drops = {answer};', INCLUDES)
+
+
+def test_such_an_engine_can_be_patched(shop):
+    report = shop.try_patch(LAZY, "{answer}", "{answer + (n >= 70)}", options=OWN_MEMORY)
+    assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 70)
+
+
+@ASKS_AGAIN
+def test_and_inspected(shop):
+    shop.tickrec("inspect", shop.play(shop.build(LAZY, options=OWN_MEMORY), 300, lead=50))
 
 
 def test_an_engine_that_asks_in_each_step_has_that_steps_answer(shop):
