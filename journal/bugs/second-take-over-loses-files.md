@@ -13,7 +13,6 @@ Still open. Cures for the first and fourth were tried and undone. The others wer
 
 - Two hard links get a copy each. A third link to the copy, named by the original's inode, cured a change in place. But a write that truncates, and a second take-over, still missed the other name, and the count of links went wrong where it is right today.
 - A file that was open at the marked step is opened again by its path, when it is first used. By then that may lead to another file, or to none. For the runtime to use each open file before a rename would add readings that older marks lack, and their patches would get no verdict.
-- A reader is found by the path that opened it, so after a `chdir` one with a relative path stays on the original when its folder is renamed. A model tester found that, and no cure was tried.
 - `..` may mean what lies beside the new server's folder, or beside the old one's, so its copy goes by the new one's path. To go by the old one's cured a file that was there, but not a new one, and `absolute("../a")` then no longer found the game's own change. `canonical` joins such a path to the new folder's, and then finds nothing there.
 - The start folder and one that the game entered have one stand-in, as the manual says, so namesakes in the two share a copy.
 

@@ -32,6 +32,11 @@ bool leads_to(const std::string& path, const Fd& file) {
          named.st_dev == opened.st_dev && named.st_ino == opened.st_ino;
 }
 
+std::string path_of(const Fd& file) {
+  std::error_code unknown;
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file.get()), unknown);
+}
+
 bool is_plain_file(const std::string& path) {
   struct stat found{};
   return lstat(path.c_str(), &found) == 0 && S_ISREG(found.st_mode);
@@ -176,10 +181,8 @@ void MachineFiles::follow(const char* path, const Handle& file) {
 std::optional<std::string> MachineFiles::new_path_of(const char* path, const Handle& folder) {
   const Fd& fd = opened_.at(folder.slot).fd;
   if (!fd || leads_to(former_.to_read(path), fd)) return std::nullopt;
-  std::error_code unknown;
-  const auto found =
-      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd.get()), unknown);
-  return leads_to(found, fd) ? std::optional(found.string()) : std::nullopt;
+  const std::string found = path_of(fd);
+  return leads_to(found, fd) ? std::optional(found) : std::nullopt;
 }
 
 MachineFiles::Result MachineFiles::change_mode(const char* path, const Handle* file,
@@ -210,8 +213,11 @@ MachineFiles::Result MachineFiles::rename(const char* path, const char* new_path
   // Any file that is open may lie below it, and so get a copy now.
   std::map<std::string, std::string> originals{{path, former_.to_read(path)}};
   for (const Opened& opened : opened_) {
-    if (opened.fd && former_.is_in_use())
-      originals.emplace(opened.path, former_.to_read(opened.path.c_str()));
+    if (!opened.fd || !former_.is_in_use()) continue;
+    originals.emplace(opened.path, former_.to_read(opened.path.c_str()));
+    // The working folder may have changed since it was opened.
+    const std::string whole = path_of(opened.fd);
+    originals.emplace(whole, former_.to_read(whole.c_str()));
   }
   const std::string from = former_.to_write(path, kAllBelow);
   for (const auto& [name, before] : originals) {

@@ -34,13 +34,11 @@ ReadingLog::Sink ReadingLog::sink_to(Bytes& readings, size_t most_bytes) {
 }
 
 ReadingLog::InUse::InUse(ReadingLog& log) : log_(log) {
-  while (log_.pack_results_ != nullptr && log_.is_in_use_.test_and_set()) sched_yield();
+  while (log_.is_in_use_.test_and_set()) sched_yield();
   log_.take_back_unfinished_results();
 }
 
-ReadingLog::InUse::~InUse() {
-  if (log_.pack_results_ != nullptr) log_.is_in_use_.clear();
-}
+ReadingLog::InUse::~InUse() { log_.is_in_use_.clear(); }
 
 ReadingLog::ReadingLog() { unfinished_results_.reserve(kShortReadingBytes); }
 

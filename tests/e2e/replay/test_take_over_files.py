@@ -408,13 +408,18 @@ def test_a_take_over_may_return_to_an_earlier_ones_folder(shop, monkeypatch, fir
      'std::fstream("a") << "b"; std::fstream(home + "/a") << "t"; say(all("a"))'),
     ('home = fs::current_path().parent_path(), put("../a")',
      'std::fstream("../a") << "b"; say(all(home + "/a"))'),
-    ('put("../a")', 'std::error_code bad; fs::canonical("../a", bad); say(bad ? "no" : "bold")'),
-    ('put("d/a"), put("x/a")', """char text[9] = {};
+    ('put("../a")', 'std::error_code bad; fs::canonical("../a", bad); say(bad ? "no" : "bold")')],
+    ids=["hard_link", "replaced", "namesakes", "above", "canonical"])
+def test_a_copy_is_the_same_file_by_every_name(shop, monkeypatch, first, later):
+    assert found_after_taking_over(shop, monkeypatch, '""', first, later) == "bold"
+
+
+def test_a_reader_follows_its_file_whatever_the_working_folder(shop, monkeypatch):
+    later = """char text[9] = {};
         const int reader = open("d/a", O_RDONLY);
         chdir("x"), rename("../d", "../e"), std::fstream("../e/a") << "b";
-        pread(reader, text, 8, 0), say(text)""")],
-    ids=["hard_link", "replaced", "namesakes", "above", "canonical", "left_behind"])
-def test_a_copy_is_the_same_file_by_every_name(shop, monkeypatch, first, later):
+        pread(reader, text, 8, 0), say(text)"""
+    first = 'put("d/a"), put("x/a")'
     assert found_after_taking_over(shop, monkeypatch, '""', first, later) == "bold"
 
 
