@@ -17,6 +17,14 @@ the 20 minutes of log before the window. A file that was older still, or that an
 
 A row with no `simulate` function ends the play, so a new call denies by default.
 
+The tick thread's processor time for a step, in three runs each at a load of 100. The last row is the cost of the next section's listing.
+
+| A step that | ff0cc037 | Now |
+|---|--:|--:|
+| Does nothing | 20 to 22 µs | 21 to 24 µs |
+| Reads 150,000 lines with `fgets` | 15 to 20 ms | 14 to 15 ms |
+| Renames a save in a folder of 500 names | 110 to 130 µs | 240 to 270 µs |
+
 ## Denying by default
 
 The earlier fix had rejected this, since no fix could then be proved for a game that writes numbered saves: nothing in a recording said that `save-0042` was free.
