@@ -182,45 +182,45 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
-- [A false "Differs" if a reordered base is reached before its subclass](base-reached-first.md): **open**
-- [A patch that tests a new field of a dead value for one number can be proved](made-up-field-of-a-dead-value.md): **open**
-- [A pointer to `fire<5>` passes for one to `fire<3>`](pointer-to-another-instance.md): **open**
+- [A false "Differs" if a reordered base is reached before its subclass](base-reached-first.md)
+- [A patch that tests a new field of a dead value for one number can be proved](made-up-field-of-a-dead-value.md)
+- [A pointer to `fire<5>` passes for one to `fire<3>`](pointer-to-another-instance.md)
 - [In a check, a pointer to a wide text is unequal to that text](pointer-to-wide-text-in-a-check.md)
 - [A gateway on the smaller side of a split shows what has since changed](smaller-side-shows-old-facts.md): **open**
-- [What a union's other member left behind is a difference](union-stale-bytes.md): **open**
+- [What a union's other member left behind is a difference](union-stale-bytes.md)
 - [A widening that was never acknowledged shows as its mark's window](unsaved-widening-is-shown.md): **open**
-- [A change in a block that only an offset leads to could be missed](block-behind-an-offset.md): **partly fixed**
-- [A patch that only puts a bug off, or makes it far rarer, is proved](bug-put-off.md): **partly fixed**
+- [A change in a block that only an offset leads to could be missed](block-behind-an-offset.md)
+- [A patch that only puts a bug off, or makes it far rarer, is proved](bug-put-off.md)
 - [State that a callback writes was taken for a constant](callback-writes-missed.md): **partly fixed**
 - [A misspelt name of an enum's value is unequal in silence](check-misspelt-enumerator.md)
 - [A check ordered two enums by the alphabet](check-orders-enums-by-alphabet.md)
 - [`tostring` of a pointer gave its target's contents](check-pointer-text-is-no-path.md)
 - [Static members of a counted class template are paired by their number](counted-static-members.md): **partly fixed**
-- [A difference or a crash that only the hand-over caused was put down to the patch](difference-that-the-hand-over-made.md): **partly fixed**
+- [A difference or a crash that only the hand-over caused was put down to the patch](difference-that-the-hand-over-made.md)
 - [A duration was taken for a position in the game's map](duration-key-taken-for-position.md)
-- [An array's end was taken for the raw memory that follows it](end-before-raw-memory.md): **partly fixed**
+- [An array's end was taken for the raw memory that follows it](end-before-raw-memory.md)
 - [A changed event in a queue was inconclusive if events have a pointer](event-queue-doubted.md): **partly fixed**
 - [A kept Lua function was not seen to be stale if its code lived on elsewhere](kept-function-from-a-changed-slot.md): **partly fixed**
 - [What a library keeps for the game is not all compared](library-settings-not-compared.md): **partly fixed**
 - [A mark whose copies were all destroyed was no longer listed once the gateways restarted](lists-that-mislead.md): **partly fixed**
 - [Following a script's writes missed a moving variable, and took reads for writes](lua-writes-followed-too-far.md): **partly fixed**
-- [A pointer to a new constant was taken for the end of the one before it](new-constant-taken-for-an-end.md): **partly fixed**
+- [A pointer to a new constant was taken for the end of the one before it](new-constant-taken-for-an-end.md)
 - [A look-up opened a widened mark with an earlier window](new-registrar-hides-a-widening.md): **partly fixed**
-- [A pointer to the member after an array was taken for that array's end](next-member-taken-for-an-end.md): **partly fixed**
-- [A game that orders by address made a scratch allocation a difference](ordered-by-address.md): **partly fixed**
-- [A patch may use the result of a call that the original throws away](patch-uses-originals-call.md): **partly fixed**
+- [A pointer to the member after an array was taken for that array's end](next-member-taken-for-an-end.md)
+- [A game that orders by address made a scratch allocation a difference](ordered-by-address.md)
+- [A patch may use the result of a call that the original throws away](patch-uses-originals-call.md)
 - [A proof's plays took a file from before the window not to be there](plays-forget-older-files.md)
 - [A proof's plays met files and locks that were not there](plays-meet-guards-that-are-not-there.md): **partly fixed**
 - [A proof waived its play from step 0 if that was cut short](proof-waives-step-0.md): **partly fixed**
 - [A patch that only adds a comment was proved, since a reload changed which function is which](reload-changes-function-identity.md): **partly fixed**
 - [A comment was proved, since a reload changed the order of `pairs()`](reload-changes-order.md): **partly fixed**
 - [A script's state that is set by an index passed for a constant](reload-resets-by-index.md): **partly fixed**
-- [A number whose meaning a patch changes was a difference](renumbered-define.md): **partly fixed**
+- [A number whose meaning a patch changes was a difference](renumbered-define.md)
 - [Half a fix was proved if the bug could also come by a slower way](slower-way-hides-a-trigger.md): **partly fixed**
 - [A changed static was missed if it was first used at or after the first difference](static-first-used-after-the-fix.md): **partly fixed**
-- [A reshaped struct differs if its bytes are kept in a string or in wider numbers](struct-copied-into-text.md): **partly fixed**
-- [A hash table keyed by a union, a variant, an optional or a container was paired by its order](table-keys-paired-by-order.md): **partly fixed**
-- [A tag in a typed pointer to zeros was not seen](tag-in-typed-pointer.md): **partly fixed**
+- [A reshaped struct differs if its bytes are kept in a string or in wider numbers](struct-copied-into-text.md)
+- [A hash table keyed by a union, a variant, an optional or a container was paired by its order](table-keys-paired-by-order.md)
+- [A tag in a typed pointer to zeros was not seen](tag-in-typed-pointer.md)
 - [A wide literal was known by its first letter](wide-literal-known-by-first-letter.md): **partly fixed**
 - [A hang's fix was no longer proved once its mark was widened](widened-hang-not-reproduced.md): **partly fixed**
 - [An aliasing shared_ptr undid --ignore](alias-undoes-ignore.md)
@@ -493,11 +493,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An engine's steady clock can go back in a room that is opened from a `world_file`](engine-clock-goes-back.md): **open**
 - [A heavy step goes unhashed if the room has no idle time after it](heavy-steps-go-unhashed.md): **open**
 - [A step that reads over 48 MiB cannot be marked, and a room's later crashes get no mark](large-read-is-a-gap.md): **open**
-- [Many patches get no verdict on a mark after 20 minutes](no-verdict-on-late-marks.md): **open**
+- [Many patches get no verdict on a mark after 20 minutes](no-verdict-on-late-marks.md)
 - [An import that a room of e554561 allowed ends a proof's plays](older-room-allowed-unseen-call.md): **open**
 - [A game's own way to join is still repeated if the failing step has one](own-join-in-the-failing-step.md): **open**
 - [A game's own way to leave is still repeated if the failing step has one](own-leave-fails-later.md): **open**
-- [Other padding in an array behind a plain pointer hides a later difference](padding-hides-a-difference.md): **open**
+- [Other padding in an array behind a plain pointer hides a later difference](padding-hides-a-difference.md)
 - [Searches stayed slow after a fleet's faults had ended](searches-slow-after-overload.md): **open**
 - [`status` does not warn of a worker that cannot be called](unreachable-worker-no-warning.md): **open**
 - [What a client drops is listed nowhere if it never reaches the uplink again](unreached-client-drops-unlisted.md): **open**
@@ -512,7 +512,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A press is refused as "share full" while the shares are under 80% full in all](share-full-with-room-elsewhere.md): **partly fixed**
 - [A room that took over found its files cut short, missing or read-only](take-over-copies-are-not-whole.md): **partly fixed**
 - [A room that took over from a read-only folder could write nothing](take-over-from-read-only-folder.md): **partly fixed**
-- [A root with spare room in its block could not be handed over once any struct changed](zeros-after-the-root.md): **partly fixed**
+- [A root with spare room in its block could not be handed over once any struct changed](zeros-after-the-root.md)
 - [A room that restarted on its forwarded port never got a frame or a screenshot](advertised-port-taken-for-good.md)
 - [The manual's alerts on the share stayed quiet while every F8 was refused](alerts-quiet-while-f8-refused.md)
 - [A game with a zeroed global that is aligned to 64 KiB could not open a room](aligned-global-refused.md)

@@ -1,5 +1,5 @@
 # A false "Differs" if a reordered base is reached before its subclass
-Kind: verdict. State: open.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester.
 
@@ -12,3 +12,5 @@ Kind: verdict. State: open.
 **Cost.** None.
 
 **Test.** `test_a_base_that_is_reached_before_its_subclass_may_be_reordered` in `tests/e2e/patch/test_sharing.py`, which is expected to fail.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). A pointer now agrees with a base that was reached before its subclass.

@@ -1,5 +1,5 @@
 # A change in a block that only an offset leads to could be missed
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** the project itself, which listed it as a limit. A model tester then showed it.
 
@@ -22,3 +22,5 @@ swap shows only once the game reads them.
 **Test.** `tests/e2e/patch/test_compared_state.py::test_data_that_looks_like_an_address_does_not_hide_a_block`, seen to fail
 without the fix. So were `test_blocks_behind_offsets_that_swap_contents_are_noticed` and
 `test_equal_offsets_from_other_places_lead_to_the_same_contents`, whose case `scaled` is expected to fail.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). Unreached blocks in other places are no longer taken for the same leaks.

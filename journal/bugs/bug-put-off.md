@@ -1,5 +1,5 @@
 # A patch that only puts a bug off, or makes it far rarer, is proved
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** the project's own sets of patches, and again by two model testers.
 
@@ -27,3 +27,5 @@ whether a patched step can reach the failure is whether a program reaches a line
 **Test.** `tests/e2e/checks/test_other_plays.py::test_a_patch_that_cures_the_bug_only_in_a_rooms_first_hours_is_not_proved` and
 `test_a_patch_that_counts_its_cures_must_have_no_limit`, whose false fixes were seen to be proved before. The two after them are
 expected to fail.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). No finite set of plays can rule out the rest, so a proof now claims only those that it played.

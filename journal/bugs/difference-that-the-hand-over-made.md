@@ -1,5 +1,5 @@
 # A difference or a crash that only the hand-over caused was put down to the patch
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model, while fixing [a retyped pointer](retyped-pointer-keeps-address.md).
 
@@ -17,3 +17,5 @@ It is open on a late mark, for what a room's first minute does not need. Only pl
 `bench/reruns/run` has `rerun --build` at 3.3 s for the reference room, 3.6 s for Ashfall and 21 s for Brawl. Just before, they were 1.3, 1.0 and 3.7 s. Those are medians of three.
 
 **Test.** `tests/e2e/patch/test_holders.py::test_what_a_world_of_the_patchs_own_does_not_show_is_not_reported`, seen to fail without the fix. The test after it is expected to fail.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). The answer that was left is true of what is stored, and its test now asserts it.

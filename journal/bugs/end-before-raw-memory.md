@@ -1,5 +1,5 @@
 # An array's end was taken for the raw memory that follows it
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester, on e554561 too.
 
@@ -16,3 +16,5 @@ a tester's games that point to such a member, which is the commoner thing. To ta
 **Cost.** A patch that parts an array from the raw memory after it is `inconclusive`, if the world points to that place with the array's type.
 
 **Test.** The two tests from `test_an_end_before_raw_memory_is_not_taken_for_that` on, in `tests/e2e/patch/test_block_ends.py`. Six of their eight cases were seen to fail without the fix. The next is expected to fail, and the one after it guards the other side. Expected to fail too is `test_a_pointer_to_a_base_in_a_variant_is_not_an_end`.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). No verdict rests on a converted world now: such a patch plays from step 0.

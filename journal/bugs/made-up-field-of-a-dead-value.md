@@ -1,5 +1,5 @@
 # A patch that tests a new field of a dead value for one number can be proved
-Kind: verdict. State: open.
+Kind: verdict. State: fixed.
 
 **Found by** a model, while fixing [a related bug](new-string-field-cures-a-stale-index.md).
 
@@ -14,3 +14,5 @@ comes after the patch has departed for another reason. A learnt first value woul
 **Cost.** None.
 
 **Test.** `test_a_new_field_of_a_dead_value_fixes_no_crash_by_being_zero[equal]` in `tests/e2e/patch/test_vanishing_crashes.py`, expected to fail.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). No verdict rests on a converted world now: such a patch plays from step 0.

@@ -1,5 +1,5 @@
 # A pointer to a new constant was taken for the end of the one before it
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester.
 
@@ -21,3 +21,5 @@ That it was in the table a step before would not tell them apart either: so is a
 If the cursor got there before the window, the answer is a false "Differs", as in e554561. The hand-over moves the cursor with the constant that followed, and the play from step 0, which would show that up, is now in doubt.
 
 **Test.** `test_a_new_constant_is_not_taken_for_the_end_of_the_last` in `tests/e2e/patch/test_block_ends.py`, seen to fail without the fix. Its case `end_before_padding`, `test_nor_is_it_beside_a_pointer_to_the_last_table`, `test_a_cursor_that_has_run_to_its_tables_end_is_not_in_doubt` and `test_nor_does_it_differ_if_it_got_there_before_the_window` are expected to fail.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). A graft keeps every address, so an end and a new constant never meet.

@@ -1,5 +1,5 @@
 # A pointer to the member after an array was taken for that array's end
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester, as a regression from [the fix for end pointers](end-pointer-followed.md).
 
@@ -15,3 +15,5 @@ So a swap of a true header's fields is `inconclusive`. Its block has the bytes t
 **Cost.** An end that is also the start of such a value goes with that value, as it did before. A `char*` to a member after an array of `char` can be `inconclusive` on a late mark.
 
 **Test.** The four tests from `test_a_pointer_to_the_next_member_is_not_taken_for_an_end` on, in `tests/e2e/patch/test_block_ends.py`, seen to fail without the fixes. The last is of [a cursor](cursor-in-constant-table.md). `test_the_fields_of_a_header_that_ends_in_one_byte_may_change_places` is expected to fail.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). No verdict rests on a converted world now: such a patch plays from step 0.

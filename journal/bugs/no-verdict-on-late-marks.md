@@ -1,5 +1,5 @@
 # Many patches get no verdict on a mark after 20 minutes
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** the project's own bench of verdicts.
 
@@ -20,3 +20,5 @@ see `widened-byte-array` and `new-field-takes-removed-ones-value`.
 
 **Test.** `tests/e2e/patch/test_guessed_types.py::test_a_patch_with_new_state_gets_a_verdict_on_a_late_mark`, expected to
 fail.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). No verdict rests on a converted world now: such a patch plays from step 0.

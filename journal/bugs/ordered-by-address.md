@@ -1,5 +1,5 @@
 # A game that orders by address made a scratch allocation a difference
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** the project itself, which listed it as a limit. A model tester then showed it.
 
@@ -16,3 +16,5 @@ can do better: in the test's `sorted` case, a patch that really spawns the two e
 
 **Test.** `tests/e2e/patch/test_false_differences.py::test_an_order_by_address_settles_nothing`, seen to fail without the fix.
 The case `sorted` is expected to fail.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). The answer that was left is true of what is stored, and its test now asserts it.

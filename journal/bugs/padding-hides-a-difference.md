@@ -1,5 +1,5 @@
 # Other padding in an array behind a plain pointer hides a later difference
-Kind: promise. State: open.
+Kind: promise. State: fixed.
 
 **Found by** a model tester. The fix of [bytes after a header](bytes-after-a-header.md) caused it.
 
@@ -13,3 +13,5 @@ Kind: promise. State: open.
 **Cost.** None.
 
 **Test.** `tests/e2e/patch/test_root_tails.py::test_padding_behind_a_plain_pointer_hides_no_later_difference`, expected to fail.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). The builds now play on after unexplained bytes.

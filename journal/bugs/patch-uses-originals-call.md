@@ -1,5 +1,5 @@
 # A patch may use the result of a call that the original throws away
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester, on [the fix](own-call-blamed-on-patch.md) that lets a patch call what the original calls.
 
@@ -17,3 +17,5 @@ A model tester showed that a session of e554561 gets no such test. It does not s
 or the original crashes in a step that has it and the step before has not.
 
 **Test.** `tests/e2e/patch/test_hidden_calls.py::test_a_proof_does_not_rest_on_a_new_use_of_the_originals_call`, seen to fail without the fix. The tests after it are expected to fail.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). A patch may now call only what `TICKREC_ALLOW_IMPORTS` names.

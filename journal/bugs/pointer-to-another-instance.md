@@ -1,5 +1,5 @@
 # A pointer to `fire<5>` passes for one to `fire<3>`
-Kind: verdict. State: open.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester.
 
@@ -13,3 +13,5 @@ As it is, the patch counts as an edit of that function, which shows in the step 
 **Cost.** None.
 
 **Test.** `test_a_pointer_to_another_instance_of_a_template_is_not_the_same` in `tests/e2e/patch/test_block_ends.py`, which is expected to fail.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). Two instances of a function template are no longer paired.

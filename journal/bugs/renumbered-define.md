@@ -1,5 +1,5 @@
 # A number whose meaning a patch changes was a difference
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** the project itself, which listed it as a limit. A model tester then showed it.
 
@@ -20,3 +20,5 @@ inconclusive.
 
 **Test.** `tests/e2e/patch/test_false_differences.py::test_a_renumbered_name_settles_nothing`,
 the test after it, and `test_a_duration_in_another_unit_settles_nothing`, seen to fail without the fix. The case `alone` is expected to fail.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). The answer that was left is true of what is stored, and its test now asserts it.

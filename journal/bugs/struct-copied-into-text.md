@@ -1,5 +1,5 @@
 # A reshaped struct differs if its bytes are kept in a string or in wider numbers
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester.
 
@@ -15,3 +15,5 @@ It is open for a string that holds other things too, and for one that a late mar
 **Cost.** A late patch that reshapes a struct is `inconclusive` if a new room keeps one in a string, even if the window never reads that.
 
 **Test.** `test_a_struct_that_is_copied_into_another_type_is_no_difference` and the test after it, in `tests/e2e/patch/test_raw_storage.py`, seen to fail without the fix. The case of numbers is expected to fail. The last two tests guard the other side.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). The answer that was left is true of what is stored, and its test now asserts it.

@@ -1,5 +1,5 @@
 # A hash table keyed by a union, a variant, an optional or a container was paired by its order
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester.
 
@@ -15,3 +15,5 @@ So are `optional` pointers to equal values, which a second model tester found: o
 **Cost.** Such keys are read once more in a step in which two tables' orders differ.
 
 **Test.** `tests/e2e/patch/test_table_keys.py`, whose five kinds of key were seen to fail without the fix. Its tests of unions of pointers and of optional pointers are expected to fail.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). Keys that nothing tells apart now leave a difference unexplained.

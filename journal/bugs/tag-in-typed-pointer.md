@@ -1,5 +1,5 @@
 # A tag in a typed pointer to zeros was not seen
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester.
 
@@ -13,3 +13,5 @@ Kind: verdict. State: partly fixed.
 That has no fix: a patch that only moves the untagged value by one more byte, as a bump allocator may, leaves the same word and the same zeros.
 
 **Test.** `tests/e2e/patch/test_tagged_pointers.py`, seen to fail without the fix. Its last test is expected to fail.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). Another place in an arena is now unexplained.

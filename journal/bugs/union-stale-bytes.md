@@ -1,5 +1,5 @@
 # What a union's other member left behind is a difference
-Kind: verdict. State: open.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester.
 
@@ -12,3 +12,5 @@ Kind: verdict. State: open.
 **Cost.** None.
 
 **Test.** `tests/e2e/patch/test_false_differences.py::test_what_a_unions_other_member_left_behind_is_no_difference` is expected to fail.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). The answer that was left is true of what is stored, and its test now asserts it.

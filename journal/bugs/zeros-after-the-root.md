@@ -1,5 +1,5 @@
 # A root with spare room in its block could not be handed over once any struct changed
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 **Found by** a model tester. The fix of [what follows the root](root-tail-not-compared.md) caused it.
 
@@ -14,3 +14,5 @@ To let a root with an empty array grow where its block has no spare byte was bui
 **Cost.** One more pass over the world in a hand-over of such a root.
 
 **Test.** `tests/e2e/patch/test_root_tails.py::test_zeros_after_the_root_do_not_hinder_a_new_order`, seen to fail without the fix. The next guards the other side, and the one after it is expected to fail.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). No verdict rests on a converted world now: such a patch plays from step 0.

@@ -227,6 +227,11 @@ bool Relocation::are_alike(uint64_t original, uint64_t patched, const WorldView&
         !original_.file().from(original).starts_with(theirs))
       return false;
   }
+  // A new constant may lie where a table ends. Only a pointer's type can tell which it means.
+  if (const elf::Symbol* const theirs = patched_.file().symbol_at(patched);
+      theirs != nullptr && original_.file().symbol_at(original) == nullptr &&
+      original_.literal_at(original).value_or("").empty() && is_new(*theirs))
+    return false;
   if (std::ranges::count(candidates(original), patched) > 0) return true;
   const std::optional<std::string_view> literal = original_.literal_at(original);
   if (!literal) return original == patched && candidates(original).empty();
