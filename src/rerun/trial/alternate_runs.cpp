@@ -124,6 +124,12 @@ class Plays {
     lanes_.resize(std::min<uint64_t>({trial.jobs, kPlaysInRound, fitting}), builds_);
   }
 
+  // Whether a play met the recorded inputs so many times, and a second more, before it ended.
+  bool got_through(const Ending& ending, uint64_t laps) const {
+    return ending.kind == kFinished ||
+           (ending.kind == kCutShort && ending.step > past_the_bug_ + (laps - 1) * window_.steps);
+  }
+
   void add_other_rooms(Recording& recording) {
     const Step end = std::min(steps_.last, Step(kNewRoomSeconds * session_.steps_per_second()));
     if (auto log = read_first_steps(recording, end)) new_room_ = {*std::move(log), end.number()};
@@ -316,8 +322,7 @@ class Plays {
   // original must fail at that repeat too, and the kind must not be one that sets the bug off: to
   // fail at its second use is just what half a fix does.
   Result try_long_play(Contenders& lane, size_t number, Meanings meanings) const {
-    Result result =
-        try_patch(lane, long_play(number, meanings), Excuse::kStopInThatStep, window_.steps);
+    Result result = try_patch(lane, long_play(number, meanings), Excuse::kStopInThatStep);
     if (!result.patched.is_failure()) return result;
     OwnStays& taken = meanings.stays;
     taken.joins = own_stays_.joins;
@@ -348,7 +353,7 @@ class Plays {
       if (count_of(leave, play) + 1 < count_of(leave, without.play)) return without;
     }
     Result with = try_long_play(lane, number, std::move(meanings));
-    return with.patched.kind == kFinished ? with : without;
+    return got_through(with.patched, 2) ? with : without;
   }
 
   // A player who has left may linger, and a later repeat may come after the bug. So several are
@@ -378,13 +383,8 @@ class Plays {
             session_.seed() + number};
   }
 
-  // It counts as finished once it is `more_steps` past the bug and the recording.
-  Result try_patch(Contenders& lane, const Play& play, Excuse excuse,
-                   uint64_t more_steps = 0) const {
-    Ending ending = run(lane.patched, play);
-    // One that ends while it still has recorded inputs to play may not have met the bug yet.
-    if (ending.kind == kCutShort && !play.seed && ending.step > past_the_bug_ + more_steps)
-      ending.kind = kFinished;
+  Result try_patch(Contenders& lane, const Play& play, Excuse excuse) const {
+    const Ending ending = run(lane.patched, play);
     const bool may_be_the_bug = is_a_crash_ && ending.step != play.records.front().step;
     if (ending.kind == kStopped && !may_be_the_bug && excuse != Excuse::kNone) {
       const Ending theirs =
@@ -512,7 +512,6 @@ OtherPlays play_rounds(Plays& plays, Step first, Search search) {
         found.failure = {patched, std::move(result.play), first};
         return found;
       }
-      found.steps += patched.steps_passed;
       if (patched.kind == kCutShort) ++found.cut_short, found.last_cut_short = patched;
       if (patched.kind != kFinished) continue;
       ++found.finished;
@@ -533,15 +532,18 @@ void play_last_round(Recording& recording, Plays& plays, Step first, OtherPlays&
   if (std::ranges::any_of(results, &Ending::is_failure, &Result::patched) &&
       plays.learn_own_stays(recording))
     results = plays.last_round();
-  if (const Ending& recorded = results.front().patched; recorded.kind == kCutShort)
+  if (const Ending& recorded = results.front().patched;
+      recorded.kind == kCutShort && !plays.got_through(recorded, 1))
     found.cut_short_too_soon = recorded;
-  for (const Result& result : results) found.steps += result.patched.steps_passed;
+  found.cut_short_after =
+      std::ranges::count(results, kCutShort, [](const Result& one) { return one.patched.kind; });
   found.count_after = std::ranges::count_if(std::span(results).subspan(1), [](const Result& one) {
     return one.patched.kind == kFinished && one.patched.steps_passed > 0;
   });
   const auto long_plays = std::span(results).subspan(1, kLongPlays);
-  if (std::ranges::all_of(long_plays,
-                          [](const Result& one) { return one.patched.kind == kCutShort; })) {
+  if (std::ranges::all_of(long_plays, [&](const Result& one) {
+        return one.patched.kind == kCutShort && !plays.got_through(one.patched, 2);
+      })) {
     found.cut_short_too_soon = long_plays.front().patched;
   }
   const auto failed = std::ranges::find_if(results, &Ending::is_failure, &Result::patched);

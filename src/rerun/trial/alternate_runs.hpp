@@ -18,10 +18,10 @@ struct OtherPlays {
   size_t finished = 0;     // By the patch.
   size_t count = 0;        // Those of them in which it was put to the test, and passed.
   size_t count_after = 0;  // The same of the long and the delayed plays.
-  uint64_t steps = 0;      // That the patch has passed, in these plays and in those that follow.
   // These show nothing, since they wanted what the live room did not read. In any others, both
   // builds stopped.
   size_t cut_short = 0;
+  size_t cut_short_after = 0;
   Ending last_cut_short;
   // If that is so just after the bug on the recorded inputs, or early in every long play.
   std::optional<Ending> cut_short_too_soon;

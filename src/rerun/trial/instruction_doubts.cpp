@@ -68,10 +68,10 @@ std::optional<Doubt> doubt_older_sdk(const Occasion& occasion, Step departure) {
   if (!occasion.has_older_patch() ||
       occasion.recorded.program->file().section(ingame::kPlacesSection) == nullptr)
     return std::nullopt;
-  const Doubt doubt{kProcessorReading,
-                    "an older tickrec built the patch, so it cannot be given what rdtsc and the "
-                    "like gave the live room.",
-                    "Build it with the tickrec that built the original."};
+  Doubt doubt{kProcessorReading,
+              "an older tickrec built the patch, so it cannot be given what rdtsc and the "
+              "like gave the live room.",
+              "Build it with the tickrec that built the original."};
   if (departure == Step(0)) return doubt;
   PlayerOptions player = occasion.trial.player.silent();
   player.still_step = departure;

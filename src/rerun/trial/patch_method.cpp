@@ -15,7 +15,7 @@ constexpr PatchMethod kMethods[] = {start_by_graft, start_in_cached_world, start
 Snapshot restore_beside(const types::Program& patched, Recording& recording, const Trial& trial,
                         Step& checkpoint_step) {
   // If the types are damaged, whoever needs them finds that out again.
-  const auto reading = std::async(std::launch::async, [&] { patched.types(); });
+  [[maybe_unused]] const auto reading = std::async(std::launch::async, [&] { patched.types(); });
   return recorded_at(recording, trial.steps, trial, &checkpoint_step);
 }
 

@@ -207,7 +207,7 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, PatchRun run,
                     fmt::format("{}, of which the original failed {}.", fixed, plays.escapes)};
   }
   report.proof->plays_passed = passed;
-  report.proof->plays_cut_short = plays.cut_short;
+  report.proof->plays_cut_short = plays.cut_short + plays.cut_short_after;
   return {std::move(run), plays.failure.has_value(), plays.passes_from_step_0 == false,
           plays.failure};
 }

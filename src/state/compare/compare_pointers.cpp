@@ -141,7 +141,9 @@ bool are_ends_of(Walk& walk, const elf::Symbol& before, const Match* pointer, ui
     const Type* type = type_of_symbol_at(builds, side, values[side]);
     return type != nullptr && starts_with(*type, *target->types[side]);
   };
-  return std::ranges::none_of(kSides, fits_next) || is_in_range_over(walk, address, before);
+  const bool is_next_new = next[kPatched] != nullptr && builds.relocation().is_new(*next[kPatched]);
+  return std::ranges::none_of(kSides, fits_next) ||
+         (!is_next_new && is_in_range_over(walk, address, before));
 }
 
 // They are unequal, and the builds have the same addresses. So they lead to two things, though one

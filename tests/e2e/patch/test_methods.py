@@ -136,3 +136,15 @@ def test_a_proof_prints_the_window_first_and_claims_only_what_it_played(shop, fi
     assert plays >= 48 and lines[-1] == (
         f"Fixed: the recorded failure of step 80 is gone, and the patch passed {plays} other "
         "plays.")
+
+
+def test_a_play_that_wants_something_unrecorded_is_not_counted(shop):
+    def plays(step):
+        game = "#include <cstdio>\n" + edited(GAME, "/* count */",
+                                              f'if (n == {step} && fopen("level", "r")) hp = 0;')
+        original, fix = shop.build_all(game, edited(game, "-= 200", "-= 1"))
+        proof = shop.prove(shop.play(original, 100, lead=50), fix, *shop.check("expect(w.hp > 0)"))
+        assert proof["verdict"] == "proved"
+        return proof["plays_passed"], proof["plays_cut_short"]
+    passed, cut_short = plays(999_999)
+    assert cut_short == 0 and plays(2000) == (passed - 4, 4)  # Only the long plays get there.
