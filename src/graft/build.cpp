@@ -134,6 +134,12 @@ std::vector<const elf::Symbol*> Patch::symbols_of(PieceId id) const {
   return symbols_in(piece(id).address, piece(id).size);
 }
 
+bool Patch::is_catch_stub(PieceId id) const {
+  return region(id) == Region::kWorld && symbols_of(id).empty() &&
+         std::ranges::all_of(users_of(id),
+                             [&](PieceId user) { return region(user) == Region::kFrames; });
+}
+
 std::optional<PieceId> Patch::piece_at(uint64_t address) const {
   const auto after = by_address_.upper_bound(address);
   if (after != by_address_.begin() && piece(std::prev(after)->second).holds(address))

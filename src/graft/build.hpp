@@ -90,6 +90,8 @@ class Patch : public Build {
   // The pieces that refer to it.
   const std::vector<PieceId>& users_of(PieceId id) const { return users_[id]; }
   std::vector<const elf::Symbol*> symbols_of(PieceId id) const;
+  // Clang keeps a pointer to each type that a file catches among its globals, with no name.
+  bool is_catch_stub(PieceId id) const;
   // The one that holds `address`, or the literal that starts there.
   std::optional<PieceId> piece_at(uint64_t address) const;
   // Where a pointer, a jump or a `lea` leads.

@@ -8,6 +8,15 @@ std::optional<PieceId> piece_named(const Patch& patch, std::string_view name) {
   return symbol != nullptr ? patch.piece_at(symbol->address) : std::nullopt;
 }
 
+// It may be of a later release than the recorded build's, but does the same for a game.
+bool is_runtimes(const Patch& patch, PieceId id) {
+  return std::ranges::any_of(patch.symbols_of(id), [](const elf::Symbol* symbol) {
+    return symbol->name.starts_with("__wrap_") ||
+           symbol->name.find("7tickrec6ingame") != BytesView::npos ||
+           (symbol->name.starts_with("tickrec_") && !symbol->name.starts_with("tickrec_asset"));
+  });
+}
+
 }  // namespace
 
 Changes::Changes(const Placement& placement)
@@ -24,7 +33,7 @@ Changes::Changes(const Placement& placement)
   while (!affected.empty()) {
     const PieceId id = affected.back();
     affected.pop_back();
-    if (is_affected_[id]) continue;
+    if (is_affected_[id] || is_runtimes(patch_, id)) continue;
     is_affected_[id] = true;
     for (const PieceId user : patch_.users_of(id)) {
       const Region region = patch_.region(user);
@@ -70,15 +79,16 @@ std::vector<PieceId> Changes::set_up_functions() const {
 
 bool Changes::may_affect_step_0() const {
   if (are_none_) return false;
-  // The dynamic loader makes the references to what a game exports, so they are not among these.
-  const bool exports_more = std::ranges::any_of(patch_.loaded_words(), [](const auto& word) {
-    return word.second.symbol.starts_with("exported_") || word.second.type == R_X86_64_IRELATIVE;
-  });
-  if (exports_more || patch_.program().definition().owns_its_memory ||
-      placement_.is_changed(*definition_) || patch_.symbols_of(*definition_).size() != 1)
+  if (patch_.program().definition().owns_its_memory || placement_.is_changed(*definition_) ||
+      patch_.symbols_of(*definition_).size() != 1)
     return true;
   std::vector<PieceId> roots = set_up_functions();
   if (const auto runtime = piece_named(patch_, "tickrec_enter")) roots.push_back(*runtime);
+  for (const auto& [place, word] : patch_.loaded_words()) {  // The table lacks these references.
+    if (word.type == R_X86_64_IRELATIVE) return true;
+    if (!word.symbol.starts_with("exported_")) continue;
+    if (const auto exported = piece_named(patch_, word.symbol)) roots.push_back(*exported);
+  }
   const std::vector<bool> is_reached = patch_.reached_from(
       roots, [&](const elf::Reference& reference) { return reference.target != definition_; });
   for (PieceId id = 0; id < patch_.piece_count(); ++id) {

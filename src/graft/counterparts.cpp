@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <set>
-#include <tuple>
+#include <unordered_set>
 
 namespace tickrec::graft {
 namespace {
@@ -11,8 +11,13 @@ using Symbols = std::vector<const elf::Symbol*>;
 
 constexpr std::string_view kDigits = "0123456789";
 
+// In a build that is grafted itself, a function's entry comes first, and stands for it.
 Symbols symbols_of(const Build& build) {
-  return build.symbols_in(ingame::kLibraryAddress, ingame::kWorldLimitAddress);
+  Symbols symbols = build.symbols_in(ingame::kLibraryAddress, ingame::kWorldLimitAddress);
+  std::unordered_set<uint32_t> numbers;
+  std::erase_if(symbols,
+                [&](const elf::Symbol* symbol) { return !numbers.insert(symbol->number).second; });
+  return symbols;
 }
 
 // C's statics have only their own names, so the debug information says whose they are.
@@ -26,6 +31,14 @@ std::string function_of(const Build& build, const elf::Symbol& symbol) {
 
 std::string stem_of(std::string_view name) {
   name = name.substr(0, std::min(name.find(".lto_priv."), name.find(".llvm.")));
+  // A function's second static of one name ends in "_0", and its twelfth in "__10_".
+  if (name.starts_with("_ZZ") || name.starts_with("_ZGVZ")) {
+    const std::string_view plain =
+        name.substr(0, name.ends_with('_') ? name.rfind("__") : name.rfind('_'));
+    if (name.find_first_not_of("_0123456789", plain.size()) == name.npos &&
+        elf::demangle(plain) == elf::demangle(name))
+      name = plain;
+  }
   const size_t lambda = name.find("Ul");
   std::string stem;
   for (size_t at = 0; at < name.size();) {

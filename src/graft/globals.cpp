@@ -95,7 +95,8 @@ void check_globals(const Placement& placement, const Changes& changes, bool afre
                    Findings& findings) {
   const Patch& patch = placement.patch();
   for (PieceId id = 0; id < patch.piece_count(); ++id) {
-    if (patch.region(id) != Region::kWorld || !placement.is_changed(id)) continue;
+    if (patch.region(id) != Region::kWorld || !placement.is_changed(id) || patch.is_catch_stub(id))
+      continue;
     if (placement.home(id) == 0) {
       check_homeless(placement, changes, id, afresh, findings);
       continue;

@@ -6,6 +6,7 @@
 #include "graft/globals.hpp"
 #include "graft/initialisers.hpp"
 #include "graft/layouts.hpp"
+#include "graft/numbered_statics.hpp"
 #include "graft/parked.hpp"
 #include "graft/relinker.hpp"
 #include "graft/retired.hpp"
@@ -73,6 +74,7 @@ Graft::Parts::Parts(const types::Program& recorded_program, const types::Program
   // With the same code and constants, other names for the same bytes make no difference.
   if (changes_anything) {
     check_layouts(*placement, findings);
+    check_numbered_statics(*placement, findings);
     check_table_orders(*placement, changes, findings);
     check_initialisers(*placement, changes, findings);
     find_retired_symbols(*placement, findings);

@@ -20,7 +20,7 @@ struct Flag {
   bool is(const cs_x86_op& operand, const Instruction& instruction) const {
     if (operand.type != X86_OP_MEM || instruction.id == X86_INS_LEA) return false;
     if (symbol.kind != elf::Symbol::Kind::kThreadLocal)
-      return operand.mem.base == X86_REG_RIP && instruction.target == symbol.address;
+      return instruction.variable == symbol.address;
     // Code finds its address, or that of its block, at run time. Other bytes may look the same.
     return operand.size == 1 && operand.mem.base != X86_REG_RSP &&
            operand.mem.index == X86_REG_INVALID &&
@@ -31,9 +31,7 @@ struct Flag {
                                [&](const cs_x86_op& operand) { return is(operand, instruction); });
   }
   bool is_written_by(const Instruction& instruction) const {
-    return !instruction.operands.empty() && is(instruction.operands.front(), instruction) &&
-           instruction.flow == Flow::kNext && instruction.id != X86_INS_CMP &&
-           instruction.id != X86_INS_TEST && instruction.id != X86_INS_PUSH;
+    return instruction.writes_first_operand() && is(instruction.operands.front(), instruction);
   }
 };
 
@@ -79,6 +77,8 @@ std::vector<Passage> initialisers_in(Disassembly& code, const Functions& functio
            (types::is_guard(flag.symbol) && one->callee.ends_with("__cxa_guard_acquire"));
   };
   std::vector<Passage> found;
+  for (const elf::Symbol* function : functions)
+    code.between(function->address, function->address + function->size);
   for (const elf::Symbol* function : functions) {
     for (const Instruction* load :
          code.between(function->address, function->address + function->size)) {

@@ -21,6 +21,10 @@ Difference between_enums(const Type& before, const Type& after) {
   for (const auto& [name, number] : before.enumerators) {
     if (const auto now = numbers.find(name); now != numbers.end() && now->second != number)
       return fmt::format("{} was {}, and is {}", name, number, now->second);
+    const std::string* const heir =
+        numbers.contains(name) ? nullptr : after.enumerator_name(number);
+    if (heir != nullptr && before.enumerator_value(*heir) == nullptr)
+      return fmt::format("{} takes the place of {}", *heir, name);
   }
   return std::nullopt;
 }
@@ -29,19 +33,23 @@ Difference between_fields(const Type& before, const Type& after) {
   const auto is_alike = [](const Field& one, const Field& other) {
     return one.name == other.name && one.offset == other.offset;
   };
+  const auto name_of = [](const Field& field) {
+    return field.name.empty() ? "an unnamed member" : "the field " + field.name;
+  };
   const auto [old, now] = std::ranges::mismatch(before.fields, after.fields, is_alike);
   if (now != after.fields.end() &&
       (old == before.fields.end() || before.field(now->name) == nullptr))
-    return fmt::format("it adds the field {}", now->name);
+    return fmt::format("it adds {}", name_of(*now));
   if (old == before.fields.end()) return std::nullopt;
-  return fmt::format("it {} the field {}", after.field(old->name) == nullptr ? "removes" : "moves",
-                     old->name);
+  return fmt::format("it {} {}", after.field(old->name) == nullptr ? "removes" : "moves",
+                     name_of(*old));
 }
 
 // Each of the game's records is compared by itself, so a comparison stops where it meets another.
 class Shapes {
  public:
-  Shapes(const Catalogue& before, const Catalogue& after) : before_(before), after_(after) {}
+  Shapes(const Catalogue& before, const Catalogue& after, bool may_change_arrays)
+      : before_(before), after_(after), may_change_arrays_(may_change_arrays) {}
 
   Difference between(const Type& before, const Type& after) {
     Pairs seen;
@@ -83,7 +91,7 @@ class Shapes {
            before_.records().count(before.name) == 1 && after_.records().count(after.name) == 1;
   }
 
-  static Difference at_top(const Type& before, const Type& after) {
+  Difference at_top(const Type& before, const Type& after) const {
     if (before.kind == after.kind) {
       if (Difference found = between_fields(before, after)) return found;
       if (Difference found = between_enums(before, after)) return found;
@@ -100,6 +108,8 @@ class Shapes {
         before.keeps_hashes != after.keeps_hashes || before.place_in_node != after.place_in_node ||
         before.virtual_bases.size() != after.virtual_bases.size())
       return "it stores the value in another way";
+    if (may_change_arrays_ && is_trivial(before) != is_trivial(after))
+      return "only one build gives it a destructor, which changes how new[] lays it out";
     if (before.ordering != after.ordering || before.has_equal_keys != after.has_equal_keys)
       return "it orders the keys in another way";
     for (const Field& base : before.bases) {
@@ -117,11 +127,13 @@ class Shapes {
   }
 
   const Catalogue &before_, &after_;
+  const bool may_change_arrays_;
   Pairs same_;
 };
 
 void check_records(const Catalogue& before, const Catalogue& after, Shapes& shapes,
                    Findings& findings) {
+  std::map<std::string_view, std::string> changed;
   std::vector<const Type*> added;
   for (const auto& [name, type] : after.records()) {
     if (!before.records().contains(name)) added.push_back(type);
@@ -147,7 +159,15 @@ void check_records(const Catalogue& before, const Catalogue& after, Shapes& shap
       found = shapes.between(*type, *candidate);
       if (!found) break;
     }
-    if (found) findings.obstacles.push_back(other_layout(name, *found));
+    if (found) changed.emplace(name, *found);
+  }
+  // A template's instance is not worth naming beside its argument.
+  for (const auto& [name, difference] : changed) {
+    const std::string_view arguments = name.substr(std::min(name.find('<'), name.size()));
+    if (std::ranges::none_of(changed, [&](const auto& other) {
+          return arguments.find(other.first) != arguments.npos;
+        }))
+      findings.obstacles.push_back(other_layout(name, difference));
   }
 }
 
@@ -197,24 +217,39 @@ Difference between_vtables(const Placement& placement, const elf::Symbol& old,
   return std::nullopt;
 }
 
+bool changes_a_use_of_array_new(const Placement& placement) {
+  const Patch& patch = placement.patch();
+  return std::ranges::any_of(patch.file().symbols(), [&](const elf::Symbol& symbol) {
+    if (symbol.name.find("_Zna") == BytesView::npos &&
+        symbol.name.find("_ZdaPv") == BytesView::npos)
+      return false;
+    const std::optional<PieceId> id = patch.piece_at(symbol.address);
+    return id && std::ranges::any_of(patch.users_of(*id),
+                                     [&](PieceId user) { return placement.is_changed(user); });
+  });
+}
+
 void check_symbols(const Placement& placement, Shapes& shapes, Findings& findings) {
   const types::Program &recorded = placement.recorded().program(),
                        &patched = placement.patch().program();
   for (const elf::Symbol& old : recorded.file().symbols()) {
     const elf::Symbol* const now = placement.counterparts().of(old);
-    if (now == nullptr) continue;
+    if (now == nullptr || (old.kind != elf::Symbol::Kind::kFunction && old.size != now->size))
+      continue;
     const auto *before = recorded.types().global(old), *after = patched.types().global(*now);
     const Type *held = recorded.types().callable_of(old),
                *holds = patched.types().callable_of(*now);
-    const Difference found =
-        before != nullptr && after != nullptr ? shapes.between_uses(*before->type, *after->type)
-        : held != nullptr && holds != nullptr ? shapes.between_uses(*held, *holds)
-        : types::is_vtable(old)               ? between_vtables(placement, old, *now)
-                                              : std::nullopt;
+    Difference found = before != nullptr && after != nullptr
+                           ? shapes.between_uses(*before->type, *after->type)
+                       : held != nullptr && holds != nullptr ? shapes.between_uses(*held, *holds)
+                       : types::is_vtable(old)               ? between_vtables(placement, old, *now)
+                                                             : std::nullopt;
+    if (!found && held != nullptr && holds != nullptr &&
+        recorded.types().is_kept_in_function(*held) != patched.types().is_kept_in_function(*holds))
+      found = "only one build keeps it on the heap";
     if (!found) continue;
     if (old.address >= ingame::kGlobalsAddress) {
-      if (old.size == now->size)
-        findings.obstacles.push_back(other_layout(recorded.path_of(old), *found));
+      findings.obstacles.push_back(other_layout(recorded.path_of(old), *found));
     } else {
       findings.if_pointed_to.push_back(
           {old.address, held != nullptr ? 1 : old.size,
@@ -238,7 +273,7 @@ void check_layouts(const Placement& placement, Findings& findings) {
          "Do not strip a game's library."});
     return;
   }
-  Shapes shapes(before, after);
+  Shapes shapes(before, after, changes_a_use_of_array_new(placement));
   check_records(before, after, shapes, findings);
   check_unnamed_enums(before, after, findings);
   check_symbols(placement, shapes, findings);

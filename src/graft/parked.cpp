@@ -10,7 +10,11 @@ namespace {
 constexpr uint64_t kWordBytes = 8;
 
 Obstacle parked_in(const elf::Symbol& function, std::string_view waiter) {
-  const std::string name = elf::demangle(function.name.substr(0, function.name.find('.')));
+  // GCC's name for a part of a coroutine has that of its frame as a parameter.
+  const size_t frame =
+      function.name.find(".Frame") != BytesView::npos ? function.name.find("PZ") : BytesView::npos;
+  const std::string name =
+      elf::demangle(function.name.substr(0, std::min(frame, function.name.find('.'))));
   return {Reason::kParkedCode, name,
           fmt::format("a {} waits inside {}, which the patch changes", waiter, name),
           "Make the change in a function that does not wait, and that is not inlined into one."};

@@ -26,6 +26,11 @@ struct Instruction {
   uint64_t target = 0;      // As Decoder has it.
   std::string_view callee;  // Of a direct call.
   std::vector<cs_x86_op> operands;
+  // The fixed address that its memory operand seems to have. Only between() finds one that comes
+  // by a register.
+  uint64_t variable = 0;
+
+  bool writes_first_operand() const;
 };
 
 // Instructions in the order in which their flow reaches them, which is the same however a compiler

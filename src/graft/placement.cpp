@@ -68,6 +68,7 @@ Placement::Placement(const Build& recorded, const Patch& patch, bool moves_all_c
       if (const elf::Symbol* old = counterparts_.of(*symbol)) claimed_.add(old->address, old->size);
     }
   }
+  claimed_by_name_ = claimed_;
   place_by_labels();
   place_by_references(all);
   place_by_references(place_renamed());
@@ -203,7 +204,9 @@ bool Placement::place_by_contents(PieceId id, uint64_t address) {
   const bool is_key = word != patch_.loaded_words().end() && word->second.type == R_X86_64_DTPMOD64;
   if (homes_[id] != 0 || is_named_[id] || (patch_.region(id) == Region::kTables && !is_key) ||
       recorded_.region_of(address, piece.size) != patch_.region(id) ||
-      claimed_.overlaps(address, piece.size) || !has_same_bytes(id, address))
+      (piece.kind == Piece::Kind::kLiteral ? claimed_by_name_ : claimed_)
+          .overlaps(address, piece.size) ||
+      !has_same_bytes(id, address))
     return false;
   if (piece.kind == Piece::Kind::kPlain) {
     const elf::Symbol* const around = recorded_.file().symbol_at(address);
@@ -327,11 +330,24 @@ void Placement::place_literals_of_changed_pieces() {
   for (PieceId id = 0; id < patch_.piece_count(); ++id) {
     if (homes_[id] != 0 && !is_changed_[id]) unchanged.add(homes_[id], patch_.piece(id).size);
   }
-  std::map<BytesView, std::set<uint64_t>> candidates;
+  std::map<BytesView, std::vector<uint64_t>> candidates;  // The likeliest first.
+  std::vector<uint64_t> rows_lead_to, stubs;
   const auto note = [&](uint64_t address) {
     if (recorded_.region_of(address) != Region::kConstants) return;
-    std::set<uint64_t>& alike = candidates[start_of_text(recorded_.file().from(address))];
-    if (alike.size() < kMostCandidates) alike.insert(address);
+    std::vector<uint64_t>& alike = candidates[start_of_text(recorded_.file().from(address))];
+    if (alike.size() < kMostCandidates && std::ranges::count(alike, address) == 0)
+      alike.push_back(address);
+  };
+  // Clang turns a table of texts into one of distances from itself.
+  const auto note_with_rows = [&](uint64_t table) {
+    constexpr uint64_t kMostTableBytes = 4096;
+    note(table);
+    for (ByteReader rows(recorded_.bytes(table, kMostTableBytes));
+         rows.rest().size() >= sizeof(int32_t);) {
+      const uint64_t text = table + rows.fixed<int32_t>();
+      if (text == table || recorded_.region_of(text) != Region::kConstants) break;
+      rows_lead_to.push_back(text);
+    }
   };
   uint64_t end = 0;
   for (const elf::Symbol* old :
@@ -345,17 +361,21 @@ void Placement::place_literals_of_changed_pieces() {
           {.address = old->address - kLeadBytes,
            .data = recorded_.bytes(old->address - kLeadBytes, kLeadBytes + bytes.size())},
           [&](const elf::Operand& operand) {
-            if (operand.is_lea) note(operand.target);
+            if (operand.is_lea) note_with_rows(operand.target);
           });
     }
   }
   for (const uint64_t word : recorded_.file().relocated_words()) {
     if (!unchanged.overlaps(word)) note(recorded_.field({}, word));
+    if (word >= ingame::kGlobalsAddress && !claimed_.overlaps(word)) stubs.push_back(word);
   }
+  std::ranges::for_each(rows_lead_to, note);
   for (PieceId id = 0; id < patch_.piece_count(); ++id) {
-    if (homes_[id] != 0 || patch_.region(id) != Region::kConstants) continue;
+    const bool is_stub = patch_.is_catch_stub(id);
+    if (homes_[id] != 0 || (patch_.region(id) != Region::kConstants && !is_stub)) continue;
     const Piece& piece = patch_.piece(id);
-    for (const uint64_t address : candidates[start_of_text(patch_.file().from(piece.address))]) {
+    for (const uint64_t address :
+         is_stub ? stubs : candidates[start_of_text(patch_.file().from(piece.address))]) {
       if (is_same(id, address) && place_by_contents(id, address)) is_changed_[id] = false;
     }
   }

@@ -64,6 +64,7 @@ class Placement {
   std::vector<bool> is_named_;  // One of its symbols has a counterpart.
   std::vector<bool> is_changed_;
   Ranges claimed_, kept_;
+  Ranges claimed_by_name_;  // Only these homes may get other bytes.
   std::map<uint64_t, uint64_t> entries_;
 };
 

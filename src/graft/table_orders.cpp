@@ -34,6 +34,28 @@ std::map<std::string, const Type*> tables_of(const types::Program& program) {
   return tables;
 }
 
+// A comparison of one instruction can leave no trace in the debug information. The searches of a
+// tree that it is inlined into do.
+void add_searches(Dwarf_Die entry, const Type& table, Disassembly& code,
+                  std::vector<Passage>& copies, int depth = 0) {
+  using namespace types::dwarf;
+  const std::string_view name = types::dwarf::name_of(entry), key = table.key().name;
+  if (name.starts_with("_M_get_insert_") || name == "_M_lower_bound") {
+    const std::string_view whole = linkage_name_of(origin_of(entry));
+    if (whole.find(table.ordering) == whole.npos ||
+        whole.find(key.substr(key.rfind(':') + 1)) == whole.npos)
+      return;
+    Passage copy;
+    Dwarf_Addr base = 0, begin = 0, end = 0;
+    for (ptrdiff_t next = 0; (next = dwarf_ranges(&entry, next, &base, &begin, &end)) > 0;)
+      std::ranges::copy(code.between(begin, end), std::back_inserter(copy));
+    if (!copy.empty()) copies.push_back(std::move(copy));
+  } else if (depth < kDeepestNesting) {
+    for_each_child(entry,
+                   [&](Dwarf_Die child) { add_searches(child, table, code, copies, depth + 1); });
+  }
+}
+
 // Wherever the compiler has inlined it.
 std::vector<Passage> copies_of_ordering(const types::DebugIndex& index, Disassembly& code,
                                         const Type& table) {
@@ -51,6 +73,8 @@ std::vector<Passage> copies_of_ordering(const types::DebugIndex& index, Disassem
     if (!copy.empty()) copies.push_back(std::move(copy));
     return copies.size() == kMostCopies;
   });
+  if (!copies.empty()) return copies;
+  for (const Dwarf_Die unit : index.units) add_searches(unit, table, code, copies);
   return copies;
 }
 

@@ -1,0 +1,1 @@
+tickrec_program(graft-player SOURCES player.cpp LINKS tickrec_graft)
