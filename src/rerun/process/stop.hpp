@@ -13,7 +13,8 @@ struct Stop {
 
   Kind kind;
   Step step;
-  std::string how;  // Completes "the game ...", and names the step.
+  std::string how;             // Completes "the game ...", and names the step.
+  bool lacks_reading = false;  // It diverged by asking for what the live room did not.
 };
 
 // Thrown to a caller that only wanted the world, and caught by one that reports on builds.
@@ -29,6 +30,12 @@ class Stopped : public Error {
   }
 
   Stop stop_;
+};
+
+// A build crashed, hung or gave up while it was loading or creating its world.
+class GameDidNotStart : public Error {
+ public:
+  explicit GameDidNotStart(const std::string& text) : Error(Cause::kRefused, text) {}
 };
 
 // A build has asked for a file or for random bytes that the live room did not read. That is no

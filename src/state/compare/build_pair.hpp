@@ -26,8 +26,11 @@ class BuildPair {
     bool is_closure = false;
   };
 
-  BuildPair(const Program& original, const Program& patched, MockChanges mocked = {});
+  BuildPair(const Program& original, const Program& patched);
   BuildPair(const BuildPair&) = delete;
+
+  // For a graft, which has each thing at the address that the original has it at.
+  void assume_same_addresses() { has_same_addresses_ = true; }
 
   const Program& program(Side side) const { return *programs_[side]; }
   const Catalogue& types(Side side) const { return *types_[side]; }
@@ -53,8 +56,6 @@ class BuildPair {
   // For values of the type `element` that were only inferred to fill a block: whether the patch
   // changes a type that the block may hold instead.
   bool may_be_taken_for(const Match& element, uint64_t block_bytes) const;
-  // The structs whose values a hand-over rebuilds.
-  MockChanges changed_structs() const;
 
   // Those in the world that both have, in the original's order.
   const std::vector<Global>& globals() const { return globals_; }
@@ -119,6 +120,7 @@ class BuildPair {
   std::optional<std::string> renumbering_;
   std::vector<RenumberedName> renumbered_names_;
   std::optional<bool> changes_save_;
+  bool has_same_addresses_ = false;
 };
 
 }  // namespace tickrec::types

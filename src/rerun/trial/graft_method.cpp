@@ -1,0 +1,133 @@
+#include "rerun/trial/graft_method.hpp"
+
+#include <future>
+
+#include "base/text.hpp"
+#include "graft/graft.hpp"
+#include "rerun/trial/script_method.hpp"
+#include "rerun/trial/side_by_side.hpp"
+#include "state/compare/renumbered_names.hpp"
+#include "state/scripts/swap.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+Obstacle obstacle_of(const graft::Obstacle& found) {
+  return {std::string(name_of(found.reason)), printable(found.subject), printable(found.what),
+          printable(found.advice)};
+}
+
+// Any integer of the world may hold such a number, which the patch would take for another name.
+void add_renumberings(const types::Program& base, const types::Program& patched,
+                      std::vector<Obstacle>& found) {
+  for (const auto& [name, numbers] : types::find_renumbered_names(base.types(), patched.types())) {
+    found.push_back(obstacle_of({graft::Reason::kLayout, name,
+                                 fmt::format("the patch renumbers {} from {} to {}", name,
+                                             numbers[types::kOriginal], numbers[types::kPatched]),
+                                 "Add new numbers last."}));
+  }
+}
+
+// Step 0 of the session, as that build makes it. Nothing if it cannot.
+std::future<std::optional<Snapshot>> open_room(const Bytes& library, Recording& recording,
+                                               const PlayerOptions& player) {
+  Snapshot room{.library = library,
+                .log_cursor = LogCursor({{.readings = recording.set_up_readings()}}),
+                .seed = recording.session().seed()};
+  const auto open = [session = recording.session(), player](Snapshot start) {
+    try {
+      return std::optional(Replay(session, std::move(start), {},
+                                  {.player = player.silent(), .watch = true, .verify = false})
+                               .snapshot());
+    } catch (const Unrecorded&) {
+      return std::optional<Snapshot>();
+    } catch (const Error& error) {
+      if (error.cause() != Cause::kRefused) throw;
+      return std::optional<Snapshot>();
+    }
+  };
+  return std::async(std::launch::async, open, std::move(room));
+}
+
+// Another script leaves other bytes, so the swap must give the values that loading it does.
+bool are_set_up_alike(const Snapshot& ours, const Snapshot& theirs, const Occasion& occasion) {
+  if (ours.hash == theirs.hash) return true;
+  if (!scripts::changes_assets(*ours.program, *occasion.patched)) return false;
+  const SwappedWorld swapped = swap_scripts_in(ours, occasion);
+  return swapped.obstacles.empty() &&
+         have_same_values(swapped.snapshot, theirs,
+                          {.ignored_paths = occasion.trial.ignored_paths});
+}
+
+// The code that ran before step 1 has left its work in the world, and will not run again. Gives the
+// step 0 that both builds make, or else adds an obstacle to `found`.
+std::optional<Snapshot> shared_step_0(const Bytes& base, const Bytes& grafted, Occasion& occasion,
+                                      std::vector<Obstacle>& found) {
+  auto opening = open_room(base, occasion.recording, occasion.trial.player);
+  const auto theirs = open_room(grafted, occasion.recording, occasion.patch_player).get();
+  auto ours = opening.get();
+  Obstacle obstacle = obstacle_of(graft::other_set_up());
+  if (!ours) {
+    obstacle.what = "the recorded build does not open its room again, so set-up cannot be compared";
+    obstacle.advice = "Find the cause with `tickrec doctor`.";
+  } else if (!theirs) {
+    obstacle.what = "the patched build cannot open a room as the recorded one did";
+  } else if (ours->messages == theirs->messages && are_set_up_alike(*ours, *theirs, occasion)) {
+    return ours;
+  }
+  found.push_back(std::move(obstacle));
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<PatchedStart> start_by_graft(Occasion& occasion) {
+  return graft_onto(occasion.recorded, occasion);
+}
+
+std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion) {
+  PatchedStart start = occasion.start(Method::kGraft, occasion.recorded, base);
+  start.comparing.had_same_bytes = start.has_recorded_world();
+  if (base.library == *occasion.trial.patched) return start;
+
+  const auto graft = std::make_shared<const graft::Graft>(
+      *base.program, *occasion.patched, graft::Options{.afresh = occasion.trial.player.afresh});
+  std::vector<Obstacle> found;
+  std::ranges::transform(graft->obstacles(), std::back_inserter(found), obstacle_of);
+  add_renumberings(*base.program, *occasion.patched, found);
+  std::optional<SwappedWorld> swapped;
+  if (scripts::changes_assets(*base.program, *occasion.patched)) {
+    swapped = swap_scripts_in(base, occasion);
+    found.insert(found.end(), swapped->obstacles.begin(), swapped->obstacles.end());
+  }
+  std::vector<graft::Obstacle> in_world = graft->obstacles_in(base.world->view());
+  // Step 0 vouches for the statics that were built by then.
+  const bool doubts_statics =
+      std::ranges::count(in_world, graft::Reason::kStaticSetUp, &graft::Obstacle::reason) > 0;
+  if (graft->obstacles().empty() &&
+      (swapped ? swapped->obstacles.empty() : graft->may_change_step_0() || doubts_statics)) {
+    const auto created = shared_step_0(base.library, graft->library(), occasion, found);
+    if (created && doubts_statics)
+      in_world = graft->obstacles_in(base.world->view(), created->world->view());
+  }
+  std::ranges::transform(in_world, std::back_inserter(found), obstacle_of);
+  for (const Obstacle& obstacle : found) occasion.note(obstacle);
+  if (!found.empty()) return std::nullopt;
+
+  if (swapped) {
+    start.method = Method::kScriptSwap;
+    start.patched = std::move(swapped->snapshot);
+    start.comparing.had_same_bytes = false;
+    if (base.world == occasion.recorded.world) start.comparing.lua_successors = swapped->successors;
+    start.notes = std::move(swapped->notes);
+    start.started_afresh = std::move(swapped->started_afresh);
+  }
+  start.patched.library = graft->library();
+  start.patched.program = std::make_shared<types::Program>(graft->library());
+  for (const std::string& path : graft->new_globals())
+    start.started_afresh.push_back(printable(path));
+  start.has_side_memory = !graft->new_globals().empty();
+  return start;
+}
+
+}  // namespace tickrec::rerun
