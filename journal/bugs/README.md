@@ -217,7 +217,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A script's state that is set by an index passed for a constant](reload-resets-by-index.md): **partly fixed**
 - [A number whose meaning a patch changes was a difference](renumbered-define.md): **partly fixed**
 - [Half a fix was proved if the bug could also come by a slower way](slower-way-hides-a-trigger.md): **partly fixed**
-- [A changed static was missed if it was first used at or after the first difference](static-first-used-after-the-fix.md): **partly fixed**
+- [A changed static was missed if it was first used at or after the first difference](static-first-used-after-the-fix.md): fixed
 - [A reshaped struct differs if its bytes are kept in a string or in wider numbers](struct-copied-into-text.md): **partly fixed**
 - [A hash table keyed by a union, a variant, an optional or a container was paired by its order](table-keys-paired-by-order.md): **partly fixed**
 - [A tag in a typed pointer to zeros was not seen](tag-in-typed-pointer.md): **partly fixed**

@@ -22,3 +22,6 @@ A table that is built from another static's state is doubted too, and now also i
 A changed static is still missed there if it is also state, as one that is filled under a flag is, if its own initialiser takes a reading, which the log has not, if it is `thread_local`, which was not tried, if only the patch reaches it and it is no such table, or if only a proof's other plays do.
 
 **Test.** `tests/e2e/patch/test_holders.py::test_a_static_that_is_first_used_after_the_fix_is_the_patchs_too`, seen to fail without the fix. So were `test_nor_is_one_that_is_not_const` and the three tests after it. The first one's last case is expected to fail, as are `test_a_changed_static_that_is_not_built_again_is_not_missed` and six cases of the last test in that file.
+
+**Since the graft.** No static is built again. [The graft](../graft-by-linking-again.md) compares the initialiser's code in the two builds, and
+a patch that may change one is played from step 0. That covers every case above, in `test_statics.py`.

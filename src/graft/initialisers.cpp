@@ -11,7 +11,8 @@ using Flow = Instruction::Flow;
 using Functions = std::set<const elf::Symbol*>;
 
 // A compiler may put other work between a test and its branch.
-constexpr int kMostInstructionsToBranch = 12;
+constexpr int kMostInstructionsInBlock = 24;
+constexpr size_t kMostSearchedFunctions = 64;
 
 // The variable that says whether an initialiser has run, in one build.
 struct Flag {
@@ -35,61 +36,75 @@ struct Flag {
   }
 };
 
-// The branch on whether what `load` reads is some fixed number.
-const Instruction* branch_after(Disassembly& code, const Instruction& load) {
-  bool has_test = false;
-  const Instruction* next = &load;
-  for (int left = kMostInstructionsToBranch; left > 0 && next->flow == Flow::kNext; --left) {
-    if (next->id == X86_INS_TEST || next->id == X86_INS_CMP)
-      has_test = next->id == X86_INS_TEST || next->operands.back().type == X86_OP_IMM;
+// The first instruction from there on that does not just go on to the next.
+const Instruction& end_of_block(Disassembly& code, uint64_t address) {
+  const Instruction* next = &code.at(address);
+  for (int left = kMostInstructionsInBlock; left > 0 && next->flow == Flow::kNext; --left)
     next = &code.at(next->end);
-  }
-  return has_test && (next->id == X86_INS_JE || next->id == X86_INS_JNE || next->id == X86_INS_JS ||
-                      next->id == X86_INS_JNS)
-             ? next
-             : nullptr;
+  return *next;
 }
 
-// What only that way from `branch` leads to, before the test comes again.
-Passage only_by_way_of(Disassembly& code, const Flag& flag, uint64_t way, uint64_t other_way) {
-  const auto is_test = [&](const Instruction& one) {
-    return flag.is_used_by(one) && !flag.is_written_by(one) && branch_after(code, one) != nullptr;
+// If `load` reads the flag, the branch on whether that is some fixed number.
+const Instruction* branch_on(Disassembly& code, const Flag& flag, const Instruction& load) {
+  if (!flag.is_used_by(load) || flag.is_written_by(load)) return nullptr;
+  const Instruction& branch = end_of_block(code, load.address);
+  bool has_test = false;
+  for (const Instruction* one = &load; one != &branch; one = &code.at(one->end)) {
+    if (one->id != X86_INS_TEST && one->id != X86_INS_CMP) continue;
+    has_test = (one->id == X86_INS_TEST || one->operands.back().type == X86_OP_IMM) &&
+               (one == &load || std::ranges::count(one->inputs(), load.result()) > 0);
+  }
+  constexpr std::array kBranches{X86_INS_JE, X86_INS_JNE, X86_INS_JS, X86_INS_JNS};
+  return has_test && std::ranges::count(kBranches, branch.id) > 0 ? &branch : nullptr;
+}
+
+// If that way acquires a guard at once, what lies between that and its release.
+Passage guarded_by_way_of(Disassembly& code, uint64_t way) {
+  const auto acquires = [](const Instruction& one) {
+    return one.callee.ends_with("__cxa_guard_acquire");
   };
-  const Passage others = code.from(
-      other_way, [&](const Instruction& one) { return one.address != way && !is_test(one); });
-  const std::set<const Instruction*> shared(others.begin(), others.end());
-  // A compiler may repeat what follows the initialiser, so a guard's release is a surer end.
-  int guards = 0;
-  return code.from(way, [&](const Instruction& one) {
-    if (one.callee.ends_with("__cxa_guard_acquire")) ++guards;
-    if (one.callee.ends_with("__cxa_guard_release") && --guards <= 0 &&
-        types::is_guard(flag.symbol))
-      return false;
-    return !shared.contains(&one) && !is_test(one);
+  const Instruction& call = end_of_block(code, way);
+  if (!acquires(call)) return {};
+  const Instruction& branch = end_of_block(code, call.end);
+  int guards = 1;  // The initialiser may build other statics.
+  return code.from(branch.id == X86_INS_JNE ? branch.target : branch.end,
+                   [&](const Instruction& one) {
+                     if (acquires(one)) ++guards;
+                     return !one.callee.ends_with("__cxa_guard_release") || --guards > 0;
+                   });
+}
+
+// What only that way leads to before the test comes again, if it sets the flag.
+Passage only_by_way_of(Disassembly& code, const Flag& flag, uint64_t way, uint64_t other_way) {
+  const Passage others = code.from(other_way, [&](const Instruction& one) {
+    return one.address != way && branch_on(code, flag, one) == nullptr;
   });
+  const std::set<const Instruction*> shared(others.begin(), others.end());
+  Passage passage = code.from(way, [&](const Instruction& one) {
+    return !shared.contains(&one) && branch_on(code, flag, one) == nullptr;
+  });
+  if (std::ranges::none_of(passage,
+                           [&](const Instruction* one) { return flag.is_written_by(*one); }))
+    passage.clear();
+  return passage;
 }
 
 // Each copy of the code that runs if the flag is clear, and sets it.
 std::vector<Passage> initialisers_in(Disassembly& code, const Functions& functions,
                                      const Flag& flag) {
-  const auto sets_it = [&](const Instruction* one) {
-    return flag.is_written_by(*one) ||
-           (types::is_guard(flag.symbol) && one->callee.ends_with("__cxa_guard_acquire"));
-  };
-  std::vector<Passage> found;
+  Passage all;
   for (const elf::Symbol* function : functions)
-    code.between(function->address, function->address + function->size);
-  for (const elf::Symbol* function : functions) {
-    for (const Instruction* load :
-         code.between(function->address, function->address + function->size)) {
-      if (!flag.is_used_by(*load) || flag.is_written_by(*load)) continue;
-      const Instruction* const branch = branch_after(code, *load);
-      if (branch == nullptr) continue;
-      for (const auto& [way, other_way] :
-           {std::pair(branch->end, branch->target), {branch->target, branch->end}}) {
-        Passage passage = only_by_way_of(code, flag, way, other_way);
-        if (std::ranges::any_of(passage, sets_it)) found.push_back(std::move(passage));
-      }
+    std::ranges::copy(code.between(function->address, function->address + function->size),
+                      std::back_inserter(all));
+  std::vector<Passage> found;
+  for (const Instruction* load : all) {
+    const Instruction* const branch = branch_on(code, flag, *load);
+    if (branch == nullptr) continue;
+    for (const auto& [way, other_way] :
+         {std::pair(branch->end, branch->target), {branch->target, branch->end}}) {
+      Passage passage = types::is_guard(flag.symbol) ? guarded_by_way_of(code, way) : Passage();
+      if (passage.empty()) passage = only_by_way_of(code, flag, way, other_way);
+      if (!passage.empty()) found.push_back(std::move(passage));
     }
   }
   return found;
@@ -102,7 +117,14 @@ class Initialisers {
         patch_(placement.patch()),
         changes_(changes),
         old_code_(placement.recorded()),
-        code_(patch_) {}
+        code_(patch_) {
+    for (const elf::Symbol& old : placement.recorded().file().symbols()) {
+      if (old.kind == elf::Symbol::Kind::kFunction &&
+          !placement.kept().overlaps(old.address + old.size - 1))
+        replaced_.push_back(&old);
+    }
+    if (replaced_.size() > kMostSearchedFunctions) replaced_.clear();
+  }
 
   // `users` are the pieces that may refer to the patch's `flag`.
   bool is_changed(const elf::Symbol& old, const elf::Symbol& flag,
@@ -123,6 +145,8 @@ class Initialisers {
     if (copies.empty()) return is_compilers;  // It has an initialiser, which was not found.
     if (!is_compilers && is_written_elsewhere(functions, {flag}, copies)) return false;
 
+    // The patch may have it in another function, if it is inlined in only one build.
+    old_functions.insert(replaced_.begin(), replaced_.end());
     const std::vector<Passage> old_copies = initialisers_in(old_code_, old_functions, {old});
     const auto is_unchanged = [&](const Passage& copy) {
       return uses_nothing_changed(placement_, changes_, copy) &&
@@ -130,10 +154,7 @@ class Initialisers {
                return are_same(placement_, before, copy);
              });
     };
-    // All that a static's guard protects are copies of one initialiser.
-    return is_compilers && flag.kind != elf::Symbol::Kind::kThreadLocal
-               ? std::ranges::none_of(copies, is_unchanged)
-               : !std::ranges::all_of(copies, is_unchanged);
+    return !std::ranges::all_of(copies, is_unchanged);
   }
 
  private:
@@ -154,6 +175,7 @@ class Initialisers {
   const Patch& patch_;
   const Changes& changes_;
   Disassembly old_code_, code_;
+  std::vector<const elf::Symbol*> replaced_;
 };
 
 Obstacle other_initialiser(const elf::Symbol& flag) {

@@ -8,10 +8,8 @@ namespace tickrec::graft {
 namespace {
 
 using Symbols = std::vector<const elf::Symbol*>;
-// The numbers in the code around a variable's uses. The nearer weigh more.
-using Context = std::map<int64_t, size_t>;
-
-constexpr size_t kNearInstructions = 6;
+// The numbers that code adds to a variable, compares it with, and so on.
+using Usage = std::set<int64_t>;
 
 // Those of templates that a macro gives __COUNTER__ or __LINE__.
 std::vector<Counterparts::Siblings> counted_instances(const Placement& placement) {
@@ -37,42 +35,39 @@ std::vector<Counterparts::Siblings> counted_instances(const Placement& placement
   return found;
 }
 
-Context context_of(Disassembly& code, const Symbols& functions, const Symbols& used) {
-  Context context;
+// `used` is the variable, and the functions that stand for it.
+Usage usage_of(Disassembly& code, const Symbols& functions, const Symbols& used) {
+  Usage usage;
   for (const elf::Symbol* function : functions) {
-    const Passage passage = code.between(function->address, function->address + function->size);
-    for (size_t use = 0; use < passage.size(); ++use) {
-      if (std::ranges::none_of(used, [&](const elf::Symbol* one) {
-            return one != function && passage[use]->target - one->address < one->size;
-          }))
+    const auto is_used = [&](uint64_t address) {
+      return std::ranges::any_of(used, [&](const elf::Symbol* one) {
+        return one != function && address - one->address < one->size;
+      });
+    };
+    std::set<x86_reg> holders;  // Of what is made from its value.
+    Usage arguments;
+    for (const Instruction* one :
+         code.between(function->address, function->address + function->size)) {
+      if (one->flow != Instruction::Flow::kNext) {
+        if (is_used(one->target)) usage.merge(arguments);
+        arguments.clear();
         continue;
-      const size_t end = std::min(passage.size(), use + kNearInstructions);
-      for (size_t at = use - std::min(use, kNearInstructions); at < end; ++at) {
-        const size_t weight = kNearInstructions - (std::max(at, use) - std::min(at, use));
-        for (const cs_x86_op& operand : passage[at]->operands) {
-          if (operand.type == X86_OP_IMM && passage[at]->flow == Instruction::Flow::kNext)
-            context[operand.imm] += weight;
-          if (operand.type == X86_OP_MEM && operand.mem.base != X86_REG_RIP)
-            context[operand.mem.disp] += weight;
-        }
       }
+      const bool uses_it =
+          is_used(one->variable) || std::ranges::any_of(one->inputs(), [&](x86_reg input) {
+            return holders.contains(input);
+          });
+      for (const cs_x86_op& operand : one->operands) {
+        if (operand.type == X86_OP_IMM) (uses_it ? usage : arguments).insert(operand.imm);
+        if (operand.type == X86_OP_MEM && uses_it && operand.mem.base != X86_REG_RIP)
+          usage.insert(operand.mem.disp);
+      }
+      holders.erase(one->result());
+      if (uses_it && one->result() != X86_REG_INVALID) holders.insert(one->result());
     }
   }
-  return context;
-}
-
-// For each number, the member that it is nearest to, unless two are as near.
-std::map<int64_t, size_t> owners_of(const std::vector<Context>& contexts) {
-  Context heaviest;
-  std::map<int64_t, size_t> owners;
-  for (size_t member = 0; member < contexts.size(); ++member) {
-    for (const auto& [number, weight] : contexts[member]) {
-      if (weight == heaviest[number]) owners.erase(number);
-      if (weight > heaviest[number]) owners[number] = member;
-      heaviest[number] = std::max(heaviest[number], weight);
-    }
-  }
-  return owners;
+  usage.erase(0);
+  return usage;
 }
 
 bool may_have_changed_places(const Placement& placement, const Counterparts::Siblings& family) {
@@ -109,18 +104,11 @@ bool may_have_changed_places(const Placement& placement, const Counterparts::Sib
     return old;
   };
   Disassembly old_code(placement.recorded()), code(patch);
-  std::vector<Context> before, after;
-  for (const Symbols& member : used) {
-    before.push_back(context_of(old_code, counterparts_of(functions), counterparts_of(member)));
-    after.push_back(context_of(code, functions, member));
-  }
-  // An edit can bring one near another's numbers. It takes an exchange for two to gain some.
-  const std::map<int64_t, size_t> owners = owners_of(before);
-  std::set<size_t> gainers;
-  for (const auto& [number, owner] : owners_of(after)) {
-    if (owners.contains(number) && owners.at(number) != owner) gainers.insert(owner);
-  }
-  return gainers.size() > 1;
+  // One edit among as many as before cannot have exchanged two.
+  return std::ranges::count_if(used, [&](const Symbols& member) {
+           return usage_of(old_code, counterparts_of(functions), counterparts_of(member)) !=
+                  usage_of(code, functions, member);
+         }) > 1;
 }
 
 }  // namespace

@@ -54,6 +54,12 @@ bool only_loads(const Instruction& instruction) {
           operands.front().reg == operands.back().reg);
 }
 
+std::span<const cs_x86_op> read_operands(const Instruction& instruction) {
+  const std::span operands(instruction.operands);
+  if (instruction.result() == X86_REG_INVALID || !only_loads(instruction)) return operands;
+  return operands.subspan(instruction.id == X86_INS_XOR ? operands.size() : 1);
+}
+
 // What a passage does, in terms of values and not of the registers and places on the stack that
 // hold them. Each value is numbered as it first appears.
 class Outline {
@@ -89,23 +95,19 @@ class Outline {
 
   void add(const Instruction& instruction) {
     const auto& operands = instruction.operands;
-    const bool has_result =
-        instruction.writes_first_operand() && operands.front().type == X86_OP_REG;
+    const bool has_result = instruction.result() != X86_REG_INVALID;
     if (has_result && instruction.id == X86_INS_MOV && operands.back().type == X86_OP_REG) {
       return set(operands.front().reg, held_by(operands.back().reg));
     }
     std::vector<int64_t> terms{instruction.id};
-    const size_t unread = !has_result || !only_loads(instruction) ? 0
-                          : instruction.id == X86_INS_XOR         ? 2
-                                                                  : 1;
-    for (const cs_x86_op& operand : std::span(operands).subspan(unread)) {
+
+    for (const cs_x86_op& operand : read_operands(instruction)) {
       terms.insert(terms.end(), {operand.type, operand.type == X86_OP_IMM ? 0 : operand.size});
       if (operand.type == X86_OP_REG) terms.push_back(value_in(operand.reg));
       if (operand.type == X86_OP_IMM && instruction.flow == Flow::kNext)
         terms.push_back(operand.imm);
       if (operand.type == X86_OP_MEM) add_place(operand.mem, terms);
     }
-    if (instruction.callee.ends_with("__cxa_guard_acquire")) written_.clear();
     if (instruction.id == X86_INS_CALL) add_arguments(terms);
     if (has_result) set(operands.front().reg, ++last_value_);
     lines_.push_back({&instruction, std::move(terms)});
@@ -130,7 +132,7 @@ class Outline {
 
   void set(x86_reg name, int64_t value) {
     values_[whole(name)] = value;
-    written_.insert(whole(name));
+    if (value != -whole(name)) written_.insert(whole(name));  // Or it is only restored.
   }
 
   const bool has_frame_pointer_;
@@ -158,6 +160,21 @@ std::span<const elf::Reference> operands_of(const Patch& patch, const Instructio
 
 bool Instruction::writes_first_operand() const {
   return flow == Flow::kNext && !operands.empty() && !only_compares(*this);
+}
+
+std::vector<x86_reg> Instruction::inputs() const {
+  std::vector<x86_reg> names;
+  for (const cs_x86_op& operand : read_operands(*this)) {
+    if (operand.type == X86_OP_REG) names.push_back(whole(operand.reg));
+    if (operand.type == X86_OP_MEM)
+      names.insert(names.end(), {operand.mem.base, operand.mem.index});
+  }
+  return names;
+}
+
+x86_reg Instruction::result() const {
+  return writes_first_operand() && operands.front().type == X86_OP_REG ? whole(operands.front().reg)
+                                                                       : X86_REG_INVALID;
 }
 
 const Instruction& Disassembly::at(uint64_t address) {
@@ -210,10 +227,8 @@ Passage Disassembly::between(uint64_t address, uint64_t end) {
                                  : addresses[operand.mem.base] + operand.mem.disp;
     }
     // What follows a return is reached from before the registers were restored.
-    if (instruction.writes_first_operand() && instruction.operands.front().type == X86_OP_REG &&
-        instruction.id != X86_INS_POP)
-      addresses[whole(instruction.operands.front().reg)] =
-          instruction.id == X86_INS_LEA ? instruction.target : 0;
+    if (instruction.result() != X86_REG_INVALID && instruction.id != X86_INS_POP)
+      addresses[instruction.result()] = instruction.id == X86_INS_LEA ? instruction.target : 0;
   }
   return passage;
 }

@@ -31,6 +31,9 @@ struct Instruction {
   uint64_t variable = 0;
 
   bool writes_first_operand() const;
+  // Of those that its operands name, each by its widest name.
+  std::vector<x86_reg> inputs() const;
+  x86_reg result() const;
 };
 
 // Instructions in the order in which their flow reaches them, which is the same however a compiler

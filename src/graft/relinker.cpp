@@ -14,7 +14,6 @@ using elf::Piece;
 using elf::Reference;
 using Form = Reference::Form;
 
-constexpr char kTrap = '\x06';  // No instruction starts with it.
 constexpr char kJump = '\xe9';
 
 class Relinker {
@@ -44,8 +43,9 @@ class Relinker {
   void add_segments() {
     const auto add = [&](const Build& build, const Elf64_Phdr& segment, uint64_t address) {
       const BytesView bytes = build.bytes(segment.p_vaddr, segment.p_filesz);
-      image_.add_segment(address, segment.p_memsz, segment.p_flags,
-                         (segment.p_flags & PF_X) != 0 ? Bytes(bytes.size(), kTrap) : Bytes(bytes));
+      image_.add_segment(
+          address, segment.p_memsz, segment.p_flags,
+          (segment.p_flags & PF_X) != 0 ? Bytes(bytes.size(), elf::kTrap) : Bytes(bytes));
     };
     // The dynamic loader protects only one range once it has filled it in, which is the patch's.
     const Elf64_Phdr constants = recorded_.segment(PT_GNU_RELRO);

@@ -10,16 +10,22 @@ namespace {
 
 using types::Type;
 
+struct Table {
+  const Type* type;
+  std::string name;  // Of a field or a global that has one.
+};
+
 // Those in a record or a global that run the game's own code, by that code's and their keys' names.
-std::map<std::string, const Type*> tables_of(const types::Program& program) {
-  std::vector<const Type*> next;
-  for (const auto& [name, record] : program.types().records()) next.push_back(record);
+std::map<std::string, Table> tables_of(const types::Program& program) {
+  std::vector<Table> next;
+  for (const auto& [name, record] : program.types().records()) next.push_back({record, name});
   for (const elf::Symbol& symbol : program.globals()) {
-    if (const auto* global = program.types().global(symbol)) next.push_back(global->type);
+    if (const auto* global = program.types().global(symbol))
+      next.push_back({global->type, types::path_name(symbol)});
   }
-  std::map<std::string, const Type*> tables;
+  std::map<std::string, Table> tables;
   for (std::set<const Type*> seen{nullptr}; !next.empty();) {
-    const Type* const type = next.back();
+    const auto [type, name] = std::move(next.back());
     next.pop_back();
     if (!seen.insert(type).second) continue;
     if (type->own_ordering != 0 && type->element != nullptr)
@@ -27,9 +33,9 @@ std::map<std::string, const Type*> tables_of(const types::Program& program) {
           fmt::format("{} by {}",
                       type->key().name.empty() ? describe(type->key()) : type->key().name,
                       type->ordering),
-          type);
-    next.push_back(type->element);
-    for (const types::Field& field : type->fields) next.push_back(field.type);
+          Table{type, name});
+    next.push_back({type->element, name});
+    for (const types::Field& field : type->fields) next.push_back({field.type, field.name});
   }
   return tables;
 }
@@ -86,8 +92,9 @@ void check_table_orders(const Placement& placement, const Changes& changes, Find
   if (before.empty()) return;
   const types::DebugIndex index(patch.file());
   Disassembly code(patch);
-  for (const auto& [name, table] : tables_of(patch.program())) {
-    if (!before.contains(name)) continue;
+  for (const auto& [kind, named] : tables_of(patch.program())) {
+    const auto& [table, name] = named;
+    if (!before.contains(kind)) continue;
     const std::vector<Passage> copies = copies_of_ordering(index, code, *table);
     const auto is_unchanged = [&](const Passage& copy) {
       const std::optional<PieceId> function = patch.piece_at(copy.front()->address);
@@ -98,7 +105,7 @@ void check_table_orders(const Placement& placement, const Changes& changes, Find
     // Every copy is in a function that the patch changes, so each must be like one of the old.
     Disassembly old_code(placement.recorded());
     const std::vector<Passage> old_copies = copies_of_ordering(
-        types::DebugIndex(placement.recorded().file()), old_code, *before.at(name));
+        types::DebugIndex(placement.recorded().file()), old_code, *before.at(kind).type);
     if (!copies.empty() &&
         std::ranges::equal(old_copies, copies, [&](const Passage& old, const Passage& copy) {
           return are_same(placement, old, copy) && uses_nothing_changed(placement, changes, copy);
@@ -106,8 +113,7 @@ void check_table_orders(const Placement& placement, const Changes& changes, Find
       continue;
     findings.obstacles.push_back(
         {Reason::kLayout, name,
-         fmt::format(
-             "the patch may change the code that orders or hashes the keys of a table of {}", name),
+         fmt::format("the patch may change the code that orders or hashes the keys of {}", name),
          "Leave that code as it was, or use `tickrec rebase` to move the mark to an unfixed build "
          "that has the new one."});
   }

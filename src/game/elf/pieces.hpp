@@ -69,6 +69,9 @@ struct PieceTable {
   static std::optional<PieceTable> decode(BytesView section);
 };
 
+// It fills the code that a graft has replaced. No instruction starts with it.
+constexpr char kTrap = '\x06';
+
 // A grafted build lists these in a section. Each is a jump, where a function was in the recorded
 // build, to where it is now. They have no symbols, at which a debugger would stop twice.
 constexpr std::string_view kEntriesSection = ".tickrec.entries";

@@ -9,6 +9,7 @@
 #include "base/files.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
+#include "game/elf/pieces.hpp"
 #include "game/io/game_io.hpp"
 #include "game/loader/game.hpp"
 #include "rerun/process/absent_chunks.hpp"
@@ -59,8 +60,9 @@ class Child {
     }
   }
 
-  void report(Cause cause, const char* text, bool is_unrecorded = false) {
+  void report(Cause cause, const char* text, bool is_unrecorded = false, uint64_t trap = 0) {
     answer_.Clear();
+    answer_.set_trap(trap);
     answer_.set_is_unrecorded(is_unrecorded);
     answer_.set_cause(static_cast<uint32_t>(cause));
     answer_.set_error(text);
@@ -268,6 +270,24 @@ class Child {
   bool has_departed_ = false;
 };
 
+// Only the game's code has traps, so the handler interrupts nothing of the child's own.
+void report_traps_to(Child& child) {
+  static Child* reporter = nullptr;
+  reporter = &child;
+  struct sigaction action{};
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
+  action.sa_sigaction = [](int signal, siginfo_t* info, void* /*context*/) {
+    if (info->si_code <= SI_USER || *static_cast<char*>(info->si_addr) != elf::kTrap)
+      return end_by(signal, *info);
+    static std::atomic_flag is_reported;
+    while (is_reported.test_and_set()) pause();  // By another job's thread.
+    reporter->report(Cause::kRefused, "it ran code that the build lacks", false,
+                     reinterpret_cast<uint64_t>(info->si_addr));
+    _exit(1);
+  };
+  sigaction(SIGILL, &action, nullptr);
+}
+
 }  // namespace
 
 void run_child(std::optional<uint64_t> memory_bytes, bool debuggable) {
@@ -279,6 +299,7 @@ void run_child(std::optional<uint64_t> memory_bytes, bool debuggable) {
   capture::ensure_signal_stack();  // A handler must leave nothing on the game's.
   // A debugger's breakpoints go into the original code.
   Child child(debuggable ? game::Marks::kNone : game::Marks::kIfPossible);
+  if (!debuggable) report_traps_to(child);
   try {
     try {
       if (memory_bytes) {

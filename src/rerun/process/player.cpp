@@ -178,12 +178,13 @@ Answer Player::receive(std::string_view occasion) {
 }
 
 Answer Player::receive_step(Step step) {
-  const auto crashed = [&](const std::string& why) {
-    return Stopped({Stop::Kind::kCrashed, step, fmt::format("crashed in step {} ({})", step, why)});
+  const auto crashed = [&](const std::string& why, uint64_t trap = 0) {
+    return Stopped(
+        {Stop::Kind::kCrashed, step, fmt::format("crashed in step {} ({})", step, why), trap});
   };
   try {
     Answer answer = receive_within(options_.step_timeout);
-    if (answer.cause() != 0) throw crashed(printable(answer.error()));
+    if (answer.cause() != 0) throw crashed(printable(answer.error()), answer.trap());
     return answer;
   } catch (const Channel::Closed&) {
     throw crashed("it " + how_it_ended());

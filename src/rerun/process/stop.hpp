@@ -14,6 +14,7 @@ struct Stop {
   Kind kind;
   Step step;
   std::string how;             // Completes "the game ...", and names the step.
+  uint64_t trap = 0;           // The address, if it crashed in code that a graft has replaced.
   bool lacks_reading = false;  // It diverged by asking for what the live room did not.
 };
 

@@ -127,6 +127,12 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
   for (const std::string& path : graft->new_globals())
     start.started_afresh.push_back(printable(path));
   start.has_side_memory = !graft->new_globals().empty();
+  start.obstacle_behind =
+      [graft, programs = std::pair(base.program, occasion.patched)](const Report& report) {
+        const std::optional<Stop>& stop = report.subject().stop;
+        const auto obstacle = graft->obstacle_at(stop ? stop->trap : 0);
+        return obstacle ? std::optional(obstacle_of(*obstacle)) : std::nullopt;
+      };
   return start;
 }
 

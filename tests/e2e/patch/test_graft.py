@@ -179,7 +179,17 @@ def test_a_debugger_finds_the_patchs_lines_and_globals(grafter):
         assert line.startswith("Line") and ask(grafted, f"info line *{function}").startswith(line)
 
 
+def test_a_trap_is_no_verdict(grafter):
+    """The world hides the address of a function that the patch replaces."""
+    source = world("long hidden = 0; int sum = 0;", """
+        if (n == 3) hidden = ~(long)idle;
+        if (n == 70) sum = ((int (*)(int))~hidden)(n);""", "int idle(int n) { return n / 3; }")
+    report = grafter.try_patch(source, "idle", "doze", "/ 3", "/ 7", flags=["--ignore", "hidden"])
+    assert [obstacle["kind"] for obstacle in report["obstacles"]] == ["retired_symbol"]
+    assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 70)
+
+
 def test_a_build_that_asks_for_the_linkers_map_gets_it_and_nothing_else(grafter):
     game = grafter.build(world("", ""), options=["-flto", "-Wl,-Map,game.map"])
-    assert sorted(path.name for path in game.parent.iterdir()) == ["game.cpp", "game.map", "game.so"]
+    assert {path.name for path in game.parent.iterdir()} == {"game.cpp", "game.map", "game.so"}
     assert "tickrec_game_definition" in (game.parent / "game.map").read_text()

@@ -159,8 +159,10 @@ def test_a_patch_is_grafted(grafter, tools, case):
 
 
 def test_one_run_names_every_obstacle(grafter):
-    source = edited(TABLE, "const Row k", "int g_score = 1; const Row k", "sum +=", "sum += ++g_score +")
-    report = grafter.graft_edit(source, "{3, 4}", "{3, 4}, {5, 6}", "g_score = 1", "g_score = 2, g_new",
+    source = edited(TABLE, "const Row k", "int g_score = 1; const Row k",
+                    "sum +=", "sum += ++g_score +")
+    report = grafter.graft_edit(source, "{3, 4}", "{3, 4}, {5, 6}",
+                                "g_score = 1", "g_score = 2, g_new",
                                 "++g_score", "++g_score + ++g_new", "long sum", "long more, sum")
     assert report["obstacles"] == [["layout", "World"], ["new_global", "g_new"],
                                    ["set_up", "g_score"], ["retired_symbol", "kRows"]]
