@@ -510,7 +510,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A fault from which the server recovered made a crash mark of its clean end](recovered-fault-makes-crash-mark.md): **partly fixed**
 - [A script's 0 could not be compared with false](scripts-zero-refused-beside-false.md): **partly fixed**
 - [A press is refused as "share full" while the shares are under 80% full in all](share-full-with-room-elsewhere.md): **partly fixed**
-- [A room that took over found its files cut short, missing or read-only](take-over-copies-are-not-whole.md): **partly fixed**
+- [A room that took over found its files cut short, missing or read-only](take-over-copies-are-not-whole.md)
 - [A room that took over from a read-only folder could write nothing](take-over-from-read-only-folder.md): **partly fixed**
 - [A root with spare room in its block could not be handed over once any struct changed](zeros-after-the-root.md): **partly fixed**
 - [A room that restarted on its forwarded port never got a frame or a screenshot](advertised-port-taken-for-good.md)

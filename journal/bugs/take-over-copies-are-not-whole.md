@@ -1,5 +1,5 @@
 # A room that took over found its files cut short, missing or read-only
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 **Found by** a model tester of [the fix](take-over-enters-live-folder.md) that gives such a room copies, which caused most of it.
 
@@ -9,8 +9,8 @@ Kind: promise. State: partly fixed.
 
 **Fix.** A copy gives its original's device and inode. Only a truncated file starts empty. A folder is copied whole before it is renamed, and nothing former shows below what was removed or moved. The new server's folder reads through to the one where the last recorded server started.
 
-Still open: where the original is out of reach, as on another machine, a database that the engineer has copied has another inode, and SQLite refuses to write it. e554561 could not use such a copy either. The recorded inode would have to be found in the log, and passed to the server in its resume point. That was not tried.
+Where the original is out of reach, as on another machine, a database that the engineer had copied still had another inode. So each step logs the device and the inode of such open files, which takes no system call, and the resume point passes them on. A mark of ff0cc037 lacks them.
 
 **Cost.** The first append to a large log copies it within the step: a model tester measured 955 ms for 500 MB. To copy it only when it is read would leave a false log for the engineer, and for the next room that takes over.
 
-**Test.** `tests/e2e/replay/test_take_over_files.py`, seen to fail without the fix in all but two cases. Its last test is expected to fail.
+**Test.** `tests/e2e/replay/test_take_over_files.py`, seen to fail without the fix in all but two cases.

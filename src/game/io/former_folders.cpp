@@ -318,6 +318,16 @@ FormerFolders::Identity FormerFolders::identity_of(Identity own) const {
   return found != originals_.end() ? found->second : own;
 }
 
+void FormerFolders::give_identity(const char* path, Identity recorded) {
+  const auto places = places_of(path);
+  if (!places) return;
+  std::vector<Path> files = formers_of(*places);
+  files.push_back(places->own);
+  for (const Path& file : files) {
+    if (const auto found = identity_at(file)) originals_[*found] = recorded;
+  }
+}
+
 bool FormerFolders::is_untouched(const Path& own) const {
   return type_of(own) == 0 && !gone_.contains(own);
 }
@@ -341,7 +351,7 @@ bool FormerFolders::copy(const Places& places, Content content) {
   }
   if (type_of(own) == S_IFLNK) return true;
   if (const auto original = identity_at(formers.back()), copy = identity_at(own); original && copy)
-    originals_[*copy] = *original;
+    originals_.insert_or_assign(*copy, identity_of(*original));
   if (content != Content::kAllBelow || type_of(former) != S_IFDIR) return true;
   for (const auto& [name, type] : former_entries(places)) {
     if (!copy({places.former / name, own / name}, Content::kNeeded)) return false;

@@ -44,6 +44,8 @@ class FormerFolders {
   void note_gone(const char* path);
   // A copy has its original's, which the world may remember.
   Identity identity_of(Identity own) const;
+  // So has a file that someone has brought from the recorded room's machine.
+  void give_identity(const char* path, Identity recorded);
   // The former folder's entries that show in this one, with their types as readdir() has them.
   Entries former_entries(const char* folder) const;
   // Those and its own. Nothing if the folder is only itself.

@@ -40,8 +40,11 @@ void GameIo::begin_recorded(Bytes readings) {
 }
 
 std::string GameIo::take_over_from(const std::vector<std::string>& folders,
-                                   const std::string& launch) {
-  return sources_->state.machine.former_folders().take_over_from(folders, launch);
+                                   const std::string& launch, BytesView readings) {
+  MachineFiles& machine = sources_->state.machine;
+  std::string own_folder = machine.former_folders().take_over_from(folders, launch);
+  for (const Reading& reading : unpack_readings(readings)) machine.take_over_identity(reading);
+  return own_folder;
 }
 
 void GameIo::simulate_for_patch() {

@@ -39,8 +39,10 @@ class GameIo {
   // One of these two comes before each step, and before Game::world_bytes().
   void begin_live(ClockTimes now);
   void begin_recorded(Bytes readings);
-  // For a room that takes over, before the game resumes: see FormerFolders.
-  std::string take_over_from(const std::vector<std::string>& folders, const std::string& launch);
+  // For a room that takes over, before the game resumes: see FormerFolders. `readings` are those of
+  // the world's step.
+  std::string take_over_from(const std::vector<std::string>& folders, const std::string& launch,
+                             BytesView readings);
 
   // Either or both of these two may come before the first begin_recorded().
   // For a patch. Once it has written to a path that the room did not use, no file can be read.

@@ -25,6 +25,7 @@ void LiveIo::begin_step(ClockTimes now) {
   }
   if (state.obstacle != nullptr)
     state.log.append({.kind = ReadingKind::kObstacle, .answer = state.obstacle});
+  state.machine.for_each_identity([this](const Reading& identity) { log(identity); });
   if (state.held_files) log_held_files();
   state.held_facts.for_each([this](const Reading& fact) { log(fact); });
 }

@@ -52,6 +52,7 @@ Result ask_machine(Fact fact, const char* subject) {
                                          getegid(), gettid()});
     case Fact::kState:
     case Fact::kNames:
+    case Fact::kIdentity:
       break;
   }
   return {ENOSYS};

@@ -70,7 +70,10 @@ MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
       (file.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY
           ? before
           : former_.to_write(target.c_str(), starts_empty ? kNotNeeded : kNeeded);
-  if (place.empty() && !before.empty()) return close(file), Result{EBUSY};
+  if (place.empty() && !before.empty()) {
+    opened_.at(file.slot) = {};
+    return {EBUSY};
+  }
   const auto fd = static_cast<int>(
       TEMP_FAILURE_RETRY(::open(place.c_str(), file.flags | O_CLOEXEC, permissions)));
   Result result = outcome(fd);
@@ -176,6 +179,7 @@ MachineFiles::Result MachineFiles::sync(const char* path, const Handle& file) {
 
 void MachineFiles::follow(const char* path, const Handle& file) {
   if (Opened& opened = opened_.at(file.slot); opened.fd) opened.path = path;
+  identified_.erase(file.slot);
 }
 
 std::optional<std::string> MachineFiles::new_path_of(const char* path, const Handle& folder) {
@@ -339,11 +343,26 @@ MachineFiles::Result MachineFiles::status(const char* path, const Handle* file,
                                                     follows_links ? 0 : AT_SYMLINK_NOFOLLOW));
   if (result.error != 0) return result;
   const auto [device, inode] = former_.identity_of({found.st_dev, found.st_ino});
+  if (file != nullptr && (file->flags & O_ACCMODE) == O_RDWR && *path == '/') {
+    ByteWriter identity((identified_[file->slot] = {path}).identity);
+    identity.fixed(device);
+    identity.fixed(inode);
+  }
   ByteWriter(result.bytes)
       .fixed(ingame::FileStatus{found.st_mode, static_cast<uint64_t>(found.st_size),
                                 found.st_mtim.tv_sec * kSecondNs + found.st_mtim.tv_nsec, device,
                                 inode, found.st_nlink});
   return result;
+}
+
+void MachineFiles::take_over_identity(const Reading& any) {
+  if (any.kind != ReadingKind::kFact || any.number != kIdentityFact ||
+      any.version >= Handle::kCount)
+    return;
+  const Identified& file =
+      identified_[static_cast<int32_t>(any.version)] = {std::string(any.path), Bytes(any.answer)};
+  ByteReader in(file.identity);
+  former_.give_identity(file.path.c_str(), {in.fixed<uint64_t>(), in.fixed<uint64_t>()});
 }
 
 MachineFiles::Result MachineFiles::status_of_open(const Handle& file) {

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <optional>
 #include <string>
 
 #include "base/bytes.hpp"
 #include "base/fd.hpp"
+#include "base/readings.hpp"
 #include "game/io/former_folders.hpp"
 #include "game/runtime/exchange.hpp"
 
@@ -24,7 +26,10 @@ class MachineFiles {
 
   Result open(const char* path, const Handle& file, unsigned permissions);
   void duplicate(const char* path, const Handle& file, int32_t original_slot);
-  void close(const Handle& file) { opened_.at(file.slot) = {}; }
+  void close(const Handle& file) {
+    opened_.at(file.slot) = {};
+    identified_.erase(file.slot);
+  }
   void write(const char* path, const Handle& file, uint64_t offset, BytesView bytes);
   // Leaves out what lies past the file's end.
   void overwrite(const char* path, const Handle& file, uint64_t offset, BytesView bytes);
@@ -62,6 +67,14 @@ class MachineFiles {
   Result status_after_append(const char* path, const Handle& file);
   // Whether it is a symbolic or a hard link. One to a device or a pipe does not count.
   bool is_link(const char* path) const;
+  // A world may remember the device and the inode of a file that it has open to change, as SQLite
+  // does. This gives a reading for each, and the next takes one of the recorded room's.
+  void for_each_identity(const auto& visit) const {
+    for (const auto& [slot, file] : identified_)
+      visit(Reading{ReadingKind::kFact, file.path, kIdentityFact, static_cast<uint64_t>(slot), 0,
+                    file.identity});
+  }
+  void take_over_identity(const Reading& any);
   // Of a system call that gives nothing else.
   static Result outcome(int64_t returned);
 
@@ -75,6 +88,12 @@ class MachineFiles {
     bool is_own = false;  // It is known not to be of a former room's file.
   };
 
+  struct Identified {
+    std::string path;
+    Bytes identity;
+  };
+  static constexpr auto kIdentityFact = static_cast<uint64_t>(ingame::Fact::kIdentity);
+
   // A room that took a world over has files open that this process has not.
   int descriptor(const char* path, const Handle& file);
   int own_descriptor(const char* path, const Handle& file);
@@ -82,6 +101,7 @@ class MachineFiles {
 
   FormerFolders former_;
   std::array<Opened, Handle::kCount> opened_;
+  std::map<int32_t, Identified> identified_;  // By slot.
   uint64_t opened_count_ = 0;
   // The game has changed a file's. Duplicates share them, so no slot knows what they are now.
   bool sets_flags_ = false;

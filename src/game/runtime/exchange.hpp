@@ -84,8 +84,9 @@ enum class Fact : uint8_t {
   kSystemValue = 5,  // The path is a word, a space and a name of sysconf(). An int64_t.
   kSystemNames = 6,  // A struct utsname.
   kProcessIds = 7,
-  kState = 8,  // Only as Request::kLogState logs it.
-  kNames = 9,  // Not asked: see game/io/folder_names.hpp.
+  kState = 8,      // Only as Request::kLogState logs it.
+  kNames = 9,      // Not asked: see game/io/folder_names.hpp.
+  kIdentity = 10,  // Not asked: the device and the inode of an open file.
 };
 
 // For kLogState: the standard streams' formats after a step that has changed them.

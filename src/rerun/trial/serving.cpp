@@ -85,6 +85,7 @@ std::string prepare_resume(Recording& recording, const Trial& trial, Step start,
   LogCursor log_cursor = restored.log_cursor();
   if (point.take_over) {
     point.age_us = age_us_in(log_cursor.at(point.step).readings);
+    point.readings = log_cursor.at(point.step).readings;
     for (const Reading& reading : unpack_readings(session.set_up_readings())) {
       if (reading.kind == ReadingKind::kStartFolder)
         point.start_folders.emplace_back(reading.answer);

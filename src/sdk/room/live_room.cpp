@@ -170,7 +170,7 @@ void LiveRoom::note_start_folders(Bytes& readings) {
   if (resume_ && !resume_->is_replay()) {
     if (folders.empty()) folders = {"/"};  // An older SDK does not say.
     const std::string launch = text_of(std::getenv(kLaunchFolderVariable));
-    folders.push_back(game_.io().take_over_from(folders, launch));
+    folders.push_back(game_.io().take_over_from(folders, launch, resume_->readings()));
   } else {
     std::error_code removed;
     if (const auto own = std::filesystem::current_path(removed); !removed) folders.push_back(own);

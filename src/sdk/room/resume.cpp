@@ -29,7 +29,7 @@ Bytes encode(const ResumePoint& point) {
   // It takes each of these for a step, and plays none.
   for (const std::string& folder : point.start_folders) {
     out.sized(folder);
-    out.sized("");
+    out.sized(&folder == &point.start_folders.back() ? BytesView(point.readings) : "");
     out.varint(0);
   }
   for (const StepRecord& record : point.replay) {
@@ -57,8 +57,10 @@ ResumePoint decode_resume_point(BytesView bytes) {
   const uint64_t way = in.varint();
   point.take_over = way != 0;
   if (way >= kFirstAge) point.age_us = static_cast<int64_t>(way - kFirstAge);
-  for (; point.take_over && !in.done(); in.sized(), in.varint())
+  for (; point.take_over && !in.done(); in.varint()) {
     point.start_folders.emplace_back(in.sized());
+    point.readings = in.sized();
+  }
   for (Step step = point.step; !in.done();) {
     StepRecord& record = point.replay.emplace_back(StepRecord{++step, Bytes(in.sized())});
     record.readings = in.sized();

@@ -27,6 +27,7 @@ struct ResumePoint {
   bool take_over = false;
   std::optional<int64_t> age_us;           // If it is taken over: the recorded room's, at `step`.
   std::vector<std::string> start_folders;  // Likewise: see ReadingKind::kStartFolder.
+  Bytes readings;                          // Likewise: those of `step`.
   // Unless it is taken over: the steps after `step`, with whatever they can be checked against.
   std::deque<StepRecord> replay;
 };
@@ -48,6 +49,7 @@ class Resume {
   bool is_replay() const { return !point_.take_over; }
   std::optional<int64_t> age_us() const { return point_.age_us; }
   const std::vector<std::string>& start_folders() const { return point_.start_folders; }
+  BytesView readings() const { return point_.readings; }
   uint64_t steps_left() const { return point_.replay.size() - played_; }
   // Throws kRefused after the last step, and once a step has come out unlike the live one.
   const StepRecord& next_record();

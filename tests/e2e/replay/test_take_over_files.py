@@ -472,7 +472,6 @@ def test_a_lock_that_another_descriptor_dropped_is_no_reason_to_refuse(shop, mon
                                    INSERT) == "not an error"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/take-over-copies-are-not-whole.md")
 def test_an_open_database_may_have_been_copied_to_another_machine(shop, monkeypatch):
     game = shop.build(world("sqlite3* db;", f"if (n == 1) {{ {OPEN} }} if (n == 60) {INSERT};",
                             HELPERS, HEADERS), options=["-lsqlite3"])
