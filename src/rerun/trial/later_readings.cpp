@@ -5,6 +5,7 @@
 #include <set>
 
 #include "game/io/first_files.hpp"
+#include "game/runtime/exchange.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -26,6 +27,13 @@ bool looks_at_a_file(ReadingKind kind) {
   return std::ranges::count(kLooks, kind) > 0;
 }
 
+// The game did not ask for it.
+bool is_rooms_note(const Reading& reading) {
+  const auto fact = static_cast<ingame::Fact>(reading.number);
+  return reading.kind == ReadingKind::kFact &&
+         (fact == ingame::Fact::kNames || fact == ingame::Fact::kIdentity);
+}
+
 bool takes_random_bytes(ReadingKind kind) { return kind == ReadingKind::kDevice; }
 
 BytesView name_of(BytesView path) { return path.substr(path.rfind('/') + 1); }
@@ -41,7 +49,8 @@ std::vector<Reading> last_readings(const std::deque<StepRecord>& recorded,
       // A folder whose files have changed is named with a slash, and is still there.
       if (reading.kind == ReadingKind::kWritten)
         (reading.path.starts_with('/') ? relisted : changed).insert(name_of(reading.path));
-      if (is_wanted(reading.kind)) by_path[reading.path].push_back(reading);
+      if (is_wanted(reading.kind) && !is_rooms_note(reading))
+        by_path[reading.path].push_back(reading);
     }
     for (auto& [path, readings] : by_path) {
       if (relisted.contains(name_of(path)))

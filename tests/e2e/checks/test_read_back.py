@@ -163,6 +163,13 @@ def test_a_temporary_folder_starts_empty(shop):
     assert proof["verdict"] == "proved", proof["proof"]
 
 
+def test_what_the_room_noted_unasked_hides_nothing_that_the_game_read(shop):
+    """The room notes the folder's names after the game has last asked for its free space."""
+    proof = proof_of_fix(shop, 'need(fs::space(".").capacity > 0);',
+                         each_step='if (n == 1270) mkdir("late", 0700);')
+    assert proof["verdict"] == "proved", proof["proof"]
+
+
 def test_a_folder_guards_nothing_once_it_is_removed(shop):
     proof = proof_of_fix(shop, """need(mkdir("guard", 0700) == 0 && mkdir("guard", 0700) != 0);
                                   need(unlink("guard") != 0 && rmdir("guard") == 0);""")
