@@ -1,5 +1,6 @@
 #include "game/io/game_io.hpp"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
 #include <fstream>
@@ -73,6 +74,9 @@ TEST(GameIo, SimulatesOnlyWhatFollowsFromTheRecording) {
   EXPECT_EQ(make(play, "second"), -EEXIST);
   EXPECT_EQ(make(play, "older"), -EEXIST);
   EXPECT_EQ(make(play, "missing/inner"), -ENOENT);
+  const ingame::FileHandle log{0, O_WRONLY | O_CREAT};
+  EXPECT_EQ(play.answer(ingame::Request::kOpen, (folder / "older").c_str(), 0600, nullptr, 0, &log),
+            -EISDIR);
   EXPECT_EQ(play.take_unrecorded(), std::nullopt);
   EXPECT_EQ(make(play, "older/inner"), ingame::kUnrecorded);
   EXPECT_NE(play.take_unrecorded(), std::nullopt);

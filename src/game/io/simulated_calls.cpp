@@ -46,6 +46,8 @@ Outcome open(SimulatedIo& io, const IoCall& call) {
 
 // It works whether or not the file is there, so only its folder has to be known.
 Outcome make_file(SimulatedIo& io, const IoCall& call) {
+  if (io.disk() != nullptr && io.disk()->error_of_open(call.path, O_WRONLY) == EISDIR)
+    return -EISDIR;
   const std::optional<bool> has_folder = has_folder_for(io, call.path);
   if (!has_folder)
     return refuse_to_make(io, call, " in a folder that the live room may not have had");
