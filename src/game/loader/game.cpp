@@ -132,13 +132,6 @@ Outgoing Game::create(uint64_t world_bytes, uint64_t seed, BytesView config) {
   return outgoing();
 }
 
-void Game::construct_globals(uint64_t world_bytes) {
-  lay_out_world(*library_, world_bytes, "");
-  WorldHeader& world = world_header();
-  const uint64_t heap_end = std::exchange(world.heap_end, world.heap_begin);
-  library_->call(Call::kAdopt, heap_end - world.heap_begin, 0);
-}
-
 void Game::resume() {
   if (world_header().magic != WorldHeader::kMagic) {
     fail(Cause::kDamaged, "the restored bytes are not a world");

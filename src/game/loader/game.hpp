@@ -90,9 +90,6 @@ class Game {
   static uint64_t world_bytes_now();
 
   Outgoing create(uint64_t world_bytes, uint64_t seed, BytesView config);
-  // In place of create(): a world that has only what the globals' constructors make, and cannot
-  // play.
-  void construct_globals(uint64_t world_bytes);
   // Call it each time that the world's bytes have been replaced by those of some step.
   void resume();
   // For a world that is to play on with this machine's files. Throws kRefused if it would spoil

@@ -102,7 +102,6 @@ void Hasher::accept(WrittenPage written, uint64_t hash) {
   page_hashes_[page] += difference;
   sum_ += difference;
   changed_.push_back(page);
-  if (on_change) on_change(written, hash);
 }
 
 }  // namespace tickrec::capture

@@ -40,9 +40,6 @@ class Hasher {
   // Call it only when nothing has been written since the last update.
   void change_tracking(Tracking tracking);
 
-  // Called with each changed page and its new hash, while what was written is in the cache.
-  std::function<void(WrittenPage, uint64_t hash)> on_change;
-
   StateHash hash() const { return StateHash{sum_}; }
   // The pages whose bytes the last update() or reset() found changed, in order.
   std::span<const uint32_t> changed_pages() const { return changed_; }

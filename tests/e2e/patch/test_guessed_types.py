@@ -31,7 +31,7 @@ def test_an_enumerator_that_no_value_holds_may_be_renamed(shop):
     game = world("Mood mood = kCalm; int x = 0;", "if (n == 80) x = 5;",
                  "enum Mood { kCalm, kBored };")
     report = shop.try_patch(game, "kBored", "kIdle", "= 5", "= 7")
-    assert (report["first_difference"]["step"], report["from_step_0"]) == (80, None)
+    assert (report["first_difference"]["step"], report["possible_difference"]) == (80, None)
 
 
 def test_a_patch_that_only_renames_takes_the_world_over(shop):
