@@ -21,381 +21,381 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Pending presses and the crash mark went when a room was killed with its uplink](room-and-uplink-killed.md): **partly fixed**
 - [A take-over of a taken-over session lost what the first had written](second-take-over-loses-files.md): **partly fixed**
 - [A release by age took a young mark whose room and holders still had slow clocks](slow-holders-age-a-mark.md): **partly fixed**
-- [A take-over's query made the live room's writes fail](take-over-locks-live-database.md): fixed
-- [A release by filter took a mark whose last disk was only not mounted](absent-disk-lets-filter-release.md): fixed
-- [A descriptor that appends had the wrong position, and could overwrite its file](append-offsets.md): fixed
-- [A release by a text of only a form feed took every mark](blank-text-matches-all.md): fixed
-- [If a mark's holders stalled for 2.6 s, two changes that exclude each other both won](blip-voids-claims.md): fixed
-- [Two edits with one `was` both won if their gateways reached different holders](claims-at-different-holders.md): fixed
-- [A recorder that starts with descriptor 2 closed logs into its own data](closed-stderr-recorder.md): fixed
-- [Three recorders in containers on one machine acknowledged a mark as three machines](containers-count-as-machines.md): fixed
-- [A copy in memory replaced one on the disk, and a reboot lost the mark](copy-in-memory-replaces-disk.md): fixed
-- [A crash got no mark when the shares had no room for it, though its id was logged](crash-mark-refused.md): fixed
-- [A refused crash mark was thrown away if a crash reporter was still running](crash-reporter-loses-refused-mark.md): fixed
-- [A restarted uplink emptied a folder recording that it could not read, saved marks and all](damaged-start-empties-recording.md): fixed
-- [A dead disk under a live recorder counts as a copy for ever](dead-disk-counts-as-copy.md): fixed
-- [A recorder went on confirming marks into a file that had been deleted](deleted-open-segment.md): fixed
-- [A room with an expired or revoked token lost its crash mark for good](denied-room-loses-crash-mark.md): fixed
-- [A drain gave up on unmarked history, and then said "safe to stop"](drain-drops-history.md): fixed
-- [`drain` exited 0 with its marks unmoved if it heard that the recorder was not being drained](drain-exits-0-undone.md): fixed
-- [`drain` said "safe to stop" with marks left in one zone](drain-leaves-one-zone.md): fixed
-- [A drain leaves a session's unmarked screenshots, frames and reports behind](drain-loses-screenshots.md): fixed
-- [A recorder that was safe to stop counted as the third copy of an edit or a release](drained-recorder-takes-edits.md): fixed
-- [A recorder that is "safe to stop" takes new marks whenever it hears no gateway](drained-recorder-takes-marks.md): fixed
-- [A recorder that was drained while it was off took marks if it was started with no gateway up](drained-while-off-takes-marks.md): fixed
-- [A spare copy was dropped on the word of a recorder that was being drained](draining-keeper-confirms.md): fixed
-- [An edit was acknowledged in one zone, and lost with it](edit-in-one-zone.md): fixed
-- [A slow edit was acknowledged after a release by filter had taken its mark](edit-outlives-its-claim.md): fixed
-- [Three recorders on one machine acknowledged a press if `machine` was empty](empty-machine-counts-thrice.md): fixed
-- [`unsent = ""` silently turned keeping off](empty-unsent-loses-crash.md): fixed
-- [An export that followed an edit left it out](export-lacks-last-edit.md): fixed
-- [An output option replaced a pipe, a link or a device with a file](export-replaces-a-device.md): fixed
-- [`export -o` and `batch --junit` replaced a recording, or the only copy of a released mark](export-replaces-a-recording.md): fixed
-- [`export` replaced the only good copy of a mark if another copy was listed but could not be read](export-trusts-unreadable-copy.md): fixed
-- [The crash mark of a game that failed in a server that lived on was dropped if it was refused](failed-game-loses-refused-mark.md): fixed
-- [After its sender had met a damaged file, an uplink started no other](failed-sender-stops-later-ones.md): fixed
-- [A release by filter took marks whose edit its gateway had not seen](filter-takes-edited-mark.md): fixed
-- [Unsent presses of a tester who had pressed often were dropped if the share was full](flooders-presses-dropped-as-sent.md): fixed
-- [A game's fsync did nothing](fsync-does-nothing.md): fixed
-- [A release by age took a new mark when a gateway shared a fast machine with a recorder](gateway-clock-votes-twice.md): fixed
-- [A wiped disk's marks were never repaired if the last gateway died just after hearing of it](gateway-dies-before-repair.md): fixed
-- [A disk that hangs counts as a copy for ever](hung-disk-counts-as-copy.md): fixed
-- [With one disk hung, `release --state short` destroyed healthy marks](hung-disk-releases-short-marks.md): fixed
-- [`init` overwrote a cluster's settings if its key had been moved away](init-overwrites-settings.md): fixed
-- [`--junit /dev/stdout >> log` replaced the log](junit-replaces-redirected-log.md): fixed
-- [A refused press that was kept for later lost its steps from the unsent file](kept-press-loses-its-steps.md): fixed
-- [A mark's last copy could wait for seconds that nothing needed](last-copy-waits.md): fixed
-- [A mark never held its F8's own screenshot if the tester's link had stalled](late-f8-screenshot-not-kept.md): fixed
-- [A later edit, or the undo of a drain, lost to an earlier one made through another gateway](later-edit-lost.md): fixed
-- [With no gateway, one missed call left a release or an edit short of copies](ledger-repair-skips-a-recorder.md): fixed
-- [A release by filter took a mark whose last holder was only silent, after a gateway's restart](loss-note-lets-filter-release.md): fixed
-- [A mark by command that raced eviction was saved without its own step](mark-races-eviction.md): fixed
-- [With no gateway, a mark that had been moved lost its edits](moved-marks-lose-edits.md): fixed
-- [A call through a null pointer got no crash mark if the server's handler called `exit` or `finish`](null-call-loses-crash-mark.md): fixed
-- [During an upgrade, an old room's sender deleted a new room's refused crash mark](old-room-drops-new-crash-mark.md): fixed
-- [A mark held no screenshots or frames that were over three minutes old](old-screenshots-not-held.md): fixed
-- [An unsent session of e554561 was called damaged after the upgrade, and its marks were never saved](old-unsent-files-called-damaged.md): fixed
-- [copy_file onto the same file emptied it](one-file-two-names.md): fixed
-- [In an outage that filled the log's buffer, a press that was safe on the disk was replaced by a copy without its steps](outage-replaces-a-waiting-press.md): fixed
-- [The page replaced an edit that was made while its question was open, and with one of two zones down never asked](page-question-loses-an-edit.md): fixed
-- [`import` exited 0 though part of the file was not saved](partial-import-exits-0.md): fixed
-- [A gateway that stalled for a moment stored an old edit again, over a later one](paused-gateway-redoes-edit.md): fixed
-- [One lost page in a checkpoint that followed a saved mark made the mark unusable](power-cut-hole-in-shortcut.md): fixed
-- [A power cut made a whole folder recording unreadable, saved marks too](power-cut-spoils-folder.md): fixed
-- [One read error set a sound unsent session aside for good, and `--send-unsent` then exited 0](read-error-strands-crash-mark.md): fixed
-- [A crash in an outage lost its mark if the home was read-only or the disk was full](read-only-home.md): fixed
-- [A mark that had waited for room was released by age as soon as it was saved](refused-mark-born-old.md): fixed
-- [A mark that a full share refused was lost if the unsent folder was full too](refused-mark-on-full-home.md): fixed
-- [`release --machine X` ignored the option, and released every machine's marks](release-ignores-machine.md): fixed
-- [With no gateway, a release or an edit was lost with its three disks, however far apart they died](releases-forgotten-with-no-gateway.md): fixed
-- [An edit was acknowledged while another gateway released its mark by the old status](reopened-during-release.md): fixed
-- [A backup that is started beside its cluster joins it, and takes live marks with it](restore-drill-takes-marks.md): fixed
-- [F8 said "saved" though the room's folder recording had been deleted](saved-to-a-removed-file.md): fixed
-- [`--send-unsent` deleted the only copy of marks that were refused](send-unsent-drops-refused-marks.md): fixed
-- [`--send-unsent` exited 0 while another user or token name had a crash mark on the machine](send-unsent-misses-others.md): fixed
-- [`--send-unsent` exited 0 before a crashed room's uplink had written its file](send-unsent-outruns-uplink.md): fixed
-- [`release --state short` took a mark that had all its copies](short-filter-takes-whole-mark.md): fixed
-- [A mark can be acknowledged in one zone, once the other has been silent for an hour](silent-zone-forgotten.md): fixed
-- [A release by age took a young mark whose holders' clocks were even slower than its room's](slower-holders-age-a-mark.md): fixed
-- [After a split of 30 s, a release by filter took a mark that the other side had reopened](split-release-takes-reopened.md): fixed
-- [In a split, two edits with the same `was` were both acknowledged](split-was-both-win.md): fixed
-- [SQLite corrupted its file under mmap_size, and could not use WAL](sqlite-shared-mapping.md): fixed
-- [A cut-off gateway called a working recorder safe to stop](stale-gateway-says-safe.md): fixed
-- [A game corrupted a database that another process also wrote](stale-read-under-lock.md): fixed
-- [A release that waited on stalled disks took a mark that was reopened meanwhile](stalled-disk-release-takes-reopened.md): fixed
-- [One recorder's crash just after F8 left the mark with none of its screenshots](stored-screenshot-lost.md): fixed
-- [A take-over overwrote the live room's files if its server changed folder](take-over-after-chdir.md): fixed
-- [A room that took a world over lost rows of a database that it had only read](take-over-after-read-lock-loses-rows.md): fixed
-- [A room that took a world over overwrote the live room's files](take-over-enters-live-folder.md): fixed
-- [A room that took a world over lost an SQLite database's commits, or corrupted it](take-over-loses-wal-commits.md): fixed
-- [A room that took over wrote the live room's file through a link](take-over-writes-through-link.md): fixed
-- [`release --text verified` took every mark that a worker had verified](text-matches-proof.md): fixed
-- [Two gateways could both claim a mark, on machines with two recorders each](two-recorders-grant-two-claims.md): fixed
-- [Two slow clocks made a release by age take a new mark](two-slow-clocks-release.md): fixed
-- [After `drain --undo` of a zone, a running room saves marks in one zone](undone-zone-is-not-needed.md): fixed
-- [`drain` called a silent recorder safe while marks that it had not reported were short](unheard-recorder-safe-too-soon.md): fixed
-- [A recorder whose volume was unmounted for a moment wrote intact objects off, and then deleted them](unmounted-volume-is-written-off.md): fixed
-- [A release by filter took healthy or reopened marks that a paused or cut-off gateway had chosen](unreachable-releases-all.md): fixed
-- [`--send-unsent` exited 0 with a crash mark unsent](unsent-after-new-init.md): fixed
-- [`up` overwrote a cluster's server.toml, and remembered a budget that it refused](up-overwrites-or-remembers-settings.md): fixed
-- [Two edits that each required a mark to have no owner both succeeded](was-both-win.md): fixed
-- [An edit with `was` replaced one that its gateway could not hear](was-misses-unheard-edit.md): fixed
-- [A widening that did not fit kept its mark's window from being repaired](widening-blocks-window-repair.md): fixed
-- [A folder that was emptied under a running recorder still counted as a copy](wiped-under-live-recorder.md): fixed
+- [A take-over's query made the live room's writes fail](take-over-locks-live-database.md)
+- [A release by filter took a mark whose last disk was only not mounted](absent-disk-lets-filter-release.md)
+- [A descriptor that appends had the wrong position, and could overwrite its file](append-offsets.md)
+- [A release by a text of only a form feed took every mark](blank-text-matches-all.md)
+- [If a mark's holders stalled for 2.6 s, two changes that exclude each other both won](blip-voids-claims.md)
+- [Two edits with one `was` both won if their gateways reached different holders](claims-at-different-holders.md)
+- [A recorder that starts with descriptor 2 closed logs into its own data](closed-stderr-recorder.md)
+- [Three recorders in containers on one machine acknowledged a mark as three machines](containers-count-as-machines.md)
+- [A copy in memory replaced one on the disk, and a reboot lost the mark](copy-in-memory-replaces-disk.md)
+- [A crash got no mark when the shares had no room for it, though its id was logged](crash-mark-refused.md)
+- [A refused crash mark was thrown away if a crash reporter was still running](crash-reporter-loses-refused-mark.md)
+- [A restarted uplink emptied a folder recording that it could not read, saved marks and all](damaged-start-empties-recording.md)
+- [A dead disk under a live recorder counts as a copy for ever](dead-disk-counts-as-copy.md)
+- [A recorder went on confirming marks into a file that had been deleted](deleted-open-segment.md)
+- [A room with an expired or revoked token lost its crash mark for good](denied-room-loses-crash-mark.md)
+- [A drain gave up on unmarked history, and then said "safe to stop"](drain-drops-history.md)
+- [`drain` exited 0 with its marks unmoved if it heard that the recorder was not being drained](drain-exits-0-undone.md)
+- [`drain` said "safe to stop" with marks left in one zone](drain-leaves-one-zone.md)
+- [A drain leaves a session's unmarked screenshots, frames and reports behind](drain-loses-screenshots.md)
+- [A recorder that was safe to stop counted as the third copy of an edit or a release](drained-recorder-takes-edits.md)
+- [A recorder that is "safe to stop" takes new marks whenever it hears no gateway](drained-recorder-takes-marks.md)
+- [A recorder that was drained while it was off took marks if it was started with no gateway up](drained-while-off-takes-marks.md)
+- [A spare copy was dropped on the word of a recorder that was being drained](draining-keeper-confirms.md)
+- [An edit was acknowledged in one zone, and lost with it](edit-in-one-zone.md)
+- [A slow edit was acknowledged after a release by filter had taken its mark](edit-outlives-its-claim.md)
+- [Three recorders on one machine acknowledged a press if `machine` was empty](empty-machine-counts-thrice.md)
+- [`unsent = ""` silently turned keeping off](empty-unsent-loses-crash.md)
+- [An export that followed an edit left it out](export-lacks-last-edit.md)
+- [An output option replaced a pipe, a link or a device with a file](export-replaces-a-device.md)
+- [`export -o` and `batch --junit` replaced a recording, or the only copy of a released mark](export-replaces-a-recording.md)
+- [`export` replaced the only good copy of a mark if another copy was listed but could not be read](export-trusts-unreadable-copy.md)
+- [The crash mark of a game that failed in a server that lived on was dropped if it was refused](failed-game-loses-refused-mark.md)
+- [After its sender had met a damaged file, an uplink started no other](failed-sender-stops-later-ones.md)
+- [A release by filter took marks whose edit its gateway had not seen](filter-takes-edited-mark.md)
+- [Unsent presses of a tester who had pressed often were dropped if the share was full](flooders-presses-dropped-as-sent.md)
+- [A game's fsync did nothing](fsync-does-nothing.md)
+- [A release by age took a new mark when a gateway shared a fast machine with a recorder](gateway-clock-votes-twice.md)
+- [A wiped disk's marks were never repaired if the last gateway died just after hearing of it](gateway-dies-before-repair.md)
+- [A disk that hangs counts as a copy for ever](hung-disk-counts-as-copy.md)
+- [With one disk hung, `release --state short` destroyed healthy marks](hung-disk-releases-short-marks.md)
+- [`init` overwrote a cluster's settings if its key had been moved away](init-overwrites-settings.md)
+- [`--junit /dev/stdout >> log` replaced the log](junit-replaces-redirected-log.md)
+- [A refused press that was kept for later lost its steps from the unsent file](kept-press-loses-its-steps.md)
+- [A mark's last copy could wait for seconds that nothing needed](last-copy-waits.md)
+- [A mark never held its F8's own screenshot if the tester's link had stalled](late-f8-screenshot-not-kept.md)
+- [A later edit, or the undo of a drain, lost to an earlier one made through another gateway](later-edit-lost.md)
+- [With no gateway, one missed call left a release or an edit short of copies](ledger-repair-skips-a-recorder.md)
+- [A release by filter took a mark whose last holder was only silent, after a gateway's restart](loss-note-lets-filter-release.md)
+- [A mark by command that raced eviction was saved without its own step](mark-races-eviction.md)
+- [With no gateway, a mark that had been moved lost its edits](moved-marks-lose-edits.md)
+- [A call through a null pointer got no crash mark if the server's handler called `exit` or `finish`](null-call-loses-crash-mark.md)
+- [During an upgrade, an old room's sender deleted a new room's refused crash mark](old-room-drops-new-crash-mark.md)
+- [A mark held no screenshots or frames that were over three minutes old](old-screenshots-not-held.md)
+- [An unsent session of e554561 was called damaged after the upgrade, and its marks were never saved](old-unsent-files-called-damaged.md)
+- [copy_file onto the same file emptied it](one-file-two-names.md)
+- [In an outage that filled the log's buffer, a press that was safe on the disk was replaced by a copy without its steps](outage-replaces-a-waiting-press.md)
+- [The page replaced an edit that was made while its question was open, and with one of two zones down never asked](page-question-loses-an-edit.md)
+- [`import` exited 0 though part of the file was not saved](partial-import-exits-0.md)
+- [A gateway that stalled for a moment stored an old edit again, over a later one](paused-gateway-redoes-edit.md)
+- [One lost page in a checkpoint that followed a saved mark made the mark unusable](power-cut-hole-in-shortcut.md)
+- [A power cut made a whole folder recording unreadable, saved marks too](power-cut-spoils-folder.md)
+- [One read error set a sound unsent session aside for good, and `--send-unsent` then exited 0](read-error-strands-crash-mark.md)
+- [A crash in an outage lost its mark if the home was read-only or the disk was full](read-only-home.md)
+- [A mark that had waited for room was released by age as soon as it was saved](refused-mark-born-old.md)
+- [A mark that a full share refused was lost if the unsent folder was full too](refused-mark-on-full-home.md)
+- [`release --machine X` ignored the option, and released every machine's marks](release-ignores-machine.md)
+- [With no gateway, a release or an edit was lost with its three disks, however far apart they died](releases-forgotten-with-no-gateway.md)
+- [An edit was acknowledged while another gateway released its mark by the old status](reopened-during-release.md)
+- [A backup that is started beside its cluster joins it, and takes live marks with it](restore-drill-takes-marks.md)
+- [F8 said "saved" though the room's folder recording had been deleted](saved-to-a-removed-file.md)
+- [`--send-unsent` deleted the only copy of marks that were refused](send-unsent-drops-refused-marks.md)
+- [`--send-unsent` exited 0 while another user or token name had a crash mark on the machine](send-unsent-misses-others.md)
+- [`--send-unsent` exited 0 before a crashed room's uplink had written its file](send-unsent-outruns-uplink.md)
+- [`release --state short` took a mark that had all its copies](short-filter-takes-whole-mark.md)
+- [A mark can be acknowledged in one zone, once the other has been silent for an hour](silent-zone-forgotten.md)
+- [A release by age took a young mark whose holders' clocks were even slower than its room's](slower-holders-age-a-mark.md)
+- [After a split of 30 s, a release by filter took a mark that the other side had reopened](split-release-takes-reopened.md)
+- [In a split, two edits with the same `was` were both acknowledged](split-was-both-win.md)
+- [SQLite corrupted its file under mmap_size, and could not use WAL](sqlite-shared-mapping.md)
+- [A cut-off gateway called a working recorder safe to stop](stale-gateway-says-safe.md)
+- [A game corrupted a database that another process also wrote](stale-read-under-lock.md)
+- [A release that waited on stalled disks took a mark that was reopened meanwhile](stalled-disk-release-takes-reopened.md)
+- [One recorder's crash just after F8 left the mark with none of its screenshots](stored-screenshot-lost.md)
+- [A take-over overwrote the live room's files if its server changed folder](take-over-after-chdir.md)
+- [A room that took a world over lost rows of a database that it had only read](take-over-after-read-lock-loses-rows.md)
+- [A room that took a world over overwrote the live room's files](take-over-enters-live-folder.md)
+- [A room that took a world over lost an SQLite database's commits, or corrupted it](take-over-loses-wal-commits.md)
+- [A room that took over wrote the live room's file through a link](take-over-writes-through-link.md)
+- [`release --text verified` took every mark that a worker had verified](text-matches-proof.md)
+- [Two gateways could both claim a mark, on machines with two recorders each](two-recorders-grant-two-claims.md)
+- [Two slow clocks made a release by age take a new mark](two-slow-clocks-release.md)
+- [After `drain --undo` of a zone, a running room saves marks in one zone](undone-zone-is-not-needed.md)
+- [`drain` called a silent recorder safe while marks that it had not reported were short](unheard-recorder-safe-too-soon.md)
+- [A recorder whose volume was unmounted for a moment wrote intact objects off, and then deleted them](unmounted-volume-is-written-off.md)
+- [A release by filter took healthy or reopened marks that a paused or cut-off gateway had chosen](unreachable-releases-all.md)
+- [`--send-unsent` exited 0 with a crash mark unsent](unsent-after-new-init.md)
+- [`up` overwrote a cluster's server.toml, and remembered a budget that it refused](up-overwrites-or-remembers-settings.md)
+- [Two edits that each required a mark to have no owner both succeeded](was-both-win.md)
+- [An edit with `was` replaced one that its gateway could not hear](was-misses-unheard-edit.md)
+- [A widening that did not fit kept its mark's window from being repaired](widening-blocks-window-repair.md)
+- [A folder that was emptied under a running recorder still counted as a copy](wiped-under-live-recorder.md)
 
 ## Marks that do not re-run
 
 - [A game that breaks the rules on outside state is told "saved", and its mark never re-runs](known-2-state-outside.md): **partly fixed**
 - [A write that capture misses gives a wrong live hash, and goes unnoticed if it is soon overwritten](missed-write-goes-unnoticed.md): **open**
 - [A mark never re-ran if the world kept what rdtsc, cpuid or a raw syscall gave](known-1-unrecorded-instructions.md): **partly fixed**
-- [A signal that the room outlived ended its re-run](outlived-signal-ends-rerun.md): fixed
+- [A signal that the room outlived ended its re-run](outlived-signal-ends-rerun.md)
 - [A restored engine's static asked what its step had not](own-memory-lazy-static.md): **partly fixed**
 - [An engine that owns its memory never re-ran if it kept a file open](own-memory-open-file.md): **partly fixed**
 - [One more rdtsc than the room ran shifted the readings that the world keeps](rdtsc-saved-but-diverges.md): **partly fixed**
-- [Work in an `OutsideWorld` scope reached the world through libc and libstdc++](scope-writes-library-state.md): fixed
-- [An action that `on_hash` added was applied and not logged, or dropped; and a throw from it doubled a step's inputs](add-from-on-hash.md): fixed
-- [What a game assigned to `stderr` was outside its world](assigned-stderr-is-outside.md): fixed
-- [A library that was rebuilt while its room opened was stored in place of the one that ran](build-replaced-while-opening.md): fixed
-- [In a server with descriptor 2 closed, a warning overwrote the room's shared memory](closed-stderr-spoils-link.md): fixed
-- [`__builtin_cpu_supports` was not recorded](cpu-supports-not-recorded.md): fixed
-- [An uplink's crash could lose the checkpoint that follows a gap, which lengthened the gap](crash-loses-base-after-gap.md): fixed
-- [No uplink could start on a folder recording whose first entry was cut](cut-first-entry-stops-folder.md): fixed
-- [There was no mark for `exit` in a job](exit-in-job-has-no-mark.md): fixed
-- [There was no crash mark if `finish` ran at exit or in a crash reporter](exit-with-global-room.md): fixed
-- [`finish` said that all was saved after its uplink was killed](finish-true-with-sigchld-ignored.md): fixed
-- [A room that records to a folder could start no uplink again once its server was a user who may not write the file](folder-after-setuid.md): fixed
-- [After a frozen uplink's session was evicted, its build was never sent again](frozen-uplink-no-build.md): fixed
-- [A function with a version for each processor followed the re-run's machine](function-versions-follow-the-machine.md): fixed
-- [A world that grew past about 2.4 GiB could not be re-run, and a grown one cost screenshots](grown-world-cannot-rerun.md): fixed
-- [After a step stalled for 10 s, the hang's half-made record stood in for the real one](hang-mark-shadows-finished-step.md): fixed
-- [A step that hung and then crashed opened wrongly once its mark was widened](hang-then-crash.md): fixed
-- [A hang's mark that was saved after its step had finished did not re-run without `--step-timeout`](late-saved-hang-needs-a-flag.md): fixed
-- [No uplink could start again for a folder whose name is not UTF-8](latin1-folder-crash-loop.md): fixed
-- [A level load, or an unpaced room, made gaps with no fault](level-load-makes-gap.md): fixed
-- [A name that was a link only in the second working folder of a step never re-ran](link-after-chdir.md): fixed
-- [A mark did not re-run if the game held a mutex from one step to the next](lock-held-across-steps.md): fixed
-- [A mark diverged after a logger's time stamp or `perror`](logger-leaves-machines-errno.md): fixed
-- [With -mcmodel=medium, large globals lay outside the world](medium-code-model.md): fixed
-- [A mark never re-ran if a catch block was open as a step ended](open-catch-block.md): fixed
-- [A file logger in an OutsideWorld scope ended every re-run](outside-log-file.md): fixed
-- [An engine's `chdir` in `load` stopped every re-run](own-memory-load-changes-folder.md): fixed
-- [An engine's `load` changed the restored world](own-memory-load-reads-clock.md): fixed
-- [A FILE* printed with %p gave the process's own address](printed-file-pointer.md): fixed
-- [A room could start no uplink once `tickrec` was replaced, or out of its user's reach](replaced-program-stops-room.md): fixed
-- [An uplink that restarted during a level load made a gap](restarted-uplink-sheds-backlog.md): fixed
-- [After a large level load a room never recorded again, and a press at a dropped step was never answered](ring-full-of-dropped-steps.md): fixed
-- [A mark diverged if both a scope and the world set a terminate handler](scope-and-world-set-handler.md): fixed
-- [A re-run crashed or diverged if one side of a scope filled a cache of the other's locale](scope-prints-money.md): fixed
-- [A server's fflush(NULL) lost lines of the game's log, and its marks diverged](server-flushes-all.md): fixed
-- [In a server that had called `mlockall`, the game's stack was not wiped](server-locks-memory.md): fixed
-- [A game that read past a short action did not re-run](short-packet-does-not-rerun.md): fixed
-- [A folder recording that was emptied answered "saved" for marks that were not there](shortened-folder-file.md): fixed
-- [Large files on a narrow link made a gap, with no fault](slow-link-sheds-backlog.md): fixed
-- [A function's static that a job made first gave another world on other threads](static-in-job.md): fixed
-- [A mark never re-ran if the game set up a locale, a handler or a standard stream](std-locale-state.md): fixed
-- [A tick thread that had an ended thread's id got no signal stack, and no bound on added time](tick-thread-after-loader-diverges.md): fixed
-- [A mark did not re-run after calls that a room trusted](trusted-imports-keep-outside-state.md): fixed
-- [No uplink could start again after the server changed its folder or its user](uplink-restart-after-chdir.md): fixed
-- [A hang's mark stopped re-running once it was widened backwards](widened-slow-step-fails.md): fixed
-- [Widening took a good mark's guarantee away, for good](widening-voids-guarantee.md): fixed
-- [Of two widenings at once, the mark opened only one](widenings-race.md): fixed
+- [Work in an `OutsideWorld` scope reached the world through libc and libstdc++](scope-writes-library-state.md)
+- [An action that `on_hash` added was applied and not logged, or dropped; and a throw from it doubled a step's inputs](add-from-on-hash.md)
+- [What a game assigned to `stderr` was outside its world](assigned-stderr-is-outside.md)
+- [A library that was rebuilt while its room opened was stored in place of the one that ran](build-replaced-while-opening.md)
+- [In a server with descriptor 2 closed, a warning overwrote the room's shared memory](closed-stderr-spoils-link.md)
+- [`__builtin_cpu_supports` was not recorded](cpu-supports-not-recorded.md)
+- [An uplink's crash could lose the checkpoint that follows a gap, which lengthened the gap](crash-loses-base-after-gap.md)
+- [No uplink could start on a folder recording whose first entry was cut](cut-first-entry-stops-folder.md)
+- [There was no mark for `exit` in a job](exit-in-job-has-no-mark.md)
+- [There was no crash mark if `finish` ran at exit or in a crash reporter](exit-with-global-room.md)
+- [`finish` said that all was saved after its uplink was killed](finish-true-with-sigchld-ignored.md)
+- [A room that records to a folder could start no uplink again once its server was a user who may not write the file](folder-after-setuid.md)
+- [After a frozen uplink's session was evicted, its build was never sent again](frozen-uplink-no-build.md)
+- [A function with a version for each processor followed the re-run's machine](function-versions-follow-the-machine.md)
+- [A world that grew past about 2.4 GiB could not be re-run, and a grown one cost screenshots](grown-world-cannot-rerun.md)
+- [After a step stalled for 10 s, the hang's half-made record stood in for the real one](hang-mark-shadows-finished-step.md)
+- [A step that hung and then crashed opened wrongly once its mark was widened](hang-then-crash.md)
+- [A hang's mark that was saved after its step had finished did not re-run without `--step-timeout`](late-saved-hang-needs-a-flag.md)
+- [No uplink could start again for a folder whose name is not UTF-8](latin1-folder-crash-loop.md)
+- [A level load, or an unpaced room, made gaps with no fault](level-load-makes-gap.md)
+- [A name that was a link only in the second working folder of a step never re-ran](link-after-chdir.md)
+- [A mark did not re-run if the game held a mutex from one step to the next](lock-held-across-steps.md)
+- [A mark diverged after a logger's time stamp or `perror`](logger-leaves-machines-errno.md)
+- [With -mcmodel=medium, large globals lay outside the world](medium-code-model.md)
+- [A mark never re-ran if a catch block was open as a step ended](open-catch-block.md)
+- [A file logger in an OutsideWorld scope ended every re-run](outside-log-file.md)
+- [An engine's `chdir` in `load` stopped every re-run](own-memory-load-changes-folder.md)
+- [An engine's `load` changed the restored world](own-memory-load-reads-clock.md)
+- [A FILE* printed with %p gave the process's own address](printed-file-pointer.md)
+- [A room could start no uplink once `tickrec` was replaced, or out of its user's reach](replaced-program-stops-room.md)
+- [An uplink that restarted during a level load made a gap](restarted-uplink-sheds-backlog.md)
+- [After a large level load a room never recorded again, and a press at a dropped step was never answered](ring-full-of-dropped-steps.md)
+- [A mark diverged if both a scope and the world set a terminate handler](scope-and-world-set-handler.md)
+- [A re-run crashed or diverged if one side of a scope filled a cache of the other's locale](scope-prints-money.md)
+- [A server's fflush(NULL) lost lines of the game's log, and its marks diverged](server-flushes-all.md)
+- [In a server that had called `mlockall`, the game's stack was not wiped](server-locks-memory.md)
+- [A game that read past a short action did not re-run](short-packet-does-not-rerun.md)
+- [A folder recording that was emptied answered "saved" for marks that were not there](shortened-folder-file.md)
+- [Large files on a narrow link made a gap, with no fault](slow-link-sheds-backlog.md)
+- [A function's static that a job made first gave another world on other threads](static-in-job.md)
+- [A mark never re-ran if the game set up a locale, a handler or a standard stream](std-locale-state.md)
+- [A tick thread that had an ended thread's id got no signal stack, and no bound on added time](tick-thread-after-loader-diverges.md)
+- [A mark did not re-run after calls that a room trusted](trusted-imports-keep-outside-state.md)
+- [No uplink could start again after the server changed its folder or its user](uplink-restart-after-chdir.md)
+- [A hang's mark stopped re-running once it was widened backwards](widened-slow-step-fails.md)
+- [Widening took a good mark's guarantee away, for good](widening-voids-guarantee.md)
+- [Of two widenings at once, the mark opened only one](widenings-race.md)
 
 ## Wrong answers
 
-- [A false "Differs" if a reordered base is reached before its subclass](base-reached-first.md): fixed
-- [A patch that tests a new field of a dead value for one number can be proved](made-up-field-of-a-dead-value.md): fixed
-- [A pointer to `fire<5>` passes for one to `fire<3>`](pointer-to-another-instance.md): fixed
-- [In a check, a pointer to a wide text is unequal to that text](pointer-to-wide-text-in-a-check.md): fixed
+- [A false "Differs" if a reordered base is reached before its subclass](base-reached-first.md)
+- [A patch that tests a new field of a dead value for one number can be proved](made-up-field-of-a-dead-value.md)
+- [A pointer to `fire<5>` passes for one to `fire<3>`](pointer-to-another-instance.md)
+- [In a check, a pointer to a wide text is unequal to that text](pointer-to-wide-text-in-a-check.md)
 - [A gateway on the smaller side of a split shows what has since changed](smaller-side-shows-old-facts.md): **open**
-- [What a union's other member left behind is a difference](union-stale-bytes.md): fixed
+- [What a union's other member left behind is a difference](union-stale-bytes.md)
 - [A widening that was never acknowledged shows as its mark's window](unsaved-widening-is-shown.md): **open**
-- [A change in a block that only an offset leads to could be missed](block-behind-an-offset.md): fixed
-- [A patch that only puts a bug off, or makes it far rarer, is proved](bug-put-off.md): fixed
+- [A change in a block that only an offset leads to could be missed](block-behind-an-offset.md)
+- [A patch that only puts a bug off, or makes it far rarer, is proved](bug-put-off.md)
 - [State that a callback writes was taken for a constant](callback-writes-missed.md): **partly fixed**
-- [A misspelt name of an enum's value is unequal in silence](check-misspelt-enumerator.md): fixed
-- [A check ordered two enums by the alphabet](check-orders-enums-by-alphabet.md): fixed
-- [`tostring` of a pointer gave its target's contents](check-pointer-text-is-no-path.md): fixed
+- [A misspelt name of an enum's value is unequal in silence](check-misspelt-enumerator.md)
+- [A check ordered two enums by the alphabet](check-orders-enums-by-alphabet.md)
+- [`tostring` of a pointer gave its target's contents](check-pointer-text-is-no-path.md)
 - [Static members of a counted class template are paired by their number](counted-static-members.md): **partly fixed**
-- [A difference or a crash that only the hand-over caused was put down to the patch](difference-that-the-hand-over-made.md): fixed
-- [A duration was taken for a position in the game's map](duration-key-taken-for-position.md): fixed
-- [An array's end was taken for the raw memory that follows it](end-before-raw-memory.md): fixed
+- [A difference or a crash that only the hand-over caused was put down to the patch](difference-that-the-hand-over-made.md)
+- [A duration was taken for a position in the game's map](duration-key-taken-for-position.md)
+- [An array's end was taken for the raw memory that follows it](end-before-raw-memory.md)
 - [A changed event in a queue was inconclusive if events have a pointer](event-queue-doubted.md): **partly fixed**
 - [A kept Lua function was not seen to be stale if its code lived on elsewhere](kept-function-from-a-changed-slot.md): **partly fixed**
 - [What a library keeps for the game is not all compared](library-settings-not-compared.md): **partly fixed**
 - [A mark whose copies were all destroyed was no longer listed once the gateways restarted](lists-that-mislead.md): **partly fixed**
 - [Following a script's writes missed a moving variable, and took reads for writes](lua-writes-followed-too-far.md): **partly fixed**
-- [A pointer to a new constant was taken for the end of the one before it](new-constant-taken-for-an-end.md): fixed
+- [A pointer to a new constant was taken for the end of the one before it](new-constant-taken-for-an-end.md)
 - [A look-up opened a widened mark with an earlier window](new-registrar-hides-a-widening.md): **partly fixed**
-- [A pointer to the member after an array was taken for that array's end](next-member-taken-for-an-end.md): fixed
-- [A game that orders by address made a scratch allocation a difference](ordered-by-address.md): fixed
-- [A patch may use the result of a call that the original throws away](patch-uses-originals-call.md): fixed
-- [A proof's plays took a file from before the window not to be there](plays-forget-older-files.md): fixed
+- [A pointer to the member after an array was taken for that array's end](next-member-taken-for-an-end.md)
+- [A game that orders by address made a scratch allocation a difference](ordered-by-address.md)
+- [A patch may use the result of a call that the original throws away](patch-uses-originals-call.md)
+- [A proof's plays took a file from before the window not to be there](plays-forget-older-files.md)
 - [A proof's plays met files and locks that were not there](plays-meet-guards-that-are-not-there.md): **partly fixed**
 - [A proof waived its play from step 0 if that was cut short](proof-waives-step-0.md): **partly fixed**
 - [A patch that only adds a comment was proved, since a reload changed which function is which](reload-changes-function-identity.md): **partly fixed**
 - [A comment was proved, since a reload changed the order of `pairs()`](reload-changes-order.md): **partly fixed**
 - [A script's state that is set by an index passed for a constant](reload-resets-by-index.md): **partly fixed**
-- [A number whose meaning a patch changes was a difference](renumbered-define.md): fixed
+- [A number whose meaning a patch changes was a difference](renumbered-define.md)
 - [Half a fix was proved if the bug could also come by a slower way](slower-way-hides-a-trigger.md): **partly fixed**
-- [A changed static was missed if it was first used at or after the first difference](static-first-used-after-the-fix.md): fixed
-- [A reshaped struct differs if its bytes are kept in a string or in wider numbers](struct-copied-into-text.md): fixed
-- [A hash table keyed by a union, a variant, an optional or a container was paired by its order](table-keys-paired-by-order.md): fixed
-- [A tag in a typed pointer to zeros was not seen](tag-in-typed-pointer.md): fixed
+- [A changed static was missed if it was first used at or after the first difference](static-first-used-after-the-fix.md)
+- [A reshaped struct differs if its bytes are kept in a string or in wider numbers](struct-copied-into-text.md)
+- [A hash table keyed by a union, a variant, an optional or a container was paired by its order](table-keys-paired-by-order.md)
+- [A tag in a typed pointer to zeros was not seen](tag-in-typed-pointer.md)
 - [A wide literal was known by its first letter](wide-literal-known-by-first-letter.md): **partly fixed**
 - [A hang's fix was no longer proved once its mark was widened](widened-hang-not-reproduced.md): **partly fixed**
-- [An aliasing shared_ptr undid --ignore](alias-undoes-ignore.md): fixed
-- [A re-run's view ignored the parameters of the other views](api-ignores-parameters.md): fixed
-- [The API's `inspect` showed another step than the command's](api-inspects-another-step.md): fixed
-- [An array behind a plain pointer had elements that do not exist](array-has-phantom-elements.md): fixed
-- [A check compared an atomic duration by its count](atomic-duration-by-count.md): fixed
-- [`batch` passed over a linked folder, and passed](batch-skips-linked-folder.md): fixed
-- [Bytes after a C header were not all compared](bytes-after-a-header.md): fixed
-- [A changed struct's array of bytes was not compared if two routes led to it](bytes-with-two-routes.md): fixed
-- [A patch's unrecordable call hid behind one that its room allowed](call-hides-behind-allowed-import.md): fixed
-- ["No difference" was said of a patch that changes steps before the window](change-before-the-window.md): fixed
-- [Checks misread atomics, durations, an enum's other names and Lua's objects](check-atomic-is-always-true.md): fixed
-- [In a check, a reference to a `bool` was always true](check-bool-reference-is-true.md): fixed
-- [A check that indexed a `char` array read `nil`, and passed](check-char-array-index.md): fixed
-- [A check read one member of a union as another](check-confuses-union-members.md): fixed
-- [An alias in one enum made two names equal in every enum and text](check-enum-alias-leaks.md): fixed
-- [A reference that a check kept for the next step was always equal](check-kept-reference-always-equal.md): fixed
-- [A check's table missed an enum by its number, and a char by its letter](check-keys-of-another-spelling.md): fixed
-- [Checks passed on broken worlds when an id was 2^63 or more](check-large-id-as-key.md): fixed
-- [A check could not tell a script's handles apart, or use them as keys](check-lua-handles.md): fixed
-- [A check misread inherited keys and rare numbers](check-misreads-more-values.md): fixed
-- [Checks misread texts and pointers](check-misreads-text-and-pointers.md): fixed
-- [Checks lost hashes that wrap round, signed ids, and what pointers used to do](check-numerals-do-not-wrap.md): fixed
-- [Checks passed on broken worlds when they used the world's objects as keys, or compared or unpacked them](check-object-as-key.md): fixed
-- [What a check had read changed when it read the same place in another way](check-reads-depend-on-each-other.md): fixed
-- [`tonumber` gave nil for a large id or a reference, and rounded a large id's digits](check-tonumber-of-large-ids.md): fixed
-- [A `void*` was never equal to a pointer to a number](check-void-pointer-never-equal.md): fixed
-- [A static that Clang keeps as a flag was compared as that flag](clang-flag-hides-value.md): fixed
-- [The web page said "identical" where the command said "Differs"](compare-says-identical.md): fixed
-- [A check's comparison was false for how its values read](comparison-of-unlike-values-is-false.md): fixed
-- [A hand-over reset a const global that play had written](const-global-loses-mutable-state.md): fixed
-- [A Lua constant passed for state, since a written table had its name](constant-taken-for-namesake-state.md): fixed
-- [Comparators, deleters, where a span points and the rounding mode were not compared](container-state-not-compared.md): fixed
-- [An edited C++ coroutine was handed its old frame](coroutine-frame-handed-over.md): fixed
-- [A suspended coroutine's varargs and temporaries were not compared](coroutine-values-not-compared.md): fixed
-- [rdtsc went backwards after a step with very many readings](counter-goes-back.md): fixed
-- [A crash that only the hand-over made go away was proved fixed](crash-fixed-by-the-hand-over.md): fixed
-- [A patch that crashes one step later was proved to fix a crash](crash-one-step-later.md): fixed
-- [A cursor in a constant table of `char` was compared as a text](cursor-in-constant-table.md): fixed
-- [The other plays left out custom kinds, leavers and the order of arrival](custom-kinds-not-nudged.md): fixed
-- [Plays had a player act after the game's own way to leave](custom-leave-then-inputs.md): fixed
-- [A patch that swapped two fields was proved to fix a read of a dead value](dead-values-lost-in-a-hand-over.md): fixed
-- [An `optional`, `variant`, map or array of `ostringstream` or `runtime_error` was not compared](declared-class-not-compared.md): fixed
-- [The doctor called a game unsafe for using another file's thread_local](doctor-extern-thread-local.md): fixed
-- [The doctor called a diverging mark's game safe](doctor-like-says-safe.md): fixed
-- [A crash in `draw` was blamed on a step](draw-crash-blamed-on-step.md): fixed
-- [A check compared durations of different units by their counts](durations-compare-by-count.md): fixed
-- [A check took a pointer into an array for a list of one](each-sees-one-element.md): fixed
-- [`build=` with no value answered `identical` for the recorded build](empty-build-parameter.md): fixed
-- [An option with an empty value took the next option for its value](empty-value-swallows-next-option.md): fixed
-- [A pointer just past an array was followed as an element](end-pointer-followed.md): fixed
-- [Adding an enumerator was a difference, if a value had a second name](enum-range-marker.md): fixed
-- [A look-up left out a widening when one machine was down and two were late](export-lacks-widening.md): fixed
-- [A re-run or export right after a widening lacked it](export-outruns-widening.md): fixed
-- [A failure after a player's last action was missed or dropped](failure-after-last-action-dropped.md): fixed
-- [In a check, every field of a struct of unknown type was nil](field-of-a-text-is-nil.md): fixed
-- [`find --to` skipped its mark if a gap came after it](find-skips-mark-before-gap.md): fixed
-- [A dead Lua coroutine passed for one that had yet to start](finished-coroutine-not-seen.md): fixed
-- [Half a fix was proved if the game's guard was a folder or a link](folder-guard-always-free.md): fixed
-- [`rerun FILE` opened an earlier mark, and could hide a crash](folder-opens-earlier-mark.md): fixed
-- [An object that only the patch freed was passed over, once the heaps had parted](freed-in-one-world.md): fixed
-- [A mark stayed "unreachable" after all its holders were given up](given-up-stays-unreachable.md): fixed
-- [A pointer to a header hid the fields in its padding](header-pointer-hides-bytes.md): fixed
-- [`history` missed changes](history-misses-changes.md): fixed
-- [`inspect`, `history` and `each` left out virtual bases, and all but the first element of some heap arrays](history-misses-hidden-parts.md): fixed
-- [`history` missed changes of heap bytes, and of an array that two fields point to](history-misses-pointed-to.md): fixed
-- [`--ignore`, or a function's constant, hid real state](ignore-hides-shared-state.md): fixed
-- [Importing one mark gave its session's other marks a false "No difference"](import-turns-verdict.md): fixed
-- [No other play had an input and a leave of one player in one step](input-then-leave-never-played.md): fixed
-- [JSON kept one entry of a Lua table whose keys are handles](json-drops-lua-entries.md): fixed
-- [In a check, a script's key with a zero byte was cut short](key-with-a-zero-byte.md): fixed
-- [A re-run that was killed or paused from outside was blamed on the game](killed-player-diverged.md): fixed
-- [A patch's new file was guessed to open, so a patch that crashes was proved](known-20-new-file-opens.md): fixed
-- [An enum of 2^63 or more read as a negative number](large-enum-read-as-negative.md): fixed
-- [A patch that raises `heap_bytes` was said to crash](larger-heap-still-crashes.md): fixed
-- [In a split, one side undid a drain while the other called the recorder safe to stop](larger-side-says-safe.md): fixed
-- [The action that crashed was taken for a leave, and left out of the long plays](last-action-taken-for-leave.md): fixed
-- [A waiting `drain` could overrule an undo that had been acknowledged](late-done-overrules-undo.md): fixed
-- [On a perfect network, a slow client's messages were called late](late-message-in-order.md): fixed
-- [A later call of the patch's hid its first difference](later-call-hides-difference.md): fixed
-- [A true fix failed in a room whose step number had leapt over the end of a timer](leap-fails-a-true-fix.md): fixed
-- [`#` of a reference to a text was 1](length-of-referred-text.md): fixed
-- [A one-letter literal differed when the patch edited the literal beside it](letter-differs-by-its-neighbours.md): fixed
-- [A true fix was inconclusive because "the game depends on where its code lies"](literal-write-blames-addresses.md): fixed
-- [Half a fix was proved, since a lock file was always free in other plays](lock-file-always-free-in-plays.md): fixed
-- [A game that locks its log got no verdict on some patches, and no proof](lock-hides-readings-from-patch.md): fixed
-- [Plays that ended at a file were taken for passes](long-plays-cut-short.md): fixed
-- [After a split of an hour, the smaller side took itself for the whole cluster](long-split-two-clusters.md): fixed
-- [A script's patch that only made garbage was a difference](lua-garbage-differs.md): fixed
-- [New state was handed over without its past](lua-key-by-helper.md): fixed
-- [Lua keys that look alike were paired by their addresses](lua-keys-paired-by-address.md): fixed
-- ["No difference" for a script's patch that calls os.execute](lua-patch-calls-system.md): fixed
-- [The values of a map were read at the wrong place if they were packed or held a SIMD vector](map-of-simd-or-packed.md): fixed
-- [A mapped file kept a patch that changes a small struct from taking over](mapped-file-blocks-hand-over.md): fixed
-- [A machine that refused memory made a good mark `diverged` or `failed`](memory-refusal-called-diverged.md): fixed
-- [Statics and anonymous unions were paired by their order or a bare name](namesake-statics-and-unions.md): fixed
-- [A leave that only moved the dice was repeated, and two that each set a bug off were not](needed-leave-misjudged.md): fixed
-- [A patch that dropped a shared_ptr's deleter got no verdict](new-deleter-no-verdict.md): fixed
-- [A patch that only adds a destructor was said to crash](new-destructor-crashes-hand-over.md): fixed
-- [A new field or global was handed the value of a removed one](new-field-takes-removed-ones-value.md): fixed
-- [A patch that added a string field changed what a stale index read](new-string-field-cures-a-stale-index.md): fixed
-- [The web page showed one step's or path's values as another's](old-values-shown-as-current.md): fixed
-- [A patch that e554561 built was said to differ on a newer build's mark](older-patch-differs.md): fixed
-- [With `--step`, "No difference" was said though earlier steps were untried](one-step-skips-earlier-ones.md): fixed
-- [An opaque struct with a namesake was unknown if its functions were in a namespace or a class](opaque-struct-functions-in-a-scope.md): fixed
-- [An opaque struct was read as its namesake in another file](opaque-struct-namesake.md): fixed
-- [With `-flto`, an opaque struct with a namesake was unknown](opaque-struct-with-lto.md): fixed
-- [With an option before the command, an empty option still swallowed the next](option-before-command-swallows.md): fixed
-- [Every patch was inconclusive if the game itself made an unrecordable call](own-call-blamed-on-patch.md): fixed
-- [A saved state of another length was no difference, if the patch changed any type](own-memory-longer-state.md): fixed
-- ["No difference" for an engine's patch that draws one more number](own-memory-rand-not-compared.md): fixed
-- [The web page showed four kinds of value wrongly](page-shows-wrong-values.md): fixed
-- [The API called a patched world verified](patched-world-called-verified.md): fixed
-- [A name that two values have was silently read as one of them](path-picks-a-namesake.md): fixed
-- [A pause was blamed on a check, on a game that prints, or on a caller](paused-check-is-blamed.md): fixed
-- [A plain difference in a static was inconclusive](plain-statics-in-doubt.md): fixed
-- [A signal as a player started, or a frozen cgroup, was blamed on the game](player-disturbed-at-its-start.md): fixed
-- [A proof's plays had a disk that no room could have](plays-disk-cannot-be.md): fixed
-- [A true fix was said to fail, in plays that no room could have](plays-that-cannot-happen.md): fixed
-- [A pointer stayed behind when a subclass's zeroed members were swapped](pointer-into-zeroed-subclass.md): fixed
-- [A set of pointers to values that look alike was a false difference](pointer-keys-that-look-alike.md): fixed
-- [A pointer to another global passed as the same, if the patch added or dropped one](pointer-to-another-global.md): fixed
-- [A press from the playable client was saved in the room's next session](press-lands-in-the-next-session.md): fixed
-- [A proof and a batch did not test the hand-over](proof-skips-the-hand-over-test.md): fixed
-- [A patch was "proved in 0 other plays"](proved-in-no-other-play.md): fixed
-- [A patch that crashes, or whose check errs, in other plays was proved](proved-though-it-crashes.md): fixed
-- ["No difference" when a multiset's equal keys changed their order](queue-order-not-compared.md): fixed
-- [A check's `next` and `rawget` missed entries](raw-access-misses-keys.md): fixed
-- [Raw storage that shrinks with its value was said to lose elements](raw-storage-shrinks.md): fixed
-- [A room's own file was taken for an export, and got "No difference"](recording-taken-for-an-export.md): fixed
-- [A refused hang whose room was later killed with its uplink had no aftermath, and was said to have died there](refused-hang-has-no-aftermath.md): fixed
-- [`release` said that it had kept a mark which it had released](release-says-kept.md): fixed
-- [An edited Lua function went on running if another had its old code](reload-keeps-twin-closure.md): fixed
-- [A reload that reset a script's state was put down to the patch](reload-resets-script-state.md): fixed
-- [A script's state still passed for a constant that the patch edits](reload-state-passes-for-constant.md): fixed
-- [A patch that only renamed a class got no verdict](renamed-class-no-verdict.md): fixed
-- [Swapped lambdas of one size were taken for each other](reordered-callbacks-swap.md): fixed
-- [A function or a class that took an unlinked one's address passed for it](replacement-at-same-address.md): fixed
-- [`clients` called inputs lost that the room had applied](resent-input-lost.md): fixed
-- [`prove` forgot a failure that it had seen](retry-forgets-a-failure.md): fixed
-- [A pointer kept its address when a patch changed what it is declared to lead to](retyped-pointer-keeps-address.md): fixed
-- [What follows a C game's root in its block was neither compared nor handed over](root-tail-not-compared.md): fixed
-- [`clients` took equal inputs for one that was sent again](same-input-repeated.md): fixed
-- [A widening that added nothing took "verified" away for good](same-window-never-verified.md): fixed
-- [Half a fix was proved, since its crash was put down to a second leave](second-use-taken-for-second-leave.md): fixed
-- [The vtable pointer of a second base kept its old offset](second-vtable-pointer.md): fixed
-- [Moved fields in a `make_shared<T[]>` array were a difference](shared-array-differs.md): fixed
-- [Whether two Lua closures share an upvalue was not compared](shared-upvalue-not-compared.md): fixed
-- [New sharing was not seen if the patch also changed the shared struct](sharing-of-a-changed-struct.md): fixed
-- [What a shortened array lost was not compared](shortened-array-not-compared.md): fixed
-- [Steps on a silent recorder were taken for lost, and a proof did without them](silent-history-taken-for-lost.md): fixed
-- [A slow step before the window hid a hang of the patch](slow-step-hides-a-hang.md): fixed
-- [Only the first element of a small heap array was compared, or handed over](small-array-not-compared.md): fixed
-- [A hand-over left a small subclass or a comparator in its old layout](small-subclass-hand-over.md): fixed
-- [A small subclass with no vtable was not compared](small-subclass-not-compared.md): fixed
-- [A span into a constant made all of it state](span-makes-constant-state.md): fixed
-- [With no debug information, moved fields were a difference](split-dwarf-differs.md): fixed
-- [In a split, a gateway gave a mark without its widening, and no warning](split-hides-widening.md): fixed
-- [A hang that a watchdog ended lost its instructions' results, and was blamed on something outside the game](stopped-hang-loses-its-readings.md): fixed
-- [Two tables that hold pointers gave a false "Differs"](table-order-and-pairing-too-sure.md): fixed
-- [A build differed from itself, in a session that was taken over at step 0](take-over-at-step-0-differs.md): fixed
-- [A room that took a world over lost the game's folder and variables, and its clock leapt](take-over-forgets-surroundings.md): fixed
-- [`--take-over` gave the server step 0's world, and named the marked step](take-over-serves-step-0.md): fixed
-- [A patched take-over got a world that had not been converted](take-over-with-failed-hand-over.md): fixed
-- [Globals whose symbols start with `__` or `_ZG` were never compared](unnamed-globals-not-compared.md): fixed
-- [A verdict rested on a call that failed only in the sandbox](unrecordable-patch-gets-verdict.md): fixed
-- [A subclass that no block held stopped a hand-over](unused-subclass-blocks-hand-over.md): fixed
-- [The varargs of an edited Lua function were not compared while it waited](varargs-of-an-edited-function.md): fixed
-- [A hand-over took one of a variant's alternatives for another](variant-alternatives-by-name.md): fixed
-- [The page showed another play than its verdict was of](views-show-another-play.md): fixed
-- [A patch of a Lua expression that waits got no verdict](waiting-expression-no-verdict.md): fixed
-- [Equal texts differed by their capacity, or by what follows their end](wide-string-capacity.md): fixed
-- [Memory was handed over in its old shape](widened-byte-array.md): fixed
-- [A widened mark stayed "verified" over steps that nobody had checked](widened-stays-verified.md): fixed
+- [An aliasing shared_ptr undid --ignore](alias-undoes-ignore.md)
+- [A re-run's view ignored the parameters of the other views](api-ignores-parameters.md)
+- [The API's `inspect` showed another step than the command's](api-inspects-another-step.md)
+- [An array behind a plain pointer had elements that do not exist](array-has-phantom-elements.md)
+- [A check compared an atomic duration by its count](atomic-duration-by-count.md)
+- [`batch` passed over a linked folder, and passed](batch-skips-linked-folder.md)
+- [Bytes after a C header were not all compared](bytes-after-a-header.md)
+- [A changed struct's array of bytes was not compared if two routes led to it](bytes-with-two-routes.md)
+- [A patch's unrecordable call hid behind one that its room allowed](call-hides-behind-allowed-import.md)
+- ["No difference" was said of a patch that changes steps before the window](change-before-the-window.md)
+- [Checks misread atomics, durations, an enum's other names and Lua's objects](check-atomic-is-always-true.md)
+- [In a check, a reference to a `bool` was always true](check-bool-reference-is-true.md)
+- [A check that indexed a `char` array read `nil`, and passed](check-char-array-index.md)
+- [A check read one member of a union as another](check-confuses-union-members.md)
+- [An alias in one enum made two names equal in every enum and text](check-enum-alias-leaks.md)
+- [A reference that a check kept for the next step was always equal](check-kept-reference-always-equal.md)
+- [A check's table missed an enum by its number, and a char by its letter](check-keys-of-another-spelling.md)
+- [Checks passed on broken worlds when an id was 2^63 or more](check-large-id-as-key.md)
+- [A check could not tell a script's handles apart, or use them as keys](check-lua-handles.md)
+- [A check misread inherited keys and rare numbers](check-misreads-more-values.md)
+- [Checks misread texts and pointers](check-misreads-text-and-pointers.md)
+- [Checks lost hashes that wrap round, signed ids, and what pointers used to do](check-numerals-do-not-wrap.md)
+- [Checks passed on broken worlds when they used the world's objects as keys, or compared or unpacked them](check-object-as-key.md)
+- [What a check had read changed when it read the same place in another way](check-reads-depend-on-each-other.md)
+- [`tonumber` gave nil for a large id or a reference, and rounded a large id's digits](check-tonumber-of-large-ids.md)
+- [A `void*` was never equal to a pointer to a number](check-void-pointer-never-equal.md)
+- [A static that Clang keeps as a flag was compared as that flag](clang-flag-hides-value.md)
+- [The web page said "identical" where the command said "Differs"](compare-says-identical.md)
+- [A check's comparison was false for how its values read](comparison-of-unlike-values-is-false.md)
+- [A hand-over reset a const global that play had written](const-global-loses-mutable-state.md)
+- [A Lua constant passed for state, since a written table had its name](constant-taken-for-namesake-state.md)
+- [Comparators, deleters, where a span points and the rounding mode were not compared](container-state-not-compared.md)
+- [An edited C++ coroutine was handed its old frame](coroutine-frame-handed-over.md)
+- [A suspended coroutine's varargs and temporaries were not compared](coroutine-values-not-compared.md)
+- [rdtsc went backwards after a step with very many readings](counter-goes-back.md)
+- [A crash that only the hand-over made go away was proved fixed](crash-fixed-by-the-hand-over.md)
+- [A patch that crashes one step later was proved to fix a crash](crash-one-step-later.md)
+- [A cursor in a constant table of `char` was compared as a text](cursor-in-constant-table.md)
+- [The other plays left out custom kinds, leavers and the order of arrival](custom-kinds-not-nudged.md)
+- [Plays had a player act after the game's own way to leave](custom-leave-then-inputs.md)
+- [A patch that swapped two fields was proved to fix a read of a dead value](dead-values-lost-in-a-hand-over.md)
+- [An `optional`, `variant`, map or array of `ostringstream` or `runtime_error` was not compared](declared-class-not-compared.md)
+- [The doctor called a game unsafe for using another file's thread_local](doctor-extern-thread-local.md)
+- [The doctor called a diverging mark's game safe](doctor-like-says-safe.md)
+- [A crash in `draw` was blamed on a step](draw-crash-blamed-on-step.md)
+- [A check compared durations of different units by their counts](durations-compare-by-count.md)
+- [A check took a pointer into an array for a list of one](each-sees-one-element.md)
+- [`build=` with no value answered `identical` for the recorded build](empty-build-parameter.md)
+- [An option with an empty value took the next option for its value](empty-value-swallows-next-option.md)
+- [A pointer just past an array was followed as an element](end-pointer-followed.md)
+- [Adding an enumerator was a difference, if a value had a second name](enum-range-marker.md)
+- [A look-up left out a widening when one machine was down and two were late](export-lacks-widening.md)
+- [A re-run or export right after a widening lacked it](export-outruns-widening.md)
+- [A failure after a player's last action was missed or dropped](failure-after-last-action-dropped.md)
+- [In a check, every field of a struct of unknown type was nil](field-of-a-text-is-nil.md)
+- [`find --to` skipped its mark if a gap came after it](find-skips-mark-before-gap.md)
+- [A dead Lua coroutine passed for one that had yet to start](finished-coroutine-not-seen.md)
+- [Half a fix was proved if the game's guard was a folder or a link](folder-guard-always-free.md)
+- [`rerun FILE` opened an earlier mark, and could hide a crash](folder-opens-earlier-mark.md)
+- [An object that only the patch freed was passed over, once the heaps had parted](freed-in-one-world.md)
+- [A mark stayed "unreachable" after all its holders were given up](given-up-stays-unreachable.md)
+- [A pointer to a header hid the fields in its padding](header-pointer-hides-bytes.md)
+- [`history` missed changes](history-misses-changes.md)
+- [`inspect`, `history` and `each` left out virtual bases, and all but the first element of some heap arrays](history-misses-hidden-parts.md)
+- [`history` missed changes of heap bytes, and of an array that two fields point to](history-misses-pointed-to.md)
+- [`--ignore`, or a function's constant, hid real state](ignore-hides-shared-state.md)
+- [Importing one mark gave its session's other marks a false "No difference"](import-turns-verdict.md)
+- [No other play had an input and a leave of one player in one step](input-then-leave-never-played.md)
+- [JSON kept one entry of a Lua table whose keys are handles](json-drops-lua-entries.md)
+- [In a check, a script's key with a zero byte was cut short](key-with-a-zero-byte.md)
+- [A re-run that was killed or paused from outside was blamed on the game](killed-player-diverged.md)
+- [A patch's new file was guessed to open, so a patch that crashes was proved](known-20-new-file-opens.md)
+- [An enum of 2^63 or more read as a negative number](large-enum-read-as-negative.md)
+- [A patch that raises `heap_bytes` was said to crash](larger-heap-still-crashes.md)
+- [In a split, one side undid a drain while the other called the recorder safe to stop](larger-side-says-safe.md)
+- [The action that crashed was taken for a leave, and left out of the long plays](last-action-taken-for-leave.md)
+- [A waiting `drain` could overrule an undo that had been acknowledged](late-done-overrules-undo.md)
+- [On a perfect network, a slow client's messages were called late](late-message-in-order.md)
+- [A later call of the patch's hid its first difference](later-call-hides-difference.md)
+- [A true fix failed in a room whose step number had leapt over the end of a timer](leap-fails-a-true-fix.md)
+- [`#` of a reference to a text was 1](length-of-referred-text.md)
+- [A one-letter literal differed when the patch edited the literal beside it](letter-differs-by-its-neighbours.md)
+- [A true fix was inconclusive because "the game depends on where its code lies"](literal-write-blames-addresses.md)
+- [Half a fix was proved, since a lock file was always free in other plays](lock-file-always-free-in-plays.md)
+- [A game that locks its log got no verdict on some patches, and no proof](lock-hides-readings-from-patch.md)
+- [Plays that ended at a file were taken for passes](long-plays-cut-short.md)
+- [After a split of an hour, the smaller side took itself for the whole cluster](long-split-two-clusters.md)
+- [A script's patch that only made garbage was a difference](lua-garbage-differs.md)
+- [New state was handed over without its past](lua-key-by-helper.md)
+- [Lua keys that look alike were paired by their addresses](lua-keys-paired-by-address.md)
+- ["No difference" for a script's patch that calls os.execute](lua-patch-calls-system.md)
+- [The values of a map were read at the wrong place if they were packed or held a SIMD vector](map-of-simd-or-packed.md)
+- [A mapped file kept a patch that changes a small struct from taking over](mapped-file-blocks-hand-over.md)
+- [A machine that refused memory made a good mark `diverged` or `failed`](memory-refusal-called-diverged.md)
+- [Statics and anonymous unions were paired by their order or a bare name](namesake-statics-and-unions.md)
+- [A leave that only moved the dice was repeated, and two that each set a bug off were not](needed-leave-misjudged.md)
+- [A patch that dropped a shared_ptr's deleter got no verdict](new-deleter-no-verdict.md)
+- [A patch that only adds a destructor was said to crash](new-destructor-crashes-hand-over.md)
+- [A new field or global was handed the value of a removed one](new-field-takes-removed-ones-value.md)
+- [A patch that added a string field changed what a stale index read](new-string-field-cures-a-stale-index.md)
+- [The web page showed one step's or path's values as another's](old-values-shown-as-current.md)
+- [A patch that e554561 built was said to differ on a newer build's mark](older-patch-differs.md)
+- [With `--step`, "No difference" was said though earlier steps were untried](one-step-skips-earlier-ones.md)
+- [An opaque struct with a namesake was unknown if its functions were in a namespace or a class](opaque-struct-functions-in-a-scope.md)
+- [An opaque struct was read as its namesake in another file](opaque-struct-namesake.md)
+- [With `-flto`, an opaque struct with a namesake was unknown](opaque-struct-with-lto.md)
+- [With an option before the command, an empty option still swallowed the next](option-before-command-swallows.md)
+- [Every patch was inconclusive if the game itself made an unrecordable call](own-call-blamed-on-patch.md)
+- [A saved state of another length was no difference, if the patch changed any type](own-memory-longer-state.md)
+- ["No difference" for an engine's patch that draws one more number](own-memory-rand-not-compared.md)
+- [The web page showed four kinds of value wrongly](page-shows-wrong-values.md)
+- [The API called a patched world verified](patched-world-called-verified.md)
+- [A name that two values have was silently read as one of them](path-picks-a-namesake.md)
+- [A pause was blamed on a check, on a game that prints, or on a caller](paused-check-is-blamed.md)
+- [A plain difference in a static was inconclusive](plain-statics-in-doubt.md)
+- [A signal as a player started, or a frozen cgroup, was blamed on the game](player-disturbed-at-its-start.md)
+- [A proof's plays had a disk that no room could have](plays-disk-cannot-be.md)
+- [A true fix was said to fail, in plays that no room could have](plays-that-cannot-happen.md)
+- [A pointer stayed behind when a subclass's zeroed members were swapped](pointer-into-zeroed-subclass.md)
+- [A set of pointers to values that look alike was a false difference](pointer-keys-that-look-alike.md)
+- [A pointer to another global passed as the same, if the patch added or dropped one](pointer-to-another-global.md)
+- [A press from the playable client was saved in the room's next session](press-lands-in-the-next-session.md)
+- [A proof and a batch did not test the hand-over](proof-skips-the-hand-over-test.md)
+- [A patch was "proved in 0 other plays"](proved-in-no-other-play.md)
+- [A patch that crashes, or whose check errs, in other plays was proved](proved-though-it-crashes.md)
+- ["No difference" when a multiset's equal keys changed their order](queue-order-not-compared.md)
+- [A check's `next` and `rawget` missed entries](raw-access-misses-keys.md)
+- [Raw storage that shrinks with its value was said to lose elements](raw-storage-shrinks.md)
+- [A room's own file was taken for an export, and got "No difference"](recording-taken-for-an-export.md)
+- [A refused hang whose room was later killed with its uplink had no aftermath, and was said to have died there](refused-hang-has-no-aftermath.md)
+- [`release` said that it had kept a mark which it had released](release-says-kept.md)
+- [An edited Lua function went on running if another had its old code](reload-keeps-twin-closure.md)
+- [A reload that reset a script's state was put down to the patch](reload-resets-script-state.md)
+- [A script's state still passed for a constant that the patch edits](reload-state-passes-for-constant.md)
+- [A patch that only renamed a class got no verdict](renamed-class-no-verdict.md)
+- [Swapped lambdas of one size were taken for each other](reordered-callbacks-swap.md)
+- [A function or a class that took an unlinked one's address passed for it](replacement-at-same-address.md)
+- [`clients` called inputs lost that the room had applied](resent-input-lost.md)
+- [`prove` forgot a failure that it had seen](retry-forgets-a-failure.md)
+- [A pointer kept its address when a patch changed what it is declared to lead to](retyped-pointer-keeps-address.md)
+- [What follows a C game's root in its block was neither compared nor handed over](root-tail-not-compared.md)
+- [`clients` took equal inputs for one that was sent again](same-input-repeated.md)
+- [A widening that added nothing took "verified" away for good](same-window-never-verified.md)
+- [Half a fix was proved, since its crash was put down to a second leave](second-use-taken-for-second-leave.md)
+- [The vtable pointer of a second base kept its old offset](second-vtable-pointer.md)
+- [Moved fields in a `make_shared<T[]>` array were a difference](shared-array-differs.md)
+- [Whether two Lua closures share an upvalue was not compared](shared-upvalue-not-compared.md)
+- [New sharing was not seen if the patch also changed the shared struct](sharing-of-a-changed-struct.md)
+- [What a shortened array lost was not compared](shortened-array-not-compared.md)
+- [Steps on a silent recorder were taken for lost, and a proof did without them](silent-history-taken-for-lost.md)
+- [A slow step before the window hid a hang of the patch](slow-step-hides-a-hang.md)
+- [Only the first element of a small heap array was compared, or handed over](small-array-not-compared.md)
+- [A hand-over left a small subclass or a comparator in its old layout](small-subclass-hand-over.md)
+- [A small subclass with no vtable was not compared](small-subclass-not-compared.md)
+- [A span into a constant made all of it state](span-makes-constant-state.md)
+- [With no debug information, moved fields were a difference](split-dwarf-differs.md)
+- [In a split, a gateway gave a mark without its widening, and no warning](split-hides-widening.md)
+- [A hang that a watchdog ended lost its instructions' results, and was blamed on something outside the game](stopped-hang-loses-its-readings.md)
+- [Two tables that hold pointers gave a false "Differs"](table-order-and-pairing-too-sure.md)
+- [A build differed from itself, in a session that was taken over at step 0](take-over-at-step-0-differs.md)
+- [A room that took a world over lost the game's folder and variables, and its clock leapt](take-over-forgets-surroundings.md)
+- [`--take-over` gave the server step 0's world, and named the marked step](take-over-serves-step-0.md)
+- [A patched take-over got a world that had not been converted](take-over-with-failed-hand-over.md)
+- [Globals whose symbols start with `__` or `_ZG` were never compared](unnamed-globals-not-compared.md)
+- [A verdict rested on a call that failed only in the sandbox](unrecordable-patch-gets-verdict.md)
+- [A subclass that no block held stopped a hand-over](unused-subclass-blocks-hand-over.md)
+- [The varargs of an edited Lua function were not compared while it waited](varargs-of-an-edited-function.md)
+- [A hand-over took one of a variant's alternatives for another](variant-alternatives-by-name.md)
+- [The page showed another play than its verdict was of](views-show-another-play.md)
+- [A patch of a Lua expression that waits got no verdict](waiting-expression-no-verdict.md)
+- [Equal texts differed by their capacity, or by what follows their end](wide-string-capacity.md)
+- [Memory was handed over in its old shape](widened-byte-array.md)
+- [A widened mark stayed "verified" over steps that nobody had checked](widened-stays-verified.md)
 
 ## Access
 
@@ -404,23 +404,23 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [An expired token released a mark through a slow clock, and a fast clock locked a good token out](expired-token.md): **partly fixed**
 - [A replaced disk let a revoked token release marks](new-disk-hides-a-revocation.md): **partly fixed**
 - [A released mark re-ran from a holder that had missed its release, and a held one was refused](released-reruns.md): **partly fixed**
-- [`--serve` ran a stranger's build outside the sandbox without asking](serve-trusts-released-import.md): fixed
-- [A check took gigabytes, past its limit](check-passes-memory-limit.md): fixed
-- [A worker that heard no gateway re-ran marks for a revoked token, and `revoke` did not name it](cut-off-worker-takes-revoked-token.md): fixed
-- [A drained recorder that still ran let half the machines release with a revoked token](drained-recorder-tips-the-vote.md): fixed
-- [A server's expired token read and edited marks through a gateway with a slow clock](expired-server-token.md): fixed
-- [A look-up took machines with only a mark's follow-ups for witnesses of its release](follow-ups-count-as-holders.md): fixed
-- [Idle connections with no token stopped the HTTP port](idle-connections-stop-http.md): fixed
-- [A released mark re-ran in a large fleet after restarts](large-fleet-released-reruns.md): fixed
-- [A link held an operator's token, and a tab acted for someone who had signed out](link-holds-a-token.md): fixed
-- [Released marks came back for a minute after a drain](moved-releases-are-unseen.md): fixed
-- [A recorder on a new disk served a revoked token while no gateway was up](new-disk-accepts-revoked-token.md): fixed
-- [`revoke` did not name a gateway that had not heard](revoke-omits-cut-off-gateway.md): fixed
-- [A revoked token released a mark in an evenly split cluster](revoked-even-split.md): fixed
-- [The sandbox did not limit a build's threads or its memory files](sandbox-has-no-thread-limit.md): fixed
-- [A slow machine with a gateway and a recorder voted twice on the time](shared-machine-votes-twice.md): fixed
-- [With no gateway, a slow machine with two recorders served an expired token](sibling-recorder-votes-twice.md): fixed
-- [`--serve` did not ask before it ran a session that had taken an import over](take-over-forgets-import.md): fixed
+- [`--serve` ran a stranger's build outside the sandbox without asking](serve-trusts-released-import.md)
+- [A check took gigabytes, past its limit](check-passes-memory-limit.md)
+- [A worker that heard no gateway re-ran marks for a revoked token, and `revoke` did not name it](cut-off-worker-takes-revoked-token.md)
+- [A drained recorder that still ran let half the machines release with a revoked token](drained-recorder-tips-the-vote.md)
+- [A server's expired token read and edited marks through a gateway with a slow clock](expired-server-token.md)
+- [A look-up took machines with only a mark's follow-ups for witnesses of its release](follow-ups-count-as-holders.md)
+- [Idle connections with no token stopped the HTTP port](idle-connections-stop-http.md)
+- [A released mark re-ran in a large fleet after restarts](large-fleet-released-reruns.md)
+- [A link held an operator's token, and a tab acted for someone who had signed out](link-holds-a-token.md)
+- [Released marks came back for a minute after a drain](moved-releases-are-unseen.md)
+- [A recorder on a new disk served a revoked token while no gateway was up](new-disk-accepts-revoked-token.md)
+- [`revoke` did not name a gateway that had not heard](revoke-omits-cut-off-gateway.md)
+- [A revoked token released a mark in an evenly split cluster](revoked-even-split.md)
+- [The sandbox did not limit a build's threads or its memory files](sandbox-has-no-thread-limit.md)
+- [A slow machine with a gateway and a recorder voted twice on the time](shared-machine-votes-twice.md)
+- [With no gateway, a slow machine with two recorders served an expired token](sibling-recorder-votes-twice.md)
+- [`--serve` did not ask before it ran a session that had taken an import over](take-over-forgets-import.md)
 
 ## Hangs and crashes
 
@@ -429,80 +429,80 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Some stalls in fleet runs were never explained](unexplained-stalls.md): **open**
 - [A press waits for slow recorders while others are idle](slow-holders-stall-f8.md): **partly fixed**
 - [`drain --undo` is refused when it alone would let F8 go on](undo-refused-keeps-f8-down.md): **partly fixed**
-- [The API gave a re-run up after two minutes, and said to try again](api-gives-up-at-two-minutes.md): fixed
-- [One bad sector keeps a recorder down](bad-sector-stops-recorder.md): fixed
-- [`batch` aborted when its output failed](batch-aborts-on-output.md): fixed
-- [`batch` ran out of descriptors](batch-keeps-soft-file-limit.md): fixed
-- [A disk that was only busy was declared failed every 17 s](busy-disk-called-dead.md): fixed
-- [`clients` did not end on a step full of one action](clients-hangs-on-repeated-actions.md): fixed
-- [A loop that waited on clock() never ended](clock-budget-hangs.md): fixed
-- [After most clocks had jumped years ahead for a moment, gateways refused every token until they restarted](clock-glitch-locks-out-for-good.md): fixed
-- [Recorders that start together on copies of one folder never meet](clones-never-meet.md): fixed
-- [A former unsent folder that could no longer be read kept all of a user's sessions from being sent](closed-folder-stops-sending.md): fixed
-- [A tiny room's core dump took 5.7 GB](core-dump-holds-five-gigabytes.md): fixed
-- [A dead name server stops F8 unless DNS is the last source of names](dead-name-server-forgets.md): fixed
-- [A debugger that attaches during a parallel loop could send a job thread astray](debugger-misleads-job-thread.md): fixed
-- [A debugger test failed now and then, and a debugger that attached in the timer's handler was noticed late](debugger-names-the-timers-signal.md): fixed
-- [A drain never ends beside a full zone](drain-waits-for-full-zone.md): fixed
-- [A drain that could not go on did not say why](drain-waits-in-silence.md): fixed
-- [Releases fail once edits have filled the reserve](edits-fill-the-reserve.md): fixed
-- [One empty screenshot stopped all of a room's client uploads](empty-screenshot.md): fixed
-- [A server whose signal handler called `exit` died of SIGSEGV](exit-in-signal-handler-crashes.md): fixed
-- [The live server died when another thread called an exported function](exported-call-from-thread.md): fixed
-- [An absurd allocation ended the room, though the game would have handled it](failed-allocation-ends-room.md): fixed
-- [Under `ulimit -f`, opening a room killed the server](file-size-limit-kills-server.md): fixed
-- [A gateway behind a balancer, or with another's name, is not reported to](gateway-deaf-after-failover.md): fixed
-- [A moved recorder stopped as a backup if its old machine spelt the gateways otherwise](gateway-spelling-stops-recorder.md): fixed
-- [Repair with no gateway filled the shares, and F8 was refused until one was back](gatewayless-repair-fills-shares.md): fixed
-- [One `history` took a worker out, and SIGTERM did not stop it](history-wedges-worker.md): fixed
-- [Releases failed for good after most machines were given up](lost-machines-block-releases.md): fixed
-- [A recorder's new address stalls F8 for a minute](moved-recorder-stalls-f8.md): fixed
-- [A recorder that had really moved stopped as a backup when its old machine was started](moved-recorder-stops.md): fixed
-- [A host whose first address is silent is never reached](name-with-dead-address.md): fixed
-- [F8 waited for up to 90 s when recorders were restarted into a second zone](new-zone-stops-f8.md): fixed
-- [An old folder brought back a replaced disk, and with it a retired zone](old-disk-revives-retired-zone.md): fixed
-- [A drain that no command waited for hides marks later](old-drain-hides-marks.md): fixed
-- [A restored or upgraded cluster stopped as a backup when its old machines came back](old-site-stops-restored-cluster.md): fixed
-- [One session of another user in a shared `unsent` folder kept all others from being sent](other-users-file-stops-sending.md): fixed
-- [Two drains at once could leave too few machines for F8](parallel-drains-stop-f8.md): fixed
-- [A session in a folder that had turned read-only kept all others from being sent](read-only-folder-stops-sending.md): fixed
-- [realloc(p, 0) kept its block, until the room ended](realloc-to-zero-leaks.md): fixed
-- [After a refused hang, an unpaced room filled its spool, and its uplink crashed again and again](refused-hang-fills-the-spool.md): fixed
-- [F8 stops for good once a zone is drained or renamed](retired-zone-stops-f8.md): fixed
-- [A server that kept a handle of its game died opening its second room](second-room-after-dlsym-crashes.md): fixed
-- [With a revoked token, `--send-unsent` never ended if a session with no mark was waiting](send-unsent-hangs-on-refused-token.md): fixed
-- [`--send-unsent` waited 15 minutes after a room with a revoked token had ended](send-unsent-waits-for-denied-uplink.md): fixed
-- [Under `--serve`, a server that waits for all its children never ended](served-server-never-exits.md): fixed
-- [A job that slept never woke in a room with write marks](sleep-in-job.md): fixed
-- [On a disk smaller than the budget, F8 hangs where it should be refused](small-disk-press-hangs.md): fixed
-- [A recorder wedges on a small disk, a filled one or a lowered budget, and releases free nothing](small-disk-wedges.md): fixed
-- [A server's own crash reporter did not run after a return from a smashed stack](smashed-return-skips-crash-reporter.md): fixed
-- [One patch that differed in step 0 aborted every worker](step-0-difference-aborts-workers.md): fixed
-- [A short lack of tasks deadlocks a recorder or an uplink](task-limit-deadlock.md): fixed
-- [Two machines that outlived the rest could not give those up, and hid their marks](two-survivors-refuse-marks.md): fixed
-- [Two `up` at once hang, and can leave a folder that never starts](two-ups-at-once.md): fixed
-- [`up` does not start after a drain](up-refuses-to-start.md): fixed
-- [std::locale("") ended the room](users-locale-throws.md): fixed
-- [fgetws on a file killed the live server, and fwprintf wrote nothing](wide-file-stream.md): fixed
-- [A worker played on for callers that had gone](worker-runs-abandoned-work.md): fixed
-- [F8 was never answered in a room that named only recorders, if those were in one named zone](zoned-room-without-gateways.md): fixed
+- [The API gave a re-run up after two minutes, and said to try again](api-gives-up-at-two-minutes.md)
+- [One bad sector keeps a recorder down](bad-sector-stops-recorder.md)
+- [`batch` aborted when its output failed](batch-aborts-on-output.md)
+- [`batch` ran out of descriptors](batch-keeps-soft-file-limit.md)
+- [A disk that was only busy was declared failed every 17 s](busy-disk-called-dead.md)
+- [`clients` did not end on a step full of one action](clients-hangs-on-repeated-actions.md)
+- [A loop that waited on clock() never ended](clock-budget-hangs.md)
+- [After most clocks had jumped years ahead for a moment, gateways refused every token until they restarted](clock-glitch-locks-out-for-good.md)
+- [Recorders that start together on copies of one folder never meet](clones-never-meet.md)
+- [A former unsent folder that could no longer be read kept all of a user's sessions from being sent](closed-folder-stops-sending.md)
+- [A tiny room's core dump took 5.7 GB](core-dump-holds-five-gigabytes.md)
+- [A dead name server stops F8 unless DNS is the last source of names](dead-name-server-forgets.md)
+- [A debugger that attaches during a parallel loop could send a job thread astray](debugger-misleads-job-thread.md)
+- [A debugger test failed now and then, and a debugger that attached in the timer's handler was noticed late](debugger-names-the-timers-signal.md)
+- [A drain never ends beside a full zone](drain-waits-for-full-zone.md)
+- [A drain that could not go on did not say why](drain-waits-in-silence.md)
+- [Releases fail once edits have filled the reserve](edits-fill-the-reserve.md)
+- [One empty screenshot stopped all of a room's client uploads](empty-screenshot.md)
+- [A server whose signal handler called `exit` died of SIGSEGV](exit-in-signal-handler-crashes.md)
+- [The live server died when another thread called an exported function](exported-call-from-thread.md)
+- [An absurd allocation ended the room, though the game would have handled it](failed-allocation-ends-room.md)
+- [Under `ulimit -f`, opening a room killed the server](file-size-limit-kills-server.md)
+- [A gateway behind a balancer, or with another's name, is not reported to](gateway-deaf-after-failover.md)
+- [A moved recorder stopped as a backup if its old machine spelt the gateways otherwise](gateway-spelling-stops-recorder.md)
+- [Repair with no gateway filled the shares, and F8 was refused until one was back](gatewayless-repair-fills-shares.md)
+- [One `history` took a worker out, and SIGTERM did not stop it](history-wedges-worker.md)
+- [Releases failed for good after most machines were given up](lost-machines-block-releases.md)
+- [A recorder's new address stalls F8 for a minute](moved-recorder-stalls-f8.md)
+- [A recorder that had really moved stopped as a backup when its old machine was started](moved-recorder-stops.md)
+- [A host whose first address is silent is never reached](name-with-dead-address.md)
+- [F8 waited for up to 90 s when recorders were restarted into a second zone](new-zone-stops-f8.md)
+- [An old folder brought back a replaced disk, and with it a retired zone](old-disk-revives-retired-zone.md)
+- [A drain that no command waited for hides marks later](old-drain-hides-marks.md)
+- [A restored or upgraded cluster stopped as a backup when its old machines came back](old-site-stops-restored-cluster.md)
+- [One session of another user in a shared `unsent` folder kept all others from being sent](other-users-file-stops-sending.md)
+- [Two drains at once could leave too few machines for F8](parallel-drains-stop-f8.md)
+- [A session in a folder that had turned read-only kept all others from being sent](read-only-folder-stops-sending.md)
+- [realloc(p, 0) kept its block, until the room ended](realloc-to-zero-leaks.md)
+- [After a refused hang, an unpaced room filled its spool, and its uplink crashed again and again](refused-hang-fills-the-spool.md)
+- [F8 stops for good once a zone is drained or renamed](retired-zone-stops-f8.md)
+- [A server that kept a handle of its game died opening its second room](second-room-after-dlsym-crashes.md)
+- [With a revoked token, `--send-unsent` never ended if a session with no mark was waiting](send-unsent-hangs-on-refused-token.md)
+- [`--send-unsent` waited 15 minutes after a room with a revoked token had ended](send-unsent-waits-for-denied-uplink.md)
+- [Under `--serve`, a server that waits for all its children never ended](served-server-never-exits.md)
+- [A job that slept never woke in a room with write marks](sleep-in-job.md)
+- [On a disk smaller than the budget, F8 hangs where it should be refused](small-disk-press-hangs.md)
+- [A recorder wedges on a small disk, a filled one or a lowered budget, and releases free nothing](small-disk-wedges.md)
+- [A server's own crash reporter did not run after a return from a smashed stack](smashed-return-skips-crash-reporter.md)
+- [One patch that differed in step 0 aborted every worker](step-0-difference-aborts-workers.md)
+- [A short lack of tasks deadlocks a recorder or an uplink](task-limit-deadlock.md)
+- [Two machines that outlived the rest could not give those up, and hid their marks](two-survivors-refuse-marks.md)
+- [Two `up` at once hang, and can leave a folder that never starts](two-ups-at-once.md)
+- [`up` does not start after a drain](up-refuses-to-start.md)
+- [std::locale("") ended the room](users-locale-throws.md)
+- [fgetws on a file killed the live server, and fwprintf wrote nothing](wide-file-stream.md)
+- [A worker played on for callers that had gone](worker-runs-abandoned-work.md)
+- [F8 was never answered in a room that named only recorders, if those were in one named zone](zoned-room-without-gateways.md)
 
 ## Other promises
 
-- [A check's count by a byte is an error if the table has a one-letter field](check-byte-taken-for-a-letter.md): fixed
+- [A check's count by a byte is an error if the table has a one-letter field](check-byte-taken-for-a-letter.md)
 - [An engine's steady clock can go back in a room that is opened from a `world_file`](engine-clock-goes-back.md): **open**
 - [A heavy step goes unhashed if the room has no idle time after it](heavy-steps-go-unhashed.md): **open**
 - [A step that reads over 48 MiB cannot be marked, and a room's later crashes get no mark](large-read-is-a-gap.md): **open**
-- [Many patches get no verdict on a mark after 20 minutes](no-verdict-on-late-marks.md): fixed
+- [Many patches get no verdict on a mark after 20 minutes](no-verdict-on-late-marks.md)
 - [An import that a room of e554561 allowed ends a proof's plays](older-room-allowed-unseen-call.md): **open**
 - [A game's own way to join is still repeated if the failing step has one](own-join-in-the-failing-step.md): **open**
 - [A game's own way to leave is still repeated if the failing step has one](own-leave-fails-later.md): **open**
-- [Other padding in an array behind a plain pointer hides a later difference](padding-hides-a-difference.md): fixed
+- [Other padding in an array behind a plain pointer hides a later difference](padding-hides-a-difference.md)
 - [Searches stayed slow after a fleet's faults had ended](searches-slow-after-overload.md): **open**
 - [`status` does not warn of a worker that cannot be called](unreachable-worker-no-warning.md): **open**
 - [What a client drops is listed nowhere if it never reaches the uplink again](unreached-client-drops-unlisted.md): **open**
 - [No patch could be tried on a game with a global that is aligned to 2 MiB](aligned-global-blocks-patches.md): **partly fixed**
-- [Two sound checks are errors](check-refuses-plain-lua.md): fixed
+- [Two sound checks are errors](check-refuses-plain-lua.md)
 - [A test of the list's focus failed once under load](focus-test-failed-once.md): **partly fixed**
 - [Pages of the manual contradicted each other, and some tests passed without running](manual-contradictions.md): **partly fixed**
 - [Write marks could add over 2 ms to a step by design](marks-pass-two-ms-by-design.md): **partly fixed**
@@ -512,93 +512,93 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A press is refused as "share full" while the shares are under 80% full in all](share-full-with-room-elsewhere.md): **partly fixed**
 - [A room that took over found its files cut short, missing or read-only](take-over-copies-are-not-whole.md)
 - [A room that took over from a read-only folder could write nothing](take-over-from-read-only-folder.md): **partly fixed**
-- [A root with spare room in its block could not be handed over once any struct changed](zeros-after-the-root.md): fixed
-- [A room that restarted on its forwarded port never got a frame or a screenshot](advertised-port-taken-for-good.md): fixed
-- [The manual's alerts on the share stayed quiet while every F8 was refused](alerts-quiet-while-f8-refused.md): fixed
-- [A game with a zeroed global that is aligned to 64 KiB could not open a room](aligned-global-refused.md): fixed
-- [A game's streams gave wrong positions, or lost bytes](append-position.md): fixed
-- [`ftell` on a stream that only appends ignored an earlier `fseek`](append-stream-ignores-seek.md): fixed
-- [Two of the audit's checks rejected a right verdict](audit-rejects-crashed.md): fixed
-- [A true fix was not proved in a game that looks for its folder, or uses `mkstemp`, as it saves](autosave-folder-blocks-proof.md): fixed
-- [The one file that the manual says to back up could not make tokens](backed-up-key-is-not-enough.md): fixed
-- [A gateway did not say that its `web.pem` was bad](bad-web-certificate-unnamed.md): fixed
-- [`batch --workers` failed while the gateways were down](batch-workers-needs-gateway.md): fixed
-- [A burst of rooms with no gateway put up to twice the average on one recorder](burst-makes-hot-spot.md): fixed
-- [Three tests of capture had been loosened](capture-tests-were-loosened.md): fixed
-- [A check ran out of memory for messages that it did not read](check-pays-for-unread-messages.md): fixed
-- [A silent or late recorder's screenshots were taken not to exist](clients-silent-recorder.md): fixed
-- [A mark made by command said that nothing was dropped](command-mark-hides-drops.md): fixed
-- [A constant that views a variable was taken for written](const-view-counts-as-written.md): fixed
-- [The original's constructors had less scratch than the patch's](constructor-scratch-blocks-hand-over.md): fixed
-- [A game's constructors acted on the disk twice](constructors-run-twice.md): fixed
-- [The doctor called a game safe whose every F8 was answered `cannot_rerun`](doctor-misses-raw-syscall.md): fixed
-- [The doctor said `safe` for a step that leaves a gap, and for a config that it had not tried](doctor-safe-for-what-it-did-not-try.md): fixed
-- [`down` from another container kills unrelated processes](down-kills-a-stranger.md): fixed
-- [A duplicate was given the bytes of the file that it replaced](dup-gets-closed-files-bytes.md): fixed
-- [An ended room's uplink kept the port that the next room's clients were sent to](ended-uplink-keeps-forwarded-port.md): fixed
-- [An F8's screenshot was dropped before a routine one](f8-screenshot-dropped-first.md): fixed
-- [A routine screenshot of the same step was shown in place of the F8's own](f8-screenshot-hidden.md): fixed
-- [Frames were lost behind F8's screenshots, with no drop listed](f8-screenshots-push-out-frames.md): fixed
-- [A game's rounding mode was forgotten after each step](float-mode-forgotten.md): fixed
-- [No port that is forwarded to or from loopback connects](forwarded-port-never-connects.md): fixed
-- [Once edits filled their part of the recorders, edited marks were never repaired](full-edits-stop-repair.md): fixed
-- [A gateway that could not reach its own advertised address could not mark or widen over HTTP](gateway-cannot-reach-itself.md): fixed
-- [A hang's mark had no backtrace](hang-mark-without-backtrace.md): fixed
-- [`history` missed a pointer's new target if that had the old one's path](history-misses-new-target.md): fixed
-- [`batch --workers` and the API split a path to ignore at its comma](ignore-with-a-comma.md): fixed
-- [A large export could never be imported over a slow link](import-gives-up-on-slow-link.md): fixed
-- [`init` ignored settings that were given as variables](init-ignores-variables.md): fixed
-- [The API's `inspect` of a step with many messages blamed the worker's protocol](inspect-answer-too-large.md): fixed
-- [A wait in a job's OutsideWorld scope ended with EINTR](job-alarm-cuts-waits-short.md): fixed
-- [A kill's mark showed an earlier hang's backtrace](kill-mark-has-old-backtrace.md): fixed
-- [A widened mark stayed unverified if its earlier window's proof was stored last](late-proof-leaves-mark-unverified.md): fixed
-- [A second leave was held against the fix of another bug](lingering-leaver-held-against-fix.md): fixed
-- [A cut-off gateway made `tickrec mark` say that kept steps were gone](lone-gateway-denies-steps.md): fixed
-- [A lowered budget moved no mark off the only recorder of a third zone](lowered-budget-in-lone-zone.md): fixed
-- [A game's mapped file turned to zeros](mapped-file-zeros.md): fixed
-- [A press from another thread, during the step that met an obstacle, was shortened with no reason](mid-step-press-has-no-reason.md): fixed
-- [A note that was not UTF-8 lost good letters too](note-loses-letters.md): fixed
-- [A proof's long plays repeated a game's own way to join](own-join-is-repeated.md): fixed
-- [The package lacked the seccomp profile that its manual names](package-lacks-seccomp-profile.md): fixed
-- [The web page could not open an element of a Lua list, and dropped `::` from a command](page-breaks-paths.md): fixed
-- [The web page threw on a report with no patched part](page-dies-on-unrecordable-patch.md): fixed
-- [While three machines were silent, the web page could edit no mark](page-edits-stop-with-a-zone.md): fixed
-- [On the web page, unsent edits looked saved, keys acted on another mark, and small things were untrue](page-untruths.md): fixed
-- [Pages skipped a mark that was released between two of them](paging-skips-released.md): fixed
-- [`status` said nothing when only some recorders named a zone](partly-named-zones.md): fixed
-- [After a take-over, a path through a missing folder found a recorded file](path-through-a-missing-folder.md): fixed
-- [With no home that could be written, crash marks had no limit](read-only-home-crash-flood.md): fixed
-- [The simulation's referee reported the withdrawal of an acknowledged hold that was none](referee-credits-wrong-hold.md): fixed
-- [A server kept the connection of a refused caller that had gone](refused-callers-keep-connections.md): fixed
-- [A ticket that was given again could be the next to expire](reissued-ticket-expires.md): fixed
-- [On a disk that something else had filled, a release no longer made room for a press](release-frees-no-share.md): fixed
-- [A renewed room.toml lost a `recorders` line that had been added to it](renewed-room-token-drops-recorders.md): fixed
-- [A renewed room.toml lost the addresses that were added to it](renewed-room-token-loses-addresses.md): fixed
-- [A renewed room.toml kept a retired address in silence](renewed-settings-keep-retired-address.md): fixed
-- [A renewed token's file lacked the cluster's settings](renewed-token-drops-settings.md): fixed
-- [A press that was sent again was refused, though its mark was held](repeated-press-refused.md): fixed
-- [A replaced disk's old id halved its machine's vote on a claim](replaced-disk-halves-a-vote.md): fixed
-- [Nothing warned when the setting `recorders` named only retired machines](retired-recorders-in-settings.md): fixed
-- [A new build's sample was lost with its worker](sample-lost-with-worker.md): fixed
-- [`--serve` ended before the marked step of a long window](serve-ends-before-marked-step.md): fixed
-- [`--serve` could not start a server that becomes a daemon](serve-in-daemon.md): fixed
-- [The manual left out a step of the upgrade, and a library that the tarball needs](set-up-steps-left-out.md): fixed
-- [Some settings were silently taken for something else](settings-misread.md): fixed
-- [`--short-without` said that nothing would be short, given an address or a mistyped name](short-without-address.md): fixed
-- [A slow step set off the server's own handler of SIGURG](sigurg-reaches-the-server.md): fixed
-- [A slow F8's screenshot was left out of its mark](slow-f8-screenshot-not-held.md): fixed
-- [A game got wrong answers about its files](stale-file-answers.md): fixed
-- [A sender with former addresses kept a crash's mark on the disk](stale-sender-keeps-crash-mark.md): fixed
-- [Constants after a call that does not return were patched as code](table-after-abort-patched.md): fixed
-- [A room that took over had an empty `tmpfile()`](take-over-empties-tmpfile.md): fixed
-- [`--take-over` was refused for a lock that was not held](take-over-refused-for-dropped-lock.md): fixed
-- [A session that took over named its game "3"](taken-over-game-is-a-number.md): fixed
-- [`./run test` hung for ten minutes on a machine without the C library's symbols](tests-need-libc-symbols.md): fixed
-- [`token` replaced a room's list of servers without a word](token-drops-a-list-in-silence.md): fixed
-- [`status` is quiet while every F8 is refused](uneven-shares-no-warning.md): fixed
-- [`status` was quiet while no recorder could be called](unreachable-recorders-no-warning.md): fixed
-- [`up` erases edits to its settings, and overwrites a studio's](up-discards-settings.md): fixed
-- [`tickrec up` forgot its ports, so a folder and its copy could swap them](up-forgets-its-ports.md): fixed
-- [`tickrec up` left its servers running when its terminal closed](up-outlives-its-terminal.md): fixed
-- [`tickrec up --data` failed with "At Most 1 required but received 2"](up-rejects-flags-obscurely.md): fixed
-- [A worker whose settings named only a retired gateway verified nothing](worker-calls-only-retired-gateway.md): fixed
+- [A root with spare room in its block could not be handed over once any struct changed](zeros-after-the-root.md)
+- [A room that restarted on its forwarded port never got a frame or a screenshot](advertised-port-taken-for-good.md)
+- [The manual's alerts on the share stayed quiet while every F8 was refused](alerts-quiet-while-f8-refused.md)
+- [A game with a zeroed global that is aligned to 64 KiB could not open a room](aligned-global-refused.md)
+- [A game's streams gave wrong positions, or lost bytes](append-position.md)
+- [`ftell` on a stream that only appends ignored an earlier `fseek`](append-stream-ignores-seek.md)
+- [Two of the audit's checks rejected a right verdict](audit-rejects-crashed.md)
+- [A true fix was not proved in a game that looks for its folder, or uses `mkstemp`, as it saves](autosave-folder-blocks-proof.md)
+- [The one file that the manual says to back up could not make tokens](backed-up-key-is-not-enough.md)
+- [A gateway did not say that its `web.pem` was bad](bad-web-certificate-unnamed.md)
+- [`batch --workers` failed while the gateways were down](batch-workers-needs-gateway.md)
+- [A burst of rooms with no gateway put up to twice the average on one recorder](burst-makes-hot-spot.md)
+- [Three tests of capture had been loosened](capture-tests-were-loosened.md)
+- [A check ran out of memory for messages that it did not read](check-pays-for-unread-messages.md)
+- [A silent or late recorder's screenshots were taken not to exist](clients-silent-recorder.md)
+- [A mark made by command said that nothing was dropped](command-mark-hides-drops.md)
+- [A constant that views a variable was taken for written](const-view-counts-as-written.md)
+- [The original's constructors had less scratch than the patch's](constructor-scratch-blocks-hand-over.md)
+- [A game's constructors acted on the disk twice](constructors-run-twice.md)
+- [The doctor called a game safe whose every F8 was answered `cannot_rerun`](doctor-misses-raw-syscall.md)
+- [The doctor said `safe` for a step that leaves a gap, and for a config that it had not tried](doctor-safe-for-what-it-did-not-try.md)
+- [`down` from another container kills unrelated processes](down-kills-a-stranger.md)
+- [A duplicate was given the bytes of the file that it replaced](dup-gets-closed-files-bytes.md)
+- [An ended room's uplink kept the port that the next room's clients were sent to](ended-uplink-keeps-forwarded-port.md)
+- [An F8's screenshot was dropped before a routine one](f8-screenshot-dropped-first.md)
+- [A routine screenshot of the same step was shown in place of the F8's own](f8-screenshot-hidden.md)
+- [Frames were lost behind F8's screenshots, with no drop listed](f8-screenshots-push-out-frames.md)
+- [A game's rounding mode was forgotten after each step](float-mode-forgotten.md)
+- [No port that is forwarded to or from loopback connects](forwarded-port-never-connects.md)
+- [Once edits filled their part of the recorders, edited marks were never repaired](full-edits-stop-repair.md)
+- [A gateway that could not reach its own advertised address could not mark or widen over HTTP](gateway-cannot-reach-itself.md)
+- [A hang's mark had no backtrace](hang-mark-without-backtrace.md)
+- [`history` missed a pointer's new target if that had the old one's path](history-misses-new-target.md)
+- [`batch --workers` and the API split a path to ignore at its comma](ignore-with-a-comma.md)
+- [A large export could never be imported over a slow link](import-gives-up-on-slow-link.md)
+- [`init` ignored settings that were given as variables](init-ignores-variables.md)
+- [The API's `inspect` of a step with many messages blamed the worker's protocol](inspect-answer-too-large.md)
+- [A wait in a job's OutsideWorld scope ended with EINTR](job-alarm-cuts-waits-short.md)
+- [A kill's mark showed an earlier hang's backtrace](kill-mark-has-old-backtrace.md)
+- [A widened mark stayed unverified if its earlier window's proof was stored last](late-proof-leaves-mark-unverified.md)
+- [A second leave was held against the fix of another bug](lingering-leaver-held-against-fix.md)
+- [A cut-off gateway made `tickrec mark` say that kept steps were gone](lone-gateway-denies-steps.md)
+- [A lowered budget moved no mark off the only recorder of a third zone](lowered-budget-in-lone-zone.md)
+- [A game's mapped file turned to zeros](mapped-file-zeros.md)
+- [A press from another thread, during the step that met an obstacle, was shortened with no reason](mid-step-press-has-no-reason.md)
+- [A note that was not UTF-8 lost good letters too](note-loses-letters.md)
+- [A proof's long plays repeated a game's own way to join](own-join-is-repeated.md)
+- [The package lacked the seccomp profile that its manual names](package-lacks-seccomp-profile.md)
+- [The web page could not open an element of a Lua list, and dropped `::` from a command](page-breaks-paths.md)
+- [The web page threw on a report with no patched part](page-dies-on-unrecordable-patch.md)
+- [While three machines were silent, the web page could edit no mark](page-edits-stop-with-a-zone.md)
+- [On the web page, unsent edits looked saved, keys acted on another mark, and small things were untrue](page-untruths.md)
+- [Pages skipped a mark that was released between two of them](paging-skips-released.md)
+- [`status` said nothing when only some recorders named a zone](partly-named-zones.md)
+- [After a take-over, a path through a missing folder found a recorded file](path-through-a-missing-folder.md)
+- [With no home that could be written, crash marks had no limit](read-only-home-crash-flood.md)
+- [The simulation's referee reported the withdrawal of an acknowledged hold that was none](referee-credits-wrong-hold.md)
+- [A server kept the connection of a refused caller that had gone](refused-callers-keep-connections.md)
+- [A ticket that was given again could be the next to expire](reissued-ticket-expires.md)
+- [On a disk that something else had filled, a release no longer made room for a press](release-frees-no-share.md)
+- [A renewed room.toml lost a `recorders` line that had been added to it](renewed-room-token-drops-recorders.md)
+- [A renewed room.toml lost the addresses that were added to it](renewed-room-token-loses-addresses.md)
+- [A renewed room.toml kept a retired address in silence](renewed-settings-keep-retired-address.md)
+- [A renewed token's file lacked the cluster's settings](renewed-token-drops-settings.md)
+- [A press that was sent again was refused, though its mark was held](repeated-press-refused.md)
+- [A replaced disk's old id halved its machine's vote on a claim](replaced-disk-halves-a-vote.md)
+- [Nothing warned when the setting `recorders` named only retired machines](retired-recorders-in-settings.md)
+- [A new build's sample was lost with its worker](sample-lost-with-worker.md)
+- [`--serve` ended before the marked step of a long window](serve-ends-before-marked-step.md)
+- [`--serve` could not start a server that becomes a daemon](serve-in-daemon.md)
+- [The manual left out a step of the upgrade, and a library that the tarball needs](set-up-steps-left-out.md)
+- [Some settings were silently taken for something else](settings-misread.md)
+- [`--short-without` said that nothing would be short, given an address or a mistyped name](short-without-address.md)
+- [A slow step set off the server's own handler of SIGURG](sigurg-reaches-the-server.md)
+- [A slow F8's screenshot was left out of its mark](slow-f8-screenshot-not-held.md)
+- [A game got wrong answers about its files](stale-file-answers.md)
+- [A sender with former addresses kept a crash's mark on the disk](stale-sender-keeps-crash-mark.md)
+- [Constants after a call that does not return were patched as code](table-after-abort-patched.md)
+- [A room that took over had an empty `tmpfile()`](take-over-empties-tmpfile.md)
+- [`--take-over` was refused for a lock that was not held](take-over-refused-for-dropped-lock.md)
+- [A session that took over named its game "3"](taken-over-game-is-a-number.md)
+- [`./run test` hung for ten minutes on a machine without the C library's symbols](tests-need-libc-symbols.md)
+- [`token` replaced a room's list of servers without a word](token-drops-a-list-in-silence.md)
+- [`status` is quiet while every F8 is refused](uneven-shares-no-warning.md)
+- [`status` was quiet while no recorder could be called](unreachable-recorders-no-warning.md)
+- [`up` erases edits to its settings, and overwrites a studio's](up-discards-settings.md)
+- [`tickrec up` forgot its ports, so a folder and its copy could swap them](up-forgets-its-ports.md)
+- [`tickrec up` left its servers running when its terminal closed](up-outlives-its-terminal.md)
+- [`tickrec up --data` failed with "At Most 1 required but received 2"](up-rejects-flags-obscurely.md)
+- [A worker whose settings named only a retired gateway verified nothing](worker-calls-only-retired-gateway.md)
