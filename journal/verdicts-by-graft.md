@@ -49,6 +49,7 @@ The old tests were run against the new code before they were changed, and they f
 | A game sorts pointers by address, and the patch allocates differently | Another enemy really comes first |
 | A patch clears what a union's other member left behind | The stored bytes differ, and any later step may read them |
 | A reshaped struct is kept in an array of `uint64_t` | The numbers in that array differ. Nothing in the program says that they are a struct |
+| Uses of a macro change places, and it gives `__COUNTER__` to a class template by `##` or through another template | The code is that of a patch which swaps `Pool<0>` and `Pool<1>` by hand, and those variables then hold other values |
 | A pointer to freed memory meets another object | It really points to another object |
 
 ## What no finite test decides

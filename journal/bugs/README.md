@@ -195,7 +195,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A misspelt name of an enum's value is unequal in silence](check-misspelt-enumerator.md)
 - [A check ordered two enums by the alphabet](check-orders-enums-by-alphabet.md)
 - [`tostring` of a pointer gave its target's contents](check-pointer-text-is-no-path.md)
-- [Static members of a counted class template are paired by their number](counted-static-members.md): **partly fixed**
+- [Static members of a counted class template are paired by their number](counted-static-members.md)
 - [A difference or a crash that only the hand-over caused was put down to the patch](difference-that-the-hand-over-made.md)
 - [A duration was taken for a position in the game's map](duration-key-taken-for-position.md)
 - [An array's end was taken for the raw memory that follows it](end-before-raw-memory.md)

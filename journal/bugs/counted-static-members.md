@@ -1,5 +1,5 @@
 # Static members of a counted class template are paired by their number
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester, on e554561 too.
 
@@ -14,3 +14,5 @@ Only the macros' unexpanded texts are kept, so nothing ties those to the templat
 **Cost.** A late patch to code that uses such a static needs `--from 0`, unless a new room's first minute writes that static.
 
 **Test.** `test_counted_static_members_that_change_places_are_no_difference` and the two tests after it, in `tests/e2e/patch/test_counterparts.py`, seen to fail without the fix. The cases of `##` and of another template are expected to fail. The next two guard the other side.
+
+**Closed** by [verdicts from exact evidence](../verdicts-by-graft.md). The answer that was left is true of what is stored, and its test now asserts it.

@@ -20,7 +20,8 @@ Doubt doubt_about(const Unrecorded& unrecorded) {
               ? "If nothing of it reaches the world, use an OutsideWorld scope, or name it in "
                 "TICKREC_ALLOW_IMPORTS for this command."
               : "A re-run has only what the room read in that step. List a new file to read "
-                "under ASSETS. With --afresh, a new file to write is taken to be no link."};
+                "under ASSETS. With --afresh, a new file to write is taken to be no link. With "
+                "--from 0, what earlier steps used is known too."};
 }
 
 class PatchedPair {
@@ -137,12 +138,21 @@ class PatchedPair {
       patched_.advance();
     } catch (const Unrecorded& unrecorded) {
       if (report_.first_difference) {
+        throw_if_live_room_died_first();
         report_.cut_short = {patched_.replay->step() + 1, doubt_about(unrecorded)};
       } else {
         report_.doubt = doubt_about(unrecorded);
       }
       patched_.replay.reset();
     }
+  }
+
+  // The patch has read what the live room did not. If that died in the same step, only the original
+  // can show whether it was still to read.
+  void throw_if_live_room_died_first() {
+    if (original_.replay || original_.stop || patched_.replay->next_record().messages) return;
+    start_original(patched_.replay->step() + 1);
+    original_.replay.reset();
   }
 
   void look_at(Step step) {

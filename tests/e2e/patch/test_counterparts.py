@@ -170,10 +170,8 @@ def test_counted_static_members_that_change_places_are_no_difference(shop, compi
     assert report["first_difference"]["step"] == 80, report
 
 
-@pytest.mark.parametrize("spelling", ["Tally <", pytest.param("Tal##ly<", marks=pytest.mark.xfail(
-    strict=True, reason="a macro's text is not expanded"))])
-def test_however_the_macro_spells_the_template(shop, spelling):
-    report = try_patch(shop, edited(TALLY, "Tally<", spelling), "", "TALLY(1) TALLY(10)",
+def test_however_the_macro_spaces_the_template(shop):
+    report = try_patch(shop, edited(TALLY, "Tally<", "Tally <"), "", "TALLY(1) TALLY(10)",
                        "TALLY(1) TALLY(10)", "TALLY(10) TALLY(1)")
     assert report["first_difference"]["step"] == 80, report
 
@@ -184,12 +182,22 @@ COUNTED_MEMBER = """template <int> struct Timer { static inline int t = 0; };
 
 
 @pytest.mark.parametrize("steps", [100, LATE])
-@pytest.mark.parametrize("macro", [COUNTED, pytest.param(COUNTED_MEMBER, marks=pytest.mark.xfail(
-    strict=True, reason="the count comes through another template"))], ids=["static", "member"])
-def test_nor_are_those_whose_functions_stay_as_they_were(shop, macro, steps):
-    report = try_patch(shop, macro, "int a = 0, b = 0;", FIRST + SECOND, FIRST + SECOND,
+def test_nor_are_those_whose_functions_stay_as_they_were(shop, steps):
+    report = try_patch(shop, COUNTED, "int a = 0, b = 0;", FIRST + SECOND, FIRST + SECOND,
                        SECOND + FIRST, steps=steps, options=["-O0"])
     assert doubt_before_the_score(report, steps)
+
+
+@pytest.mark.parametrize("macro, first, second, name", [
+    (edited(TALLY, "Tally<", "Tal##ly<"), "TALLY(1) ", "TALLY(10) ", "Tally<"),
+    (COUNTED_MEMBER, FIRST, SECOND, "Timer<")], ids=["pasted", "passed_on"])
+def test_a_count_that_the_build_does_not_show_differs_as_written_numbers_do(shop, macro, first,
+                                                                            second, name):
+    report = try_patch(shop, macro, "int a = 0, b = 0;", first + second, first + second,
+                       second + first, options=["-O0"])
+    ours, theirs = zip(*[(field["original"], field["patched"]) for field
+                         in report["first_difference"]["fields"] if name in field["path"]])
+    assert len(ours) == 2 and ours != theirs
 
 
 @pytest.mark.parametrize("steps", [100, LATE])

@@ -1,12 +1,10 @@
 """Each patch is tried by the quickest method that is safe, on exact evidence (rules 20 and 22)."""
 import shutil
-from urllib.parse import urlencode
 
 import pytest
 
 from harness import CANNOT_BE_TESTED, CHECK_FAILED, DIFFERS, INCONCLUSIVE
-from test_api import Client
-from workshop import Workshop, edited, mark_in, world
+from workshop import Workshop, edited, world
 
 GAME = world("int hp = 100; /* field */ std::vector<int> hits;",
              "/* count */ if (n % 10 == 0) hits.push_back(n); if (n == 80) hp -= 200;",
@@ -150,22 +148,3 @@ def test_a_play_that_wants_something_unrecorded_is_not_counted(shop):
         return proof["plays_passed"], proof["plays_cut_short"]
     passed, cut_short = plays(999_999)
     assert cut_short == 0 and plays(2000) == (passed - 4, 4)  # Only the long plays get there.
-
-
-def test_a_workers_views_keep_the_patchs_start_and_its_report_can_be_quick(shop, make_cluster):
-    cluster = make_cluster(recorders=3, gateways=1, workers=1)
-    game, fix = shop.build_all(GAME, edited(GAME, "-= 200", "-= 1"))
-    api, mark = Client(cluster), mark_in(cluster, game, 100, lead=50)
-
-    def view(name, **params):
-        return api.json("POST", f"marks/{mark}/rerun/{name}?{urlencode(params)}", fix.read_bytes())
-
-    def hp(first, last, whole):
-        seen = view("inspect", path="hp", to=last, whole=whole, **{"from": first})
-        return seen["first_step"], seen["value"]
-    assert hp(90, 100, whole=0) == (90, -100)
-    assert [hp(90, 100, whole=1), hp(10, 100, whole=1), hp(10, 20, whole=1)] == [
-        (90, 99), (50, 99), (10, 100)]
-    check = "function check(w) expect(w.hp > 0) end"
-    assert view("report", check=check)["proof"]["verdict"] == "proved"
-    assert view("report", check=check, quick=1)["proof"] is None

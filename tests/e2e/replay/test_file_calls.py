@@ -130,9 +130,14 @@ def test_nor_is_its_new_folder_guessed_to_be_new(desk):
     assert desk.json("rerun", *patch, "--afresh")["verdict"] == "identical"
 
 
-@pytest.mark.parametrize("folder", ["", "a/"])
-def test_but_it_opens_in_a_known_one(desk, folder):
-    expect_no_difference(desk, desk.record(folder, game("filer")), game("filer_logging"))
+def test_but_it_opens_in_a_known_one(desk):
+    expect_no_difference(desk, desk.record("", game("filer")), game("filer_logging"))
+
+
+def test_one_that_only_earlier_steps_used_is_known_from_step_0(desk):
+    patch = [desk.record("a/", game("filer")).file, "--build", game("filer_logging")]
+    assert "--from 0" in desk.json("rerun", *patch, code=INCONCLUSIVE)["advice"]
+    assert desk.json("rerun", *patch, "--from", 0)["verdict"] in ("identical", "equivalent")
 
 
 def test_a_stream_that_appends_tells_where_it_was_put(tmp_path, monkeypatch):
