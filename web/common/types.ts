@@ -103,12 +103,18 @@ export interface Frames {
 }
 
 export interface Report {
-  verdict: "identical" | "differs" | "diverged" | "crashed" | "inconclusive";
+  verdict: "identical" | "equivalent" | "differs" | "diverged" | "crashed" | "inconclusive";
   /** Why it is inconclusive, and what to do about that. */
   reason: string | null;
   advice: string | null;
-  /** Why the patch was played from step 0, if it had to be. */
-  from_step_0: string | null;
+  question: "window" | "session";
+  method: "graft" | "script_swap" | "cached_world" | "from_step_0" | null;
+  evidence: string[];
+  /** What ruled out a quicker method. */
+  obstacles: { reason: string; advice: string }[];
+  first_byte_difference: number | null;
+  /** The first difference may lie anywhere from there on. */
+  possible_difference: { step: number; reason: string; advice: string } | null;
   /** Whether the patch mends a recorded crash. */
   proof: { verdict: string; explanation: string; advice: string | null } | null;
   first_step: number;

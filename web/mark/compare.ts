@@ -10,6 +10,7 @@ import {
   link,
   messageOf,
   panel,
+  problem,
   table,
   toast,
 } from "../common/dom";
@@ -18,7 +19,7 @@ import { address, navigate, type Params } from "../common/router";
 import type { Report } from "../common/types";
 import { OUTLIVED } from "./heading";
 import type { Scene } from "./scene";
-import { addressOf, asParams, goTo, stretchAround } from "./stretches";
+import { addressOf, asParams, goTo } from "./stretches";
 
 /** The last report, which saves making it again after an upload, or on a move to another stretch. */
 let last: { key: string; report: Report } | undefined;
@@ -89,14 +90,40 @@ function afreshButton({ mark, chosen, build, afresh }: Scene, report: Report): C
   return !afresh && advice?.includes("--afresh") && button("afresh", again, "Compare afresh");
 }
 
-/** To another question, with a verdict of its own. */
-function earlierLink({ mark, held, build, afresh }: Scene, report: Report): HTMLElement {
-  const steps = asParams(stretchAround(report.first_step - 1, mark.value, held.value));
-  const comparison = address(`/marks/${mark.value.id}`, { build, afresh, ...steps });
-  return link(comparison, "", "compare earlier steps");
+/** The other question. Its answer stands beside the window's verdict, and never in its place. */
+function earlierSteps({ mark, build, afresh, signal }: Scene): HTMLElement {
+  const place = h("div", "earlier");
+  const ask = async () => {
+    fill(place, h("p", "hint", "Playing the session from step 0…"));
+    const path = `marks/${mark.value.id}/rerun/report`;
+    try {
+      const { text } = await get<Report>(path, { build, afresh, from: 0, quick: 1 }, signal);
+      fill(place, h("h3", "", "From step 0"), h("pre", "", text));
+    } catch (error) {
+      fill(place, problem(error), asking);
+    }
+  };
+  const asking = button("", () => void ask(), "Would it change an earlier step?");
+  fill(place, asking);
+  return place;
 }
 
-function explanation(scene: Scene, report: Report): Child[] {
+const METHODS = {
+  graft: "Grafted onto the recorded world",
+  script_swap: "Its Lua functions were swapped into the recorded world",
+  cached_world: "Grafted onto the world that an earlier attempt reached from step 0",
+  from_step_0: "The patch was played from step 0",
+};
+
+function groundsOf({ method, evidence, obstacles, possible_difference: possible }: Report) {
+  return [
+    ...(possible ? [`${messageOf(possible.reason)} ${possible.advice}`] : []),
+    ...(method ? [`${METHODS[method]}, and judged by ${evidence.join(" and ")}.`] : []),
+    ...obstacles.map(({ reason, advice }) => `Obstacle: ${reason}. ${advice}`),
+  ];
+}
+
+function explanation(report: Report): Child[] {
   const { verdict, proof, reason, advice, text } = report;
   const say = (tone: Tone, ...sentences: (string | null | undefined)[]) =>
     h(
@@ -107,18 +134,12 @@ function explanation(scene: Scene, report: Report): Child[] {
   if (verdict === "inconclusive") return [say("warn", reason, advice)];
   if (proof) return [say(toneOf(proof.verdict), proof.explanation, proof.advice)];
   if (verdict === "differs") return [];
-  if (verdict !== "identical") return [say("bad", text.split("\n")[0])];
   const steps = stepsText({ first: report.first_step, last: report.last_step });
-  const earlier = report.first_step > scene.held.value.first && earlierLink(scene, report);
-  const nothing = say("warn", `The patch changes nothing in ${steps}`);
-  if (report.first_step === 0) return [nothing];
-  const command = `tickrec rerun ${shortId(scene.mark.value.id)} --build PATCHED.so --from 0`;
-  nothing.append(
-    " If the bug's cause came before, ",
-    ...(earlier ? [earlier] : ["try ", h("code", "", command)]),
-    ".",
-  );
-  return [nothing];
+  if (verdict === "identical") return [say("warn", `The patch changes nothing in ${steps}`)];
+  if (verdict !== "equivalent") return [say("bad", text.split("\n")[0])];
+  const bytes = report.first_byte_difference;
+  const since = bytes === null ? null : `Its world has other bytes from step ${bytes}`;
+  return [say("warn", `The patch changes no value and no message in ${steps}`, since)];
 }
 
 export function differencePanel(scene: Scene, report: Report): HTMLElement {
@@ -135,9 +156,7 @@ export function differencePanel(scene: Scene, report: Report): HTMLElement {
     ...(report.outlived_live_room ? [OUTLIVED] : []),
     ...(difference?.more_fields ? ["More fields differ than are listed."] : []),
     ...(difference && cut ? [`Cut short in step ${cut.step}: ${cut.reason} ${cut.advice}`] : []),
-    ...(report.from_step_0
-      ? [`The patch was played from step 0. ${messageOf(report.from_step_0)}`]
-      : []),
+    ...groundsOf(report),
     ...report.untried_steps.map(([first, last]) => `Not tried: ${stepsText({ first, last })}.`),
     ...report.started_afresh.map((name) => `Started afresh: ${name}`),
     ...report.carried_over.map((note) => `Carried over: ${note}`),
@@ -145,7 +164,13 @@ export function differencePanel(scene: Scene, report: Report): HTMLElement {
   ];
   const headline = proof?.verdict ?? verdict;
   const heading = [
-    h("h2", "", difference ? `First difference: step ${difference.step}` : "Patched build"),
+    h(
+      "h2",
+      "",
+      difference
+        ? `${report.possible_difference ? "First sure" : "First"} difference: step ${difference.step}`
+        : "Patched build",
+    ),
     badge(toneOf(headline), "", headline.replace("_", " ")),
     h("span", "dim compared", stepsText({ first: report.first_step, last: report.last_step })),
     afreshButton(scene, report),
@@ -155,9 +180,10 @@ export function differencePanel(scene: Scene, report: Report): HTMLElement {
   const body = h(
     "div",
     "scroll",
-    ...explanation(scene, report),
+    ...explanation(report),
     rows.length > 0 && table(["Field", "Original", "Patched"], rows),
     ...notes.map((note) => h("p", "hint", note)),
+    report.question === "window" && report.method && earlierSteps(scene),
   );
   return panel("difference", heading, body);
 }
