@@ -501,7 +501,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Searches stayed slow after a fleet's faults had ended](searches-slow-after-overload.md): **open**
 - [`status` does not warn of a worker that cannot be called](unreachable-worker-no-warning.md): **open**
 - [What a client drops is listed nowhere if it never reaches the uplink again](unreached-client-drops-unlisted.md): **open**
-- [No patch could be tried on a game with a global that is aligned to 2 MiB](aligned-global-blocks-patches.md): **partly fixed**
+- [No patch could be tried on a game with a global that is aligned to 2 MiB](aligned-global-blocks-patches.md)
 - [Two sound checks are errors](check-refuses-plain-lua.md)
 - [A test of the list's focus failed once under load](focus-test-failed-once.md): **partly fixed**
 - [Pages of the manual contradicted each other, and some tests passed without running](manual-contradictions.md): **partly fixed**

@@ -1,5 +1,5 @@
 # No patch could be tried on a game with a global that is aligned to 2 MiB
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 **Found by** a model tester.
 
@@ -12,4 +12,4 @@ To keep it, the globals would have to move into the heap, as they already can at
 
 **Cost.** A game that masks addresses to find such a global plays otherwise in the control, so its patches are `inconclusive`.
 
-**Test.** `tests/e2e/replay/test_library_state.py::test_a_game_with_a_global_on_huge_pages_can_be_patched`, whose first case was seen to fail without the fix. The test after it is expected to fail.
+**Test.** `tests/e2e/replay/test_library_state.py::test_a_game_with_a_global_on_huge_pages_can_be_patched`, whose first case was seen to fail without the fix. The test after it passes since the graft replaced the control.

@@ -14,7 +14,7 @@ import {
   table,
   toast,
 } from "../common/dom";
-import { shortId, stepsText } from "../common/format";
+import { stepsText } from "../common/format";
 import { address, navigate, type Params } from "../common/router";
 import type { Report } from "../common/types";
 import { OUTLIVED } from "./heading";

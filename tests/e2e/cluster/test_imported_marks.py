@@ -1,9 +1,14 @@
-"""What an import's maker chose holds for that mark, and for no other of its session."""
-from harness import BIN, INCONCLUSIVE, wait_until
+"""However a mark was made, a verdict on its window names the steps that it says nothing of."""
+from harness import BIN, DIFFERS, wait_until
 from workshop import Workshop, edited, world
 
 
-def test_only_the_imported_mark_is_taken_to_ask_about_its_own_steps(make_cluster, tmp_path):
+def expect_only_the_window(report):
+    assert (report["verdict"], report["question"]) == ("identical", "window")
+    assert report["untried_steps"] == [[1, report["first_step"]]]
+
+
+def test_an_import_and_another_mark_of_its_session(make_cluster, tmp_path):
     cluster, shop = make_cluster(recorders=3, gateways=1), Workshop(tmp_path)
     game = world("int hits = 0;", "if (n == 41) hits += 1;")
     original, patch = shop.build_all(game, edited(game, "+= 1", "+= 2"))
@@ -14,21 +19,20 @@ def test_only_the_imported_mark_is_taken_to_ask_about_its_own_steps(make_cluster
     wait_until(lambda: cluster.json("show", session, code=None).get("kept"), "its steps are known")
     other = cluster.json("mark", session, "--step", 36990, "--before", "1s")["id"]
 
-    assert cluster.json("rerun", imported, "--build", patch)["verdict"] == "identical"
-    report = cluster.json("rerun", other, "--build", patch, code=INCONCLUSIVE)
-    assert "has not played" in report["reason"]
+    for mark in imported, other:
+        expect_only_the_window(cluster.json("rerun", mark, "--build", patch))
 
 
-def test_a_rooms_own_file_is_no_choice_of_steps(make_cluster, tmp_path):
+def test_a_rooms_own_file(make_cluster, tmp_path):
     cluster, shop = make_cluster(recorders=3, gateways=1), Workshop(tmp_path)
     game = world("int hits = 0;", "if (n == 41) hits += 1;")
     original, patch = shop.build_all(game, edited(game, "+= 1", "+= 2"))
     file = shop.play(original, 37000)
     imported = cluster.json("import", file)["mark"]
-    assert "has not played" in cluster.json("rerun", imported, "--build", patch,
-                                            code=INCONCLUSIVE)["reason"]
+    expect_only_the_window(cluster.json("rerun", imported, "--build", patch))
+    report = shop.json("rerun", file, "--build", patch, "--from", 0, code=DIFFERS)
+    assert report["first_difference"]["step"] == 41
 
     later = shop.new_folder()  # Its file starts where it takes over.
     shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server", "", "", later)
-    assert "has not played" in shop.json("rerun", shop.marked_file_in(later), "--build", patch,
-                                         code=INCONCLUSIVE)["reason"]
+    expect_only_the_window(shop.json("rerun", shop.marked_file_in(later), "--build", patch))

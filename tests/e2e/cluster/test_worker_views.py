@@ -88,7 +88,7 @@ def test_a_path_to_ignore_may_have_a_comma(shop, cluster):
     mark, api = verified_mark(cluster, original), Client(cluster)
     send(api, "POST", f"marks/{mark}/rerun/report?ignore=Pool%3Cint,%204%3E::made,hp",
          patch.read_bytes())
-    assert json.load(api.connection.getresponse()).get("verdict") == "identical"
+    assert json.load(api.connection.getresponse()).get("verdict") == "equivalent"
     cluster.tickrec("batch", mark, "--workers", "--build", patch, "--ignore", "hp",
                     "--ignore", "Pool<int, 4>::made")
 

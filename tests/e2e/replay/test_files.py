@@ -112,9 +112,10 @@ def test_a_file_is_read_back_by_any_name(tmp_path, step, written, read):
     recording = desk.record(f"{step} {tmp_path / written} {tmp_path / read}", SCRIBE)
     expect_live_hashes(desk.json("rerun", recording.file, "--hashes", "--full-hash"), recording)
     report = desk.json("rerun", recording.file, "--build", SCRIBE)
-    first = 0 if 0 < step <= 100 else 100
-    assert (report["first_step"], report["first_difference"]) == (first, None)
-    report = desk.json("rerun", recording.file, "--build", OTHER_SCRIBE, code=INCONCLUSIVE)
+    assert (report["first_step"], report["verdict"]) == (100, "identical")
+    earlier = ["--from", 0] * (step <= 100)
+    report = desk.json("rerun", recording.file, "--build", OTHER_SCRIBE, *earlier,
+                       code=INCONCLUSIVE)
     is_unknown = (step, written) == (0, "soft")  # The room has not used that link by then.
     cause = "writing" if is_unknown else "changing it otherwise"
     assert f"{read} after {cause}" in report["reason"]
@@ -126,8 +127,8 @@ def test_a_late_mark_knows_that_the_game_wrote_what_it_reads(tmp_path):
     run(BIN / "duel-server", SCRIBE, f"200 {save} {save}", tmp_path / "room", 20 * 60 * 30 + 200,
         env=desk.env)
     [file] = tmp_path.glob("room/*.tickrec")
-    report = desk.json("rerun", file, "--build", OTHER_SCRIBE, code=INCONCLUSIVE)
-    assert "save, which the game may have written before" in report["reason"]
+    report = desk.json("rerun", file, "--build", OTHER_SCRIBE, "--from", 0, code=INCONCLUSIVE)
+    assert "save after changing it otherwise" in report["reason"]
 
 
 def test_a_mark_that_is_exported_alone_has_what_set_up_read(cluster, tmp_path):
@@ -137,13 +138,14 @@ def test_a_mark_that_is_exported_alone_has_what_set_up_read(cluster, tmp_path):
     shutil.rmtree(files)
     cluster.tickrec("export", read_output(server.output.read_text()).mark, "-o", tmp_path / "mark")
     desk = Desk(tmp_path)
-    for variant in ("original", "new_field"):
-        report = desk.json("rerun", tmp_path / "mark", "--build", archivist(variant),
-                           *["--afresh"] * (variant == "new_field"))
-        assert report["first_step"] > 0
-    report = desk.json("rerun", tmp_path / "mark", "--build", archivist("new_set_up"), "--afresh",
-                       code=INCONCLUSIVE)
-    assert "lives is 4 and not 3" in report["reason"]
+    report = desk.json("rerun", tmp_path / "mark", "--build", archivist("original"))
+    assert report["first_step"] > 0
+    report = desk.json("rerun", tmp_path / "mark", "--build", archivist("new_field"), "--afresh")
+    assert report["verdict"] == "equivalent"
+    report = desk.json("rerun", tmp_path / "mark", "--build", archivist("new_set_up"), code=DIFFERS)
+    assert report["first_difference"]["step"] == 0
+    assert report["first_difference"]["fields"] == [
+        {"path": "lives", "original": "3", "patched": "4"}]
 
 
 def test_a_mark_in_a_cluster_holds_the_map_that_its_steps_read(cluster, tmp_path):
@@ -236,7 +238,7 @@ def test_brawl_reads_its_tips_and_writes_its_log(tmp_path):
 
 
 @pytest.mark.parametrize("config, words", [
-    ("", "in 48 other plays"), ("dice", "other plays end early")])
+    ("", "passed 55 other plays"), ("dice", "other plays end early")])
 def test_a_play_that_wants_other_readings_proves_nothing(desk, tmp_path, config, words):
     games = BUILD / "tests" / "games"
     check = tmp_path / "solvent.lua"

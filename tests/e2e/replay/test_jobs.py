@@ -49,7 +49,9 @@ def test_a_patch_may_add_a_field_to_a_game_that_has_thread_locals(desk):
 
 def test_a_patch_that_adds_a_thread_local_is_not_handed_the_world(desk):
     room = desk.record(game=crew("original"))
-    assert "thread_local" in desk.why_not_handed_over(room.file, crew("new_thread_local"))
+    report = desk.json("rerun", room.file, "--build", crew("new_thread_local"))
+    assert report["method"] == "from_step_0"
+    assert any("thread_local" in obstacle["reason"] for obstacle in report["obstacles"])
 
 
 def test_a_crash_in_a_job_is_marked_and_happens_again(desk):

@@ -241,7 +241,6 @@ def test_a_game_with_a_global_on_huge_pages_can_be_patched(shop, first):
     assert report["from_step_0"] is None
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/aligned-global-blocks-patches.md")
 def test_so_can_one_that_relies_on_that_alignment(shop):
     source = world("char* volatile next = arena + 9;",
                    "*(char*)((uintptr_t)next >> 21 << 21) += 1;",

@@ -2,7 +2,7 @@
 import pytest
 
 from duel import Desk, build, read_output, record_in
-from harness import BIN, OK, REFUSED, wait_until
+from harness import BIN, wait_until
 from workshop import Workshop, edited, world
 
 SERVER = [BIN / "duel-server", "", "", ""]
@@ -25,8 +25,8 @@ def test_a_take_over_at_the_end_of_a_young_room_has_the_marked_world(desk):
     assert take_over(desk, room)[60] == room.hashes[60]
 
 
-@pytest.mark.parametrize("born, code", [(90, OK), (100, REFUSED)])
-def test_a_patch_is_vouched_for_at_the_last_step_if_it_takes_over_there(tmp_path, born, code):
+@pytest.mark.parametrize("born", [90, 100])
+def test_a_patch_with_a_new_field_takes_over_with_a_world_of_its_own(tmp_path, born):
     shop = Workshop(tmp_path)
     game = world("std::vector<Boss> bosses;", f"""
         if (n == {born}) bosses.resize(3);
@@ -36,9 +36,9 @@ def test_a_patch_is_vouched_for_at_the_last_step_if_it_takes_over_there(tmp_path
     original, patch = shop.build_all(game, edited(
         game, "int hp", "int rage = 0, hp", "/* rages */", "boss.rage += boss.hp < 10;"))
     done = shop.tickrec("rerun", shop.play(original, 100, lead=50), "--take-over", "--trust",
-                        "--build", patch, "--", *SERVER[:-1], tmp_path / "child", code=code)
+                        "--build", patch, "--", *SERVER[:-1], tmp_path / "child")
     bosses = [line for line in done.stdout.splitlines() if line.startswith("boss")]
-    assert bosses == ["boss 100 3"] * 3 if code == OK else "Boss::rage is new" in done.stderr
+    assert bosses == ["boss 100 3"] * 3
 
 
 def test_a_crash_is_taken_over_from_the_step_before_it(desk):

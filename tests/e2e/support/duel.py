@@ -56,19 +56,6 @@ class Desk:
     def json(self, *arguments, code=OK):
         return json.loads(self.tickrec(*arguments, "--json", code=code).stdout)
 
-    def why_not_handed_over(self, file, patch, *flags):
-        """The reason that a re-run gives for replaying the patch from step 0."""
-        report = self.json("rerun", file, "--build", patch, *flags, code=None)
-        assert report["first_step"] == 0 and report["from_step_0"], report
-        return report["from_step_0"]
-
-    def without_start(self, file):
-        """An export of a late mark, from which a patch cannot play from step 0."""
-        excerpt = self.folder / f"window-of-{file.name}"
-        if not excerpt.exists():
-            self.tickrec("export", file, "--window-only", "-o", excerpt)
-        return excerpt
-
     def write(self, name, text):
         (self.folder / name).write_text(text)
         return self.folder / name
