@@ -36,9 +36,10 @@ struct MakingRoom : SmallCluster {
                               .more = protocol::placed_by(gateways, keep.hold().session())};
     const Bytes secret = protocol::give_fresh_id(order.hold, user.host().random);
     const os::Time start = user.host().loop.now();
-    Answer answer = Answer::kUnreachable;
-    while (answer == Answer::kUnreachable && user.host().loop.now() < start + 1min)
-      answer = user.run(protocol::make_hold(sender, order)).answer;
+    result = {};
+    while (result.answer == Answer::kUnreachable && user.host().loop.now() < start + 1min)
+      result = user.run(protocol::make_hold(sender, order));
+    const Answer answer = result.answer;
     took = user.host().loop.now() - start;
     std::vector<os::Address> all{"a:1", "b:1", "c:1", "d:1", "e:1", "f:1"};
     if (answer != Answer::kHeld)
@@ -53,6 +54,7 @@ struct MakingRoom : SmallCluster {
   }
 
   std::vector<std::string> saved;
+  protocol::HoldResult result;
   os::Duration took{};
 };
 
@@ -78,9 +80,12 @@ TEST_F(MakingRoom, LetsAPressThatWasLargerThanAnyBeforeSucceedWhenItIsRepeated) 
   EXPECT_EQ(press(3), Answer::kHeld);
 }
 
-TEST_F(MakingRoom, DISABLED_SavesTheFirstPressThatIsLargerThanAnyBefore) {
+TEST_F(MakingRoom, TellsTheFirstSuchPressThatTheSharesAreOnlyUneven) {
   fill_four_machines_to(7);
-  EXPECT_EQ(press(3), Answer::kHeld);
+  press(3);
+  EXPECT_TRUE(result.only_uneven);
+  EXPECT_THAT(result.problem, ::testing::HasSubstr("try again in a few seconds"));
+  EXPECT_THAT(result.problem, ::testing::Not(::testing::HasSubstr("full")));
 }
 
 TEST_F(MakingRoom, RefusesAtOnceIfNothingCanMove) {
@@ -91,6 +96,7 @@ TEST_F(MakingRoom, RefusesAtOnceIfNothingCanMove) {
   universe.run_for(kGrace);
   fill({"a", "b", "c"}, 7);
   EXPECT_EQ(press(3), Answer::kShareFull);
+  EXPECT_FALSE(result.only_uneven);
   EXPECT_LT(took, 1s);
 }
 

@@ -247,6 +247,17 @@ class Attempt {
     return order_.up_to_percent == 0 && any_full() && settling_ && shares_are_under(kFullPercent);
   }
 
+  bool refusers_have_room() const {
+    return 100 * full_held_bytes_ < kFullForAllPercent * full_share_bytes_;
+  }
+
+  // With no more machines than copies, no mark can move, and the room that is left is of no use.
+  bool is_room_uneven() const {
+    return order_.up_to_percent == 0 && !result_.holders.empty() && refusers_have_room() &&
+           shares_are_under(kFullPercent) &&
+           candidates_.spread({State::kHeld, State::kFull}).machines() > order_.copies;
+  }
+
   // In all. A holder's machine may have other recorders, which are not asked, and may be empty.
   bool shares_are_under(uint64_t percent) const {
     const uint64_t untried =
@@ -278,11 +289,19 @@ class Attempt {
           Answer::kUnreachable,
           "some recorders are full, and marks are still being copied to others; try again soon");
     }
+    if (suffice_but_for_shares() && is_room_uneven()) {
+      result_.only_uneven = true;
+      return decide(
+          Answer::kShareFull,
+          fmt::format("the room for marks is on too few machines: {}; the others hold {} of their "
+                      "{}{}. Gateways move marks to make room, so try again in a few seconds. If "
+                      "that fails, free some with `tickrec release`",
+                      what_had_no_room(held), format_size(full_held_bytes_),
+                      format_size(full_share_bytes_), full_disk_));
+    }
     if (suffice_but_for_shares()) {
-      const bool refusers_have_room =
-          100 * full_held_bytes_ < kFullForAllPercent * full_share_bytes_;
-      result_.only_past_limit =
-          order_.up_to_percent > 0 && (refusers_have_room || shares_are_under(kFullForAllPercent));
+      result_.only_past_limit = order_.up_to_percent > 0 &&
+                                (refusers_have_room() || shares_are_under(kFullForAllPercent));
       return decide(Answer::kShareFull,
                     fmt::format("the share of storage for marks is full: {}; the "
                                 "others hold {} of their {}{}. List marks with "

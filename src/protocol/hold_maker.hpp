@@ -62,6 +62,8 @@ struct HoldResult {
   double share_used = 0;  // Of the fullest holder, from 0 to 1.
   // Of kShareFull: the shares would not be called full, but are past `up_to_percent`.
   bool only_past_limit = false;
+  // Of kShareFull: the shares would not be called full, but their room is on too few machines.
+  bool only_uneven = false;
 
   bool held() const { return answer == Answer::kHeld; }
   // Throws `problem` unless held: as kUnavailable if unreachable, as kDenied if denied, and

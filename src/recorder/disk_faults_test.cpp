@@ -272,8 +272,7 @@ TEST_F(DiskFaults, SpaceThatFailedSyncsHoldUpIsNotCalledAFullBudget) {
   machine.storage.folder_syncs_fail = false;
   universe.run_for(1min);
   held_on(machine);
-  Room room = new_room();
-  const protocol::Store too_much = store_of(room, play(room, 10, 9 * kMB));
+  const protocol::Store too_much = store_of(new_room(), {piece(Piece::LOG, 0, 0, 9 * kMB, 4)});
   EXPECT_THAT(
       client.run(os::attempt(object_sender.deliver(machine.address(), too_much))).error().what(),
       ::testing::HasSubstr("fill the recorder's budget"));

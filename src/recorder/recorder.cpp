@@ -259,6 +259,9 @@ class Recorder::Service {
     if (!missing.empty()) reply.set_pause_ms(awaited_.pause() / 1ms);
     const StoredSession* stored = store_->history.find(session);
     reply.set_lacks_build(stored == nullptr || stored->shelf(format::Piece::BUILD).empty());
+    reply.set_tight(store_->reclaimer.is_tight());
+    reply.set_lacks_base(reply.tight() &&
+                         (stored == nullptr || stored->shelf(format::Piece::BASE).empty()));
     if (borrow) borrower_->borrow(session, {missing.begin(), missing.end()});
     co_return reply;
   }

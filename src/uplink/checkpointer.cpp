@@ -13,6 +13,9 @@ namespace {
 constexpr os::Duration kHoldsHeadStart = std::chrono::milliseconds(150);
 // To pack a shortcut and send one copy, on a core that is shared with rooms, for each new byte.
 constexpr os::Duration kShortcutTimePerByte = std::chrono::nanoseconds(30);
+// A mark whose shortcut finds no room plays from its base, so that may be only so many intervals
+// old.
+constexpr uint64_t kMostIntervalsSpared = 4;
 
 uint64_t new_bytes(const format::Packed& packed) {
   uint64_t bytes = 0;
@@ -63,14 +66,24 @@ bool Checkpointer::log_outgrows_base() const {
   return history_.resident_log_bytes_after(base) > session_.options.log_buffer_bytes / 2;
 }
 
+// A new base lets recorders evict the log before it. That gains room only if the log is the larger.
+bool Checkpointer::can_base_wait() const {
+  const Entry& base = *history_.latest(format::Piece::BASE);
+  return !history_.has_logged(base.steps().first + kMostIntervalsSpared * interval_steps_) &&
+         history_.resident_log_bytes_after(base.steps().first) < base.piece.bytes();
+}
+
 std::optional<Step> Checkpointer::base_due() {
   const std::optional<StepRange> log = history_.unbroken_log();
   Step from = log ? log->first : session_.first_step();
   const bool has_base = has_base_for_log();
   if (has_base) {
     from = next_base();
-    if (log_outgrows_base())
+    if (log_outgrows_base()) {
       from = std::min(from, history_.latest(format::Piece::LOG)->steps().first);
+    } else if (is_sparing_ && can_base_wait()) {
+      return std::nullopt;
+    }
     if (!history_.has_logged(from)) return std::nullopt;
   }
   const std::vector<Step> steps = session_.room.checkpoints();

@@ -17,6 +17,8 @@ class Checkpointer {
 
   // Starts a base if one is due.
   void poll();
+  // While the recorders are short of room, bases are put off.
+  void set_sparing(bool is_sparing) { is_sparing_ = is_sparing; }
   bool idle() const { return !packing_base_; }
   // When the next base is due, if the log stays unbroken. There must be a base.
   Step next_base() const;
@@ -37,6 +39,7 @@ class Checkpointer {
  private:
   bool has_base_for_log() const;
   bool log_outgrows_base() const;
+  bool can_base_wait() const;
   Step worthwhile_after(const format::Piece& base) const;
   std::optional<Step> shared_shortcut(Step ideal, Step worthwhile) const;
   std::optional<Step> base_due();
@@ -47,6 +50,7 @@ class Checkpointer {
   LiveSession& session_;
   History& history_;
   uint64_t interval_steps_;
+  bool is_sparing_ = false;
   bool packing_base_ = false;
   bool base_failed_ = false;                    // The last one.
   std::map<Step, os::Time> packing_shortcuts_;  // With when each is to begin.

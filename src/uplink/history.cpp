@@ -181,6 +181,11 @@ Entry* History::latest(Kind kind, Step step) {
   return best;
 }
 
+Step History::start_for(Step step) {
+  const Entry* base = latest(format::Piece::BASE, step);
+  return base == nullptr ? Step(0) : base->steps().first;
+}
+
 std::optional<Bytes> History::read(const ObjectId& id) const {
   return spool_.get(object_key(id.view()));
 }

@@ -79,6 +79,8 @@ class History {
   Entry* find(const format::Piece& piece);
   // The resident entry of `kind` that starts last, at or before `step`.
   Entry* latest(Kind kind, Step step = Step(UINT64_MAX));
+  // Where a re-run of `step` would start, from a resident base. Step 0 if there is none.
+  Step start_for(Step step);
   std::optional<Bytes> read(const ObjectId& id) const;
   // Reads an object later, on any thread. A piece that names it must be resident till then.
   std::function<Bytes()> reader(const ObjectId& id) const;

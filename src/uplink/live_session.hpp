@@ -30,6 +30,10 @@ struct LiveSession {
   SessionId id() const { return room.start().session; }
   Step first_step() const { return room.start().first_step; }
   uint64_t steps_in(uint64_t seconds) const { return seconds * room.start().steps_per_second; }
+  // The earliest step that a usual press asks for, if it comes when the log has reached `newest`.
+  Step window_start(Step newest) const {
+    return newest - steps_in(options.window_s + kPressDelaySeconds);
+  }
 };
 
 }  // namespace tickrec::uplink

@@ -31,9 +31,11 @@ constexpr os::Duration kClientDelay = 4s;
 // As many as a room can have presses pending.
 constexpr size_t kMaxQueuedClientHolds = 1024;
 
-const char* word_for(Result::Answer refusal) {
-  if (refusal == Result::Answer::kShareFull) return "share_full";
-  return refusal == Result::Answer::kDenied ? "denied" : "released";
+const char* word_for(const Result& refusal) {
+  if (refusal.only_past_limit) return "flooding";
+  if (refusal.only_uneven) return "shares_uneven";
+  if (refusal.answer == Result::Answer::kShareFull) return "share_full";
+  return refusal.answer == Result::Answer::kDenied ? "denied" : "released";
 }
 
 // Several screenshots may have the same bytes.
@@ -251,14 +253,14 @@ shared_memory::Answer MarkJob::answer_for(const std::optional<Result>& result) c
   }
   if (result->answer == Result::Answer::kShareFull && record_.share_percent() > 0) {
     return {
-        .reason = result->only_past_limit ? "flooding" : word_for(result->answer),
+        .reason = word_for(*result),
         .text = fmt::format(
             "you have pressed very often, and on many recorders the share of storage for marks is "
             "over {}% full, so the rest is kept for other testers. List marks with `tickrec "
             "marks`, free some of yours with `tickrec release`, and try again",
             record_.share_percent())};
   }
-  if (!result->held()) return {.reason = word_for(result->answer), .text = result->problem};
+  if (!result->held()) return {.reason = word_for(*result), .text = result->problem};
   TICKREC_ASSERT(record_.has_attempt() && !result->holders.empty());
   const Hold& hold = record_.attempt();
   shared_memory::Answer answer{.outcome = hold.shortened().empty()

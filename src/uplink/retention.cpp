@@ -24,13 +24,13 @@ constexpr os::Duration kStalledAfter = 10s;
 void Retention::trim(const Wants& wants) {
   const std::optional<StepRange> log = history_.unbroken_log();
   if (!log) return;
-  const Step recent = log->last - session_.steps_in(session_.options.window_s + kPressDelaySeconds);
-  free_what_is_safe(anchor_for(std::min(recent, wants.from)));
+  const Step recent = session_.window_start(log->last);
+  free_what_is_safe(history_.start_for(std::min(recent, wants.from)));
   forget_used_shortcuts(wants.shortcuts);
   forget_the_distant_past(std::min(log->last, wants.from));
   // A copy that was made between two trims is over the limits, but grows no more.
   if (session_.options.is_from_unsent_file) return;
-  shed_checkpoints(anchor_for(recent));
+  shed_checkpoints(history_.start_for(recent));
   shed_log();
 }
 
@@ -65,12 +65,6 @@ std::vector<Entry*> Retention::select(History::Entries& entries, Predicate wante
       selected.push_back(&entry);
   }
   return selected;
-}
-
-// Where a re-run of `step` would start.
-Step Retention::anchor_for(Step step) const {
-  const Entry* base = history_.latest(Piece::BASE, step);
-  return base == nullptr ? Step(0) : base->steps().first;
 }
 
 void Retention::free_what_is_safe(Step anchor) {

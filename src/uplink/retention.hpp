@@ -35,7 +35,6 @@ class Retention {
  private:
   template <typename Predicate>
   std::vector<Entry*> select(History::Entries& entries, Predicate wanted) const;
-  Step anchor_for(Step step) const;
   void free_what_is_safe(Step anchor);
   void forget_used_shortcuts(const std::set<Step>& wanted);
   void forget_the_distant_past(Step now);

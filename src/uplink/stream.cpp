@@ -22,6 +22,8 @@ constexpr os::Duration kHeartbeat = 20s;
 // A recorder that takes longer over a batch is lagging, and another is brought in.
 constexpr os::Duration kAllowedLag = 2s;
 constexpr os::Duration kAllowedLagPerByte = 200ns;  // 5 MB/s.
+// To a recorder that had no room for any base. An offer that it passes over costs one small call.
+constexpr os::Duration kBaseOfferInterval = 20s;
 
 }  // namespace
 
@@ -76,6 +78,8 @@ Stream::Batch Stream::next_batch() {
   Batch batch;
   *batch.request.mutable_session() = session_.info;
   batch.request.set_borrow(replacement_);
+  if (const std::optional<StepRange> log = history_.unbroken_log())
+    batch.request.set_press_base(history_.start_for(session_.window_start(log->last)).number());
   for (const Kind kind : kStreamed) {
     for (const auto& [number, entry] : resident) {
       if (entry.kind() != kind || has_taken(entry)) continue;
@@ -107,6 +111,18 @@ void Stream::note_stored(const protocol::Store::Reply& reply,
   }
   // Something is missing only if it was shed on the way, and the rest is then sent again.
   if (reply.missing().empty()) taken_.insert(entries.begin(), entries.end());
+  tight_ = reply.tight();
+  offer_bases_if_due(reply.lacks_base());
+}
+
+void Stream::offer_bases_if_due(bool lacks_base) {
+  offer_bases_at_ =
+      lacks_base ? std::min(offer_bases_at_, session_.now() + kBaseOfferInterval) : os::kNever;
+  if (session_.now() < offer_bases_at_) return;
+  offer_bases_at_ = os::kNever;
+  for (const auto& [number, entry] : history_.resident()) {
+    if (entry.kind() == format::Piece::BASE) taken_.erase(number);
+  }
 }
 
 os::Task<> Stream::back_off(std::string problem) {

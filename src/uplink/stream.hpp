@@ -35,6 +35,8 @@ class Stream {
   bool troubled() const { return troubled_; }
   bool was_answered() const { return boot_ != 0; }
   bool failing() const { return failing_; }
+  // Its recorder has no room for all its rooms' checkpoints.
+  bool tight() const { return tight_; }
   // When the delivery in progress should be done. `tolerance` multiplies the time allowed.
   os::Time due(int tolerance) const;
 
@@ -52,6 +54,7 @@ class Stream {
 
   os::Task<> run();
   Batch next_batch();
+  void offer_bases_if_due(bool lacks_base);
   bool lacks_anything() const;
   os::Task<> back_off(std::string problem);
 
@@ -67,6 +70,8 @@ class Stream {
   bool troubled_ = false;
   bool told_end_ = false;
   bool failing_ = false;
+  bool tight_ = false;
+  os::Time offer_bases_at_ = os::kNever;  // Again, to a recorder that has none.
   // Soon at first, since most failures are one broken connection. A recorder that is back is found
   // within about a second.
   protocol::Backoff backoff_{std::chrono::milliseconds(75), std::chrono::milliseconds(1200)};

@@ -80,6 +80,11 @@ std::vector<os::Address> Streams::current() const {
   return addresses;
 }
 
+bool Streams::tight() const {
+  return std::ranges::any_of(
+      streams_, [](const Stream& stream) { return stream.current() && stream.tight(); });
+}
+
 std::vector<RecorderInfo> Streams::candidates() const {
   std::vector<RecorderInfo> recorders;
   std::vector<RecorderInfo> passed_over;

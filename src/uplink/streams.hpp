@@ -27,6 +27,8 @@ class Streams {
 
   // The recorders that are keeping up.
   std::vector<os::Address> current() const;
+  // Whether one of those has no room for all its rooms' checkpoints.
+  bool tight() const;
   // For a hold, best first.
   std::vector<RecorderInfo> candidates() const;
   void suspect(const os::Address& address);

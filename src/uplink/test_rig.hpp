@@ -22,7 +22,12 @@ class TestRig {
  public:
   static constexpr uint32_t kStepsPerSecond = 10;
 
-  explicit TestRig(uint64_t seed = 1) : universe(seed) {
+  explicit TestRig(uint64_t seed = 1, size_t checkpoint_bytes = 10'000)
+      : universe(seed),
+        room(universe.scheduler, protocol::new_session_id("room", universe.random()), "map",
+             {.steps_per_second = kStepsPerSecond,
+              .checkpoint_bytes = checkpoint_bytes,
+              .steps_by_itself = false}) {
     log::set_level(log::Level::kOff);
     universe.wires.on_reply = std::bind_front(&TestRig::overhear, this);
     options.machine = "room";
@@ -199,11 +204,7 @@ class TestRig {
   }
 
   sim::Universe universe;
-  simulation::FakeRoom room{
-      universe.scheduler,
-      protocol::new_session_id("room", universe.random()),
-      "map",
-      {.steps_per_second = kStepsPerSecond, .checkpoint_bytes = 10'000, .steps_by_itself = false}};
+  simulation::FakeRoom room;
   UplinkOptions options;
   recorder::RecorderOptions recorder_options{.data = "data", .budget_bytes = 200'000'000};
   std::map<os::Address, sim::Process> recorders;

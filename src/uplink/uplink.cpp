@@ -105,6 +105,7 @@ class Uplink::Parts {
     // Whatever became of the room comes after all of its log.
     if (!read_log()) state = {.step = state.step};
     if (state.phase != shared_memory::RoomState::Phase::kRunning) log_.flush();
+    checkpointer_.set_sparing(streams_.tight());
     checkpointer_.poll();
     marker_.poll(state);
     // Once the room has ended, that is up to the sender of the unsent folder.

@@ -40,7 +40,7 @@ os::Task<> Waypoints::run() {
 std::optional<Step> Waypoints::due() const {
   const Entry* base = history_.latest(Piece::BASE);
   const std::optional<StepRange> log = history_.unbroken_log();
-  if (base == nullptr || !log || !streams_.flowing()) return std::nullopt;
+  if (base == nullptr || !log || !streams_.flowing() || streams_.tight()) return std::nullopt;
   const Step step =
       std::max({earliest_, base->steps().first + spacing_steps_, log->last - spacing_steps_ / 2});
   if (step > log->last || step + spacing_steps_ / 4 > checkpointer_.next_base())

@@ -73,7 +73,8 @@ void Referee::on_answer(const FakeRoom& room, const shared_memory::Press& press,
 void Referee::on_refusal(const FakeRoom& room, const shared_memory::Press& press,
                          const shared_memory::Answer& answer) {
   reach("refused: " + answer.reason);
-  if (answer.reason != "share_full" && answer.reason != "flooding") {
+  if (answer.reason != "share_full" && answer.reason != "shares_uneven" &&
+      answer.reason != "flooding") {
     return require(!room.unbroken({press.step - kWindowSteps, press.step}),
                    "a press at step {} of {} was refused: {}", press.step, room.start().session,
                    answer.text);

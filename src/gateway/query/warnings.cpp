@@ -120,6 +120,18 @@ void warn_of_small_disks(GetStatus::Reply& status, const Fleet& fleet) {
       small.size() > 1 ? fmt::format(", and {} more disks are too small", small.size() - 1) : ""));
 }
 
+void warn_of_tight_disks(GetStatus::Reply& status, const Fleet& fleet) {
+  const auto is_tight = [](const Recorder* recorder) { return recorder->usage.tight(); };
+  const auto first = std::ranges::find_if(fleet.ring(), is_tight);
+  if (first == fleet.ring().end()) return;
+  status.add_warnings(fmt::format(
+      "the disks of {} of {} recorders are too small for their rooms, such as the one at {}, so "
+      "rooms send fewer checkpoints, little unmarked history is kept, and F8 may be slow; raise "
+      "the budget or add recorders",
+      std::ranges::count_if(fleet.ring(), is_tight), fleet.ring().size(),
+      (*first)->info.address()));
+}
+
 // A copy on one that names no zone adds none, as it may be in any.
 void warn_of_unnamed_zones(GetStatus::Reply& status, const Fleet& fleet) {
   const auto names_none = [](const Recorder* recorder) { return recorder->info.zone().empty(); };
@@ -164,6 +176,7 @@ void warn_of_index(GetStatus::Reply& status, const Index& index, os::Time now) {
   warn_of_room(status, index);
   warn_of_silence(status, index);
   warn_of_small_disks(status, index.fleet());
+  warn_of_tight_disks(status, index.fleet());
   warn_of_unnamed_zones(status, index.fleet());
   for (const auto& [id, recorder] : index.fleet().all()) warn_of_recorder(status, recorder, now);
 }

@@ -43,6 +43,9 @@ class Budget {
   // are, the less compaction has to copy.
   uint64_t live_most() const { return less(calm(), percent(3) + 2 * ledger_segment_bytes()); }
   uint64_t live_target() const { return less(live_most(), percent(6)); }
+  // Checkpoints stop short of live_most(), or the next second of log would evict them again.
+  uint64_t for_first_bases() const { return less(live_most(), percent(1)); }
+  uint64_t for_later_bases() const { return less(live_most(), percent(2)); }
   uint64_t eviction_batch() const { return std::min(percent(1), 64 * kMiB); }
 
   // Limits on held bytes. A mark's copy outranks all unmarked history, so repair leaves only what

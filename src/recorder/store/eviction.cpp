@@ -18,7 +18,7 @@ constexpr os::Duration kShortSilence = 30s;
 struct Victim {
   int64_t arrived_unix_ms = 0;
   SessionId session;
-  std::optional<Piece::Kind> first_of_kind;
+  std::optional<std::pair<Piece::Kind, ShelfKey>> piece;
   std::optional<Step> before;
 
   auto operator<=>(const Victim&) const = default;
@@ -35,7 +35,7 @@ std::optional<Victim> oldest_extra(const SessionId& id, const StoredSession& ses
     if (session.shelf(kind).empty()) continue;
     const auto& [key, piece] = *session.shelf(kind).begin();
     if (session.live && !recent_too && key.last >= window_start(session)) continue;
-    const Victim victim{piece.arrived_unix_ms, id, kind};
+    const Victim victim{piece.arrived_unix_ms, id, std::pair(kind, key)};
     if (!oldest || victim < *oldest) oldest = victim;
   }
   return oldest;
@@ -59,33 +59,66 @@ std::optional<Step> next_start(const StoredSession& session) {
   return second == bases.end() ? std::nullopt : std::optional(second->first.first);
 }
 
+std::optional<Victim> log_before(Step step, const SessionId& id, const StoredSession& session) {
+  const StoredSession::Shelf& log = session.shelf(Piece::LOG);
+  if (log.empty() || log.begin()->first.last >= step) return std::nullopt;
+  return Victim{oldest_arrival(session), id, std::nullopt, step};
+}
+
 std::optional<Victim> oldest_log(const SessionId& id, const StoredSession& session) {
   const std::optional<Step> start = next_start(session);
-  if (session.live && (!start || *start > window_start(session))) return std::nullopt;
+  if (session.live) {
+    const Step needed = std::min(window_start(session), session.press_base);
+    if (session.shelf(Piece::BASE).empty()) return log_before(needed, id, session);
+    if (!start || *start > needed) return std::nullopt;
+  }
   return Victim{oldest_arrival(session), id, std::nullopt, start};
+}
+
+// To take one that a mark holds would free nothing.
+std::optional<Victim> oldest_base(const SessionId& id, const StoredSession& session,
+                                  bool first_too) {
+  for (const auto& [key, base] : session.shelf(Piece::BASE)) {
+    if (base.pins.objects().front()->held_pins == 0 && (first_too || session.leads_to(key.first)))
+      return Victim{base.arrived_unix_ms, id, std::pair(Piece::BASE, key)};
+  }
+  return std::nullopt;
 }
 
 std::optional<Victim> next_victim(const SessionId& id, const StoredSession& session, Tier tier,
                                   os::Time now) {
-  if (tier == Tier::kOldLog) return oldest_log(id, session);
-  if (tier != Tier::kSilentSessions) return oldest_extra(id, session, tier == Tier::kRecentExtras);
-  if (session.heard > now - kShortSilence) return std::nullopt;
-  return Victim{oldest_arrival(session), id};
+  switch (tier) {
+    case Tier::kOldExtras:
+    case Tier::kRecentExtras:
+      return oldest_extra(id, session, tier == Tier::kRecentExtras);
+    case Tier::kOldLog:
+      return oldest_log(id, session);
+    case Tier::kLaterBases:
+    case Tier::kFirstBases:
+      return oldest_base(id, session, tier == Tier::kFirstBases);
+    case Tier::kSilentSessions:
+      if (session.heard > now - kShortSilence) return std::nullopt;
+      return Victim{oldest_arrival(session), id};
+    case Tier::kLiveLog:
+      break;
+  }
+  return log_before(window_start(session), id, session);
 }
 
 void take(History& history, const Victim& victim) {
   StoredSession& session = history.sessions().at(victim.session);
-  if (victim.first_of_kind) {
-    session.remove(*victim.first_of_kind, session.shelf(*victim.first_of_kind).begin()->first);
-    return;
-  }
+  if (victim.piece && victim.piece->first != Piece::BASE)
+    return session.remove(victim.piece->first, victim.piece->second);
   StepSet evicted = session.coverage().restorable();
-  if (victim.before) {
+  if (victim.piece) {
+    session.remove(victim.piece->first, victim.piece->second);
+  } else if (victim.before) {
     session.remove_before(*victim.before);
-    evicted = evicted.without(session.coverage().restorable());
   } else {
     history.remove(victim.session);
   }
+  if (const StoredSession* left = history.find(victim.session))
+    evicted = evicted.without(left->coverage().restorable());
   // Nothing else tells these steps from ones that were lost.
   for (const StepRange steps : evicted.ranges())
     log::info("evicted", "session", victim.session, "first", steps.first, "last", steps.last);

@@ -11,9 +11,12 @@ namespace tickrec::recorder {
 enum class Tier : uint8_t {
   kOldExtras,  // Screenshots, client frames and shortcuts that no F8 would ask for.
   kOldLog,     // A base with the log that follows it, so that no log is left without its start.
-  // The rest go only if live sessions would otherwise be refused.
+  // The rest go only if live sessions or marks would otherwise be refused.
   kRecentExtras,
+  kLaterBases,      // Of live sessions. An earlier base and the log give the same world.
   kSilentSessions,  // Not ended, but their uplinks have died or moved to other recorders.
+  kFirstBases,      // Of live sessions. Their uplinks still have one, and a press brings it.
+  kLiveLog,         // All but the last window's.
 };
 
 // Evicts from `tier` until it is empty or `enough`. False if there was nothing to take.

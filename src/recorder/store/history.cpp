@@ -19,6 +19,7 @@ std::set<ObjectId> History::store(const protocol::Store& request,
   const SessionId id(request.session().id());
   StoredSession& session = open(request.session());
   if (!request.repair()) session.heard = loop_.now();
+  if (request.has_press_base()) session.press_base = Step(request.press_base());
   session.live = is_live(session);
   changes_.session_changed(id);
 
@@ -46,6 +47,10 @@ std::set<ObjectId> History::store(const protocol::Store& request,
   }
   if (request.ended()) end(id);
   return missing;
+}
+
+void History::abandon(const SessionId& id, const Piece& piece) {
+  unfinished_.erase({id, piece.kind(), PieceKey::of(piece)});
 }
 
 void History::end(const SessionId& id) {
@@ -111,6 +116,12 @@ void History::adopt_piece(const Place& place, BytesView payload) {
 const StoredSession* History::find(const SessionId& id) const {
   const auto found = sessions_.find(id);
   return found == sessions_.end() ? nullptr : &found->second;
+}
+
+uint64_t History::live_sessions_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [id, session] : sessions_) bytes += session.live ? session.bytes() : 0;
+  return bytes;
 }
 
 StoredSession& History::open(const format::SessionInfo& info) {

@@ -24,6 +24,8 @@ class History {
   // Takes each piece whose objects are all here or in `objects`, and returns what the rest lack.
   // The objects that they do have are kept for a while. The request must be valid.
   std::set<ObjectId> store(const protocol::Store& request, std::span<const format::Object> objects);
+  // Lets go of what has come of a piece that is not whole.
+  void abandon(const SessionId& id, const format::Piece& piece);
   // It needs no room, since it is what lets a full disk evict the session.
   void end(const SessionId& id);
   void remove(const SessionId& id);
@@ -38,6 +40,8 @@ class History {
   Sessions& sessions() { return sessions_; }
   const Sessions& sessions() const { return sessions_; }
   const StoredSession* find(const SessionId& id) const;
+  // Shared objects count once for each piece.
+  uint64_t live_sessions_bytes() const;
   // As of the last expire(); 0 if there was no log.
   int64_t oldest_log_unix_ms() const { return oldest_log_unix_ms_.value_or(0); }
   // When the newest log that was evicted for its age had arrived; 0 if none was.

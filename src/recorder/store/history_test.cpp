@@ -173,26 +173,74 @@ TEST_F(Evicting, LogsTheStepsThatItTakesFromBetweenAMarkAndTheNewerHistory) {
   EXPECT_THAT(*lines, ElementsAre(line(120, 150), line(150, 180)));
 }
 
-TEST_F(Evicting, WhenLiveSessionsFillTheDiskItRefusesStreamsAndStillTakesMarks) {
-  std::vector<Room> rooms;
-  std::optional<Cause> refused;
-  protocol::Store request;
-  while (!refused) {
-    Room& room = rooms.emplace_back(new_room());
-    request = store_of(room, play(room, 10, 200'000));
-    const auto outcome = client.run(os::attempt(object_sender.deliver(machine.address(), request)));
-    if (!outcome) refused = outcome.error().cause();
+// Live sessions' first bases fill the disk.
+struct TightDisk : OneRecorder {
+  TightDisk() {
+    for (int i = 0; i < 60 && !machine.usage().tight(); ++i) {
+      Room& room = rooms.emplace_back(new_room());
+      last_reply = offer(room, play(room, 10, 200'000));
+    }
   }
+  protocol::Store::Reply offer(const Room& room, const std::vector<Piece>& pieces) {
+    return client.run(object_sender.deliver(machine.address(), store_of(room, pieces)));
+  }
+  bool serves_log_of(const Room& room) {
+    return serves(machine, std::vector(room.pieces.begin() + 2, room.pieces.end()));
+  }
+
+  std::vector<Room> rooms;
+  protocol::Store::Reply last_reply;
+};
+
+TEST_F(TightDisk, PassesOverABaseAndStillTakesItsLogAndMarks) {
+  const Room last = rooms.back();
   rooms.pop_back();
-  EXPECT_EQ(refused, Cause::kDiskFull);
-  EXPECT_THAT(machine.usage().trouble(), ::testing::HasSubstr("budget of 10"));
+  EXPECT_TRUE(last_reply.tight() && last_reply.lacks_base());
+  EXPECT_TRUE(serves_log_of(last));
+  EXPECT_THAT(machine.usage().trouble(), IsEmpty());
   EXPECT_GT(rooms.size(), 40U);
   for (const Room& room : rooms) EXPECT_TRUE(serves(machine, room.pieces));
   EXPECT_EQ(keep(machine, keep_of(rooms[0], rooms[0].pieces)), Keep::Reply::HELD);
 
   // Their uplinks have gone quiet, so they give way to one that has not.
   universe.run_for(35s);
-  EXPECT_EQ(client.run(object_sender.deliver(machine.address(), request)).missing_size(), 0);
+  EXPECT_FALSE(offer(last, last.pieces).lacks_base());
+  EXPECT_TRUE(serves(machine, last.pieces));
+  universe.run_for(11min);
+  EXPECT_FALSE(machine.usage().tight());
+}
+
+TEST_F(TightDisk, GivesMarksTheirWholeShareAndLosesNoLog) {
+  for (int i = 0; i < 22; ++i) held_on(machine, 200'000);
+  EXPECT_GT(machine.usage().held_bytes(), machine.usage().share_bytes() / 10 * 9);
+  for (const Room& room : rooms) EXPECT_TRUE(serves_log_of(room));
+  EXPECT_LE(machine.counter("peak_used_bytes"), 10 * kMB);
+}
+
+TEST_F(TightDisk, RefusesAStreamOnlyOnceTheLastWindowsOfLogFillIt) {
+  uint64_t taken_bytes = 0;
+  std::optional<Cause> refused;
+  while (!refused && taken_bytes < 10 * kMB) {
+    protocol::Store request = store_of(new_room(), {piece(Piece::LOG, 0, kSecond, 100'000)});
+    request.add_objects(content_of(request.pieces(0)));
+    refused = refusal(machine, request);
+    taken_bytes += 100'000;
+  }
+  EXPECT_EQ(refused, Cause::kDiskFull);
+  EXPECT_GT(taken_bytes, 8 * kMB);
+  EXPECT_THAT(machine.usage().trouble(), ::testing::HasSubstr("budget of 10"));
+}
+
+TEST_F(Evicting, TakesLaterBasesBeforeTheOneThatAPressWouldHold) {
+  Room room = new_room();
+  for (int i = 0; i < 4; ++i) play(room, 30, 1500'000);
+  protocol::Store request = store_of(room, room.pieces);
+  request.set_press_base(0);
+  client.run(object_sender.deliver(machine.address(), request));
+  for (int i = 0; i < 20; ++i) held_on(machine, 200'000);
+  EXPECT_FALSE(serves(machine, room.pieces));
+  EXPECT_THAT(kept_on(machine, room), ElementsAre(seconds(0, 120)));
+  EXPECT_TRUE(machine.usage().tight());
 }
 
 TEST_F(Evicting, APowerLossNeverBringsBackSoMuchThatTheBudgetIsExceeded) {

@@ -161,6 +161,7 @@ protocol::Usage describe_usage(const Store& store) {
   usage.set_held_bytes(store.holds.held_bytes());
   usage.set_largest_window_bytes(store.largest_window_bytes());
   usage.set_overfull(store.is_overfull());
+  usage.set_tight(store.reclaimer.is_tight());
   usage.set_oldest_unix_ms(store.history.oldest_log_unix_ms());
   usage.set_spare_bytes(store.reclaimer.spare_bytes());
   usage.mutable_archive()->set_bytes(store.ledger.old_bytes());

@@ -59,6 +59,16 @@ uint64_t ObjectTable::cost(std::span<const format::Object> objects) const {
   return bytes;
 }
 
+uint64_t ObjectTable::missing_bytes(const Piece& piece) const {
+  uint64_t bytes = piece.bytes();
+  for (const Bytes& id : piece.objects()) {
+    const StoredObject* object = find(ObjectId(id));
+    if (object != nullptr && object->placed())
+      bytes -= std::min<uint64_t>(bytes, object->content_bytes);
+  }
+  return bytes;
+}
+
 os::Task<std::vector<Bytes>> ObjectTable::read(std::vector<ObjectId> ids) {
   std::vector<Place> places;
   std::vector<size_t> positions;

@@ -44,6 +44,8 @@ class ObjectTable {
   void put(std::span<const format::Object> objects, Arrival arrival);
   // What put() would write at most.
   uint64_t cost(std::span<const format::Object> objects) const;
+  // About what the rest of `piece` would take, by the size that it states.
+  uint64_t missing_bytes(const format::Piece& piece) const;
   // Verified content for each id, or nothing where the object is not here. Throws kInvalid if they
   // would not fit one message.
   os::Task<std::vector<Bytes>> read(std::vector<ObjectId> ids);

@@ -16,6 +16,8 @@ constexpr os::Duration kRest = 250ms;
 constexpr os::Duration kWriterPatience = 5s;
 // A refusal shows for a few reports, so that placement hears of it.
 constexpr os::Duration kTroubleMemory = 3s;
+// Longer than the rooms of a tight recorder put off their bases.
+constexpr os::Duration kTightMemory = 10min;
 // Rounding to blocks alone wastes up to half of this, and compaction cannot win that back.
 constexpr uint64_t kLeastGainBytes = 9 * limits::kKiB;
 // To close a segment early costs the next mark a new file, so it must save a restart some time.
@@ -58,10 +60,12 @@ bool slows_a_restart(const Segment& segment) {
 
 }  // namespace
 
-Reclaimer::Reclaimer(os::Loop& loop, Volume& volume, History& history, Changes& changes)
+Reclaimer::Reclaimer(os::Loop& loop, Volume& volume, History& history, const Holds& holds,
+                     Changes& changes)
     : loop_(loop),
       volume_(volume),
       history_(history),
+      holds_(holds),
       changes_(changes),
       budget_(volume.capacity()),
       wanted_(loop),
@@ -107,6 +111,22 @@ os::Task<bool> Reclaimer::seek_room(uint64_t bytes, Writer writer) {
   co_return true;
 }
 
+bool Reclaimer::admit_base(uint64_t bytes, bool is_first) {
+  const uint64_t limit_bytes = is_first ? budget_.for_first_bases() : budget_.for_later_bases();
+  if (bytes <= limit_bytes && holds_.held_bytes() <= limit_bytes - bytes) {
+    // Ended sessions can go later, as its objects come.
+    if (volume_.live_bytes() + bytes <= limit_bytes ||
+        holds_.held_bytes() + history_.live_sessions_bytes() + bytes <= budget_.live_target())
+      return true;
+    evict_down_to(limit_bytes - bytes, is_first ? Tier::kSilentSessions : Tier::kRecentExtras);
+    if (volume_.live_bytes() + bytes <= limit_bytes) return true;
+  }
+  tight_until_ = loop_.now() + kTightMemory;
+  return false;
+}
+
+bool Reclaimer::is_tight() const { return loop_.now() < tight_until_; }
+
 uint64_t Reclaimer::spare_bytes() const {
   const uint64_t nearly_full_bytes = budget_.live_target() / 10 * 9;
   return nearly_full_bytes - std::min(nearly_full_bytes, volume_.live_bytes());
@@ -136,7 +156,7 @@ os::Task<> Reclaimer::run() {
     // With no room even to compact, the only way out is to empty a whole segment.
     if (reclaimed.error().cause() == Cause::kDiskFull) {
       evict_down_to(volume_.live_bytes() - std::min(volume_.live_bytes(), budget_.eviction_batch()),
-                    {Tier::kOldExtras, Tier::kOldLog});
+                    Tier::kOldLog);
     }
     co_await os::sleep(loop_, kRest);
   }
@@ -176,17 +196,22 @@ bool Reclaimer::evict_some() {
   const uint64_t live = volume_.live_bytes();
   const uint64_t goal = live - std::min(live, budget_.eviction_batch());
   if (!must_evict_for(wanted_bytes_)) return false;
-  if (evict_down_to(goal, {Tier::kOldExtras, Tier::kOldLog})) return true;
+  if (evict_down_to(goal, Tier::kOldLog)) return true;
   if (live + wanted_bytes_ <= budget_.live_most()) return false;
-  return evict_down_to(goal, {Tier::kRecentExtras, Tier::kSilentSessions});
+  return evict_down_to(goal, Tier::kRecentExtras) || evict_down_to(goal, Tier::kSilentSessions) ||
+         evict_down_to(goal, Tier::kLiveLog);
 }
 
-bool Reclaimer::evict_down_to(uint64_t live_bytes, std::initializer_list<Tier> tiers) {
+bool Reclaimer::evict_down_to(uint64_t live_bytes, Tier last_tier) {
   const uint64_t before = volume_.live_bytes();
   const auto enough = [&] { return volume_.live_bytes() <= live_bytes; };
   bool took = false;
-  for (const Tier tier : tiers) {
-    if (!enough()) took = evict(history_, changes_, tier, loop_.now(), enough) || took;
+  for (int number = 0; number <= static_cast<int>(last_tier) && !enough(); ++number) {
+    const auto tier = static_cast<Tier>(number);
+    if (!evict(history_, changes_, tier, loop_.now(), enough)) continue;
+    took = true;
+    if (tier == Tier::kLaterBases || tier >= Tier::kFirstBases)
+      tight_until_ = loop_.now() + kTightMemory;
   }
   evicted_bytes_ += before - volume_.live_bytes();
   return took;

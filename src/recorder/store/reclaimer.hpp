@@ -5,6 +5,7 @@
 
 #include "os/scope.hpp"
 #include "recorder/store/eviction.hpp"
+#include "recorder/store/holds.hpp"
 
 namespace tickrec::recorder {
 
@@ -14,7 +15,7 @@ class Reclaimer {
  public:
   enum class Writer : uint8_t { kStream, kHold };
 
-  Reclaimer(os::Loop& loop, Volume& volume, History& history, Changes& changes);
+  Reclaimer(os::Loop& loop, Volume& volume, History& history, const Holds& holds, Changes& changes);
   void start() { tasks_.spawn(run()); }
 
   bool has_room(uint64_t bytes, Writer writer) const;
@@ -24,18 +25,23 @@ class Reclaimer {
   os::Task<bool> seek_room(uint64_t bytes, Writer writer);
   // The same, but it throws kDiskFull in both cases.
   os::Task<> make_room(uint64_t bytes, Writer writer);
+  // Whether a base of `bytes` fits, once all that is worth less has been evicted. It `is_first` if
+  // no other here leads to its step. Its objects still need make_room() as they come.
+  bool admit_base(uint64_t bytes, bool is_first);
 
   // What can be added before eviction starts. The little that it has just freed does not count.
   uint64_t spare_bytes() const;
   uint64_t evicted_bytes() const { return evicted_bytes_; }
   // Why streams are being refused; empty if they are not.
   std::string trouble() const;
+  // As in protocol::Usage.
+  bool is_tight() const;
 
  private:
   os::Task<> run();
   os::Task<bool> reclaim_some();
   bool evict_some();
-  bool evict_down_to(uint64_t live_bytes, std::initializer_list<Tier> tiers);
+  bool evict_down_to(uint64_t live_bytes, Tier last_tier);
   std::vector<std::shared_ptr<Segment>> empty_segments() const;
   std::shared_ptr<Segment> segment_to_compact() const;
   os::Task<bool> compact(std::shared_ptr<Segment> segment);
@@ -46,6 +52,7 @@ class Reclaimer {
   os::Loop& loop_;
   Volume& volume_;
   History& history_;
+  const Holds& holds_;
   Changes& changes_;
   const Budget& budget_;       // The volume's capacity.
   std::set<SegmentId> stuck_;  // There was no room to compact them, since the last rest.
@@ -53,6 +60,7 @@ class Reclaimer {
   uint64_t rests_ = 0;         // How often it has found nothing more to do.
   uint64_t evicted_bytes_ = 0;
   os::Time refused_ = os::Time::min();
+  os::Time tight_until_ = os::Time::min();
   os::Signal wanted_;
   os::Signal progressed_;
   os::Scope tasks_;

@@ -71,7 +71,7 @@ Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, doub
       ledger(host, folder, volume, changes),
       holds(host.loop, volume, objects, changes),
       neighbours(host.loop, volume),
-      reclaimer(host.loop, volume, history, changes),
+      reclaimer(host.loop, volume, history, holds, changes),
       loop_(host.loop),
       tombstone_recency_(tombstone_recency),
       mark_share_(mark_share),
@@ -93,6 +93,7 @@ os::Task<> Store::open() {
 
 os::Task<std::set<ObjectId>> Store::store(protocol::Store request) {
   if (request.repair() && would_be_evicted_first(request)) co_return std::set<ObjectId>();
+  if (!request.repair()) pass_over_bases_without_room(request);
   const std::vector<format::Object> offered = take_objects(*request.mutable_objects());
   const uint64_t bytes =
       objects.cost(offered) + (request.pieces().empty() ? 0 : request.ByteSizeLong());
@@ -109,12 +110,28 @@ os::Task<std::set<ObjectId>> Store::store(protocol::Store request) {
   co_return missing;
 }
 
+// The log cannot be made again, and a base can, so no base may be why a stream is refused.
+void Store::pass_over_bases_without_room(protocol::Store& request) {
+  const SessionId id(request.session().id());
+  const auto is_passed_over = [&](const format::Piece& piece) {
+    if (piece.kind() != format::Piece::BASE || objects.has_all(piece)) return false;
+    const StoredSession* session = history.find(id);
+    const bool is_first = session == nullptr || !session->leads_to(Step(piece.steps().first()));
+    if (reclaimer.admit_base(objects.missing_bytes(piece), is_first)) return false;
+    history.abandon(id, piece);
+    return true;
+  };
+  auto& pieces = *request.mutable_pieces();
+  pieces.erase(std::remove_if(pieces.begin(), pieces.end(), is_passed_over), pieces.end());
+}
+
 // A copy keeps its age, so on a full disk it may be the very history that must make room for it.
 bool Store::would_be_evicted_first(const protocol::Store& request) const {
   uint64_t bytes = 0;
   for (const format::Piece& piece : request.pieces())
     bytes += objects.has_all(piece) ? 0 : piece.bytes();
   if (bytes == 0 || !reclaimer.must_evict_for(bytes)) return false;
+  if (reclaimer.is_tight()) return true;
   // The oldest log may be a live session's, which stays however far eviction has come.
   const int64_t oldest_unix_ms =
       std::max(history.oldest_log_unix_ms(), request.ended() ? history.evicted_until_unix_ms() : 0);

@@ -63,6 +63,7 @@ class Store {
 
   // Either the answer, or what must be waited for before there can be one.
   using Progress = std::variant<protocol::Keep::Reply::Answer, os::Task<>>;
+  void pass_over_bases_without_room(protocol::Store& request);
   bool would_be_evicted_first(const protocol::Store& request) const;
   os::Task<> sync_streamed(std::span<const format::Object> latest);
   Progress advance(Attempt& attempt);

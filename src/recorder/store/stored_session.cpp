@@ -161,6 +161,13 @@ const Coverage& StoredSession::coverage() const {
   return *coverage_;
 }
 
+bool StoredSession::leads_to(Step step) const {
+  const StepSet restorable = coverage().restorable();
+  return std::ranges::any_of(restorable.ranges(), [&](StepRange steps) {
+    return steps.first < step && steps.last >= std::min(step, newest_step());
+  });
+}
+
 bool StoredSession::empty() const { return std::ranges::all_of(shelves_, &Shelf::empty); }
 
 StoredSession::Shelf::iterator StoredSession::erase(Shelf& shelf, Shelf::iterator piece) {

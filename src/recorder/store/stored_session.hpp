@@ -105,6 +105,8 @@ class StoredSession {
   std::vector<format::Piece> touching(Kind kind, StepRange steps) const;
   Step newest_step() const;
   const Coverage& coverage() const;
+  // Whether the world of `step` follows from an earlier checkpoint here, once its log has come.
+  bool leads_to(Step step) const;
   // The steps that remove_damaged() has left unrestorable, whether or not they still are.
   const StepSet& ever_damaged() const { return ever_damaged_; }
 
@@ -118,6 +120,7 @@ class StoredSession {
   Record record;
   os::Time heard = os::Time::min();  // When its uplink last stored anything here.
   bool live = false;                 // Neither ended nor silent for long.
+  Step press_base{UINT64_MAX};       // As in protocol::Store.
 
  private:
   Shelf::iterator erase(Shelf& shelf, Shelf::iterator piece);

@@ -8,7 +8,6 @@ from harness import BIN, run
 @pytest.mark.parametrize("program, test", [
     ("uplink_test",
      "Streaming.DISABLED_AMarkKeepsRoutineScreenshotsThoughItsMachineIsLostBeforeTheAftermath"),
-    ("gateway_test", "MakingRoom.DISABLED_SavesTheFirstPressThatIsLargerThanAnyBefore"),
     ("gateway_test", "InterruptedRelease.DISABLED_StopsThemThoughTheOtherHoldersHaveRestarted"),
     ("gateway_test", "Operations.DISABLED_AMarkIsNotOldOnceItsSlowHoldersHaveBeenReplaced"),
     ("gateway_test", "FastCalendars.DISABLED_DoNotMakeItNewOnceTheirReadingHasComeTrue"),

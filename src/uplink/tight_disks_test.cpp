@@ -1,0 +1,33 @@
+// Recorders whose disks are too small for the room's checkpoints.
+#include "uplink/test_rig.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct TightDisks : testing::Test, TestRig {
+  TightDisks() : TestRig(1, 3'000'000) { recorder_options.budget_bytes = 6'500'000; }
+};
+
+TEST_F(TightDisks, TakeAllTheLogAndTheRoomSendsFewerCheckpoints) {
+  start_all(3);
+  play(1min);
+  const size_t packed = room.checkpoints_packed;
+  play(4min);
+  EXPECT_EQ(room.checkpoints_packed, packed);
+  EXPECT_TRUE(end());
+  expect_whole_session();
+}
+
+TEST_F(TightDisks, SaveAPressWhoseBaseTheyHadPassedOver) {
+  recorder_options.mark_share = 0.7;
+  start_all(3);
+  play(10min);
+  const MarkId mark = press();
+  EXPECT_EQ(answer_to(mark, 5s).reason, "");
+  expect_saved(mark);
+}
+
+}  // namespace
+}  // namespace tickrec::uplink
