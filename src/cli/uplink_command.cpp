@@ -228,6 +228,14 @@ class UnsentWatch {
   std::vector<os::Path> given_to_sender_;
 };
 
+void see_to_killed_recordings(os::Disk& disk, const os::Path& folder) try {
+  if (uplink::killed_recordings_in(disk, folder).empty()) return;
+  Process({.arguments = {"/proc/self/exe", "uplink", "--send-unsent", "--folder", folder}})
+      .detach();
+} catch (const Error& error) {
+  log::debug("killed rooms' recordings not looked for", "error", error.what());
+}
+
 // Fresh memory costs more than the copying that it is for, so a burst uses its buffers again. But
 // there are thousands of uplinks, and none may keep them for good.
 void reuse_buffers() {
@@ -316,6 +324,14 @@ struct Uplink {
     const auto new_spool = [&] {
       return open_memory_file(host, capture::MemoryFile("tickrec-spool", 0).fd());
     };
+    if (!folder.empty()) {
+      const bool saved = context
+                             .run(uplink::finish_killed_recordings(
+                                 host, std::filesystem::absolute(folder), new_spool))
+                             .empty();
+      if (context.json()) Context::print({{"saved", saved}});
+      return saved ? Exit::kOk : Exit::kCouldNotRun;
+    }
     uplink::UplinkOptions options = cluster_options(context.settings());
     if (!keep_trying) options.others_presence = uplink::other_users_presence();
     const auto on_refusal =
@@ -340,7 +356,11 @@ struct Uplink {
     std::optional<UnsentWatch> unsent;
     os::Scope watching(host.loop);
     watching.spawn(trim_heap_regularly(host.loop));
-    if (folder.empty()) watching.spawn(unsent.emplace(context).run());
+    if (folder.empty()) {
+      watching.spawn(unsent.emplace(context).run());
+    } else {
+      see_to_killed_recordings(host.disk, folder);
+    }
 
     auto ending = Ending::kStopped;
     try {

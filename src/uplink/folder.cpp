@@ -54,6 +54,8 @@ UplinkOptions Folder::options() const {
   // An address travels as text, which a path need not be.
   return {.recorders = {printable(path_.native())},
           .copies = 1,
+          .rescue_folders = {path_.parent_path()},
+          .writer = std::string(kWriter),
           .base_interval_s = 60,
           .waypoint_interval_s = 60};
 }

@@ -14,6 +14,9 @@ namespace tickrec::uplink {
 // all that it is sent to FOLDER/SESSION.tickrec. So an uplink has no second way of working.
 class Folder : os::Network {
  public:
+  // Its uplink's UplinkOptions::writer.
+  static constexpr std::string_view kWriter = "folder";
+
   // `file` is the one at `path`, if that is open already. Otherwise this makes it and its folder,
   // and throws if it cannot.
   Folder(os::Host& machine, os::Path path, std::shared_ptr<os::File> file);

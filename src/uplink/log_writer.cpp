@@ -46,6 +46,9 @@ void LogWriter::skip_to(Step step) {
 
 void LogWriter::append(StepRecord record) {
   skip_to(record.step);
+  // A rescue log that lagged may lack the end of a step. Alone in its run, the record then gives
+  // way to the whole one.
+  if (!record.messages) write_run();
   if (run_.empty()) run_started_ = session_.now();
   next_ = record.step + 1;
   record.readings = format::store_readings(record.readings, kReadingBytesInRun, run_objects_);

@@ -75,6 +75,8 @@ void choose_folders(const protocol::Settings& settings, UplinkOptions& options) 
     options.unsent = options.spare_unsent.front();
     options.spare_unsent.erase(options.spare_unsent.begin());
   }
+  options.rescue_folders = options.spare_unsent;
+  options.rescue_folders.insert(options.rescue_folders.begin(), options.unsent);
   options.unsent_index = on_disk;
   options.presence = in_memory;
 }

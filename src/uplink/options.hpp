@@ -27,6 +27,8 @@ struct UplinkOptions {
   os::Path unsent;
   std::vector<os::Path> spare_unsent;  // In turn, if that cannot take it.
   os::Path volatile_unsent;            // The one of those, if any, that a reboot empties.
+  // For the RescueFiles: the first that can be written. May be empty.
+  std::vector<os::Path> rescue_folders;
   // Where uplinks note the folders that they have used, whatever their settings. May be empty.
   os::Path unsent_index;
   // In memory: where uplinks show that their rooms are alive (Presence). May be empty.

@@ -39,14 +39,15 @@ void add_change(Bytes& changes, BytesView key, std::optional<BytesView> value) {
 
 }  // namespace
 
-Spool::Spool(std::shared_ptr<os::File> file, uint32_t slots)
-    : file_(std::move(file)), slots_(slots) {
+Spool::Spool(std::shared_ptr<os::File> file, uint32_t slots, FreeSpace free_space)
+    : file_(std::move(file)), slots_(slots), free_space_(free_space) {
   load_table();
   find_gaps();
   finish_changes();
 }
 
 void Spool::load_table() {
+  const uint64_t file_bytes = file_->size();
   for (; slots_used_ < slots_; ++slots_used_) {
     const Bytes bytes = file_->read(slots_used_ * sizeof(Slot), sizeof(Slot));
     if (bytes.size() < sizeof(Slot)) return;
@@ -55,7 +56,8 @@ void Spool::load_table() {
     if (slot.state == Slot::State::kFree) {
       free_slots_.insert(slots_used_);
     } else {
-      TICKREC_ASSERT(slot.key_bytes <= kMaxKeyBytes);
+      if (slot.key_bytes > kMaxKeyBytes || slot.size > file_bytes)
+        fail(Cause::kDamaged, "the table of a spool is damaged");
       places_[Bytes(slot.key.data(), slot.key_bytes)] = {slots_used_, {slot.offset, slot.size}};
     }
   }
@@ -91,6 +93,7 @@ void Spool::put(BytesView key, BytesView value) {
 
   if (old != places_.end()) release(old->second.value);
   places_[Bytes(key)] = place;
+  if (watcher_) watcher_(key, value);
 }
 
 std::optional<Bytes> Spool::get(BytesView key) const {
@@ -113,6 +116,7 @@ void Spool::erase(BytesView key) {
   free_slots_.insert(found->second.slot);
   release(found->second.value);
   places_.erase(found);
+  if (watcher_) watcher_(key, std::nullopt);
 }
 
 void Spool::atomically(const std::function<void()>& changes) {
@@ -172,6 +176,7 @@ void Spool::release(Extent extent) {
   const auto after = gaps_.lower_bound(start);
   if (after != gaps_.begin() && std::prev(after)->second == start) start = std::prev(after)->first;
   gaps_[start] = end;
+  if (free_space_ == FreeSpace::kKeep) return;
 
   // Memory comes back a page at a time, so take in the free space on the extent's first and last.
   const uint64_t from = std::max(start, extent.offset / kPageBytes * kPageBytes);

@@ -20,7 +20,16 @@ class Spool {
  public:
   static constexpr size_t kMaxKeyBytes = 46;
 
-  Spool(std::shared_ptr<os::File> file, uint32_t slots);
+  // On a disk, giving space back costs more than using it again.
+  enum class FreeSpace : uint8_t { kGiveBack, kKeep };
+  // With no value, the key was erased.
+  using Watcher = std::function<void(BytesView key, std::optional<BytesView> value)>;
+
+  Spool(std::shared_ptr<os::File> file, uint32_t slots,
+        FreeSpace free_space = FreeSpace::kGiveBack);
+
+  // From now on `watcher` is told of each change, in order. It may be null.
+  void watch(Watcher watcher) { watcher_ = std::move(watcher); }
 
   // Throws kDiskFull if every slot is taken.
   void put(BytesView key, BytesView value);
@@ -56,6 +65,8 @@ class Spool {
 
   std::shared_ptr<os::File> file_;
   uint32_t slots_;
+  FreeSpace free_space_;
+  Watcher watcher_;
   uint32_t slots_used_ = 0;  // The slots from here on were never written.
   std::set<uint32_t> free_slots_;
   std::map<Bytes, Place, std::less<>> places_;

@@ -5,6 +5,7 @@
 #include <boost/pfr/tuple_size.hpp>
 
 #include "uplink/attempts.hpp"
+#include "uplink/ended_room.hpp"
 
 namespace tickrec::uplink {
 namespace {
@@ -27,10 +28,6 @@ struct RecordHeader {
   uint64_t value_bytes;
   uint64_t checksum;
 };
-
-uint64_t checksum_of(BytesView key, BytesView value) {
-  return XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size()));
-}
 
 std::vector<Bytes> keys_of(const LiveSession& session) {
   std::vector<Bytes> keys = session.spool.keys("");
@@ -79,52 +76,21 @@ class RecordReader {
   uint64_t at_ = 0;
 };
 
-// All that it had to say is in the spool, a crash's mark too, and nobody waits for its answers.
-class EndedRoom final : public shared_memory::RoomFeed {
- public:
-  EndedRoom(SessionStart start, RoomStats stats) : start_(std::move(start)), stats_(stats) {}
+}  // namespace
 
-  const SessionStart& start() const override { return start_; }
-  shared_memory::RoomState state() override {
-    return {.phase = shared_memory::RoomState::Phase::kExited};
-  }
-  RoomStats stats() const override { return stats_; }
-  std::vector<StepRecord> read_steps() override { return {}; }
-  std::optional<StepRecord> unfinished_step() override { return {}; }
-  void confirm(Step /*step*/) override {}
-  std::vector<shared_memory::Press> read_presses() override { return {}; }
-  void answer(const MarkId& /*mark*/, const shared_memory::Answer& /*answer*/) override {}
-  bool hears_answers() const override { return false; }
-  std::vector<Step> checkpoints() const override { return {}; }
-  void confirm_base(Step /*step*/) override {}
-  void want_checkpoint() override {}
-  os::Task<format::Packed> pack(format::Piece::Kind /*kind*/, Step /*step*/,
-                                std::optional<format::Piece> /*earlier*/,
-                                ObjectStore /*store*/) override {
-    fail(Cause::kUnavailable, "the room's memory is gone");
-  }
-  void hurry_base() override {}
-  std::string intake_address() const override { return {}; }
-  void set_intake_address(std::string_view /*address*/) override {}
-  std::optional<shared_memory::ClientKey> client_key(uint32_t /*client*/) const override {
-    return {};
-  }
-
- private:
-  SessionStart start_;
-  RoomStats stats_;
-};
-
-// The uplink that made the copy lived on, and may have acknowledged this attempt. So it must never
-// be withdrawn, and the next has a new id (rule 11).
-Bytes without_attempt(BytesView spooled) {
-  auto mark = format::parse<SpooledMark>(spooled, "a spooled mark");
-  mark.clear_attempt();
-  mark.clear_attempt_secret();
-  return mark.SerializeAsString();
+uint64_t checksum_of(BytesView key, BytesView value) {
+  return XXH3_64bits_withSeed(value.data(), value.size(), XXH3_64bits(key.data(), key.size()));
 }
 
-}  // namespace
+// The uplink that made the copy went on, and may have acknowledged a mark's attempt. So that must
+// never be withdrawn, and the next has a new id (rule 11).
+void put_copied_entry(Spool& spool, BytesView key, BytesView value) {
+  if (!key.starts_with(Attempts::kSpoolPrefix)) return spool.put(key, value);
+  auto mark = format::parse<SpooledMark>(value, "a spooled mark");
+  mark.clear_attempt();
+  mark.clear_attempt_secret();
+  spool.put(key, mark.SerializeAsString());
+}
 
 uint64_t unsent_file_bytes(const LiveSession& session) {
   uint64_t bytes = kMagic.size() + 1 + sizeof(RecordHeader) + summary_of(session).size();
@@ -155,10 +121,11 @@ std::unique_ptr<shared_memory::RoomFeed> read_unsent_file(os::File& file, Spool 
   ByteReader in(summary);
   for (auto left = in.fixed<uint64_t>(); left > 0; --left) {
     const auto [key, value] = records.next();
-    spool.put(key, key.starts_with(Attempts::kSpoolPrefix) ? without_attempt(value) : value);
+    put_copied_entry(spool, key, value);
   }
   const auto stats = in.fixed<RoomStats>();
-  return std::make_unique<EndedRoom>(shared_memory::decode_session_start(in.rest()), stats);
+  return std::make_unique<EndedRoom>(
+      EndedRoom::Remains{shared_memory::decode_session_start(in.rest()), stats});
 }
 
 }  // namespace tickrec::uplink

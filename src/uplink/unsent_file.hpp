@@ -6,6 +6,11 @@
 // docs/formats/unsent.md has the layout.
 namespace tickrec::uplink {
 
+// Of one of a spool's entries.
+uint64_t checksum_of(BytesView key, BytesView value);
+// Puts an entry from any copy of a spool into a sender's.
+void put_copied_entry(Spool& spool, BytesView key, BytesView value);
+
 uint64_t unsent_file_bytes(const LiveSession& session);
 void write_unsent_file(const LiveSession& session, os::File& file);
 

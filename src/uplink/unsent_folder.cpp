@@ -5,6 +5,8 @@
 
 #include "base/log.hpp"
 #include "base/text.hpp"
+#include "sdk/shared_memory/rescue_log.hpp"
+#include "uplink/rescue_files.hpp"
 #include "uplink/unsent_file.hpp"
 
 namespace tickrec::uplink {
@@ -12,6 +14,7 @@ namespace {
 
 constexpr std::string_view kMarks = ".marks";
 constexpr std::string_view kHistory = ".history";
+constexpr std::string_view kRescue = shared_memory::kRescueLogEndings[0];
 constexpr std::string_view kDraft = ".draft";
 constexpr std::string_view kDamaged = ".damaged";
 constexpr std::string_view kIndexed = ".folder";
@@ -45,7 +48,7 @@ UnsentFolder::UnsentFolder(os::Disk& disk, const UplinkOptions& options)
 }
 
 os::Task<UnsentFolder::Copy> UnsentFolder::keep(const LiveSession& session, Content content) {
-  const std::vector<os::Path> earlier = copies_of(session);
+  const std::vector<os::Path> earlier = copies_of(session.id());
   std::optional<Error> first_error;
   for (const os::Path& folder : folders_) {
     auto copy = co_await os::attempt(keep_in(folder, session, content));
@@ -128,16 +131,16 @@ void UnsentFolder::remove_copy(const os::Path& path) try {
 }
 
 void UnsentFolder::remove(const LiveSession& session) {
-  const std::vector<os::Path> copies = copies_of(session);
+  const std::vector<os::Path> copies = copies_of(session.id());
   for (const os::Path& path : copies) remove_copy(path);
   if (!copies.empty()) remove_sign_if_empty();
 }
 
-void UnsentFolder::disown(const LiveSession& session) {
-  const std::string id = session.id().hex();
+void UnsentFolder::disown(const SessionId& session, os::Random& random) {
+  const std::string id = session.hex();
   for (const os::Path& path : copies_of(session)) {
     std::string name = path.filename();
-    name.replace(name.find(id), id.size(), session.host.random.id<SessionId>().hex());
+    name.replace(name.find(id), id.size(), random.id<SessionId>().hex());
     try {
       disk_.rename(path, path.parent_path() / name);
     } catch (const Error& error) {
@@ -190,6 +193,8 @@ std::shared_ptr<os::File> UnsentFolder::claim(const os::Path& path) const {
   return file && file->try_lock() ? file : nullptr;
 }
 
+bool UnsentFolder::needs_rescue(const os::Path& path) { return path.extension() == kRescue; }
+
 void UnsentFolder::set_aside(os::Path path) {
   const os::Path from = path;
   disk_.rename(from, path.replace_extension(kDamaged));
@@ -230,16 +235,20 @@ std::vector<os::Path> UnsentFolder::all_folders() const {
 }
 
 std::vector<os::Path> UnsentFolder::all_sessions() const {
-  std::vector<os::Path> paths = files_of_all_folders({kMarks, kHistory});
-  std::ranges::stable_partition(paths, [](const auto& path) { return path.extension() == kMarks; });
+  std::vector<os::Path> paths = files_of_all_folders({kRescue, kMarks, kHistory});
+  std::erase_if(paths, [](const os::Path& path) {
+    return needs_rescue(path) && !RescueFiles::named_by(path).are_abandoned();
+  });
+  std::ranges::stable_partition(paths,
+                                [](const auto& path) { return path.extension() != kHistory; });
   return paths;
 }
 
 // A folder that cannot be read must not keep a session out of the others.
-std::vector<os::Path> UnsentFolder::copies_of(const LiveSession& session) const try {
+std::vector<os::Path> UnsentFolder::copies_of(const SessionId& session) const try {
   std::vector<os::Path> paths = sessions();
-  std::erase_if(paths, [id = session.id().hex()](const os::Path& path) {
-    return path.filename().native().find(id) == std::string::npos;
+  std::erase_if(paths, [id = session.hex()](const os::Path& path) {
+    return needs_rescue(path) || path.filename().native().find(id) == std::string::npos;
   });
   return paths;
 } catch (const Error& error) {

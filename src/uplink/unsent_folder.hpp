@@ -30,10 +30,12 @@ class UnsentFolder {
   os::Task<Copy> keep(const LiveSession& session, Content content);
   void remove(const LiveSession& session);
   // From now on its copies pass for another session's, so those two leave them.
-  void disown(const LiveSession& session);
+  void disown(const SessionId& session, os::Random& random);
 
-  // This writer's: those with marks first, and then the oldest.
+  // This writer's: those that may have marks first, and then the oldest.
   std::vector<os::Path> sessions() const;
+  // Whether one of those names the RescueFiles of a room that was killed with its uplink.
+  static bool needs_rescue(const os::Path& path);
   std::vector<os::Path> other_writers_sessions() const;
   std::vector<os::Path> all_sessions() const;
   std::vector<os::Path> damaged_sessions() const;
@@ -60,7 +62,7 @@ class UnsentFolder {
   std::map<os::Path, os::Path> noted_folders() const;
   bool can_list(const os::Path& folder) const;
   std::vector<os::Path> all_folders() const;
-  std::vector<os::Path> copies_of(const LiveSession& session) const;
+  std::vector<os::Path> copies_of(const SessionId& session) const;
   std::vector<os::Path> files(const os::Path& folder, Extensions extensions,
                               bool forbidden = false) const;
   std::vector<os::Path> files_of_all_folders(Extensions extensions, bool forbidden = false) const;

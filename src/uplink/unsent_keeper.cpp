@@ -20,11 +20,13 @@ constexpr os::Duration kRetryInterval = 10s;
 
 }  // namespace
 
-UnsentKeeper::UnsentKeeper(MarkContext& context, Marker& marker, const ClientPieces& clients)
+UnsentKeeper::UnsentKeeper(MarkContext& context, Marker& marker, const ClientPieces& clients,
+                           RescueKeeper& rescue)
     : context_(context),
       session_(context.session),
       marker_(marker),
       clients_(clients),
+      rescue_(rescue),
       folder_(session_.host.disk, session_.options),
       has_copy_of_end_(session_.options.is_from_unsent_file),
       task_(session_.loop()) {
@@ -66,6 +68,7 @@ os::Task<bool> UnsentKeeper::copy() {
   outlasted_steps_at_copy_ = outlasted_steps;
   marker_.note_copied(windows);
   has_copy_of_end_ = had_ended;
+  if (had_ended) rescue_.remove();
   marks_completed_at_copy_ = completed;
   log::info(had_ended ? "what is unsent is on the disk too" : "a waiting mark was copied to disk",
             "session", session_.id(), "folder", kept->path.parent_path().string());
@@ -77,7 +80,7 @@ void UnsentKeeper::give_away_copy_of_lost_steps() {
   const uint64_t outlasted_steps = marker_.outlasted_steps();
   if (std::exchange(outlasted_steps_at_copy_, outlasted_steps) == outlasted_steps) return;
   const std::shared_ptr<os::File> locked = std::exchange(copy_, nullptr);
-  folder_.disown(session_);
+  folder_.disown(session_.id(), session_.host.random);
 }
 
 // A copy that stays is only sent again.

@@ -2,15 +2,17 @@
 
 #include "uplink/client_pieces.hpp"
 #include "uplink/marker.hpp"
+#include "uplink/rescue_keeper.hpp"
 #include "uplink/unsent_folder.hpp"
 
 namespace tickrec::uplink {
 
-// Decides when a session is copied to the unsent folder: once a mark has waited, since its room and
-// its uplink may be killed together, and once the room has ended with anything unsent.
+// Decides when a session is copied to the unsent folder: once a mark has waited, since its machine
+// may lose power, and once the room has ended with anything unsent.
 class UnsentKeeper {
  public:
-  UnsentKeeper(MarkContext& context, Marker& marker, const ClientPieces& clients);
+  UnsentKeeper(MarkContext& context, Marker& marker, const ClientPieces& clients,
+               RescueKeeper& rescue);
 
   // Makes a copy now, if one is needed and there is none that is up to date.
   os::Task<> keep();
@@ -33,6 +35,7 @@ class UnsentKeeper {
   LiveSession& session_;
   Marker& marker_;
   const ClientPieces& clients_;
+  RescueKeeper& rescue_;
   UnsentFolder folder_;
   std::shared_ptr<os::File> copy_;  // Locked, so that nobody else sends it meanwhile.
   bool has_copy_of_end_;            // One that was made after the room had ended.

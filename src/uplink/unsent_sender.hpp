@@ -15,4 +15,10 @@ os::Task<std::vector<Error>> send_unsent(os::Host& host, UplinkOptions options,
                                          OnRefusal on_refusal,
                                          std::function<std::shared_ptr<os::File>()> new_spool);
 
+// The RescueFiles of rooms that recorded to `folder`, and were killed with their uplinks.
+std::vector<os::Path> killed_recordings_in(os::Disk& disk, const os::Path& folder);
+// Adds what those have to their recordings. Returns why each that is left could not be finished.
+os::Task<std::vector<Error>> finish_killed_recordings(
+    os::Host& host, os::Path folder, std::function<std::shared_ptr<os::File>()> new_spool);
+
 }  // namespace tickrec::uplink

@@ -9,6 +9,7 @@
 #include "uplink/client_pieces.hpp"
 #include "uplink/marker.hpp"
 #include "uplink/presence.hpp"
+#include "uplink/rescue_keeper.hpp"
 #include "uplink/retention.hpp"
 #include "uplink/right_of_way.hpp"
 #include "uplink/unsent_keeper.hpp"
@@ -116,6 +117,7 @@ class Uplink::Parts {
       pool_.hurry();
       history_.grew().notify();
     }
+    rescue_.poll();
     if (is_alive || unsent_.has_copy_of_end()) presence_.note_nothing_is_hidden();
     marks_.polled.notify();
   }
@@ -142,6 +144,7 @@ class Uplink::Parts {
       const bool is_idle = marker_.idle() && checkpointer_.idle();
       const bool is_drained = clients_.drained() && streams_.drained();
       if (is_idle && is_drained && marker_.put_off().empty()) {
+        rescue_.remove();
         unsent_.remove();
         co_return true;
       }
@@ -168,6 +171,7 @@ class Uplink::Parts {
     const bool is_denied = unsent_.has_copy_of_end() && pool_.denial();
     return is_denied ? pool_.denial()->what() : "";
   }
+  bool has_copy_of_end() const { return unsent_.has_copy_of_end(); }
   bool was_answered() const { return pool_.was_answered() || streams_.was_answered(); }
   ClientSink& clients() { return clients_; }
 
@@ -229,6 +233,7 @@ class Uplink::Parts {
   LiveSession session_;
   History history_;
   Reporter reporter_;
+  RescueKeeper rescue_{session_};
   LogWriter log_{session_, history_, reporter_};
   Checkpointer checkpointer_{session_, history_};
   RecorderPool pool_{session_};
@@ -240,7 +245,7 @@ class Uplink::Parts {
   MarkContext marks_{session_, history_, reporter_,      log_,    checkpointer_,
                      pool_,    streams_, object_sender_, clients_};
   Marker marker_{marks_};
-  UnsentKeeper unsent_{marks_, marker_, clients_};
+  UnsentKeeper unsent_{marks_, marker_, clients_, rescue_};
   Presence presence_{session_};
   bool has_backlog_ = false;
   bool is_stopping_ = false;
@@ -262,6 +267,7 @@ os::Task<> Uplink::room_ended() { return parts_->room_ended(); }
 os::Task<bool> Uplink::finished() { return parts_->finished(); }
 os::Task<> Uplink::keep_unsent() { return parts_->keep_unsent(); }
 std::string Uplink::refusal() const { return parts_->refusal(); }
+bool Uplink::has_copy_of_end() const { return parts_->has_copy_of_end(); }
 bool Uplink::was_answered() const { return parts_->was_answered(); }
 ClientSink& Uplink::clients() { return parts_->clients(); }
 

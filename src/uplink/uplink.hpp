@@ -36,6 +36,8 @@ class Uplink {
   os::Task<bool> finished();
   // Before stopping: copies the session to the unsent folder, unless it is saved or there.
   os::Task<> keep_unsent();
+  // Whether that folder has all of the session that is unsent, up to its end.
+  bool has_copy_of_end() const;
   // Why a mark was refused after its room had gone, or the token of a session that is on the disk.
   // Empty if neither was.
   std::string refusal() const;

@@ -542,18 +542,6 @@ TEST_F(Streaming, ALongWindowHasItsOldScreenshotsAndItsNewOnesOnce) {
   EXPECT_EQ(sizes_of_held_screenshots(), (std::multiset<uint64_t>{100, 200}));
 }
 
-// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
-TEST_F(Streaming, DISABLED_AMarkKeepsRoutineScreenshotsThoughItsMachineIsLostBeforeTheAftermath) {
-  start_all();
-  play(5s);
-  offer_screenshot(100);
-  press();
-  play(5s);
-  kill_uplink();
-  universe.run_for(3min);
-  EXPECT_EQ(sizes_of_held_screenshots(), std::multiset<uint64_t>{100});
-}
-
 TEST_F(Streaming, AMarkGetsItsOwnScreenshotAtOnceAndTheRestWhenTheirRecorderIsBack) {
   const os::Address recorder = press_among_screenshots_whose_recorder_dies();
   play(30s);

@@ -130,6 +130,12 @@ void await_last_hash(const shared_memory::Shared& shared) {
   }
 }
 
+// The process's end may be its container's, and so the uplink's too.
+void prepare_to_die(shared_memory::Shared& shared) {
+  await_last_hash(shared);
+  shared.rescue.await_writer();
+}
+
 // So that the server's own handler, or a core dump, finds the fault in code that has symbols.
 void repeat_fault_in_original_code(void* context) {
   greg_t& next = next_instruction(context);
@@ -193,7 +199,7 @@ void on_signal(int signal, siginfo_t* info, void* context) {
     const bool is_at_no_code = signal == SIGSEGV && info->si_code > 0 &&
                                reinterpret_cast<greg_t>(info->si_addr) == next_instruction(context);
     note_backtrace(*shared, context, is_at_no_code);
-    if (!has_recovered) await_last_hash(*shared);
+    has_recovered ? shared->rescue.wake_writer() : prepare_to_die(*shared);
   } else if (shared != nullptr && is_playing_step(*shared)) {
     log_unfinished_results(*shared);
     if (shared->signal == 0 && is_stepping(*shared, shared_memory::kHangAfter))
@@ -240,7 +246,7 @@ void on_stop(int signal, siginfo_t* /*info*/, void* context) {
     } else {
       shared->leaving = shared_memory::Leaving::kStop;
     }
-    await_last_hash(*shared);
+    prepare_to_die(*shared);
   }
   sigaction(signal, &earlier_actions[signal], nullptr);
   raise(signal);
@@ -271,7 +277,7 @@ void note_exit() {
     note_backtrace(*shared);
   const bool blames_step = by_the_step || is_stepping(*shared, kStuckAfter);
   shared->leaving = blames_step ? shared_memory::Leaving::kExit : shared_memory::Leaving::kStop;
-  await_last_hash(*shared);
+  prepare_to_die(*shared);
 }
 
 void drop_lifeline() {

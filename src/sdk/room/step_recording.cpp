@@ -49,6 +49,7 @@ StepRecording::StepRecording(Options options, const capture::Memory& memory, Mes
   std::map<int, int> descriptors = link_.descriptors();
   descriptors[shared_memory::kGameFd] = options_.game_fd;
   keeper_.emplace(options_.uplink_command, std::move(descriptors), shared_, options_.folder);
+  rescue_writer_.emplace(shared_, options_.start);
 }
 
 void StepRecording::catch_up() {
@@ -73,6 +74,7 @@ void StepRecording::before_step(Step step, BytesView actions) {
   link_.help_checkpoint(std::min(spare, kMostHelp));
   step_ = step;
   log(actions);
+  shared_.rescue.wake_writer();
   shared_.stepping_since = capture::Clock::now();
   game_began_ = capture::thread_cpu_time();
   added_ = std::exchange(caught_up_in_, {}) + (game_began_ - began);

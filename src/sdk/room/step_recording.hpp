@@ -5,6 +5,7 @@
 #include "sdk/capture/capture.hpp"
 #include "sdk/room/crash_report.hpp"
 #include "sdk/room/mark_allowance.hpp"
+#include "sdk/room/rescue_writer.hpp"
 #include "sdk/room/uplink_keeper.hpp"
 #include "sdk/shared_memory/room_end.hpp"
 
@@ -74,6 +75,7 @@ class StepRecording {
   std::optional<MarkAllowance> mark_allowance_;  // While the game has marks.
   std::optional<CrashReport> crash_report_;
   std::optional<UplinkKeeper> keeper_;
+  std::optional<RescueWriter> rescue_writer_;
 
   Step step_;
   Chain chain_;

@@ -72,6 +72,8 @@ struct RoomState {
   int signal = 0;  // Of a crash, where the room could catch it.
   Death death = Death::kSignal;
   std::string backtrace;
+
+  bool operator==(const RoomState&) const = default;
 };
 
 // What recording has cost the room so far.

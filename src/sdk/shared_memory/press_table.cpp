@@ -1,5 +1,7 @@
 #include "sdk/shared_memory/press_table.hpp"
 
+#include <span>
+
 #include "tickrec/room.h"
 
 namespace tickrec::shared_memory {
@@ -97,10 +99,20 @@ std::vector<Press> PressTable::pending(const std::unordered_set<uint64_t>& known
     const size_t index = (oldest + count) % kSlots;
     const uint64_t seen = labels_[index];
     if (state_of(seen) == kPending && !known.contains(key_of(seen))) {
-      presses.push_back(decode_press(slots_[index].press.get()));
+      const Bytes encoded(slots_[index].press.get());
+      // For any reader but the uplink, the slot may have been answered and used again meanwhile.
+      if (labels_[index] == seen) presses.push_back(decode_press(encoded));
     }
   }
   return presses;
+}
+
+std::vector<uint64_t> PressTable::pending_keys() const {
+  std::vector<uint64_t> keys;
+  for (const uint64_t seen : std::span(labels_).first(std::min<size_t>(next_, kSlots))) {
+    if (state_of(seen) == kPending) keys.push_back(key_of(seen));
+  }
+  return keys;
 }
 
 void PressTable::answer(const MarkId& mark, const Answer& answer) {

@@ -35,6 +35,7 @@ class PressTable {
 
   // The presses that wait for an answer, but for those whose key() is in `known`.
   std::vector<Press> pending(const std::unordered_set<uint64_t>& known) const;
+  std::vector<uint64_t> pending_keys() const;
   void answer(const MarkId& mark, const Answer& answer);
   static uint64_t key(const MarkId& mark);
 

@@ -43,6 +43,7 @@ void RoomEnd::press(const Press& press) {
   }
   switch (shared().presses.add(press, pressers_)) {
     case PressTable::Added::kNew:
+      shared().rescue.wake_writer();
       return wake_uplink();
     case PressTable::Added::kAnswered:
       return ring_doorbell(uplink_socket_.get());
@@ -72,6 +73,7 @@ void RoomEnd::on_begun(Step step) const {
 }
 
 void RoomEnd::on_settled(Step step) const {
+  shared().rescue.wake_writer();
   if (step <= newest_pressed_.load()) wake_uplink();
 }
 
@@ -79,6 +81,7 @@ void RoomEnd::end(RoomState::Phase phase) const {
   auto running = RoomState::Phase::kRunning;
   shared().ended.compare_exchange_strong(running, phase);
   wake_uplink();
+  shared().rescue.await_writer();
 }
 
 std::optional<Ticket> RoomEnd::ticket(uint32_t client) const {

@@ -11,6 +11,8 @@
 
 namespace tickrec::shared_memory {
 
+struct Rescue;
+
 // A room, as its uplink sees it. SharedFeed is the real one; a simulation fakes it.
 // No call waits for the room. What is not confirmed or answered is offered to the next uplink too.
 class RoomFeed {
@@ -45,6 +47,10 @@ class RoomFeed {
   virtual std::optional<StepRecord> unfinished_step() = 0;
   // The records up to `step` are safe elsewhere, and their space can be used again.
   virtual void confirm(Step step) = 0;
+  // Null unless the room can keep a rescue log.
+  virtual Rescue* rescue() { return nullptr; }
+  // Where the confirmed records end, for Rescue::spooled_until.
+  virtual uint64_t confirmed_place() const { return 0; }
 
   // ---- Marks ----
 

@@ -5,6 +5,42 @@
 
 namespace tickrec::shared_memory {
 
+void Rescue::wake_writer() {
+  if (has_writer) news.ring();
+}
+
+void Rescue::await_writer() {
+  constexpr timespec kPause{.tv_nsec = 100'000};
+  if (!has_writer) return;
+  news.ring();
+  const uint32_t wanted = news.count();
+  const capture::Clock::time_point deadline = capture::Clock::now() + std::chrono::seconds(1);
+  while (static_cast<int32_t>(wanted - news_written) > 0 && capture::Clock::now() < deadline)
+    nanosleep(&kPause, nullptr);
+}
+
+RoomState Shared::state_if_gone() const {
+  using Phase = RoomState::Phase;
+  const Leaving how = leaving;
+  RoomState state{.phase = ended, .signal = signal};
+  if (state.phase == Phase::kRunning) {
+    const bool between_steps = stepping_since.load() == capture::Clock::time_point();
+    const bool clean = how == Leaving::kStop || (how == Leaving::kExit && between_steps);
+    state.phase = clean && state.signal == 0 ? Phase::kExited : Phase::kCrashed;
+  }
+  if (state.phase != Phase::kCrashed) return {.phase = state.phase};
+  if (how == Leaving::kGameError) state.death = RoomState::Death::kGameError;
+  if (how == Leaving::kExit && state.signal == 0) state.death = RoomState::Death::kExitCall;
+  state.backtrace = backtrace.get();
+  return state;
+}
+
+bool Shared::take_posted_hash(StepReader::Peeked& peeked) const {
+  StepRecord& record = peeked.record;
+  if (!peeked.settled && record.messages) record.hash = capture_feed.hash_of(record.step);
+  return peeked.settled || record.hash;
+}
+
 // If the socket is full, the other side has been rung already.
 void ring_doorbell(int socket) { send(socket, "!", 1, MSG_DONTWAIT | MSG_NOSIGNAL); }
 

@@ -33,6 +33,29 @@ enum class Leaving : uint8_t {
 // What came of the uplink's work, once no other uplink could do better.
 enum class Result : uint8_t { kNotYet, kAllSaved, kRefused };
 
+// How a room and its uplink keep the files that outlive them both (docs/formats/rescue.md).
+struct Rescue {
+  static constexpr size_t kStemBytes = 1000;
+
+  // Has the room's rescue log brought up to date. It never waits.
+  void wake_writer();
+  // The same, but it waits up to a second for that. It is for a room that is ending, whose end may
+  // kill the uplink. A signal handler may call it.
+  void await_writer();
+  // By the writer, once it has written all that came before this count of `news`.
+  void note_written(uint32_t count) { news_written = count; }
+
+  // ---- Written by the uplink ----
+  Blob<kStemBytes> stem;  // Of the files' paths. Empty if there are none.
+  std::atomic<bool> is_wanted;
+  std::atomic<uint64_t> spooled_until;  // The spool's copy has the steps before this place.
+
+  // ---- Written by the room ----
+  std::atomic<bool> has_writer;
+  capture::Bell news;
+  std::atomic<uint32_t> news_written;
+};
+
 // All that a room and its uplink share. It starts as a file of zeroes and is never constructed.
 // Whatever either side needs after a crash of the other is here.
 struct Shared {
@@ -70,7 +93,14 @@ struct Shared {
   capture::PageTransfer transfer;
   ClientKeys client_keys;
   PressTable presses;
+  Rescue rescue;  // In what was padding, and either side may leave it all zeroes.
   StepRing steps;
+
+  // How the room has ended if its process is gone, but for the step.
+  RoomState state_if_gone() const;
+  // Gives a record the hash that a scanning thread has posted, and the tick thread has yet to log.
+  // Returns whether the record is final.
+  bool take_posted_hash(StepReader::Peeked& peeked) const;
 
   // The transfer's space follows in the same file. Only what is used of it takes memory.
   std::span<char> transfer_space() {
@@ -81,6 +111,8 @@ struct Shared {
     return {transfer_space().data() + limits::kWorldBytes, limits::kSetUpReadingBytes};
   }
 };
+
+static_assert(offsetof(Shared, steps) - offsetof(Shared, rescue) < alignof(StepRing));
 
 // Thirty times a usual step. An ending that meets one this old may be a watchdog's answer to it.
 constexpr capture::Duration kStuckAfter = std::chrono::seconds(1);

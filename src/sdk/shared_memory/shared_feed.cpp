@@ -76,14 +76,10 @@ class Feed final : public SharedFeed {
   uint32_t step_cpu_us() const override { return shared_.counters.step_cpu_us; }
 
   RoomState state() override {
-    RoomState state{.phase = phase(), .step = shared_.capture_feed.begun()};
-    if (state.phase == Phase::kCrashed) {
-      state.signal = shared_.signal;
-      state.death = death();
-    }
-    if (state.phase == Phase::kCrashed || state.phase == Phase::kHung) {
-      state.backtrace = shared_.backtrace.get();
-    }
+    const Phase now = phase();
+    RoomState state = now == Phase::kCrashed ? shared_.state_if_gone() : RoomState{.phase = now};
+    state.step = shared_.capture_feed.begun();
+    if (now == Phase::kHung) state.backtrace = shared_.backtrace.get();
     return state;
   }
 
@@ -96,10 +92,7 @@ class Feed final : public SharedFeed {
       std::optional<StepReader::Peeked> next = steps_.peek();
       StepRecord& record = next.value().record;
       bytes += record.actions.size() + record.readings.size();
-      // A scanning thread posts its hash before the tick thread logs it.
-      if (!next->settled && record.messages)
-        record.hash = shared_.capture_feed.hash_of(record.step);
-      if (!next->settled && !record.hash) {
+      if (!shared_.take_posted_hash(*next)) {
         if (!ended) break;
         record.messages.reset();  // The room ended in this step, if only while hashing it.
       }
@@ -130,6 +123,8 @@ class Feed final : public SharedFeed {
   }
 
   void confirm(Step step) override { steps_.confirm(step); }
+  uint64_t confirmed_place() const override { return shared_.steps.confirmed; }
+  Rescue* rescue() override { return &shared_.rescue; }
 
   std::vector<Press> read_presses() override {
     std::vector<Press> presses = shared_.presses.pending(known_presses_);
@@ -143,6 +138,7 @@ class Feed final : public SharedFeed {
   void answer(const MarkId& mark, const Answer& answer) override {
     shared_.presses.answer(mark, answer);
     known_presses_.erase(PressTable::key(mark));
+    shared_.rescue.wake_writer();
     ring_doorbell(doorbell_.get());
   }
 
@@ -182,19 +178,7 @@ class Feed final : public SharedFeed {
  private:
   // kRunning while the room may yet write something.
   Phase ending() const {
-    const bool gone = has_hung_up(doorbell_.get());
-    const Phase said = shared_.ended;
-    if (!gone || said != Phase::kRunning) return said;
-    const bool between_steps = shared_.stepping_since.load() == capture::Clock::time_point();
-    const Leaving leaving = shared_.leaving;
-    const bool clean = leaving == Leaving::kStop || (leaving == Leaving::kExit && between_steps);
-    return clean && shared_.signal == 0 ? Phase::kExited : Phase::kCrashed;
-  }
-
-  RoomState::Death death() const {
-    if (shared_.leaving == Leaving::kGameError) return RoomState::Death::kGameError;
-    const bool exited = shared_.leaving == Leaving::kExit && shared_.signal == 0;
-    return exited ? RoomState::Death::kExitCall : RoomState::Death::kSignal;
+    return has_hung_up(doorbell_.get()) ? shared_.state_if_gone().phase : shared_.ended.load();
   }
 
   Phase phase() {

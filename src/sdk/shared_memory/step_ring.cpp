@@ -218,6 +218,10 @@ std::optional<Step> StepReader::passed_drop() const {
   return after - 1;
 }
 
+bool StepReader::is_overtaken() const {
+  return next_at_ < ring_.confirmed / kSegmentBytes * kSegmentBytes;
+}
+
 void StepReader::note_pause() {
   ++ring_.pauses;
   ring_.confirming.ring();

@@ -98,6 +98,15 @@ class StepReader {
   void confirm(Step step);
   void note_pause();
 
+  // ---- For a second reader, which confirms nothing ----
+
+  uint64_t place() const { return next_at_; }
+  void go_to(uint64_t place) { next_at_ = place; }
+  // Whether the next record's space may have been freed. Ask after reading it.
+  bool is_overtaken() const;
+  // To the oldest record that is not confirmed.
+  void rewind() { next_at_ = ring_.confirmed; }
+
  private:
   StepRing& ring_;
   uint64_t next_at_;

@@ -6,8 +6,6 @@ from harness import BIN, run
 
 @pytest.mark.xfail(strict=True, reason="docs/known-issues.md describes it")
 @pytest.mark.parametrize("program, test", [
-    ("uplink_test",
-     "Streaming.DISABLED_AMarkKeepsRoutineScreenshotsThoughItsMachineIsLostBeforeTheAftermath"),
     ("gateway_test", "InterruptedRelease.DISABLED_StopsThemThoughTheOtherHoldersHaveRestarted"),
     ("gateway_test", "Operations.DISABLED_AMarkIsNotOldOnceItsSlowHoldersHaveBeenReplaced"),
     ("gateway_test", "FastCalendars.DISABLED_DoNotMakeItNewOnceTheirReadingHasComeTrue"),

@@ -314,7 +314,6 @@ def test_a_crash_loop_gets_only_a_few_marks_though_the_home_cannot_be_written(ho
     assert sum("failed too often" in server.program.log.read_text() for server in servers) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="nothing is left to make the mark of the kill")
 def test_a_room_that_is_killed_with_its_uplink_gets_a_mark(shared_cluster):
     server = Server(shared_cluster, "original", "play", 100, "press", "ana", "before")
     server.program.wait_for("done")

@@ -1,0 +1,157 @@
+#include "sdk/room/rescue_writer.hpp"
+
+#include <fcntl.h>
+#include <pthread.h>
+#include <sys/file.h>
+
+#include <mutex>
+
+#include "base/log.hpp"
+
+namespace tickrec::room {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A usual room fills this in seconds, so most of it is dropped before the kernel writes it out.
+constexpr uint64_t kFileBytes = 256 * limits::kKiB;
+// For the room's counts, and for what a step that hangs has read.
+constexpr capture::Duration kLongestRest = 1s;
+// An unpaced room may step in microseconds, and would have a core spent on waking this thread.
+constexpr capture::Duration kUnpacedRest = 1ms;
+constexpr capture::Duration kRestAfterFailure = 10s;
+
+// It shows that the room lives, so no forked child may keep it.
+std::atomic<int> own_lock = -1;
+
+void drop_lock() {
+  if (const int lock = own_lock.exchange(-1); lock >= 0) close(lock);
+}
+
+}  // namespace
+
+RescueWriter::RescueWriter(shared_memory::Shared& shared, shared_memory::SessionStart start)
+    : shared_(shared), rescue_(shared.rescue), start_(std::move(start)), steps_(shared.steps) {
+  start_.session = shared.session;
+  const Bytes stem(rescue_.stem.get());
+  if (stem.empty()) return;
+  const auto open_file = [&](size_t index) {
+    const Bytes path = Bytes(stem).append(shared_memory::kRescueLogEndings.at(index));
+    return Fd(open(path.c_str(), O_RDWR | O_CLOEXEC));
+  };
+  files_ = {open_file(0), open_file(1)};
+  Fd lock = open_file(1);
+  if (!files_[0] || !files_[1] || flock(lock.get(), LOCK_SH | LOCK_NB) != 0) {
+    log::warning("the room keeps no rescue log", "file", stem, "why", std::strerror(errno));
+    return;
+  }
+  static std::once_flag once;
+  std::call_once(once, [] { pthread_atfork(nullptr, nullptr, drop_lock); });
+  own_lock = lock.release();
+  rescue_.has_writer = true;
+  thread_ = capture::start_background_thread("tickrec-rescue", 0,
+                                             [this](const std::stop_token& stop) { run(stop); });
+}
+
+RescueWriter::~RescueWriter() {
+  if (!thread_.joinable()) return;
+  thread_.request_stop();
+  rescue_.news.ring();
+  thread_.join();
+  rescue_.has_writer = false;
+  drop_lock();
+}
+
+void RescueWriter::run(const std::stop_token& stop) {
+  for (capture::Clock::time_point next_try;;) {
+    const uint32_t news = rescue_.news.count();
+    const bool is_last = stop.stop_requested();
+    try {
+      if (capture::Clock::now() >= next_try) rescue_.is_wanted ? write_news() : clear();
+    } catch (const Error& error) {
+      log::warning("the rescue log could not be written", "why", error.what());
+      clear();
+      next_try = capture::Clock::now() + kRestAfterFailure;
+    }
+    rescue_.note_written(news);
+    if (is_last) return;
+    if (shared_.unpaced) std::this_thread::sleep_for(kUnpacedRest);
+    rescue_.news.wait(news, kLongestRest);
+  }
+}
+
+void RescueWriter::write_news() {
+  do {
+    const bool is_other_spent = rescue_.spooled_until >= other_file_until_;
+    if (file_bytes_ == 0 || (file_bytes_ >= kFileBytes && is_other_spent)) begin_other_file();
+    add_steps();
+    add_presses_and_state();
+    for (BytesView left = unwritten_; !left.empty();) {
+      const ssize_t count =
+          pwrite(files_[0].get(), left.data(), left.size(), static_cast<off_t>(file_bytes_));
+      if (count <= 0) fail_errno("write the rescue log");
+      file_bytes_ += count;
+      left.remove_prefix(count);
+    }
+    unwritten_.clear();
+  } while (steps_.has_settled_next());
+  if (unwritten_.capacity() > kFileBytes) unwritten_.shrink_to_fit();
+}
+
+// A log that has stopped would later be taken for the room's end.
+void RescueWriter::clear() {
+  if (!std::exchange(state_, std::nullopt) && file_bytes_ == 0) return;
+  for (const Fd& file : files_) std::ignore = ftruncate(file.get(), 0);
+  file_bytes_ = 0;
+  unwritten_.clear();
+  steps_.rewind();
+}
+
+void RescueWriter::begin_other_file() {
+  std::swap(files_[0], files_[1]);
+  if (ftruncate(files_[0].get(), 0) != 0) fail_errno("empty the rescue log");
+  file_bytes_ = 0;
+  other_file_until_ = steps_.place();
+  running_.reset();
+  state_.reset();
+  append_rescue_start(unwritten_, start_);
+}
+
+void RescueWriter::add_steps() {
+  while (unwritten_.size() < kFileBytes) {
+    shared_memory::StepReader ahead = steps_;
+    std::optional<shared_memory::StepReader::Peeked> next;
+    try {
+      next = ahead.peek();
+      if (next) ahead.advance();
+    } catch (const Error&) {
+      if (!steps_.is_overtaken()) throw;
+    }
+    if (steps_.is_overtaken()) {
+      steps_.rewind();
+      continue;
+    }
+    if (!next) return;
+    const bool is_final = shared_.take_posted_hash(*next);
+    const std::pair progress(next->record.step, next->record.readings.size());
+    if (is_final || std::exchange(running_, progress) != progress)
+      shared_memory::append_rescue_step(unwritten_, next->record, is_final, next->is_dropped);
+    if (!is_final) return;
+    steps_.go_to(ahead.place());
+  }
+}
+
+void RescueWriter::add_presses_and_state() {
+  // In this order, a press that comes in between is added again the next time.
+  shared_memory::RescueState state{shared_.state_if_gone(), shared_.presses.pending_keys()};
+  if (state == state_ && capture::Clock::now() < stats_due_) return;
+  std::unordered_set<uint64_t> known;
+  if (state_) known.insert(state_->waiting.begin(), state_->waiting.end());
+  for (const shared_memory::Press& press : shared_.presses.pending(known))
+    append_rescue_press(unwritten_, press);
+  append_rescue_state(unwritten_, ++states_, state, shared_.counters.read());
+  state_ = std::move(state);
+  stats_due_ = capture::Clock::now() + kLongestRest;
+}
+
+}  // namespace tickrec::room

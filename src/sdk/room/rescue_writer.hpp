@@ -1,0 +1,43 @@
+#pragma once
+
+#include "base/fd.hpp"
+#include "sdk/shared_memory/rescue_log.hpp"
+#include "sdk/shared_memory/shared.hpp"
+
+namespace tickrec::room {
+
+// Copies steps, presses and the room's ending from shared memory to the rescue log, which outlives
+// a kill of both the room and its uplink. It has a thread of its own, which Shared::rescue wakes,
+// so the tick thread never touches a file (rule 5). A disk that is slow or full only makes it lag.
+// One to a process.
+class RescueWriter {
+ public:
+  // Call it after the uplink's hello. It does nothing if that has made no files.
+  RescueWriter(shared_memory::Shared& shared, shared_memory::SessionStart start);
+  ~RescueWriter();
+
+ private:
+  void run(const std::stop_token& stop);
+  void write_news();
+  void clear();
+  void begin_other_file();
+  void add_steps();
+  void add_presses_and_state();
+
+  shared_memory::Shared& shared_;
+  shared_memory::Rescue& rescue_;
+  shared_memory::SessionStart start_;
+  std::array<Fd, 2> files_;  // The first is being written.
+  uint64_t file_bytes_ = 0;
+  uint64_t other_file_until_ = 0;  // Its steps lie before this place in the ring.
+  Bytes unwritten_;
+  shared_memory::StepReader steps_;
+  std::optional<std::pair<Step, size_t>>
+      running_;  // The step last added unfinished, and its bytes.
+  std::optional<shared_memory::RescueState> state_;  // As this file has it.
+  uint64_t states_ = 0;
+  capture::Clock::time_point stats_due_;
+  std::jthread thread_;
+};
+
+}  // namespace tickrec::room

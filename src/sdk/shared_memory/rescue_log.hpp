@@ -1,0 +1,70 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "sdk/shared_memory/messages.hpp"
+
+// What a room has told its uplink, as it is kept on the disk in case both are killed.
+// docs/formats/rescue.md has the layout.
+namespace tickrec::shared_memory {
+
+// The endings of the log's two files, which a room fills in turn. The room and its uplink each keep
+// a shared flock on the second for as long as they live.
+inline constexpr std::array<std::string_view, 2> kRescueLogEndings{".rescue", ".rescue-2"};
+
+// What is true of the room if it is killed now.
+struct RescueState {
+  RoomState ending;               // Without its step.
+  std::vector<uint64_t> waiting;  // The PressTable::key() of each press that has no answer.
+
+  bool operator==(const RescueState&) const = default;
+};
+
+// Each adds to the bytes of a file, which must begin with the start.
+void append_rescue_start(Bytes& file, const SessionStart& start);
+// A step may be added again once more is known of it. One that `is_dropped` counts as a gap.
+void append_rescue_step(Bytes& file, const StepRecord& record, bool is_final, bool is_dropped);
+void append_rescue_press(Bytes& file, const Press& press);
+// The one with the highest `number` counts.
+void append_rescue_state(Bytes& file, uint64_t number, const RescueState& state,
+                         const RoomStats& stats);
+
+// What the two files say together.
+class RescueLog {
+ public:
+  // Takes a file's records up to the first that is cut short or damaged. Throws kInvalid if it is
+  // of another version.
+  void read(BytesView file);
+
+  // Whether there is a start and a state. If not, the rest means nothing.
+  bool is_whole() const { return has_start_ && state_number_ > 0; }
+  const SessionStart& start() const { return start_; }
+  RoomState ending() const;
+  RoomStats stats() const;
+  // As RoomFeed::read_steps() gives them after a room's end.
+  std::vector<StepRecord> take_steps();
+  std::vector<Press> waiting_presses() const;
+
+ private:
+  struct Version {
+    StepRecord record;
+    bool is_final = false;
+    bool is_dropped = false;
+  };
+
+  void take_record(BytesView content);
+  void take_step(ByteReader& in);
+  void take_state(ByteReader& in);
+
+  bool has_start_ = false;
+  SessionStart start_;
+  uint64_t state_number_ = 0;
+  RescueState state_;
+  RoomStats stats_;
+  Step newest_;
+  std::map<Step, Version> steps_;
+  std::map<uint64_t, Press> presses_;
+};
+
+}  // namespace tickrec::shared_memory

@@ -1,0 +1,74 @@
+#include "sdk/shared_memory/rescue_log.hpp"
+
+#include <gmock/gmock.h>
+
+#include "base/mark_id.hpp"
+#include "sdk/shared_memory/press_table.hpp"
+
+namespace tickrec::shared_memory {
+namespace {
+
+using testing::ElementsAre;
+
+StepRecord begun(uint64_t step) { return {.step = Step(step), .actions = "actions"}; }
+
+StepRecord hashed(uint64_t step) {
+  StepRecord record = begun(step);
+  record.hash = StateHash{step};
+  record.messages.emplace();
+  return record;
+}
+
+Press press_of(const std::string& note) {
+  return {.mark = derive_mark_id(SessionId(), note), .note = note};
+}
+
+struct TwoFiles : testing::Test {
+  TwoFiles() {
+    const uint64_t early = PressTable::key(press_of("early").mark);
+    const uint64_t late = PressTable::key(press_of("late").mark);
+    append_rescue_start(older, {.room_name = "arena"});
+    append_rescue_step(older, begun(1), false, false);
+    append_rescue_step(older, hashed(1), true, true);
+    append_rescue_step(older, begun(2), false, false);
+    append_rescue_press(older, press_of("early"));
+    append_rescue_state(older, 1, {.waiting = {early}}, {});
+    append_rescue_start(newer, {.room_name = "arena"});
+    append_rescue_step(newer, hashed(2), true, false);
+    append_rescue_step(newer, begun(3), false, false);
+    append_rescue_press(newer, press_of("late"));
+    append_rescue_state(newer, 2, {{.phase = RoomState::Phase::kCrashed, .signal = 11}, {late}},
+                        {});
+  }
+
+  Bytes older;
+  Bytes newer;
+};
+
+TEST_F(TwoFiles, GiveTheLatestOfEverythingInEitherOrder) {
+  for (int order = 0; order < 2; ++order, std::swap(older, newer)) {
+    RescueLog log;
+    log.read(older);
+    log.read(newer);
+    EXPECT_EQ(log.start().room_name, "arena");
+    EXPECT_EQ(log.ending(),
+              (RoomState{.phase = RoomState::Phase::kCrashed, .step = Step(3), .signal = 11}));
+    EXPECT_THAT(log.waiting_presses(), ElementsAre(testing::Field(&Press::note, "late")));
+    EXPECT_THAT(log.take_steps(), ElementsAre(hashed(2), begun(3)));
+  }
+}
+
+TEST_F(TwoFiles, GiveAnEarlierMomentWhereverTheNewerIsCut) {
+  for (size_t size = 0; size < newer.size(); ++size) {
+    RescueLog log;
+    log.read(older);
+    log.read(newer.substr(0, size));
+    ASSERT_TRUE(log.is_whole());
+    ASSERT_THAT(log.waiting_presses(), ElementsAre(testing::Field(&Press::note, "early")));
+    ASSERT_THAT(log.take_steps(), testing::AnyOf(ElementsAre(begun(2)), ElementsAre(hashed(2)),
+                                                 ElementsAre(hashed(2), begun(3))));
+  }
+}
+
+}  // namespace
+}  // namespace tickrec::shared_memory

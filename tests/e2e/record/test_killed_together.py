@@ -1,0 +1,150 @@
+"""A room that dies together with its uplink, as in a container, loses nothing."""
+import os
+import signal
+
+import pytest
+
+from harness import BIN, PATIENCE_S, run, wait_until
+from obedient import Server, room_environment
+
+
+@pytest.fixture
+def start(tmp_path):
+    servers = []
+
+    def start(cluster=None, **settings):
+        servers.append(Server(tmp_path, cluster and room_environment(cluster), **settings))
+        return servers[-1]
+    yield start
+    for server in servers:
+        server.close()
+
+
+def await_copies(server):
+    """Until the threads that write the rescue files have nothing left to do."""
+    def is_idle(pid):
+        for task in os.scandir(f"/proc/{pid}/task"):
+            with open(f"{task.path}/stat") as stat, open(f"{task.path}/wchan") as wchan:
+                if "(tickrec-rescue) S" in stat.read():
+                    return "futex" in wchan.read()
+    for pid in (server.process.pid, server.describe()["uplink"]):
+        wait_until(lambda: is_idle(pid), "the rescue files are written")
+
+
+def kill_both(server):
+    server.process.send_signal(signal.SIGSTOP)
+    signal.pidfd_send_signal(server.uplinks[-1], signal.SIGKILL)
+    server.process.kill()
+    server.wait()
+
+
+def send_unsent(server, *flags):
+    run(BIN / "tickrec", "uplink", "--send-unsent", *flags, env=server.env)
+
+
+def marks_of(cluster, session, count):
+    def listed():
+        marks = [mark for mark in cluster.json("marks")["marks"] if mark["session"] == session]
+        return len(marks) == count and sorted(marks, key=lambda mark: mark["step"])
+    return wait_until(listed, f"the session has {count} marks")
+
+
+def is_in_rescue_log(folder, text):
+    return any(text in path.read_bytes() for ending in ("rescue", "rescue-2")
+               for path in folder.glob(f".*.{ending}"))
+
+
+def press_and_die_unheard(server, folder):
+    """The uplink reads none of the last 25 steps, nor the press at step 120."""
+    server.do("play", 100)
+    server.save()
+    await_copies(server)
+    server.signal_uplink(signal.SIGSTOP)
+    server.do("play", 20)
+    server.press()
+    server.do("play", 4)
+    fifo = server.home / "last-step"
+    os.mkfifo(fifo)
+    server.begin_step(f"wait {fifo}")
+    wait_until(lambda: is_in_rescue_log(folder, b"last-step"), "step 125 has begun")
+    kill_both(server)
+
+
+@pytest.mark.parametrize("sender", ["command", "next room"])
+def test_its_last_steps_presses_and_aftermath_are_saved(shared_cluster, start, sender):
+    cluster = shared_cluster
+    server = start(cluster)
+    press_and_die_unheard(server, cluster.unsent)
+    send_unsent(server) if sender == "command" else start(cluster)
+    answered, waiting, kill = marks_of(cluster, server.session, 3)
+    assert [mark["step"] for mark in (answered, waiting, kill)] == [100, 120, 125]
+    assert "killed" in kill["note"]
+    assert cluster.json("rerun", waiting["id"])["verdict"] == "identical"
+    wait_until(lambda: not list(cluster.unsent.glob(f"*{server.session}*")), "the files are gone")
+    assert "aftermath" in cluster.tickrec("show", answered["id"]).stdout
+    assert cluster.json("rerun", answered["id"], "--to", 124)["verdict"] == "identical"
+
+
+@pytest.mark.parametrize("sender", ["command", "next room"])
+def test_so_they_are_in_a_folder(start, sender):
+    server = start()
+    folder = server.file.parent
+    press_and_die_unheard(server, folder)
+    send_unsent(server, "--folder", folder) if sender == "command" else start()
+    wait_until(lambda: list(folder.glob(f"*{server.session}*")) == [server.file], "it is finished")
+    assert b"killed at step 125" in server.file.read_bytes()
+    server.expect_identical("--from", 0, "--to", 124)
+
+
+def test_so_is_a_session_that_no_recorder_has_heard_of(make_cluster, start):
+    cluster = make_cluster(recorders=3)
+    for recorder in cluster.recorders:
+        recorder.kill()
+    server = start(cluster)
+    server.do("play", 100)
+    server.press()
+    wait_until(lambda: list(cluster.unsent.glob("*.marks")), "the first base is spooled")
+    first = server.describe()["uplink"]
+    server.signal_uplink(signal.SIGKILL)
+    wait_until(lambda: server.describe()["uplink"] not in (0, first), "another uplink runs")
+    server.uplink()
+    server.do("play", 100)
+    await_copies(server)
+    kill_both(server)
+    for recorder in cluster.recorders:
+        recorder.start()
+    cluster.wait_ready()
+    send_unsent(server)
+    _, kill = marks_of(cluster, server.session, 2)
+    assert kill["step"] == 200
+    assert cluster.json("rerun", kill["id"], "--from", 0)["verdict"] == "identical"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can make a namespace")
+@pytest.mark.parametrize("crashes", [True, False])
+def test_a_server_that_is_process_1_gets_a_mark_only_if_it_crashed(make_cluster, start, crashes):
+    cluster = make_cluster(recorders=3)
+    server = start(cluster, before='set -- unshare --pid --kill-child --mount-proc "$@"',
+                   opens=False)
+    assert server.hear() == "ok"
+    session = server.describe()["session"]
+    server.do("play", 100)
+    server.save()
+    server.do("play", 10)
+    server.begin_step("smash") if crashes else server.process.stdin.close()
+    server.process.wait(PATIENCE_S)
+    send_unsent(server)
+    last = marks_of(cluster, session, 1 + crashes)[-1]
+    assert ("crashed at step 111" in last["note"]) == crashes
+    assert cluster.json("rerun", last["id"], "--to", 110)["verdict"] == "identical"
+
+
+def test_a_live_room_is_left_alone_and_leaves_no_file(shared_cluster, start):
+    server = start(shared_cluster)
+    server.do("play", 20_000)
+    send_unsent(server)
+    assert len(list(shared_cluster.unsent.glob(f"*{server.session}*"))) == 3
+    server.save()
+    server.finish()
+    assert not list(shared_cluster.unsent.glob(f"*{server.session}*"))
+    marks_of(shared_cluster, server.session, 1)
