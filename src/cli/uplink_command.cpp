@@ -14,6 +14,7 @@
 #include "os/real_disk.hpp"
 #include "os/scope.hpp"
 #include "protocol/cluster_name.hpp"
+#include "protocol/session_key.hpp"
 #include "sdk/capture/mapping.hpp"
 #include "sdk/shared_memory/shared.hpp"
 #include "sdk/shared_memory/shared_feed.hpp"
@@ -85,6 +86,16 @@ format::PackedBuild load_build(const shared_memory::SharedFeed& room) {
          printable(start.game_path));
   }
   return format::pack_build(std::move(library));
+}
+
+// A later uplink of the room finds the first one's key, and so gives the same name.
+void name_session(os::Host& host, shared_memory::SharedFeed& room, const std::string& token) {
+  using uplink::LiveSession;
+  uplink::Spool spool(open_memory_file(host, room.spool_fd()), uplink::UplinkOptions().spool_slots);
+  const Bytes key =
+      spool.get(LiveSession::kKeyEntry).value_or(protocol::new_session_key(host.random));
+  spool.put(LiveSession::kKeyEntry, key);
+  room.name_session(protocol::session_id_of_key(key, protocol::read_token(token).name));
 }
 
 uplink::UplinkOptions cluster_options(const protocol::Settings& settings) {
@@ -384,8 +395,7 @@ struct Uplink {
   Ending serve_room(Context& context, shared_memory::SharedFeed& room) const {
     os::Host& host = context.host();
     const std::string& token = context.settings().credentials.token;
-    if (folder.empty() && !token.empty())
-      room.name_session(protocol::new_session_id(protocol::read_token(token).name, host.random));
+    if (folder.empty() && !token.empty()) name_session(host, room, token);
     const shared_memory::SessionStart& start = room.start();
     std::optional<uplink::Folder> local;
     if (!folder.empty()) {

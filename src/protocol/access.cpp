@@ -50,11 +50,6 @@ SignedClaims split_token(std::string_view token) {
 // The prefix keeps a token's signature from being of use as a certificate's, and the reverse.
 Bytes to_sign(BytesView claims) { return Bytes(kTokenPrefix).append(claims); }
 
-SessionId session_id_from(Bytes nonce, std::string_view writer_name) {
-  const ObjectId digest = format::object_id(Bytes(nonce).append(writer_name));
-  return SessionId(nonce.append(digest.view().substr(0, SessionId::kSize - kSessionNonceBytes)));
-}
-
 }  // namespace
 
 std::string_view role_name(Role role) { return kRoleNames.at(static_cast<size_t>(role) - 1); }
@@ -78,6 +73,11 @@ void Caller::require_writer_of(const SessionId& session, Roles others) const {
   if (session == session_id_from(session.bytes().substr(0, kSessionNonceBytes), name)) return;
   fail(Cause::kDenied, "'{}' may not write session {}, which is another's", printable(name),
        session);
+}
+
+SessionId session_id_from(Bytes nonce, std::string_view writer_name) {
+  const ObjectId digest = format::object_id(Bytes(nonce).append(writer_name));
+  return SessionId(nonce.append(digest.view().substr(0, SessionId::kSize - kSessionNonceBytes)));
 }
 
 SessionId new_session_id(std::string_view writer_name, os::Random& random) {

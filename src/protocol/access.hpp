@@ -59,6 +59,8 @@ struct Caller {
 
 // A session's id ends in a digest of its writer's name, so that any recorder can tell whose it is.
 SessionId new_session_id(std::string_view writer_name, os::Random& random);
+// The same, with these ten bytes for its start.
+SessionId session_id_from(Bytes nonce, std::string_view writer_name);
 
 constexpr size_t kTokenIdBytes = 8;
 // No server has a list of tokens, so people are given the id with four check digits. They cover the

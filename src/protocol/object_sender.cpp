@@ -172,6 +172,7 @@ os::Task<typename Request::Reply> ObjectSender::converse(os::Address to, Request
   const std::shared_ptr<Traffic> traffic = traffic_to(to);
   const bool may_borrow = request.borrow();
   request.clear_borrow();
+  request.set_session_key(session_key_);
   uint64_t asked_at = traffic->landings;
   typename Request::Reply reply = co_await send(to, request);
   if (reply.missing().empty()) co_return reply;

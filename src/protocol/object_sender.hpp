@@ -21,8 +21,12 @@ using ObjectSource = std::function<os::Task<std::vector<Bytes>>(std::vector<Obje
 // Deliveries that run side by side never send one object to one recorder twice.
 class ObjectSender {
  public:
-  ObjectSender(os::Host& host, ObjectSource source)
-      : host_(host), source_(std::move(source)), pacer_(host.loop) {}
+  // A room's `session_key` goes with every request.
+  ObjectSender(os::Host& host, ObjectSource source, Bytes session_key = {})
+      : host_(host),
+        source_(std::move(source)),
+        session_key_(std::move(session_key)),
+        pacer_(host.loop) {}
 
   // Both return the recorder's last reply. What that still lists as missing is gone from the
   // source too. Objects that are already in the request go with the first message. A
@@ -49,6 +53,7 @@ class ObjectSender {
 
   os::Host& host_;
   ObjectSource source_;
+  Bytes session_key_;
   Pacer pacer_;
   uint64_t progress_ = 0;
   std::map<os::Address, std::weak_ptr<Traffic>> traffic_;

@@ -6,6 +6,7 @@
 #include "base/text.hpp"
 #include "os/turnstile.hpp"
 #include "protocol/rpc.hpp"
+#include "protocol/session_key.hpp"
 #include "recorder/awaited_transfers.hpp"
 #include "recorder/bulk_senders.hpp"
 #include "recorder/calendar_notes.hpp"
@@ -343,6 +344,7 @@ class Recorder::Service {
   Answer<protocol::ListPieces> pieces(Caller caller, protocol::ListPieces request) {
     const SessionId session(request.session());
     caller.require_writer_of(session, protocol::kReaders);
+    require_session_key(caller, session, request.session_key());
     protocol::ListPieces::Reply reply =
         list_pieces(*store_, session, format::to_range(request.steps()));
     reply.set_streaming(directory_->is_streaming(session));

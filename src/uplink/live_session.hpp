@@ -25,6 +25,10 @@ struct LiveSession {
   // What recorders are told.
   bool is_known_to_have_ended() const { return ended && !is_copy_of_live_room(); }
 
+  // Under this the spool has what protocol::new_session_key() gave, if the session has a key.
+  static constexpr std::string_view kKeyEntry = "session key";
+  Bytes key() const { return spool.get(kKeyEntry).value_or(""); }
+
   os::Loop& loop() const { return host.loop; }
   os::Time now() const { return host.loop.now(); }
   SessionId id() const { return room.start().session; }

@@ -194,6 +194,7 @@ os::Task<> MarkJob::recall_uploads() {
 os::Task<> MarkJob::recall(Recall take) {
   protocol::ListPieces request;
   request.set_session(session_.info.id());
+  request.set_session_key(session_.key());
   // A hang that was put off for hours has its aftermath that far back too.
   *request.mutable_steps() = format::to_steps(with_aftermath(session_, record_));
   os::Group<os::Address, protocol::ListPieces::Reply> calls(session_.loop());

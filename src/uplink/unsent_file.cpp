@@ -15,9 +15,9 @@ using shared_memory::SessionStart;
 
 // Change the version with any change to SessionStart, RoomStats or Answer, or to a spool's values.
 constexpr std::string_view kMagic = "tickrec unsent ";
-// Version 1 has the same content. Its readers delete a mark that is refused, so they get no new
-// file.
-constexpr char kVersion = '2';
+// Versions 1 and 2 have the same layout. Their readers would not show the session's key, so they
+// get no new file.
+constexpr char kVersion = '3';
 constexpr char kOldestVersion = '1';
 static_assert(boost::pfr::tuple_size_v<SessionStart> == 12 &&
               boost::pfr::tuple_size_v<shared_memory::Answer> == 5);

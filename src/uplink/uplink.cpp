@@ -237,7 +237,8 @@ class Uplink::Parts {
   LogWriter log_{session_, history_, reporter_};
   Checkpointer checkpointer_{session_, history_};
   RecorderPool pool_{session_};
-  protocol::ObjectSender object_sender_{session_.host, std::bind_front(&Parts::read_objects, this)};
+  protocol::ObjectSender object_sender_{session_.host, std::bind_front(&Parts::read_objects, this),
+                                        session_.key()};
   Streams streams_{session_, history_, pool_, object_sender_};
   ClientPieces clients_{session_, history_, reporter_, streams_, object_sender_};
   Waypoints waypoints_{session_, history_, checkpointer_, streams_, object_sender_};

@@ -180,6 +180,11 @@ void take_up_habits() {
   const int flags = settings["fault"] == "nest" ? SA_NODEFER : 0;
   if (has("fault")) handle(SIGSEGV, [](int) { siglongjmp(recovery, 1); }, flags);
   if (settings["fault"] == "finish") handle(SIGSEGV, [](int) { _exit(room->finish() ? 4 : 5); });
+  if (settings["fault"] != "report") return;
+  handle(SIGSEGV, [](int) {
+    std::cout << "reporting\n" << std::flush;
+    while (true) pause();
+  });
 }
 // NOLINTEND(bugprone-signal-handler,cert-err52-cpp)
 

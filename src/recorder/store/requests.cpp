@@ -4,6 +4,7 @@
 #include "base/mark_id.hpp"
 #include "format/records.hpp"
 #include "protocol/hold_secret.hpp"
+#include "protocol/session_key.hpp"
 
 namespace tickrec::recorder {
 namespace {
@@ -54,6 +55,7 @@ void check_piece(const Piece& piece) {
 
 void check(const Caller& caller, const protocol::Store& request) {
   caller.require_writer_of(SessionId(request.session().id()), protocol::kServers);
+  require_session_key(caller, SessionId(request.session().id()), request.session_key());
   check_session(request.session());
   if (request.repair() || request.age_ms() > 0) caller.require(protocol::kServers, "repair");
   for (const Piece& piece : request.pieces()) check_piece(piece);
@@ -61,7 +63,7 @@ void check(const Caller& caller, const protocol::Store& request) {
 
 void check(const Caller& caller, const protocol::Keep& request) {
   const format::Hold& hold = request.hold();
-  check_id<SessionId>(hold.session().id());
+  require_session_key(caller, SessionId(hold.session().id()), request.session_key());
   check_session(hold.session());
   if (request.repair()) caller.require(protocol::kServers, "repair");
   check_id<HoldId>(hold.id());

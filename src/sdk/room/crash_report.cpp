@@ -205,6 +205,7 @@ void on_signal(int signal, siginfo_t* info, void* context) {
     if (shared->signal == 0 && is_stepping(*shared, shared_memory::kHangAfter))
       note_backtrace(*shared, context);
   }
+  if (!is_fatal) last_fault.answer();
   errno = saved;
   if (!is_fatal) return;
 
@@ -225,9 +226,20 @@ void take_signal(int signal, Handler handler) {
   sigaction(signal, &action, &earlier_actions[signal]);
 }
 
-void forget_recovered_fault(shared_memory::Shared& shared) {
+// Asking may end one of that thread's waits early, so it is left until the server ends anyway.
+bool has_thread_recovered(int signal) {
+  const Handler servers = earlier_actions[signal].sa_sigaction;
+  const bool can_ask = handler_of(shared_memory::kBacktraceSignal) == on_signal;
+  return servers != nullptr && handler_of(signal) == servers &&
+         last_fault.has_left_handler(can_ask ? shared_memory::kBacktraceSignal : 0);
+}
+
+void forget_recovered_fault(shared_memory::Shared& shared, bool is_ending) {
   int signal = shared.signal;
-  if (signal == 0 || !last_fault.is_over(signal, earlier_actions[signal])) return;
+  if (signal == 0) return;
+  if (!last_fault.is_over(signal, earlier_actions[signal]) &&
+      !(is_ending && has_thread_recovered(signal)))
+    return;
   if (!shared.signal.compare_exchange_strong(signal, 0)) return;
   shared.backtrace.size = 0;
   has_recovered = true;
@@ -238,7 +250,7 @@ void on_stop(int signal, siginfo_t* /*info*/, void* context) {
   // A handler that the server installed later may pass the signal on, and expects to live.
   if (handler_of(signal) != on_stop) return;
   if (shared_memory::Shared* const shared = own_link()) {
-    forget_recovered_fault(*shared);
+    forget_recovered_fault(*shared, /*is_ending=*/true);
     log_unfinished_results(*shared);
     if (is_stepping(*shared, kStuckAfter)) {
       shared->signal = signal;
@@ -270,7 +282,7 @@ bool is_called_by_step(const shared_memory::Shared& shared) {
 void note_exit() {
   shared_memory::Shared* const shared = own_link();
   if (shared == nullptr) return;
-  forget_recovered_fault(*shared);
+  forget_recovered_fault(*shared, /*is_ending=*/true);
   const bool by_the_step = is_called_by_step(*shared);
   log_unfinished_results(*shared);
   if (by_the_step && shared->signal == 0 && shared->leaving != shared_memory::Leaving::kExit)
@@ -310,7 +322,7 @@ CrashReport::CrashReport(shared_memory::Shared& shared, int lifeline) {
 
 void CrashReport::between_steps() const {
   shared_memory::Shared& shared = *report_to;
-  forget_recovered_fault(shared);
+  forget_recovered_fault(shared, /*is_ending=*/false);
   // One that another thread's crash is writing gets its size last.
   if (shared.backtrace.size != 0 && shared.signal == 0) shared.backtrace.size = 0;
   shared.server_has_backtrace_signal = handler_of(shared_memory::kBacktraceSignal) != on_signal;

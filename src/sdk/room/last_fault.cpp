@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <ucontext.h>
 #include <unwind.h>
 
@@ -18,6 +19,7 @@ namespace {
 // A handler with SA_NODEFER leaves no sign to other threads that it is running. A crash reporter is
 // done by then.
 constexpr capture::Duration kLongestUnseenHandler = std::chrono::seconds(5);
+constexpr int kAnswerPatienceMs = 1000;
 
 // False if the thread has ended.
 bool is_blocked(int signal, pid_t thread) {
@@ -72,6 +74,23 @@ bool LastFault::is_over(int signal, const struct sigaction& handler) const {
   if (current.sa_handler != handler.sa_handler) return false;
   if ((handler.sa_flags & SA_NODEFER) == 0) return !is_blocked(signal, thread_);
   return capture::Clock::now() - at_.load() >= kLongestUnseenHandler;
+}
+
+bool LastFault::has_left_handler(int question) {
+  if (gettid() == thread_) return !is_handled_by_caller();
+  answer_ = Answer::kAwaited;
+  if (question != 0 && !is_blocked(question, thread_) && tgkill(getpid(), thread_, question) == 0) {
+    for (int ms = 0; ms < kAnswerPatienceMs && answer_ == Answer::kAwaited; ++ms)
+      poll(nullptr, 0, 1);
+  }
+  const Answer answer = answer_.exchange(Answer::kNone);
+  if (answer != Answer::kAwaited) return answer == Answer::kOutOfHandler;
+  return capture::Clock::now() - at_.load() >= kLongestUnseenHandler;
+}
+
+void LastFault::answer() {
+  if (gettid() != thread_ || answer_ != Answer::kAwaited) return;
+  answer_ = is_handled_by_caller() ? Answer::kInHandler : Answer::kOutOfHandler;
 }
 
 }  // namespace tickrec::room

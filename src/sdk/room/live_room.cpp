@@ -217,7 +217,7 @@ void LiveRoom::add(const Action& action) {
   const size_t after = actions_.size();
   if (after > limits::kStepBytes) actions_.resize(before);
   limits::check_bytes("the step's input", after, limits::kStepBytes);
-  if (action.kind == TICKREC_ACTION_JOIN) ++joins_of(action.client);
+  visits_.note(action, step_);
 }
 
 void LiveRoom::step() {
@@ -287,6 +287,14 @@ void LiveRoom::mark(const tickrec_press& press) {
   if (const StepRange run{start.first_step, step_}; !run.contains(Step(press.step))) {
     fail(Cause::kInvalid, "step {} cannot be marked: this room has run {}", press.step, run);
   }
+  // A client that has yet to see any step names the first.
+  if (Step(press.step) > start.first_step &&
+      !visits_.may_have_seen(press.client, Step(press.step), start.steps_per_second)) {
+    fail(Cause::kRefused,
+         "you joined this room after its step {0}, so the step that you saw was an earlier room's; "
+         "find that with `tickrec sessions`, and use: tickrec mark SESSION --step {0}",
+         press.step);
+  }
   if (press.tag_count > limits::kTags) {
     fail(Cause::kInvalid, "the mark has {} tags; the limit is {}", press.tag_count, limits::kTags);
   }
@@ -300,7 +308,7 @@ void LiveRoom::mark(const tickrec_press& press) {
     checked.tags.push_back(limited("a tag", tag));
   }
   // A tester with a name is known through a reconnection, after which a press may come again.
-  checked.salt = salt_of(checked, checked.tester.empty() ? joins_of(press.client).load() : 0);
+  checked.salt = salt_of(checked, checked.tester.empty() ? visits_.joins_of(press.client) : 0);
   checked.mark = derive_mark_id(link()->shared().session, checked.salt);
   checked.obstacle = text_of(obstacle());
   if (ended_) {

@@ -5,6 +5,7 @@
 #include "sdk/room/game_file.hpp"
 #include "sdk/room/resume.hpp"
 #include "sdk/room/step_recording.hpp"
+#include "sdk/room/visits.hpp"
 #include "tickrec/room.h"
 
 namespace tickrec::room {
@@ -40,7 +41,6 @@ class LiveRoom {
 
  private:
   void require_own() const;
-  std::atomic<uint32_t>& joins_of(uint32_t client) { return joins_[client % joins_.size()]; }
   // `readings` may be null.
   game::Outgoing create(const shared_memory::SessionStart& start, Bytes* readings);
   ClockTimes now() const;
@@ -65,8 +65,7 @@ class LiveRoom {
   std::atomic<bool> ended_ = false;
   std::atomic<bool> is_in_step_ = false;
   bool has_logged_obstacle_ = false;
-  // Clients that share a count risk only a second mark for a press that is sent again.
-  std::array<std::atomic<uint32_t>, 4093> joins_{};
+  Visits visits_;
   Bytes actions_;
   std::vector<tickrec_room_message> messages_;
 };

@@ -25,7 +25,7 @@ class SharedFeed : public RoomFeed {
   static std::unique_ptr<SharedFeed> open(os::Loop& loop, Descriptors descriptors);
 
   // Sets start().session, unless an earlier uplink of this room has said hello. A room's token may
-  // write only sessions whose ids come from protocol::new_session_id, and only the uplink has it.
+  // write only sessions whose ids come from its name, and only the uplink has it.
   virtual void name_session(const SessionId& session) = 0;
 
   // Lets the room start stepping. Call it once the settings and the build have been read, without

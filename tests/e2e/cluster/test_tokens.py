@@ -69,12 +69,17 @@ def test_init_leaves_the_settings_of_a_cluster_whose_key_is_kept_elsewhere(tmp_p
     assert {path: path.read_bytes() for path in before} == before
 
 
-@pytest.mark.xfail(strict=True, reason="rooms whose tokens have one name are one writer")
 def test_a_rooms_token_does_not_open_the_session_of_another_room(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
     session = bytes.fromhex(Recorded(cluster, steps=100).session)
     token = tomllib.loads((cluster.folder / "room.toml").read_text())["token"]
-    assert connect(cluster.recorders[0], token).call("ListPieces", {1: session})[0] == DENIED
+    recorder = connect(cluster.recorders[0], token)
+    info = b"\x0a\x10" + session
+    for call, request in [("ListPieces", {1: session}), ("Store", {1: info}),
+                          ("Keep", {1: b"\x22\x12" + info})]:
+        for key in [{}, {90: b"another room's key"}]:
+            code, why = recorder.call(call, {**request, **key})
+            assert code == DENIED and "another room's" in why
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -232,13 +232,23 @@ def test_nor_is_one_whose_handler_leaves_the_signal_mask_as_it_is(in_cluster, sh
     assert failure_of(shared_cluster, server) is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its handler seems to be running")
-def test_nor_is_one_on_another_thread_if_the_server_never_finishes(in_cluster, shared_cluster):
-    server = in_cluster(fault="escape")
+@pytest.mark.parametrize("handler", ["nest", "escape"])
+def test_nor_is_one_on_another_thread_if_the_server_never_finishes(in_cluster, shared_cluster,
+                                                                   handler):
+    server = in_cluster(fault=handler)
     server.do("play", 10)
     server.do("fault-elsewhere")
     server.process.terminate()
     assert failure_of(shared_cluster, server) is None
+
+
+def test_a_crash_is_marked_though_the_server_is_stopped_during_its_report(in_cluster,
+                                                                          shared_cluster):
+    server = in_cluster(fault="report")
+    server.do("play", 10)
+    assert server.ask("fault-elsewhere") == "reporting"
+    server.process.terminate()
+    assert "SIGSEGV" in failure_of(shared_cluster, server)["note"]
 
 
 @pytest.mark.parametrize("order", ["fault", "fault-elsewhere"])
