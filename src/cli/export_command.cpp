@@ -4,6 +4,7 @@
 
 #include "base/files.hpp"
 #include "base/text.hpp"
+#include "cli/table.hpp"
 #include "cli/target.hpp"
 #include "rerun/source/transfer.hpp"
 
@@ -21,7 +22,7 @@ struct Export {
                        "Which of a file's marks (default: its last)");
     arguments.optional("-o,--output", output, "The file to write (default: MARK.tickrec)");
     arguments.flag("--window-only", window_only,
-                   "Leave out the lead-up, aftermath and screenshots");
+                   "Leave out the earlier steps, aftermath and screenshots");
   }
 
   // Whether all that the archive at `path` has can still be read where this command reads from:
@@ -43,8 +44,12 @@ struct Export {
     std::vector<protocol::Wanted> wanted;
     for (const format::Hold& hold : earlier.holds()) {
       if (std::ranges::count(other->holds(), hold.id(), &format::Hold::id) == 0) return false;
-      if (hold.purpose() == format::Hold::SHORTCUT) continue;  // It only saves time.
-      for (const format::Piece& piece : hold.pieces()) protocol::want(wanted, piece);
+    }
+    other->want_every_piece();
+    other->pieces_around({Step(0), other->window().last + rerun::kShownReachSteps});
+    for (const format::Piece& piece : earlier.archive().pieces()) {
+      // A shortcut only saves time.
+      if (piece.kind() != format::Piece::SHORTCUT) protocol::want(wanted, piece);
     }
     other->fetch_all(std::move(wanted), [](const format::Object&) {}, "the other copy");
     return true;
@@ -66,16 +71,25 @@ struct Export {
            printable(path));
     }
     Context::progress(fmt::format("Exporting mark {}", mark));
-    const uint64_t bytes = rerun::export_mark(
+    const rerun::Exported exported = rerun::export_mark(
         *recording, window_only ? rerun::Extent::kWindow : rerun::Extent::kEverything, path);
     Context::progress("");
     if (context.json()) {
-      Context::print({{"mark", mark.hex()}, {"file", path}, {"bytes", bytes}});
+      Context::print({{"mark", mark.hex()},
+                      {"file", path},
+                      {"bytes", exported.bytes},
+                      {"has_start", exported.has_start},
+                      {"missing_uploads", exported.missing_uploads},
+                      {"silent_recorders", recording->silent_recorders()}});
     } else {
       fmt::print("Wrote {0} ({1}). It needs no cluster: tickrec rerun {0}\n", printable(path),
-                 format_size(bytes));
+                 format_size(exported.bytes));
+      if (exported.missing_uploads > 0)
+        fmt::print("But it lacks {} of the clients' uploads, which are out of reach.\n",
+                   exported.missing_uploads);
+      if (!window_only) warn_of_silence(recording->silent_recorders());
     }
-    return Exit::kOk;
+    return exported.missing_uploads == 0 ? Exit::kOk : Exit::kRefused;
   }
 };
 

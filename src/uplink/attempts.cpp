@@ -53,6 +53,7 @@ os::Task<std::optional<HoldResult>> Attempts::settle(Hold::Purpose purpose, Draf
       continue;
     }
     withdraw(std::exchange(asked, {}));
+    if (result.answer == HoldResult::Answer::kEnded) record_.clear_holders();
     if (result.answer != HoldResult::Answer::kObjectsGone) co_return result;
     gone_.insert(result.gone.begin(), result.gone.end());
   }

@@ -77,13 +77,6 @@ Hold addition(const SpooledMark& mark, const std::vector<Piece>& pieces, Predica
   return hold;
 }
 
-bool was_late(const Piece& piece, const SpooledMark& mark) {
-  return (piece.kind() == Piece::SCREENSHOT || piece.kind() == Piece::FRAMES) &&
-         std::ranges::any_of(mark.late_screenshots(), [&](const auto& late) {
-           return late.client() == piece.client() && late.step() == piece.steps().first();
-         });
-}
-
 Hold draft(Hold::Purpose purpose, const LiveSession& session, const SpooledMark& mark,
            const std::vector<Piece>& pieces) {
   if (purpose == Hold::AFTERMATH) return aftermath(session, mark, pieces);
@@ -93,11 +86,7 @@ Hold draft(Hold::Purpose purpose, const LiveSession& session, const SpooledMark&
                     [](const Piece& piece) { return piece.kind() == Piece::SHORTCUT; });
   const StepRange steps = with_aftermath(session, mark);
   return addition(mark, pieces, [&](const Piece& piece) {
-    const Piece::Kind kind = piece.kind();
-    // A later report may say what became of a late screenshot.
-    if (is_at_late_screenshots(mark) && kind != Piece::REPORT) return was_late(piece, mark);
-    return (kind == Piece::FRAMES || kind == Piece::SCREENSHOT || kind == Piece::REPORT) &&
-           format::to_range(piece.steps()).overlaps(steps);
+    return format::to_range(piece.steps()).overlaps(steps);
   });
 }
 
@@ -106,10 +95,6 @@ Hold draft(Hold::Purpose purpose, const LiveSession& session, const SpooledMark&
 StepRange with_aftermath(const LiveSession& session, const SpooledMark& mark) {
   const StepRange window = format::to_range(mark.asked());
   return {window.first, window.last + session.steps_in(session.options.aftermath_s)};
-}
-
-Hold draft_for_screenshot(const SpooledMark& mark, const Piece& screenshot) {
-  return addition(mark, {screenshot}, [](const Piece&) { return true; });
 }
 
 std::optional<Hold> draft_follow_up(Hold::Purpose purpose, const LiveSession& session,

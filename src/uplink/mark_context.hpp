@@ -7,6 +7,7 @@
 #include "uplink/checkpointer.hpp"
 #include "uplink/hold_queue.hpp"
 #include "uplink/log_writer.hpp"
+#include "uplink/streams.hpp"
 
 namespace tickrec::uplink {
 

@@ -5,8 +5,9 @@
 #include "base/log.hpp"
 #include "format/log.hpp"
 #include "uplink/follow_ups.hpp"
+#include "uplink/mark_answers.hpp"
+#include "uplink/recall.hpp"
 #include "uplink/saved_answers.hpp"
-#include "uplink/verification.hpp"
 
 namespace tickrec::uplink {
 namespace {
@@ -18,8 +19,6 @@ using Result = protocol::HoldResult;
 
 // A press that takes this long is logged, with where its time went.
 constexpr os::Duration kSlowAnswer = 500ms;
-// A tester is waiting, so a window is shortened rather than wait longer for its oldest part.
-constexpr os::Duration kRecallWait = 1s;
 // Nobody waits for this: the press has its answer, and a re-run can do without the shortcut.
 constexpr os::Duration kLateShortcutWait = 10s;
 // A press that takes longer is probably cut off, and gains nothing if others pause for it.
@@ -28,20 +27,6 @@ constexpr os::Duration kLongestAwaited = 10s;
 constexpr os::Duration kRunInterval = 1s;
 // Clients upload their frames every two seconds.
 constexpr os::Duration kClientDelay = 4s;
-// As many as a room can have presses pending.
-constexpr size_t kMaxQueuedClientHolds = 1024;
-
-const char* word_for(const Result& refusal) {
-  if (refusal.only_past_limit) return "flooding";
-  if (refusal.only_uneven) return "shares_uneven";
-  if (refusal.answer == Result::Answer::kShareFull) return "share_full";
-  return refusal.answer == Result::Answer::kDenied ? "denied" : "released";
-}
-
-// Several screenshots may have the same bytes.
-std::string name_of(const Piece& piece) {
-  return fmt::format("{} {} {}", piece.client(), piece.steps().first(), piece.objects(0));
-}
 
 }  // namespace
 
@@ -56,10 +41,10 @@ MarkJob::MarkJob(MarkContext& context, SpooledMark record)
 }
 
 os::Task<> MarkJob::run() {
-  if (record_.answer().empty()) co_await acknowledge();
+  if (phase() == MarkPhase::kSaving) co_await acknowledge();
   send_answer();
-  while (!record_.holders().empty() && record_.follow_ups_done() < kFollowUps.size()) {
-    co_await follow_up(kFollowUps.at(record_.follow_ups_done()));
+  while (!put_off_by_ && phase() != MarkPhase::kDone) {
+    co_await follow_up();
     record_.clear_attempt();
     record_.set_follow_ups_done(record_.follow_ups_done() + 1);
     attempts_.save();
@@ -76,19 +61,18 @@ bool MarkJob::has_waited(os::Duration time) const {
 }
 
 bool MarkJob::is_awaited() const {
-  return record_.follow_ups_done() == 0 && session_.now() < started_ + kLongestAwaited;
+  return phase() <= MarkPhase::kShortcut && session_.now() < started_ + kLongestAwaited;
 }
 
 void MarkJob::send_answer() const {
-  if (!record_.answer().empty())
-    session_.room.answer(id(), shared_memory::decode_answer(record_.answer()));
+  if (is_answered()) session_.room.answer(id(), shared_memory::decode_answer(record_.answer()));
 }
 
 void MarkJob::add_wants(Wants& wants) const {
-  if (record_.answer().empty()) wants.from = std::min(wants.from, Step(record_.asked().first()));
-  if (record_.has_shortcut() && record_.follow_ups_done() == 0)
-    wants.shortcuts.emplace(record_.shortcut().steps().first());
-  if (late_shortcut_ && record_.follow_ups_done() == 0) wants.shortcuts.emplace(*late_shortcut_);
+  if (phase() > MarkPhase::kShortcut) return;
+  if (phase() == MarkPhase::kSaving) wants.from = std::min(wants.from, asked().first);
+  if (record_.has_shortcut()) wants.shortcuts.emplace(record_.shortcut().steps().first());
+  if (late_shortcut_) wants.shortcuts.emplace(*late_shortcut_);
 }
 
 // ---- The first hold ----
@@ -103,7 +87,9 @@ os::Task<> MarkJob::acknowledge() {
   const Attempts::Draft draft = [this] { return draft_window(); };
   const std::optional<Result> result =
       co_await context_.holds.pass(Hold::WINDOW, attempts_.settle(Hold::WINDOW, draft));
-  shared_memory::Answer answer = answer_for(result);
+  shared_memory::Answer answer =
+      result ? answer_for(record_, *result)
+             : answer_for_missing_step(record_, reason_for(plan()), plan().shortfall);
   const bool is_released = result && result->answer == Result::Answer::kEnded;
   if (result && result->held()) {
     remember_saved(session_.spool, id(), answer);
@@ -117,8 +103,6 @@ os::Task<> MarkJob::acknowledge() {
     put_off_by_ = std::move(answer);
     co_return;
   }
-  if (const std::string& why = record_.mark().obstacle(); !why.empty() && answer.holders.empty())
-    answer.text = fmt::format("this room cannot be re-run: {}. Besides, {}", why, answer.text);
   record_.set_answer(shared_memory::encode(answer));
   for (const os::Address& holder : answer.holders) record_.add_holders(holder);
   if (result) record_.set_share_used(result->share_used);
@@ -169,40 +153,13 @@ os::Task<> MarkJob::recall_distant_past() {
   const bool remembers_all =
       !runs.empty() && Step(runs.front().steps().first()) <= session_.first_step();
   if (remembers_all || plan().whole()) co_return;
-  const Recall take = [this](const protocol::ListPieces::Reply& listed) {
+  const TakeRecalled take = [this](const protocol::ListPieces::Reply& listed) {
     for (const Piece& piece : listed.pieces()) {
       if (piece.kind() == Piece::LOG || piece.kind() == Piece::BASE) recalled_.push_back(piece);
     }
     return plan().whole();
   };
-  co_await recall(take);
-}
-
-// Each is on one recorder, so all are heard out.
-os::Task<> MarkJob::recall_uploads() {
-  if (!context_.history.has_forgotten_uploads_from(asked().first)) co_return;
-  const Recall take = [this](const protocol::ListPieces::Reply& listed) {
-    for (const Piece& piece : listed.pieces()) {
-      if (piece.kind() == Piece::FRAMES || piece.kind() == Piece::SCREENSHOT)
-        recalled_uploads_.emplace(name_of(piece), piece);
-    }
-    return false;
-  };
-  co_await recall(take);
-}
-
-os::Task<> MarkJob::recall(Recall take) {
-  protocol::ListPieces request;
-  request.set_session(session_.info.id());
-  request.set_session_key(session_.key());
-  // A hang that was put off for hours has its aftermath that far back too.
-  *request.mutable_steps() = format::to_steps(with_aftermath(session_, record_));
-  os::Group<os::Address, protocol::ListPieces::Reply> calls(session_.loop());
-  for (const os::Address& to : context_.pool.used())
-    calls.add(to, protocol::call(session_.host, to, request, kRecallWait));
-  while (auto listed = co_await calls.next()) {
-    if (listed->outcome && take(*listed->outcome)) break;
-  }
+  co_await recall(context_, record_, take);
 }
 
 os::Task<> MarkJob::find_shortcut(os::Duration wait) {
@@ -211,7 +168,7 @@ os::Task<> MarkJob::find_shortcut(os::Duration wait) {
   const Checkpointer::Shortcut shortcut = co_await context_.checkpointer.shortcut_for(
       window.runnable->first, *window.base, session_.now() + wait);
   late_shortcut_ = shortcut.late;
-  if (shortcut.late && record_.answer().empty()) {
+  if (shortcut.late && phase() == MarkPhase::kSaving) {
     stand_in_ = context_.checkpointer.waypoint_for(window.runnable->first, *window.base);
   } else if (shortcut.piece) {
     *record_.mutable_shortcut() = *shortcut.piece;
@@ -245,78 +202,34 @@ std::string MarkJob::reason_for(const format::WindowPlan& window) const {
   return window.evicted || attempts_.anything_gone() ? "evicted" : "gap";
 }
 
-shared_memory::Answer MarkJob::answer_for(const std::optional<Result>& result) const {
-  if (!result) {
-    const format::WindowPlan window = plan();
-    return {.reason = reason_for(window),
-            .text = fmt::format("step {} cannot be re-run, so it was not saved: {}", step(),
-                                window.shortfall)};
-  }
-  if (result->answer == Result::Answer::kShareFull && record_.share_percent() > 0) {
-    return {
-        .reason = word_for(*result),
-        .text = fmt::format(
-            "you have pressed very often, and on many recorders the share of storage for marks is "
-            "over {}% full, so the rest is kept for other testers. List marks with `tickrec "
-            "marks`, free some of yours with `tickrec release`, and try again",
-            record_.share_percent())};
-  }
-  if (!result->held()) return {.reason = word_for(*result), .text = result->problem};
-  TICKREC_ASSERT(record_.has_attempt() && !result->holders.empty());
-  const Hold& hold = record_.attempt();
-  shared_memory::Answer answer{.outcome = hold.shortened().empty()
-                                              ? shared_memory::Answer::Outcome::kSaved
-                                              : shared_memory::Answer::Outcome::kShortened,
-                               .steps = format::to_range(hold.steps()),
-                               .reason = record_.shortened_by(),
-                               .text = hold.shortened()};
-  for (const RecorderInfo& holder : result->holders) answer.holders.push_back(holder.address());
-  tell_of_verification(answer, result->build_has_diverged);
-  return answer;
-}
-
 // ---- The holds that follow ----
 
-os::Task<> MarkJob::follow_up(Hold::Purpose purpose) {
-  if (purpose == Hold::SHORTCUT) {
-    co_await find_shortcut(kLateShortcutWait);
-  } else if (is_at_late_screenshots(record_)) {
-    if (record_.late_screenshots().empty() && record_.tester_late_from() == 0) co_return;
-    co_await uploads_.wait_for_late_ones();
-    if (record_.late_screenshots().empty()) co_return;
-  } else {
-    if (purpose == Hold::AFTERMATH) co_await hold_own_screenshot();
-    co_await wait_for_aftermath();
-  }
-  os::Task<> holding = purpose == Hold::CLIENTS ? hold_clients() : settle_follow_up(purpose);
-  co_await holding;
+os::Task<> MarkJob::follow_up() {
+  if (phase() == MarkPhase::kShortcut) return hold_shortcut();
+  if (phase() == MarkPhase::kAftermath) return hold_aftermath();
+  if (phase() == MarkPhase::kLeadUp) return hold(Hold::LEAD_UP);
+  if (phase() == MarkPhase::kUploads) return uploads_.hold_all_so_far();
+  TICKREC_ASSERT(phase() == MarkPhase::kLateUploads);
+  return uploads_.hold_late_ones();
 }
 
-os::Task<> MarkJob::hold_clients() {
-  if (!is_at_late_screenshots(record_)) co_await recall_uploads();
-  std::deque<MarkId>& queue = context_.clients_queue;
-  if (queue.size() >= kMaxQueuedClientHolds) {
-    log::warning("mark keeps no frames or screenshots", "mark", id(), "why",
-                 "too many are waiting");
-    co_return;
-  }
-  queue.push_back(id());
-  while (queue.front() != id()) co_await context_.clients_queue_moved.wait();
-  if (!is_at_late_screenshots(record_)) uploads_.note_those_to_come();
-  co_await settle_follow_up(Hold::CLIENTS);
-  uploads_.note_those_out_of_reach();
-  queue.pop_front();
-  context_.clients_queue_moved.notify();
+os::Task<> MarkJob::hold_shortcut() {
+  co_await find_shortcut(kLateShortcutWait);
+  co_await hold(Hold::SHORTCUT);
 }
 
-os::Task<> MarkJob::settle_follow_up(Hold::Purpose purpose) {
+os::Task<> MarkJob::hold_aftermath() {
+  const auto is_played = [this] { return has_aftermath(); };
+  co_await uploads_.hold_own_screenshot(is_played);
+  while (!is_played()) co_await context_.history.grew().wait_for(1s);
+  co_await hold(Hold::AFTERMATH);
+}
+
+os::Task<> MarkJob::hold(Hold::Purpose purpose) {
   const Attempts::Draft draft = [this, purpose] {
-    if (purpose == Hold::CLIENTS) uploads_.report_what_is_out_of_reach();
     return draft_follow_up(purpose, session_, record_, surviving_pieces());
   };
-  const std::optional<Result> result =
-      co_await context_.holds.pass(purpose, attempts_.settle(purpose, draft));
-  if (result && result->answer == Result::Answer::kEnded) record_.clear_holders();
+  co_await context_.holds.pass(purpose, attempts_.settle(purpose, draft));
 }
 
 bool MarkJob::has_aftermath() const {
@@ -327,26 +240,6 @@ bool MarkJob::has_aftermath() const {
          (context_.history.has_logged(last) && session_.now() >= started_ + kClientDelay);
 }
 
-os::Task<> MarkJob::wait_for_aftermath() {
-  while (!has_aftermath()) co_await context_.history.grew().wait_for(1s);
-}
-
-// Only this uplink can hold it, and its machine may not outlast the aftermath.
-os::Task<> MarkJob::hold_own_screenshot() {
-  while (!record_.has_attempt() && !has_aftermath() && !uploads_.own_screenshot())
-    co_await context_.history.grew().wait_for(1s);
-  if (record_.has_attempt() ? record_.attempt().purpose() != Hold::CLIENTS : has_aftermath())
-    co_return;
-  const Attempts::Draft draft = [this]() -> std::optional<Hold> {
-    const std::optional<Piece> screenshot = uploads_.own_screenshot();
-    if (!screenshot) return std::nullopt;
-    return draft_for_screenshot(record_, *screenshot);
-  };
-  co_await context_.holds.pass(Hold::CLIENTS, attempts_.settle(Hold::CLIENTS, draft));
-  record_.clear_attempt();
-  attempts_.save();
-}
-
 // ---- What the holds are made from ----
 
 std::vector<Piece> MarkJob::surviving_pieces() const {
@@ -354,15 +247,7 @@ std::vector<Piece> MarkJob::surviving_pieces() const {
   pieces.insert(pieces.end(), recalled_.begin(), recalled_.end());
   if (!record_.unfinished_run().empty())
     pieces.push_back(format::pack_run(format::decode_run(record_.unfinished_run())).piece);
-  if (!record_.answer().empty()) {
-    if (record_.has_shortcut()) pieces.push_back(record_.shortcut());
-    for (Piece& piece :
-         context_.history.pieces({Piece::FRAMES, Piece::SCREENSHOT, Piece::REPORT})) {
-      if (recalled_uploads_.empty() || !recalled_uploads_.contains(name_of(piece)))
-        pieces.push_back(std::move(piece));
-    }
-    for (const auto& [name, piece] : recalled_uploads_) pieces.push_back(piece);
-  }
+  if (is_answered() && record_.has_shortcut()) pieces.push_back(record_.shortcut());
   std::erase_if(pieces, [&](const Piece& piece) { return attempts_.is_gone(piece); });
   return pieces;
 }

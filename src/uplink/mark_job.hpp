@@ -1,5 +1,6 @@
 #pragma once
 
+#include "uplink/mark_phase.hpp"
 #include "uplink/mark_uploads.hpp"
 #include "uplink/retention.hpp"
 
@@ -15,7 +16,8 @@ class MarkJob {
   os::Task<> run();
   Step step() const { return Step(record_.mark().step()); }
   StepRange asked() const { return format::to_range(record_.asked()); }
-  bool is_answered() const { return !record_.answer().empty(); }
+  MarkPhase phase() const { return phase_of(record_); }
+  bool is_answered() const { return phase() != MarkPhase::kSaving; }
   // A refusal that may pass, and that nobody was left to hear. The mark then stays unanswered, to
   // be tried again.
   const std::optional<shared_memory::Answer>& put_off_by() const { return put_off_by_; }
@@ -28,26 +30,20 @@ class MarkJob {
   void add_wants(Wants& wants) const;
 
  private:
-  // Is given what a recorder has of the mark's steps, and says whether that is enough.
-  using Recall = std::function<bool(const protocol::ListPieces::Reply&)>;
-
   os::Task<> acknowledge();
   bool must_put_off(const protocol::HoldResult& result) const;
   os::Task<> wait_for_history();
   os::Task<> recall_distant_past();
-  os::Task<> recall_uploads();
-  os::Task<> recall(Recall take);
   os::Task<> find_shortcut(os::Duration wait);
   std::optional<format::Hold> draft_window();
   std::string reason_for(const format::WindowPlan& window) const;
-  shared_memory::Answer answer_for(const std::optional<protocol::HoldResult>& result) const;
 
-  os::Task<> follow_up(format::Hold::Purpose purpose);
-  os::Task<> hold_clients();
-  os::Task<> settle_follow_up(format::Hold::Purpose purpose);
+  // That of the phase.
+  os::Task<> follow_up();
+  os::Task<> hold_shortcut();
+  os::Task<> hold_aftermath();
+  os::Task<> hold(format::Hold::Purpose purpose);
   bool has_aftermath() const;
-  os::Task<> wait_for_aftermath();
-  os::Task<> hold_own_screenshot();
 
   std::vector<format::Piece> surviving_pieces() const;
   format::WindowPlan plan() const;
@@ -64,7 +60,6 @@ class MarkJob {
   std::optional<Step> late_shortcut_;      // One that the answer did not wait for.
   std::optional<format::Piece> stand_in_;  // For a re-run that cannot wait for it either.
   std::vector<format::Piece> recalled_;  // From the recorders, for a window older than the history.
-  std::map<std::string, format::Piece> recalled_uploads_;
 };
 
 }  // namespace tickrec::uplink

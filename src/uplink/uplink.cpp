@@ -134,6 +134,7 @@ class Uplink::Parts {
   os::Task<bool> finished() {
     co_await room_ended();
     session_.closing = true;
+    marks_.polled.notify();
     history_.grew().notify();
     const os::Time start = session_.now();
     os::Time deadline = start + session_.options.linger;

@@ -493,6 +493,23 @@ TEST_F(Streaming, AMarkKeepsItsOwnScreenshotThoughNotEvenItsAnnouncementCameInTi
   EXPECT_EQ(sizes_of_held_screenshots(), std::multiset<uint64_t>{12'345});
 }
 
+TEST_F(Streaming, AMarkKeepsOtherPlayersLateScreenshotsAsTheyCome) {
+  room.clients_with_tickets = {1, 7};
+  start_all();
+  play(5s);
+  const Step pressed = room.step();
+  room.press(pressed, 0, "", 1);
+  play(30s);
+  offer_screenshot(100, ClientSink::Importance::kRoutine, pressed);
+  play(5s);
+  EXPECT_EQ(sizes_of_held_screenshots(), std::multiset<uint64_t>{100});
+  play(60s);
+  offer_screenshot(200, ClientSink::Importance::kRoutine, pressed - 1);
+  start_uplink();
+  play(5s);
+  EXPECT_EQ(sizes_of_held_screenshots(), (std::multiset<uint64_t>{100, 200}));
+}
+
 TEST_F(Streaming, AMarkKeepsItsOwnScreenshotThoughItsMachineIsLostBeforeTheAftermath) {
   start_all();
   play(5s);

@@ -92,6 +92,7 @@ class FakeRoom::Feed : public shared_memory::RoomFeed {
 
   std::string intake_address() const override { return ""; }
   void set_intake_address(std::string_view /*address*/) override {}
+  bool has_given_tickets() const override { return !room_.clients_with_tickets.empty(); }
   std::optional<shared_memory::ClientKey> client_key(uint32_t client) const override {
     if (!room_.clients_with_tickets.contains(client)) return {};
     return shared_memory::ClientKey{};

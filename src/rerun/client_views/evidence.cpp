@@ -12,7 +12,7 @@ namespace {
 using format::Piece;
 
 // How far from a step its inputs, messages and screenshots are looked for.
-constexpr uint64_t kReachSteps = 300;
+constexpr uint64_t kReachSteps = rerun::kShownReachSteps;
 
 // Each once, though several holds and recorders may list it.
 std::vector<Piece> pieces_of(rerun::Recording& recording, Piece::Kind kind, StepRange steps) {

@@ -10,6 +10,9 @@
 
 namespace tickrec::rerun {
 
+// What the clients saw at a step is told from their uploads this far around it.
+constexpr uint64_t kShownReachSteps = 300;
+
 // The steps that a user asked for.
 struct StepChoice {
   std::optional<uint64_t> step;

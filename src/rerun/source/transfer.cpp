@@ -1,6 +1,7 @@
 #include "rerun/source/transfer.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "base/files.hpp"
 #include "base/log.hpp"
@@ -11,6 +12,7 @@ namespace tickrec::rerun {
 namespace {
 
 using format::Hold;
+using format::Piece;
 
 bool is_window(const Hold& hold) { return format::is_window(hold.purpose()); }
 
@@ -30,9 +32,62 @@ std::vector<Hold> holds_to_move(const Recording& recording, Extent extent) {
   return holds;
 }
 
-uint64_t write_archive(Recording& recording, const std::vector<Hold>& holds, OutputFile& file) {
-  format::ArchiveWriter archive([&](uint64_t /*offset*/, BytesView bytes) { file.write(bytes); },
-                                format::ArchiveKind::kExport, recording.session());
+// Those of `pieces` that none of the mark's holds has, each once.
+std::vector<Piece> unheld(const Recording& recording, std::vector<Piece> pieces) {
+  std::set<Bytes> known;
+  for (const Hold& hold : recording.holds()) {
+    for (const Piece& piece : hold.pieces()) known.insert(piece.SerializeAsString());
+  }
+  std::erase_if(
+      pieces, [&](const Piece& piece) { return !known.insert(piece.SerializeAsString()).second; });
+  return pieces;
+}
+
+StepRange shown_steps(const Recording& recording) {
+  const StepRange window = recording.window();
+  return {window.first - kShownReachSteps, window.last + kShownReachSteps};
+}
+
+// They are held only after the aftermath, and only if the share has room.
+std::vector<Piece> unheld_uploads(Recording& recording) {
+  const StepRange steps = shown_steps(recording);
+  std::vector<Piece> pieces = recording.pieces_around(steps);
+  std::erase_if(pieces, [&](const Piece& piece) {
+    const Piece::Kind kind = piece.kind();
+    return (kind != Piece::SCREENSHOT && kind != Piece::FRAMES && kind != Piece::REPORT) ||
+           !format::to_range(piece.steps()).overlaps(steps);
+  });
+  return unheld(recording, std::move(pieces));
+}
+
+// Returns how many were left out, since some object of theirs is out of reach.
+size_t add_pieces(format::ArchiveWriter& archive, Recording& recording,
+                  const std::vector<Piece>& pieces) {
+  std::vector<protocol::Wanted> wanted;
+  for (const Piece& piece : pieces) protocol::want(wanted, piece);
+  std::erase_if(wanted, [&](const protocol::Wanted& object) { return archive.has(object.id); });
+  recording.fetch(wanted, [&](const format::Object& object) { archive.add(object); }, {});
+  size_t left_out = 0;
+  for (const Piece& piece : pieces) {
+    const auto is_there = [&](const Bytes& id) { return archive.has(ObjectId(id)); };
+    if (std::ranges::all_of(piece.objects(), is_there)) {
+      archive.add(piece);
+    } else {
+      ++left_out;
+    }
+  }
+  return left_out;
+}
+
+// A patch of another layout is played from there. Returns whether the archive then has it all.
+bool add_start(format::ArchiveWriter& archive, Recording& recording) {
+  const StepRange steps{Step(recording.session().first_step()), recording.window().last};
+  const format::WindowPlan plan = format::plan_window(recording.pieces_around(steps), steps);
+  return plan.whole() && add_pieces(archive, recording, unheld(recording, plan.pieces())) == 0;
+}
+
+void add_holds(format::ArchiveWriter& archive, Recording& recording,
+               const std::vector<Hold>& holds) {
   for (const Hold& hold : holds) {
     std::vector<protocol::Wanted> wanted;
     for (const format::Piece& piece : hold.pieces()) protocol::want(wanted, piece);
@@ -49,10 +104,16 @@ uint64_t write_archive(Recording& recording, const std::vector<Hold>& holds, Out
       log::warning("the export goes without its nearest checkpoint", "why", error.what());
     }
   }
-  for (const format::Fact& fact : recording.facts()) archive.add(fact);
-  archive.finish();
-  file.finish();
-  return archive.size();
+}
+
+std::vector<Hold> holds_to_import(FileRecording& file) {
+  std::vector<Hold> holds = holds_to_move(file, Extent::kEverything);
+  const std::vector<Piece> uploads = unheld_uploads(file);
+  if (std::ranges::count(uploads, Piece::REPORT, &Piece::kind) == std::ssize(uploads)) return holds;
+  Hold& hold = holds.emplace_back(Hold(holds.front()));
+  hold.set_purpose(Hold::CLIENTS);
+  hold.mutable_pieces()->Assign(uploads.begin(), uploads.end());
+  return holds;
 }
 
 os::Task<std::vector<Bytes>> read_objects(const format::Archive& archive,
@@ -80,10 +141,23 @@ void restore_edits(std::vector<format::Fact> facts, const MarkId& mark, const Cl
 
 }  // namespace
 
-uint64_t export_mark(Recording& recording, Extent extent, const std::filesystem::path& path) {
+Exported export_mark(Recording& recording, Extent extent, const std::filesystem::path& path) {
   const std::vector<Hold> holds = holds_to_move(recording, extent);
   OutputFile file(path, 0600);
-  return write_archive(recording, holds, file);
+  format::ArchiveWriter archive([&](uint64_t /*offset*/, BytesView bytes) { file.write(bytes); },
+                                format::ArchiveKind::kExport, recording.session());
+  add_holds(archive, recording, holds);
+  Exported exported;
+  if (extent == Extent::kEverything) {
+    recording.want_every_piece();
+    exported.missing_uploads = add_pieces(archive, recording, unheld_uploads(recording));
+    exported.has_start = add_start(archive, recording);
+  }
+  for (const format::Fact& fact : recording.facts()) archive.add(fact);
+  archive.finish();
+  file.finish();
+  exported.bytes = archive.size();
+  return exported;
 }
 
 Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copies) {
@@ -95,7 +169,7 @@ Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copie
   protocol::HoldOrder order{.copies = copies,
                             .more = protocol::placed_by(cluster.gateways, file.session())};
   std::vector<Hold> held;
-  for (Hold& hold : holds_to_move(file, Extent::kEverything)) {
+  for (Hold& hold : holds_to_import(file)) {
     hold.mutable_mark()->set_id(imported.mark.bytes());
     hold.mutable_mark()->clear_salt();
     if (hold.mark().origin() == format::MarkInfo::HANG) hold.mutable_mark()->set_was_a_hang(true);

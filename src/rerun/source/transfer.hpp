@@ -8,8 +8,14 @@ namespace tickrec::rerun {
 
 enum class Extent : uint8_t { kWindow, kEverything };
 
-// Writes the recording's mark to `path`, which appears only once it is whole. Returns its size.
-uint64_t export_mark(Recording& recording, Extent extent, const std::filesystem::path& path);
+struct Exported {
+  uint64_t bytes = 0;
+  bool has_start = false;        // Of kEverything: it plays from the session's first step.
+  uint64_t missing_uploads = 0;  // Screenshots and frames that are listed, but were out of reach.
+};
+// Writes the recording's mark to `path`, which appears only once it is whole. kEverything is also
+// what no hold has, as far as it is still kept: all that the mark shows, and the session's start.
+Exported export_mark(Recording& recording, Extent extent, const std::filesystem::path& path);
 
 struct Imported {
   MarkId mark;                        // A new id: the old one may have been released for good.

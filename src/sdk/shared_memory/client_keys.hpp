@@ -15,6 +15,7 @@ class ClientKeys {
   // A client that asks again gets the key it had.
   ClientKey issue(uint32_t client);
   std::optional<ClientKey> find(uint32_t client) const;
+  bool empty() const { return clients_ == 0; }
 
  private:
   struct Entry {

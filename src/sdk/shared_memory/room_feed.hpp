@@ -104,6 +104,7 @@ class RoomFeed {
   virtual void set_intake_address(std::string_view address) = 0;
   // The key in the ticket that the room gave to `client`, if it gave one.
   virtual std::optional<ClientKey> client_key(uint32_t client) const = 0;
+  virtual bool has_given_tickets() const { return false; }
 };
 
 }  // namespace tickrec::shared_memory

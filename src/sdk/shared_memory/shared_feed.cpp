@@ -174,6 +174,7 @@ class Feed final : public SharedFeed {
   std::optional<ClientKey> client_key(uint32_t client) const override {
     return shared_.client_keys.find(client);
   }
+  bool has_given_tickets() const override { return !shared_.client_keys.empty(); }
 
  private:
   // kRunning while the room may yet write something.

@@ -1,0 +1,24 @@
+#include "uplink/recall.hpp"
+
+#include "uplink/follow_ups.hpp"
+
+namespace tickrec::uplink {
+
+os::Task<> recall(MarkContext& context, const SpooledMark& mark, TakeRecalled take) {
+  // A tester is waiting, so a window is shortened rather than wait longer for its oldest part.
+  constexpr os::Duration kWait = std::chrono::seconds(1);
+  const LiveSession& session = context.session;
+  protocol::ListPieces request;
+  request.set_session(session.info.id());
+  request.set_session_key(session.key());
+  // A hang that was put off for hours has its aftermath that far back too.
+  *request.mutable_steps() = format::to_steps(with_aftermath(session, mark));
+  os::Group<os::Address, protocol::ListPieces::Reply> calls(session.loop());
+  for (const os::Address& to : context.pool.used())
+    calls.add(to, protocol::call(session.host, to, request, kWait));
+  while (auto listed = co_await calls.next()) {
+    if (listed->outcome && take(*listed->outcome)) break;
+  }
+}
+
+}  // namespace tickrec::uplink
