@@ -53,6 +53,7 @@ struct RunRecorder {
          .uplinks_cache = protocol::uplinks_cache(settings.cache),
          .budget_bytes = settings.budget_bytes,
          .mark_share = settings.mark_share,
+         .start_share = settings.start_share,
          .copies = settings.copies},
         gatekeeper);
     std::optional<http::Site> site;

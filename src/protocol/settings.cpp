@@ -86,7 +86,7 @@ struct Key {
 constexpr bool kServers = true;
 
 // clang-format off
-const std::array<Key, 18> kKeys{{
+const std::array<Key, 19> kKeys{{
     {{"gateways", "HOST:PORT of one or more gateways"},
      [](Settings& s, Text t) { s.gateways = addresses(t); }, Form::kList},
     {{"recorders", "HOST:PORT of a few recorders, through which marks and the rest are found"},
@@ -122,6 +122,8 @@ const std::array<Key, 18> kKeys{{
      [](Settings& s, Text t) { s.budget_bytes = parse_size(t); }},
     {{"mark_share", "Part of the budget that marks may fill (default: 0.5)", kServers},
      [](Settings& s, Text t) { s.mark_share = number(t, 0.0, 1.0); }},
+    {{"start_share", "Part of the unused share for marked sessions' starts (default: 1)", kServers},
+     [](Settings& s, Text t) { s.start_share = number(t, 0.0, 1.0); }},
     {{"log_level", "debug, info, warning, error or off (default: info)"},
      [](Settings& /*s*/, Text t) { set_log_level(t); }},
 }};

@@ -31,6 +31,7 @@ struct Settings {
   std::filesystem::path unsent;  // Where a machine's uplinks keep what they could not send.
   uint64_t budget_bytes = 10'000'000'000;
   double mark_share = 0.5;
+  double start_share = 1;
 
   // The text of each key that was given, wherever that was, with its paths made absolute.
   std::map<std::string, std::string> given;

@@ -169,6 +169,7 @@ class Recorder::Service {
     co_await identity_.save();
     store_.emplace(data_host_, options_.data, options_.budget_bytes, options_.mark_share,
                    options_.tombstone_recency);
+    store_->reclaimer.set_start_share(options_.start_share);
     co_await store_->open();
   }
 

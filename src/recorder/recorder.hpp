@@ -23,6 +23,7 @@ struct RecorderOptions {
   os::Path uplinks_cache;  // As this machine's uplinks have it. May be empty.
   uint64_t budget_bytes = 0;
   double mark_share = 0.5;
+  double start_share = 1;  // Of what marks leave of their share, for marked sessions' starts.
   unsigned copies = 3;
   os::Duration tombstone_recency = protocol::kTombstoneRecency;  // As the gateways'. For tests.
   // Up to this many recorders, a look-up asks them all, and no registrars are needed.

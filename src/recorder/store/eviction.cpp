@@ -20,6 +20,7 @@ struct Victim {
   SessionId session;
   std::optional<std::pair<Piece::Kind, ShelfKey>> piece;
   std::optional<Step> before;
+  bool may_spare_start = false;
 
   auto operator<=>(const Victim&) const = default;
 };
@@ -43,19 +44,19 @@ std::optional<Victim> oldest_extra(const SessionId& id, const StoredSession& ses
 
 int64_t oldest_arrival(const StoredSession& session) {
   for (const Piece::Kind kind : {Piece::LOG, Piece::BASE, Piece::BUILD}) {
-    if (!session.shelf(kind).empty()) return session.shelf(kind).begin()->second.arrived_unix_ms;
+    if (const auto pieces = session.after_start(kind)) return pieces.front().second.arrived_unix_ms;
   }
   return 0;
 }
 
 // The first base that some log or another base comes before.
 std::optional<Step> next_start(const StoredSession& session) {
-  const StoredSession::Shelf& bases = session.shelf(Piece::BASE);
-  const StoredSession::Shelf& log = session.shelf(Piece::LOG);
+  const auto bases = session.after_start(Piece::BASE);
+  const auto log = session.after_start(Piece::LOG);
   if (bases.empty()) return std::nullopt;
   const Step first = bases.begin()->first.first;
   if (!log.empty() && log.begin()->first.last < first) return first;
-  const auto second = bases.lower_bound({first + 1});
+  const auto second = session.shelf(Piece::BASE).lower_bound({first + 1});
   return second == bases.end() ? std::nullopt : std::optional(second->first.first);
 }
 
@@ -65,14 +66,43 @@ std::optional<Victim> log_before(Step step, const SessionId& id, const StoredSes
   return Victim{oldest_arrival(session), id, std::nullopt, step};
 }
 
-std::optional<Victim> oldest_log(const SessionId& id, const StoredSession& session) {
+std::optional<Victim> start_of(const SessionId& id, const StoredSession& session) {
+  if (session.start_end() == Step()) return std::nullopt;
+  const StoredSession::Shelf& log = session.shelf(Piece::LOG);
+  return Victim{log.empty() ? 0 : log.begin()->second.arrived_unix_ms, id, std::nullopt,
+                session.start_end()};
+}
+
+// The last of the session's marks here that its history leads to from its first step.
+std::optional<Step> last_marked_step(const StoredSession& session, const Holds& holds) {
+  const std::vector<const Copy*> copies = holds.of_session(session.id());
+  const StoredSession::Shelf& bases = session.shelf(Piece::BASE);
+  if (copies.empty() || bases.empty()) return std::nullopt;
+  const Step first(session.info().first_step());
+  if (bases.begin()->first.first != first) return std::nullopt;
+  const StepSet kept = session.coverage().restorable();
+  std::optional<Step> last;
+  for (const Copy* copy : copies) {
+    if (copy->follows_up()) continue;
+    const Step marked(format::parse<format::Hold>(copy->summary, "a hold").mark().step());
+    if (marked > last.value_or(first) && kept.covers({first, marked})) last = marked;
+  }
+  return last;
+}
+
+std::optional<Victim> oldest_log(const SessionId& id, const StoredSession& session,
+                                 const Holds& holds) {
+  if (session.start_end() != Step()) {
+    if (!holds.by_session().contains(id)) return start_of(id, session);
+    if (session.after_start(Piece::BASE).empty()) return std::nullopt;
+  }
   const std::optional<Step> start = next_start(session);
   if (session.live) {
     const Step needed = std::min(window_start(session), session.press_base);
     if (session.shelf(Piece::BASE).empty()) return log_before(needed, id, session);
     if (!start || *start > needed) return std::nullopt;
   }
-  return Victim{oldest_arrival(session), id, std::nullopt, start};
+  return Victim{oldest_arrival(session), id, std::nullopt, start, true};
 }
 
 // To take one that a mark holds would free nothing.
@@ -85,14 +115,16 @@ std::optional<Victim> oldest_base(const SessionId& id, const StoredSession& sess
   return std::nullopt;
 }
 
-std::optional<Victim> next_victim(const SessionId& id, const StoredSession& session, Tier tier,
-                                  os::Time now) {
+std::optional<Victim> next_victim(const SessionId& id, const StoredSession& session,
+                                  const Holds& holds, Tier tier, os::Time now) {
   switch (tier) {
     case Tier::kOldExtras:
     case Tier::kRecentExtras:
       return oldest_extra(id, session, tier == Tier::kRecentExtras);
     case Tier::kOldLog:
-      return oldest_log(id, session);
+      return oldest_log(id, session, holds);
+    case Tier::kStarts:
+      return start_of(id, session);
     case Tier::kLaterBases:
     case Tier::kFirstBases:
       return oldest_base(id, session, tier == Tier::kFirstBases);
@@ -105,15 +137,15 @@ std::optional<Victim> next_victim(const SessionId& id, const StoredSession& sess
   return log_before(window_start(session), id, session);
 }
 
-void take(History& history, const Victim& victim) {
+void take(History& history, const Victim& victim, std::optional<Step> marked = {}) {
   StoredSession& session = history.sessions().at(victim.session);
   if (victim.piece && victim.piece->first != Piece::BASE)
     return session.remove(victim.piece->first, victim.piece->second);
   StepSet evicted = session.coverage().restorable();
   if (victim.piece) {
     session.remove(victim.piece->first, victim.piece->second);
-  } else if (victim.before) {
-    session.remove_before(*victim.before);
+  } else if (victim.before || marked) {
+    session.remove_before(victim.before.value_or(Step(UINT64_MAX)), marked);
   } else {
     history.remove(victim.session);
   }
@@ -126,11 +158,11 @@ void take(History& history, const Victim& victim) {
 
 }  // namespace
 
-bool evict(History& history, Changes& changes, Tier tier, os::Time now,
+bool evict(History& history, const Holds& holds, Changes& changes, Tier tier, os::Time now,
            const std::function<bool()>& enough) {
   std::priority_queue<Victim, std::vector<Victim>, std::greater<>> victims;
   const auto consider = [&](const SessionId& id, const StoredSession& session) {
-    if (const auto victim = next_victim(id, session, tier, now)) victims.push(*victim);
+    if (const auto victim = next_victim(id, session, holds, tier, now)) victims.push(*victim);
   };
   for (const auto& [id, session] : history.sessions()) consider(id, session);
 
@@ -138,7 +170,9 @@ bool evict(History& history, Changes& changes, Tier tier, os::Time now,
   while (!victims.empty() && !enough()) {
     const Victim victim = victims.top();
     victims.pop();
-    take(history, victim);
+    take(history, victim,
+         victim.may_spare_start ? last_marked_step(*history.find(victim.session), holds)
+                                : std::nullopt);
     if (tier == Tier::kOldLog) history.note_evicted_until(victim.arrived_unix_ms);
     took = true;
     changes.session_changed(victim.session);
@@ -146,6 +180,23 @@ bool evict(History& history, Changes& changes, Tier tier, os::Time now,
       consider(victim.session, *session);
   }
   return took;
+}
+
+bool limit_starts(History& history, Changes& changes, uint64_t bytes) {
+  std::vector<Victim> victims;
+  uint64_t kept_bytes = 0;
+  for (const auto& [id, session] : history.sessions()) {
+    if (const auto victim = start_of(id, session)) victims.push_back(*victim);
+    kept_bytes += session.start_bytes();
+  }
+  if (kept_bytes <= bytes) return false;
+  std::ranges::sort(victims, std::greater<>());
+  for (; kept_bytes > bytes; victims.pop_back()) {
+    kept_bytes -= history.find(victims.back().session)->start_bytes();
+    take(history, victims.back());
+    changes.session_changed(victims.back().session);
+  }
+  return true;
 }
 
 }  // namespace tickrec::recorder

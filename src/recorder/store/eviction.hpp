@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "recorder/store/history.hpp"
+#include "recorder/store/holds.hpp"
 
 // What goes when the disk is full. Holds have pins of their own, so nothing here can harm a mark.
 namespace tickrec::recorder {
@@ -11,6 +12,7 @@ namespace tickrec::recorder {
 enum class Tier : uint8_t {
   kOldExtras,  // Screenshots, client frames and shortcuts that no F8 would ask for.
   kOldLog,     // A base with the log that follows it, so that no log is left without its start.
+  kStarts,     // What that spares of a marked session: its first base, and the log up to its marks.
   // The rest go only if live sessions or marks would otherwise be refused.
   kRecentExtras,
   kLaterBases,      // Of live sessions. An earlier base and the log give the same world.
@@ -20,7 +22,9 @@ enum class Tier : uint8_t {
 };
 
 // Evicts from `tier` until it is empty or `enough`. False if there was nothing to take.
-bool evict(History& history, Changes& changes, Tier tier, os::Time now,
+bool evict(History& history, const Holds& holds, Changes& changes, Tier tier, os::Time now,
            const std::function<bool()>& enough);
+// Evicts from kStarts until that takes at most `bytes`. False if it already did.
+bool limit_starts(History& history, Changes& changes, uint64_t bytes);
 
 }  // namespace tickrec::recorder

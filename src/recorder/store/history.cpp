@@ -76,7 +76,7 @@ void History::expire() {
   oldest_log_unix_ms_.reset();
   for (auto entry = sessions_.begin(); entry != sessions_.end();) {
     auto& [id, session] = *entry++;
-    if (const StoredSession::Shelf& log = session.shelf(Piece::LOG); !log.empty()) {
+    if (const auto log = session.after_start(Piece::LOG); !log.empty()) {
       const int64_t arrived = log.begin()->second.arrived_unix_ms;
       oldest_log_unix_ms_ = std::min(oldest_log_unix_ms_.value_or(arrived), arrived);
     }

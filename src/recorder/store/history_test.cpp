@@ -173,6 +173,45 @@ TEST_F(Evicting, LogsTheStepsThatItTakesFromBetweenAMarkAndTheNewerHistory) {
   EXPECT_THAT(*lines, ElementsAre(line(120, 150), line(150, 180)));
 }
 
+// An ended session of three minutes, with a mark at 119 s.
+struct MarkedSession : OneRecorder {
+  MarkedSession() {
+    for (int i = 0; i < 3; ++i) play(room, 30, 400'000);
+    mark = keep_of(room, play(room, 30));
+    mark.mutable_hold()->mutable_mark()->set_step(119 * kSecond);
+    for (int i = 0; i < 2; ++i) play(room, 30);
+    store(machine, room, room.pieces, true);
+    EXPECT_EQ(keep(machine, mark), Keep::Reply::HELD);
+    flood(machine, 20 * kMB);
+  }
+
+  Room room = new_room();
+  Keep mark;
+};
+
+TEST_F(MarkedSession, KeepsItsFirstBaseAndItsLogUpToTheMarkOutsideTheShare) {
+  EXPECT_THAT(kept_on(machine, room), ElementsAre(seconds(0, 120)));
+  machine.restart();
+  flood(machine, 20 * kMB);
+  EXPECT_THAT(kept_on(machine, room), ElementsAre(seconds(0, 120)));
+  const std::vector<Piece> left = pieces_on(machine, room.info.id());
+  EXPECT_EQ(std::ranges::count(left, Piece::BASE, &Piece::kind), 2);
+  EXPECT_TRUE(serves(machine, left));
+  EXPECT_LT(machine.usage().held_bytes(), 100'000U);
+}
+
+TEST_F(MarkedSession, LosesThoseWithItsMark) {
+  ask(machine, release_of(mark));
+  flood(machine, 1 * kMB);
+  EXPECT_THAT(kept_on(machine, room), IsEmpty());
+}
+
+TEST_F(MarkedSession, OrOnceOtherMarksNeedTheRoom) {
+  for (int i = 0; i < 22; ++i) held_on(machine, 200'000);
+  flood(machine, 1 * kMB);
+  EXPECT_THAT(kept_on(machine, room), ElementsAre(seconds(90, 120)));
+}
+
 // Live sessions' first bases fill the disk.
 struct TightDisk : OneRecorder {
   TightDisk() {

@@ -61,12 +61,13 @@ bool slows_a_restart(const Segment& segment) {
 }  // namespace
 
 Reclaimer::Reclaimer(os::Loop& loop, Volume& volume, History& history, const Holds& holds,
-                     Changes& changes)
+                     Changes& changes, std::function<uint64_t()> share_bytes)
     : loop_(loop),
       volume_(volume),
       history_(history),
       holds_(holds),
       changes_(changes),
+      share_bytes_(std::move(share_bytes)),
       budget_(volume.capacity()),
       wanted_(loop),
       progressed_(loop),
@@ -208,7 +209,15 @@ bool Reclaimer::evict_down_to(uint64_t live_bytes, Tier last_tier) {
   bool took = false;
   for (int number = 0; number <= static_cast<int>(last_tier) && !enough(); ++number) {
     const auto tier = static_cast<Tier>(number);
-    if (!evict(history_, changes_, tier, loop_.now(), enough)) continue;
+    const bool took_of_tier = evict(history_, holds_, changes_, tier, loop_.now(), enough);
+    if (tier == Tier::kOldLog) {
+      // Sessions' starts outlast newer history only in what marks leave of their share.
+      const uint64_t unused_bytes = share_bytes_() - std::min(share_bytes_(), holds_.held_bytes());
+      const auto most_bytes =
+          static_cast<uint64_t>(start_share_ * static_cast<double>(unused_bytes));
+      took = limit_starts(history_, changes_, most_bytes) || took;
+    }
+    if (!took_of_tier) continue;
     took = true;
     if (tier == Tier::kLaterBases || tier >= Tier::kFirstBases)
       tight_until_ = loop_.now() + kTightMemory;

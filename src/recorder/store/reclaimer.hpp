@@ -15,7 +15,10 @@ class Reclaimer {
  public:
   enum class Writer : uint8_t { kStream, kHold };
 
-  Reclaimer(os::Loop& loop, Volume& volume, History& history, const Holds& holds, Changes& changes);
+  Reclaimer(os::Loop& loop, Volume& volume, History& history, const Holds& holds, Changes& changes,
+            std::function<uint64_t()> share_bytes);
+  // As in RecorderOptions.
+  void set_start_share(double part) { start_share_ = part; }
   void start() { tasks_.spawn(run()); }
 
   bool has_room(uint64_t bytes, Writer writer) const;
@@ -54,10 +57,12 @@ class Reclaimer {
   History& history_;
   const Holds& holds_;
   Changes& changes_;
+  std::function<uint64_t()> share_bytes_;
   const Budget& budget_;       // The volume's capacity.
   std::set<SegmentId> stuck_;  // There was no room to compact them, since the last rest.
   uint64_t wanted_bytes_ = 0;  // The most that any waiting writer needs.
   uint64_t rests_ = 0;         // How often it has found nothing more to do.
+  double start_share_ = 1;
   uint64_t evicted_bytes_ = 0;
   os::Time refused_ = os::Time::min();
   os::Time tight_until_ = os::Time::min();

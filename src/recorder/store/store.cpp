@@ -71,7 +71,7 @@ Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, doub
       ledger(host, folder, volume, changes),
       holds(host.loop, volume, objects, changes),
       neighbours(host.loop, volume),
-      reclaimer(host.loop, volume, history, holds, changes),
+      reclaimer(host.loop, volume, history, holds, changes, [this] { return share_bytes(); }),
       loop_(host.loop),
       tombstone_recency_(tombstone_recency),
       mark_share_(mark_share),

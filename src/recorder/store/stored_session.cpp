@@ -104,15 +104,34 @@ void StoredSession::remove(Kind kind, const ShelfKey& key) {
   if (kind != Piece::SCREENSHOT && kind != Piece::FRAMES) coverage_.reset();
 }
 
-void StoredSession::remove_before(Step step) {
+void StoredSession::remove_before(Step step, std::optional<Step> marked) {
+  start_end_ = Step();
+  start_bytes_ = 0;
+  if (marked) start_base_ = shelves_[Piece::BASE].begin()->first.first;
   for (int kind = 0; kind < Piece::Kind_ARRAYSIZE; ++kind) {
     if (kind == Piece::BUILD) continue;
     Shelf& shelf = shelves_[kind];
     for (auto piece = shelf.begin(); piece != shelf.end() && piece->first.first < step;) {
+      const StepRange steps = piece->first.steps();
       const bool newest_report = kind == Piece::REPORT && std::next(piece) == shelf.end();
-      piece = piece->first.last < step && !newest_report ? erase(shelf, piece) : std::next(piece);
+      const bool ends_before = steps.last < step && !newest_report;
+      const bool is_spared = marked && ((kind == Piece::LOG && steps.first <= *marked) ||
+                                        (kind == Piece::BASE && steps.first == start_base_));
+      if (ends_before && is_spared) {
+        start_end_ = std::max(start_end_, steps.last + 1);
+        start_bytes_ += piece->second.bytes();
+      }
+      piece = ends_before && !is_spared ? erase(shelf, piece) : std::next(piece);
     }
   }
+}
+
+std::ranges::subrange<StoredSession::Shelf::const_iterator> StoredSession::after_start(
+    Kind kind) const {
+  const Shelf& shelf = shelves_[kind];
+  if (start_end_ == Step() || (kind != Piece::LOG && kind != Piece::BASE))
+    return {shelf.begin(), shelf.end()};
+  return {shelf.lower_bound({kind == Piece::LOG ? start_end_ : start_base_ + 1}), shelf.end()};
 }
 
 bool StoredSession::remove_damaged() {

@@ -3,6 +3,7 @@
 #include <array>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <vector>
 
 #include "recorder/store/coverage.hpp"
@@ -93,13 +94,19 @@ class StoredSession {
   StoredPiece* add(const PieceEntry& entry, Pins pins);
   void remove(Kind kind, const ShelfKey& key);
   void remove(const StoredPiece& piece);
-  // Removes all that ends before `step`, but for the build and the newest report.
-  void remove_before(Step step);
+  // Removes all that ends before `step`, but for the build and the newest report. With `marked`, it
+  // also spares the first base and the log up to that step. Those are then its *start*.
+  void remove_before(Step step, std::optional<Step> marked = {});
   // False if no piece had lost an object.
   bool remove_damaged();
   void end();
 
   const Shelf& shelf(Kind kind) const { return shelves_[kind]; }
+  // The same, but for the start.
+  std::ranges::subrange<Shelf::const_iterator> after_start(Kind kind) const;
+  // The step after the start's log, or step 0 if it has no start.
+  Step start_end() const { return start_end_; }
+  uint64_t start_bytes() const { return start_bytes_; }
   const StoredPiece* find(const format::Piece& piece) const;
   // Those whose objects are all here, in order.
   std::vector<format::Piece> touching(Kind kind, StepRange steps) const;
@@ -134,6 +141,9 @@ class StoredSession {
   uint32_t steps_per_second_;
   bool ended_;
   uint64_t bytes_ = 0;
+  Step start_base_;
+  Step start_end_;
+  uint64_t start_bytes_ = 0;
 };
 
 }  // namespace tickrec::recorder

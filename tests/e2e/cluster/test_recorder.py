@@ -70,8 +70,20 @@ def test_a_mark_outlives_many_budgets_of_history(make_cluster):
         rerun_from(cluster, server, answer["mark"])
 
 
-def test_evicted_steps_are_not_called_a_gap(make_cluster):
+def test_a_late_mark_and_its_export_keep_the_log_from_step_0(make_cluster, tmp_path):
     cluster = make_cluster(recorders=3, gateways=1, budget="30MB")
+    room = Recorded(cluster, 39_000, steps=39_000)
+    settings = {"TICKREC_CONFIG": str(cluster.config),
+                "TICKREC_RECORDERS": ",".join(server.listen for server in cluster.recorders)}
+    assert cluster.spawn("recorder-load", "fill", 60 * MB, **settings).wait() == 0
+    file = tmp_path / "late.tickrec"
+    assert cluster.json("export", room.marks[0], "-o", file)["has_start"]
+    for target in (room.marks[0], file):
+        assert cluster.json("rerun", target, "--from", 0)["verdict"] == "identical"
+
+
+def test_evicted_steps_are_not_called_a_gap(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1, budget="30MB", start_share=0)
     room = Recorded(cluster, 100, 39_000, steps=39_000)
     cluster.tickrec("rerun", room.session, "--from", 20_000, "--to", 20_010)
     settings = {"TICKREC_CONFIG": str(cluster.config),

@@ -7,6 +7,7 @@ from workshop import Workshop, edited, mark_in, world
 GAME = world("int early = 0, late = 0;", "early = n == 50; late += n == 34950; /* more */")
 FIX = edited(GAME, "late += n == 34950;", "")
 HALF_A_FIX = edited(FIX, "/* more */", "if (n == 50) __builtin_trap();")
+SMALL = {"budget": "30MB", "start_share": 0}
 
 
 @pytest.fixture(scope="module")
@@ -49,7 +50,7 @@ def prove(shop, studio, patch, *flags):
 @pytest.fixture(scope="module")
 def silenced(shop, tmp_path_factory):
     """Only the first recorder still has the start of the mark's session, and it is down."""
-    cluster = Cluster(tmp_path_factory.mktemp("cluster"), recorders=3, gateways=1, budget="30MB")
+    cluster = Cluster(tmp_path_factory.mktemp("cluster"), recorders=3, gateways=1, **SMALL)
     try:
         yield record_and_evict(shop, cluster.start(), absent=cluster.recorders[0])
     finally:
@@ -76,7 +77,7 @@ def test_no_proof_rests_on_their_absence(shop, silenced):
 
 
 def test_a_silent_recorder_that_never_had_the_session_changes_nothing(make_cluster, shop):
-    cluster = make_cluster(recorders=3, gateways=1, budget="30MB")
+    cluster = make_cluster(recorders=3, gateways=1, **SMALL)
     _, _, session = record_and_evict(shop, cluster)
     cluster.recorders.append(cluster.add("recorder").start())
     cluster.wait_ready()
@@ -86,7 +87,7 @@ def test_a_silent_recorder_that_never_had_the_session_changes_nothing(make_clust
 
 @pytest.mark.xfail(strict=True, reason="a silent holder is taken to have any step of its session")
 def test_nor_does_one_that_had_evicted_them_too(make_cluster, shop):
-    cluster = make_cluster(recorders=3, gateways=1, budget="30MB")
+    cluster = make_cluster(recorders=3, gateways=1, **SMALL)
     studio = record_and_evict(shop, cluster)
     cluster.recorders[0].stop()
     assert prove(shop, studio, FIX)["verdict"] == "proved"

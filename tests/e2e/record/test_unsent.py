@@ -129,10 +129,10 @@ def test_a_session_that_an_earlier_release_left_is_sent(make_cluster, version, o
         assert cluster.json("rerun", mark["id"])["verdict"] == "identical"
 
 
-def test_a_new_session_has_a_version_that_e554561_leaves_alone(make_cluster):
+def test_a_new_session_has_a_version_that_older_senders_leave_alone(make_cluster):
     cluster = make_cluster(recorders=3)
     kill_uplink(crash_in_an_outage(cluster))
-    assert [file.read_bytes()[:16] for file in unsent(cluster)] == [b"tickrec unsent 2"]
+    assert [file.read_bytes()[:16] for file in unsent(cluster)] == [b"tickrec unsent 3"]
 
 
 def test_it_finds_a_session_that_was_kept_under_another_home(make_cluster, tmp_path):
