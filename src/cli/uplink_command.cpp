@@ -14,6 +14,7 @@
 #include "os/real_disk.hpp"
 #include "os/scope.hpp"
 #include "protocol/cluster_name.hpp"
+#include "protocol/session_key.hpp"
 #include "sdk/capture/mapping.hpp"
 #include "sdk/shared_memory/shared.hpp"
 #include "sdk/shared_memory/shared_feed.hpp"
@@ -85,6 +86,16 @@ format::PackedBuild load_build(const shared_memory::SharedFeed& room) {
          printable(start.game_path));
   }
   return format::pack_build(std::move(library));
+}
+
+// A later uplink of the room finds the first one's key, and so gives the same name.
+void name_session(os::Host& host, shared_memory::SharedFeed& room, const std::string& token) {
+  using uplink::LiveSession;
+  uplink::Spool spool(open_memory_file(host, room.spool_fd()), uplink::UplinkOptions().spool_slots);
+  const Bytes key =
+      spool.get(LiveSession::kKeyEntry).value_or(protocol::new_session_key(host.random));
+  spool.put(LiveSession::kKeyEntry, key);
+  room.name_session(protocol::session_id_of_key(key, protocol::read_token(token).name));
 }
 
 uplink::UplinkOptions cluster_options(const protocol::Settings& settings) {
@@ -228,6 +239,14 @@ class UnsentWatch {
   std::vector<os::Path> given_to_sender_;
 };
 
+void see_to_killed_recordings(os::Disk& disk, const os::Path& folder) try {
+  if (uplink::killed_recordings_in(disk, folder).empty()) return;
+  Process({.arguments = {"/proc/self/exe", "uplink", "--send-unsent", "--folder", folder}})
+      .detach();
+} catch (const Error& error) {
+  log::debug("killed rooms' recordings not looked for", "error", error.what());
+}
+
 // Fresh memory costs more than the copying that it is for, so a burst uses its buffers again. But
 // there are thousands of uplinks, and none may keep them for good.
 void reuse_buffers() {
@@ -316,6 +335,14 @@ struct Uplink {
     const auto new_spool = [&] {
       return open_memory_file(host, capture::MemoryFile("tickrec-spool", 0).fd());
     };
+    if (!folder.empty()) {
+      const bool saved = context
+                             .run(uplink::finish_killed_recordings(
+                                 host, std::filesystem::absolute(folder), new_spool))
+                             .empty();
+      if (context.json()) Context::print({{"saved", saved}});
+      return saved ? Exit::kOk : Exit::kCouldNotRun;
+    }
     uplink::UplinkOptions options = cluster_options(context.settings());
     if (!keep_trying) options.others_presence = uplink::other_users_presence();
     const auto on_refusal =
@@ -340,7 +367,11 @@ struct Uplink {
     std::optional<UnsentWatch> unsent;
     os::Scope watching(host.loop);
     watching.spawn(trim_heap_regularly(host.loop));
-    if (folder.empty()) watching.spawn(unsent.emplace(context).run());
+    if (folder.empty()) {
+      watching.spawn(unsent.emplace(context).run());
+    } else {
+      see_to_killed_recordings(host.disk, folder);
+    }
 
     auto ending = Ending::kStopped;
     try {
@@ -364,8 +395,7 @@ struct Uplink {
   Ending serve_room(Context& context, shared_memory::SharedFeed& room) const {
     os::Host& host = context.host();
     const std::string& token = context.settings().credentials.token;
-    if (folder.empty() && !token.empty())
-      room.name_session(protocol::new_session_id(protocol::read_token(token).name, host.random));
+    if (folder.empty() && !token.empty()) name_session(host, room, token);
     const shared_memory::SessionStart& start = room.start();
     std::optional<uplink::Folder> local;
     if (!folder.empty()) {
