@@ -6,6 +6,7 @@
 #include "base/text.hpp"
 #include "os/turnstile.hpp"
 #include "protocol/rpc.hpp"
+#include "protocol/session_key.hpp"
 #include "recorder/awaited_transfers.hpp"
 #include "recorder/bulk_senders.hpp"
 #include "recorder/calendar_notes.hpp"
@@ -168,6 +169,7 @@ class Recorder::Service {
     co_await identity_.save();
     store_.emplace(data_host_, options_.data, options_.budget_bytes, options_.mark_share,
                    options_.tombstone_recency);
+    store_->reclaimer.set_start_share(options_.start_share);
     co_await store_->open();
   }
 
@@ -259,6 +261,9 @@ class Recorder::Service {
     if (!missing.empty()) reply.set_pause_ms(awaited_.pause() / 1ms);
     const StoredSession* stored = store_->history.find(session);
     reply.set_lacks_build(stored == nullptr || stored->shelf(format::Piece::BUILD).empty());
+    reply.set_tight(store_->reclaimer.is_tight());
+    reply.set_lacks_base(reply.tight() &&
+                         (stored == nullptr || stored->shelf(format::Piece::BASE).empty()));
     if (borrow) borrower_->borrow(session, {missing.begin(), missing.end()});
     co_return reply;
   }
@@ -340,6 +345,7 @@ class Recorder::Service {
   Answer<protocol::ListPieces> pieces(Caller caller, protocol::ListPieces request) {
     const SessionId session(request.session());
     caller.require_writer_of(session, protocol::kReaders);
+    require_session_key(caller, session, request.session_key());
     protocol::ListPieces::Reply reply =
         list_pieces(*store_, session, format::to_range(request.steps()));
     reply.set_streaming(directory_->is_streaming(session));

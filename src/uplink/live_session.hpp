@@ -25,11 +25,19 @@ struct LiveSession {
   // What recorders are told.
   bool is_known_to_have_ended() const { return ended && !is_copy_of_live_room(); }
 
+  // Under this the spool has what protocol::new_session_key() gave, if the session has a key.
+  static constexpr std::string_view kKeyEntry = "session key";
+  Bytes key() const { return spool.get(kKeyEntry).value_or(""); }
+
   os::Loop& loop() const { return host.loop; }
   os::Time now() const { return host.loop.now(); }
   SessionId id() const { return room.start().session; }
   Step first_step() const { return room.start().first_step; }
   uint64_t steps_in(uint64_t seconds) const { return seconds * room.start().steps_per_second; }
+  // The earliest step that a usual press asks for, if it comes when the log has reached `newest`.
+  Step window_start(Step newest) const {
+    return newest - steps_in(options.window_s + kPressDelaySeconds);
+  }
 };
 
 }  // namespace tickrec::uplink

@@ -19,6 +19,7 @@ std::set<ObjectId> History::store(const protocol::Store& request,
   const SessionId id(request.session().id());
   StoredSession& session = open(request.session());
   if (!request.repair()) session.heard = loop_.now();
+  if (request.has_press_base()) session.press_base = Step(request.press_base());
   session.live = is_live(session);
   changes_.session_changed(id);
 
@@ -48,6 +49,10 @@ std::set<ObjectId> History::store(const protocol::Store& request,
   return missing;
 }
 
+void History::abandon(const SessionId& id, const Piece& piece) {
+  unfinished_.erase({id, piece.kind(), PieceKey::of(piece)});
+}
+
 void History::end(const SessionId& id) {
   const auto found = sessions_.find(id);
   if (found == sessions_.end()) return;
@@ -71,7 +76,7 @@ void History::expire() {
   oldest_log_unix_ms_.reset();
   for (auto entry = sessions_.begin(); entry != sessions_.end();) {
     auto& [id, session] = *entry++;
-    if (const StoredSession::Shelf& log = session.shelf(Piece::LOG); !log.empty()) {
+    if (const auto log = session.after_start(Piece::LOG); !log.empty()) {
       const int64_t arrived = log.begin()->second.arrived_unix_ms;
       oldest_log_unix_ms_ = std::min(oldest_log_unix_ms_.value_or(arrived), arrived);
     }
@@ -111,6 +116,12 @@ void History::adopt_piece(const Place& place, BytesView payload) {
 const StoredSession* History::find(const SessionId& id) const {
   const auto found = sessions_.find(id);
   return found == sessions_.end() ? nullptr : &found->second;
+}
+
+uint64_t History::live_sessions_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [id, session] : sessions_) bytes += session.live ? session.bytes() : 0;
+  return bytes;
 }
 
 StoredSession& History::open(const format::SessionInfo& info) {
