@@ -38,6 +38,8 @@ The old tests were run against the new code before they were changed, and they f
 - **The comparer still guessed its way to "equal".** It took a tagged pointer in an arena, `fire<5>` for `fire<3>`, and swapped unreached blocks for the same.
   Those are now unexplained. The price: a game that leaks in every step is `inconclusive` under a patch that allocates differently, until the leak is ignored.
 - **Allowing an old session all of its build's imports** passed a patch that called `pipe`. Only named imports are allowed now.
+- **Equal hashes in the window did not vouch for a cached past.** A model tester's second attempt set its new field at a join, before the window, and was
+  `equivalent` with a warm cache but differed with a cold one. A cached world now gives only "Differs" with no failure. Even that rests on the borrowed past, and says so.
 - **A proof on a late mark skipped step 0,** and passed a patch that worked only without its own past. It now plays up to two hours.
 
 ## Answers that were called wrong, and are true

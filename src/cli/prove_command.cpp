@@ -31,8 +31,9 @@ struct Prove {
     trial.prove = true;
     trial.cache = cache_folder(context);
     std::optional<StepRange> printed;
-    trial.on_window = [&](const rerun::Report& window) {
+    trial.on_window = [&](rerun::Report window) {
       if (context.json() || std::exchange(printed, window.steps) == window.steps) return;
+      window.untried.reset();  // The proof may yet play them.
       print(context, window);
       Context::flush();
     };

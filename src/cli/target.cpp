@@ -90,8 +90,7 @@ rerun::Trial Target::trial(rerun::Recording& recording, const std::string& build
 
 void declare_patch_options(Arguments& arguments, std::vector<std::string>& ignored_paths,
                            bool& afresh) {
-  arguments.flag("--afresh", afresh,
-                 "Let the patch's new globals, fields and files start with no past");
+  arguments.flag("--afresh", afresh, "Let the patch's new globals and files start with no past");
   arguments.optional("--ignore", ignored_paths,
                      "A path to leave out when the builds are compared; may repeat");
 }

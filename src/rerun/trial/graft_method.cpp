@@ -126,7 +126,7 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
   start.patched.program = std::make_shared<types::Program>(graft->library());
   for (const std::string& path : graft->new_globals())
     start.started_afresh.push_back(printable(path));
-  start.has_side_memory = !graft->new_globals().empty();
+  start.has_side_memory = start.comparing.has_side_memory = !graft->new_globals().empty();
   start.obstacle_behind =
       [graft, programs = std::pair(base.program, occasion.patched)](const Report& report) {
         const std::optional<Stop>& stop = report.subject().stop;

@@ -72,6 +72,26 @@ bool play_alike(const Snapshot& cached, const Snapshot& patched, const Report& r
   return false;
 }
 
+// The patch may write its new state in an earlier step, where the cached build did not. Without
+// that past it could do nothing, fail or crash, so only a world of its own may show those.
+std::optional<Obstacle> doubt_cached_past(const Snapshot& cached, const Snapshot& patched,
+                                          const Report& report, const Occasion& occasion) {
+  if (report.verdict() == Verdict::kDiverged) return std::nullopt;
+  if (report.verdict() == Verdict::kDiffers && !report.patched->first_failure()) {
+    if (play_alike(cached, patched, report, occasion)) return std::nullopt;
+  } else if (occasion.trial.announce &&
+             occasion.recording.time_to_play(cached.step.number()) >= kLongWait) {
+    const std::optional<Step> failure = report.patched->first_failure();
+    occasion.trial.announce(
+        fmt::format("From the world that an earlier attempt made, the patch {}. That is now tested "
+                    "in a world of its own.",
+                    failure ? fmt::format("fails in step {}", *failure)
+                            : fmt::format("is {}", name_of(report.verdict()))));
+  }
+  return Obstacle{"cached_world", "",
+                  "the patch may keep its new state otherwise than the earlier attempt did"};
+}
+
 }  // namespace
 
 std::optional<PatchedStart> start_from_step_0(Occasion& occasion) {
@@ -92,7 +112,10 @@ std::optional<PatchedStart> start_from_step_0(Occasion& occasion) {
     trial.announce(fmt::format("The patch must play from step 0, because {}.",
                                occasion.obstacles.front().what));
   }
-  if (is_asked || trial.shown || occasion.has_older_patch() || !reach(created, start, occasion))
+  // Such a build may have state that a snapshot would lose.
+  const bool needs_one_process =
+      occasion.has_older_patch() || occasion.patched->definition().owns_its_memory;
+  if (is_asked || trial.shown || needs_one_process || !reach(created, start, occasion))
     return start;
   if (std::optional<Snapshot> reached = reach(occasion.recorded, start, occasion)) {
     if (const auto cache = cache_for(occasion)) cache->keep(*reached);
@@ -118,14 +141,11 @@ std::optional<PatchedStart> start_in_cached_world(Occasion& occasion) {
       return start;
     }
     start->method = Method::kCachedWorld;
+    start->notes.emplace_back("the new state has the past that the earlier attempt gave it");
     start->obstacle_behind = [&occasion, cached, patched = start->patched,
                               grafts = start->obstacle_behind](const Report& report) {
       std::optional<Obstacle> found = grafts ? grafts(report) : std::nullopt;
-      if (!found && !play_alike(*cached, patched, report, occasion)) {
-        found = {"cached_world", "",
-                 "the patch treats its new state otherwise than the earlier attempt did", ""};
-      }
-      return found;
+      return found ? found : doubt_cached_past(*cached, patched, report, occasion);
     };
     return start;
   }

@@ -3,6 +3,7 @@
 #include <future>
 
 #include "base/text.hpp"
+#include "graft/obstacle.hpp"
 #include "rerun/trial/allowed_imports.hpp"
 #include "rerun/trial/graft_method.hpp"
 #include "rerun/trial/own_world_methods.hpp"
@@ -52,7 +53,12 @@ void Occasion::note(const Obstacle& obstacle) {
 }
 
 PatchedStart Occasion::start(Method method, Snapshot original, Snapshot patched) const {
-  return {method, std::move(original), std::move(patched), {.ignored_paths = trial.ignored_paths}};
+  const bool has_parked_code =
+      std::ranges::count(obstacles, name_of(graft::Reason::kParkedCode), &Obstacle::kind) > 0;
+  return {method,
+          std::move(original),
+          std::move(patched),
+          {.ignored_paths = trial.ignored_paths, .has_parked_code = has_parked_code}};
 }
 
 std::span<const PatchMethod> patch_methods() { return kMethods; }

@@ -87,6 +87,14 @@ Report play(const Occasion& occasion, const PatchedStart& start) {
   return report;
 }
 
+std::optional<Obstacle> obstacle_behind(const PatchedStart& start, const Report& report) {
+  // There a room of its own costs no more. It has seen set-up's files.
+  if (report.doubt && start.patched.world && start.patched.step == Step(0) &&
+      report.doubt->kind == Doubt::Kind::kUnrecorded)
+    return Obstacle{"unrecorded", "", "the patch wants what the recorded steps alone cannot give"};
+  return start.obstacle_behind ? start.obstacle_behind(report) : std::nullopt;
+}
+
 PatchRun try_methods(Recording& recording, const Trial& trial, StageTimes& stage_times) {
   Occasion occasion(recording, trial);
   stage_times.end("restore");
@@ -97,8 +105,7 @@ PatchRun try_methods(Recording& recording, const Trial& trial, StageTimes& stage
     if (!start) continue;
     Report report = play(occasion, *start);
     stage_times.end("play");
-    if (const auto obstacle =
-            start->obstacle_behind ? start->obstacle_behind(report) : std::nullopt) {
+    if (const auto obstacle = obstacle_behind(*start, report)) {
       occasion.note(*obstacle);
       continue;
     }

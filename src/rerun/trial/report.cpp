@@ -86,7 +86,7 @@ std::string question_of(const Report& report) {
   const Step first = report.steps.first;
   if (first == Step(0)) return "from the session's start";
   if (report.method == Method::kFromStep0)
-    return fmt::format("from its own world of step {}", first);
+    return fmt::format("which had the recorded values at step {}", first);
   if (report.method == Method::kCachedWorld)
     return fmt::format("from the world of step {} that an earlier attempt made", first);
   return fmt::format("from the recorded world of step {}", first);
@@ -264,10 +264,7 @@ Json to_json(const StepSet& steps) {
 }
 
 std::string untried_line(const Report& report) {
-  const Verdict verdict = report.proof ? report.proof->verdict : report.verdict();
-  const bool is_a_pass = verdict == Verdict::kIdentical || verdict == Verdict::kEquivalent ||
-                         verdict == Verdict::kProved;
-  if (!report.untried || !is_a_pass) return "";
+  if (!report.untried || (report.proof && report.proof->verdict != Verdict::kProved)) return "";
   return fmt::format("The patch did not play {}. With --from 0 it plays them too.\n",
                      *report.untried);
 }

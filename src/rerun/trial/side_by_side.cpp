@@ -27,7 +27,7 @@ std::string advice_on(types::Differences::Remedy remedy) {
   if (remedy == kIgnoreUnreached)
     return fmt::format("Keep a plain pointer to it. If it is a leak, use --ignore '{}'.",
                        types::kUnreachedPath);
-  return "Build both with debug information, or leave that value out with --ignore.";
+  return "If that value does not matter, leave it out with --ignore.";
 }
 
 }  // namespace

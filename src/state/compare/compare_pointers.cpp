@@ -156,10 +156,10 @@ bool may_mean_the_same(Walk& walk, const Type* target, Both<const elf::Symbol*> 
            walk.worlds[kPatched].text_at(values[kPatched]);
   if (symbols[kOriginal] == nullptr || symbols[kPatched] == nullptr) return false;
   const elf::Symbol* const kept = walk.builds.relocation().counterpart(*symbols[kOriginal]);
-  const auto offsets = for_both([&](Side side) { return values[side] - symbols[side]->address; });
   return walk.builds.lambdas().may_be_renumbered(*symbols[kOriginal]) ||
-         (kept == nullptr ? walk.builds.relocation().is_new(*symbols[kPatched])
-                          : kept == symbols[kPatched] && offsets[kOriginal] == offsets[kPatched]);
+         (kept == nullptr
+              ? walk.builds.relocation().is_new(*symbols[kPatched])
+              : kept == symbols[kPatched] && kept->address != symbols[kOriginal]->address);
 }
 
 // At least one of them is to code or to a constant.

@@ -1,4 +1,6 @@
 // Compares values by their types, as far as their own bytes go.
+#include <ucontext.h>
+
 #include <algorithm>
 
 #include "base/error.hpp"
@@ -97,7 +99,8 @@ void compare_numbers(Walk& walk, const Match& match, Both<uint64_t> at) {
     return walk.is_unsettled("the patch changes its width, and it may be -1",
                              texts_of(walk, match, at));
   }
-  walk.differs(at[kOriginal] * 8 + match.original().first_bit, texts_of(walk, match, at), weight);
+  walk.differs(at[kOriginal] | (match.original().first_bit + uint64_t{1}) << Walk::kAddressBits,
+               texts_of(walk, match, at), weight);
 }
 
 void compare_text(Walk& walk, const Match& match, Both<uint64_t> at) {
@@ -318,6 +321,12 @@ void compare_functions(Walk& walk, Both<uint64_t> at) {
   walk.leads_to({.form = Form::kValues, .match = &callable, .at = places}, Stage::kOwned, true);
 }
 
+void note_fibre(Walk& walk, uint64_t context) {
+  const auto stack = walk.worlds[kOriginal].read<stack_t>(context + offsetof(ucontext_t, uc_stack));
+  walk.fibre_memory[context] = sizeof(ucontext_t);
+  walk.fibre_memory[reinterpret_cast<uint64_t>(stack.ss_sp)] = stack.ss_size;
+}
+
 }  // namespace
 
 bool is_text(BytesView text) {
@@ -347,6 +356,8 @@ void compare_value(Walk& walk, const Match& match, Both<uint64_t> at) {
   }
   switch (type.kind) {
     case Kind::kStruct:
+      if (type.size == sizeof(ucontext_t) && type.name == "ucontext_t")
+        note_fibre(walk, at[kOriginal]);
       return compare_struct(walk, match, at);
     case Kind::kArray:
       return compare_array(walk, match, at);

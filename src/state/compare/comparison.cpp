@@ -41,9 +41,10 @@ class WorldComparer {
         word_comparison_(builds_, worlds),
         walk_(builds_, worlds, ignored_, options.had_same_bytes),
         lua_(walk_, options.lua_successors),
-        unreached_(walk_),
+        unreached_(walk_, options.has_side_memory),
         compares_unreached_(std::ranges::count(options.ignored_paths, kUnreachedPath) == 0),
         are_alike_(!options.had_same_bytes) {
+    walk_.may_have_other_fibres = options.has_parked_code;
     if (options.had_same_bytes || options.lua_successors) builds_.assume_same_addresses();
   }
 

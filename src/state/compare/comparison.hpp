@@ -60,6 +60,8 @@ struct ComparisonOptions {
   // In some earlier step. Whatever differs has then been written since, so it is state, even if it
   // is const or a script's function.
   bool had_same_bytes = false;
+  bool has_parked_code = false;  // A fibre waits in a function that the patch changes.
+  bool has_side_memory = false;  // The patch has globals outside its world, which may own blocks.
   // After a swap of scripts. Any other two functions then differ unless their code is the same.
   std::optional<LuaSuccessors> lua_successors;
 };

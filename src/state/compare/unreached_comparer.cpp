@@ -34,8 +34,8 @@ std::string doubt_about(const Block& block, std::string_view what) {
 
 }  // namespace
 
-UnreachedComparer::UnreachedComparer(Walk& walk)
-    : walk_(walk), reachability_(for_both([&](Side side) {
+UnreachedComparer::UnreachedComparer(Walk& walk, bool has_side_memory)
+    : walk_(walk), has_side_memory_(has_side_memory), reachability_(for_both([&](Side side) {
         return Reachability(
             walk.worlds[side],
             [&walk, side](uint64_t address, uint64_t size) {
@@ -139,6 +139,7 @@ std::optional<std::string> UnreachedComparer::look_again(Side side, const Unreac
     return std::nullopt;
   }
   if (!partner) {
+    if (side == kPatched && has_side_memory_) return std::nullopt;
     if (hash == std::hash<BytesView>()(bytes_of(side, block))) return std::nullopt;
     return doubt_about(block, "is written in only one world");
   }

@@ -14,7 +14,8 @@ namespace tickrec::types {
 // written: an offset to it would be a difference in what the walk compares.
 class UnreachedComparer {
  public:
-  explicit UnreachedComparer(Walk& walk);
+  // With side memory, the patch may write the blocks that only it has.
+  UnreachedComparer(Walk& walk, bool has_side_memory);
 
   // After a walk that found the worlds equal. Says why they may differ all the same, as a clause.
   // Without `changes`, every byte counts as changed. They are in order.
@@ -43,6 +44,7 @@ class UnreachedComparer {
   BytesView bytes_of(Side side, const Block& block) const;
 
   Walk& walk_;
+  const bool has_side_memory_;
   Both<Reachability> reachability_;
   Both<std::map<uint64_t, Unreached>> known_;  // By their ends.
   bool is_up_to_date_ = false;

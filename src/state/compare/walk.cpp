@@ -12,6 +12,7 @@ using Weight = Finding::Weight;
 
 // Enough to name the first of each sort.
 constexpr size_t kMostLesserFindings = 200;
+constexpr const char* kOfAFibre = "it may be a register or a dead part of a fibre's stack";
 
 }  // namespace
 
@@ -56,6 +57,7 @@ void Walk::begin(bool explains) {
   explains_ = explains;
   found_.clear();
   reported_.clear();
+  fibre_memory.clear();
   difference_count_ = 0;
   for (std::optional<Locator>& locator : locators_) locator.reset();
 }
@@ -136,10 +138,12 @@ void Walk::differs(uint64_t address, const Texts& texts, Weight weight) {
         texts);
   if (standing_ == Standing::kDoubtful)
     return is_unsettled(doubt_ != nullptr ? doubt_ : "nothing shows that it is state", texts);
+  if (may_be_a_fibres({{}, id_, address})) return is_unsettled(kOfAFibre, texts);
   is_part_equal_ = false;
   if (!explains_ || !reported_.insert(address).second) return;
   ++difference_count_;
   add(may_be_by_enum_ && weight != Weight::kNewEnumerator ? Weight::kNumberDiffers : weight, texts);
+  found_.back().address = address;
 }
 
 // It is if it has differed ever since it was built. If it comes to differ later, it is state.
@@ -192,10 +196,21 @@ bool Walk::may_be_mistyped(PartGraph::Id id) const {
   return holds_others;
 }
 
+bool Walk::may_be_a_fibres(const Found& found) const {
+  if (may_have_other_fibres && graph.part(found.id).form == Part::Form::kBytes) return true;
+  return std::ranges::any_of(fibre_memory, [&](const auto& memory) {
+    return found.address % (uint64_t{1} << kAddressBits) - memory.first < memory.second;
+  });
+}
+
 std::vector<Finding> Walk::take_findings() {
   std::vector<Finding> findings;
-  for (auto& [finding, id] : found_) {
-    if (finding.weight < Weight::kUnsettled && may_be_mistyped(id)) {
+  for (Found& found : found_) {
+    Finding& finding = found.finding;
+    if (finding.weight < Weight::kUnsettled && may_be_a_fibres(found)) {
+      finding.weight = Weight::kUnsettled;
+      finding.reason = kOfAFibre;
+    } else if (finding.weight < Weight::kUnsettled && may_be_mistyped(found.id)) {
       finding.weight = Weight::kUnsettled;
       finding.reason = "its block holds values of several types";
     }

@@ -52,6 +52,10 @@ class Walk {
   // By the original's address, the patch's for what plain pointers alone have held in both worlds.
   std::unordered_map<uint64_t, uint64_t> plainly_held;
   const bool is_strict;
+  // The starts and sizes, in the original, of fibres' saved registers and stacks. The compiler
+  // decides what lies there.
+  std::map<uint64_t, uint64_t> fibre_memory;
+  bool may_have_other_fibres = false;  // Then any untyped bytes may be such memory.
 
   // Only a full walk explains itself, with paths and findings.
   void begin(bool explains);
@@ -84,7 +88,8 @@ class Walk {
   void leads_to(Part part, Stage stage, bool is_owned = false,
                 int64_t first_index = PartGraph::Route::kNoIndex);
 
-  // `address` is the original's, and tells one finding from another.
+  // `address` is the original's, and tells one finding from another. So may the bits above it.
+  static constexpr int kAddressBits = 48;
   void differs(uint64_t address, const Texts& texts,
                Finding::Weight weight = Finding::Weight::kDiffers);
   void is_unsettled(std::string_view reason, const Texts& texts);
@@ -101,11 +106,13 @@ class Walk {
   struct Found {
     Finding finding;
     PartGraph::Id id;
+    uint64_t address = 0;  // Of a difference, in the original.
   };
 
   void add(Finding::Weight weight, const Texts& texts, std::string_view reason = "");
   std::string label() const;
   bool is_patchs_constant(uint64_t address, const Texts& texts);
+  bool may_be_a_fibres(const Found& found) const;
   bool may_be_mistyped(PartGraph::Id id) const;
 
   const IgnoredPaths& ignored_;

@@ -197,7 +197,7 @@ def test_a_count_that_the_build_does_not_show_differs_as_written_numbers_do(shop
                        second + first, options=["-O0"])
     ours, theirs = zip(*[(field["original"], field["patched"]) for field
                          in report["first_difference"]["fields"] if name in field["path"]])
-    assert len(ours) == 2 and ours != theirs
+    assert report["verdict"] == "differs" and ours != theirs
 
 
 @pytest.mark.parametrize("steps", [100, LATE])

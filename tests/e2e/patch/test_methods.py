@@ -4,7 +4,7 @@ import shutil
 import pytest
 
 from harness import CANNOT_BE_TESTED, CHECK_FAILED, DIFFERS, INCONCLUSIVE
-from workshop import Workshop, edited, world
+from workshop import Workshop, edited, engine, world
 
 GAME = world("int hp = 100; /* field */ std::vector<int> hits;",
              "/* count */ if (n % 10 == 0) hits.push_back(n); if (n == 80) hp -= 200;",
@@ -148,3 +148,49 @@ def test_a_play_that_wants_something_unrecorded_is_not_counted(shop):
         return proof["plays_passed"], proof["plays_cut_short"]
     passed, cut_short = plays(999_999)
     assert cut_short == 0 and plays(2000) == (passed - 4, 4)  # Only the long plays get there.
+
+
+FIBRE = world("""ucontext_t home{}, fibre{}; std::vector<char> stack = std::vector<char>(1 << 16);
+    static void patrol(World* it) {
+      for (int lap = 1;; ++lap) it->hp += lap == 80, swapcontext(&it->fibre, &it->home);
+    }
+    int hp = 0;""", """
+    if (n == 1) {
+      getcontext(&fibre);
+      fibre.uc_stack = {stack.data(), 0, stack.size()};
+      makecontext(&fibre, (void (*)())patrol, 1, this);
+    }
+    swapcontext(&home, &fibre);""", headers=["ucontext.h", "vector"])
+
+
+@pytest.mark.parametrize("compiler", ["g++", "clang++-19"])
+def test_a_fibres_registers_and_stack_are_never_the_first_difference(shop, compiler):
+    report = shop.try_patch(FIBRE, "int lap = 1;", "volatile long lap = 3;", "lap == 80",
+                            "2 * (lap == 82)", compiler=compiler)
+    assert hp_in(report) == 2 and report["possible_difference"]["step"] == 1
+
+
+def test_a_global_that_starts_afresh_may_own_blocks(shop, file):
+    report = rerun(shop, file, "/* count */", "static std::vector<int> seen; seen.push_back(n);",
+                   flags=["--afresh"])
+    assert (report["verdict"], report["method"]) == ("equivalent", "graft")
+
+
+def test_a_row_of_a_table_that_has_grown_is_not_said_to_be_another(shop):
+    game = world("const Gun* gun = nullptr;", "if (n == 80) gun = &kGuns[1];",
+                 "struct Gun { int damage; }; const Gun kGuns[] = {{1}, {2}};")
+    report = shop.try_patch(game, "{1}, ", "{1}, {7}, ", "kGuns[1]", "kGuns[2]")
+    assert report["verdict"] in ("equivalent", "inconclusive")
+
+
+def test_nor_is_a_past_borrowed_that_only_an_earlier_step_would_have_changed(shop, file):
+    assert rerun(shop, file, *COUNTS[:2])["verdict"] == "equivalent"
+    report = rerun(shop, file, *COUNTS[:3], "if (n == 5) turns = 150;", "200", "200 - turns")
+    assert (report["method"], hp_in(report)) == ("from_step_0", 50)
+
+
+def test_an_engines_new_field_has_its_past_though_it_is_not_saved(shop):
+    report = shop.try_patch(engine("/* field */", "if (n == 999) drops.push_back(1);"),
+                            "/* field */", "int turns = 0;", "n == 999", "++turns == 70",
+                            options=["--tickrec-own-memory"])
+    assert (report["first_difference"] or report["possible_difference"])["step"] == 70
