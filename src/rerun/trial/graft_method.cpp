@@ -105,7 +105,7 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
     start.method = Method::kScriptSwap;
     start.patched = std::move(swapped->snapshot);
     start.comparing.had_same_bytes = false;
-    if (base.world == occasion.recorded.world) start.comparing.lua_successors = swapped->successors;
+    start.comparing.had_scripts_swapped = base.world == occasion.recorded.world;
     start.notes = std::move(swapped->notes);
     start.started_afresh = std::move(swapped->started_afresh);
   }

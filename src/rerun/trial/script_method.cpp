@@ -12,7 +12,7 @@ SwappedWorld swap_scripts_in(const Snapshot& base, const Occasion& occasion) {
   scripts::Swap swap = scripts::swap_scripts(world->bytes(), *base.program, *occasion.patched,
                                              occasion.trial.player.afresh);
   SwappedWorld swapped{.snapshot = base,
-                       .successors = std::move(swap.successors),
+
                        .notes = std::move(swap.notes),
                        .started_afresh = {swap.new_state.begin(), swap.new_state.end()}};
   for (const auto& [reason, clause, asset] : swap.obstacles) {

@@ -8,7 +8,6 @@ namespace tickrec::rerun {
 struct SwappedWorld {
   std::vector<Obstacle> obstacles;  // If there is one, the rest is of no use.
   Snapshot snapshot;
-  types::LuaSuccessors successors;
   std::vector<std::string> notes;
   std::vector<std::string> started_afresh;
 };

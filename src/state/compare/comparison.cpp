@@ -40,7 +40,7 @@ class WorldComparer {
         ignored_(options.ignored_paths),
         word_comparison_(builds_, worlds),
         walk_(builds_, worlds, ignored_, options.had_same_bytes),
-        lua_(walk_, options.lua_successors),
+        lua_(walk_, options.had_scripts_swapped),
         unreached_(walk_, !options.ignored_paths.empty()),
         compares_unreached_(std::ranges::count(options.ignored_paths, kUnreachedPath) == 0),
         are_alike_(!options.had_same_bytes) {

@@ -23,9 +23,6 @@ struct Difference {
   std::string patched;
 };
 
-// The addresses of a Lua prototype in the original's world, and of its new version in the patch's.
-using LuaSuccessors = std::set<std::pair<uint64_t, uint64_t>>;
-
 struct Differences {
   static constexpr size_t kMostListed = 32;
   // What might settle it.
@@ -60,8 +57,8 @@ struct ComparisonOptions {
   // In some earlier step. Whatever differs has then been written since, so it is state, even if it
   // is const or a script's function.
   bool had_same_bytes = false;
-  // After a swap of scripts. Any other two functions then differ unless their code is the same.
-  std::optional<LuaSuccessors> lua_successors;
+  // They had the same bytes until then, so a Lua function and its new body have one prototype.
+  bool had_scripts_swapped = false;
 };
 
 // Compares all the state of two worlds by value, step after step. They may be of different builds.

@@ -22,7 +22,7 @@ constexpr std::string_view kBufferMetatable = "_UBOX*";
 
 }  // namespace
 
-LuaComparer::LuaComparer(Walk& walk, std::optional<LuaSuccessors> successors)
+LuaComparer::LuaComparer(Walk& walk, bool had_scripts_swapped)
     : walk_(walk),
       readers_(for_both([&](Side side) {
         return lua::Reader(walk.worlds[side], [&walk, side](uint64_t address, uint64_t size) {
@@ -31,7 +31,7 @@ LuaComparer::LuaComparer(Walk& walk, std::optional<LuaSuccessors> successors)
         });
       })),
       unwatched_(walk.worlds[kOriginal]),
-      successors_(std::move(successors)) {}
+      had_scripts_swapped_(had_scripts_swapped) {}
 
 void LuaComparer::compare(const Part& part) {
   if (part.form == Part::Form::kUpvalue) return compare_sharing(part);
@@ -294,17 +294,14 @@ void LuaComparer::compare_entry(Both<Value> tables, uint64_t print, const Both<l
 // Functions with other code are two versions of one, or two that the game has chosen between.
 void LuaComparer::compare_code(Both<Value> functions) {
   const auto texts = [&] { return texts_of(functions); };
+  if (had_scripts_swapped_ && readers_[kOriginal].prototype(functions[kOriginal]) ==
+                                  readers_[kPatched].prototype(functions[kPatched]))
+    return;
   const auto hashes = for_both([&](Side side) {
     if (walk_.is_first) scripts_[side].merge(readers_[side].code_hashes_within(functions[side]));
     return readers_[side].code_hash(functions[side]);
   });
   if (hashes[kOriginal] == hashes[kPatched]) return;
-  if (successors_) {
-    if (!successors_->contains({readers_[kOriginal].prototype(functions[kOriginal]),
-                                readers_[kPatched].prototype(functions[kPatched])}))
-      walk_.differs(functions[kOriginal].bits, texts);
-    return;
-  }
   if (walk_.is_first && !walk_.is_strict) {
     versions_.insert(hashes);
     return walk_.is_redefined(texts);

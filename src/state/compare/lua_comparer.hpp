@@ -15,7 +15,7 @@ namespace tickrec::types {
 // change of the program, until the original writes to it or to a table that holds it.
 class LuaComparer {
  public:
-  LuaComparer(Walk& walk, std::optional<LuaSuccessors> successors);
+  LuaComparer(Walk& walk, bool had_scripts_swapped);
 
   void compare(const Part& part);
   // No step follows the next walk. Returns whether that must be a full one, since values were left
@@ -70,7 +70,7 @@ class LuaComparer {
   Walk& walk_;
   Both<lua::Reader> readers_;
   const lua::Reader unwatched_;  // Of the original.
-  const std::optional<LuaSuccessors> successors_;
+  const bool had_scripts_swapped_;
   Both<std::set<uint64_t>> scripts_;   // The code of all functions, at the start.
   std::set<Both<uint64_t>> versions_;  // Of the functions that the patch edits.
   std::map<Both<uint64_t>, Both<Bytes>> seeds_;

@@ -17,6 +17,12 @@ using layout::Value;
 
 constexpr uint64_t kMarks = offsetof(Header, marks);
 
+// As the collector counts it. A keeper's `local_count` is the negative number that it takes off.
+int64_t work_for(const Prototype& prototype) {
+  return int64_t{1} + prototype.constant_count + prototype.upvalue_count + prototype.inner_count +
+         static_cast<int32_t>(prototype.local_count);
+}
+
 uint32_t hash_of(std::string_view text, uint32_t seed) {
   uint32_t hash = seed ^ static_cast<uint32_t>(text.size());
   for (size_t i = text.size(); i-- > 0;)
@@ -25,8 +31,9 @@ uint32_t hash_of(std::string_view text, uint32_t seed) {
 }
 
 // Each key that can is in the node of its hash, and the others are in a chain from that node.
-std::vector<Node> hash_table_of(const std::vector<std::pair<uint32_t, Node>>& entries) {
-  std::vector<Node> nodes(std::bit_ceil(entries.size()));
+std::vector<Node> hash_table_of(const std::vector<std::pair<uint32_t, Node>>& entries,
+                                size_t least_size) {
+  std::vector<Node> nodes(std::bit_ceil(std::max(entries.size(), least_size)));
   std::vector<std::pair<size_t, Node>> displaced;
   for (auto [hash, node] : entries) {
     const size_t home = hash % nodes.size();
@@ -57,8 +64,6 @@ std::optional<uint64_t> grey_link_of(const types::WorldView& world, uint64_t obj
       return object + offsetof(layout::Closure, next_grey);
     case layout::kThread:
       return object + offsetof(layout::Thread, next_grey);
-    case layout::kPrototype:
-      return object + offsetof(Prototype, next_grey);
     case layout::kUserdata:
       if (world.read<layout::Userdata>(object).value_count == 0) return std::nullopt;
       return object + offsetof(layout::Userdata, next_grey);
@@ -125,14 +130,28 @@ Value LiveState::field_of(uint64_t table, std::string_view key) const {
   return node ? world_.read<Node>(*node).value() : Value();
 }
 
+// They are swept last, just before the main thread, unless the list is in the order of ages.
+uint64_t LiveState::find_link_to_new() const {
+  const State shared = state();
+  uint64_t link = state_ + offsetof(State, objects);
+  for (uint64_t count = 0;
+       shared.is_generational == 0 && world_.read(link) != shared.main_thread;) {
+    if (++count > world_.world().size()) fail(Cause::kDamaged, "Lua's list of objects is damaged");
+    link = world_.read(link) + offsetof(Header, next);
+  }
+  return link;
+}
+
 // It is left out of the collector's count of bytes, which would otherwise start a cycle earlier.
 template <typename Object>
 uint64_t LiveState::make(layout::Tag tag, Object object, uint64_t more_bytes) {
   const uint64_t address = world_.allocate(sizeof object + more_bytes);
   const State shared = state();
-  object.header = {shared.objects, tag, static_cast<uint8_t>(shared.white & Header::kWhites)};
+  if (link_to_new_ == 0) link_to_new_ = find_link_to_new();
+  object.header = {world_.read(link_to_new_), tag,
+                   static_cast<uint8_t>(shared.white & Header::kWhites)};
   world_.write(address, object);
-  world_.write(state_ + offsetof(State, objects), address);
+  world_.write(link_to_new_, address);
   return address;
 }
 
@@ -186,7 +205,34 @@ uint64_t LiveState::make_closure(size_t upvalue_count) {
               upvalue_count * sizeof(uint64_t));
 }
 
-uint64_t LiveState::make_prototype(const Function& function, uint64_t source, uint64_t kept) {
+uint64_t LiveState::make_prototype(const Function& function, uint64_t source) {
+  const uint64_t prototype = make(layout::kPrototype, Prototype{.source = source});
+  std::vector<uint64_t> inner;
+  for (const Function& one : function.inner) inner.push_back(make_prototype(one, source));
+  replace_body(prototype, function, std::move(inner));
+  discount_work(prototype, work_for({}));
+  return prototype;
+}
+
+std::vector<uint64_t> LiveState::objects_in(const Prototype& prototype) const {
+  std::vector<uint64_t> objects;
+  for (uint64_t i = 0; i < prototype.constant_count; ++i) {
+    const auto constant = world_.read<Value>(prototype.constants + i * sizeof(Value));
+    if (constant.is_collectable()) objects.push_back(constant.bits);
+  }
+  for (uint64_t i = 0; i < prototype.upvalue_count; ++i)
+    objects.push_back(world_.read(prototype.upvalues + i * sizeof(Prototype::Upvalue)));
+  for (uint64_t i = 0; i < prototype.local_count && !prototype.is_keeper(); ++i)
+    objects.push_back(world_.read(prototype.locals + i * sizeof(Prototype::Local)));
+  for (uint64_t i = 0; i < prototype.inner_count; ++i)
+    objects.push_back(world_.read(prototype.inner + i * sizeof(uint64_t)));
+  return objects;
+}
+
+// The old arrays are not freed, which would move the game's next blocks too.
+void LiveState::replace_body(uint64_t prototype, const Function& function,
+                             std::vector<uint64_t> inner) {
+  const auto old = world_.read<Prototype>(prototype);
   std::vector<Value> constants;
   for (const auto& constant : function.code.constants) constants.push_back(make_value(constant));
   std::vector<Prototype::Upvalue> upvalues;
@@ -195,46 +241,68 @@ uint64_t LiveState::make_prototype(const Function& function, uint64_t source, ui
   std::vector<Prototype::Local> locals;
   for (const auto& one : function.locals)
     locals.push_back({make_string(one.name), one.begin, one.end});
-  std::vector<uint64_t> inner;
-  for (const Function& one : function.inner) inner.push_back(make_prototype(one, source, 0));
-  if (kept != 0) inner.push_back(kept);  // No instruction makes a closure of it.
+  const uint64_t keeper = make(layout::kPrototype, Prototype());
+  inner.push_back(keeper);  // No instruction makes a closure of it, and no script can look into it.
 
   const auto count = [](const auto& values) { return static_cast<uint32_t>(values.size()); };
   const Function::Lines& lines = function.lines;
-  return make(layout::kPrototype,
-              Prototype{.parameters = function.code.parameters,
-                        .is_vararg = function.code.is_vararg,
-                        .registers = function.code.registers,
-                        .upvalue_count = count(upvalues),
-                        .constant_count = count(constants),
-                        .instruction_count = count(function.code.instructions),
-                        .line_count = count(lines.relative),
-                        .inner_count = count(inner),
-                        .local_count = count(locals),
-                        .absolute_line_count = static_cast<uint32_t>(lines.absolute.size() /
-                                                                     Prototype::kAbsoluteLineBytes),
-                        .first_line = lines.first,
-                        .last_line = lines.last,
-                        .constants = world_.store(constants),
-                        .instructions = world_.store(function.code.instructions),
-                        .inner = world_.store(inner),
-                        .upvalues = world_.store(upvalues),
-                        .lines = world_.store(lines.relative),
-                        .absolute_lines = world_.store(lines.absolute),
-                        .locals = world_.store(locals),
-                        .source = source});
+  const Prototype now{.header = world_.read<Header>(prototype),
+                      .parameters = function.code.parameters,
+                      .is_vararg = function.code.is_vararg,
+                      .registers = function.code.registers,
+                      .upvalue_count = count(upvalues),
+                      .constant_count = count(constants),
+                      .instruction_count = count(function.code.instructions),
+                      .line_count = count(lines.relative),
+                      .inner_count = count(inner),
+                      .local_count = count(locals),
+                      .absolute_line_count = static_cast<uint32_t>(lines.absolute.size() /
+                                                                   Prototype::kAbsoluteLineBytes),
+                      .first_line = lines.first,
+                      .last_line = lines.last,
+                      .constants = world_.store(constants),
+                      .instructions = world_.store(function.code.instructions),
+                      .inner = world_.store(inner),
+                      .upvalues = world_.store(upvalues),
+                      .lines = world_.store(lines.relative),
+                      .absolute_lines = world_.store(lines.absolute),
+                      .locals = world_.store(locals),
+                      .source = old.source,
+                      .next_grey = old.next_grey};
+  world_.write(prototype, now);
+
+  std::vector<Value> kept;
+  for (const uint64_t object : objects_in(old))
+    kept.push_back(Value::of(world_.read<Header>(object).tag, object));
+  kept.resize(work_for(old));  // So that there is never work to add.
+  auto start = world_.read<Prototype>(keeper);
+  start.constant_count = count(kept);
+  start.constants = world_.store(kept);
+  world_.write(keeper, start);
+  discount_work(prototype, work_for(now) + work_for(start) - work_for(old));
+  for (const uint64_t object : objects_in(now)) note_reference(prototype, object);
 }
 
-// A prototype, since no script can look into one.
-uint64_t LiveState::make_keeper(const std::vector<uint64_t>& prototypes,
-                                const std::vector<uint64_t>& closures) {
-  std::vector<Value> constants;
-  for (const uint64_t closure : closures) constants.push_back(Value::of(layout::kClosure, closure));
-  return make(layout::kPrototype,
-              Prototype{.constant_count = static_cast<uint32_t>(constants.size()),
-                        .inner_count = static_cast<uint32_t>(prototypes.size()),
-                        .constants = world_.store(constants),
-                        .inner = world_.store(prototypes)});
+uint64_t LiveState::keeper_of(uint64_t prototype) const {
+  const uint64_t keeper = objects_in(world_.read<Prototype>(prototype)).back();
+  TICKREC_ASSERT(world_.read<Prototype>(keeper).is_keeper());
+  return keeper;
+}
+
+void LiveState::keep_alive(uint64_t prototype, uint64_t object) {
+  const uint64_t keeper = keeper_of(prototype);
+  auto start = world_.read<Prototype>(keeper);
+  Bytes kept(world_.bytes(start.constants, start.constant_count++ * sizeof(Value)));
+  ByteWriter(kept).fixed(Value::of(world_.read<Header>(object).tag, object));
+  start.constants = world_.store(kept);
+  world_.write(keeper, start);
+  discount_work(prototype, 1);
+  note_reference(keeper, object);
+}
+
+void LiveState::discount_work(uint64_t prototype, int64_t work) {
+  const uint64_t count = keeper_of(prototype) + offsetof(Prototype, local_count);
+  world_.write<int32_t>(count, std::min<int64_t>(world_.read<int32_t>(count) - work, 0));
 }
 
 void LiveState::set_value(uint64_t holder, uint64_t place, Value value) {
@@ -276,7 +344,7 @@ bool LiveState::set_field(uint64_t table, std::string_view key, Value value) {
     add(node);
   }
   add({.bits = value.bits, .tag = value.tag, .key_tag = name.tag, .key_bits = name.bits});
-  const std::vector<Node> nodes = hash_table_of(entries);
+  const std::vector<Node> nodes = hash_table_of(entries, nodes_of(world_, start).size());
   start.flags &= ~layout::Table::kAbsentMetamethods;
   start.log2_nodes = std::countr_zero(nodes.size());
   start.nodes = world_.store(nodes);  // To free the old ones would move the game's next blocks.
@@ -322,7 +390,11 @@ void LiveState::mark(uint64_t object) {
   if ((header.marks & Header::kWhites) == 0) return;
   const uint8_t grey = header.marks & ~Header::kWhites;
   world_.write<uint8_t>(object + kMarks, grey | Header::kBlack);
-  if (const std::optional<uint64_t> link = grey_link_of(world_, object)) {
+  if (header.tag == layout::kPrototype) {  // It is new, and is to be no work in this cycle.
+    const auto prototype = world_.read<Prototype>(object);
+    if (prototype.source != 0) mark(prototype.source);
+    for (const uint64_t inner : objects_in(prototype)) mark(inner);
+  } else if (const std::optional<uint64_t> link = grey_link_of(world_, object)) {
     world_.write(object + kMarks, grey);
     world_.write(*link, state().grey);
     world_.write(state_ + offsetof(State, grey), object);

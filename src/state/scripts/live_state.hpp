@@ -10,6 +10,11 @@ namespace tickrec::scripts {
 
 // A Lua 5.4 state in a world, changed from outside as Lua itself would change it. Its collector may
 // be in any phase, and is not made to work. Objects go by their addresses.
+//
+// The collector paces itself by counting what it looks at. If that count changed, it would free
+// memory at other moments, and all of the game's later blocks would get other addresses. So each
+// new body has a keeper, which holds on to what the old one did, and makes up the difference in the
+// count.
 class LiveState {
  public:
   // The addresses of the layout::State of each one in the world.
@@ -33,11 +38,15 @@ class LiveState {
   layout::Value make_value(const Function::Constant& constant);
   uint64_t make_cell();
   uint64_t make_closure(size_t upvalue_count);
-  // `source` is a string. The result keeps `kept` alive, if that is not 0.
-  uint64_t make_prototype(const Function& function, uint64_t source, uint64_t kept);
-  // An object for make_prototype(), which keeps these alive in its turn.
-  uint64_t make_keeper(const std::vector<uint64_t>& prototypes,
-                       const std::vector<uint64_t>& closures);
+  // `source` is a string.
+  uint64_t make_prototype(const Function& function, uint64_t source);
+  // Its closures and calls then need their cells and places set. `inner` has a prototype for each
+  // of the function's inner ones.
+  void replace_body(uint64_t prototype, const Function& function, std::vector<uint64_t> inner);
+  // For a prototype that one of those two has filled: it keeps an object alive that the game no
+  // longer needs, or the collector counts so much less work for it.
+  void keep_alive(uint64_t prototype, uint64_t object);
+  void discount_work(uint64_t prototype, int64_t work);
 
   // `holder` is the object that has a value at that place.
   void set_value(uint64_t holder, uint64_t place, layout::Value value);
@@ -56,11 +65,15 @@ class LiveState {
   uint64_t make_string(std::string_view text);
   template <typename Object>
   uint64_t make(layout::Tag tag, Object object, uint64_t more_bytes = 0);
+  uint64_t find_link_to_new() const;
+  uint64_t keeper_of(uint64_t prototype) const;
+  std::vector<uint64_t> objects_in(const layout::Prototype& prototype) const;
   void note_reference(uint64_t holder, uint64_t object);
   void mark(uint64_t object);
 
   WorldEditor& world_;
   uint64_t state_;
+  uint64_t link_to_new_ = 0;  // The word of the list of objects at which new ones go in.
 };
 
 // The addresses of a table's nodes. None if it shares the constant that stands for no nodes.

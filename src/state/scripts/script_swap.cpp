@@ -32,18 +32,11 @@ class ScriptSwap {
 
   void carry_out() {
     survey();
-    keep_what_is_replaced();
+    for (const auto& [prototype, old] : origins_) swap_body(prototype, *old);
     for (const uint64_t thread : live_.threads) move_calls(thread);
-    for (const Closure& closure : closures_) swap_body(closure);
-    for (const auto& [prototype, old] : origins_) {
-      if (revision_.only_moves(*old)) state_.move_in_source(prototype, *revision_.successor(*old));
-    }
+    for (const Closure& closure : closures_) rebind(closure);
     redefine();
     refuse_removed_functions();
-    for (const auto& [prototype, old] : origins_) {
-      const auto made = prototypes_.find(revision_.successor(*old));
-      if (made != prototypes_.end()) note_successor(*old, prototype, made->second);
-    }
   }
 
  private:
@@ -91,40 +84,26 @@ class ScriptSwap {
     pinned_.insert(live_.keys.begin(), live_.keys.end());
   }
 
-  // If the collector freed the old code, the game's next blocks would get other addresses.
-  void keep_what_is_replaced() {
-    std::vector<uint64_t> prototypes, closures;
-    for (const auto& [prototype, old] : origins_) {
-      if (!revision_.only_moves(*old)) prototypes.push_back(prototype);
-    }
-    for (const Closure& closure : closures_) {
-      // An inner one may keep things alive that the game expects to go.
-      if (outgrown_.contains(closure.address) && before_.facts(*closure.function).depth == 1)
-        closures.push_back(closure.address);
-    }
-    if (!prototypes.empty()) keeper_ = state_.make_keeper(prototypes, closures);
+  uint64_t new_prototype(const Function& function) {
+    return state_.make_prototype(function,
+                                 world_.read<layout::Prototype>(origins_.begin()->first).source);
   }
 
-  uint64_t prototype_for(const Function& function) {
-    uint64_t& prototype = prototypes_[&function];
-    if (prototype == 0) {
-      const uint64_t source = world_.read<layout::Prototype>(origins_.begin()->first).source;
-      prototype = state_.make_prototype(function, source, keeper_);
-    }
-    return prototype;
-  }
-
-  void note_successor(const Function& old, uint64_t prototype, uint64_t successor) {
-    result_.successors.emplace(prototype, successor);
-    const auto inner_of = [&](uint64_t outer, size_t index) {
-      return world_.read(world_.read<layout::Prototype>(outer).inner + index * sizeof(uint64_t));
-    };
-    for (size_t i = 0; i < old.inner.size(); ++i) {
-      if (const Function* const edited = revision_.successor(old.inner[i])) {
-        note_successor(old.inner[i], inner_of(prototype, i),
-                       inner_of(successor, edited - revision_.successor(old)->inner.data()));
-      }
-    }
+  void swap_body(uint64_t prototype, const Function& old) {
+    const Function* const edited = revision_.successor(old);
+    if (edited == nullptr) return;
+    if (!edited_.contains(&old)) return state_.move_in_source(prototype, *edited);
+    const auto start = world_.read<layout::Prototype>(prototype);
+    std::map<const Function*, uint64_t> kept;
+    for (size_t i = 0; i < old.inner.size(); ++i)
+      kept[revision_.successor(old.inner[i])] = world_.read(start.inner + i * sizeof(uint64_t));
+    std::vector<uint64_t> inner;
+    for (const Function& one : edited->inner)
+      inner.push_back(kept.contains(&one) ? kept[&one] : new_prototype(one));
+    old_instructions_[prototype] = start.instructions;
+    state_.replace_body(prototype, *edited, std::move(inner));
+    if (old.code != edited->code)
+      result_.notes.push_back(fmt::format("{} has its new body", after_.describe(*edited)));
   }
 
   void move_calls(uint64_t address) {
@@ -139,9 +118,7 @@ class ScriptSwap {
   }
 
   void move_call(const layout::Thread& thread, uint64_t address, uint64_t closure) {
-    const auto instructions_of = [&](uint64_t prototype) {
-      return world_.read<layout::Prototype>(prototype).instructions;
-    };
+    const uint64_t prototype = world_.read<layout::Closure>(closure).code;
     const Function& old = *old_function_of(closure);
     const Function& edited = *revision_.successor(old);
     // Between steps that is a parked fibre's, whose own stack points into the old code.
@@ -150,9 +127,7 @@ class ScriptSwap {
                     before_.describe(old));
     auto call = world_.read<layout::Call>(address);
     const size_t from =
-        (call.next_instruction - instructions_of(world_.read<layout::Closure>(closure).code)) /
-            sizeof(layout::Instruction) -
-        1;
+        (call.next_instruction - old_instructions_.at(prototype)) / sizeof(layout::Instruction) - 1;
     const auto [known, is_new] = positions_.try_emplace({&old, from});
     if (is_new) known->second = revision_.resume_position(old, from);
     const bool will_go_on = thread.status == layout::Thread::kYielded;
@@ -162,7 +137,7 @@ class ScriptSwap {
           "a coroutine waits in {}, and the patch changes that call or the locals around it",
           before_.describe(old));
     }
-    call.next_instruction = instructions_of(prototype_for(edited)) +
+    call.next_instruction = world_.read<layout::Prototype>(prototype).instructions +
                             (known->second.value_or(0) + 1) * sizeof(layout::Instruction);
     if (will_go_on) call.top = call.function + (1 + edited.code.registers) * sizeof(Value);
     if (call.top > thread.stack_end) {
@@ -172,10 +147,12 @@ class ScriptSwap {
     world_.write(address, call);
   }
 
-  void swap_body(const Closure& closure) {
+  void rebind(const Closure& closure) {
     if (!edited_.contains(closure.function)) return;
     const Function& edited = *revision_.successor(*closure.function);
     uint64_t address = closure.address;
+    const uint64_t prototype = world_.read<layout::Closure>(address).code;
+    const bool is_outer = before_.facts(*closure.function).depth == 1;
     if (outgrown_.contains(address)) {
       if (pinned_.contains(address)) {
         return refuse(
@@ -186,13 +163,16 @@ class ScriptSwap {
       address = state_.make_closure(edited.upvalues.size());
       for (const auto& [holder, place] : live_.closures.at(closure.address))
         state_.set_value(holder, place, Value::of(layout::kClosure, address));
+      // An inner one may keep things alive that the game expects to go.
+      if (is_outer) state_.keep_alive(prototype, closure.address);
     }
-    fill_closure(address, edited, closure.cells);
-    if (closure.function->code != edited.code)
-      result_.notes.push_back(fmt::format("{} has its new body", after_.describe(edited)));
+    fill_closure(address, prototype, edited, closure.cells);
+    // The collector counts a closure as one more than its cells.
+    const int64_t replaced = address == closure.address ? 1 + std::ssize(closure.cells) : 0;
+    if (is_outer) state_.discount_work(prototype, 1 + std::ssize(edited.upvalues) - replaced);
   }
 
-  void fill_closure(uint64_t closure, const Function& function,
+  void fill_closure(uint64_t closure, uint64_t prototype, const Function& function,
                     const std::map<Variable, uint64_t>& own_cells) {
     std::vector<uint64_t> cells;
     for (const Variable& variable : after_.facts(function).variables) {
@@ -204,13 +184,15 @@ class ScriptSwap {
       }
       cells.push_back(cell ? *cell : state_.make_cell());
     }
-    state_.set_closure(closure, prototype_for(function), cells);
+    state_.set_closure(closure, prototype, cells);
   }
 
   Value new_closure(size_t of_top_level) {
     const Function& function = after_.top_level().inner.at(of_top_level);
     const uint64_t closure = state_.make_closure(function.upvalues.size());
-    fill_closure(closure, function, {});
+    const uint64_t prototype = new_prototype(function);
+    state_.discount_work(prototype, 1 + std::ssize(function.upvalues));
+    fill_closure(closure, prototype, function, {});
     return Value::of(layout::kClosure, closure);
   }
 
@@ -358,8 +340,7 @@ class ScriptSwap {
   std::set<uint64_t> pinned_;      // Those that cannot be replaced by a larger one.
   std::map<Variable, std::set<uint64_t>> shared_cells_;
   bool was_loaded_twice_ = false;
-  uint64_t keeper_ = 0;
-  std::map<const Function*, uint64_t> prototypes_;
+  std::map<uint64_t, uint64_t> old_instructions_;  // Of each prototype with a new body.
   std::map<std::pair<const Function*, size_t>, std::optional<size_t>> positions_;
 };
 

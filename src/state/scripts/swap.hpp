@@ -1,6 +1,7 @@
 // Gives the live functions of a world's Lua 5.4 states the bodies that a patch's scripts have.
 // Nothing runs: no top level, no hook and no code of the game's. What is new goes in the world's
-// reserve, so the game goes on to get the addresses that it would have got.
+// reserve, so the game goes on to get the addresses that it would have got. Each function keeps the
+// address of its prototype.
 #pragma once
 
 #include <map>
@@ -42,8 +43,6 @@ struct Swap {
   std::vector<Obstacle> obstacles;  // If there is one, the world is as it was.
   std::vector<std::string> notes;   // Such as "on_step (rules.lua:12) has its new body".
   std::set<std::string> new_state;  // The variables that start afresh.
-  // The addresses of each prototype that was replaced, and of what takes its place.
-  std::set<std::pair<uint64_t, uint64_t>> successors;
 };
 
 // By name. They are views of the program's file.

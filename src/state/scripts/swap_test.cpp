@@ -229,13 +229,22 @@ class SwapInAnyHeapTest : public testing::TestWithParam<const char*> {};
 INSTANTIATE_TEST_SUITE_P(, SwapInAnyHeapTest, testing::Values("interpreter", "interpreter_fixed"));
 
 TEST_P(SwapInAnyHeapTest, TheGameGetsTheAddressesThatItWouldHaveGot) {
-  const std::string script = R"(«¦local function more() return "a new text" end»
-    function on_step(n) return n < 0 and «"an old text"¦more()» or tostring({}) end)";
-  const std::string unswapped = Room(script, GetParam()).play(3000);
-  Room room(script, GetParam());
-  const std::string before = room.play(1000);
-  ASSERT_THAT(room.swap().obstacles, testing::IsEmpty());
-  EXPECT_TRUE(before + " " + room.play(2000) == unswapped);
+  // Large enough for each of the collector's cycles to take several of its steps.
+  const std::string script = R"(collectgarbage("incremental", 110, 20)
+    kept = {}
+    for i = 1, 20000 do kept[i] = {} end
+    function on_step(n)
+      for i = 1, 20 do kept[(n * 20 + i) % 20000 + 1] = {} end
+      «¦if n < 0 then local a, b = "more", 0.5 return function() return a .. b .. "texts" end end»
+      return n < 0 and «"an old text"¦"a new one"» or tostring({})
+    end)";
+  const std::string unswapped = Room(script, GetParam()).play(1500);
+  for (int steps = 500; steps < 700; steps += 20) {
+    Room room(script, GetParam());
+    const std::string before = room.play(steps);
+    ASSERT_THAT(room.swap().obstacles, testing::IsEmpty());
+    EXPECT_TRUE(before + " " + room.play(1500 - steps) == unswapped) << steps;
+  }
 }
 
 // A freed block is all zeros, so whatever the collector loses gives another result.

@@ -128,7 +128,7 @@ struct Prototype {
   uint64_t constants = 0, instructions = 0, inner = 0, upvalues = 0;
   uint64_t lines = 0, absolute_lines = 0, locals = 0, source = 0, next_grey = 0;
 
-  // Lua makes none such. A swap of scripts does, as a last inner one, to keep the old code alive.
+  // Lua makes none such. A swap of scripts does, as the last inner one of each new body.
   bool is_keeper() const { return instruction_count == 0; }
 };
 
