@@ -896,6 +896,16 @@ void compare_shared_object(Walk& walk, const Part& part) {
   walk.leads_to({.form = Form::kValues, .match = part.match, .at = part.at}, Stage::kOwned, true);
 }
 
-void compare_target(Walk& walk, const Part& part) { TargetComparer(walk, part).compare(); }
+void compare_target(Walk& walk, const Part& part) {
+  // A swap of scripts changes those bytes, and only a stale pointer leads to them without a type.
+  if (walk.is_luas_own && part.at[kOriginal] == part.at[kPatched] &&
+      target_match(part.match) == nullptr) {
+    const std::optional<Block> block =
+        walk.worlds[kOriginal].blocks().target_of(part.at[kOriginal]);
+    if (block && walk.is_luas_own(block->payload))
+      return walk.graph.reads(block->header(), block->end() - block->header());
+  }
+  TargetComparer(walk, part).compare();
+}
 
 }  // namespace tickrec::types

@@ -49,6 +49,7 @@ class WorldComparer {
 
   // Without `changes`, every byte counts as changed.
   Differences compare(std::optional<Changes> changes) {
+    lua_.forget_step();
     if (changes) changes = in_order_and_apart(std::move(*changes));
     are_alike_ = are_alike_ &&
                  (changes ? word_comparison_.are_alike(*changes) : word_comparison_.are_alike());

@@ -31,7 +31,19 @@ LuaComparer::LuaComparer(Walk& walk, bool had_scripts_swapped)
         });
       })),
       unwatched_(walk.worlds[kOriginal]),
-      had_scripts_swapped_(had_scripts_swapped) {}
+      had_scripts_swapped_(had_scripts_swapped) {
+  if (had_scripts_swapped)
+    walk.is_luas_own = [this](uint64_t payload) { return is_luas_own(payload); };
+}
+
+bool LuaComparer::is_luas_own(uint64_t payload) {
+  return std::ranges::any_of(states_, [&](const Both<uint64_t>& threads) {
+    const auto [blocks, is_new] = own_blocks_.try_emplace(threads[kOriginal]);
+    if (is_new && unwatched_.is_state(blocks->first))
+      blocks->second = unwatched_.own_blocks(blocks->first);
+    return std::ranges::binary_search(blocks->second, payload);
+  });
+}
 
 void LuaComparer::compare(const Part& part) {
   if (part.form == Part::Form::kUpvalue) return compare_sharing(part);

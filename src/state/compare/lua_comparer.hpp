@@ -17,6 +17,8 @@ class LuaComparer {
  public:
   LuaComparer(Walk& walk, bool had_scripts_swapped);
 
+  // Before the walks of each step.
+  void forget_step() { own_blocks_.clear(); }
   void compare(const Part& part);
   // No step follows the next walk. Returns whether that must be a full one, since values were left
   // to show in later steps.
@@ -65,6 +67,7 @@ class LuaComparer {
   uint64_t fingerprint_of_key(Side side, lua::Value key) const;
   uint64_t contents_of(const Holder& holder) const;
   Both<std::string> texts_of(Both<lua::Value> values) const;
+  bool is_luas_own(uint64_t payload);
   bool is_globals(lua::Value table) const { return globals_.contains(table.bits); }
 
   Walk& walk_;
@@ -77,6 +80,7 @@ class LuaComparer {
   std::map<uint64_t, std::set<std::string>> assigned_upvalues_;  // By the hash of the code.
   std::set<uint64_t> globals_;
   std::set<Both<uint64_t>> states_;
+  std::map<uint64_t, std::vector<uint64_t>> own_blocks_;  // Of the original's, by main thread.
   std::map<uint64_t, Holder> first_holders_;    // Of each of the original's objects, at the start.
   std::map<Holder, Both<uint64_t>> redefined_;  // With fingerprints of both values.
   std::vector<Definition> definitions_;

@@ -52,6 +52,8 @@ class Walk {
   // By the original's address, the patch's for what plain pointers alone have held in both worlds.
   std::unordered_map<uint64_t, uint64_t> plainly_held;
   const bool is_strict;
+  // If set: whether the original's block with that payload has only Lua's own bookkeeping.
+  std::function<bool(uint64_t)> is_luas_own;
 
   // Only a full walk explains itself, with paths and findings.
   void begin(bool explains);

@@ -7,6 +7,7 @@
 #include "base/error.hpp"
 #include "state/scripts/live_state.hpp"
 #include "state/types/heap_blocks.hpp"
+#include "state/types/lua_state.hpp"
 
 namespace tickrec::scripts {
 namespace {
@@ -16,17 +17,6 @@ using layout::State;
 using layout::Value;
 using types::WorldView;
 
-// One of the collector's lists, newest first.
-std::vector<uint64_t> objects_from(const WorldView& world, uint64_t first) {
-  std::vector<uint64_t> objects;
-  for (uint64_t object = first; object != 0; object = world.read<Header>(object).next) {
-    if (objects.size() > world.world().size() / sizeof(Value))
-      fail(Cause::kDamaged, "Lua's list of objects is damaged");
-    objects.push_back(object);
-  }
-  return objects;
-}
-
 class Walk {
  public:
   Walk(const WorldView& world, uint64_t state) : world_(world) {
@@ -35,15 +25,16 @@ class Walk {
     reach(shared.main_thread);
     for (const uint64_t table : shared.metatables) reach(table);
     for (const uint64_t first : {shared.with_finalisers, shared.to_finalise}) {
-      for (const uint64_t object : objects_from(world, first)) reach(object);
+      for (const uint64_t object : types::lua::Reader(world).objects_from(first)) reach(object);
     }
     while (!waiting_.empty()) {
       const uint64_t object = waiting_.back();
       waiting_.pop_back();
       look_into(object);
     }
-    for (const uint64_t object : objects_from(world, shared.objects)) {
-      if (world.read<Header>(object).tag == layout::kPrototype && reached_.contains(object))
+    for (const uint64_t object : types::lua::Reader(world).objects_from(shared.objects)) {
+      if (world.read<Header>(object).tag == layout::kPrototype && reached_.contains(object) &&
+          !world.read<layout::Prototype>(object).is_keeper())
         found.prototypes.push_back(object);
     }
     std::ranges::reverse(found.prototypes);
@@ -123,25 +114,6 @@ class Walk {
   std::vector<uint64_t> waiting_;
 };
 
-// The blocks in which only Lua keeps addresses.
-std::unordered_set<uint64_t> own_blocks(const WorldView& world, uint64_t state) {
-  const auto shared = world.read<State>(state);
-  std::unordered_set<uint64_t> blocks;
-  for (const uint64_t first : {shared.objects, shared.with_finalisers, shared.to_finalise}) {
-    for (const uint64_t object : objects_from(world, first)) {
-      const layout::Tag tag = world.read<Header>(object).tag;
-      blocks.insert(object);
-      if (tag == layout::kTable) {
-        const auto table = world.read<layout::Table>(object);
-        blocks.insert({table.array, table.nodes});
-      } else if (tag == layout::kThread) {  // A word for the game's own use comes before it.
-        blocks.insert({object - sizeof(uint64_t), world.read<layout::Thread>(object).stack});
-      }
-    }
-  }
-  return blocks;
-}
-
 }  // namespace
 
 LiveObjects find_live_objects(const WorldView& world, uint64_t state) {
@@ -154,16 +126,14 @@ std::set<uint64_t> known_by_address(const WorldView& world, uint64_t state,
   if (closures.empty()) return known;
   std::ranges::set_intersection(Walk(world, state).light_userdata, closures,
                                 std::inserter(known, known.end()));
-  const std::unordered_set<uint64_t> own = own_blocks(world, state);
+  const std::vector<uint64_t> own =
+      types::lua::Reader(world).own_blocks(state - layout::Thread::kBytes);
   types::HeapBlocks blocks(world);
   const uint64_t lowest = *closures.begin(), highest = *closures.rbegin();
   const auto look_at = [&](uint64_t address, uint64_t value) {
     if (value < lowest || value > highest || !closures.contains(value)) return;
     const std::optional<types::Block> block = blocks.target_of(address);
-    const bool is_luas =
-        block && own.contains(block->payload) &&
-        (world.read<Header>(block->payload).tag != layout::kUserdata || address == block->payload);
-    if (!is_luas) known.insert(value);
+    if (!block || !std::ranges::binary_search(own, block->payload)) known.insert(value);
   };
   types::for_each_word(world, ingame::kWorldAddress, world.world().size(), look_at);
   return known;

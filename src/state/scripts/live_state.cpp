@@ -152,6 +152,7 @@ uint64_t LiveState::make(layout::Tag tag, Object object, uint64_t more_bytes) {
                    static_cast<uint8_t>(shared.white & Header::kWhites)};
   world_.write(address, object);
   world_.write(link_to_new_, address);
+  made_.insert(address);
   return address;
 }
 
@@ -394,6 +395,11 @@ void LiveState::mark(uint64_t object) {
     const auto prototype = world_.read<Prototype>(object);
     if (prototype.source != 0) mark(prototype.source);
     for (const uint64_t inner : objects_in(prototype)) mark(inner);
+  } else if (header.tag == layout::kClosure && made_.contains(object)) {
+    if (const uint64_t code = world_.read<layout::Closure>(object).code) mark(code);
+    for (const uint64_t cell : cells_of(object)) {
+      if (cell != 0) mark(cell);
+    }
   } else if (const std::optional<uint64_t> link = grey_link_of(world_, object)) {
     world_.write(object + kMarks, grey);
     world_.write(*link, state().grey);

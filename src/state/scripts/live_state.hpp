@@ -73,6 +73,7 @@ class LiveState {
 
   WorldEditor& world_;
   uint64_t state_;
+  std::set<uint64_t> made_;
   uint64_t link_to_new_ = 0;  // The word of the list of objects at which new ones go in.
 };
 

@@ -132,6 +132,50 @@ std::string Reader::collector(uint64_t state) const {
                      byte(offsetof(layout::State, step_size)));
 }
 
+std::vector<uint64_t> Reader::objects_from(uint64_t first) const {
+  std::vector<uint64_t> objects;
+  for (uint64_t object = first; object != 0; object = world_.read<layout::Header>(object).next) {
+    if (objects.size() > world_.world().size() / kValueBytes)
+      fail(Cause::kDamaged, "Lua's list of objects is damaged");
+    objects.push_back(object);
+  }
+  return objects;
+}
+
+std::vector<uint64_t> Reader::own_blocks(uint64_t state) const {
+  const auto shared = world_.read<layout::State>(world_.read<layout::Thread>(state).state);
+  std::vector<uint64_t> blocks{shared.string_chains};
+  const auto add_thread = [&](uint64_t object) {
+    const auto thread = world_.read<layout::Thread>(object);
+    // A word for the game's own use comes before it.
+    blocks.insert(blocks.end(), {object - sizeof(uint64_t), thread.stack});
+    for (const auto link : {&layout::Call::previous, &layout::Call::next}) {
+      uint64_t call = thread.call;
+      for (size_t i = 0; i < kMostFrames && call != 0;
+           ++i, call = world_.read<layout::Call>(call).*link)
+        blocks.push_back(call);
+    }
+  };
+  for (const uint64_t first : {shared.objects, shared.with_finalisers, shared.to_finalise}) {
+    for (const uint64_t object : objects_from(first)) {
+      const layout::Tag tag = world_.read<layout::Header>(object).tag;
+      if (tag != layout::kUserdata) blocks.push_back(object);
+      if (tag == layout::kThread) {
+        add_thread(object);
+      } else if (tag == layout::kTable) {
+        const auto table = world_.read<layout::Table>(object);
+        blocks.insert(blocks.end(), {table.array, table.nodes});
+      } else if (tag == layout::kPrototype) {
+        const auto code = world_.read<layout::Prototype>(object);
+        blocks.insert(blocks.end(), {code.constants, code.instructions, code.inner, code.upvalues,
+                                     code.lines, code.absolute_lines, code.locals});
+      }
+    }
+  }
+  std::ranges::sort(blocks);
+  return blocks;
+}
+
 std::vector<Entry> Reader::entries(Value table) const {
   const uint64_t at = table.bits;
   watched(at, offsetof(layout::Table, next_grey));

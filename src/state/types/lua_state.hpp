@@ -78,6 +78,11 @@ class Reader {
   // What collectgarbage() has set for a main thread, in words.
   std::string collector(uint64_t state) const;
 
+  // One of the collector's lists, newest first.
+  std::vector<uint64_t> objects_from(uint64_t first) const;
+  // For a main thread: the blocks whose bytes only Lua lays out, in order. A userdata's is none.
+  std::vector<uint64_t> own_blocks(uint64_t state) const;
+
   // The array's part first, in order. None has a nil value.
   std::vector<Entry> entries(Value table) const;
   Value metatable(Value table_or_userdata) const;
