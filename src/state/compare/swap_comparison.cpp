@@ -1,0 +1,94 @@
+#include "state/compare/swap_comparison.hpp"
+
+#include <algorithm>
+
+#include "state/types/heap_blocks.hpp"
+#include "state/types/lua_layout.hpp"
+
+namespace tickrec::types {
+namespace {
+
+using ingame::kWorldAddress;
+
+// With more than these, the two heaps have parted for good.
+constexpr size_t kMostDifferingWords = 100'000;
+constexpr uint64_t kWordBytes = 8;
+constexpr Change kEverything{0, ingame::kWorldLimitAddress - kWorldAddress};
+
+}  // namespace
+
+SwapComparison::SwapComparison(Both<WorldView> worlds) : worlds_(worlds) {
+  look_at(kEverything);
+  swapped_ = differing_;
+}
+
+void SwapComparison::look_at(Change change) {
+  if (differing_.size() > kMostDifferingWords) return;
+  const auto bytes = for_both([&](Side side) { return worlds_[side].world(); });
+  const uint64_t begin = change.begin / kWordBytes * kWordBytes;
+  const uint64_t end = std::min(
+      {ingame::round_up(change.end, kWordBytes), bytes[kOriginal].size(), bytes[kPatched].size()});
+  if (begin >= end) return;
+  differing_.erase(differing_.lower_bound(kWorldAddress + begin),
+                   differing_.lower_bound(kWorldAddress + end));
+  for (uint64_t at = begin; at < end; at += kWordBytes) {
+    Both<uint64_t> words{};
+    for (const Side side : kSides) std::memcpy(&words[side], &bytes[side][at], kWordBytes);
+    if (words[kOriginal] == words[kPatched]) continue;
+    differing_[kWorldAddress + at] = words;
+    if (differing_.size() > kMostDifferingWords) return;
+  }
+}
+
+bool SwapComparison::are_alike(const std::optional<Changes>& changes,
+                               const std::set<Both<uint64_t>>& states) {
+  for (const Change& change : changes.value_or(Changes{kEverything})) look_at(change);
+  if (differing_.size() > kMostDifferingWords ||
+      worlds_[kOriginal].world().size() != worlds_[kPatched].world().size())
+    return false;
+
+  const lua::Reader reader(worlds_[kOriginal]);
+  std::map<uint64_t, uint64_t> threads_by_block;
+  for (const Both<uint64_t>& state : states) {
+    if (!reader.is_state(state[kOriginal])) return false;
+    for (const lua::OwnBlock& block : reader.own_blocks(state[kOriginal])) {
+      if (block.thread != 0) threads_by_block[block.payload] = block.thread;
+    }
+  }
+  HeapBlocks blocks(worlds_[kOriginal]);
+  std::set<uint64_t> threads;
+  for (const auto& [address, words] : differing_) {
+    const std::optional<Block> block = blocks.target_of(address);
+    const auto owner = block ? threads_by_block.find(block->payload) : threads_by_block.end();
+    if (owner != threads_by_block.end()) {
+      threads.insert(owner->second);
+    } else if (const auto first = swapped_.find(address); first == swapped_.end() || first->second != words) {
+      return false;
+    }
+  }
+  return std::ranges::all_of(
+      threads, [&](uint64_t thread) { return have_alike_calls({lua::Sort::kThread, thread}); });
+}
+
+bool SwapComparison::have_alike_calls(lua::Value thread) const {
+  const auto are_equal = [](const auto& ours, const auto& theirs) {
+    return std::ranges::equal(ours, theirs, [](const lua::Variable& one, const lua::Variable& other) {
+      return one.name == other.name && one.value == other.value;
+    });
+  };
+  const auto has_new_body = [&](lua::Value function) {
+    const uint64_t prototype = lua::Reader(worlds_[kOriginal]).prototype(function);
+    return worlds_[kOriginal].read<lua::layout::Prototype>(prototype).instructions !=
+           worlds_[kPatched].read<lua::layout::Prototype>(prototype).instructions;
+  };
+  const auto frames = for_both([&](Side side) { return lua::Reader(worlds_[side]).frames(thread); });
+  return std::ranges::equal(
+      frames[kOriginal], frames[kPatched], [&](const lua::Frame& ours, const lua::Frame& theirs) {
+        return ours.function == theirs.function &&
+               (ours.position == theirs.position || has_new_body(ours.function)) &&
+               are_equal(ours.locals, theirs.locals) && are_equal(ours.varargs, theirs.varargs) &&
+               are_equal(ours.temporaries, theirs.temporaries);
+      });
+}
+
+}  // namespace tickrec::types
