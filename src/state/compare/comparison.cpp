@@ -6,6 +6,7 @@
 #include "base/text.hpp"
 #include "state/compare/library_settings.hpp"
 #include "state/compare/lua_comparer.hpp"
+#include "state/compare/swap_comparison.hpp"
 #include "state/compare/unreached_comparer.hpp"
 #include "state/compare/word_comparison.hpp"
 #include "state/types/value.hpp"
@@ -45,12 +46,18 @@ class WorldComparer {
         compares_unreached_(std::ranges::count(options.ignored_paths, kUnreachedPath) == 0),
         are_alike_(!options.had_same_bytes) {
     if (options.had_same_bytes) builds_.assume_same_addresses();
+    if (options.had_scripts_swapped) swap_comparison_.emplace(worlds);
   }
 
   // Without `changes`, every byte counts as changed.
   Differences compare(std::optional<Changes> changes) {
     lua_.forget_step();
     if (changes) changes = in_order_and_apart(std::move(*changes));
+    if (swap_comparison_ && !walk_.is_first) {
+      const bool skips_walk = swap_comparison_->are_alike(changes, lua_.states());
+      if (std::exchange(has_skipped_walk_, skips_walk)) changes.reset();
+      if (skips_walk) return {};
+    }
     are_alike_ = are_alike_ &&
                  (changes ? word_comparison_.are_alike(*changes) : word_comparison_.are_alike());
     Differences found{.are_alike = are_alike_};
@@ -224,6 +231,8 @@ class WorldComparer {
   UnreachedComparer unreached_;
   const bool compares_unreached_;
   bool are_alike_;
+  std::optional<SwapComparison> swap_comparison_;
+  bool has_skipped_walk_ = false;
   bool needs_full_walk_ = false;
 };
 

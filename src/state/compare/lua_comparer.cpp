@@ -39,9 +39,11 @@ LuaComparer::LuaComparer(Walk& walk, bool had_scripts_swapped)
 bool LuaComparer::is_luas_own(uint64_t payload) {
   return std::ranges::any_of(states_, [&](const Both<uint64_t>& threads) {
     const auto [blocks, is_new] = own_blocks_.try_emplace(threads[kOriginal]);
-    if (is_new && unwatched_.is_state(blocks->first))
+    if (is_new && unwatched_.is_state(blocks->first)) {
       blocks->second = unwatched_.own_blocks(blocks->first);
-    return std::ranges::binary_search(blocks->second, payload);
+      std::ranges::sort(blocks->second, {}, &lua::OwnBlock::payload);
+    }
+    return std::ranges::binary_search(blocks->second, payload, {}, &lua::OwnBlock::payload);
   });
 }
 

@@ -80,7 +80,7 @@ class LuaComparer {
   std::map<uint64_t, std::set<std::string>> assigned_upvalues_;  // By the hash of the code.
   std::set<uint64_t> globals_;
   std::set<Both<uint64_t>> states_;
-  std::map<uint64_t, std::vector<uint64_t>> own_blocks_;  // Of the original's, by main thread.
+  std::map<uint64_t, std::vector<lua::OwnBlock>> own_blocks_;  // Of the original's, by main thread.
   std::map<uint64_t, Holder> first_holders_;    // Of each of the original's objects, at the start.
   std::map<Holder, Both<uint64_t>> redefined_;  // With fingerprints of both values.
   std::vector<Definition> definitions_;

@@ -62,7 +62,8 @@ bool SwapComparison::are_alike(const std::optional<Changes>& changes,
     const auto owner = block ? threads_by_block.find(block->payload) : threads_by_block.end();
     if (owner != threads_by_block.end()) {
       threads.insert(owner->second);
-    } else if (const auto first = swapped_.find(address); first == swapped_.end() || first->second != words) {
+    } else if (const auto first = swapped_.find(address);
+               first == swapped_.end() || first->second != words) {
       return false;
     }
   }
@@ -72,16 +73,18 @@ bool SwapComparison::are_alike(const std::optional<Changes>& changes,
 
 bool SwapComparison::have_alike_calls(lua::Value thread) const {
   const auto are_equal = [](const auto& ours, const auto& theirs) {
-    return std::ranges::equal(ours, theirs, [](const lua::Variable& one, const lua::Variable& other) {
-      return one.name == other.name && one.value == other.value;
-    });
+    return std::ranges::equal(ours, theirs,
+                              [](const lua::Variable& one, const lua::Variable& other) {
+                                return one.name == other.name && one.value == other.value;
+                              });
   };
   const auto has_new_body = [&](lua::Value function) {
     const uint64_t prototype = lua::Reader(worlds_[kOriginal]).prototype(function);
     return worlds_[kOriginal].read<lua::layout::Prototype>(prototype).instructions !=
            worlds_[kPatched].read<lua::layout::Prototype>(prototype).instructions;
   };
-  const auto frames = for_both([&](Side side) { return lua::Reader(worlds_[side]).frames(thread); });
+  const auto frames =
+      for_both([&](Side side) { return lua::Reader(worlds_[side]).frames(thread); });
   return std::ranges::equal(
       frames[kOriginal], frames[kPatched], [&](const lua::Frame& ours, const lua::Frame& theirs) {
         return ours.function == theirs.function &&

@@ -126,14 +126,14 @@ std::set<uint64_t> known_by_address(const WorldView& world, uint64_t state,
   if (closures.empty()) return known;
   std::ranges::set_intersection(Walk(world, state).light_userdata, closures,
                                 std::inserter(known, known.end()));
-  const std::vector<uint64_t> own =
-      types::lua::Reader(world).own_blocks(state - layout::Thread::kBytes);
+  const auto own = types::lua::Reader(world).own_blocks(state - layout::Thread::kBytes);
   types::HeapBlocks blocks(world);
   const uint64_t lowest = *closures.begin(), highest = *closures.rbegin();
   const auto look_at = [&](uint64_t address, uint64_t value) {
     if (value < lowest || value > highest || !closures.contains(value)) return;
     const std::optional<types::Block> block = blocks.target_of(address);
-    if (!block || !std::ranges::binary_search(own, block->payload)) known.insert(value);
+    if (!block || std::ranges::count(own, block->payload, &types::lua::OwnBlock::payload) == 0)
+      known.insert(value);
   };
   types::for_each_word(world, ingame::kWorldAddress, world.world().size(), look_at);
   return known;

@@ -142,37 +142,40 @@ std::vector<uint64_t> Reader::objects_from(uint64_t first) const {
   return objects;
 }
 
-std::vector<uint64_t> Reader::own_blocks(uint64_t state) const {
+std::vector<OwnBlock> Reader::own_blocks(uint64_t state) const {
   const auto shared = world_.read<layout::State>(world_.read<layout::Thread>(state).state);
-  std::vector<uint64_t> blocks{shared.string_chains};
+  std::vector<OwnBlock> blocks{{shared.string_chains}};
+  const auto add = [&](std::initializer_list<uint64_t> payloads) {
+    for (const uint64_t payload : payloads) blocks.push_back({payload});
+  };
   const auto add_thread = [&](uint64_t object) {
     const auto thread = world_.read<layout::Thread>(object);
     // A word for the game's own use comes before it.
-    blocks.insert(blocks.end(), {object - sizeof(uint64_t), thread.stack});
+    add({object - sizeof(uint64_t)});
+    blocks.push_back({thread.stack, object});
     for (const auto link : {&layout::Call::previous, &layout::Call::next}) {
       uint64_t call = thread.call;
       for (size_t i = 0; i < kMostFrames && call != 0;
            ++i, call = world_.read<layout::Call>(call).*link)
-        blocks.push_back(call);
+        blocks.push_back({call, object});
     }
   };
   for (const uint64_t first : {shared.objects, shared.with_finalisers, shared.to_finalise}) {
     for (const uint64_t object : objects_from(first)) {
       const layout::Tag tag = world_.read<layout::Header>(object).tag;
-      if (tag != layout::kUserdata) blocks.push_back(object);
+      if (tag != layout::kUserdata) add({object});
       if (tag == layout::kThread) {
         add_thread(object);
       } else if (tag == layout::kTable) {
         const auto table = world_.read<layout::Table>(object);
-        blocks.insert(blocks.end(), {table.array, table.nodes});
+        add({table.array, table.nodes});
       } else if (tag == layout::kPrototype) {
         const auto code = world_.read<layout::Prototype>(object);
-        blocks.insert(blocks.end(), {code.constants, code.instructions, code.inner, code.upvalues,
-                                     code.lines, code.absolute_lines, code.locals});
+        add({code.constants, code.instructions, code.inner, code.upvalues, code.lines,
+             code.absolute_lines, code.locals});
       }
     }
   }
-  std::ranges::sort(blocks);
   return blocks;
 }
 

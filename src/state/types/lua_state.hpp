@@ -58,6 +58,12 @@ struct Frame {
   std::vector<Variable> temporaries;
 };
 
+// A block of the heap whose bytes only Lua lays out.
+struct OwnBlock {
+  uint64_t payload = 0;
+  uint64_t thread = 0;  // If it is that one's stack, or the record of one of its calls.
+};
+
 class Reader {
  public:
   // Told of each range that is read and that may change while its object lives.
@@ -80,8 +86,8 @@ class Reader {
 
   // One of the collector's lists, newest first.
   std::vector<uint64_t> objects_from(uint64_t first) const;
-  // For a main thread: the blocks whose bytes only Lua lays out, in order. A userdata's is none.
-  std::vector<uint64_t> own_blocks(uint64_t state) const;
+  // For a main thread: in no order, and some twice. A userdata's is none.
+  std::vector<OwnBlock> own_blocks(uint64_t state) const;
 
   // The array's part first, in order. None has a nil value.
   std::vector<Entry> entries(Value table) const;
