@@ -55,20 +55,31 @@ bool SwapComparison::are_alike(const std::optional<Changes>& changes,
       if (block.thread != 0) threads_by_block[block.payload] = block.thread;
     }
   }
-  HeapBlocks blocks(worlds_[kOriginal]);
+  HeapBlocks blocks(worlds_[kPatched]);
   std::set<uint64_t> threads;
   for (const auto& [address, words] : differing_) {
+    if (const auto first = swapped_.find(address);
+        first != swapped_.end() && first->second == words)
+      continue;
     const std::optional<Block> block = blocks.target_of(address);
-    const auto owner = block ? threads_by_block.find(block->payload) : threads_by_block.end();
-    if (owner != threads_by_block.end()) {
+    if (!block) return false;
+    if (const auto owner = threads_by_block.find(block->payload); owner != threads_by_block.end()) {
       threads.insert(owner->second);
-    } else if (const auto first = swapped_.find(address);
-               first == swapped_.end() || first->second != words) {
+    } else if (!is_in_new_code(address, block->payload)) {
       return false;
     }
   }
   return std::ranges::all_of(
       threads, [&](uint64_t thread) { return have_alike_calls({lua::Sort::kThread, thread}); });
+}
+
+// Of what the swap has made, only the collector writes to these.
+bool SwapComparison::is_in_new_code(uint64_t address, uint64_t payload) const {
+  if (!swapped_.contains(payload - kWordBytes)) return false;
+  using enum lua::layout::Tag;
+  const auto tag = worlds_[kPatched].read<lua::layout::Header>(payload).tag;
+  return tag == kPrototype || tag == kClosure || tag == kShortString || tag == kLongString ||
+         (tag == kCell && address < payload + offsetof(lua::layout::Cell, place));
 }
 
 bool SwapComparison::have_alike_calls(lua::Value thread) const {

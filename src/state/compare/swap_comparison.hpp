@@ -22,6 +22,7 @@ class SwapComparison {
   using Words = std::map<uint64_t, Both<uint64_t>>;  // By address.
 
   void look_at(Change change);
+  bool is_in_new_code(uint64_t address, uint64_t payload) const;
   bool have_alike_calls(lua::Value thread) const;
 
   Both<WorldView> worlds_;
