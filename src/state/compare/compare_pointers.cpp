@@ -909,7 +909,7 @@ void compare_shared_object(Walk& walk, const Part& part) {
 void compare_target(Walk& walk, const Part& part) {
   // A swap of scripts changes those bytes, and only a stale pointer leads to them without a type.
   if (walk.is_luas_own && part.at[kOriginal] == part.at[kPatched] &&
-      target_match(part.match) == nullptr) {
+      (part.match == nullptr || part.match->original().element == nullptr)) {
     const std::optional<Block> block =
         walk.worlds[kOriginal].blocks().target_of(part.at[kOriginal]);
     if (block && walk.is_luas_own(block->payload))

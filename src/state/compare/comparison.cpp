@@ -79,7 +79,10 @@ class WorldComparer {
     return found;
   }
 
-  void expect_end() { needs_full_walk_ = lua_.expect_end(); }
+  void expect_end() {
+    needs_full_walk_ = lua_.expect_end() || has_skipped_walk_;
+    swap_comparison_.reset();
+  }
 
   std::optional<std::string> unlike_setting() { return find_unlike_setting(walk_, lua_.states()); }
 
