@@ -46,6 +46,7 @@ class WorldComparer {
         compares_unreached_(std::ranges::count(options.ignored_paths, kUnreachedPath) == 0),
         are_alike_(!options.had_same_bytes) {
     if (options.had_same_bytes || options.had_scripts_swapped) builds_.assume_same_addresses();
+    if (options.had_scripts_swapped) swap_comparison_.emplace(worlds);
   }
 
   // Without `changes`, every byte counts as changed.
