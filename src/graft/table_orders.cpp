@@ -10,16 +10,22 @@ namespace {
 
 using types::Type;
 
+struct Table {
+  const Type* type;
+  std::string name;  // Of a field or a global that has one.
+};
+
 // Those in a record or a global that run the game's own code, by that code's and their keys' names.
-std::map<std::string, const Type*> tables_of(const types::Program& program) {
-  std::vector<const Type*> next;
-  for (const auto& [name, record] : program.types().records()) next.push_back(record);
+std::map<std::string, Table> tables_of(const types::Program& program) {
+  std::vector<Table> next;
+  for (const auto& [name, record] : program.types().records()) next.push_back({record, name});
   for (const elf::Symbol& symbol : program.globals()) {
-    if (const auto* global = program.types().global(symbol)) next.push_back(global->type);
+    if (const auto* global = program.types().global(symbol))
+      next.push_back({global->type, types::path_name(symbol)});
   }
-  std::map<std::string, const Type*> tables;
+  std::map<std::string, Table> tables;
   for (std::set<const Type*> seen{nullptr}; !next.empty();) {
-    const Type* const type = next.back();
+    const auto [type, name] = std::move(next.back());
     next.pop_back();
     if (!seen.insert(type).second) continue;
     if (type->own_ordering != 0 && type->element != nullptr)
@@ -27,11 +33,33 @@ std::map<std::string, const Type*> tables_of(const types::Program& program) {
           fmt::format("{} by {}",
                       type->key().name.empty() ? describe(type->key()) : type->key().name,
                       type->ordering),
-          type);
-    next.push_back(type->element);
-    for (const types::Field& field : type->fields) next.push_back(field.type);
+          Table{type, name});
+    next.push_back({type->element, name});
+    for (const types::Field& field : type->fields) next.push_back({field.type, field.name});
   }
   return tables;
+}
+
+// A comparison of one instruction can leave no trace in the debug information. The searches of a
+// tree that it is inlined into do.
+void add_searches(Dwarf_Die entry, const Type& table, Disassembly& code,
+                  std::vector<Passage>& copies, int depth = 0) {
+  using namespace types::dwarf;
+  const std::string_view name = types::dwarf::name_of(entry), key = table.key().name;
+  if (name.starts_with("_M_get_insert_") || name == "_M_lower_bound") {
+    const std::string_view whole = linkage_name_of(origin_of(entry));
+    if (whole.find(table.ordering) == whole.npos ||
+        whole.find(key.substr(key.rfind(':') + 1)) == whole.npos)
+      return;
+    Passage copy;
+    Dwarf_Addr base = 0, begin = 0, end = 0;
+    for (ptrdiff_t next = 0; (next = dwarf_ranges(&entry, next, &base, &begin, &end)) > 0;)
+      std::ranges::copy(code.between(begin, end), std::back_inserter(copy));
+    if (!copy.empty()) copies.push_back(std::move(copy));
+  } else if (depth < kDeepestNesting) {
+    for_each_child(entry,
+                   [&](Dwarf_Die child) { add_searches(child, table, code, copies, depth + 1); });
+  }
 }
 
 // Wherever the compiler has inlined it.
@@ -51,6 +79,8 @@ std::vector<Passage> copies_of_ordering(const types::DebugIndex& index, Disassem
     if (!copy.empty()) copies.push_back(std::move(copy));
     return copies.size() == kMostCopies;
   });
+  if (!copies.empty()) return copies;
+  for (const Dwarf_Die unit : index.units) add_searches(unit, table, code, copies);
   return copies;
 }
 
@@ -62,8 +92,9 @@ void check_table_orders(const Placement& placement, const Changes& changes, Find
   if (before.empty()) return;
   const types::DebugIndex index(patch.file());
   Disassembly code(patch);
-  for (const auto& [name, table] : tables_of(patch.program())) {
-    if (!before.contains(name)) continue;
+  for (const auto& [kind, named] : tables_of(patch.program())) {
+    const auto& [table, name] = named;
+    if (!before.contains(kind)) continue;
     const std::vector<Passage> copies = copies_of_ordering(index, code, *table);
     const auto is_unchanged = [&](const Passage& copy) {
       const std::optional<PieceId> function = patch.piece_at(copy.front()->address);
@@ -74,7 +105,7 @@ void check_table_orders(const Placement& placement, const Changes& changes, Find
     // Every copy is in a function that the patch changes, so each must be like one of the old.
     Disassembly old_code(placement.recorded());
     const std::vector<Passage> old_copies = copies_of_ordering(
-        types::DebugIndex(placement.recorded().file()), old_code, *before.at(name));
+        types::DebugIndex(placement.recorded().file()), old_code, *before.at(kind).type);
     if (!copies.empty() &&
         std::ranges::equal(old_copies, copies, [&](const Passage& old, const Passage& copy) {
           return are_same(placement, old, copy) && uses_nothing_changed(placement, changes, copy);
@@ -82,8 +113,7 @@ void check_table_orders(const Placement& placement, const Changes& changes, Find
       continue;
     findings.obstacles.push_back(
         {Reason::kLayout, name,
-         fmt::format(
-             "the patch may change the code that orders or hashes the keys of a table of {}", name),
+         fmt::format("the patch may change the code that orders or hashes the keys of {}", name),
          "Leave that code as it was, or use `tickrec rebase` to move the mark to an unfixed build "
          "that has the new one."});
   }
