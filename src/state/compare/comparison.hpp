@@ -23,9 +23,6 @@ struct Difference {
   std::string patched;
 };
 
-// The addresses of a Lua prototype in the original's world, and of its new version in the patch's.
-using LuaSuccessors = std::set<std::pair<uint64_t, uint64_t>>;
-
 struct Differences {
   static constexpr size_t kMostListed = 32;
   // What might settle it.
@@ -62,8 +59,8 @@ struct ComparisonOptions {
   bool had_same_bytes = false;
   bool has_parked_code = false;  // A fibre waits in a function that the patch changes.
   bool has_side_memory = false;  // The patch has globals outside its world, which may own blocks.
-  // After a swap of scripts. Any other two functions then differ unless their code is the same.
-  std::optional<LuaSuccessors> lua_successors;
+  // They had the same bytes until then, so a Lua function and its new body have one prototype.
+  bool had_scripts_swapped = false;
 };
 
 // Compares all the state of two worlds by value, step after step. They may be of different builds.

@@ -56,6 +56,8 @@ class Walk {
   // decides what lies there.
   std::map<uint64_t, uint64_t> fibre_memory;
   bool may_have_other_fibres = false;  // Then any untyped bytes may be such memory.
+  // If set: whether the original's block with that payload has only Lua's own bookkeeping.
+  std::function<bool(uint64_t)> is_luas_own;
 
   // Only a full walk explains itself, with paths and findings.
   void begin(bool explains);
