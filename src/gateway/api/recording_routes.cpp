@@ -212,7 +212,7 @@ void add_recording_routes(http::Site& site, const Backend& backend) {
     site.add(
         {"POST", path, protocol::kPeople, rerun, parameters, limits::kMessageBytes - limits::kMiB});
   };
-  add_view("report", {"check"});
+  add_view("report", {"check", "quick"});
   add_view("inspect", {"step", "path", "limit"});
   add_view("history", {"path"});
   add_view("frames", {"step", "count", "every"});

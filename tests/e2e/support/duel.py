@@ -56,6 +56,13 @@ class Desk:
     def json(self, *arguments, code=OK):
         return json.loads(self.tickrec(*arguments, "--json", code=code).stdout)
 
+    def without_start(self, file):
+        """An export of a late mark, from which a patch cannot play from step 0."""
+        excerpt = self.folder / f"window-of-{file.name}"
+        if not excerpt.exists():
+            self.tickrec("export", file, "--window-only", "-o", excerpt)
+        return excerpt
+
     def write(self, name, text):
         (self.folder / name).write_text(text)
         return self.folder / name
