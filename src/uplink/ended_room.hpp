@@ -14,6 +14,7 @@ class EndedRoom final : public shared_memory::RoomFeed {
     shared_memory::RoomState ending{.phase = shared_memory::RoomState::Phase::kExited};
     std::vector<StepRecord> steps;
     std::vector<shared_memory::Press> presses;
+    std::optional<format::Packed> first_base;
   };
 
   explicit EndedRoom(Remains remains) : remains_(std::move(remains)) {}
@@ -29,13 +30,16 @@ class EndedRoom final : public shared_memory::RoomFeed {
   }
   void answer(const MarkId& /*mark*/, const shared_memory::Answer& /*answer*/) override {}
   bool hears_answers() const override { return false; }
-  std::vector<Step> checkpoints() const override { return {}; }
+  std::vector<Step> checkpoints() const override {
+    return std::vector<Step>(remains_.first_base ? 1 : 0, start().first_step);
+  }
   void confirm_base(Step /*step*/) override {}
   void want_checkpoint() override {}
   os::Task<format::Packed> pack(format::Piece::Kind /*kind*/, Step /*step*/,
                                 std::optional<format::Piece> /*earlier*/,
                                 ObjectStore /*store*/) override {
-    fail(Cause::kUnavailable, "the room's memory is gone");
+    if (!remains_.first_base) fail(Cause::kUnavailable, "the room's memory is gone");
+    co_return *std::exchange(remains_.first_base, std::nullopt);
   }
   void hurry_base() override {}
   std::string intake_address() const override { return {}; }

@@ -8,6 +8,7 @@
 #include "base/text.hpp"
 #include "sdk/shared_memory/rescue_log.hpp"
 #include "uplink/ended_room.hpp"
+#include "uplink/first_world_file.hpp"
 #include "uplink/spool_copy.hpp"
 #include "uplink/unsent_file.hpp"
 
@@ -48,15 +49,20 @@ std::unique_ptr<shared_memory::RoomFeed> RescueFiles::read(os::Disk& disk, Spool
                  stem_.native());
     return nullptr;
   }
+  std::optional<format::Packed> first_base;
+  if (exists(first_world()))
+    first_base = pack_first_world(*disk.open_to_read(first_world()), log.start());
   return std::make_unique<EndedRoom>(EndedRoom::Remains{log.start(), log.stats(), log.ending(),
-                                                        log.take_steps(), log.waiting_presses()});
+                                                        log.take_steps(), log.waiting_presses(),
+                                                        std::move(first_base)});
 }
 
 // From the first removal on, what is left counts for nothing.
 bool RescueFiles::remove() const {
   std::error_code error;
-  for (const os::Path& path : {spool(), draft_of_spool(), with_ending(kRescueLogEndings[1]),
-                               with_ending(kRescueLogEndings[0])})
+  for (const os::Path& path :
+       {spool(), first_world(), draft_of_spool(), with_ending(kRescueLogEndings[1]),
+        with_ending(kRescueLogEndings[0])})
     std::filesystem::remove(path, error);
   return !error;
 }

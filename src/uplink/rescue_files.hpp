@@ -6,8 +6,8 @@
 namespace tickrec::uplink {
 
 // The files from which a sender finishes a session whose room and uplink were killed together: the
-// room's rescue log, and a copy of the spool. They are on a real disk, and share the stem of their
-// names. docs/formats/rescue.md has the layout.
+// room's rescue log, a copy of the spool, and the first world until that has a base of it. They are
+// on a real disk, and share the stem of their names. docs/formats/rescue.md has the layout.
 class RescueFiles {
  public:
   explicit RescueFiles(os::Path stem) : stem_(std::move(stem)) {}
@@ -16,6 +16,7 @@ class RescueFiles {
 
   const os::Path& stem() const { return stem_; }
   os::Path spool() const { return with_ending(".rescue-spool"); }
+  os::Path first_world() const { return with_ending(".rescue-world"); }
   os::Path draft_of_spool() const { return with_ending(".rescue-draft"); }
 
   // Makes the log's files if they are missing. They count as in use until the result is closed.

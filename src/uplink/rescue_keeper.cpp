@@ -1,6 +1,9 @@
 #include "uplink/rescue_keeper.hpp"
 
+#include <future>
+
 #include "base/log.hpp"
+#include "uplink/first_world_file.hpp"
 
 namespace tickrec::uplink {
 namespace {
@@ -15,15 +18,18 @@ constexpr uint64_t kJobBytes = 256;
 constexpr uint64_t kLeastFreeBytes = 64 * limits::kMiB;
 constexpr uint64_t kBytesBetweenChecks = 4 * limits::kMiB;
 constexpr os::Duration kRetryInterval = 1min;
+constexpr os::Duration kLongestOpening = 1s;
 
 }  // namespace
 
-RescueKeeper::RescueKeeper(LiveSession& session) : session_(session) {
+RescueKeeper::RescueKeeper(LiveSession& session, History& history)
+    : session_(session), history_(history) {
   shared_memory::Rescue* const rescue = session_.room.rescue();
   const UplinkOptions& options = session_.options;
   if (rescue == nullptr) return;
-  if (const os::Path stem = rescue->stem.get(); !stem.empty()) {
-    take_files(stem);
+  const os::Path earlier_stem = rescue->stem.get();
+  if (!earlier_stem.empty()) {
+    take_files(earlier_stem);
   } else {
     const std::string name = fmt::format(".{:013}-{}-{}", session_.info.started_unix_ms(),
                                          session_.id(), options.writer);
@@ -38,6 +44,7 @@ RescueKeeper::RescueKeeper(LiveSession& session) : session_(session) {
                                              [this](const std::stop_token& stop) { run(stop); });
   copy_afresh();
   session_.spool.watch(std::bind_front(&RescueKeeper::copy_change, this));
+  if (earlier_stem.empty()) await_jobs();
 }
 
 RescueKeeper::~RescueKeeper() { stop(); }
@@ -59,6 +66,10 @@ void RescueKeeper::poll() {
     next_try_ = std::min(next_try_, session_.now() + kRetryInterval);
     if (session_.now() >= next_try_) copy_afresh();
   }
+  if (!has_base_ && history_.latest(format::Piece::BASE) != nullptr) {
+    has_base_ = true;
+    post({[this] { session_.host.disk.remove(files_->first_world()); }});
+  }
   const uint64_t place = session_.room.confirmed_place();
   if (std::exchange(confirmed_place_, place) != place)
     post({[this, place] { rescue_->spooled_until = place; }});
@@ -74,6 +85,14 @@ void RescueKeeper::remove() {
   stop();
   rescue.is_wanted = false;
   files_->remove();
+}
+
+// A job that is dropped breaks its promise, which ends the wait too.
+void RescueKeeper::await_jobs() {
+  auto done = std::make_shared<std::promise<void>>();
+  const std::future<void> awaited = done->get_future();
+  post({[done = std::move(done)] { done->set_value(); }});
+  awaited.wait_for(kLongestOpening);
 }
 
 void RescueKeeper::stop() {
@@ -107,6 +126,8 @@ void RescueKeeper::copy_afresh() {
     rescue_->is_wanted = true;
     rescue_->wake_writer();
   }});
+  if (history_.latest(format::Piece::BASE) == nullptr)
+    post({std::bind_front(&RescueKeeper::copy_first_world, this, session_.info.world_bytes())});
   most_waiting_bytes_ = bytes + session_.room.world_bytes() + kMostLagBytes;
 }
 
@@ -145,10 +166,20 @@ void RescueKeeper::run(const std::stop_token& stop) {
   }
 }
 
-void RescueKeeper::require_room() {
+// An earlier uplink's is written over with the same bytes.
+void RescueKeeper::copy_first_world(uint64_t world_bytes) try {
+  require_room(2 * world_bytes);
+  write_first_world(session_.room,
+                    *session_.host.disk.open(files_->first_world(), os::Disk::IfMissing::kCreate));
+} catch (const Error& error) {
+  log::debug("the first world is not among the rescue files", "why", error.what());
+  session_.host.disk.remove(files_->first_world());
+}
+
+void RescueKeeper::require_room(uint64_t more_bytes) {
   unchecked_bytes_ = 0;
   const uint64_t free_bytes = session_.host.disk.free_bytes(files_->stem().parent_path());
-  if (free_bytes < kLeastFreeBytes + 2 * file_->size())
+  if (free_bytes < kLeastFreeBytes + 2 * file_->size() + more_bytes)
     fail(Cause::kDiskFull, "the disk is nearly full");
 }
 
@@ -162,6 +193,7 @@ void RescueKeeper::give_up(const char* why) {
   std::error_code ignored;  // The room empties its log, and the copy then counts for nothing.
   std::filesystem::remove(files_->spool(), ignored);
   std::filesystem::remove(files_->draft_of_spool(), ignored);
+  std::filesystem::remove(files_->first_world(), ignored);
   rescue_->is_wanted = false;
   const std::lock_guard lock(mutex_);
   jobs_.clear();

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "sdk/shared_memory/shared.hpp"
+#include "uplink/history.hpp"
 #include "uplink/rescue_files.hpp"
 #include "uplink/spool_copy.hpp"
 
@@ -17,8 +18,9 @@ namespace tickrec::uplink {
 class RescueKeeper {
  public:
   // It does nothing if the options name no folder, or the room keeps no rescue log. It never throws
-  // for the disk.
-  explicit RescueKeeper(LiveSession& session);
+  // for the disk. A session's first waits up to a second, so that the files are whole before the
+  // room steps.
+  RescueKeeper(LiveSession& session, History& history);
   // Leaves the files up to date, unless they were removed.
   ~RescueKeeper();
 
@@ -37,17 +39,21 @@ class RescueKeeper {
   void copy_afresh();
   void copy_change(BytesView key, std::optional<BytesView> value);
   void post(Job job);
+  void await_jobs();
   void stop();
 
   // ---- On its thread ----
   void run(const std::stop_token& stop);
-  void require_room();
+  void copy_first_world(uint64_t world_bytes);
+  void require_room(uint64_t more_bytes = 0);
   void give_up(const char* why);
 
   LiveSession& session_;
+  History& history_;
   shared_memory::Rescue* rescue_ = nullptr;  // Null while it does nothing.
   std::optional<RescueFiles> files_;
   Fd use_;
+  bool has_base_ = false;
   uint64_t confirmed_place_ = 0;
   uint64_t most_waiting_bytes_ = 0;
   os::Time next_try_ = os::kNever;

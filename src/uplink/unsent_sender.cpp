@@ -53,6 +53,8 @@ os::Task<bool> rescue(os::Host& host, UplinkOptions options, UnsentFolder& folde
   folder.disown(room->start().session, host.random);
   options.is_from_unsent_file = false;
   Uplink uplink(host, options, *room, spool, no_build);
+  uplink.poll();
+  co_await os::yield(host.loop);  // It takes the first base, if the spool had none.
   co_await uplink.keep_unsent();
   if (uplink.has_copy_of_end()) co_return true;
   const bool saved = co_await uplink.finished();

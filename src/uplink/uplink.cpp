@@ -234,7 +234,7 @@ class Uplink::Parts {
   LiveSession session_;
   History history_;
   Reporter reporter_;
-  RescueKeeper rescue_{session_};
+  RescueKeeper rescue_{session_, history_};
   LogWriter log_{session_, history_, reporter_};
   Checkpointer checkpointer_{session_, history_};
   RecorderPool pool_{session_};

@@ -65,6 +65,23 @@ void Checkpointer::want_checkpoint() {
   if (!wanted_.exchange(true)) shared_.checkpoint_wanted.ring();
 }
 
+bool Checkpointer::read(Step step, const RoomFeed::TakeChunk& take) {
+  Bytes bytes;
+  for (size_t index = 0;; ++index) {
+    std::shared_lock reading(mirror_mutex_);
+    if (std::ranges::count(mirror_.steps(), step) == 0) return false;
+    const std::span<const uint64_t> hashes = mirror_.block_hashes(step);
+    if (index == hashes.size()) return true;
+    const uint64_t hash = hashes[index];
+    bytes.resize(
+        std::min(format::kChunkBytes, mirror_.world_bytes(step) - index * format::kChunkBytes));
+    if (!mirror_.has_whole_block(step, index)) std::ranges::fill(bytes, 0);
+    if (!mirror_.read_block(step, index, bytes)) return false;
+    reading.unlock();
+    take(bytes, hash);
+  }
+}
+
 Checkpointer::Packing Checkpointer::pack(format::Piece::Kind kind, Step step,
                                          const std::optional<format::Piece>& earlier,
                                          const RoomFeed::ObjectStore& store) {

@@ -29,6 +29,9 @@ class Checkpointer {
   void hurry_base() { base_hurried_ = true; }
   void pause_base(capture::Duration time) { base_paused_until_ = capture::Clock::now() + time; }
 
+  // As RoomFeed::read_first_world.
+  bool read(Step step, const RoomFeed::TakeChunk& take);
+
   struct Packing {
     std::shared_ptr<ObjectQueue> objects;
     std::future<format::Packed> rest;  // Ready once the queue has ended.

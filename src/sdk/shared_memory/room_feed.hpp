@@ -74,6 +74,11 @@ class RoomFeed {
   // Asks for a checkpoint as soon as the room has idle time, such as after a gap.
   virtual void want_checkpoint() = 0;
 
+  // Is given each chunk of a world in turn, with its part of the world's hash.
+  using TakeChunk = std::function<void(BytesView bytes, uint64_t hash)>;
+  // On any thread. Returns false, perhaps after some chunks, if that world has left memory.
+  virtual bool read_first_world(const TakeChunk& /*take*/) { return false; }
+
   // Where pack() finds objects and leaves them. It holds only a few at a time, since fresh memory
   // for a whole checkpoint would cost more than hashing it.
   struct ObjectStore {

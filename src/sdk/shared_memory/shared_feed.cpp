@@ -162,6 +162,9 @@ class Feed final : public SharedFeed {
       for (const format::Object& object : objects) store.keep(object);
     }
   }
+  bool read_first_world(const TakeChunk& take) override {
+    return checkpointer_.read(start_.first_step, take);
+  }
   void hurry_base() override { checkpointer_.hurry_base(); }
   void pause_base(std::chrono::nanoseconds time) override { checkpointer_.pause_base(time); }
 

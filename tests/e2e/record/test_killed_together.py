@@ -1,4 +1,5 @@
 """A room that dies together with its uplink, as in a container, loses nothing."""
+import contextlib
 import os
 import signal
 
@@ -20,13 +21,17 @@ def start(tmp_path):
         server.close()
 
 
+def is_idle(pid):
+    """Whether its thread that writes rescue files has nothing left to do."""
+    for task in os.scandir(f"/proc/{pid}/task"):
+        with (contextlib.suppress(OSError), open(f"{task.path}/stat") as stat,
+              open(f"{task.path}/wchan") as wchan):
+            if "(tickrec-rescue) S" in stat.read():
+                return "sleep" not in wchan.read()
+    return False
+
+
 def await_copies(server):
-    """Until the threads that write the rescue files have nothing left to do."""
-    def is_idle(pid):
-        for task in os.scandir(f"/proc/{pid}/task"):
-            with open(f"{task.path}/stat") as stat, open(f"{task.path}/wchan") as wchan:
-                if "(tickrec-rescue) S" in stat.read():
-                    return "futex" in wchan.read()
     for pid in (server.process.pid, server.describe()["uplink"]):
         wait_until(lambda: is_idle(pid), "the rescue files are written")
 
@@ -120,6 +125,24 @@ def test_so_is_a_session_that_no_recorder_has_heard_of(make_cluster, start):
     assert cluster.json("rerun", kill["id"], "--from", 0)["verdict"] == "identical"
 
 
+def test_so_is_one_whose_first_base_was_not_yet_compressed(make_cluster):
+    cluster = make_cluster(recorders=3)
+    room = cluster.room("--world-mb", 40, "--mark", 2, "--note", "too young")
+    room.wait_for("started")
+    uplink, = room.children()
+    spool = wait_until(lambda: list(cluster.unsent.glob(".*.rescue-spool")), "it has files")[0]
+    wait_until(lambda: is_idle(uplink), "its first world is written")
+    os.kill(uplink, signal.SIGSTOP)
+    room.wait_for("step", 5)
+    wait_until(lambda: is_in_rescue_log(cluster.unsent, b"too young"), "the press has come")
+    room.kill()
+    wait_until(lambda: not run(BIN / "tickrec", "uplink", "--send-unsent",
+                               env=room_environment(cluster)).returncode and not spool.exists(),
+               "it is sent")
+    pressed, _ = marks_of(cluster, room.events("started")[0]["session"], 2)
+    assert cluster.json("rerun", pressed["id"])["verdict"] == "identical"
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can make a namespace")
 @pytest.mark.parametrize("crashes", [True, False])
 def test_a_server_that_is_process_1_gets_a_mark_only_if_it_crashed(make_cluster, start, crashes):
@@ -143,7 +166,8 @@ def test_a_live_room_is_left_alone_and_leaves_no_file(shared_cluster, start):
     server = start(shared_cluster)
     server.do("play", 20_000)
     send_unsent(server)
-    assert len(list(shared_cluster.unsent.glob(f"*{server.session}*"))) == 3
+    wait_until(lambda: len(list(shared_cluster.unsent.glob(f"*{server.session}*"))) == 3,
+               "only its first world has gone")
     server.save()
     server.finish()
     assert not list(shared_cluster.unsent.glob(f"*{server.session}*"))
