@@ -51,7 +51,8 @@ class FileChanges {
   uint64_t version_of(std::string_view path) const;
   // Whether, in an earlier step, it did other things to a part of the path than the live room.
   bool has_departed(std::string_view path) const;
-  // The same two, of the names that a folder has.
+  bool has_any_departed() const { return !departed_.empty(); }
+  // As version_of() and has_departed(), of the names that a folder has.
   uint64_t version_of_listing(std::string_view folder) const;
   bool has_listing_departed(std::string_view folder) const;
 

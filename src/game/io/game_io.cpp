@@ -70,6 +70,8 @@ std::map<std::string, uint64_t> GameIo::other_settings() const {
   return sources_->for_readings->other_settings();
 }
 
+bool GameIo::has_left_other_files() const { return sources_->state.changes.has_any_departed(); }
+
 void GameIo::get_unfinished_results_from(ingame::PackResults* pack) {
   sources_->state.log.get_unfinished_results_from(pack);
 }

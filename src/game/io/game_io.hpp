@@ -67,6 +67,8 @@ class GameIo {
   // than the live room, with a digest of what it did. The recorded build may have such too, through
   // its OutsideWorld scopes. A name is such as "the format of std::cout".
   std::map<std::string, uint64_t> other_settings() const;
+  // Whether a step has done anything to a file that the live room did not.
+  bool has_left_other_files() const;
 
   // ---- For the Game ----
   void get_unfinished_results_from(ingame::PackResults* pack);

@@ -118,6 +118,7 @@ class Child {
     if (const char* const obstacle = game_->obstacle()) answer_.set_obstacle(obstacle);
     for (const auto& [name, digest] : game_->io().other_settings())
       (*answer_.mutable_other_settings())[printable(name)] = digest;
+    answer_.set_has_left_other_files(game_->io().has_left_other_files());
     describe_step(order);
     return true;
   }

@@ -47,7 +47,11 @@ Step last_step_like_live_room(const Occasion& occasion, const PatchedStart& star
                    &start.patched.library);
     while (!patched.at_end()) {
       patched.advance();
-      if (!patched.record().hash || !patched.answer().other_settings().empty()) break;
+      // What it leaves outside its world would not reach the next interval.
+      const Answer& answer = patched.answer();
+      if (!patched.record().hash || !answer.other_settings().empty() ||
+          answer.has_left_other_files())
+        break;
       on_step(patched);
       agreed = patched.step();
       if (trial.progress) trial.progress(agreed, trial.steps);
