@@ -84,10 +84,10 @@ function toneOf(verdict: string): Tone {
 
 /** Offered where the verdict's own advice is `--afresh`. */
 function afreshButton({ mark, chosen, build, afresh }: Scene, report: Report): Child {
-  const advice = report.advice ?? report.cut_short?.advice;
+  const advice = [report, report.cut_short, ...report.obstacles].map((one) => one?.advice).join();
   const again = () =>
     navigate(address(`/marks/${mark.value.id}`, { build, afresh: 1, ...asParams(chosen) }));
-  return !afresh && advice?.includes("--afresh") && button("afresh", again, "Compare afresh");
+  return !afresh && advice.includes("--afresh") && button("afresh", again, "Compare afresh");
 }
 
 /** The other question. Its answer stands beside the window's verdict, and never in its place. */

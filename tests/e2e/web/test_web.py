@@ -13,6 +13,7 @@ from duel import Desk
 from harness import (BUILD, INCONCLUSIVE, SOURCE, Cluster, Program, clean_environment, run,
                      wait_until)
 from recordings import Recorded, wait_until_kept
+from workshop import Workshop, edited, world
 
 GAMES = BUILD / "tests/games"
 MARKUP = "<img src=x onerror=document.title='ran'> \"a\" 'b' &amp; </script>"
@@ -222,6 +223,11 @@ def test_a_fix_of_an_earlier_cause_is_found_from_an_early_mark(cluster, browser)
     browser.find("input[type=file]").send_keys(str(fix))
     browser.find(".difference")
     assert not browser.all(".difference .good")
+    browser.click(".earlier button")
+    browser.expect(".earlier pre", f"first changes step {step},")
+    sent = re.search(r"build=\w+", browser.driver.current_url)[0]
+    cluster.tickrec("mark", mark, "--before", "30s")
+    browser.driver.get(f"{sign_in(browser, cluster)}/marks/{mark}?{sent}&from=0&to=900")
     browser.expect(".difference h2", f"First difference: step {step}")
 
     # The patched world has gone its own way by the end, and is still seen from the same place.
@@ -266,11 +272,12 @@ def test_a_doubtful_patch_is_played_from_step_0_or_is_inconclusive(cluster, brow
     assert len(browser.all(".world")) == 1 and not browser.all(".differs")
 
 
-def test_a_late_mark_is_compared_afresh_with_a_patch_that_adds_a_field(cluster, browser, tmp_path):
-    game, patch = (BUILD / f"tests/rerun/miller_{variant}.so"
-                   for variant in ["original", "new_root_field"])
-    mark = compare(cluster, browser, Desk(tmp_path).record_late("0", game), patch)
-    browser.expect(".difference .banner", "pads_used is new")
+def test_a_patch_with_a_new_global_is_compared_afresh(cluster, browser, tmp_path):
+    shop, source = Workshop(tmp_path), world("int hp = 0;", "hp += 1;", "/* new */")
+    game, patch = shop.build_all(source, edited(source, "/* new */", "int wait;",
+                                                "+= 1", "+= ++wait % 20 != 0"))
+    mark = compare(cluster, browser, shop.play(game, 200, lead=50), patch)
+    browser.expect(".difference .hint", "Obstacle:")
     report = cluster.json("rerun", mark, "--build", patch, "--afresh", code=1)
     step, field = report["first_difference"]["step"], report["first_difference"]["fields"][0]
 

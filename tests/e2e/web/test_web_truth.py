@@ -32,13 +32,17 @@ def open_mark(cluster, browser, mark, query=""):
 def test_a_comparison_has_the_commands_verdict(cluster, browser, tmp_path):
     file = Desk(tmp_path).record("3000000", miller("original"), steps=3000).file
     mark = compare(cluster, browser, file, miller("early_change"))
-    report = cluster.json("rerun", mark, "--build", miller("early_change"), code=DIFFERS)
-    browser.find(".difference")
-    assert browser.texts(".difference h2") == [
-        f"First difference: step {report['first_difference']['step']}"]
+    report = cluster.json("rerun", mark, "--build", miller("early_change"))
+    browser.expect(".difference .badge", report["verdict"])
+    browser.expect(".difference .hint", "Grafted onto the recorded world, and judged by hashes")
+    whole = cluster.tickrec("rerun", mark, "--build", miller("early_change"), "--from", 0,
+                            code=DIFFERS)
+    browser.click(".earlier button")
+    browser.expect(".earlier pre", whole.stdout.splitlines()[0])
+    assert browser.texts(".difference .badge") == [report["verdict"]]
 
 
-@pytest.mark.parametrize("steps, health", [("", 100), ("&from=900&to=1200", 90)])
+@pytest.mark.parametrize("steps, health", [("&from=0&to=1200", 100), ("", 90)])
 def test_a_comparison_shows_the_play_that_its_verdict_is_of(cluster, browser, tmp_path, steps,
                                                             health):
     shop, source = Workshop(tmp_path), world("int health = 100;", "if (n == 50) health -= 10;")
