@@ -1,5 +1,7 @@
 #include "graft/addresses.hpp"
 
+#include "game/loader/marks_header.hpp"
+
 namespace tickrec::graft {
 namespace {
 
@@ -25,8 +27,11 @@ Addresses::Addresses(const Placement& placement) : placement_(placement) {
   };
   shift_ = shift_within(kLibraryAddress, kRuntimeAddress);
   outside_shift_ = shift_within(kRuntimeAddress, kWorldAddress);
+  // The marked copy of the code comes next, and then room to set all the detours aside.
+  const uint64_t end = end_within(patch, kLibraryAddress, kRuntimeAddress) + shift_;
+  const uint64_t marks_bytes = patch.contents(game::kMarksSection).size();
   side_address_ = side_end_ =
-      round_up(end_within(patch, kLibraryAddress, kRuntimeAddress) + shift_, kPageBytes);
+      round_up(end + (marks_bytes == 0 ? 0 : marks_bytes + end - kLibraryAddress), kPageBytes);
 
   const auto require_room = [](bool has_room) {
     if (!has_room) fail(Cause::kRefused, "the two builds are too large to lie side by side");

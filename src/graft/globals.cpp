@@ -7,7 +7,8 @@ namespace {
 
 // Such as the state of rand(), which a build has only if it calls that.
 bool is_librarys(const elf::Symbol& global) {
-  return types::is_tools_own(global) || global.name == ingame::kThreadLocalsSymbol;
+  return types::is_tools_own(global) || global.name == ingame::kThreadLocalsSymbol ||
+         global.name == "libc_rand";
 }
 
 bool has_same_runtime(const Placement& placement) {
@@ -15,7 +16,8 @@ bool has_same_runtime(const Placement& placement) {
       placement.patch().file().symbol_named("tickrec_carry_out_call");
   const auto id =
       function != nullptr ? placement.patch().piece_at(function->address) : std::nullopt;
-  return id && !placement.is_changed(*id);
+  const elf::Symbol* const old = id ? placement.counterparts().of(*function) : nullptr;
+  return old != nullptr && placement.has_same_bytes(*id, old->address);
 }
 
 void check_homeless(const Placement& placement, const Changes& changes, PieceId id, bool afresh,

@@ -62,6 +62,14 @@ uint64_t Image::word_at(uint64_t address) {
   return elf::entry_at<uint64_t>(segment.contents, address - segment.address);
 }
 
+std::map<uint64_t, BytesView> Image::code() const {
+  std::map<uint64_t, BytesView> found;
+  for (const Segment& segment : segments_) {
+    if ((segment.flags & PF_X) != 0) found[segment.address] = segment.contents;
+  }
+  return found;
+}
+
 Bytes Image::file() && {
   const uint32_t names = add_section(".shstrtab", {.sh_type = SHT_STRTAB, .sh_addralign = 1});
   sections_[names].contents = section_names_;

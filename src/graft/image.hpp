@@ -1,6 +1,7 @@
 // A shared library that is being put together.
 #pragma once
 
+#include <map>
 #include <string>
 
 #include "game/elf/tables.hpp"
@@ -28,6 +29,9 @@ class Image {
   }
   uint64_t word_at(uint64_t address);
   void make_writable(uint64_t address) { segment_with(address, 1).flags |= PF_W; }
+
+  // The executable segments, by address.
+  std::map<uint64_t, BytesView> code() const;
 
   // The lowest segment starts with the file's header.
   Bytes file() &&;

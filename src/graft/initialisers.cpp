@@ -75,14 +75,13 @@ Passage guarded_by_way_of(Disassembly& code, uint64_t way) {
 }
 
 // What only that way leads to before the test comes again, if it sets the flag.
-Passage only_by_way_of(Disassembly& code, const Flag& flag, uint64_t way, uint64_t other_way) {
-  const Passage others = code.from(other_way, [&](const Instruction& one) {
-    return one.address != way && branch_on(code, flag, one) == nullptr;
-  });
+Passage only_by_way_of(Disassembly& code, const Flag& flag, const Instruction& test, uint64_t way,
+                       uint64_t other_way) {
+  const Passage others = code.from(
+      other_way, [&](const Instruction& one) { return one.address != way && &one != &test; });
   const std::set<const Instruction*> shared(others.begin(), others.end());
-  Passage passage = code.from(way, [&](const Instruction& one) {
-    return !shared.contains(&one) && branch_on(code, flag, one) == nullptr;
-  });
+  Passage passage = code.from(
+      way, [&](const Instruction& one) { return !shared.contains(&one) && &one != &test; });
   if (std::ranges::none_of(passage,
                            [&](const Instruction* one) { return flag.is_written_by(*one); }))
     passage.clear();
@@ -97,13 +96,24 @@ std::vector<Passage> initialisers_in(Disassembly& code, const Functions& functio
     std::ranges::copy(code.between(function->address, function->address + function->size),
                       std::back_inserter(all));
   std::vector<Passage> found;
+  // Such as pthread_once(), with the instructions that give it the flag and the function.
+  for (auto call = all.begin(); call != all.end(); ++call) {
+    if (!(*call)->callee.ends_with("_once")) continue;
+    Passage arguments(call - std::min<ptrdiff_t>(call - all.begin(), kMostInstructionsInBlock),
+                      call);
+    std::erase_if(arguments, [](const Instruction* one) {
+      return one->id != X86_INS_LEA || one->target == 0;
+    });
+    if (std::ranges::count(arguments, flag.symbol.address, &Instruction::target) > 0)
+      found.push_back(std::move(arguments));
+  }
   for (const Instruction* load : all) {
     const Instruction* const branch = branch_on(code, flag, *load);
     if (branch == nullptr) continue;
     for (const auto& [way, other_way] :
          {std::pair(branch->end, branch->target), {branch->target, branch->end}}) {
       Passage passage = types::is_guard(flag.symbol) ? guarded_by_way_of(code, way) : Passage();
-      if (passage.empty()) passage = only_by_way_of(code, flag, way, other_way);
+      if (passage.empty()) passage = only_by_way_of(code, flag, *load, way, other_way);
       if (!passage.empty()) found.push_back(std::move(passage));
     }
   }
@@ -150,6 +160,7 @@ class Initialisers {
     const std::vector<Passage> old_copies = initialisers_in(old_code_, old_functions, {old});
     const auto is_unchanged = [&](const Passage& copy) {
       return uses_nothing_changed(placement_, changes_, copy) &&
+             !(changes_.affect_indirect_calls() && calls_through_pointer(copy)) &&
              std::ranges::any_of(old_copies, [&](const Passage& before) {
                return are_same(placement_, before, copy);
              });
@@ -158,6 +169,27 @@ class Initialisers {
   }
 
  private:
+  // Itself, or in the game's own functions that it calls.
+  bool calls_through_pointer(Passage passage) {
+    constexpr std::array kLibraries{"__",  "_ZSt",    "_ZNSt",    "_ZNKSt",     "_Zn",
+                                    "_Zd", "_Unwind", "tickrec_", "_ZN7tickrec"};
+    for (std::set<uint64_t> seen; !passage.empty();) {
+      const Instruction& one = *passage.back();
+      passage.pop_back();
+      if ((one.id == X86_INS_CALL || one.id == X86_INS_JMP) &&
+          (one.target == 0 || patch_.region_of(one.target) == Region::kWorld))
+        return true;
+      if (one.callee.empty() || !seen.insert(one.target).second ||
+          std::ranges::any_of(kLibraries,
+                              [&](const char* start) { return one.callee.starts_with(start); }))
+        continue;
+      std::ranges::copy(
+          code_.between(one.target, one.target + patch_.file().symbol_at(one.target)->size),
+          std::back_inserter(passage));
+    }
+    return false;
+  }
+
   bool is_written_elsewhere(const Functions& functions, const Flag& flag,
                             const std::vector<Passage>& copies) {
     std::set<const Instruction*> within;
@@ -195,11 +227,37 @@ Obstacle other_initialiser(const elf::Symbol& flag) {
       other_set_up().advice};
 }
 
+// What std::call_once() runs is a function of its own, but nothing shows which flag it goes with.
+void check_calls_once(const Placement& placement, const Changes& changes, Findings& findings) {
+  const Patch& patch = placement.patch();
+  if (std::ranges::none_of(patch.file().symbols(), [&](const elf::Symbol& function) {
+        const bool runs_once =
+            function.name.find("9once_flag18_Prepare_execution") != BytesView::npos;
+        const std::optional<PieceId> id = patch.piece_at(runs_once ? function.address : 0);
+        return id && changes.affect(*id);
+      }))
+    return;
+  const types::Program& recorded = placement.recorded().program();
+  for (const elf::Symbol& flag : recorded.globals()) {
+    const types::Catalogue::Global* const global = recorded.types().global(flag);
+    if (global != nullptr && global->type->name == "once_flag")
+      findings.if_written_after_step_0.push_back(
+          {flag.address, flag.size, other_initialiser(flag)});
+  }
+  for (const auto& [name, record] : recorded.types().records()) {
+    for (const types::Field& flag : record->fields) {
+      if (flag.type->name == "once_flag")
+        findings.obstacles.push_back(other_initialiser({.name = flag.name}));
+    }
+  }
+}
+
 }  // namespace
 
 void check_initialisers(const Placement& placement, const Changes& changes, Findings& findings) {
   const Patch& patch = placement.patch();
   const Build& recorded = placement.recorded();
+  check_calls_once(placement, changes, findings);
   Initialisers initialisers(placement, changes);
   for (const elf::Symbol& flag : patch.program().globals()) {
     const std::optional<PieceId> id = patch.piece_at(flag.address);

@@ -108,6 +108,14 @@ class Shapes {
         before.keeps_hashes != after.keeps_hashes || before.place_in_node != after.place_in_node ||
         before.virtual_bases.size() != after.virtual_bases.size())
       return "it stores the value in another way";
+    // Such as the unit of a duration.
+    const auto numbers_in = [](std::string name) {
+      name.erase(0, name.find("lambda") == name.npos ? name.find('<') : name.npos);
+      std::erase_if(name, [](char c) { return c != ',' && (c < '0' || c > '9'); });
+      return name;
+    };
+    if (before.kind == Kind::kStruct && numbers_in(before.name) != numbers_in(after.name))
+      return fmt::format("it has {} for {}", after.name, before.name);
     if (may_change_arrays_ && is_trivial(before) != is_trivial(after))
       return "only one build gives it a destructor, which changes how new[] lays it out";
     if (before.ordering != after.ordering || before.has_equal_keys != after.has_equal_keys)

@@ -110,7 +110,17 @@ class Outline {
     }
     if (instruction.id == X86_INS_CALL) add_arguments(terms);
     if (has_result) set(operands.front().reg, ++last_value_);
+    if (instruction.id == X86_INS_JE || instruction.id == X86_INS_JNE) order_last_comparison();
     lines_.push_back({&instruction, std::move(terms)});
+  }
+
+  // For a test of equality, a compiler names two registers in either order.
+  void order_last_comparison() {
+    if (lines_.empty() || lines_.back().instruction->id != X86_INS_CMP ||
+        std::ranges::count(lines_.back().instruction->operands, X86_OP_REG, &cs_x86_op::type) != 2)
+      return;
+    std::vector<int64_t>& terms = lines_.back().terms;
+    if (terms[terms.size() / 2] > terms.back()) std::swap(terms[terms.size() / 2], terms.back());
   }
 
   void add_place(const x86_op_mem& place, std::vector<int64_t>& terms) {

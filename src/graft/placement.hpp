@@ -34,14 +34,15 @@ class Placement {
   }
   // The same, for a part of it.
   bool is_same(PieceId id, uint64_t offset, uint64_t size, uint64_t address) const;
+  // The same, wherever its references lead.
+  bool has_same_bytes(PieceId id, uint64_t address) const {
+    return has_same_bytes(patch_.piece(id), address);
+  }
   // Whether the recorded build's field at `place` leads to the counterpart of what this one does.
   bool leads_alike(const elf::Reference& reference, uint64_t place) const;
 
  private:
   bool has_same_bytes(const elf::Piece& piece, uint64_t address) const;
-  bool has_same_bytes(PieceId id, uint64_t address) const {
-    return has_same_bytes(patch_.piece(id), address);
-  }
   uint64_t implied_home(const elf::Reference& reference, uint64_t place) const;
   bool is_same_slot(PieceId id, uint64_t address) const;
   uint64_t room_at(const elf::Symbol& recorded_function) const;

@@ -6,6 +6,7 @@
 #include "game/loader/marks_header.hpp"
 #include "game/runtime/instructions.hpp"
 #include "graft/dynamic_tables.hpp"
+#include "graft/write_marks.hpp"
 
 namespace tickrec::graft {
 namespace {
@@ -178,6 +179,8 @@ class Relinker {
       header.sh_flags &= ~uint64_t{SHF_COMPRESSED};
       image_.add_section(name, header, std::move(contents));
     }
+    image_.add_section(game::kMarksSection, {.sh_type = SHT_PROGBITS},
+                       moved_write_marks(placement_, addresses_, image_));
     std::vector<elf::Entry> entries;
     for (const auto& [function, entry] : placement_.entries())
       entries.push_back({entry, addresses_.moved(function)});

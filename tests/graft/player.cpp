@@ -118,7 +118,7 @@ void report_traps() {
 std::vector<Bytes> replay(const char* library, const Live& live, uint64_t begin, uint64_t end) {
   return in_child([&] {
     report_traps();
-    game::PrivateRoom room(library);
+    game::PrivateRoom room(library, game::Marks::kIfPossible);
     room.game().use_job_threads();
     room.game().io().begin_recorded({});
     if (begin > 0) room.restore(live.worlds[begin - 1]);
@@ -167,6 +167,12 @@ Json play(std::span<char*> words) {
     const auto obstacle = graft.obstacle_at(std::stoul(outcomes.back().substr(kTrapped.size())));
     if (obstacle) report["trap"] = Json::array({name_of(obstacle->reason), obstacle->subject});
   }
+  const auto has_marks = [](const char* library) {
+    return in_child([&] {
+             emit(game::Game(library, game::Marks::kIfPossible).why_unmarked().value_or(""));
+           }) == std::vector<Bytes>{""};
+  };
+  report["lost_marks"] = has_marks(words[2]) && !has_marks(output);
   report["first_difference"] = first_difference(live, outcomes, first + 1);
   report["is_deterministic"] =
       first_difference(live, replay(recorded_path, live, first + 1, end), first + 1).is_null();

@@ -28,6 +28,13 @@ Bytes CodeMap::encode(const std::vector<MappedInstruction>& instructions) {
   return encoded;
 }
 
+std::vector<MappedInstruction> CodeMap::decode(BytesView encoded) {
+  std::vector<MappedInstruction> instructions;
+  MappedInstruction last;
+  for (ByteReader in(encoded); !in.done();) instructions.push_back(last = read_after(last, in));
+  return instructions;
+}
+
 CodeMap::CodeMap(BytesView encoded) : encoded_(encoded) {
   MappedInstruction instruction;
   ByteReader in(encoded_);

@@ -19,8 +19,10 @@ struct MappedInstruction {
 // Leads from the marked copy back to the original.
 class CodeMap {
  public:
-  // `instructions` are in order.
+  // `instructions` are in the order of their copies.
   static Bytes encode(const std::vector<MappedInstruction>& instructions);
+  // Throws kDamaged.
+  static std::vector<MappedInstruction> decode(BytesView encoded);
 
   CodeMap() = default;
   // Throws kDamaged.

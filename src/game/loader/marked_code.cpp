@@ -8,6 +8,7 @@
 #include <atomic>
 #include <cstdlib>
 #include <optional>
+#include <span>
 
 #include "base/error.hpp"
 #include "game/loader/code_map.hpp"
@@ -27,6 +28,8 @@ enum class State { kAbsent, kMarking, kSuspended };
 std::atomic<State> state = State::kAbsent;
 MarksHeader installed;  // Its sizes are zero if nothing has been.
 CodeMap code_map;
+// A grafted build has several, and its header's range has constants between them.
+auto& code_segments = *new std::vector<std::span<char>>;  // A room may close as the process exits.
 std::atomic<bool> is_removal_due = false;  // It was asked for while other threads were in the code.
 std::atomic<void (*)()> removal_callback;
 // Of suspensions with job threads in the code.
@@ -52,11 +55,17 @@ bool fits(const MarksHeader& header, const elf::File& library, size_t rest_bytes
     return segment.address < copy_end &&
            header.copy_address < segment.address + segment.memory_bytes;
   };
-  const BytesView code = library.from(header.code_address);
-  return code.size() == header.code_bytes && code.size() <= rest_bytes &&
-         header.copy_bytes <= rest_bytes - code.size() &&
-         header.copy_address > header.code_address && copy_end <= ingame::kRuntimeAddress &&
-         XXH3_64bits(code.data(), code.size()) == header.code_digest &&
+  uint64_t begin = UINT64_MAX, end = 0, size = 0, digest = 0;
+  for (const elf::Segment& code : library.segments()) {
+    if (!code.is_code) continue;
+    begin = std::min(begin, code.address);
+    end = code.address + code.data.size();
+    size += code.data.size();
+    digest = XXH3_64bits_withSeed(code.data.data(), code.data.size(), digest);
+  }
+  return begin == header.code_address && end - begin == header.code_bytes && size <= rest_bytes &&
+         header.copy_bytes <= rest_bytes - size && header.copy_address > header.code_address &&
+         copy_end <= ingame::kRuntimeAddress && digest == header.code_digest &&
          std::ranges::none_of(library.segments(), is_in_the_way);
 }
 
@@ -85,11 +94,14 @@ bool map_copy(const MarksHeader& header, BytesView copy) {
 }
 
 // The code stays executable throughout, so a system that forbids this refuses before any change.
-bool overwrite_code(const MarksHeader& header, BytesView detours) {
-  char* const place = at(header.code_address);
-  if (mprotect(place, detours.size(), PROT_READ | PROT_WRITE | PROT_EXEC) != 0) return false;
-  std::ranges::copy(detours, place);
-  mprotect(place, detours.size(), PROT_READ | PROT_EXEC);
+bool overwrite_code(ByteReader detours) {
+  for (const std::span<char> code : code_segments) {
+    if (mprotect(code.data(), code.size(), PROT_READ | PROT_WRITE | PROT_EXEC) != 0) return false;
+  }
+  for (const std::span<char> code : code_segments) {
+    std::ranges::copy(detours.raw(code.size()), code.data());
+    mprotect(code.data(), code.size(), PROT_READ | PROT_EXEC);
+  }
   return true;
 }
 
@@ -160,8 +172,11 @@ void suspend_for_debugger(ucontext_t* interrupted) {
 // It moves pages and copies none. With MREMAP_DONTUNMAP (Linux 5.13), the library's file shows
 // again where they were.
 bool move_detours(uint64_t from, uint64_t to, int flags) {
-  return mremap(at(from), installed.code_bytes, installed.code_bytes,
-                MREMAP_MAYMOVE | MREMAP_FIXED | flags, at(to)) == at(to);
+  return std::ranges::all_of(code_segments, [&](std::span<char> code) {
+    const ptrdiff_t offset = code.data() - at(installed.code_address);
+    return mremap(at(from) + offset, code.size(), code.size(),
+                  MREMAP_MAYMOVE | MREMAP_FIXED | flags, at(to) + offset) == at(to) + offset;
+  });
 }
 
 // The pages are a private mapping of the library's file, so dropping them undoes their changes.
@@ -170,7 +185,8 @@ bool drop_detours() {
   if (state.exchange(State::kAbsent) == State::kAbsent) return false;
   cards::mark_unseen_for_good();
   if (const auto callback = removal_callback.load()) callback();
-  return discard_pages(at(installed.code_address), installed.code_bytes);
+  return std::ranges::all_of(
+      code_segments, [](std::span<char> code) { return discard_pages(code.data(), code.size()); });
 }
 
 }  // namespace
@@ -189,10 +205,14 @@ MarkedCode::MarkedCode(const elf::File& library) {
   require(__builtin_cpu_supports("bmi2") != 0, "the processor lacks BMI2");
   require(!has_debugger(), "a debugger is attached");
   require(cards::map_table(), "something is mapped where their table goes");
-  const BytesView detours = in.raw(header.code_bytes);
+  const ByteReader detours = in;
+  code_segments.clear();
+  for (const elf::Segment& code : library.segments()) {
+    if (code.is_code) code_segments.emplace_back(at(code.address), in.raw(code.data.size()).size());
+  }
   const BytesView copy = in.raw(header.copy_bytes);
   code_map = CodeMap(in.rest());
-  require(map_copy(header, copy) && overwrite_code(header, detours),
+  require(map_copy(header, copy) && overwrite_code(detours),
           "the system does not let a process change its code");
 
   installed = header;

@@ -30,6 +30,7 @@ def test_every_game_that_is_grafted_onto_itself_gets_its_live_hashes(grafter, pa
         report["library"].unlink()
         if report.get("is_deterministic"):  # Some break the rules, or need a config.
             assert (report["obstacles"], report["first_difference"]) == ([], None), (game, report)
+            assert not report["lost_marks"], game
             played += 1
         else:
             assert all(reason == "set_up" for reason, _ in report["obstacles"]), (game, report)

@@ -84,6 +84,8 @@ REFUSED = {
     "fields": ("layout", "Unit", UNIT, "int hp = 1; int mana = 2;", "int mana = 2; int hp = 1;"),
     "field's type": ("layout", "Unit", UNIT, "int hp", "float hp"),
     "renamed struct": ("layout", "Unit", UNIT, "Unit", "Hero", "{ int hp", "{ int xp; int hp"),
+    "unit": ("layout", "World", game("left += left.zero() + decltype(left)(1);", headers=["chrono"],
+                                     members="std::chrono::seconds left{};"), "seconds", "hours"),
     "enum": ("layout", "Mood", MOOD, "kCalm, kAngry }", "kAngry, kCalm }"),
     "unnamed enum": ("layout", "kCalm", edited(MOOD, "Mood ", ""), "{ kCalm,", "{ kNew, kCalm,"),
     "replaced enumerator": ("layout", "Mood", MOOD, "kCalm", "kDazed", "50", "60"),
@@ -108,6 +110,15 @@ REFUSED = {
     "thread_local's initialiser": ("static_set_up", "kOdds",
                                    edited(STATIC, "static", "thread_local"), "n + 4", "n + 5"),
     "filled once": ("static_set_up", "is_filled", LAZY, "i + 4", "i + 5"),
+    "made at first use": ("static_set_up", "odds", game(
+        "static std::unique_ptr<int> odds; if (!odds) odds = std::make_unique<int>(4);"
+        "sum += *odds;", headers=["memory"]), "(4)", "(5)"),
+    "call_once": ("static_set_up", "flag", game(
+        "static std::once_flag flag; std::call_once(flag, [&] { sum = 4; });", headers=["mutex"]),
+        "= 4", "= 5"),
+    "virtual initialiser": ("static_set_up", "kOdds", edited(
+        VIRTUAL, "sum += (tool->*use)();", "{ static int kOdds = tool->dig(); sum += kOdds; }"),
+        "return 2", "return 3"),
     "longer table": ("retired_symbol", "kRows", TABLE, "{3, 4}", "{3, 4}, {5, 6}"),
     "swapped rows": ("retired_symbol", "kRows", TABLE, "{1, 2}, {3, 4}", "{3, 4}, {1, 2}"),
     "lost function": ("retired_symbol", "idle", THINKER, "idle", "doze", "/ 3", "/ 7"),
@@ -128,6 +139,8 @@ GRAFTED = {
     "last enumerator": (None, MOOD, "kAngry }", "kAngry, kTired }"),
     "enum as a constant": (21, MOOD, "50", "60"),
     "renamed global": (None, GLOBAL, "g_score", "g_points"),
+    "first use of streams": (None, GLOBAL, "int g_", "#include <iostream>\nint g_",
+                             "sum +=", "std::cerr << n << std::endl; sum +="),
     "tuned row": (21, TABLE, "{3, 4}", "{5, 4}"),
     "longer table that nothing points to": (None, edited(TABLE, "n == 3", "n == 300"),
                                             "{3, 4}", "{3, 4}, {5, 6}"),
