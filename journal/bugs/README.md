@@ -501,7 +501,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Searches stayed slow after a fleet's faults had ended](searches-slow-after-overload.md): **open**
 - [`status` does not warn of a worker that cannot be called](unreachable-worker-no-warning.md): **open**
 - [What a client drops is listed nowhere if it never reaches the uplink again](unreached-client-drops-unlisted.md): **open**
-- [No patch could be tried on a game with a global that is aligned to 2 MiB](aligned-global-blocks-patches.md): **partly fixed**
+- [No patch could be tried on a game with a global that is aligned to 2 MiB](aligned-global-blocks-patches.md)
 - [Two sound checks are errors](check-refuses-plain-lua.md)
 - [A test of the list's focus failed once under load](focus-test-failed-once.md): **partly fixed**
 - [Pages of the manual contradicted each other, and some tests passed without running](manual-contradictions.md): **partly fixed**
@@ -510,7 +510,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A fault from which the server recovered made a crash mark of its clean end](recovered-fault-makes-crash-mark.md): **partly fixed**
 - [A script's 0 could not be compared with false](scripts-zero-refused-beside-false.md): **partly fixed**
 - [A press is refused as "share full" while the shares are under 80% full in all](share-full-with-room-elsewhere.md): **partly fixed**
-- [A room that took over found its files cut short, missing or read-only](take-over-copies-are-not-whole.md): **partly fixed**
+- [A room that took over found its files cut short, missing or read-only](take-over-copies-are-not-whole.md)
 - [A room that took over from a read-only folder could write nothing](take-over-from-read-only-folder.md): **partly fixed**
 - [A root with spare room in its block could not be handed over once any struct changed](zeros-after-the-root.md): **partly fixed**
 - [A room that restarted on its forwarded port never got a frame or a screenshot](advertised-port-taken-for-good.md)

@@ -18,8 +18,9 @@ constexpr os::Duration kShortSilence = 30s;
 struct Victim {
   int64_t arrived_unix_ms = 0;
   SessionId session;
-  std::optional<Piece::Kind> first_of_kind;
+  std::optional<std::pair<Piece::Kind, ShelfKey>> piece;
   std::optional<Step> before;
+  bool may_spare_start = false;
 
   auto operator<=>(const Victim&) const = default;
 };
@@ -35,7 +36,7 @@ std::optional<Victim> oldest_extra(const SessionId& id, const StoredSession& ses
     if (session.shelf(kind).empty()) continue;
     const auto& [key, piece] = *session.shelf(kind).begin();
     if (session.live && !recent_too && key.last >= window_start(session)) continue;
-    const Victim victim{piece.arrived_unix_ms, id, kind};
+    const Victim victim{piece.arrived_unix_ms, id, std::pair(kind, key)};
     if (!oldest || victim < *oldest) oldest = victim;
   }
   return oldest;
@@ -43,49 +44,113 @@ std::optional<Victim> oldest_extra(const SessionId& id, const StoredSession& ses
 
 int64_t oldest_arrival(const StoredSession& session) {
   for (const Piece::Kind kind : {Piece::LOG, Piece::BASE, Piece::BUILD}) {
-    if (!session.shelf(kind).empty()) return session.shelf(kind).begin()->second.arrived_unix_ms;
+    if (const auto pieces = session.after_start(kind)) return pieces.front().second.arrived_unix_ms;
   }
   return 0;
 }
 
 // The first base that some log or another base comes before.
 std::optional<Step> next_start(const StoredSession& session) {
-  const StoredSession::Shelf& bases = session.shelf(Piece::BASE);
-  const StoredSession::Shelf& log = session.shelf(Piece::LOG);
+  const auto bases = session.after_start(Piece::BASE);
+  const auto log = session.after_start(Piece::LOG);
   if (bases.empty()) return std::nullopt;
   const Step first = bases.begin()->first.first;
   if (!log.empty() && log.begin()->first.last < first) return first;
-  const auto second = bases.lower_bound({first + 1});
+  const auto second = session.shelf(Piece::BASE).lower_bound({first + 1});
   return second == bases.end() ? std::nullopt : std::optional(second->first.first);
 }
 
-std::optional<Victim> oldest_log(const SessionId& id, const StoredSession& session) {
-  const std::optional<Step> start = next_start(session);
-  if (session.live && (!start || *start > window_start(session))) return std::nullopt;
-  return Victim{oldest_arrival(session), id, std::nullopt, start};
+std::optional<Victim> log_before(Step step, const SessionId& id, const StoredSession& session) {
+  const StoredSession::Shelf& log = session.shelf(Piece::LOG);
+  if (log.empty() || log.begin()->first.last >= step) return std::nullopt;
+  return Victim{oldest_arrival(session), id, std::nullopt, step};
 }
 
-std::optional<Victim> next_victim(const SessionId& id, const StoredSession& session, Tier tier,
-                                  os::Time now) {
-  if (tier == Tier::kOldLog) return oldest_log(id, session);
-  if (tier != Tier::kSilentSessions) return oldest_extra(id, session, tier == Tier::kRecentExtras);
-  if (session.heard > now - kShortSilence) return std::nullopt;
-  return Victim{oldest_arrival(session), id};
+std::optional<Victim> start_of(const SessionId& id, const StoredSession& session) {
+  if (session.start_end() == Step()) return std::nullopt;
+  const StoredSession::Shelf& log = session.shelf(Piece::LOG);
+  return Victim{log.empty() ? 0 : log.begin()->second.arrived_unix_ms, id, std::nullopt,
+                session.start_end()};
 }
 
-void take(History& history, const Victim& victim) {
-  StoredSession& session = history.sessions().at(victim.session);
-  if (victim.first_of_kind) {
-    session.remove(*victim.first_of_kind, session.shelf(*victim.first_of_kind).begin()->first);
-    return;
+// The last of the session's marks here that its history leads to from its first step.
+std::optional<Step> last_marked_step(const StoredSession& session, const Holds& holds) {
+  const std::vector<const Copy*> copies = holds.of_session(session.id());
+  const StoredSession::Shelf& bases = session.shelf(Piece::BASE);
+  if (copies.empty() || bases.empty()) return std::nullopt;
+  const Step first(session.info().first_step());
+  if (bases.begin()->first.first != first) return std::nullopt;
+  const StepSet kept = session.coverage().restorable();
+  std::optional<Step> last;
+  for (const Copy* copy : copies) {
+    if (copy->follows_up()) continue;
+    const Step marked(format::parse<format::Hold>(copy->summary, "a hold").mark().step());
+    if (marked > last.value_or(first) && kept.covers({first, marked})) last = marked;
   }
+  return last;
+}
+
+std::optional<Victim> oldest_log(const SessionId& id, const StoredSession& session,
+                                 const Holds& holds) {
+  if (session.start_end() != Step()) {
+    if (!holds.by_session().contains(id)) return start_of(id, session);
+    if (session.after_start(Piece::BASE).empty()) return std::nullopt;
+  }
+  const std::optional<Step> start = next_start(session);
+  if (session.live) {
+    const Step needed = std::min(window_start(session), session.press_base);
+    if (session.shelf(Piece::BASE).empty()) return log_before(needed, id, session);
+    if (!start || *start > needed) return std::nullopt;
+  }
+  return Victim{oldest_arrival(session), id, std::nullopt, start, true};
+}
+
+// To take one that a mark holds would free nothing.
+std::optional<Victim> oldest_base(const SessionId& id, const StoredSession& session,
+                                  bool first_too) {
+  for (const auto& [key, base] : session.shelf(Piece::BASE)) {
+    if (base.pins.objects().front()->held_pins == 0 && (first_too || session.leads_to(key.first)))
+      return Victim{base.arrived_unix_ms, id, std::pair(Piece::BASE, key)};
+  }
+  return std::nullopt;
+}
+
+std::optional<Victim> next_victim(const SessionId& id, const StoredSession& session,
+                                  const Holds& holds, Tier tier, os::Time now) {
+  switch (tier) {
+    case Tier::kOldExtras:
+    case Tier::kRecentExtras:
+      return oldest_extra(id, session, tier == Tier::kRecentExtras);
+    case Tier::kOldLog:
+      return oldest_log(id, session, holds);
+    case Tier::kStarts:
+      return start_of(id, session);
+    case Tier::kLaterBases:
+    case Tier::kFirstBases:
+      return oldest_base(id, session, tier == Tier::kFirstBases);
+    case Tier::kSilentSessions:
+      if (session.heard > now - kShortSilence) return std::nullopt;
+      return Victim{oldest_arrival(session), id};
+    case Tier::kLiveLog:
+      break;
+  }
+  return log_before(window_start(session), id, session);
+}
+
+void take(History& history, const Victim& victim, std::optional<Step> marked = {}) {
+  StoredSession& session = history.sessions().at(victim.session);
+  if (victim.piece && victim.piece->first != Piece::BASE)
+    return session.remove(victim.piece->first, victim.piece->second);
   StepSet evicted = session.coverage().restorable();
-  if (victim.before) {
-    session.remove_before(*victim.before);
-    evicted = evicted.without(session.coverage().restorable());
+  if (victim.piece) {
+    session.remove(victim.piece->first, victim.piece->second);
+  } else if (victim.before || marked) {
+    session.remove_before(victim.before.value_or(Step(UINT64_MAX)), marked);
   } else {
     history.remove(victim.session);
   }
+  if (const StoredSession* left = history.find(victim.session))
+    evicted = evicted.without(left->coverage().restorable());
   // Nothing else tells these steps from ones that were lost.
   for (const StepRange steps : evicted.ranges())
     log::info("evicted", "session", victim.session, "first", steps.first, "last", steps.last);
@@ -93,11 +158,11 @@ void take(History& history, const Victim& victim) {
 
 }  // namespace
 
-bool evict(History& history, Changes& changes, Tier tier, os::Time now,
+bool evict(History& history, const Holds& holds, Changes& changes, Tier tier, os::Time now,
            const std::function<bool()>& enough) {
   std::priority_queue<Victim, std::vector<Victim>, std::greater<>> victims;
   const auto consider = [&](const SessionId& id, const StoredSession& session) {
-    if (const auto victim = next_victim(id, session, tier, now)) victims.push(*victim);
+    if (const auto victim = next_victim(id, session, holds, tier, now)) victims.push(*victim);
   };
   for (const auto& [id, session] : history.sessions()) consider(id, session);
 
@@ -105,7 +170,9 @@ bool evict(History& history, Changes& changes, Tier tier, os::Time now,
   while (!victims.empty() && !enough()) {
     const Victim victim = victims.top();
     victims.pop();
-    take(history, victim);
+    take(history, victim,
+         victim.may_spare_start ? last_marked_step(*history.find(victim.session), holds)
+                                : std::nullopt);
     if (tier == Tier::kOldLog) history.note_evicted_until(victim.arrived_unix_ms);
     took = true;
     changes.session_changed(victim.session);
@@ -113,6 +180,23 @@ bool evict(History& history, Changes& changes, Tier tier, os::Time now,
       consider(victim.session, *session);
   }
   return took;
+}
+
+bool limit_starts(History& history, Changes& changes, uint64_t bytes) {
+  std::vector<Victim> victims;
+  uint64_t kept_bytes = 0;
+  for (const auto& [id, session] : history.sessions()) {
+    if (const auto victim = start_of(id, session)) victims.push_back(*victim);
+    kept_bytes += session.start_bytes();
+  }
+  if (kept_bytes <= bytes) return false;
+  std::ranges::sort(victims, std::greater<>());
+  for (; kept_bytes > bytes; victims.pop_back()) {
+    kept_bytes -= history.find(victims.back().session)->start_bytes();
+    take(history, victims.back());
+    changes.session_changed(victims.back().session);
+  }
+  return true;
 }
 
 }  // namespace tickrec::recorder

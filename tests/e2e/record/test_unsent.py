@@ -129,10 +129,10 @@ def test_a_session_that_an_earlier_release_left_is_sent(make_cluster, version, o
         assert cluster.json("rerun", mark["id"])["verdict"] == "identical"
 
 
-def test_a_new_session_has_a_version_that_e554561_leaves_alone(make_cluster):
+def test_a_new_session_has_a_version_that_older_senders_leave_alone(make_cluster):
     cluster = make_cluster(recorders=3)
     kill_uplink(crash_in_an_outage(cluster))
-    assert [file.read_bytes()[:16] for file in unsent(cluster)] == [b"tickrec unsent 2"]
+    assert [file.read_bytes()[:16] for file in unsent(cluster)] == [b"tickrec unsent 3"]
 
 
 def test_it_finds_a_session_that_was_kept_under_another_home(make_cluster, tmp_path):
@@ -314,7 +314,6 @@ def test_a_crash_loop_gets_only_a_few_marks_though_the_home_cannot_be_written(ho
     assert sum("failed too often" in server.program.log.read_text() for server in servers) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="nothing is left to make the mark of the kill")
 def test_a_room_that_is_killed_with_its_uplink_gets_a_mark(shared_cluster):
     server = Server(shared_cluster, "original", "play", 100, "press", "ana", "before")
     server.program.wait_for("done")
