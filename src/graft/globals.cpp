@@ -20,6 +20,25 @@ bool has_same_runtime(const Placement& placement) {
   return old != nullptr && placement.has_same_bytes(*id, old->address);
 }
 
+Obstacle new_global(const std::string& name) {
+  return {Reason::kNewGlobal, name, fmt::format("the patch adds the global {}", name),
+          "Add --afresh to start it at its first value."};
+}
+
+// Such an engine's globals are outside its world, and it constructs them in every process.
+void check_engines_globals(const Placement& placement, bool afresh, Findings& findings) {
+  const Patch& patch = placement.patch();
+  for (const auto& [name, global] : patch.program().named_globals()) {
+    const std::optional<PieceId> id = patch.piece_at(global->address);
+    if (!id || patch.region(*id) != Region::kOutside || placement.home(*id) != 0 ||
+        placement.counterparts().of(*global) != nullptr ||
+        patch.program().types().global(*global)->is_const)
+      continue;
+    findings.new_globals.push_back(name);
+    if (!afresh) findings.obstacles.push_back(new_global(name));
+  }
+}
+
 void check_homeless(const Placement& placement, const Changes& changes, PieceId id, bool afresh,
                     Findings& findings) {
   const Patch& patch = placement.patch();
@@ -58,9 +77,7 @@ void check_homeless(const Placement& placement, const Changes& changes, PieceId 
                      name),
          "Use `tickrec rebase` to move the mark to an unfixed build that has it too."});
   } else if (!afresh) {
-    findings.obstacles.push_back({Reason::kNewGlobal, name,
-                                  fmt::format("the patch adds the global {}", name),
-                                  "Add --afresh to start it at its first value."});
+    findings.obstacles.push_back(new_global(name));
   }
 }
 
@@ -68,7 +85,6 @@ void check_homeless(const Placement& placement, const Changes& changes, PieceId 
 void check_thread_locals(const Placement& placement, Findings& findings) {
   const Build& recorded = placement.recorded();
   const Patch& patch = placement.patch();
-  if (patch.program().definition().owns_its_memory) return;
   const auto layout_of = [](const Build& build) {
     std::set<std::tuple<std::string, uint64_t, uint64_t>> layout;
     for (const elf::Symbol* variable : build.symbols_in(0, ingame::kLibraryAddress))
@@ -96,6 +112,8 @@ void check_thread_locals(const Placement& placement, Findings& findings) {
 void check_globals(const Placement& placement, const Changes& changes, bool afresh,
                    Findings& findings) {
   const Patch& patch = placement.patch();
+  if (patch.program().definition().owns_its_memory)
+    return check_engines_globals(placement, afresh, findings);
   for (PieceId id = 0; id < patch.piece_count(); ++id) {
     if (patch.region(id) != Region::kWorld || !placement.is_changed(id) || patch.is_catch_stub(id))
       continue;

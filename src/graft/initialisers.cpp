@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "graft/passages.hpp"
+#include "graft/outline.hpp"
 
 namespace tickrec::graft {
 namespace {
@@ -139,8 +139,9 @@ class Initialisers {
   // `users` are the pieces that may refer to the patch's `flag`.
   bool is_changed(const elf::Symbol& old, const elf::Symbol& flag,
                   const std::vector<PieceId>& users) {
-    if (std::ranges::none_of(users, [&](PieceId user) { return changes_.affect(user); }))
-      return false;
+    const bool is_affected =
+        std::ranges::any_of(users, [&](PieceId user) { return changes_.affect(user); });
+    if (!is_affected && !changes_.affect_indirect_calls()) return false;
     const bool is_compilers = types::is_guard(flag) || flag.kind == elf::Symbol::Kind::kThreadLocal;
     Functions functions, old_functions;
     for (const PieceId user : users) {
@@ -152,7 +153,8 @@ class Initialisers {
     }
     old_functions.erase(nullptr);
     const std::vector<Passage> copies = initialisers_in(code_, functions, {flag});
-    if (copies.empty()) return is_compilers;  // It has an initialiser, which was not found.
+    if (copies.empty())
+      return is_compilers && is_affected;  // It has an initialiser, which was not found.
     if (!is_compilers && is_written_elsewhere(functions, {flag}, copies)) return false;
 
     // The patch may have it in another function, if it is inlined in only one build.

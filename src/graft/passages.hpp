@@ -1,4 +1,4 @@
-// Tells whether part of a function is unchanged, though the patch changes the rest.
+// Parts of functions, which may be unchanged though the patch changes the rest.
 #pragma once
 
 #include <functional>
@@ -8,6 +8,9 @@
 #include "graft/decoder.hpp"
 
 namespace tickrec::graft {
+
+// The same for each width of a general register.
+x86_reg widest_name(x86_reg name);
 
 struct Instruction {
   enum class Flow : uint8_t {
@@ -31,6 +34,7 @@ struct Instruction {
   uint64_t variable = 0;
 
   bool writes_first_operand() const;
+  std::span<const cs_x86_op> read_operands() const;
   // Of those that its operands name, each by its widest name.
   std::vector<x86_reg> inputs() const;
   x86_reg result() const;
@@ -56,10 +60,10 @@ class Disassembly {
   std::unordered_map<uint64_t, Instruction> decoded_;
 };
 
+// What it calls, reads or takes the address of.
+std::span<const elf::Reference> operands_of(const Patch& patch, const Instruction& instruction);
 // Whether nothing that it calls or reads is changed.
 bool uses_nothing_changed(const Placement& placement, const Changes& changes,
                           const Passage& patched);
-// They may keep their values in other registers and places on the stack.
-bool are_same(const Placement& placement, const Passage& recorded, const Passage& patched);
 
 }  // namespace tickrec::graft

@@ -2,7 +2,7 @@
 
 #include <set>
 
-#include "graft/passages.hpp"
+#include "graft/outline.hpp"
 #include "state/types/orderings.hpp"
 
 namespace tickrec::graft {

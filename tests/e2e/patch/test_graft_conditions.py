@@ -84,8 +84,9 @@ REFUSED = {
     "fields": ("layout", "Unit", UNIT, "int hp = 1; int mana = 2;", "int mana = 2; int hp = 1;"),
     "field's type": ("layout", "Unit", UNIT, "int hp", "float hp"),
     "renamed struct": ("layout", "Unit", UNIT, "Unit", "Hero", "{ int hp", "{ int xp; int hp"),
-    "unit": ("layout", "World", game("left += left.zero() + decltype(left)(1);", headers=["chrono"],
-                                     members="std::chrono::seconds left{};"), "seconds", "hours"),
+    "unit": ("layout", "World", game("left += decltype(left)(1);", headers=["chrono"],
+                                     members="std::chrono::seconds left{};"),
+             "seconds", "hours", "(1)", "(2)"),
     "enum": ("layout", "Mood", MOOD, "kCalm, kAngry }", "kAngry, kCalm }"),
     "unnamed enum": ("layout", "kCalm", edited(MOOD, "Mood ", ""), "{ kCalm,", "{ kNew, kCalm,"),
     "replaced enumerator": ("layout", "Mood", MOOD, "kCalm", "kDazed", "50", "60"),
@@ -100,7 +101,7 @@ REFUSED = {
     "captures": ("layout", "captures", CAPTURE, "[a, b]", "[b, a]"),
     "vtable": ("layout", "Tool", VIRTUAL, "virtual int cut() { return 1; }", "",
                "return 2; }", "return 2; } virtual int cut() { return 1; }"),
-    "order": ("layout", "ByRank", SORTED, "a < b", "a > b"),
+    "order": ("layout", "ranks", SORTED, "a < b", "a > b"),
     "new global": ("new_global", "g_new", GLOBAL, "int g_", "int g_new, g_", "]++", "] += ++g_new"),
     "first value": ("set_up", "g_score", GLOBAL, "{1, 2}", "{1, 3}"),
     "thread_local's value": ("set_up", "thread_local", LOCAL, "= 1", "= 2"),
@@ -111,8 +112,8 @@ REFUSED = {
                                    edited(STATIC, "static", "thread_local"), "n + 4", "n + 5"),
     "filled once": ("static_set_up", "is_filled", LAZY, "i + 4", "i + 5"),
     "made at first use": ("static_set_up", "odds", game(
-        "static std::unique_ptr<int> odds; if (!odds) odds = std::make_unique<int>(4);"
-        "sum += *odds;", headers=["memory"]), "(4)", "(5)"),
+        "static int* odds; if (!odds) { int* made = new int(4); delete odds; odds = made; }"
+        "sum += *odds;"), "(4)", "(5)"),
     "call_once": ("static_set_up", "flag", game(
         "static std::once_flag flag; std::call_once(flag, [&] { sum = 4; });", headers=["mutex"]),
         "= 4", "= 5"),
@@ -151,6 +152,11 @@ GRAFTED = {
     "one of two statics": (21, game("".join(TIMERS)), "== 11", "== 10"),
     "beside an order": (40, SORTED, "sum +=", LATE),
     "beside an initialiser": (40, STATIC, "sum +=", LATE),
+    "beside a static map": (40, game('sum += cost(n % 2 ? "axe" : "bow", n);', """
+        int cost(const std::string& tool, int n) {
+          static const std::map<std::string, int> kCosts{{"axe", 3}, {"bow", 7}};
+          return kCosts.at(tool);
+        }""", headers=["map", "string"]), "return kCosts", "if (n == 40) return 0; return kCosts"),
     "beside what is filled once": (40, LAZY, "sum +=", LATE),
     "beside a fibre": (40, FIBRE, "g_laps + n", "g_laps + n + (n == 40)"),
     "what a fibre has left": (21, FIBRE, "+= 2", "+= 3"),
