@@ -118,7 +118,7 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
     start.method = Method::kScriptSwap;
     start.patched = std::move(swapped->snapshot);
     start.comparing.had_same_bytes = false;
-    if (base.world == occasion.recorded.world) start.comparing.lua_successors = swapped->successors;
+    start.comparing.had_scripts_swapped = base.world == occasion.recorded.world;
     start.notes = std::move(swapped->notes);
     start.started_afresh = std::move(swapped->started_afresh);
   }
@@ -126,7 +126,7 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
   start.patched.program = std::make_shared<types::Program>(graft->library());
   for (const std::string& path : graft->new_globals())
     start.started_afresh.push_back(printable(path));
-  start.has_side_memory = !graft->new_globals().empty();
+  start.has_side_memory = start.comparing.has_side_memory = !graft->new_globals().empty();
   start.obstacle_behind =
       [graft, programs = std::pair(base.program, occasion.patched)](const Report& report) {
         const std::optional<Stop>& stop = report.subject().stop;

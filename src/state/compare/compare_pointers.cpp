@@ -141,7 +141,9 @@ bool are_ends_of(Walk& walk, const elf::Symbol& before, const Match* pointer, ui
     const Type* type = type_of_symbol_at(builds, side, values[side]);
     return type != nullptr && starts_with(*type, *target->types[side]);
   };
-  return std::ranges::none_of(kSides, fits_next) || is_in_range_over(walk, address, before);
+  const bool is_next_new = next[kPatched] != nullptr && builds.relocation().is_new(*next[kPatched]);
+  return std::ranges::none_of(kSides, fits_next) ||
+         (!is_next_new && is_in_range_over(walk, address, before));
 }
 
 // They are unequal, and the builds have the same addresses. So they lead to two things, though one
@@ -154,10 +156,10 @@ bool may_mean_the_same(Walk& walk, const Type* target, Both<const elf::Symbol*> 
            walk.worlds[kPatched].text_at(values[kPatched]);
   if (symbols[kOriginal] == nullptr || symbols[kPatched] == nullptr) return false;
   const elf::Symbol* const kept = walk.builds.relocation().counterpart(*symbols[kOriginal]);
-  const auto offsets = for_both([&](Side side) { return values[side] - symbols[side]->address; });
   return walk.builds.lambdas().may_be_renumbered(*symbols[kOriginal]) ||
-         (kept == nullptr ? walk.builds.relocation().is_new(*symbols[kPatched])
-                          : kept == symbols[kPatched] && offsets[kOriginal] == offsets[kPatched]);
+         (kept == nullptr
+              ? walk.builds.relocation().is_new(*symbols[kPatched])
+              : kept == symbols[kPatched] && kept->address != symbols[kOriginal]->address);
 }
 
 // At least one of them is to code or to a constant.
@@ -910,6 +912,16 @@ void compare_shared_object(Walk& walk, const Part& part) {
   walk.leads_to({.form = Form::kValues, .match = part.match, .at = part.at}, Stage::kOwned, true);
 }
 
-void compare_target(Walk& walk, const Part& part) { TargetComparer(walk, part).compare(); }
+void compare_target(Walk& walk, const Part& part) {
+  // A swap of scripts changes those bytes, and only a stale pointer leads to them without a type.
+  if (walk.is_luas_own && part.at[kOriginal] == part.at[kPatched] &&
+      (part.match == nullptr || part.match->original().element == nullptr)) {
+    const std::optional<Block> block =
+        walk.worlds[kOriginal].blocks().target_of(part.at[kOriginal]);
+    if (block && walk.is_luas_own(block->payload))
+      return walk.graph.reads(block->header(), block->end() - block->header());
+  }
+  TargetComparer(walk, part).compare();
+}
 
 }  // namespace tickrec::types

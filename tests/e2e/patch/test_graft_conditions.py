@@ -84,6 +84,9 @@ REFUSED = {
     "fields": ("layout", "Unit", UNIT, "int hp = 1; int mana = 2;", "int mana = 2; int hp = 1;"),
     "field's type": ("layout", "Unit", UNIT, "int hp", "float hp"),
     "renamed struct": ("layout", "Unit", UNIT, "Unit", "Hero", "{ int hp", "{ int xp; int hp"),
+    "unit": ("layout", "World", game("left += decltype(left)(1);", headers=["chrono"],
+                                     members="std::chrono::seconds left{};"),
+             "seconds", "hours", "(1)", "(2)"),
     "enum": ("layout", "Mood", MOOD, "kCalm, kAngry }", "kAngry, kCalm }"),
     "unnamed enum": ("layout", "kCalm", edited(MOOD, "Mood ", ""), "{ kCalm,", "{ kNew, kCalm,"),
     "replaced enumerator": ("layout", "Mood", MOOD, "kCalm", "kDazed", "50", "60"),
@@ -98,7 +101,7 @@ REFUSED = {
     "captures": ("layout", "captures", CAPTURE, "[a, b]", "[b, a]"),
     "vtable": ("layout", "Tool", VIRTUAL, "virtual int cut() { return 1; }", "",
                "return 2; }", "return 2; } virtual int cut() { return 1; }"),
-    "order": ("layout", "ByRank", SORTED, "a < b", "a > b"),
+    "order": ("layout", "ranks", SORTED, "a < b", "a > b"),
     "new global": ("new_global", "g_new", GLOBAL, "int g_", "int g_new, g_", "]++", "] += ++g_new"),
     "first value": ("set_up", "g_score", GLOBAL, "{1, 2}", "{1, 3}"),
     "thread_local's value": ("set_up", "thread_local", LOCAL, "= 1", "= 2"),
@@ -108,6 +111,15 @@ REFUSED = {
     "thread_local's initialiser": ("static_set_up", "kOdds",
                                    edited(STATIC, "static", "thread_local"), "n + 4", "n + 5"),
     "filled once": ("static_set_up", "is_filled", LAZY, "i + 4", "i + 5"),
+    "made at first use": ("static_set_up", "odds", game(
+        "static int* odds; if (!odds) { int* made = new int(4); delete odds; odds = made; }"
+        "sum += *odds;"), "(4)", "(5)"),
+    "call_once": ("static_set_up", "flag", game(
+        "static std::once_flag flag; std::call_once(flag, [&] { sum = 4; });", headers=["mutex"]),
+        "= 4", "= 5"),
+    "virtual initialiser": ("static_set_up", "kOdds", edited(
+        VIRTUAL, "sum += (tool->*use)();", "{ static int kOdds = tool->dig(); sum += kOdds; }"),
+        "return 2", "return 3"),
     "longer table": ("retired_symbol", "kRows", TABLE, "{3, 4}", "{3, 4}, {5, 6}"),
     "swapped rows": ("retired_symbol", "kRows", TABLE, "{1, 2}, {3, 4}", "{3, 4}, {1, 2}"),
     "lost function": ("retired_symbol", "idle", THINKER, "idle", "doze", "/ 3", "/ 7"),
@@ -128,6 +140,8 @@ GRAFTED = {
     "last enumerator": (None, MOOD, "kAngry }", "kAngry, kTired }"),
     "enum as a constant": (21, MOOD, "50", "60"),
     "renamed global": (None, GLOBAL, "g_score", "g_points"),
+    "first use of streams": (None, GLOBAL, "int g_", "#include <iostream>\nint g_",
+                             "sum +=", "std::cerr << n << std::endl; sum +="),
     "tuned row": (21, TABLE, "{3, 4}", "{5, 4}"),
     "longer table that nothing points to": (None, edited(TABLE, "n == 3", "n == 300"),
                                             "{3, 4}", "{3, 4}, {5, 6}"),
@@ -138,6 +152,11 @@ GRAFTED = {
     "one of two statics": (21, game("".join(TIMERS)), "== 11", "== 10"),
     "beside an order": (40, SORTED, "sum +=", LATE),
     "beside an initialiser": (40, STATIC, "sum +=", LATE),
+    "beside a static map": (40, game('sum += cost(n % 2 ? "axe" : "bow", n);', """
+        int cost(const std::string& tool, int n) {
+          static const std::map<std::string, int> kCosts{{"axe", 3}, {"bow", 7}};
+          return kCosts.at(tool);
+        }""", headers=["map", "string"]), "return kCosts", "if (n == 40) return 0; return kCosts"),
     "beside what is filled once": (40, LAZY, "sum +=", LATE),
     "beside a fibre": (40, FIBRE, "g_laps + n", "g_laps + n + (n == 40)"),
     "what a fibre has left": (21, FIBRE, "+= 2", "+= 3"),
