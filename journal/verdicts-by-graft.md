@@ -60,6 +60,9 @@ The old tests were run against the new code before they were changed, and they f
 For any set of plays there is a patch that passes them all and fails another: it need only count higher, or roll a rarer number. So a proof
 no longer says "Proved". It says that the recorded failure is gone, and how many other plays passed.
 
+Nor can a test show that a patch has no use for the result of a call that `TICKREC_ALLOW_IMPORTS` names, since no result was recorded.
+That is the user's word, and the report repeats it.
+
 ## What is left
 
 After a play from step 0, a pointer to a literal is compared as far as the literal's first zero. The table of pieces has the length of an optimised
@@ -73,5 +76,6 @@ build's literals. But `g++ -O0` puts all of a file's literals in one piece, so a
 | A world that hides addresses in hashes, offsets or tags | Step 0, or `inconclusive` | Grafted |
 | A new field or another set-up, on a late mark whose start is kept | `inconclusive` | Played from step 0 |
 | Reordered, removed or resized fields, or a new field with `--afresh` | From the window | From step 0, or by `rebase` if the start is gone |
+| A tuned constant that a constructor builds, a row added to a table that the world points into, or a number at a script's top level | From the window | From step 0 |
 | A patch that makes the same unrecordable call as the original | A verdict | `inconclusive` until `TICKREC_ALLOW_IMPORTS` names it |
 | Another copy of the same text | `identical` | `inconclusive` |

@@ -125,7 +125,10 @@ struct Rerun {
         rerun::despite_interruptions([&] { return rerun::start_to_show(recording, trial); });
     if (!take_over || !patch.start || !patch.start->has_side_memory) return patch;
     trial.player.afresh = false;  // The new session must have all of its state in its world.
-    return start_patch(recording, std::move(trial));
+    patch = start_patch(recording, std::move(trial));
+    for (rerun::Obstacle& obstacle : patch.report.obstacles)
+      obstacle.advice = "A take-over cannot start it afresh.";
+    return patch;
   }
 
   // Returns only if a patch cannot be served.

@@ -1,5 +1,6 @@
 #include "rerun/trial/patch_run.hpp"
 
+#include "base/text.hpp"
 #include "rerun/trial/instruction_doubts.hpp"
 #include "rerun/trial/patched_pair.hpp"
 #include "rerun/trial/plain_run.hpp"
@@ -26,9 +27,17 @@ void describe_start(const Occasion& occasion, PatchRun& run) {
   report.checkpoint_step = std::min(report.checkpoint_step, report.steps.first);
   report.method = start.method;
   report.notes = start.notes;
+  for (const elf::Import& import : occasion.patched->file().imports()) {
+    if (!occasion.patch_player.allowed_imports->contains(import.name)) continue;
+    report.not_compared.push_back(
+        fmt::format("what {} gives, which no room records. The verdict holds only if that never "
+                    "reaches the world",
+                    printable(import.name)));
+  }
   report.started_afresh = start.started_afresh;
   if (start.method != Method::kFromStep0) {
-    if (report.steps.first != Step(0)) report.untried = {Step(1), report.steps.first};
+    const Step opened(occasion.recording.session().first_step());
+    if (report.steps.first > opened) report.untried = {opened + 1, report.steps.first};
   } else if (occasion.recorded.step != Step(0) && !occasion.obstacles.empty()) {
     report.from_step_0 = occasion.obstacles.front().what + ".";
   }

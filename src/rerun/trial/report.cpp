@@ -265,8 +265,8 @@ Json to_json(const StepSet& steps) {
 
 std::string untried_line(const Report& report) {
   if (!report.untried || (report.proof && report.proof->verdict != Verdict::kProved)) return "";
-  return fmt::format("The patch did not play {}. With --from 0 it plays them too.\n",
-                     *report.untried);
+  return fmt::format("The patch did not play {}. With --from {} it plays them too.\n",
+                     *report.untried, report.untried->first - 1);
 }
 
 std::string start_lines(const Report& report) {

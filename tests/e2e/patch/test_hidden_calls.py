@@ -64,7 +64,8 @@ def test_until_then_it_ends_a_proof(shop):
     file = shop.play(original, 300, lead=50, crashes=True)
     assert shop.prove(file, fix)["doubt"] == "unrecorded"
     shop.env = {**shop.env, "TICKREC_ALLOW_IMPORTS": "getpgrp"}
-    assert shop.prove(file, fix)["verdict"] == "proved"
+    proof = shop.prove(file, fix)
+    assert proof["verdict"] == "proved" and "what getpgrp gives" in proof["not_compared"][0]
 
 
 def prove_sleeper(shop):

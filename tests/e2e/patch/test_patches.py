@@ -31,22 +31,28 @@ def test_a_harmless_patch_that_suits_the_world_is_grafted_and_identical(rerun, p
     assert (report["verdict"], report["method"]) == ("identical", "graft")
 
 
-@pytest.mark.parametrize("patch", [
-    "sentry_before_last_state", "sentry_before_unlisted", "sentry_in_namesake_enum",
-    "sentry_new_alternative", "sentry_derived_field", "sentry_first_field", "sentry_in_key_enum",
-    "sentry_new_comparator", "sentry_new_reference", "sentry_new_alias", "sentry_new_first_value",
-    "sentry_transposed", "tailor_wider_in_map", "tailor_local_enum", "tailor_kept_local_enum",
-    "tailor_longer_arrays", "tailor_undescribed_field", "tailor_globals_field",
-    "tinkerer_edited_row", "tinkerer_last_row", "tinkerer_row_before_all", "tinkerer_wider_rows",
-    "tinkerer_loose_in_global", "tinkerer_loose_in_member", "tinkerer_longer_vector",
-    "tinkerer_new_static", "tinkerer_retyped_buffer", "tinkerer_first_row",
-    "tinkerer_swapped_rows", "tinkerer_new_and_edited_rows", "saver_new_member", "saver_new_field",
-    "miser_new_scratch", "miser_reordered_part"])
-def test_a_harmless_patch_that_could_misread_the_world_makes_its_own(rerun, patch):
+OBSTACLES = {
+    "layout": """sentry_before_last_state sentry_before_unlisted sentry_in_namesake_enum
+        sentry_new_alternative sentry_derived_field sentry_first_field sentry_in_key_enum
+        sentry_new_comparator sentry_transposed tailor_wider_in_map tailor_local_enum
+        tailor_kept_local_enum tailor_longer_arrays tailor_undescribed_field tailor_globals_field
+        tinkerer_last_row tinkerer_wider_rows tinkerer_loose_in_global
+        tinkerer_loose_in_member tinkerer_retyped_buffer tinkerer_first_row
+        tinkerer_new_and_edited_rows saver_new_member saver_new_field miser_new_scratch
+        miser_reordered_part""",
+    "retired_symbol": "tinkerer_row_before_all",
+    "new_global": "sentry_new_reference sentry_new_alias tinkerer_new_static",
+    "set_up": """sentry_new_first_value tinkerer_edited_row tinkerer_longer_vector
+        tinkerer_swapped_rows"""}
+
+
+@pytest.mark.parametrize("patch, kind", [(patch, kind) for kind, patches in OBSTACLES.items()
+                                         for patch in patches.split()])
+def test_a_harmless_patch_that_could_misread_the_world_makes_its_own(rerun, patch, kind):
     for flags in [], ["--from", 0]:
         report = rerun(patch, *flags)
         assert (report["verdict"], report["method"]) == ("equivalent", "from_step_0"), report
-        assert report["obstacles"]
+        assert kind in [obstacle["kind"] for obstacle in report["obstacles"]]
 
 
 @pytest.mark.parametrize("patch, words", [
