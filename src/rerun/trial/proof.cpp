@@ -109,14 +109,11 @@ Proof has_too_few_plays(const OtherPlays& plays) {
         "Fix that too."};
   }
   const Ending& example = plays.last_cut_short;
-  return {
-      kInconclusive,
-      fmt::format("the patch passes on the recorded inputs, but that may be luck: {} of {} "
-                  "other plays end early, {}.",
-                  plays.cut_short, plays.begun,
-                  example.import.empty() ? "at a file or random bytes that the room did not read"
-                                         : "as where it " + example.how),
-      advice_on(example)};
+  return {kInconclusive,
+          fmt::format("the patch passes on the recorded inputs, but that may be luck: {} of {} "
+                      "other plays end early, {}.",
+                      plays.cut_short, plays.begun, "as where it " + example.how),
+          advice_on(example)};
 }
 
 Proof may_have_steered(const Report& report, std::string_view why) {

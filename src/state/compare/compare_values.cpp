@@ -321,10 +321,13 @@ void compare_functions(Walk& walk, Both<uint64_t> at) {
   walk.leads_to({.form = Form::kValues, .match = &callable, .at = places}, Stage::kOwned, true);
 }
 
-void note_fibre(Walk& walk, uint64_t context) {
+void compare_fibres(Walk& walk, const Match& match, Both<uint64_t> at) {
+  const uint64_t context = at[kOriginal];
   const auto stack = walk.worlds[kOriginal].read<stack_t>(context + offsetof(ucontext_t, uc_stack));
   walk.fibre_memory[context] = sizeof(ucontext_t);
   walk.fibre_memory[reinterpret_cast<uint64_t>(stack.ss_sp)] = stack.ss_size;
+  const Walk::Within registers(walk, "a fibre's register may only have been left pointing there");
+  compare_struct(walk, match, at);
 }
 
 }  // namespace
@@ -357,7 +360,7 @@ void compare_value(Walk& walk, const Match& match, Both<uint64_t> at) {
   switch (type.kind) {
     case Kind::kStruct:
       if (type.size == sizeof(ucontext_t) && type.name == "ucontext_t")
-        note_fibre(walk, at[kOriginal]);
+        return compare_fibres(walk, match, at);
       return compare_struct(walk, match, at);
     case Kind::kArray:
       return compare_array(walk, match, at);

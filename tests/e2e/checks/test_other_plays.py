@@ -464,7 +464,7 @@ def test_a_games_own_way_to_leave_ends_a_players_inputs(shop, fire):
     ('rename("save.tmp", "save")', "> 100", "for longer"),
     ('rename("save.tmp", "save")', "< 0", "is gone"),
     ('fclose(fopen("save.tmp", "r"))', "> 100", "for longer"),
-    ('symlink("save.tmp", "last"), fclose(fopen("last", "r"))', "> 100", "cannot be followed")])
+    ('symlink("save.tmp", "last"), fclose(fopen("last", "r"))', "> 100", "plays end early")])
 def test_long_plays_go_on_past_an_autosave_or_prove_nothing(shop, monkeypatch, save, limit, words):
     monkeypatch.chdir(shop.folder)
     game = world("int used = 0; bool is_full = false;", f"""
