@@ -1,9 +1,12 @@
 #include "rerun/rebase/rebase.hpp"
 
+#include <ranges>
+
 #include "base/text.hpp"
 #include "rerun/rebase/conversion.hpp"
 #include "rerun/rebase/new_session.hpp"
 #include "rerun/source/file_recording.hpp"
+#include "rerun/trial/graft_method.hpp"
 #include "rerun/trial/patched_pair.hpp"
 
 namespace tickrec::rerun {
@@ -25,7 +28,7 @@ Snapshot with_new_names(Snapshot recorded, const std::vector<std::string>& renam
     if (!program->rename(rename))
       fail(Cause::kInvalid, "the recorded build has no {}",
            printable(rename.type + "::" + rename.from));
-    if (std::ranges::none_of(later.types().records(), has_new_name))
+    if (!rename.to.empty() && std::ranges::none_of(later.types().records(), has_new_name))
       fail(Cause::kInvalid, "the new build has no {}", printable(rename.type + "::" + rename.to));
   }
   recorded.program = program;
@@ -48,6 +51,28 @@ Snapshot play_from_step_0(const Occasion& occasion) {
        .verify = false});
   catch_up(room, trial);
   return room.snapshot();
+}
+
+// A converted world has what the recorded build's set-up made, though the new one would make
+// another.
+void note_other_set_up(const Snapshot& recorded, const Occasion& occasion,
+                       std::vector<std::string>& notes) {
+  constexpr size_t kMostNoted = 8;
+  auto opening = open_room(recorded.library, occasion.recording, occasion.trial.player);
+  const auto theirs =
+      open_room(*occasion.trial.patched, occasion.recording, occasion.patch_player).get();
+  const auto ours = opening.get();
+  if (!ours || !theirs) return notes.push_back("the two builds' new rooms could not be compared");
+  const types::Differences found =
+      types::Comparison({*recorded.program, ours->world->view()}, theirs->view()).compare();
+  for (const types::Difference& one : found.values | std::views::take(kMostNoted)) {
+    if (std::ranges::count(notes, fmt::format("the global {} has its new first value", one.path)) >
+        0)
+      continue;
+    notes.push_back(
+        fmt::format("{} keeps its recorded value, though a new room starts it at {} in place of {}",
+                    one.path, one.patched, one.original));
+  }
 }
 
 std::optional<Step> first_failure_of(const Side& side) {
@@ -154,6 +179,7 @@ Rebased rebase(Recording& recording, const Trial& trial, const std::vector<std::
     world = try_world([&] { return convert_world(recorded, renames, occasion, result.notes); },
                       "With the world converted", recorded, occasion, result);
     result.is_converted = world.has_value();
+    if (world) note_other_set_up(recorded, occasion, result.notes);
   }
   if (!world && recording.reaches({Step(0), trial.steps.last})) {
     if (trial.announce && !result.explanation.empty())

@@ -28,27 +28,6 @@ void add_renumberings(const types::Program& base, const types::Program& patched,
   }
 }
 
-// Step 0 of the session, as that build makes it. Nothing if it cannot.
-std::future<std::optional<Snapshot>> open_room(const Bytes& library, Recording& recording,
-                                               const PlayerOptions& player) {
-  Snapshot room{.library = library,
-                .log_cursor = LogCursor({{.readings = recording.set_up_readings()}}),
-                .seed = recording.session().seed()};
-  const auto open = [session = recording.session(), player](Snapshot start) {
-    try {
-      return std::optional(Replay(session, std::move(start), {},
-                                  {.player = player.silent(), .watch = true, .verify = false})
-                               .snapshot());
-    } catch (const Unrecorded&) {
-      return std::optional<Snapshot>();
-    } catch (const Error& error) {
-      if (error.cause() != Cause::kRefused) throw;
-      return std::optional<Snapshot>();
-    }
-  };
-  return std::async(std::launch::async, open, std::move(room));
-}
-
 // Another script leaves other bytes, so the swap must give the values that loading it does.
 bool are_set_up_alike(const Snapshot& ours, const Snapshot& theirs, const Occasion& occasion) {
   if (ours.hash == theirs.hash) return true;
@@ -80,6 +59,26 @@ std::optional<Snapshot> shared_step_0(const Bytes& base, const Bytes& grafted, O
 }
 
 }  // namespace
+
+std::future<std::optional<Snapshot>> open_room(const Bytes& library, Recording& recording,
+                                               const PlayerOptions& player) {
+  Snapshot room{.library = library,
+                .log_cursor = LogCursor({{.readings = recording.set_up_readings()}}),
+                .seed = recording.session().seed()};
+  const auto open = [session = recording.session(), player](Snapshot start) {
+    try {
+      return std::optional(Replay(session, std::move(start), {},
+                                  {.player = player.silent(), .watch = true, .verify = false})
+                               .snapshot());
+    } catch (const Unrecorded&) {
+      return std::optional<Snapshot>();
+    } catch (const Error& error) {
+      if (error.cause() != Cause::kRefused) throw;
+      return std::optional<Snapshot>();
+    }
+  };
+  return std::async(std::launch::async, open, std::move(room));
+}
 
 std::optional<PatchedStart> start_by_graft(Occasion& occasion) {
   return graft_onto(occasion.recorded, occasion);

@@ -151,9 +151,16 @@ class Converter {
       if (defaults != Defaults::kInPlace && match.is_new(field, kPatched))
         fill(key_of_field(match.patched(), field), *field.type, to + field.offset, defaults);
     }
-    for (const auto& [fields, member, is_renamed] : match.members)
-      convert_each(*member, from + fields[kOriginal]->offset, to + fields[kPatched]->offset, 1,
-                   defaults);
+    for (const auto& [fields, member, is_renamed] : match.members) {
+      try {
+        convert_each(*member, from + fields[kOriginal]->offset, to + fields[kPatched]->offset, 1,
+                     defaults);
+      } catch (const Error& error) {
+        if (error.cause() != Cause::kRefused) throw;
+        refuse_hand_over(fmt::format("{}, in {}", error.what(),
+                                     key_of_field(match.patched(), *fields[kPatched])));
+      }
+    }
   }
 
   void convert_optional(const Match& match, const char* from, uint64_t to) {

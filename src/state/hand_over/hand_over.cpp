@@ -54,13 +54,23 @@ struct Survey {
   Migration migration;
 };
 
-void note_fields(BuildPair& builds, std::vector<std::string>& notes) {
+std::string_view fate_of_new(const Type& holder, const Field& field,
+                             const FirstValues& first_values) {
+  return holder.construct != 0 || first_values.contains(key_of_field(holder, field))
+             ? "new"
+             : "new, and starts as zero or empty, whatever a new room has";
+}
+
+void note_fields(BuildPair& builds, const FirstValues& first_values,
+                 std::vector<std::string>& notes) {
   for (const BuildPair::Change& change : builds.changes()) {
     for (const Side side : change.is_closure ? std::span<const Side>() : kSides) {
       for (const Field& field : change.match->types[side]->fields) {
         if (!change.match->is_new(field, side)) continue;
-        notes.push_back(fmt::format("{}::{} is {}", change.scope, field.name,
-                                    side == kOriginal ? "gone" : "new"));
+        notes.push_back(fmt::format(
+            "{}::{} is {}", change.scope, field.name,
+            side == kOriginal ? "gone"
+                              : fate_of_new(change.match->patched(), field, first_values)));
       }
     }
   }
@@ -76,7 +86,8 @@ void note_fields(BuildPair& builds, std::vector<std::string>& notes) {
   }
 }
 
-void note_globals(const BuildPair& builds, std::vector<std::string>& notes) {
+void note_globals(const BuildPair& builds, const WorldView& original,
+                  std::vector<std::string>& notes) {
   for (const Side side : kSides) {
     for (const elf::Symbol* global : builds.lone_globals(side)) {
       const Catalogue::Global* declared = builds.types(side).global(*global);
@@ -86,6 +97,18 @@ void note_globals(const BuildPair& builds, std::vector<std::string>& notes) {
     }
   }
   for (const BuildPair::Global& global : builds.globals()) {
+    const elf::Symbol &ours = *global.symbols[kOriginal], &theirs = *global.symbols[kPatched];
+    const auto first_bytes = [&](Side side, const elf::Symbol& symbol) {
+      return builds.program(side).file().from(symbol.address).substr(0, symbol.size);
+    };
+    if (is_tools_own(ours)) continue;
+    if (global.is_const && is_function_static(ours) && !is_as_linked(original, ours))
+      notes.push_back(
+          fmt::format("the static {} stays as the recorded build made it", path_name(ours)));
+    if (global.match->is_plain && is_as_linked(original, ours) &&
+        first_bytes(kOriginal, ours) != first_bytes(kPatched, theirs) &&
+        builds.types(kOriginal).global(ours) != nullptr)
+      notes.push_back(fmt::format("the global {} has its new first value", path_name(ours)));
     if (!global.is_renamed || global.is_namesake) continue;
     notes.push_back(fmt::format("the global {} has the value of {}, whose place it takes",
                                 display_name(*global.symbols[kPatched]),
@@ -131,8 +154,8 @@ class HandOver::Plan {
                                    definition.globals_bytes));
     }
     std::vector<std::string> notes;
-    note_fields(builds_, notes);
-    note_globals(builds_, notes);
+    note_fields(builds_, first_values, notes);
+    note_globals(builds_, original, notes);
     for (const RenumberedName& renumbered : builds_.renumbered_names())
       notes.push_back(
           fmt::format("{} is renumbered, and the world may hold its old number", renumbered.name));

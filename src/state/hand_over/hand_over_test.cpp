@@ -161,7 +161,8 @@ TEST(HandOver, FieldsAreAddedRemovedAndReorderedByName) {
 
 TEST(HandOver, ANewFieldOfWhichNothingIsKnownStartsAtZero) {
   const Outcome outcome = run_patched("undescribed_field");
-  EXPECT_THAT(outcome.notes, Contains("zoo::Circling::radius is new"));
+  EXPECT_THAT(outcome.notes,
+              Contains(HasSubstr("zoo::Circling::radius is new, and starts as zero")));
   EXPECT_EQ(zoo::text_at({zoo::program("undescribed_field"), outcome.last_world},
                          "animals[0].habit.radius"),
             "0");

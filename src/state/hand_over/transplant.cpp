@@ -141,6 +141,8 @@ std::optional<uint64_t> Transplant::corrected(uint64_t address, uint64_t pointer
       !original_.blocks().target_of(address))
     return std::nullopt;
   if (moved) return moved;
+  // It is most likely stale, as in a deque's spare slot.
+  if (use.kind == Use::kUnknown) return migration_.translate(pointer, &Census::kVoid);
   refuse(address, pointer, "points to", "and nothing says where that is in the patch's type");
 }
 

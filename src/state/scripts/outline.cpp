@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <array>
 #include <set>
 #include <utility>
 
@@ -101,6 +102,21 @@ class Parser {
     }
   }
 
+  // Moves `index` past a name in Lua's library. Empty if it is none, or there is more to it.
+  std::string_view take_alias(size_t& index, std::vector<std::string_view>& path) const {
+    constexpr auto kNames = std::to_array<std::string_view>(
+        {"assert",   "coroutine", "error",        "getmetatable", "ipairs", "math",
+         "next",     "pairs",     "pcall",        "rawequal",     "rawget", "rawlen",
+         "rawset",   "select",    "setmetatable", "string",       "table",  "tonumber",
+         "tostring", "type",      "utf8",         "xpcall"});
+    path = take_path(index);
+    const std::string_view next = at(index);
+    if (!std::ranges::binary_search(kNames, path.front()) || is_binary_operator(next) ||
+        is_literal(next) || next == "(" || next == "{" || next == "[")
+      return {};
+    return {path.front().data(), path.back().data() + path.back().size()};
+  }
+
   // `local a, b = 1, 2`
   std::optional<Statement> values_at(size_t begin) const {
     Statement statement{begin, begin};
@@ -110,10 +126,15 @@ class Parser {
       statement.definitions.push_back({.path = {at(index++)}, .is_local = true});
       if (at(index) == "<" && at(index + 1) == "const") index += 3;
     }
+    if (!statement.definitions.empty() && at(index) != "=" && at(index) != "<") {
+      for (Definition& definition : statement.definitions) definition.value = "nil";
+      return statement;
+    }
     std::string_view before = "=";
     for (Definition& definition : statement.definitions) {
       if (at(index++) != std::exchange(before, ",")) return std::nullopt;
-      definition.value = take_value(index);
+      definition.value =
+          is_name(at(index)) ? take_alias(index, definition.alias) : take_value(index);
       if (definition.value.empty()) return std::nullopt;
     }
     if (statement.definitions.empty() || at(index) == ",") return std::nullopt;

@@ -10,13 +10,15 @@ namespace tickrec::scripts {
 // A script's top level, parted into what only defines something and what acts. Its views are of the
 // source.
 struct Outline {
-  // A statement that gives a name a function, or a local a literal value. No other statement of the
-  // top level has that name, so it does the same wherever it stands.
+  // A statement that gives a name a function, or a local a literal value or a function of Lua's
+  // library. No other statement of the top level has that name, so it does the same wherever it
+  // stands.
   struct Definition {
     std::vector<std::string_view> path;  // Such as {"Guest", "wait"}.
     bool is_local = false;
-    std::optional<size_t> function;  // Which of the top level's inner functions it is.
-    std::string_view value;          // Otherwise this expression.
+    std::optional<size_t> function;       // Which of the top level's inner functions it is.
+    std::string_view value;               // Otherwise this expression.
+    std::vector<std::string_view> alias;  // If that is a name such as `math.floor`.
   };
 
   // By a name such as "Guest.wait", or as local_name() gives it.

@@ -8,8 +8,6 @@
 namespace tickrec::scripts {
 namespace {
 
-using layout::Instruction;
-using layout::Operation;
 using Functions = std::vector<const Function*>;
 
 // The top level's inner functions that its actions make.
@@ -21,62 +19,6 @@ Functions made_by_actions(const Script& script) {
   }
   std::erase(functions, nullptr);
   return functions;
-}
-
-// What a call keeps when the code around it is edited.
-struct CallSite {
-  size_t position = 0;
-  Operation operation = Operation::kCall;
-  std::string callee;
-  uint32_t first_register = 0, results = 0;
-  std::vector<std::string_view> locals;
-
-  bool operator==(const CallSite& other) const {
-    return std::tie(operation, callee, first_register, results, locals) ==
-           std::tie(other.operation, other.callee, other.first_register, other.results,
-                    other.locals);
-  }
-};
-
-// The last name in `a.b.c()`. Empty if it is called in any other way.
-std::string callee_of(const Function& function, const CallSite& site) {
-  const Function::Code& code = function.code;
-  for (size_t position = site.position; position-- > 0;) {
-    const Instruction load = code.instructions[position];
-    if (load.a() != site.first_register) continue;
-    switch (load.operation()) {
-      case Operation::kMove:
-        return load.b() < site.locals.size() ? std::string(site.locals[load.b()]) : "";
-      case Operation::kGetUpvalue:
-        return function.upvalues.at(load.b()).name;
-      case Operation::kGetFromUpvalue:
-      case Operation::kGetField:
-      case Operation::kGetMethod:
-        return load.c() < code.constants.size() ? code.constants[load.c()].text : "";
-      default:
-        return "";
-    }
-  }
-  return "";
-}
-
-std::vector<CallSite> call_sites(const Function& function) {
-  std::vector<CallSite> sites;
-  for (size_t position = 0; position < function.code.instructions.size(); ++position) {
-    const Instruction call = function.code.instructions[position];
-    if (call.operation() != Operation::kCall && call.operation() != Operation::kTailCall) continue;
-    CallSite site{position, call.operation(), "", call.a(), call.c()};
-    for (const Function::Local* local : function.locals_at(position))
-      site.locals.push_back(local->name);
-    site.callee = callee_of(function, site);
-    sites.push_back(std::move(site));
-  }
-  return sites;
-}
-
-bool closes_variables(const Function& function) {
-  return std::ranges::count(function.code.instructions, Operation::kToBeClosed,
-                            &Instruction::operation) > 0;
 }
 
 }  // namespace
@@ -153,41 +95,6 @@ bool Revision::only_moves(const Function& old) const {
   return edited != nullptr && does_the_same(old, *edited) && old.locals == edited->locals &&
          old.lines.absolute.size() == edited->lines.absolute.size() &&
          std::ranges::all_of(old.inner, [&](const Function& inner) { return only_moves(inner); });
-}
-
-std::optional<size_t> Revision::resume_position(const Function& old, size_t position) const {
-  const Function* const edited = successor(old);
-  if (edited == nullptr) return std::nullopt;
-  // Equal code may yet use two locals the other way round.
-  const bool permutes_locals =
-      old.locals != edited->locals &&
-      std::ranges::is_permutation(old.locals, edited->locals, {}, &Function::Local::name,
-                                  &Function::Local::name);
-  if (old.code == edited->code && !permutes_locals) return position;
-  if (old.code.parameters != edited->code.parameters ||
-      old.code.is_vararg != edited->code.is_vararg || closes_variables(old) ||
-      closes_variables(*edited))
-    return std::nullopt;
-
-  std::array sites{call_sites(old), call_sites(*edited)};
-  const auto found = std::ranges::find(sites[0], position, &CallSite::position);
-  // Registers between the locals and the call have what the old expression has worked out so far.
-  if (found == sites[0].end() || found->callee.empty() ||
-      found->first_register != found->locals.size())
-    return std::nullopt;
-  const CallSite waiting = *found;
-  const auto count = std::ranges::count(sites[0], waiting);
-  if (std::ranges::count(sites[1], waiting) != count) return std::nullopt;
-  if (count == 1) return std::ranges::find(sites[1], waiting)->position;
-
-  // Of several that look alike, it is the one with the same calls before it, or after it.
-  const size_t before = found - sites[0].begin(), after = sites[0].size() - before;
-  std::set<size_t> positions;
-  if (before < sites[1].size() && std::equal(sites[0].begin(), found + 1, sites[1].begin()))
-    positions.insert(sites[1][before].position);
-  if (after <= sites[1].size() && std::equal(found, sites[0].end(), sites[1].end() - after))
-    positions.insert(sites[1][sites[1].size() - after].position);
-  return positions.size() == 1 ? std::optional(*positions.begin()) : std::nullopt;
 }
 
 }  // namespace tickrec::scripts

@@ -20,9 +20,6 @@ class Revision {
   const Function* successor(const Function& old) const;
   // Whether it has a successor that differs in nothing but its lines, as do its inner functions.
   bool only_moves(const Function& old) const;
-  // For a call of `old` that waits at that instruction: where it waits in the successor, which has
-  // the same locals in the same registers there. Nothing if that is in doubt.
-  std::optional<size_t> resume_position(const Function& old, size_t position) const;
 
  private:
   void pair_top_levels();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <set>
 #include <span>
@@ -43,6 +44,10 @@ class Script {
   const Facts& facts(const Function& function) const { return facts_.at(&function); }
   // Whether an inner function assigns to it.
   bool assigns(const Variable& variable) const { return assigned_.contains(variable); }
+  // Of the top level.
+  bool has_local(std::string_view name) const {
+    return std::ranges::count(top_level_.locals, name, &Function::Local::name) > 0;
+  }
   // The statement that gives a local of the top level its only first value. Null if there is none.
   const Outline::Definition* definition_of(const Variable& variable) const;
   // What a name means where one of the top level's inner functions is made. Nothing for a global.

@@ -1,5 +1,6 @@
 #include "base/error.hpp"
 #include "state/scripts/revision.hpp"
+#include "state/scripts/waiting_calls.hpp"
 
 // Reads the input as two versions of a script, with a zero between them.
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
@@ -12,7 +13,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
     const scripts::Revision revision(before, after);
     for (const scripts::Function* function : before.functions()) {
       revision.only_moves(*function);
-      revision.resume_position(*function, size % function->code.instructions.size());
+      if (const scripts::Function* edited = revision.successor(*function))
+        scripts::resume_position(*function, size % function->code.instructions.size(), *edited);
     }
     for (const auto& [name, definition] : after.outline().definitions)
       scripts::evaluate(definition.value);

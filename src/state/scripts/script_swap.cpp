@@ -4,6 +4,7 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "state/scripts/waiting_calls.hpp"
 #include "state/types/lua_state.hpp"
 
 namespace tickrec::scripts {
@@ -80,6 +81,7 @@ class ScriptSwap {
       if (edited_.contains(old) && revision_.successor(*old)->upvalues.size() > cells.size())
         outgrown_.insert(address);
     }
+    globals_ = find_globals();
     pinned_ = known_by_address(world_, address_, outgrown_);
     pinned_.insert(live_.keys.begin(), live_.keys.end());
   }
@@ -129,13 +131,13 @@ class ScriptSwap {
     const size_t from =
         (call.next_instruction - old_instructions_.at(prototype)) / sizeof(layout::Instruction) - 1;
     const auto [known, is_new] = positions_.try_emplace({&old, from});
-    if (is_new) known->second = revision_.resume_position(old, from);
+    if (is_new) known->second = resume_position(old, from, edited);
     const bool will_go_on = thread.status == layout::Thread::kYielded;
     if (will_go_on && !known->second) {
-      return refuse(
-          Reason::kSuspendedCall,
-          "a coroutine waits in {}, and the patch changes that call or the locals around it",
-          before_.describe(old));
+      return refuse(Reason::kSuspendedCall,
+                    "a coroutine waits in {}, and the patch changes that call or the locals or "
+                    "loops around it",
+                    before_.describe(old));
     }
     call.next_instruction = world_.read<layout::Prototype>(prototype).instructions +
                             (known->second.value_or(0) + 1) * sizeof(layout::Instruction);
@@ -200,9 +202,11 @@ class ScriptSwap {
   std::optional<uint64_t> shared_cell(const Variable& variable) {
     if (was_loaded_twice_ || origins_.empty()) return std::nullopt;
     if (shared_cells_.contains(variable)) return *shared_cells_[variable].begin();
-    if (variable == Variable()) return cell_for_globals();
+    if (variable == Variable() && globals_)
+      return new_shared_cell(variable, Value::of(layout::kTable, *globals_));
     const Definition* const definition = after_.definition_of(variable);
     if (definition == nullptr || before_.assigns(variable)) return std::nullopt;
+    if (!definition->alias.empty()) return cell_for_alias(variable, *definition);
     const auto constant = definition->function ? std::nullopt : evaluate(definition->value);
     const auto is_that_function = [&](const Closure& closure) {
       return revision_.successor(*closure.function) ==
@@ -212,28 +216,52 @@ class ScriptSwap {
     if (definition->function ? std::ranges::any_of(closures_, is_that_function) : !constant)
       return std::nullopt;
     if (after_.assigns(variable)) {
+      refuse_if_a_variable_is_gone(variable);
       result_.new_state.insert(printable(fmt::format("{} of {}", variable.name, after_.name())));
       if (!afresh_)
         refuse(Reason::kNewState, "the patch adds the variable `{}` to {}", variable.name,
                after_.name());
     }
-    const uint64_t cell = state_.make_cell();
-    shared_cells_[variable] = {cell};
+    const uint64_t cell = new_shared_cell(variable, {});  // A function may use itself.
     state_.set_cell(cell,
                     constant ? state_.make_value(*constant) : new_closure(*definition->function));
     return cell;
   }
 
+  void refuse_if_a_variable_is_gone(const Variable& added) {
+    for (const auto& [variable, cells] : shared_cells_) {
+      if (!before_.assigns(variable) || after_.has_local(variable.name)) continue;
+      refuse(Reason::kTopLevel, "the patch has no `{}` in {}, and `{}` may be its new name",
+             variable.name, after_.name(), added.name);
+    }
+  }
+
+  std::optional<uint64_t> cell_for_alias(const Variable& variable, const Definition& definition) {
+    const std::optional<uint64_t> globals = shared_cell(Variable());
+    const std::string_view first = definition.alias.front();
+    if (!globals || after_.assigns(variable) || (first != variable.name && after_.has_local(first)))
+      return std::nullopt;
+    Value value = state_.value_in(*globals);
+    for (const std::string_view key : definition.alias)
+      value = value.is(layout::kTable) ? state_.field_of(value.bits, key) : Value();
+    if (value.tag != layout::kCFunction && !value.is(layout::kCClosure)) return std::nullopt;
+    return new_shared_cell(variable, value);
+  }
+
+  uint64_t new_shared_cell(const Variable& variable, Value value) {
+    const uint64_t cell = state_.make_cell();
+    state_.set_cell(cell, value);
+    shared_cells_[variable] = {cell};
+    return cell;
+  }
+
   // The script was loaded with the state's own globals if one of its functions is among those.
-  std::optional<uint64_t> cell_for_globals() {
+  std::optional<uint64_t> find_globals() const {
     const uint64_t globals = types::lua::Reader(world_).globals(live_.threads.at(0)).bits;
     for (const auto& [name, definition] : before_.outline().definitions) {
       const Value held = state_.field_of(globals, name);
       if (!held.is(layout::kClosure) || old_function_of(held.bits) == nullptr) continue;
-      const uint64_t cell = state_.make_cell();
-      state_.set_cell(cell, Value::of(layout::kTable, globals));
-      shared_cells_[Variable()] = {cell};
-      return cell;
+      return globals;
     }
     return std::nullopt;
   }
@@ -256,8 +284,9 @@ class ScriptSwap {
     const Variable variable{Variable::kTopLevel, std::string(edited.path.front())};
     const auto was = old.function ? std::nullopt : evaluate(old.value);
     const auto is = edited.function ? std::nullopt : evaluate(edited.value);
-    if (was && was == is) return;
-    if (!was || !is || before_.assigns(variable) || after_.assigns(variable)) {
+    const bool is_alias = !old.alias.empty() || !edited.alias.empty();
+    if (is_alias ? old.alias == edited.alias : was && was == is) return;
+    if (is_alias || !was || !is || before_.assigns(variable) || after_.assigns(variable)) {
       return refuse(Reason::kTopLevel, "the patch changes the first value of `{}` in {}",
                     variable.name, after_.name());
     }
@@ -339,6 +368,7 @@ class ScriptSwap {
   std::set<uint64_t> outgrown_;    // The closures that have no room for their new upvalues.
   std::set<uint64_t> pinned_;      // Those that cannot be replaced by a larger one.
   std::map<Variable, std::set<uint64_t>> shared_cells_;
+  std::optional<uint64_t> globals_;
   bool was_loaded_twice_ = false;
   std::map<uint64_t, uint64_t> old_instructions_;  // Of each prototype with a new body.
   std::map<std::pair<const Function*, size_t>, std::optional<size_t>> positions_;

@@ -133,9 +133,20 @@ TEST(SwapTest, ALocalThatNothingAssignsToCanBeTuned) {
 }
 
 TEST(SwapTest, ANewVariableNeedsAfresh) {
-  const std::string script = "«¦local n = 0» function on_step() «¦n = n + 1 return n» end";
+  const std::string script = "«¦local n» function on_step() «¦n = (n or 0) + 1 return n» end";
   EXPECT_THAT(reasons_against(script), ElementsAre(Reason::kNewState));
   EXPECT_EQ(after_swap(script, true), "1 2 3");
+}
+
+TEST(SwapTest, ARenamedVariableDoesNotStartAfresh) {
+  EXPECT_THAT(after_swap("local «hp¦health» = 9 function on_step() «hp¦health» = 1 end", true),
+              HasSubstr("may be its new name"));
+}
+
+TEST(SwapTest, AFunctionOfTheLibraryMayGetALocalName) {
+  EXPECT_EQ(after_swap(R"(«¦local rep, type = string.rep, type»
+    function on_step(n) return «n¦rep(type(n):sub(1, 1), n)» end)"),
+            "nnn nnnn nnnnn");
 }
 
 TEST(SwapTest, ACoroutineGoesOnInTheNewBody) {
@@ -202,7 +213,10 @@ TEST(SwapTest, AKeptFunctionNeedsASureCounterpart) {
 TEST(SwapTest, AWaitingCallNeedsASureCounterpart) {
   for (const char* body :
        {"«¦local more = 1» wait() wait() wait()", "«¦wait()» wait() wait() wait()",
-        "wait() print(«10¦20», wait())", "wait() «wait¦print»()",
+        "wait() print(«10¦20», wait())", "wait() «wait¦print»()", "for i = 1, «7¦8» do wait() end",
+        "for _ in «pairs¦ipairs»({1, 2, 3}) do wait() end",
+        "«wait(1) wait(2)¦wait(3)» x = 1 wait(4) «¦wait(5)»",
+        "wait() if «x¦not x» then wait(1) y = «1¦2» else wait(1) y = «2¦1» end",
         "local «a, b¦b, a» = 1, 2 wait() wait() return «a¦b»"}) {
     const std::string script =
         fmt::format("wait = coroutine.yield on_step = coroutine.wrap(function() {} end)", body);

@@ -178,14 +178,28 @@ static_assert(sizeof(String) == 24 && sizeof(Node) == 24 && sizeof(Closure) == 3
 // An instruction. Only these operations matter here.
 enum class Operation : uint8_t {
   kMove = 0,
+  kLoadConstant = 3,
   kGetUpvalue = 9,
   kSetUpvalue = 10,
   kGetFromUpvalue = 11,
   kGetField = 14,
+  kSetInUpvalue = 15,
+  kSetEntry = 16,
+  kSetElement = 17,
+  kSetField = 18,
   kGetMethod = 20,
+  kFirstWithConstant = 22,  // From here to the next, each calculates with one.
+  kLastWithConstant = 31,
+  kMetamethodWithConstant = 48,
   kToBeClosed = 55,
+  kJump = 56,
+  kEqualsConstant = 60,
   kCall = 68,
   kTailCall = 69,
+  kNextNumber = 73,
+  kStartNumbers = 74,
+  kStartItems = 75,
+  kNextItem = 77,
   kClosure = 79,
 };
 
@@ -196,6 +210,7 @@ struct Instruction {
   uint32_t a() const { return bits >> 7 & 0xff; }
   uint32_t b() const { return bits >> 16 & 0xff; }
   uint32_t c() const { return bits >> 24; }
+  bool has_constant() const { return (bits >> 15 & 1) != 0; }  // In place of the register c().
   uint32_t wide_b() const { return bits >> 15; }
   bool operator==(const Instruction&) const = default;
 };

@@ -368,9 +368,10 @@ void Matches::match_fields(Match& parent) {
     const bool is_gone = other == nullptr;
     if (is_gone) {
       // A new name in its place, with its type, is taken for its new name.
-      if (next_patched == patched.fields.size()) continue;
+      // A Rename puts one in brackets that has none.
+      if (next_patched == patched.fields.size() || field.name.starts_with('(')) continue;
       other = &patched.fields[next_patched];
-      if (namesake_of(*other, patched, original) != nullptr ||
+      if (namesake_of(*other, patched, original) != nullptr || other->name.starts_with('(') ||
           !match(*field.type, *other->type).same_bytes) {
         continue;
       }

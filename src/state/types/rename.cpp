@@ -22,7 +22,7 @@ Rename Rename::parse(std::string_view text) {
               without_outer_spaces(text.substr(equals + 1))};
     if (rename.to.starts_with(rename.type + "::")) rename.to.erase(0, rename.type.size() + 2);
   }
-  if (rename.type.empty() || rename.from.empty() || rename.to.empty())
+  if (rename.type.empty() || rename.from.empty())
     fail(Cause::kInvalid, "'{}' is not like Enemy::hp=health", printable(text));
   return rename;
 }
@@ -34,7 +34,7 @@ bool Rename::apply_to(Type& candidate) const {
   bool is_found = false;
   const auto replace = [&](std::string& name) {
     if (name != from) return;
-    name = to;
+    name = to.empty() ? "(" + from + ")" : to;
     is_found = true;
   };
   for (Field& field : candidate.fields) {

@@ -8,8 +8,8 @@ namespace tickrec::types {
 
 // A field or an enumerator that has another name in a later build.
 struct Rename {
-  std::string type;  // With all of its namespaces, or only the last of them, or none.
-  std::string from, to;
+  std::string type;      // With all of its namespaces, or only the last of them, or none.
+  std::string from, to;  // If `to` is empty it is gone, and no field takes its place.
 
   // From "Enemy::hp=health". Throws kInvalid.
   static Rename parse(std::string_view text);

@@ -136,6 +136,15 @@ def test_a_wrong_name_is_an_error(shop, builds, old_mark, rename, words):
                            code=COULD_NOT_RUN)["error"]
 
 
+def test_each_value_that_a_new_room_would_not_have_is_named(shop):
+    source = world("int bosses = 5; const int rate = 3;", "")
+    first, later = shop.build_all(source, edited(source, "bosses = 5", "strikes = 1", "= 3", "= 8"))
+    report = rebase(shop, shop.play(first, 900), later, "--renamed", "World::bosses=")
+    assert shop.json("inspect", report["file"], "strikes")["value"] == 1
+    assert ("rate keeps its recorded value, though a new room starts it at 8 in place of 3"
+            in report["carried_over"])
+
+
 def test_a_recording_is_not_overwritten(shop, builds, old_mark):
     shop.tickrec("rebase", old_mark, "--build", builds["first"], "-o", old_mark, code=REFUSED)
 
