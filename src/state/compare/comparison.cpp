@@ -42,9 +42,10 @@ class WorldComparer {
         word_comparison_(builds_, worlds),
         walk_(builds_, worlds, ignored_, options.had_same_bytes),
         lua_(walk_, options.had_scripts_swapped),
-        unreached_(walk_),
+        unreached_(walk_, options.has_side_memory),
         compares_unreached_(std::ranges::count(options.ignored_paths, kUnreachedPath) == 0),
         are_alike_(!options.had_same_bytes) {
+    walk_.may_have_other_fibres = options.has_parked_code;
     if (options.had_same_bytes || options.had_scripts_swapped) builds_.assume_same_addresses();
     if (options.had_scripts_swapped) swap_comparison_.emplace(worlds);
   }
