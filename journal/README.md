@@ -106,6 +106,8 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Blocks that no pointer leads to](unreached-blocks.md)
 - [Which Lua keys are new](lua-keys.md)
 - [Running all of a patch](whole-patch.md)
+- [Swapping Lua's functions](swapping-lua-functions.md)
+- [Moving a mark to a later build](rebase.md)
 - [Typed values in checks](typed-values-in-checks.md)
 - [Excluding luck from a proof](excluding-luck.md)
 - [Judging verdicts against a ground truth](judging-verdicts.md)

@@ -69,7 +69,17 @@ def sources(patch: Patch, form: Form) -> dict[str, str]:
             name, match = found[0]
             new = _written(line, form, ".lua" in name)
             files[name] = files[name][:match.start()] + new + files[name][match.end():]
+    if form == "switched":
+        files = {name: _with_constants_switched(text) if name.endswith(".lua") else text
+                 for name, text in files.items()}
     return files
+
+
+def _with_constants_switched(script: str) -> str:
+    """A script's `local TIP = 2` runs only once, so it is switched wherever it is used."""
+    for name, value in re.findall(r"(?m)^local ([A-Z_]+) = (\(ON and .*)$", script):
+        script = re.sub(rf"(?<!local )\b{name}\b", value.replace("\\", r"\\"), script)
+    return script
 
 
 def write(folder: Path, files: dict[str, str]) -> None:

@@ -68,9 +68,9 @@ typedef struct tickrec_game {
   void* (*load)(const void* saved, size_t size);
   void (*destroy)(void* state);
 
-  /* Optional. Called on a patched build that has just taken a recorded world over, once for each
-   * asset that the patch changes or adds. It puts the new script to use and leaves the game's state
-   * as it is. It returns 0 if it cannot, and the patch is then replayed from step 0. */
+  /* Optional. `tickrec rebase` calls it on the new build, for each changed asset that it cannot
+   * swap in by itself. It puts the asset to use and leaves the game's state as it is, or returns 0.
+   * It is never called for a patch's verdict. */
   int (*reload)(void* state, const char* asset);
 } tickrec_game;
 

@@ -191,7 +191,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A widening that was never acknowledged shows as its mark's window](unsaved-widening-is-shown.md): **open**
 - [A change in a block that only an offset leads to could be missed](block-behind-an-offset.md)
 - [A patch that only puts a bug off, or makes it far rarer, is proved](bug-put-off.md)
-- [State that a callback writes was taken for a constant](callback-writes-missed.md): **partly fixed**
+- [State that a callback writes was taken for a constant](callback-writes-missed.md)
 - [A misspelt name of an enum's value is unequal in silence](check-misspelt-enumerator.md)
 - [A check ordered two enums by the alphabet](check-orders-enums-by-alphabet.md)
 - [`tostring` of a pointer gave its target's contents](check-pointer-text-is-no-path.md)
@@ -200,10 +200,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A duration was taken for a position in the game's map](duration-key-taken-for-position.md)
 - [An array's end was taken for the raw memory that follows it](end-before-raw-memory.md)
 - [A changed event in a queue was inconclusive if events have a pointer](event-queue-doubted.md): **partly fixed**
-- [A kept Lua function was not seen to be stale if its code lived on elsewhere](kept-function-from-a-changed-slot.md): **partly fixed**
+- [A kept Lua function was not seen to be stale if its code lived on elsewhere](kept-function-from-a-changed-slot.md)
 - [What a library keeps for the game is not all compared](library-settings-not-compared.md): **partly fixed**
 - [A mark whose copies were all destroyed was no longer listed once the gateways restarted](lists-that-mislead.md): **partly fixed**
-- [Following a script's writes missed a moving variable, and took reads for writes](lua-writes-followed-too-far.md): **partly fixed**
+- [Following a script's writes missed a moving variable, and took reads for writes](lua-writes-followed-too-far.md)
 - [A pointer to a new constant was taken for the end of the one before it](new-constant-taken-for-an-end.md)
 - [A look-up opened a widened mark with an earlier window](new-registrar-hides-a-widening.md): **partly fixed**
 - [A pointer to the member after an array was taken for that array's end](next-member-taken-for-an-end.md)
@@ -212,9 +212,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A proof's plays took a file from before the window not to be there](plays-forget-older-files.md)
 - [A proof's plays met files and locks that were not there](plays-meet-guards-that-are-not-there.md): **partly fixed**
 - [A proof waived its play from step 0 if that was cut short](proof-waives-step-0.md): **partly fixed**
-- [A patch that only adds a comment was proved, since a reload changed which function is which](reload-changes-function-identity.md): **partly fixed**
-- [A comment was proved, since a reload changed the order of `pairs()`](reload-changes-order.md): **partly fixed**
-- [A script's state that is set by an index passed for a constant](reload-resets-by-index.md): **partly fixed**
+- [A patch that only adds a comment was proved, since a reload changed which function is which](reload-changes-function-identity.md)
+- [A comment was proved, since a reload changed the order of `pairs()`](reload-changes-order.md)
+- [A script's state that is set by an index passed for a constant](reload-resets-by-index.md)
 - [A number whose meaning a patch changes was a difference](renumbered-define.md)
 - [Half a fix was proved if the bug could also come by a slower way](slower-way-hides-a-trigger.md): **partly fixed**
 - [A changed static was missed if it was first used at or after the first difference](static-first-used-after-the-fix.md)
@@ -508,7 +508,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Write marks could add over 2 ms to a step by design](marks-pass-two-ms-by-design.md): **partly fixed**
 - [A proof's fifth long play repeated a game's own way to leave](own-leave-repeated.md): **partly fixed**
 - [A fault from which the server recovered made a crash mark of its clean end](recovered-fault-makes-crash-mark.md): **partly fixed**
-- [A script's 0 could not be compared with false](scripts-zero-refused-beside-false.md): **partly fixed**
+- [A script's 0 could not be compared with false](scripts-zero-refused-beside-false.md)
 - [A press is refused as "share full" while the shares are under 80% full in all](share-full-with-room-elsewhere.md): **partly fixed**
 - [A room that took over found its files cut short, missing or read-only](take-over-copies-are-not-whole.md)
 - [A room that took over from a read-only folder could write nothing](take-over-from-read-only-folder.md): **partly fixed**

@@ -1,5 +1,5 @@
 # State that a callback writes was taken for a constant
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester, on the fix of [writes that were followed too far](lua-writes-followed-too-far.md).
 
@@ -16,4 +16,6 @@ To take a name that is given only new tables for one that does not move was buil
 
 **Cost.** A constant cannot be tuned on a late mark if it is passed just after a callback that writes a field of that name through its first parameter, to a function that is not seen to pass it the elements of a parameter.
 
-**Test.** `test_state_that_a_callback_sets_is_no_constant` and `test_state_that_is_written_through_a_new_table_is_no_constant` in `tests/e2e/patch/test_reloads.py`, each seen to fail without its fix. The test after each is expected to fail.
+**Ended by** [swapping functions](../swapping-lua-functions.md), which replaced the reload and these guesses.
+
+**Test.** Its cases are in `tests/e2e/patch/test_scripts.py`.

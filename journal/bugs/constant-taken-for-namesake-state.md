@@ -12,4 +12,6 @@ assigns such a key from its namesake. Two functions of one name are still taken 
 
 **Cost.** None.
 
-**Test.** `tests/e2e/patch/test_reloads.py::test_a_table_that_only_has_a_written_ones_name_can_be_tuned`, seen to fail without the fix. The test after it guards the other side.
+**Ended by** [swapping functions](../swapping-lua-functions.md), which replaced the reload and these guesses.
+
+**Test.** Its cases are in `tests/e2e/patch/test_scripts.py`.

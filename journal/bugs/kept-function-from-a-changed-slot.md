@@ -1,5 +1,5 @@
 # A kept Lua function was not seen to be stale if its code lived on elsewhere
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester. The fix of [a slot that gets another function](reload-keeps-twin-closure.md) caused it.
 
@@ -12,4 +12,6 @@ and each function that assigns to those keys names an unchanged place. What the 
 
 **Cost.** A late patch that gives a slot another function is `inconclusive` if the state keeps the old one and the code does not plainly show where from: a list, a setter, `a and b or c`, or any store by a computed key anywhere in the script, which most scripts have. The world is the same whichever place it came from.
 
-**Test.** `tests/e2e/patch/test_reloads.py::test_it_is_if_it_may_have_come_from_that_slot`, seen to fail without the fix. The test after it is expected to fail.
+**Ended by** [swapping functions](../swapping-lua-functions.md), which replaced the reload and these guesses.
+
+**Test.** Its cases are in `tests/e2e/patch/test_scripts.py`.

@@ -1,5 +1,5 @@
 # Following a script's writes missed a moving variable, and took reads for writes
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester, as regressions from the fixes for [namesakes](constant-taken-for-namesake-state.md) and [callbacks](reload-resets-by-index.md).
 
@@ -12,4 +12,6 @@ It is open for `each(DEFS, function(a, b) b.hp = 1 end)`: `b` is the element if 
 
 **Cost.** None.
 
-**Test.** `test_state_that_is_written_through_a_moving_variable_is_no_constant` and `test_a_table_that_a_callback_only_reads_can_be_tuned` in `tests/e2e/patch/test_reloads.py`, seen to fail without the fix. The last case is expected to fail.
+**Ended by** [swapping functions](../swapping-lua-functions.md), which replaced the reload and these guesses.
+
+**Test.** Its cases are in `tests/e2e/patch/test_scripts.py`.

@@ -1,5 +1,5 @@
 # A patch that only adds a comment was proved, since a reload changed which function is which
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester.
 
@@ -18,4 +18,6 @@ Otherwise it is missed there if only the patch is safe to reload.
 
 **Cost.** Such a script is `inconclusive` on a late mark until `--from 0` is given.
 
-**Test.** `test_a_kept_function_stays_equal_to_its_namesake` in tests/e2e/patch/test_reloads.py, seen to fail without the fix. `test_a_kept_function_stays_one_key_in_a_helper_that_only_the_patch_calls` is expected to fail. So is `test_so_may_an_original_that_is_not_safe_to_reload`. The test before that one was seen to fail without its fix.
+**Ended by** [swapping functions](../swapping-lua-functions.md), which replaced the reload and these guesses.
+
+**Test.** Its cases are in `tests/e2e/patch/test_scripts.py`.

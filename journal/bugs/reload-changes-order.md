@@ -1,5 +1,5 @@
 # A comment was proved, since a reload changed the order of `pairs()`
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester.
 
@@ -16,4 +16,6 @@ An original that loses state by a reload shows nothing, so there the bug is open
 
 **Cost.** One more play of the window for a script's patch that differs, and up to two more if it brings the hook. Such a patch needs `--from 0` on a late mark if its code first changes 32 values or more at once.
 
-**Test.** `tests/e2e/patch/test_reloads.py::test_an_order_that_a_reload_changes_proves_nothing`, `test_nor_does_it_if_the_patch_brings_the_hook` and the two tests after that, each seen to fail without its fix. `test_nor_does_it_if_only_the_patch_is_safe_to_reload` is expected to fail.
+**Ended by** [swapping functions](../swapping-lua-functions.md), which replaced the reload and these guesses.
+
+**Test.** Its cases are in `tests/e2e/patch/test_scripts.py`.

@@ -11,4 +11,6 @@ Kind: verdict. State: fixed.
 
 **Cost.** A patch that moves such a closure's text into another function starts from step 0.
 
-**Test.** `tests/e2e/patch/test_reloads.py::test_a_kept_function_is_stale_though_another_has_its_old_code`, and `test_a_kept_function_is_not_stale_because_a_slot_gets_another`, each seen to fail without its fix.
+**Ended by** [swapping functions](../swapping-lua-functions.md), which replaced the reload and these guesses.
+
+**Test.** Its cases are in `tests/e2e/patch/test_scripts.py`.

@@ -1,5 +1,5 @@
 # A script's state that is set by an index passed for a constant
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester, who tried to break the fix of [state that passes for a
 constant](reload-state-passes-for-constant.md).
@@ -17,5 +17,6 @@ or a second key that holds the table. The world shows nothing: the value is as i
 
 **Cost.** Tuning a table that the script also writes by index starts from step 0.
 
-**Test.** `tests/e2e/patch/test_reloads.py::test_state_that_is_set_by_index_does_not_pass_for_a_constant` and
-`test_state_that_a_method_or_a_loop_sets_does_not_pass_for_a_constant`, seen to fail without the fix. The first one's last case is expected to fail.
+**Ended by** [swapping functions](../swapping-lua-functions.md), which replaced the reload and these guesses.
+
+**Test.** Its cases are in `tests/e2e/patch/test_scripts.py`.

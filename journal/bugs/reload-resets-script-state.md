@@ -14,4 +14,6 @@ that reloads the old script was the other option, but it would miss a patch that
 
 **Cost.** A script whose top-level variables change in play is replayed from step 0, and is `inconclusive` on a late mark.
 
-**Test.** `tests/e2e/patch/test_reloads.py`, seen to fail without the fix.
+**Ended by** [swapping functions](../swapping-lua-functions.md), which replaced the reload and these guesses.
+
+**Test.** Its cases are in `tests/e2e/patch/test_scripts.py`.

@@ -12,4 +12,6 @@ edits a namesake in another table.
 
 **Cost.** Such an edit is replayed from step 0.
 
-**Test.** `tests/e2e/patch/test_reloads.py::test_state_does_not_pass_for_a_constant_that_the_patch_edits`, seen to fail without the fix.
+**Ended by** [swapping functions](../swapping-lua-functions.md), which replaced the reload and these guesses.
+
+**Test.** Its cases are in `tests/e2e/patch/test_scripts.py`.

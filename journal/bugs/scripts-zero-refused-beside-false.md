@@ -1,5 +1,5 @@
 # A script's 0 could not be compared with false
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 **Found by** a model tester. The refusal to compare a C number with a boolean caused it.
 
@@ -14,4 +14,6 @@ So did `w.flags & 4 ~= false`. A script's boolean therefore excuses nothing if C
 **Cost.** In a step that reads a 0 or `false` of both, a script's 0 is compared with `false` by `rawequal`, and so for 1 and `true`.
 So is a script's `false` with 0, if C's number was read in between, as a model tester showed. It has the same operands and reads as the false pass, which is the worse of the two.
 
-**Test.** `tests/e2e/checks/test_check_meanings.py::test_a_scripts_zero_is_not_false_though_the_check_reads_a_number_of_c` and the two tests after it, seen to fail without the fix. The next is expected to fail.
+**Ended by** a decision, in [typed values](../typed-values-in-checks.md): a number never compares with a boolean, and the error names `rawequal`.
+
+**Test.** `tests/e2e/checks/test_check_meanings.py::test_a_scripts_false_is_not_zero_though_a_number_of_c_is_read_after_it`.

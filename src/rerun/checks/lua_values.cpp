@@ -377,7 +377,7 @@ int to_number(lua_State* lua) {
   return call_original(lua);
 }
 
-// Null for a value that may be of any type at other times: a table, a function or a variant's.
+// Null for a value that may be of any type at other times: a table or a variant's.
 const char* sort_of(lua_State* lua, int index) {
   if (const auto* const part = static_cast<Part*>(luaL_testudata(lua, index, kPartType))) {
     const bool varies = part->object.form() == Value::Form::kTable ||
@@ -387,13 +387,18 @@ const char* sort_of(lua_State* lua, int index) {
   }
   if (lua_type(lua, index) == LUA_TNUMBER || large_unsigned(lua, index)) return "a number";
   if (lua_type(lua, index) == LUA_TSTRING) return "a text";
+  if (lua_isfunction(lua, index)) return "a function";
   return lua_isboolean(lua, index) ? "a boolean" : nullptr;
 }
 
 void refuse_two_sorts(lua_State* lua) {
   const char *const one = sort_of(lua, 1), *const other = sort_of(lua, 2);
   if (one == nullptr || other == nullptr || std::string_view(one) == other) return;
-  const char* advice = "a char is a number, which string.byte gives of a letter";
+  const char* advice = "they are never equal";
+  for (const int operand : {1, 2}) {
+    if (lua_type(lua, operand) == LUA_TSTRING && text_at(lua, operand).size() == 1)
+      advice = "use tonumber for a digit, or string.byte for a char";
+  }
   if (lua_isboolean(lua, 1) || lua_isboolean(lua, 2))
     advice = "only C takes 0 and 1 for false and true";
   if (object_at(lua, 1) != nullptr || object_at(lua, 2) != nullptr)

@@ -43,11 +43,17 @@ bool Lambdas::is_swapped(const elf::Symbol& symbol, const std::string& family) c
   const Family& before = original_families_->at(family);
   const auto after = patched_families_->find(family);
   if (after == patched_families_->end() || !after->second.contains(symbol.name)) return false;
-  if (is_unchanged(symbol, *after->second.at(symbol.name))) return false;
-  return std::ranges::any_of(after->second, [&](const auto& other) {
-    return other.first != symbol.name && before.contains(other.first) &&
-           !is_unchanged(*before.at(other.first), *other.second);
-  });
+  const int to_own = likeness(symbol, *after->second.at(symbol.name));
+  return to_own < kSameCode &&
+         std::ranges::any_of(
+             after->second,
+             [&](const auto& other) {
+               if (other.first == symbol.name || !before.contains(other.first)) return false;
+               const int others_to_own = likeness(*before.at(other.first), *other.second);
+               return sign_ == Sign::kBothEdited
+                          ? others_to_own < kSameCode
+                          : likeness(symbol, *other.second) > std::max(to_own, others_to_own);
+             });
 }
 
 // What the world points to may only call the lambda's body, and look as any other's does.
@@ -77,9 +83,11 @@ Lambdas::Families Lambdas::families_of(const Program& program) {
   return families;
 }
 
-bool Lambdas::is_unchanged(const elf::Symbol& original, const elf::Symbol& patched) const {
-  return original.kind != elf::Symbol::Kind::kFunction ||
-         (original.size == patched.size && have_same_body(builds_, original, patched));
+// 1 for other code of the same size.
+int Lambdas::likeness(const elf::Symbol& original, const elf::Symbol& patched) const {
+  if (original.kind != elf::Symbol::Kind::kFunction) return kSameCode;
+  if (original.size != patched.size) return 0;
+  return have_same_body(builds_, original, patched) ? kSameCode : 1;
 }
 
 }  // namespace tickrec::types

@@ -158,7 +158,7 @@ std::optional<uint64_t> Transplant::relocated(uint64_t address, uint64_t pointer
           builds_.translate(pointer, use.target != &Census::kVoid ? use.target : nullptr)) {
     if (symbol == nullptr || !checked_targets_.emplace(symbol, use.knows_what_is_behind).second)
       return found;
-    if (builds_.lambdas().may_be_renumbered(*symbol))
+    if (lambdas_.may_be_renumbered(*symbol))
       refuse(address, pointer, "points to",
              "and the patch adds, removes or reorders lambdas beside that one, which have only "
              "their numbers for names");

@@ -43,6 +43,7 @@ class Transplant {
   TypedWorld& original_;
   const Census& census_;
   const Migration& migration_;
+  Lambdas lambdas_{builds_, Lambdas::Sign::kLikeness};  // A new layout edits most of them.
   std::set<std::pair<const elf::Symbol*, bool>> checked_targets_;
 };
 

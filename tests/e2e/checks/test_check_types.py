@@ -69,7 +69,8 @@ def test_an_enum_may_be_kept_for_a_later_step(find):
     ("w.by_name.ana", "map:get(key)"), ("table.unpack(w.scores)", "map:at(position)"),
     ("w.scores.get(1)", "with a colon"), ('w.scores:get("1")', "a number is compared with a text"),
     ('w.lengths:get("Ned")', "not a name of"), ("w.hits:get(1)", "`each`"),
-    ("w.cells:has(1)", "`each`"), ("w.name == w.twin", ".text")])
+    ("w.cells:has(1)", "`each`"), ("w.name == w.twin", ".text"),
+    ("w.by_name.get == 4", "a function is compared")])
 def test_what_makes_no_sense_is_an_error_that_says_what_to_write(find, condition, spelling):
     assert spelling in find(f"expect({condition})", COULD_NOT_RUN)["error"]
 
