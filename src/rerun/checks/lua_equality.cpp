@@ -24,6 +24,7 @@ int compare_with_left(lua_State* lua) {
   if (top <= 0 || !lua_isboolean(lua, 1))
     return luaL_error(lua, "attempt to compare a boolean by its size");
   lua_rawgeti(lua, kNoted, top);
+  lua_insert(lua, 2);
   bool is_equal = lua_rawequal(lua, 2, 3) != 0;
   if (!is_equal && !lua_isnil(lua, 2) && !lua_isnil(lua, 3) &&
       (lua_type(lua, 2) != lua_type(lua, 3) || lua_type(lua, 2) == LUA_TUSERDATA)) {

@@ -21,7 +21,14 @@ int guarded(lua_State* lua) {
   try {
     return function(lua);
   } catch (const std::exception& error) {
-    return luaL_error(lua, "%s", error.what());
+    int level = 1;
+    for (lua_Debug call; lua_getstack(lua, level, &call) != 0 &&
+                         lua_getinfo(lua, "l", &call) != 0 && call.currentline < 0;)
+      ++level;
+    luaL_where(lua, level);
+    lua_pushstring(lua, error.what());
+    lua_concat(lua, 2);
+    return lua_error(lua);
   }
 }
 

@@ -20,6 +20,22 @@ constexpr Change kEverything{0, ingame::kWorldLimitAddress - kWorldAddress};
 SwapComparison::SwapComparison(Both<WorldView> worlds) : worlds_(worlds) {
   look_at(kEverything);
   swapped_ = differing_;
+  for (const auto& [address, words] : swapped_) {
+    const auto closures = for_both([&](Side side) {
+      return HeapBlocks(worlds[side]).at(words[side])
+                 ? worlds[side].read<lua::layout::Closure>(words[side])
+                 : lua::layout::Closure();
+    });
+    if (closures[kOriginal].header.tag == lua::layout::kClosure &&
+        closures[kPatched].header.tag == lua::layout::kClosure &&
+        closures[kOriginal].code == closures[kPatched].code)
+      moved_closures_.insert(words);
+  }
+}
+
+bool SwapComparison::are_one(lua::Value ours, lua::Value theirs) const {
+  return ours.sort == theirs.sort &&
+         (ours.bits == theirs.bits || moved_closures_.contains({ours.bits, theirs.bits}));
 }
 
 void SwapComparison::look_at(Change change) {
@@ -49,10 +65,12 @@ bool SwapComparison::are_alike(const std::optional<Changes>& changes,
 
   const lua::Reader reader(worlds_[kOriginal]);
   std::map<uint64_t, uint64_t> threads_by_block;
+  std::set<uint64_t> links;
   for (const Both<uint64_t>& state : states) {
     if (!reader.is_state(state[kOriginal])) return false;
     for (const lua::OwnBlock& block : reader.own_blocks(state[kOriginal])) {
       if (block.thread != 0) threads_by_block[block.payload] = block.thread;
+      if (block.link != 0 && differing_.contains(block.link)) links.insert(block.link);
     }
   }
   HeapBlocks blocks(worlds_[kPatched]);
@@ -61,6 +79,7 @@ bool SwapComparison::are_alike(const std::optional<Changes>& changes,
     if (const auto first = swapped_.find(address);
         first != swapped_.end() && first->second == words)
       continue;
+    if (moved_closures_.contains(words) || links.contains(address)) continue;
     const std::optional<Block> block = blocks.target_of(address);
     if (!block) return false;
     if (const auto owner = threads_by_block.find(block->payload); owner != threads_by_block.end()) {
@@ -83,10 +102,10 @@ bool SwapComparison::is_in_new_code(uint64_t address, uint64_t payload) const {
 }
 
 bool SwapComparison::have_alike_calls(lua::Value thread) const {
-  const auto are_equal = [](const auto& ours, const auto& theirs) {
+  const auto are_equal = [&](const auto& ours, const auto& theirs) {
     return std::ranges::equal(ours, theirs,
-                              [](const lua::Variable& one, const lua::Variable& other) {
-                                return one.name == other.name && one.value == other.value;
+                              [&](const lua::Variable& one, const lua::Variable& other) {
+                                return one.name == other.name && are_one(one.value, other.value);
                               });
   };
   const auto has_new_body = [&](lua::Value function) {
@@ -98,7 +117,7 @@ bool SwapComparison::have_alike_calls(lua::Value thread) const {
       for_both([&](Side side) { return lua::Reader(worlds_[side]).frames(thread); });
   return std::ranges::equal(
       frames[kOriginal], frames[kPatched], [&](const lua::Frame& ours, const lua::Frame& theirs) {
-        return ours.function == theirs.function &&
+        return are_one(ours.function, theirs.function) &&
                (ours.position == theirs.position || has_new_body(ours.function)) &&
                are_equal(ours.locals, theirs.locals) && are_equal(ours.varargs, theirs.varargs) &&
                are_equal(ours.temporaries, theirs.temporaries);

@@ -23,11 +23,13 @@ class SwapComparison {
 
   void look_at(Change change);
   bool is_in_new_code(uint64_t address, uint64_t payload) const;
+  bool are_one(lua::Value ours, lua::Value theirs) const;
   bool have_alike_calls(lua::Value thread) const;
 
   Both<WorldView> worlds_;
   Words differing_;
   Words swapped_;
+  std::set<Both<uint64_t>> moved_closures_;
 };
 
 }  // namespace tickrec::types

@@ -55,6 +55,13 @@ Value decode(const char* tag, const char* bits) {
   return decode(*tag, word);
 }
 
+uint64_t link_of(layout::Tag tag, uint64_t object) {
+  if (tag == layout::kShortString) return object + offsetof(layout::String, long_length_or_next);
+  if (tag == layout::kTable) return object + offsetof(layout::Table, next_grey);
+  if (tag == layout::kClosure) return object + offsetof(layout::Closure, next_grey);
+  return tag == layout::kPrototype ? object + offsetof(layout::Prototype, next_grey) : 0;
+}
+
 uint64_t mix(uint64_t hash, BytesView bytes) {
   return types::mix(hash, std::hash<BytesView>()(bytes));
 }
@@ -163,7 +170,8 @@ std::vector<OwnBlock> Reader::own_blocks(uint64_t state) const {
   for (const uint64_t first : {shared.objects, shared.with_finalisers, shared.to_finalise}) {
     for (const uint64_t object : objects_from(first)) {
       const layout::Tag tag = world_.read<layout::Header>(object).tag;
-      if (tag != layout::kUserdata) add({object});
+      if (tag != layout::kUserdata)
+        blocks.push_back({.payload = object, .link = link_of(tag, object)});
       if (tag == layout::kThread) {
         add_thread(object);
       } else if (tag == layout::kTable) {

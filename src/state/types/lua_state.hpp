@@ -62,6 +62,7 @@ struct Frame {
 struct OwnBlock {
   uint64_t payload = 0;
   uint64_t thread = 0;  // If it is that one's stack, or the record of one of its calls.
+  uint64_t link = 0;    // The word that chains an object for the collector, or a string to others.
 };
 
 class Reader {

@@ -164,10 +164,10 @@ def test_a_check_pays_only_for_messages_that_it_reads(shop):
 
 @pytest.mark.parametrize("old, new, path", [
     ("int hp = 9, ammo = 3;", "int ammo = 3, hp = 9;", None), ("hp -= 1", "hp -= 2", "hp")])
-def test_an_atomic_pointer_is_handed_over_and_compared_as_a_plain_one(shop, old, new, path):
+def test_an_atomic_pointer_is_compared_as_a_plain_one(shop, old, new, path):
     report = shop.try_patch(world(
         "std::atomic<std::shared_ptr<Unit>> boss{std::make_shared<Unit>()};",
         "if (n == 80) boss.load()->hp -= 1;", "struct Unit { int hp = 9, ammo = 3; };",
         ["atomic", "memory"]), old, new)
-    assert report["verdict"] == ("differs" if path else "identical"), report
+    assert report["verdict"] == ("differs" if path else "equivalent"), report
     assert not path or report["first_difference"]["fields"][0]["path"].endswith(path)

@@ -72,7 +72,8 @@ def test_an_enum_may_be_kept_for_a_later_step(find):
     ("w.cells:has(1)", "`each`"), ("w.name == w.twin", ".text"),
     ("w.by_name.get == 4", "a function is compared")])
 def test_what_makes_no_sense_is_an_error_that_says_what_to_write(find, condition, spelling):
-    assert spelling in find(f"expect({condition})", COULD_NOT_RUN)["error"]
+    error = find(f"expect({condition})", COULD_NOT_RUN)["error"]
+    assert spelling in error and "check.lua:3" in error
 
 
 def test_an_enum_is_not_missed_in_a_scripts_table_of_numbers(tmp_path):
