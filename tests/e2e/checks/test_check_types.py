@@ -65,7 +65,7 @@ def test_an_enum_may_be_kept_for_a_later_step(find):
     ("w.phase == w.anim", ".name"), ("w.phase < w.anim", ".value"), ("w.lamp == true", "rawequal"),
     ('w.phase < "Zed"', ".name"), ("w.phase:lower()", ".name"), ("#w.phase", ".name"),
     ("string.lower(w.phase)", ".name"), ("table.concat({w.phase})", ".name"),
-    ("math.abs(w.flags)", ".value"), ("w.scores[1]", "map:at(position)"),
+    ("math.sqrt(w.flags)", ".value"), ("w.scores[1]", "map:at(position)"),
     ("w.by_name.ana", "map:get(key)"), ("table.unpack(w.scores)", "map:at(position)"),
     ("w.scores.get(1)", "with a colon"), ('w.scores:get("1")', "a number is compared with a text"),
     ('w.lengths:get("Ned")', "not a name of"), ("w.hits:get(1)", "`each`"),
