@@ -105,7 +105,12 @@ std::vector<const elf::Symbol*> Build::symbols_in(uint64_t address, uint64_t siz
 
 Patch::Patch(const types::Program& program, elf::PieceTable table)
     : Build(program), table_(std::move(table)), references_(piece_count()), users_(piece_count()) {
+  // Literals may overlap, but not so much that comparing them would take long.
+  constexpr uint64_t kMostOverlap = 16;
+  uint64_t literal_bytes = 0;
   for (PieceId id = 0; id < piece_count(); ++id) {
+    if (piece(id).kind == elf::Piece::Kind::kLiteral) literal_bytes += piece(id).size;
+    elf::require_sound(literal_bytes <= kMostOverlap * file().bytes().size());
     const Region region = region_of(piece(id).address, piece(id).size);
     regions_.push_back(region == Region::kNone ? Region::kTables : region);
     auto& by_address = piece(id).kind == elf::Piece::Kind::kLiteral ? literals_ : by_address_;

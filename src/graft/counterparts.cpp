@@ -27,7 +27,50 @@ std::string function_of(const Build& build, const elf::Symbol& symbol) {
   return global != nullptr ? global->function : "";
 }
 
+// By the patch's. Where lambdas have come or gone, the others' code shows which was which.
+std::map<Lambda, Lambda> former_lambdas_in(
+    const std::unordered_map<std::string, Counterparts::Siblings>& groups,
+    const Counterparts::AreAlike& are_alike) {
+  constexpr size_t kMostPairs = 1 << 16;
+  std::map<Lambda, Lambda> former;
+  for (const auto& [key, group] : groups) {
+    if (group.recorded.size() == group.patched.size() ||
+        group.recorded.size() * group.patched.size() > kMostPairs)
+      continue;
+    std::multimap<const elf::Symbol*, const elf::Symbol*> alike;  // Both ways.
+    for (const elf::Symbol* old : group.recorded) {
+      for (const elf::Symbol* now : group.patched) {
+        if (now->kind == elf::Symbol::Kind::kFunction && are_alike(*old, *now))
+          alike.insert({{old, now}, {now, old}});
+      }
+    }
+    for (const elf::Symbol* now : group.patched) {
+      if (alike.count(now) != 1 || alike.count(alike.find(now)->second) != 1 ||
+          now->name.find("_M_manager") != BytesView::npos)  // It shows only what is captured.
+        continue;
+      const auto after = lambda_of(*now), before = lambda_of(*alike.find(now)->second);
+      if (before && after) former.emplace(*after, *before);
+    }
+  }
+  return former;
+}
+
 }  // namespace
+
+std::optional<Lambda> lambda_of(const elf::Symbol& symbol) {
+  const std::string name = elf::demangle(symbol.name);
+  const size_t end = std::min(name.rfind("::{lambda("), name.rfind("::$_"));
+  if (end == name.npos) return std::nullopt;
+  size_t begin = end;
+  for (int depth = 0; begin > 0; --begin) {
+    const char c = name[begin - 1];
+    depth += c == ')' || c == '>' ? 1 : c == '(' || c == '<' ? -1 : 0;
+    if (depth < 0 || (depth == 0 && c == ' ' && name.compare(begin, 5, "const") != 0)) break;
+  }
+  const size_t label_end =
+      name.find_first_not_of(kDigits, name.find(name[end + 2] == '$' ? '_' : '#', end) + 1);
+  return Lambda{name.substr(begin, end - begin), name.substr(end, label_end - end)};
+}
 
 std::string stem_of(std::string_view name) {
   name = name.substr(0, std::min(name.find(".lto_priv."), name.find(".llvm.")));
@@ -57,7 +100,7 @@ std::string stem_of(std::string_view name) {
   return stem;
 }
 
-Counterparts::Counterparts(const Build& recorded, const Build& patch) {
+Counterparts::Counterparts(const Build& recorded, const Build& patch, const AreAlike& are_alike) {
   using Groups = std::unordered_map<std::string, Siblings>;
   const auto group_by = [&](const auto& key_of) {
     Groups groups;
@@ -81,12 +124,12 @@ Counterparts::Counterparts(const Build& recorded, const Build& patch) {
     return shared_sources.contains(symbol.source) ? symbol.source : "";
   };
 
-  for (auto& [key, group] : group_by([&](const Build& build, const elf::Symbol& symbol) {
-         return fmt::format("{} {} {}", stem_of(symbol.name), scope_of(symbol),
-                            function_of(build, symbol));
-       })) {
-    pair_in_order(std::move(group));
-  }
+  Groups namesakes = group_by([&](const Build& build, const elf::Symbol& symbol) {
+    return fmt::format("{} {} {}", stem_of(symbol.name), scope_of(symbol),
+                       function_of(build, symbol));
+  });
+  const std::map<Lambda, Lambda> former_lambdas = former_lambdas_in(namesakes, are_alike);
+  for (auto& [key, group] : namesakes) pair_in_order(std::move(group), former_lambdas);
   // A variable is the same one though it becomes static, or its function gets another parameter.
   for (const auto& [key, group] : group_by([&](const Build& build, const elf::Symbol& symbol) {
          return symbol.kind == elf::Symbol::Kind::kObject
@@ -104,12 +147,13 @@ Counterparts::Counterparts(const Build& recorded, const Build& patch) {
 }
 
 void Counterparts::pair(const elf::Symbol* recorded, const elf::Symbol* patched) {
-  if (recorded->kind != patched->kind || pairs_.contains(recorded)) return;
+  if (recorded->kind != patched->kind || pairs_.contains(recorded) || pairs_.contains(patched))
+    return;
   pairs_[recorded] = patched;
   pairs_[patched] = recorded;
 }
 
-void Counterparts::pair_in_order(Siblings group) {
+void Counterparts::pair_in_order(Siblings group, const std::map<Lambda, Lambda>& former_lambdas) {
   if (group.recorded.empty() || group.patched.empty()) return;
   const auto name_of = [](const elf::Symbol* symbol) {
     return std::pair(symbol->name.size(), symbol->name);  // So that 9 comes before 10.
@@ -118,6 +162,15 @@ void Counterparts::pair_in_order(Siblings group) {
     std::ranges::sort(*side, {}, [&](const elf::Symbol* symbol) {
       return std::pair(name_of(symbol), symbol->number);
     });
+  }
+  if (group.recorded.size() != group.patched.size() && !former_lambdas.empty()) {
+    std::map<std::optional<Lambda>, const elf::Symbol*> recorded;
+    for (const elf::Symbol* old : group.recorded) recorded[lambda_of(*old)] = old;
+    for (const elf::Symbol* patched : group.patched) {
+      const auto former = former_lambdas.find(lambda_of(*patched).value_or(Lambda()));
+      if (former != former_lambdas.end() && recorded.contains(former->second))
+        pair(recorded[former->second], patched);
+    }
   }
   for (size_t i = 0; i < group.patched.size(); ++i) {
     const elf::Symbol* const patched = group.patched[i];

@@ -55,10 +55,13 @@ BytesView start_of_text(BytesView bytes) {
 Placement::Placement(const Build& recorded, const Patch& patch, bool moves_all_code)
     : recorded_(recorded),
       patch_(patch),
-      counterparts_(recorded, patch),
       homes_(patch.piece_count()),
       is_named_(patch.piece_count()),
       is_changed_(patch.piece_count()) {
+  counterparts_ =
+      Counterparts(recorded, patch, [&](const elf::Symbol& old, const elf::Symbol& now) {
+        return old.size == now.size && has_same_bytes({now.address, now.size}, old.address);
+      });
   std::vector<PieceId> all(patch.piece_count());
   std::iota(all.begin(), all.end(), 0);
   for (const PieceId id : all) place_by_name(id);

@@ -17,7 +17,8 @@ void retire(const elf::Symbol& old, std::string_view why, Findings& findings) {
   const uint64_t size = old.kind == elf::Symbol::Kind::kFunction ? 1
                         : types::is_vtable(old)                  ? old.size
                                                                  : old.size + 1;
-  const std::string name = types::display_name(old);
+  const std::optional<Lambda> lambda = lambda_of(old);
+  const std::string name = lambda ? "a lambda in " + lambda->function : types::display_name(old);
   findings.if_pointed_to.push_back(
       {old.address,
        size,
@@ -35,7 +36,7 @@ void retire_siblings(const Placement& placement, Findings& findings) {
     std::set<PieceId> changed;
     for (const elf::Symbol* symbol : siblings.patched) {
       const std::optional<PieceId> id = patch.piece_at(symbol->address);
-      if (!id) continue;
+      if (!id || symbol->name.starts_with("_ZT")) continue;  // A type's name has its number.
       numbered[*id].push_back(placement.counterparts().of(*symbol));
       if (placement.is_changed(*id)) changed.insert(*id);
     }

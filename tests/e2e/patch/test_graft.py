@@ -107,7 +107,16 @@ def test_a_patch_differs_only_where_it_acts(grafter, compiler, options):
     game, *patches = grafter.build_all(KEEPER, harmless, acting, compiler=compiler,
                                        options=options.split())
     expect_grafted(grafter.graft(game, patches[0]))
-    expect_grafted(grafter.graft(game, patches[1]), 40)
+    report = grafter.graft(game, patches[1])
+    expect_grafted(report, 40)
+    assert not report["lost_marks"]
+
+
+@pytest.mark.parametrize("compiler", ["g++", "clang++-19"])
+def test_its_write_marks_miss_nothing(grafter, compiler):
+    """A re-run hashes only what they have marked."""
+    report = grafter.try_patch(KEEPER, *HARMLESS, compiler=compiler, options=["-O2"])
+    assert (report["verdict"], report["method"]) == ("identical", "graft"), report
 
 
 def test_a_grafted_build_can_be_grafted_onto(grafter):
@@ -158,6 +167,8 @@ def test_a_released_build_is_grafted_onto(grafter, release, game, compiler):
     old, new = grafter.folder / f"{game}.so", grafter.folder / "patch.so"
     expect_grafted(grafter.graft(old, new))
     assert grafter.graft(new, old)["obstacles"] == [["build", ""]]
+    report = grafter.json("rerun", grafter.folder / f"{game}.tickrec", "--build", new)
+    assert (report["verdict"], report["method"]) == ("identical", "graft")
 
 
 @pytest.mark.skipif(not shutil.which("gdb"), reason="needs gdb")

@@ -129,7 +129,8 @@ REFUSED = {
     "lost text": ("retired_symbol", "sleeping", game('if (n == 3) state = "sleeping";',
                                                      members="const char* state = nullptr;"),
                   "sleeping", "resting"),
-    "swapped lambdas": ("retired_symbol", "", HOOKS, "first = [](int x) { return x * x / 3; };", "",
+    "swapped lambdas": ("retired_symbol", "a lambda in World::step", HOOKS,
+                        "first = [](int x) { return x * x / 3; };", "",
                         "/ 5; };", "/ 5; }; first = [](int x) { return x * x / 3; };"),
     "fibre": ("parked_code", "patrol", FIBRE, "+= 5", "+= 6"),
     "coroutine": ("parked_code", "count", COROUTINE, "+= 3", "+= 4"),
@@ -149,6 +150,8 @@ GRAFTED = {
                          "sum += n == 40; if (think) sum +="),
     "stored function": (40, THINKER, "/ 3", "/ 3 + (n == 40)"),
     "one of two lambdas": (40, HOOKS, "/ 5", "/ 5 + (x == 40)"),
+    "lambda before others": (None, HOOKS, "if (n == 3) {",
+                             "if (n == 300) first = [](int x) { return -x; }; if (n == 3) {"),
     "one of two statics": (21, game("".join(TIMERS)), "== 11", "== 10"),
     "beside an order": (40, SORTED, "sum +=", LATE),
     "beside an initialiser": (40, STATIC, "sum +=", LATE),
@@ -191,6 +194,12 @@ def test_a_new_global_that_needs_a_constructor_cannot_start_afresh(grafter, tool
     report = grafter.graft_edit(SORTED, "struct ByRank", "std::set<int> g_seen; struct ByRank",
                                 "sum +=", "g_seen.insert(n); sum +=", flags=["--afresh"], **tools)
     assert ["new_global", "g_seen"] in report["obstacles"]
+
+
+def test_an_engines_new_global_starts_afresh_only_if_asked(grafter):
+    report = grafter.graft_edit(engine("", "drops = {0};", "/**/"), "/**/", "int g_count;", "{0}",
+                                "{++g_count > 50}", options=["--tickrec-own-memory"])
+    assert report["obstacles"] == [["new_global", "g_count"]]
 
 
 def test_replaced_code_traps(grafter):
