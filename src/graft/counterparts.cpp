@@ -130,6 +130,17 @@ Counterparts::Counterparts(const Build& recorded, const Build& patch, const AreA
   });
   const std::map<Lambda, Lambda> former_lambdas = former_lambdas_in(namesakes, are_alike);
   for (auto& [key, group] : namesakes) pair_in_order(std::move(group), former_lambdas);
+  // And so is a lambda whose function is renamed.
+  for (const auto& [key, group] : group_by([](const Build&, const elf::Symbol& symbol) {
+         const std::optional<Lambda> lambda = lambda_of(symbol);
+         if (!lambda) return std::string();
+         std::string name = elf::demangle(symbol.name);
+         return name.erase(name.find(lambda->function), lambda->function.size());
+       })) {
+    if (!key.empty() && group.recorded.size() == 1 && group.patched.size() == 1 &&
+        are_alike(*group.recorded[0], *group.patched[0]))
+      pair(group.recorded[0], group.patched[0]);
+  }
   // A variable is the same one though it becomes static, or its function gets another parameter.
   for (const auto& [key, group] : group_by([&](const Build& build, const elf::Symbol& symbol) {
          return symbol.kind == elf::Symbol::Kind::kObject

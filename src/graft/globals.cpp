@@ -57,11 +57,10 @@ void check_homeless(const Placement& placement, const Changes& changes, PieceId 
     return;
   }
 
-  const std::string name =
-      symbols.empty() ? "with no name" : patch.program().path_of(*symbols.front());
+  const std::string name = patch.program().path_of(*symbols.front());
   // Each file that includes <iostream> has one, with nothing in it.
-  if (!symbols.empty() && symbols.front()->name.starts_with("_ZStL8__ioinit")) return;
-  if (!symbols.empty() && types::is_guard(*symbols.front())) return;  // Its static speaks for it.
+  if (symbols.front()->name.starts_with("_ZStL8__ioinit")) return;
+  if (types::is_guard(*symbols.front())) return;  // Its static speaks for it.
   findings.new_globals.push_back(name);
   if (std::ranges::any_of(patch.users_of(id),
                           [&](PieceId user) { return changes.is_only_for_set_up(user); })) {
@@ -69,7 +68,7 @@ void check_homeless(const Placement& placement, const Changes& changes, PieceId 
         {Reason::kNewGlobal, name,
          fmt::format("the patch adds the global {}, and sets it up as the world is created", name),
          "Give it a constant first value or make it a function's static, and add --afresh."});
-  } else if (!symbols.empty() && is_librarys(*symbols.front())) {
+  } else if (is_librarys(*symbols.front())) {
     if (has_same_runtime(placement)) return;
     findings.obstacles.push_back(
         {Reason::kBuild, name,
@@ -115,8 +114,9 @@ void check_globals(const Placement& placement, const Changes& changes, bool afre
   if (patch.program().definition().owns_its_memory)
     return check_engines_globals(placement, afresh, findings);
   for (PieceId id = 0; id < patch.piece_count(); ++id) {
-    if (patch.region(id) != Region::kWorld || !placement.is_changed(id) || patch.is_catch_stub(id))
-      continue;
+    if (patch.region(id) != Region::kWorld || !placement.is_changed(id)) continue;
+    // What has no name is no variable. GCC puts each std::source_location among the globals.
+    if (patch.symbols_of(id).empty()) continue;
     if (placement.home(id) == 0) {
       check_homeless(placement, changes, id, afresh, findings);
       continue;

@@ -114,7 +114,11 @@ class Shapes {
       std::erase_if(name, [](char c) { return c != ',' && (c < '0' || c > '9'); });
       return name;
     };
-    if (before.kind == Kind::kStruct && numbers_in(before.name) != numbers_in(after.name))
+    const bool is_no_new_name =
+        before.name != after.name &&
+        (before_.records().contains(after.name) || after_.records().contains(before.name));
+    if (is_no_new_name ||
+        (before.kind == Kind::kStruct && numbers_in(before.name) != numbers_in(after.name)))
       return fmt::format("it has {} for {}", after.name, before.name);
     if (may_change_arrays_ && is_trivial(before) != is_trivial(after))
       return "only one build gives it a destructor, which changes how new[] lays it out";

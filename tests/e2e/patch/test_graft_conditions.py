@@ -87,6 +87,9 @@ REFUSED = {
     "unit": ("layout", "World", game("left += decltype(left)(1);", headers=["chrono"],
                                      members="std::chrono::seconds left{};"),
              "seconds", "hours", "(1)", "(2)"),
+    "another type": ("layout", "World", game(
+        "sum += ++turn.x;", "struct Deg { long x; }; struct Rad { long x; };",
+        "Deg turn; Rad aim;"), "Deg turn", "Rad turn", "++turn", "--turn"),
     "enum": ("layout", "Mood", MOOD, "kCalm, kAngry }", "kAngry, kCalm }"),
     "unnamed enum": ("layout", "kCalm", edited(MOOD, "Mood ", ""), "{ kCalm,", "{ kNew, kCalm,"),
     "replaced enumerator": ("layout", "Mood", MOOD, "kCalm", "kDazed", "50", "60"),
@@ -152,6 +155,14 @@ GRAFTED = {
     "one of two lambdas": (40, HOOKS, "/ 5", "/ 5 + (x == 40)"),
     "lambda before others": (None, HOOKS, "if (n == 3) {",
                              "if (n == 300) first = [](int x) { return -x; }; if (n == 3) {"),
+    "source_location": (None, game("sum += !*where().file_name();", """
+        [[gnu::noinline]] auto where(std::source_location at = std::source_location::current()) {
+          return at;
+        }""", headers=["source_location"]), "sum +=", "\n sum +="),
+    "renamed home of lambdas": (None, game(
+        "if (n == 3) arm(); if (hook) sum += hook();", "",
+        "std::function<long()> hook; void arm() { hook = [this] { return sum % 7 + 1; }; }",
+        headers=["functional"]), "arm", "prepare"),
     "one of two statics": (21, game("".join(TIMERS)), "== 11", "== 10"),
     "beside an order": (40, SORTED, "sum +=", LATE),
     "beside an initialiser": (40, STATIC, "sum +=", LATE),
