@@ -177,4 +177,4 @@ def test_blocks_behind_offsets_that_swap_contents_are_noticed(shop):
         [[gnu::noinline]] void store(int i, uintptr_t handle) { handles[i] = handle; }""")
     report = shop.try_patch(game, "kFirst = 1, kGap = 1000", "kFirst = 2, kGap = 3000",
                             flags=["--ignore", "handles"])
-    assert report["verdict"] != "identical"
+    assert report["verdict"] == "inconclusive"

@@ -50,7 +50,7 @@ def test_a_setting_counts_once_the_game_reads_it(shop, case):
 
 @pytest.mark.parametrize("case", ["variable", "locale", "format"])
 def test_a_setting_that_nothing_reads_yet_is_noticed(shop, case):
-    assert try_setting(shop, SETTINGS[case][0], "1")["verdict"] != "identical"
+    assert try_setting(shop, SETTINGS[case][0], "1")["verdict"] in ("differs", "inconclusive")
 
 
 def test_so_is_that_of_an_engine_that_owns_its_memory(shop):

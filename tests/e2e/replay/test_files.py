@@ -147,6 +147,11 @@ def test_a_mark_that_is_exported_alone_has_what_set_up_read(cluster, tmp_path):
     assert report["first_difference"]["fields"] == [
         {"path": "lives", "original": "3", "patched": "4"}]
 
+    window = ["rerun", desk.without_start(tmp_path / "mark"), "--build"]
+    assert desk.json(*window, archivist("new_rule"), code=None)["method"] == "graft"
+    report = desk.json(*window, archivist("new_set_up"), code=INCONCLUSIVE)
+    assert "the patch changes how a room is set up" in report["reason"]
+
 
 def test_a_mark_in_a_cluster_holds_the_map_that_its_steps_read(cluster, tmp_path):
     files = make_files(tmp_path / "files")
