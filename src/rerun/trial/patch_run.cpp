@@ -1,5 +1,6 @@
 #include "rerun/trial/patch_run.hpp"
 
+#include "base/text.hpp"
 #include "rerun/trial/instruction_doubts.hpp"
 #include "rerun/trial/patched_pair.hpp"
 #include "rerun/trial/plain_run.hpp"
@@ -26,9 +27,17 @@ void describe_start(const Occasion& occasion, PatchRun& run) {
   report.checkpoint_step = std::min(report.checkpoint_step, report.steps.first);
   report.method = start.method;
   report.notes = start.notes;
+  for (const elf::Import& import : occasion.patched->file().imports()) {
+    if (!occasion.patch_player.allowed_imports->contains(import.name)) continue;
+    report.not_compared.push_back(
+        fmt::format("what {} gives, which no room records. The verdict holds only if that never "
+                    "reaches the world",
+                    printable(import.name)));
+  }
   report.started_afresh = start.started_afresh;
   if (start.method != Method::kFromStep0) {
-    if (report.steps.first != Step(0)) report.untried = {Step(1), report.steps.first};
+    const Step opened(occasion.recording.session().first_step());
+    if (report.steps.first > opened) report.untried = {opened + 1, report.steps.first};
   } else if (occasion.recorded.step != Step(0) && !occasion.obstacles.empty()) {
     report.from_step_0 = occasion.obstacles.front().what + ".";
   }
@@ -47,7 +56,11 @@ Step last_step_like_live_room(const Occasion& occasion, const PatchedStart& star
                    &start.patched.library);
     while (!patched.at_end()) {
       patched.advance();
-      if (!patched.record().hash || !patched.answer().other_settings().empty()) break;
+      // What it leaves outside its world would not reach the next interval.
+      const Answer& answer = patched.answer();
+      if (!patched.record().hash || !answer.other_settings().empty() ||
+          answer.has_left_other_files())
+        break;
       on_step(patched);
       agreed = patched.step();
       if (trial.progress) trial.progress(agreed, trial.steps);
@@ -87,6 +100,14 @@ Report play(const Occasion& occasion, const PatchedStart& start) {
   return report;
 }
 
+std::optional<Obstacle> obstacle_behind(const PatchedStart& start, const Report& report) {
+  // There a room of its own costs no more. It has seen set-up's files.
+  if (report.doubt && start.patched.world && start.patched.step == Step(0) &&
+      report.doubt->kind == Doubt::Kind::kUnrecorded)
+    return Obstacle{"unrecorded", "", "the patch wants what the recorded steps alone cannot give"};
+  return start.obstacle_behind ? start.obstacle_behind(report) : std::nullopt;
+}
+
 PatchRun try_methods(Recording& recording, const Trial& trial, StageTimes& stage_times) {
   Occasion occasion(recording, trial);
   stage_times.end("restore");
@@ -97,8 +118,7 @@ PatchRun try_methods(Recording& recording, const Trial& trial, StageTimes& stage
     if (!start) continue;
     Report report = play(occasion, *start);
     stage_times.end("play");
-    if (const auto obstacle =
-            start->obstacle_behind ? start->obstacle_behind(report) : std::nullopt) {
+    if (const auto obstacle = obstacle_behind(*start, report)) {
       occasion.note(*obstacle);
       continue;
     }

@@ -57,6 +57,8 @@ struct ComparisonOptions {
   // In some earlier step. Whatever differs has then been written since, so it is state, even if it
   // is const or a script's function.
   bool had_same_bytes = false;
+  bool has_parked_code = false;  // A fibre waits in a function that the patch changes.
+  bool has_side_memory = false;  // The patch has globals outside its world, which may own blocks.
   // They had the same bytes until then, so a Lua function and its new body have one prototype.
   bool had_scripts_swapped = false;
 };
