@@ -7,6 +7,7 @@ import pytest
 
 from duel import Desk, read_output, record_in
 from harness import BIN, BUILD, DIFFERS, INCONCLUSIVE, run, wait_until
+from workshop import Workshop, edited, world
 
 MB = 1_000_000
 
@@ -147,10 +148,17 @@ def test_a_mark_that_is_exported_alone_has_what_set_up_read(cluster, tmp_path):
     assert report["first_difference"]["fields"] == [
         {"path": "lives", "original": "3", "patched": "4"}]
 
-    window = ["rerun", desk.without_start(tmp_path / "mark"), "--build"]
-    assert desk.json(*window, archivist("new_rule"), code=None)["method"] == "graft"
-    report = desk.json(*window, archivist("new_set_up"), code=INCONCLUSIVE)
-    assert "the patch changes how a room is set up" in report["reason"]
+
+def test_so_has_one_whose_start_is_gone(tmp_path):
+    shop = Workshop(tmp_path)
+    settings = shop.write("settings", "3")
+    source = world(f'int lives = fgetc(fopen("{settings}", "r")) % 8;', "", headers=["cstdio"])
+    original, harmless, other = shop.build_all(source, edited(source, "% 8", "% 16"),
+                                               edited(source, "% 8", "% 7"))
+    rerun = ["rerun", shop.without_start(shop.play(original, 37_000)), "--build"]
+    settings.unlink()
+    assert shop.json(*rerun, harmless)["verdict"] == "identical"
+    assert "another world at step 0" in shop.json(*rerun, other, code=INCONCLUSIVE)["reason"]
 
 
 def test_a_mark_in_a_cluster_holds_the_map_that_its_steps_read(cluster, tmp_path):
