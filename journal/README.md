@@ -91,6 +91,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 ## Re-runs and verdicts
 
 - [Verdicts from exact evidence](verdicts-by-graft.md)
+- [A graft is the patch, linked again](graft-by-linking-again.md)
 - [The re-run's hot path](re-run-pipeline.md)
 - [Starting a re-run before its world is whole](restoring-on-demand.md)
 - [Not playing the original in a patched re-run](mimicking-the-original.md)
@@ -106,6 +107,8 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Blocks that no pointer leads to](unreached-blocks.md)
 - [Which Lua keys are new](lua-keys.md)
 - [Running all of a patch](whole-patch.md)
+- [Swapping Lua's functions](swapping-lua-functions.md)
+- [Moving a mark to a later build](rebase.md)
 - [Typed values in checks](typed-values-in-checks.md)
 - [Excluding luck from a proof](excluding-luck.md)
 - [Judging verdicts against a ground truth](judging-verdicts.md)

@@ -65,13 +65,15 @@ def test_an_enum_may_be_kept_for_a_later_step(find):
     ("w.phase == w.anim", ".name"), ("w.phase < w.anim", ".value"), ("w.lamp == true", "rawequal"),
     ('w.phase < "Zed"', ".name"), ("w.phase:lower()", ".name"), ("#w.phase", ".name"),
     ("string.lower(w.phase)", ".name"), ("table.concat({w.phase})", ".name"),
-    ("math.abs(w.flags)", ".value"), ("w.scores[1]", "map:at(position)"),
+    ("math.sqrt(w.flags)", ".value"), ("w.scores[1]", "map:at(position)"),
     ("w.by_name.ana", "map:get(key)"), ("table.unpack(w.scores)", "map:at(position)"),
     ("w.scores.get(1)", "with a colon"), ('w.scores:get("1")', "a number is compared with a text"),
     ('w.lengths:get("Ned")', "not a name of"), ("w.hits:get(1)", "`each`"),
-    ("w.cells:has(1)", "`each`"), ("w.name == w.twin", ".text")])
+    ("w.cells:has(1)", "`each`"), ("w.name == w.twin", ".text"),
+    ("w.by_name.get == 4", "a function is compared")])
 def test_what_makes_no_sense_is_an_error_that_says_what_to_write(find, condition, spelling):
-    assert spelling in find(f"expect({condition})", COULD_NOT_RUN)["error"]
+    error = find(f"expect({condition})", COULD_NOT_RUN)["error"]
+    assert spelling in error and "check.lua:3" in error
 
 
 def test_an_enum_is_not_missed_in_a_scripts_table_of_numbers(tmp_path):
