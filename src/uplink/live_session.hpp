@@ -22,6 +22,8 @@ struct LiveSession {
   // that has its own account to give.
   static constexpr std::string_view kCopiedLiveKey = "copied live";
   bool is_copy_of_live_room() const { return spool.size_of(kCopiedLiveKey).has_value(); }
+  // In such a copy: why one of its marks was refused, if one was. Its uplink tries that again.
+  static constexpr std::string_view kRefusalKey = "refusal";
   // What recorders are told.
   bool is_known_to_have_ended() const { return ended && !is_copy_of_live_room(); }
 

@@ -10,6 +10,9 @@ namespace {
 constexpr os::Duration kMaxRunAge = std::chrono::milliseconds(1500);
 // More of one step's readings than this go into objects, which other rooms can share.
 constexpr size_t kReadingBytesInRun = 64 * limits::kKiB;
+// Much of an uplink's work walks its resident pieces. A room that plays thousands of seconds in one
+// would make too many, and F8 would wait for all those walks. So past this many, runs are longer.
+constexpr size_t kManyPieces = 2048;
 
 }  // namespace
 
@@ -54,7 +57,9 @@ void LogWriter::append(StepRecord record) {
   record.readings = format::store_readings(record.readings, kReadingBytesInRun, run_objects_);
   run_bytes_ += record.actions.size() + record.readings.size();
   run_.push_back(std::move(record));
-  const uint64_t full_steps = std::min(format::kMaxRunSteps, session_.steps_in(1));
+  const uint64_t full_steps = history_.resident().size() >= kManyPieces
+                                  ? format::kMaxRunSteps
+                                  : std::min(format::kMaxRunSteps, session_.steps_in(1));
   if (run_.size() >= full_steps || run_bytes_ >= format::kRunActionBytes || !run_objects_.empty())
     write_run();
 }

@@ -128,4 +128,16 @@ std::unique_ptr<shared_memory::RoomFeed> read_unsent_file(os::File& file, Spool 
       EndedRoom::Remains{shared_memory::decode_session_start(in.rest()), stats});
 }
 
+std::optional<std::string> refusal_in_live_copy(os::File& file) {
+  RecordReader records(file);
+  std::optional<std::string> refusal;
+  bool is_live = false;
+  for (auto left = ByteReader(records.next().second).fixed<uint64_t>(); left > 0; --left) {
+    auto [key, value] = records.next();
+    if (key == LiveSession::kRefusalKey) refusal = std::move(value);
+    is_live = is_live || key == LiveSession::kCopiedLiveKey;
+  }
+  return is_live ? refusal : std::nullopt;
+}
+
 }  // namespace tickrec::uplink

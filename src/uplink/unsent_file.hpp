@@ -17,5 +17,7 @@ void write_unsent_file(const LiveSession& session, os::File& file);
 // Fills an empty spool, and returns the room as it ended. Throws kDamaged, or kInvalid if the file
 // is of another version.
 std::unique_ptr<shared_memory::RoomFeed> read_unsent_file(os::File& file, Spool spool);
+// Why a mark was refused, if the file was made after that, while its room lived. Throws the same.
+std::optional<std::string> refusal_in_live_copy(os::File& file);
 
 }  // namespace tickrec::uplink

@@ -110,10 +110,18 @@ os::Task<> UnsentKeeper::run() {
   }
 }
 
+bool UnsentKeeper::note_refusal() {
+  const std::vector<shared_memory::Answer> refusals = marker_.put_off();
+  session_.spool.erase(LiveSession::kRefusalKey);
+  if (!refusals.empty()) session_.spool.put(LiveSession::kRefusalKey, refusals.front().text);
+  return !refusals.empty();
+}
+
 // Until the room ends.
 os::Task<> UnsentKeeper::keep_while_marks_wait() {
   std::set<MarkId> copied;
   std::set<Step> copied_ends;
+  bool copied_refusal = false;
   bool may_have_copy = session_.room.stats().uplink_restarts > 0;
   if (may_have_copy) marker_.note_copied(marker_.windows_in_spool());
   for (os::Time rested = session_.now(); !session_.ended;) {
@@ -124,15 +132,18 @@ os::Task<> UnsentKeeper::keep_while_marks_wait() {
     // nor lack what has since been logged of that mark.
     std::set<Step> ends = marker_.logged_ends_of_put_off();
     const bool is_stale =
-        !marker_.put_off().empty() && (!std::ranges::includes(marker_.waiting_for(0s), copied) ||
-                                       !std::ranges::includes(copied_ends, ends));
+        !marker_.put_off().empty() &&
+        (!copied_refusal || !std::ranges::includes(marker_.waiting_for(0s), copied) ||
+         !std::ranges::includes(copied_ends, ends));
     if (now >= rested &&
         (is_stale || !std::ranges::includes(copied, marker_.waiting_for(kGraceOfPress)))) {
       std::set<MarkId> copying = marker_.waiting_for(0s);
       may_have_copy = true;
+      const bool has_refusal = note_refusal();
       const bool is_copied = co_await copy();
       if (is_copied) {
         copied = std::move(copying);
+        copied_refusal = has_refusal;
         copied_ends = std::move(ends);
       }
       rested =

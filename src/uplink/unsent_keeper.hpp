@@ -26,6 +26,8 @@ class UnsentKeeper {
   os::Task<> run();
   os::Task<> keep_while_marks_wait();
   os::Task<bool> copy();
+  // In the spool, for the next copy. Returns whether there is one.
+  bool note_refusal();
   void give_away_copy_of_lost_steps();
   bool is_enabled() const { return !session_.options.unsent.empty(); }
   bool has_unsaved_marks() const { return !marker_.all_answered() || !marker_.put_off().empty(); }

@@ -83,6 +83,18 @@ os::Task<Turn> take_turn(os::Host& host, const UplinkOptions& options, UnsentFol
   co_return Turn::kSent;
 }
 
+// Of a locked file. A live room's uplink keeps its refused mark until someone makes room for it.
+std::optional<Error> why_not_to_wait_for(os::Disk& disk, const os::Path& path) try {
+  if (const auto refusal = refusal_in_live_copy(*disk.open_to_read(path))) {
+    log::error("a running room's mark was refused", "file", path.string(), "why", *refusal);
+    return Error(Cause::kRefused, *refusal);
+  }
+  log::info("waiting for the uplink or sender that has a session", "file", path.string());
+  return std::nullopt;
+} catch (const Error&) {
+  return std::nullopt;  // It has gone, or whoever has it will say what is wrong with it.
+}
+
 // The part of a file's name that its session's later copies share.
 std::string session_of(const os::Path& path) {
   const std::string name = path.filename();
@@ -142,7 +154,7 @@ os::Task<std::vector<Error>> send_unsent(os::Host& host, UplinkOptions options,
   options.linger = kTurn;
   std::map<std::string, Error> given_up;
   std::map<std::string, os::Time> next_try;
-  std::set<std::string> awaited;
+  std::set<os::Path> awaited;
   for (uint64_t rounds_of_doubt = 0;;) {
     const bool may_get_more = !uplinks.are_accounted_for();
     std::vector<os::Path> left = folder.sessions();
@@ -161,8 +173,10 @@ os::Task<std::vector<Error>> send_unsent(os::Host& host, UplinkOptions options,
         if (*turn == Turn::kUnanswered)
           next_try[session_of(path)] = host.loop.now() + kPauseAfterTurn;
         if (*turn == Turn::kLocked && on_refusal == OnRefusal::kGiveUp &&
-            awaited.insert(session_of(path)).second)
-          log::info("waiting for the uplink or sender that has a session", "file", path.string());
+            awaited.insert(path).second) {
+          if (const auto refusal = why_not_to_wait_for(host.disk, path))
+            given_up.emplace(session_of(path), *refusal);
+        }
         continue;
       }
       const Error& error = turn.error();

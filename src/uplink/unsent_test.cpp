@@ -369,8 +369,7 @@ TEST_F(Unsent, ASenderShedsNothingOfACopyThatIsOverTheLogsBuffer) {
   expect_saved_from_disk(mark);
 }
 
-// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
-TEST_F(Unsent, DISABLED_ASenderReturnsThoughALiveRoomHasARefusedHang) {
+TEST_F(Unsent, ASenderReturnsThoughALiveRoomHasARefusedHang) {
   recorder_options.mark_share = 1e-5;
   start_all(3);
   play(5s);

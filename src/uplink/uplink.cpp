@@ -23,7 +23,7 @@ using namespace std::chrono_literals;
 
 constexpr os::Duration kPollInterval = 250ms;
 // Lets the network and other tasks have a turn between the parts of a backlog.
-constexpr os::Duration kBacklogPollInterval = 1ms;
+constexpr os::Duration kBacklogPollInterval = 250us;
 constexpr os::Duration kTrimInterval = 1s;
 constexpr os::Duration kEndingPollInterval = 5ms;
 // A sender that hears nothing for this long may have the addresses of a cluster that has moved.

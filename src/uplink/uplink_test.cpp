@@ -301,8 +301,7 @@ TEST_F(Streaming, SoDoesOneWhoseLinkTakesLongOverEachRun) {
   EXPECT_EQ(reports().rbegin()->second.log().gaps_size(), 0);
 }
 
-// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
-TEST_F(Streaming, DISABLED_APressDoesNotWaitForAllTheLogThatARoomIsAhead) {
+TEST_F(Streaming, APressDoesNotWaitForAllTheLogThatARoomIsAhead) {
   room.keeps_unread_steps = true;
   start_all();
   play(5s);
@@ -310,6 +309,10 @@ TEST_F(Streaming, DISABLED_APressDoesNotWaitForAllTheLogThatARoomIsAhead) {
   const MarkId mark = press();
   universe.run_for(2s);
   EXPECT_TRUE(answers.contains(mark));
+  EXPECT_TRUE(end());
+  expect_whole_session();
+  const std::vector<Piece> pieces = pieces_on({answers.at(mark).holders.at(0)});
+  EXPECT_LT(std::ranges::count(pieces, Piece::LOG, &Piece::kind), 2100);
 }
 
 TEST_F(Streaming, InAnOutageSuchARoomIsStillRead) {

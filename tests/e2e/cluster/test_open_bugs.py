@@ -23,8 +23,6 @@ from harness import BIN, run
     ("gateway_test", "Changes.DISABLED_InASplitAGatewayShowsNoOwnerThatHasBeenReplaced"),
     ("gateway_test", "PartialRegistrar.DISABLED_NorIfItNamesJustTheFirstWindowsHolders"),
     ("gateway_test", "Changes.DISABLED_AWideningIsNotShownBeforeItIsSaved"),
-    ("uplink_test", "Unsent.DISABLED_ASenderReturnsThoughALiveRoomHasARefusedHang"),
-    ("uplink_test", "Streaming.DISABLED_APressDoesNotWaitForAllTheLogThatARoomIsAhead"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
 ])

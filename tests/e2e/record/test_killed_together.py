@@ -162,6 +162,28 @@ def test_a_server_that_is_process_1_gets_a_mark_only_if_it_crashed(make_cluster,
     assert cluster.json("rerun", last["id"], "--to", 110)["verdict"] == "identical"
 
 
+@pytest.mark.skipif(os.geteuid() != 0 or not os.path.exists("/dev/loop-control"),
+                    reason="it needs a disk of its own")
+def test_no_step_waits_for_a_disk_that_hangs(shared_cluster, tmp_path):
+    image, disk = tmp_path / "image", tmp_path / "disk"
+    disk.mkdir()
+    run("mkfs.ext4", "-q", image, "200M", env=None)
+    with contextlib.ExitStack() as stack:
+        run("mount", "-o", "loop", image, disk, env=None)
+        stack.callback(run, "umount", "--lazy", disk, env=None)
+        server = Server(tmp_path, room_environment(shared_cluster, TICKREC_UNSENT=str(disk)))
+        stack.callback(server.close)
+        with contextlib.ExitStack() as frozen:
+            run("fsfreeze", "--freeze", disk, env=None)
+            frozen.callback(run, "fsfreeze", "--unfreeze", disk, env=None)
+            server.do("play", 5000)
+            server.step("meanwhile")
+            assert not is_in_rescue_log(disk, b"meanwhile")
+            server.signal_uplink(signal.SIGSTOP)
+            server.step("unheard")
+        wait_until(lambda: is_in_rescue_log(disk, b"unheard"), "the log has caught up")
+
+
 def test_a_live_room_is_left_alone_and_leaves_no_file(shared_cluster, start):
     server = start(shared_cluster)
     server.do("play", 20_000)
