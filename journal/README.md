@@ -56,6 +56,8 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Reaching an unmarked moment](waypoints.md)
 - [What an uplink leaves for the next one](uplink-spool.md)
 - [Unsent sessions, routine stops and floods](unsent-sessions.md)
+- [A room that is killed with its uplink](rescue-files.md)
+- [Rooms that share a token](session-keys.md)
 - [Replacing recorders, and sharing a narrow link](failover-and-pacing.md)
 - [When 128 rooms start at once](start-storm.md)
 - [A press among 128 first bases](first-bases.md)
@@ -77,6 +79,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Old marks on full shares](old-marks.md)
 - [New rooms beside old workers](mixed-versions.md)
 - [Long lists, and large releases](long-searches.md)
+- [Disks that are too small for their rooms](tight-disks.md)
 - [Evicted or lost](evicted-or-lost.md)
 - [Many re-runs from the same holders](crowded-holders.md)
 - [Finding marks without a gateway](directory.md)

@@ -12,13 +12,13 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [With full shares and no gateway, marks were never repaired](full-shares-stop-gatewayless-repair.md): **partly fixed**
 - [`--newer-than` took an old mark that was dated in the future](future-mark-is-always-new.md): **partly fixed**
 - [A gateway carried out an HTTP request that had been given up, over later edits](given-up-request-carried-out.md): **partly fixed**
-- [A hang's mark was dropped on a full share](hang-mark-dropped-on-full-share.md): **partly fixed**
+- [A hang's mark was dropped on a full share](hang-mark-dropped-on-full-share.md)
 - [A release by filter that broke off could take a mark that was reopened afterwards](interrupted-release-takes-reopened.md): **partly fixed**
-- [A mark held no screenshot if its room and uplink were killed in the 10 s after it](killed-pod-mark-keeps-no-screenshots.md): **partly fixed**
+- [A mark held no screenshot if its room and uplink were killed in the 10 s after it](killed-pod-mark-keeps-no-screenshots.md)
 - [A recorder that could not call out was "safe to stop", and went on taking marks](mute-drained-recorder-takes-marks.md): **partly fixed**
 - [Nothing was repaired while every gateway was down, and rot could stay unseen for 35 hours](no-repair-without-a-gateway.md): **partly fixed**
 - [A restored disk let a release by filter take a reopened mark](restored-disk-hides-an-edit.md): **partly fixed**
-- [Pending presses and the crash mark went when a room was killed with its uplink](room-and-uplink-killed.md): **partly fixed**
+- [Pending presses and the crash mark went when a room was killed with its uplink](room-and-uplink-killed.md)
 - [A take-over of a taken-over session lost what the first had written](second-take-over-loses-files.md): **partly fixed**
 - [A release by age took a young mark whose room and holders still had slow clocks](slow-holders-age-a-mark.md): **partly fixed**
 - [A take-over's query made the live room's writes fail](take-over-locks-live-database.md)
@@ -400,7 +400,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 ## Access
 
 - [A holder that is restored from a backup opens a released mark](restored-holder-opens-a-released-mark.md): **open**
-- [Rooms whose tokens have one name can write each other's sessions, and fill the share](rooms-share-a-token.md): **open**
+- [Rooms whose tokens have one name can write each other's sessions, and fill the share](rooms-share-a-token.md)
 - [An expired token released a mark through a slow clock, and a fast clock locked a good token out](expired-token.md): **partly fixed**
 - [A replaced disk let a revoked token release marks](new-disk-hides-a-revocation.md): **partly fixed**
 - [A released mark re-ran from a holder that had missed its release, and a held one was refused](released-reruns.md): **partly fixed**
@@ -425,7 +425,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 ## Hangs and crashes
 
 - [A disk that was replaced long ago makes a restart count as a new disk](old-replacement-stops-releases.md): **open**
-- [F8 waits for a minute in a room that logs thousands of runs a second](press-waits-behind-an-unpaced-log.md): **open**
+- [F8 waits for a minute in a room that logs thousands of runs a second](press-waits-behind-an-unpaced-log.md)
 - [Some stalls in fleet runs were never explained](unexplained-stalls.md): **open**
 - [A press waits for slow recorders while others are idle](slow-holders-stall-f8.md): **partly fixed**
 - [`drain --undo` is refused when it alone would let F8 go on](undo-refused-keeps-f8-down.md): **partly fixed**
@@ -507,9 +507,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Pages of the manual contradicted each other, and some tests passed without running](manual-contradictions.md): **partly fixed**
 - [Write marks could add over 2 ms to a step by design](marks-pass-two-ms-by-design.md): **partly fixed**
 - [A proof's fifth long play repeated a game's own way to leave](own-leave-repeated.md): **partly fixed**
-- [A fault from which the server recovered made a crash mark of its clean end](recovered-fault-makes-crash-mark.md): **partly fixed**
+- [A fault from which the server recovered made a crash mark of its clean end](recovered-fault-makes-crash-mark.md)
 - [A script's 0 could not be compared with false](scripts-zero-refused-beside-false.md): **partly fixed**
-- [A press is refused as "share full" while the shares are under 80% full in all](share-full-with-room-elsewhere.md): **partly fixed**
+- [A press is refused as "share full" while the shares are under 80% full in all](share-full-with-room-elsewhere.md)
 - [A room that took over found its files cut short, missing or read-only](take-over-copies-are-not-whole.md)
 - [A room that took over from a read-only folder could write nothing](take-over-from-read-only-folder.md): **partly fixed**
 - [A root with spare room in its block could not be handed over once any struct changed](zeros-after-the-root.md): **partly fixed**

@@ -1,5 +1,5 @@
 # A hang's mark was dropped on a full share
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
 
 **Found by** a model tester.
 
@@ -11,4 +11,6 @@ Kind: loss. State: partly fixed.
 
 **Cost.** The uplink keeps the steps since the hang, within its buffers, for up to six hours of play. The limit [keeps the spool from running out of slots](refused-hang-fills-the-spool.md).
 
-**Test.** `Unsent.AHangThatFindsTheSharesFullIsSavedOnceThereIsRoom`, `ARefusedHangIsSavedBeforeItsRoomEnds` and `ARefusedHangOutlivesItsRoomAndUplinkTogether` were each seen to fail without its part of the fix, and so was an earlier form of `TheCopyOfARefusedHangKeepsNoPressThatWasRefused`. So were `ARefusedHangKeepsItsStepsThoughTheLogsBufferIsFull` and `OrItsRoomPlaysOnForHoursAndThenFindsThemEvicted`. `DISABLED_ASenderReturnsThoughALiveRoomHasARefusedHang` is expected to fail.
+**Test.** `Unsent.AHangThatFindsTheSharesFullIsSavedOnceThereIsRoom`, `ARefusedHangIsSavedBeforeItsRoomEnds` and `ARefusedHangOutlivesItsRoomAndUplinkTogether` were each seen to fail without its part of the fix, and so was an earlier form of `TheCopyOfARefusedHangKeepsNoPressThatWasRefused`. So were `ARefusedHangKeepsItsStepsThoughTheLogsBufferIsFull` and `OrItsRoomPlaysOnForHoursAndThenFindsThemEvicted`.
+
+**Later.** The copy says why its mark was refused, and `--send-unsent` exits 3 with that. The test is `Unsent.ASenderReturnsThoughALiveRoomHasARefusedHang`.

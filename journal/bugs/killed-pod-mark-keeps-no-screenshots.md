@@ -1,5 +1,5 @@
 # A mark held no screenshot if its room and uplink were killed in the 10 s after it
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
 
 **Found by** a model tester of the clients.
 
@@ -11,4 +11,6 @@ Kind: loss. State: partly fixed.
 
 **Cost.** One more small hold for each press that has a screenshot.
 
-**Test.** `Streaming.AMarkKeepsItsOwnScreenshotThoughItsMachineIsLostBeforeTheAftermath`, seen to fail without the fix. `tests/e2e/cluster/test_open_bugs.py` expects the same of routine ones to fail.
+**Test.** `Streaming.AMarkKeepsItsOwnScreenshotThoughItsMachineIsLostBeforeTheAftermath`, seen to fail without the fix.
+
+**Later.** A sender finishes the mark from the [rescue files](../rescue-files.md). Only a lost machine still costs these.

@@ -12,3 +12,5 @@ Kind: verdict. State: fixed.
 **Cost.** None.
 
 **Test.** `tests/e2e/web/test_web_truth.py::test_a_press_is_not_saved_in_the_rooms_next_session`, seen to fail without the fix.
+
+**Later.** The SDK refuses a press of a step from before its client joined, unless a player who was there has left or fallen silent (`src/sdk/room/visits_test.cpp`). No SDK can do the rest without the game. A client that joins the new room at step 5 and then presses for the old room's step 100 gives it the very same calls as one that saw the new step 100.

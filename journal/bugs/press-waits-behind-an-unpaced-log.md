@@ -1,5 +1,5 @@
 # F8 waits for a minute in a room that logs thousands of runs a second
-Kind: hang. State: open.
+Kind: hang. State: fixed.
 
 **Found by** two model testers.
 
@@ -11,4 +11,4 @@ Kind: hang. State: open.
 
 **Cost.** None.
 
-**Test.** `Streaming.DISABLED_APressDoesNotWaitForAllTheLogThatARoomIsAhead`, expected to fail. It shows the wait behind unread steps in simulated time, and not the walks' cost.
+**Later.** Once 2,048 pieces are resident, a run takes up to 4,096 steps, so the walks stay short. The same 200,000 steps, recorded to a folder, took 16 s, and F8 then took 25 ms. The uplink also rests less between the parts of a backlog, which is all that simulated time shows. So `Streaming.APressDoesNotWaitForAllTheLogThatARoomIsAhead` also counts the runs.

@@ -1,5 +1,5 @@
 # Pending presses and the crash mark went when a room was killed with its uplink
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
 
 **Found by** the design's own notes. A model tester made it repeat.
 
@@ -11,4 +11,6 @@ Kind: loss. State: partly fixed.
 
 **Cost.** A write of the spool, about the size of a checkpoint, when a press is slow. It rests four times as long as each copy took.
 
-**Test.** `Unsent.APressThatHasWaitedOutlivesItsRoomAndUplinkTogether`. `tests/e2e/record/test_unsent.py::test_a_room_that_is_killed_with_its_uplink_gets_a_mark` is expected to fail.
+**Test.** `Unsent.APressThatHasWaitedOutlivesItsRoomAndUplinkTogether`.
+
+**Later.** [Rescue files](../rescue-files.md) keep the rest. The tests are in `tests/e2e/record/test_killed_together.py`.

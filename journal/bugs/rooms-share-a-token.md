@@ -1,5 +1,5 @@
 # Rooms whose tokens have one name can write each other's sessions, and fill the share
-Kind: access. State: open.
+Kind: access. State: fixed.
 
 **Found by** reading the journal.
 
@@ -11,4 +11,4 @@ Kind: access. State: open.
 
 **Cost.** None.
 
-**Test.** Expected to fail: `tests/e2e/cluster/test_tokens.py::test_a_rooms_token_does_not_open_the_session_of_another_room`.
+**Later.** Each session has [a key](../session-keys.md). The test is `tests/e2e/cluster/test_tokens.py::test_a_rooms_token_does_not_open_the_session_of_another_room`.

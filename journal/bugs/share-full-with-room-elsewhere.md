@@ -1,5 +1,5 @@
 # A press is refused as "share full" while the shares are under 80% full in all
-Kind: promise. State: partly fixed.
+Kind: promise. State: fixed.
 
 **Found by** a model, in an audit.
 
@@ -13,4 +13,6 @@ A first version saved that press too: the gateway said whether it could make roo
 
 **Cost.** Marks move sooner where one is over a twentieth of a share.
 
-**Test.** `src/gateway/making_room_test.cpp`, and `tests/e2e/cluster/test_repair_limits.py::test_a_large_mark_is_saved_while_most_of_the_shares_are_empty`, which failed before. Expected to fail: `MakingRoom.DISABLED_SavesTheFirstPressThatIsLargerThanAnyBefore`.
+**Test.** `src/gateway/making_room_test.cpp`, and `tests/e2e/cluster/test_repair_limits.py::test_a_large_mark_is_saved_while_most_of_the_shares_are_empty`, which failed before.
+
+**Later.** That press is still refused once, but as `shares_uneven`, with the advice to press again. The test is `MakingRoom.TellsTheFirstSuchPressThatTheSharesAreOnlyUneven`.

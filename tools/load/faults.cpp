@@ -175,8 +175,7 @@ os::Task<> Faults::destroy(Machine machine, std::optional<double> back_s) {
   for (const auto& room : rooms_.all()) {
     if (room->plan().machine == machine) room->destroy();
   }
-  std::error_code ignored;
-  std::filesystem::remove_all(run_.folder_of(machine) / "cache", ignored);
+  run_.wipe_rooms_files(machine);
   for (Server* server : lost) {
     co_await server->ended();
     co_await server->wipe();

@@ -113,10 +113,7 @@ os::Task<> Rooms::stop() {
     while (room->has_uplink() && run_.loop().now() < deadline) co_await run_.sleep(50ms);
     room->destroy();
   }
-  for (const Machine machine : run_.layout.local_machines()) {
-    std::error_code ignored;
-    std::filesystem::remove_all(run_.folder_of(machine) / "cache", ignored);
-  }
+  for (const Machine machine : run_.layout.local_machines()) run_.wipe_rooms_files(machine);
 }
 
 std::shared_ptr<LiveRoom> Rooms::at(uint64_t rank) const {

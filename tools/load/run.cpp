@@ -74,4 +74,10 @@ std::string log_tail(const std::filesystem::path& log) {
   return printable(text.substr(text.size() - std::min(text.size(), kBytes)));
 }
 
+void Run::wipe_rooms_files(Machine machine) const {
+  std::error_code ignored;
+  for (const char* name : {"cache", "unsent"})
+    std::filesystem::remove_all(folder_of(machine) / name, ignored);
+}
+
 }  // namespace tickrec::load

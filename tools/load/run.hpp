@@ -90,6 +90,8 @@ class Run {
     return options.build / "games" / game / (game + "_planted.so");
   }
   std::filesystem::path folder_of(Machine machine) const;
+  // All that rooms and their uplinks keep on it.
+  void wipe_rooms_files(Machine machine) const;
   // A group that no other process has, by which its packets can be told. Nothing, if no event
   // needs that.
   std::optional<gid_t> new_process_group();
