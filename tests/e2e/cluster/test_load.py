@@ -64,7 +64,7 @@ class Driver:
     def processes(self):
         """Every process that has this test's home folder."""
         found = []
-        for environment in Path("/proc").glob("[0-9]*/environ"):
+        for environment in [Path("/proc", name, "environ") for name in os.listdir("/proc")]:
             with contextlib.suppress(OSError):
                 if f"HOME={self.folder}\0".encode() in environment.read_bytes():
                     found.append((environment.parent / "cmdline").read_text())
