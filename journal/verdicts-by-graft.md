@@ -29,6 +29,9 @@ Processor seconds for a 900-step window of the reference room, one run each, on 
 |--:|--:|--:|--:|
 | 1.44 | 1.80 | 2.58 | 3.24 |
 
+From a cluster, with an empty cache, a harmless patch took 3.3, 2.7 and 2.5 s of wall time on marks at 1, 15 and 25 minutes. A plain re-run took about 2 s.
+Of 76 everyday patches and 14 proofs with a ground truth, 88 were right, none wrong and two `inconclusive`. The window alone answered for 49 of the 76.
+
 ## What went wrong
 
 The old tests were run against the new code before they were changed, and they found these.
