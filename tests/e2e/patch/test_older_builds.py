@@ -52,7 +52,7 @@ def test_the_doctor_names_the_instruction_when_an_older_build_diverges(shop, old
 
 
 def test_an_older_patch_that_cannot_take_the_console_over_starts_from_step_0(shop, older, newer):
-    report = shop.json("rerun", shop.record("console", newer).file, "--build", older)
+    report = shop.json("rerun", shop.record("console", newer).file, "--build", older, code=5)
     assert (report["first_step"], report["obstacles"][0]["kind"]) == (0, "build")
     assert report["doubt"] == "setting"  # It does not say what format it has left.
 
