@@ -1,0 +1,52 @@
+#pragma once
+
+#include "base/ids.hpp"
+#include "ledger/state.pb.h"
+
+// The keys of the ledger's table. Each is one of these prefixes, and then raw bytes.
+namespace tickrec::ledger {
+
+constexpr BytesView kClusterRows = "c/";        // The next three. Every server follows them.
+constexpr BytesView kMemberRows = "c/m/";       // A recorder's id: MemberRow.
+constexpr BytesView kTokenRows = "c/t/";        // A token's id: RevocationRow.
+constexpr BytesView kCertificateRows = "c/c/";  // A certificate's digest: RevocationRow.
+constexpr BytesView kMarkRows = "m/";           // A mark's id: MarkRow.
+constexpr BytesView kEditRows = "e/";           // A mark's id, and the edit's rank: EditRow.
+constexpr BytesView kBinRows = "b/";            // A mark's id: BinRow.
+constexpr BytesView kPurgeRows = "p/";          // A mark's id: PurgeRow.
+constexpr BytesView kJudgeRows = "j/";          // The judge's own answers and timetables.
+
+inline Bytes row_key(BytesView prefix, BytesView rest) { return Bytes(prefix).append(rest); }
+inline Bytes member_key(const RecorderId& id) { return row_key(kMemberRows, id.view()); }
+inline Bytes token_key(std::string_view token_id) { return row_key(kTokenRows, token_id); }
+inline Bytes certificate_key(BytesView digest) { return row_key(kCertificateRows, digest); }
+inline Bytes mark_key(const MarkId& id) { return row_key(kMarkRows, id.view()); }
+inline Bytes edits_prefix(const MarkId& id) { return row_key(kEditRows, id.view()); }
+inline Bytes bin_key(const MarkId& id) { return row_key(kBinRows, id.view()); }
+inline Bytes purge_key(const MarkId& id) { return row_key(kPurgeRows, id.view()); }
+
+// Of a key under kMarkRows, kEditRows, kBinRows or kPurgeRows.
+inline MarkId mark_in(BytesView key) { return MarkId(key.substr(kMarkRows.size(), MarkId::kSize)); }
+inline RecorderId member_in(BytesView key) { return RecorderId(key.substr(kMemberRows.size())); }
+
+// The first key after all that start with `prefix`, which must have a byte below 0xff.
+inline Bytes end_of(BytesView prefix) {
+  Bytes end(prefix.substr(0, prefix.find_last_not_of('\xff') + 1));
+  TICKREC_ASSERT(!end.empty());
+  end.back() = static_cast<char>(static_cast<uint8_t>(end.back()) + 1);
+  return end;
+}
+
+// Whether it is expected to go on holding copies.
+inline bool is_at_work(const MemberRow& member) {
+  return member.state() == MemberRow::ACTIVE && !member.absent() &&
+         !member.recorder().address().empty();
+}
+
+// Whether changes to marks wait for it to import its records.
+inline bool holds_up_changes(const MemberRow& member) {
+  return member.awaited() && !member.absent() && member.state() != MemberRow::DRAINED &&
+         member.state() != MemberRow::LOST;
+}
+
+}  // namespace tickrec::ledger
