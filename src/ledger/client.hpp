@@ -1,0 +1,65 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <vector>
+
+#include "ledger/agreement.pb.h"
+#include "os/host.hpp"
+#include "os/signal.hpp"
+
+namespace tickrec::ledger {
+
+// Finds the ledger's keepers through any recorders, and asks their leader. One is enough for a
+// process. It must outlive its tasks.
+class Client {
+ public:
+  // Some recorders, of which a few are drawn when the keepers are unknown or silent.
+  using Seeds = std::function<std::vector<os::Address>()>;
+  // Longer than it takes to replace a leader.
+  static constexpr os::Duration kTimeout = std::chrono::seconds(4);
+
+  Client(os::Host& host, Seeds seeds) : host_(host), seeds_(std::move(seeds)), moved_(host.loop) {}
+
+  struct Changed {
+    Bytes answer;    // The judge's.
+    uint64_t entry;  // The table has the change's effects from this entry on.
+  };
+  // Has a change judged. It may be sent several times. Throws kUnavailable, naming the silent
+  // keepers, if no quorum has answered in time: the change may still take effect.
+  // `given_up` is as in Submit, and is for an operator's drain of a silent recorder.
+  os::Task<Changed> change(Bytes change, os::Duration timeout = kTimeout,
+                           std::vector<Bytes> given_up = {});
+  // Throws as change(). If stale rows will do, it gives them as soon as no leader is to be found,
+  // without waiting for an election.
+  os::Task<protocol::ReadLedger::Reply> read(protocol::ReadLedger request,
+                                             os::Duration timeout = kTimeout);
+
+  // The newest that it has heard of. No seats, if it has heard of no ledger.
+  const Keepers& keepers() const { return keepers_; }
+  // The last that was named. May be empty.
+  const os::Address& leader() const { return leader_; }
+  // Where the keeper of a seat was last known to be.
+  os::Address address_of(const protocol::RecorderInfo& seat) const;
+  // Notified when the keepers or their addresses change.
+  os::Signal& moved() { return moved_; }
+
+  void learn(const Whereabouts& known);
+  void learn(const Keepers& keepers);
+  // Of a recorder that is not fenced.
+  void learn(const protocol::RecorderInfo& recorder);
+  // Asks a few seeds where the ledger is. It does not throw.
+  os::Task<> search();
+
+ private:
+  os::Task<Submit::Reply> submit(Submit request, os::Duration timeout);
+
+  os::Host& host_;
+  Seeds seeds_;
+  Keepers keepers_;
+  os::Address leader_;
+  std::map<Bytes, os::Address> new_addresses_;  // Of seats' recorders.
+  os::Signal moved_;
+};
+
+}  // namespace tickrec::ledger

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+
+#include "ledger/client.hpp"
+#include "os/scope.hpp"
+
+namespace tickrec::ledger {
+
+// Tells its owner of all rows with some prefixes, and then of each change to them, in the ledger's
+// order. It keeps no copy. It needs any one keeper, and no quorum.
+class Follower {
+ public:
+  // None of these may throw. All rows of one entry come in one turn of the loop.
+  struct Owner {
+    std::function<void(BytesView key, std::optional<BytesView> value)> on_row;
+    // A snapshot begins: only the rows that come from now on exist.
+    std::function<void()> on_restart;
+    std::function<void()> on_loaded;  // It has ended.
+  };
+
+  // `client` must outlive it. No prefixes means all rows.
+  Follower(os::Host& host, Client& client, std::vector<Bytes> prefixes, Owner owner);
+
+  // The owner has every row as of entry().
+  bool is_loaded() const { return position_.has_lineage() && !position_.has_next_key(); }
+  uint64_t entry() const { return position_.entry(); }
+  // The ledger's clocks as they were last heard, about a second ago. 0 until then.
+  uint64_t time_ms() const { return clock_.time_ms(); }
+  int64_t unix_ms() const { return clock_.unix_ms(); }
+  // The owner has every change that was acknowledged before this. It is renewed every second.
+  os::Time confirmed_at() const { return confirmed_at_; }
+
+  // Returns once confirmed_at() is no earlier than the call. Calls share their questions to the
+  // leader. Throws kUnavailable, with the reason.
+  os::Task<> confirm(os::Duration timeout = Client::kTimeout);
+  // Returns once it is loaded, and has this entry of the client's lineage. Throws kUnavailable.
+  os::Task<> reach(uint64_t entry, os::Duration timeout = Client::kTimeout);
+
+ private:
+  os::Task<> keep_pulling();
+  void take(const Pull::Reply& reply);
+  os::Task<> keep_confirming();
+
+  os::Host& host_;
+  Client& client_;
+  Owner owner_;
+  Pull position_;
+  protocol::LedgerClock clock_;
+  os::Time confirmed_at_ = os::Time::min();
+  uint64_t questions_ = 0;  // That have been put to the leader.
+  uint64_t answered_ = 0;   // The last of them that was confirmed.
+  bool is_wanted_ = false;  // The next one.
+  std::string why_unconfirmed_;
+  os::Address source_;
+  os::Signal wanted_;
+  os::Signal advanced_;
+  os::Scope pulling_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::ledger

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "os/loop.hpp"
+
+namespace tickrec::ledger {
+
+// The same on every recorder. Only tests change them.
+struct Options {
+  os::Duration bin_time = std::chrono::days(7);
+  // An idle ledger makes an entry this often, which is the most time that a restart can cost it.
+  os::Duration tick = std::chrono::seconds(5);
+  // A keeper that is silent for this long loses its seat, if another machine can take it.
+  os::Duration keeper_patience = std::chrono::seconds(10);
+  // Of the newest entries, kept in memory. Whoever is further behind takes a snapshot.
+  uint64_t recent_bytes = 8'000'000;
+  uint64_t page_bytes = 500'000;  // Of rows in one reply.
+};
+
+}  // namespace tickrec::ledger
