@@ -14,6 +14,8 @@ constexpr BytesView kMarkRows = "m/";           // A mark's id: MarkRow.
 constexpr BytesView kEditRows = "e/";           // A mark's id, and the edit's rank: EditRow.
 constexpr BytesView kBinRows = "b/";            // A mark's id: BinRow.
 constexpr BytesView kPurgeRows = "p/";          // A mark's id: PurgeRow.
+constexpr BytesView kWithdrawalRows = "w/";     // A mark's id, and a hold's: PurgeRow.
+constexpr BytesView kTotalsKey = "n/";          // TotalsRow.
 constexpr BytesView kJudgeRows = "j/";          // The judge's own answers and timetables.
 
 inline Bytes row_key(BytesView prefix, BytesView rest) { return Bytes(prefix).append(rest); }
@@ -25,7 +27,7 @@ inline Bytes edits_prefix(const MarkId& id) { return row_key(kEditRows, id.view(
 inline Bytes bin_key(const MarkId& id) { return row_key(kBinRows, id.view()); }
 inline Bytes purge_key(const MarkId& id) { return row_key(kPurgeRows, id.view()); }
 
-// Of a key under kMarkRows, kEditRows, kBinRows or kPurgeRows.
+// Of a key under kMarkRows, kEditRows, kBinRows, kPurgeRows or kWithdrawalRows.
 inline MarkId mark_in(BytesView key) { return MarkId(key.substr(kMarkRows.size(), MarkId::kSize)); }
 inline RecorderId member_in(BytesView key) { return RecorderId(key.substr(kMemberRows.size())); }
 
@@ -37,6 +39,24 @@ inline Bytes end_of(BytesView prefix) {
   return end;
 }
 
+// What a row under kPurgeRows or kWithdrawalRows means to a recorder.
+inline format::Tombstone tombstone_in(BytesView key, const PurgeRow& row) {
+  format::Tombstone tombstone;
+  tombstone.set_mark(mark_in(key).bytes());
+  if (key.starts_with(kWithdrawalRows))
+    tombstone.set_hold(HoldId(key.substr(kWithdrawalRows.size() + MarkId::kSize)).bytes());
+  tombstone.set_by(row.by());
+  tombstone.set_unix_ms(row.unix_ms());
+  return tombstone;
+}
+
+// Whether an edit's key is one of those in which workers say how a re-run went.
+inline bool is_proof_key(std::string_view key) { return key.starts_with("proof"); }
+
+inline bool is_retired(const MemberRow& member) {
+  return member.state() == MemberRow::DRAINED || member.state() == MemberRow::LOST;
+}
+
 // Whether it is expected to go on holding copies.
 inline bool is_at_work(const MemberRow& member) {
   return member.state() == MemberRow::ACTIVE && !member.absent() &&
@@ -45,8 +65,7 @@ inline bool is_at_work(const MemberRow& member) {
 
 // Whether changes to marks wait for it to import its records.
 inline bool holds_up_changes(const MemberRow& member) {
-  return member.awaited() && !member.absent() && member.state() != MemberRow::DRAINED &&
-         member.state() != MemberRow::LOST;
+  return member.awaited() && !member.absent() && !is_retired(member);
 }
 
 }  // namespace tickrec::ledger

@@ -1,0 +1,120 @@
+#include "ledger/change_form.hpp"
+
+#include <algorithm>
+#include <set>
+
+#include "base/ids.hpp"
+#include "base/limits.hpp"
+#include "base/text.hpp"
+
+namespace tickrec::ledger {
+namespace {
+
+void check_count(int count) {
+  if (count > kMostInChange) fail(Cause::kInvalid, "a change names up to {} things", kMostInChange);
+}
+
+template <typename IdType>
+void check_ids(const google::protobuf::RepeatedPtrField<Bytes>& ids) {
+  check_count(ids.size());
+  for (const Bytes& id : ids) std::ignore = IdType(id);
+}
+
+void check_name(std::string_view what, const std::string& name) {
+  if (name.empty()) fail(Cause::kInvalid, "{} is empty", what);
+  limits::check_bytes(what, name.size(), limits::kNoteBytes);
+}
+
+void check(const protocol::RecorderInfo& recorder) {
+  std::ignore = RecorderId(recorder.id());
+  check_name("a recorder's address", recorder.address());
+}
+
+void check(const Join& join) {
+  check(join.recorder());
+  check_count(join.others_size());
+  for (const protocol::RecorderInfo& other : join.others()) std::ignore = RecorderId(other.id());
+}
+
+void check(const Move& move) {
+  std::ignore = RecorderId(move.recorder());
+  check_name("the address", move.address());
+}
+
+void check(const SetDrain& drain) {
+  std::ignore = RecorderId(drain.recorder());
+  if (!MemberRow::State_IsValid(drain.state())) fail(Cause::kInvalid, "that state is not known");
+}
+
+void check(const Forget& forget) { check_ids<RecorderId>(forget.recorders()); }
+
+void check(const Revoke& revoke) {
+  check_count(revoke.token_ids_size() + revoke.certificates_size());
+  for (const std::string& id : revoke.token_ids()) check_name("a token's id", id);
+  for (const Bytes& digest : revoke.certificates()) check_name("a certificate's digest", digest);
+}
+
+void check(const Enrol& enrol) {
+  check_count(enrol.marks_size() + enrol.withdrawals_size());
+  for (const MarkRow& mark : enrol.marks()) {
+    std::ignore = MarkId(mark.mark().id());
+    for (const MarkRow::Window& window : mark.windows()) std::ignore = HoldId(window.hold().id());
+  }
+  for (const format::Tombstone& withdrawal : enrol.withdrawals())
+    std::ignore = std::pair(MarkId(withdrawal.mark()), HoldId(withdrawal.hold()));
+}
+
+void check(const Edit& edit) {
+  const auto allowed = [](char letter) {
+    return letter == '_' || (letter >= 'a' && letter <= 'z');
+  };
+  std::ignore = MarkId(edit.mark());
+  check_count(edit.values_size());
+  std::set<std::string_view> keys;
+  for (const Edit::Value& value : edit.values()) {
+    const std::string& key = value.key();
+    limits::check_bytes("the key", key.size(), limits::kNameBytes);
+    if (key.empty() || !std::ranges::all_of(key, allowed))
+      fail(Cause::kInvalid, "'{}' is not a key, which has only a to z and _", printable(key));
+    if (!keys.insert(key).second) fail(Cause::kInvalid, "the {} is set twice", key);
+    const bool is_name = key == "owner" || key == "status";
+    limits::check_bytes("the " + key, value.value().size(),
+                        is_name ? limits::kNameBytes : limits::kNoteBytes);
+  }
+}
+
+void check(const Release& release) {
+  check_ids<MarkId>(release.marks());
+  check_count(release.ruled_out_size());
+}
+
+void check(const Restore& restore) { check_ids<MarkId>(restore.marks()); }
+void check(const PurgeEarly& early) { check_ids<MarkId>(early.marks()); }
+
+// A row that is malformed is passed over.
+void check(const Absorb& /*absorb*/) {}
+
+void check(const Import& import) {
+  std::ignore = RecorderId(import.recorder());
+  check_count(import.facts_size() + import.tombstones_size());
+  for (const format::Fact& fact : import.facts()) {
+    std::ignore = MarkId(fact.mark());
+    if (fact.has_lost()) std::ignore = HoldId(fact.lost().id());
+  }
+  for (const format::Tombstone& tombstone : import.tombstones()) {
+    std::ignore = MarkId(tombstone.mark());
+    if (!tombstone.hold().empty()) std::ignore = HoldId(tombstone.hold());
+  }
+}
+
+}  // namespace
+
+void check_form(const Change& change) {
+  if (change.kind_case() == Change::KIND_NOT_SET)
+    fail(Cause::kInvalid, "the ledger does not know that change; check the servers' versions");
+  limits::check_bytes("the request's id", change.request().size(), limits::kNameBytes);
+  limits::check_bytes("the name", change.by().size(), limits::kNoteBytes);
+  visit(change, [](const auto& kind) { check(kind); });
+}
+
+}  // namespace tickrec::ledger

@@ -1,0 +1,98 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "format/records.hpp"
+#include "ledger/rows.hpp"
+#include "ledger/table.hpp"
+
+// What the parts of judge() share. Each `apply` gets a well-formed change, and refuses it before it
+// writes anything, or not at all.
+namespace tickrec::ledger {
+
+// The most rows of one kind that a tick deals with.
+constexpr size_t kDueAtOnce = 500;
+
+// The table, with its rows parsed.
+class TypedTable {
+ public:
+  explicit TypedTable(Table& table) : table_(table) {}
+
+  template <typename Row>
+  std::optional<Row> get(BytesView key) const {
+    const std::optional<Bytes> value = table_.get(key);
+    if (!value) return std::nullopt;
+    return format::parse<Row>(*value, "a row of the ledger");
+  }
+  template <typename Row>
+  std::vector<std::pair<Bytes, Row>> under(BytesView prefix, BytesView first = {},
+                                           size_t limit = SIZE_MAX) const {
+    std::vector<std::pair<Bytes, Row>> rows;
+    for (auto& [key, value] : table_.scan(std::max(prefix, first), end_of(prefix), limit))
+      rows.emplace_back(std::move(key), format::parse<Row>(value, "a row of the ledger"));
+    return rows;
+  }
+  bool has(BytesView key) const { return table_.get(key).has_value(); }
+  void put(BytesView key, const google::protobuf::MessageLite& row) {
+    table_.put(key, row.SerializeAsString());
+  }
+  void erase(BytesView key) { table_.erase(key); }
+
+  // A timetable has a row for each thing that falls due, in order of ledger time.
+  void schedule(BytesView timetable, uint64_t time_ms, BytesView what);
+  void unschedule(BytesView timetable, uint64_t time_ms, BytesView what);
+  // Removes the first few that are due by `time_ms`, and returns them.
+  std::vector<Bytes> take_due(BytesView timetable, uint64_t time_ms);
+
+ private:
+  Table& table_;
+};
+
+// Keys that hold numbers in this form are in the numbers' order.
+Bytes big_endian(uint64_t number);
+
+// One change, at its place in the ledger.
+struct Judging {
+  TypedTable rows;
+  const Context& context;
+  const Change& change;
+  Answer answer;
+
+  Stamp stamp() const;
+  template <typename... Args>
+  void refuse(Answer::Refusal refusal, fmt::format_string<Args...> why, Args&&... args) {
+    answer.set_refusal(refusal);
+    answer.set_why(fmt::format(why, std::forward<Args>(args)...));
+  }
+};
+
+// member_changes.cpp
+void apply(Judging& judging, const Join& join);
+void apply(Judging& judging, const Move& move);
+void apply(Judging& judging, const SetDrain& drain);
+void apply(Judging& judging, const Forget& forget);
+void apply(Judging& judging, const Revoke& revoke);
+// False, with a refusal, while a member may have edits or releases that the ledger lacks.
+bool require_upgraded(Judging& judging);
+
+// mark_changes.cpp
+void apply(Judging& judging, const Enrol& enrol);
+void apply(Judging& judging, const Edit& edit);
+void apply(Judging& judging, const Release& release);
+void apply(Judging& judging, const Restore& restore);
+void apply(Judging& judging, const PurgeEarly& early);
+// Purges a mark, or withdraws a hold.
+void end_holds(TypedTable& rows, const format::Tombstone& tombstone);
+// Purges what is due. After a rebuild it first restores all, since their restores may be lost.
+void tend_bin(TypedTable& rows, const Context& context);
+// How the key starts of an edit that follows so many others.
+Bytes next_rank(const MarkId& id, size_t edits);
+void add_edit(Judging& judging, const MarkId& id, const Bytes& rank, const EditRow& edit);
+
+// old_records.cpp
+void apply(Judging& judging, const Import& import);
+// other_lineage.cpp
+void apply(Judging& judging, const Absorb& absorb);
+
+}  // namespace tickrec::ledger

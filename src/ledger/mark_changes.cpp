@@ -1,0 +1,284 @@
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/text.hpp"
+#include "ledger/judging.hpp"
+
+// A mark's life: it is enrolled, edited, released to the bin, and restored or purged (rule 28).
+namespace tickrec::ledger {
+namespace {
+
+using EditRows = std::vector<std::pair<Bytes, EditRow>>;
+
+constexpr BytesView kMarksToPurge = "j/p/";
+constexpr BytesView kEndsToForget = "j/e/";  // It goes by TotalsRow.ends, in place of time.
+constexpr uint64_t kEndsKept = 1'000'000;    // Rule 19: keepers have the table in memory.
+constexpr uint64_t kEndsKeptWhenFull = 1000;
+constexpr size_t kEditsOnMark = 1000;
+
+// An edit's rank is this byte, which puts it after imported ones, and then two numbers: its place,
+// and its turn among those that were put at that place. The one that made the place is last.
+constexpr char kMadeInLedger = 1;
+constexpr uint64_t kLastTurn = UINT64_MAX;
+
+MarkRow row_of(const TypedTable& rows, const MarkId& id) {
+  return rows.get<MarkRow>(mark_key(id)).value_or(MarkRow());
+}
+
+Bytes withdrawal_key(const MarkId& mark, BytesView hold) {
+  return row_key(kWithdrawalRows, mark.view()).append(hold);
+}
+
+auto find_window(const MarkRow& row, BytesView hold) {
+  return std::ranges::find_if(
+      row.windows(), [&](const MarkRow::Window& window) { return window.hold().id() == hold; });
+}
+
+void take_from_bin(TypedTable& rows, const MarkId& id, const BinRow& bin) {
+  rows.erase(bin_key(id));
+  rows.unschedule(kMarksToPurge, bin.purge_time_ms(), id.view());
+}
+
+void set_version(MarkRow& row, const Context& context) {
+  row.set_version(context.entry);
+  row.set_version_time_ms(context.time_ms);
+}
+
+// It has a new version even if it was not in the bin: the release may still be on its way.
+void restore_mark(TypedTable& rows, const Context& context, const MarkId& id) {
+  if (const std::optional<BinRow> bin = rows.get<BinRow>(bin_key(id)))
+    take_from_bin(rows, id, *bin);
+  MarkRow row = row_of(rows, id);
+  set_version(row, context);
+  row.set_restored_version(context.entry);
+  rows.put(mark_key(id), row);
+}
+
+void record_end(TypedTable& rows, const Bytes& key, const std::string& by, int64_t unix_ms) {
+  PurgeRow end;
+  end.set_by(by);
+  end.set_unix_ms(unix_ms);
+  rows.put(key, end);
+  TotalsRow totals = rows.get<TotalsRow>(kTotalsKey).value_or(TotalsRow());
+  totals.set_ends(totals.ends() + 1);
+  if (key.starts_with(kPurgeRows)) totals.set_purged_marks(totals.purged_marks() + 1);
+  rows.put(kTotalsKey, totals);
+  rows.schedule(kEndsToForget, totals.ends(), key);
+}
+
+void purge(TypedTable& rows, const MarkId& id, const std::string& by, int64_t unix_ms) {
+  if (rows.has(purge_key(id))) return;
+  const std::optional<BinRow> bin = rows.get<BinRow>(bin_key(id));
+  record_end(rows, purge_key(id), bin ? bin->released().by() : by,
+             bin ? bin->released().unix_ms() : unix_ms);
+  if (bin) take_from_bin(rows, id, *bin);
+  for (const auto& [key, edit] : rows.under<EditRow>(edits_prefix(id))) rows.erase(key);
+  rows.erase(mark_key(id));
+}
+
+void withdraw(TypedTable& rows, const format::Tombstone& withdrawal) {
+  const MarkId id(withdrawal.mark());
+  const Bytes key = withdrawal_key(id, withdrawal.hold());
+  if (rows.has(purge_key(id)) || rows.has(key)) return;
+  record_end(rows, key, withdrawal.by(), withdrawal.unix_ms());
+  // It had all its copies, but its maker never heard so.
+  MarkRow row = row_of(rows, id);
+  if (const auto window = find_window(row, withdrawal.hold()); window != row.windows().end()) {
+    row.mutable_windows()->erase(window);
+    rows.put(mark_key(id), row);
+  }
+}
+
+bool require_room(Judging& judging) {
+  if (!judging.context.is_full) return true;
+  judging.refuse(Answer::FULL,
+                 "nothing was changed: the ledger is full; purge some marks with 'tickrec release "
+                 "--now', or raise the recorders' budgets");
+  return false;
+}
+
+bool require_unreleased(Judging& judging, const MarkId& id) {
+  const std::optional<BinRow> bin = judging.rows.get<BinRow>(bin_key(id));
+  const std::optional<PurgeRow> purged = judging.rows.get<PurgeRow>(purge_key(id));
+  if (!bin && !purged) return true;
+  judging.refuse(Answer::RELEASED, "mark {} was released by {}", id,
+                 printable(bin ? bin->released().by() : purged->by()));
+  return false;
+}
+
+// The place of the first edit since `seen` that sets any of this one's keys, if that is blind too
+// and sets them all. Nobody can tell that this one did not come just before it.
+std::optional<Bytes> place_before_overtaker(const EditRows& edits, const Edit& edit,
+                                            uint64_t seen) {
+  const size_t place_bytes = kEditRows.size() + MarkId::kSize + 1 + sizeof(uint64_t);
+  std::optional<Bytes> place;
+  std::set<std::string_view> covered;
+  for (const auto& [key, row] : edits) {
+    if (row.stamp().version() <= seen ||
+        std::ranges::count(edit.values(), row.key(), &Edit::Value::key) == 0)
+      continue;
+    if (!place) place = key.substr(0, place_bytes);
+    if (row.blind() && key.starts_with(*place + big_endian(kLastTurn))) covered.insert(row.key());
+  }
+  return std::ssize(covered) == edit.values_size() ? place : std::nullopt;
+}
+
+// Refuses an edit that would replace a value which its maker has not seen.
+bool require_unchanged(Judging& judging, const EditRows& edits, const Edit& edit) {
+  std::map<std::string_view, const EditRow*> winning;
+  for (const auto& [key, row] : edits) winning[row.key()] = &row;
+  for (const Edit::Value& value : edit.values()) {
+    const auto found = winning.find(value.key());
+    const EditRow& now = found == winning.end() ? EditRow::default_instance() : *found->second;
+    const bool is_unseen = now.stamp().version() > judging.change.seen() ||
+                           (value.has_was() && value.was() != now.value());
+    if (!is_unseen || now.value() == value.value()) continue;
+    judging.refuse(Answer::CHANGED, "meanwhile, {} has set the {} to '{}'",
+                   now.has_stamp() ? printable(now.stamp().by()) : "someone", value.key(),
+                   printable(now.value()));
+    return false;
+  }
+  return true;
+}
+
+}  // namespace
+
+void end_holds(TypedTable& rows, const format::Tombstone& tombstone) {
+  if (!tombstone.hold().empty()) return withdraw(rows, tombstone);
+  purge(rows, MarkId(tombstone.mark()), tombstone.by(), tombstone.unix_ms());
+}
+
+void tend_bin(TypedTable& rows, const Context& context) {
+  TotalsRow totals = rows.get<TotalsRow>(kTotalsKey).value_or(TotalsRow());
+  if (totals.rebuilt_after() != context.rebuilt_after) {
+    const auto binned = rows.under<BinRow>(kBinRows, totals.next_to_restore(), kDueAtOnce);
+    for (const auto& [key, bin] : binned) {
+      if (bin.released().version() <= context.rebuilt_after)
+        restore_mark(rows, context, mark_in(key));
+    }
+    totals.set_next_to_restore(binned.empty() ? "" : end_of(binned.back().first));
+    if (binned.empty()) totals.set_rebuilt_after(context.rebuilt_after);
+    return rows.put(kTotalsKey, totals);
+  }
+  for (const Bytes& id : rows.take_due(kMarksToPurge, context.time_ms)) {
+    TICKREC_ASSERT(rows.has(bin_key(MarkId(id))));  // Rule 28.
+    purge(rows, MarkId(id), "", context.unix_ms);
+  }
+  const uint64_t kept = std::min(totals.ends(), context.is_full ? kEndsKeptWhenFull : kEndsKept);
+  for (const Bytes& key : rows.take_due(kEndsToForget, totals.ends() - kept)) rows.erase(key);
+}
+
+Bytes next_rank(const MarkId& id, size_t edits) {
+  return edits_prefix(id) + kMadeInLedger + big_endian(edits) + big_endian(kLastTurn);
+}
+
+void add_edit(Judging& judging, const MarkId& id, const Bytes& rank, const EditRow& edit) {
+  judging.rows.put(rank + edit.key(), edit);
+  MarkRow mark = row_of(judging.rows, id);
+  is_proof_key(edit.key()) ? mark.set_proof_version(judging.context.entry)
+                           : set_version(mark, judging.context);
+  judging.rows.put(mark_key(id), mark);
+}
+
+void apply(Judging& judging, const Enrol& enrol) {
+  if (!require_room(judging)) return;
+  TypedTable& rows = judging.rows;
+  for (const format::Tombstone& withdrawal : enrol.withdrawals()) withdraw(rows, withdrawal);
+  for (const MarkRow& saved : enrol.marks()) {
+    const MarkId id(saved.mark().id());
+    if (rows.has(purge_key(id))) continue;
+    MarkRow row = row_of(rows, id);
+    const int known_windows = row.windows_size();
+    for (const MarkRow::Window& window : saved.windows()) {
+      const Bytes& hold = window.hold().id();
+      if (find_window(row, hold) == row.windows().end() && !rows.has(withdrawal_key(id, hold)))
+        *row.add_windows() = window;
+    }
+    if (row.has_mark() && row.windows_size() == known_windows) continue;
+    if (!row.has_mark()) {
+      *row.mutable_mark() = saved.mark();
+      *row.mutable_session() = saved.session();
+    }
+    if (known_windows == 0 && row.windows_size() > 0) {
+      *row.mutable_enrolled() = judging.stamp();
+      saved.has_age_ms() ? row.set_age_ms(saved.age_ms()) : row.clear_age_ms();
+    }
+    rows.put(mark_key(id), row);
+  }
+}
+
+void apply(Judging& judging, const Edit& edit) {
+  const MarkId id(edit.mark());
+  if (!require_upgraded(judging) || !require_unreleased(judging, id) || !require_room(judging))
+    return;
+  const EditRows edits = judging.rows.under<EditRow>(edits_prefix(id));
+  if (edits.size() + edit.values_size() > kEditsOnMark)
+    return judging.refuse(Answer::TOO_MANY_EDITS, "a mark takes up to {} edits", kEditsOnMark);
+  std::optional<Bytes> place;
+  if (edit.blind()) place = place_before_overtaker(edits, edit, judging.change.seen());
+  if (!place && !require_unchanged(judging, edits, edit)) return;
+
+  const Bytes rank = place ? *place + big_endian(edits.size()) : next_rank(id, edits.size());
+  for (const Edit::Value& value : edit.values()) {
+    EditRow row;
+    row.set_key(value.key());
+    row.set_value(value.value());
+    *row.mutable_stamp() = judging.stamp();
+    row.set_blind(edit.blind());
+    add_edit(judging, id, rank, row);
+  }
+}
+
+void apply(Judging& judging, const Release& release) {
+  if (!require_upgraded(judging)) return;
+  TypedTable& rows = judging.rows;
+  const Context& context = judging.context;
+  const std::set<uint32_t> ruled_out(release.ruled_out().begin(), release.ruled_out().end());
+  for (int place = 0; place < release.marks_size(); ++place) {
+    const MarkId id(release.marks(place));
+    if (rows.has(purge_key(id)) || (rows.has(bin_key(id)) && !release.purge())) continue;
+    MarkRow row = row_of(rows, id);
+    const uint64_t version =
+        std::max(row.version(), release.heeds_proofs() ? row.proof_version() : 0);
+    if (ruled_out.contains(place) || version > judging.change.seen()) {
+      judging.answer.add_changed(place);
+    } else if (release.purge()) {
+      purge(rows, id, judging.change.by(), context.unix_ms);
+    } else {
+      BinRow bin;
+      *bin.mutable_released() = judging.stamp();
+      bin.set_purge_time_ms(context.time_ms + context.bin_time_ms);
+      rows.put(bin_key(id), bin);
+      rows.schedule(kMarksToPurge, bin.purge_time_ms(), id.view());
+      set_version(row, context);
+      rows.put(mark_key(id), row);
+    }
+  }
+}
+
+void apply(Judging& judging, const Restore& restore) {
+  TypedTable& rows = judging.rows;
+  for (int place = 0; place < restore.marks_size(); ++place) {
+    const MarkId id(restore.marks(place));
+    const std::optional<BinRow> bin = rows.get<BinRow>(bin_key(id));
+    if (rows.has(purge_key(id))) {
+      judging.answer.add_purged(place);
+    } else if (bin && bin->released().version() > judging.change.seen()) {
+      judging.answer.add_changed(place);
+    } else {
+      restore_mark(rows, judging.context, id);
+    }
+  }
+}
+
+void apply(Judging& judging, const PurgeEarly& early) {
+  for (const Bytes& id : early.marks()) {
+    const std::optional<BinRow> bin = judging.rows.get<BinRow>(bin_key(MarkId(id)));
+    const uint64_t version = bin ? bin->released().version() : 0;
+    if (version > judging.context.rebuilt_after && version <= judging.change.seen())
+      purge(judging.rows, MarkId(id), "", judging.context.unix_ms);
+  }
+}
+
+}  // namespace tickrec::ledger

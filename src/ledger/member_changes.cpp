@@ -1,0 +1,148 @@
+#include <set>
+
+#include "base/text.hpp"
+#include "ledger/judging.hpp"
+
+// Who belongs to the cluster, and whose credentials are ended.
+namespace tickrec::ledger {
+namespace {
+
+bool is_open(const TypedTable& rows) {
+  return rows.get<TotalsRow>(kTotalsKey).value_or(TotalsRow()).open();
+}
+
+// One address has one recorder, so whoever was there before has lost its disk or has left.
+void displace_others(TypedTable& rows, const protocol::RecorderInfo& newcomer) {
+  for (auto& [key, member] : rows.under<MemberRow>(kMemberRows)) {
+    const protocol::RecorderInfo& other = member.recorder();
+    if (other.address() != newcomer.address() || other.id() == newcomer.id() || member.absent())
+      continue;
+    member.set_absent(true);
+    rows.put(key, member);
+  }
+}
+
+// Each old folder names a few others, so together they name all.
+void await_others(TypedTable& rows, const Join& join) {
+  std::set<std::string> taken;
+  for (const auto& [key, member] : rows.under<MemberRow>(kMemberRows)) {
+    if (member.joined()) taken.insert(member.recorder().address());
+  }
+  for (const protocol::RecorderInfo& other : join.others()) {
+    const Bytes key = member_key(RecorderId(other.id()));
+    MemberRow member = rows.get<MemberRow>(key).value_or(MemberRow());
+    if (!member.recorder().address().empty() || other.address().empty()) continue;
+    *member.mutable_recorder() = other;
+    member.set_awaited(true);
+    member.set_absent(member.absent() || taken.contains(other.address()));
+    rows.put(key, member);
+  }
+}
+
+size_t machines_without(const TypedTable& rows, const RecorderId& id) {
+  std::set<std::string> machines;
+  for (const auto& [key, member] : rows.under<MemberRow>(kMemberRows)) {
+    if (is_at_work(member) && member_in(key) != id) machines.insert(member.recorder().machine());
+  }
+  return machines.size();
+}
+
+}  // namespace
+
+void apply(Judging& judging, const Join& join) {
+  TypedTable& rows = judging.rows;
+  const RecorderId id(join.recorder().id());
+  MemberRow member = rows.get<MemberRow>(member_key(id)).value_or(MemberRow());
+  if (member.joined() && member.recorder().address() != join.recorder().address()) {
+    return judging.refuse(Answer::AT_ANOTHER_ADDRESS, "recorder {} belongs at {}", id,
+                          printable(member.recorder().address()));
+  }
+  const bool upgrading = join.has_old_records() && !is_open(rows);
+  *member.mutable_recorder() = join.recorder();
+  member.set_joined(true);
+  member.set_absent(false);
+  member.set_awaited(upgrading);
+  rows.put(member_key(id), member);
+  displace_others(rows, join.recorder());
+  if (upgrading) await_others(rows, join);
+}
+
+void apply(Judging& judging, const Move& move) {
+  const RecorderId id(move.recorder());
+  std::optional<MemberRow> member = judging.rows.get<MemberRow>(member_key(id));
+  if (!member) return judging.refuse(Answer::NO_SUCH_MEMBER, "there is no recorder {}", id);
+  member->mutable_recorder()->set_address(move.address());
+  member->set_absent(false);
+  judging.rows.put(member_key(id), *member);
+  displace_others(judging.rows, member->recorder());
+}
+
+void apply(Judging& judging, const SetDrain& drain) {
+  const RecorderId id(drain.recorder());
+  MemberRow member = judging.rows.get<MemberRow>(member_key(id)).value_or(MemberRow());
+  if (!member.has_recorder() && drain.info().id() != id.view())
+    return judging.refuse(Answer::NO_SUCH_MEMBER, "there is no recorder {}", id);
+  if (!member.has_recorder()) *member.mutable_recorder() = drain.info();
+
+  const bool finishes = drain.state() == MemberRow::DRAINED;
+  const bool is_late = member.version() > judging.change.seen();
+  if (is_late && member.state() == drain.state() && !finishes) return;
+  if (is_late || (finishes && member.state() == MemberRow::ACTIVE)) {
+    return judging.refuse(Answer::CHANGED,
+                          "meanwhile, someone has begun or undone a drain of recorder {}", id);
+  }
+  if (drain.state() == MemberRow::DRAINING && member.state() == MemberRow::ACTIVE) {
+    const size_t left = machines_without(judging.rows, id);
+    if (left < judging.context.copies) {
+      return judging.refuse(
+          Answer::TOO_FEW_MACHINES,
+          "marks need {} machines, and only {} would be left; add a recorder first",
+          judging.context.copies, left);
+    }
+  }
+  member.set_state(drain.state());
+  // The end of a drain is nobody's decision, so it does not make an undo late.
+  if (!finishes) {
+    member.set_version(judging.context.entry);
+    member.set_version_time_ms(judging.context.time_ms);
+  }
+  judging.rows.put(member_key(id), member);
+}
+
+void apply(Judging& judging, const Forget& forget) {
+  for (const Bytes& id : forget.recorders()) {
+    const Bytes key = member_key(RecorderId(id));
+    std::optional<MemberRow> member = judging.rows.get<MemberRow>(key);
+    if (!member) continue;
+    member->set_absent(true);
+    judging.rows.put(key, *member);
+  }
+}
+
+void apply(Judging& judging, const Revoke& revoke) {
+  RevocationRow row;
+  *row.mutable_stamp() = judging.stamp();
+  const auto add = [&](const Bytes& key) {
+    if (!judging.rows.has(key)) judging.rows.put(key, row);
+  };
+  for (const std::string& token_id : revoke.token_ids()) add(token_key(token_id));
+  for (const Bytes& digest : revoke.certificates()) add(certificate_key(digest));
+}
+
+bool require_upgraded(Judging& judging) {
+  TotalsRow totals = judging.rows.get<TotalsRow>(kTotalsKey).value_or(TotalsRow());
+  if (totals.open()) return true;
+  for (const auto& [key, member] : judging.rows.under<MemberRow>(kMemberRows)) {
+    if (!holds_up_changes(member)) continue;
+    judging.refuse(Answer::UPGRADING,
+                   "nothing was changed: the recorder at {} has yet to be upgraded; if it is gone "
+                   "for good, run 'tickrec drain {} --lost'",
+                   printable(member.recorder().address()), member_in(key));
+    return false;
+  }
+  totals.set_open(true);
+  judging.rows.put(kTotalsKey, totals);
+  return true;
+}
+
+}  // namespace tickrec::ledger

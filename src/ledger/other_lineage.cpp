@@ -1,0 +1,81 @@
+#include <algorithm>
+
+#include "ledger/judging.hpp"
+
+// Takes over what a superseded ledger knew: one that was founded apart, or from before a rebuild.
+// Its versions and times mean nothing here. Nothing is released or purged on its word.
+namespace tickrec::ledger {
+namespace {
+
+void take_member(Judging& judging, const Bytes& key, MemberRow member) {
+  const auto has_its_address = [&](const auto& other) {
+    return other.second.recorder().address() == member.recorder().address();
+  };
+  if (member.recorder().id() != key.substr(kMemberRows.size())) return;
+  member.clear_version();
+  member.clear_version_time_ms();
+  member.clear_awaited();
+  if (std::ranges::any_of(judging.rows.under<MemberRow>(kMemberRows), has_its_address))
+    member.set_absent(true);
+  judging.rows.put(key, member);
+}
+
+void take_mark(Judging& judging, MarkRow mark) {
+  const auto is_whole = [](const MarkRow::Window& window) {
+    return window.hold().id().size() == HoldId::kSize;
+  };
+  if (mark.mark().id().size() != MarkId::kSize || !std::ranges::all_of(mark.windows(), is_whole))
+    return;
+  Enrol enrol;
+  mark.clear_age_ms();
+  *enrol.add_marks() = std::move(mark);
+  apply(judging, enrol);
+}
+
+// Only calendars can order it among this ledger's edits.
+void take_edit(Judging& judging, const MarkId& id, EditRow edit) {
+  const auto edits = judging.rows.under<EditRow>(edits_prefix(id));
+  const auto is_no_older = [&](const auto& other) {
+    return other.second.key() == edit.key() &&
+           other.second.stamp().unix_ms() >= edit.stamp().unix_ms();
+  };
+  if (judging.rows.has(purge_key(id)) || std::ranges::any_of(edits, is_no_older)) return;
+  edit.mutable_stamp()->set_version(judging.context.entry);
+  edit.mutable_stamp()->set_time_ms(judging.context.time_ms);
+  add_edit(judging, id, next_rank(id, edits.size()), edit);
+}
+
+template <typename Row>
+std::optional<Row> row_under(BytesView prefix, size_t id_bytes, const protocol::LedgerRow& row) {
+  Row parsed;
+  const bool fits = row.key().starts_with(prefix) && row.key().size() >= prefix.size() + id_bytes &&
+                    row.has_value() && parsed.ParseFromString(row.value());
+  return fits ? std::optional(std::move(parsed)) : std::nullopt;
+}
+
+}  // namespace
+
+void apply(Judging& judging, const Absorb& absorb) {
+  constexpr size_t kWithdrawalIdBytes = MarkId::kSize + HoldId::kSize;
+  for (const protocol::LedgerRow& row : absorb.rows()) {
+    const Bytes& key = row.key();
+    if (auto mark = row_under<MarkRow>(kMarkRows, MarkId::kSize, row)) {
+      take_mark(judging, std::move(*mark));
+    } else if (auto edit = row_under<EditRow>(kEditRows, MarkId::kSize, row)) {
+      take_edit(judging, mark_in(key), std::move(*edit));
+    } else if (judging.rows.has(key)) {
+      continue;
+    } else if (auto member = row_under<MemberRow>(kMemberRows, RecorderId::kSize, row)) {
+      take_member(judging, key.substr(0, kMemberRows.size() + RecorderId::kSize), *member);
+    } else if (auto ended = row_under<PurgeRow>(kWithdrawalRows, kWithdrawalIdBytes, row)) {
+      end_holds(judging.rows,
+                tombstone_in(key.substr(0, kWithdrawalRows.size() + kWithdrawalIdBytes), *ended));
+    } else if (key.starts_with(kTokenRows) || key.starts_with(kCertificateRows)) {
+      RevocationRow revocation;
+      *revocation.mutable_stamp() = judging.stamp();
+      judging.rows.put(key, revocation);
+    }
+  }
+}
+
+}  // namespace tickrec::ledger
