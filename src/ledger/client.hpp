@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <vector>
 
 #include "ledger/agreement.pb.h"
@@ -41,6 +42,8 @@ class Client {
   const os::Address& leader() const { return leader_; }
   // Where the keeper of a seat was last known to be.
   os::Address address_of(const protocol::RecorderInfo& seat) const;
+  // The address of each keeper in turn. Empty if none is known.
+  os::Address any_keeper(uint64_t turn) const;
   // Notified when the keepers or their addresses change.
   os::Signal& moved() { return moved_; }
 
@@ -53,12 +56,14 @@ class Client {
 
  private:
   os::Task<Submit::Reply> submit(Submit request, os::Duration timeout);
+  os::Address next_to_ask(const std::set<os::Address>& asking, uint64_t& turn) const;
 
   os::Host& host_;
   Seeds seeds_;
   Keepers keepers_;
   os::Address leader_;
   std::map<Bytes, os::Address> new_addresses_;  // Of seats' recorders.
+  os::Time next_search_ = os::Time::min();
   os::Signal moved_;
 };
 

@@ -40,7 +40,9 @@ class Follower {
  private:
   os::Task<> keep_pulling();
   void take(const Pull::Reply& reply);
+  bool has(uint64_t entry) const;
   os::Task<> keep_confirming();
+  os::Task<> ask_leader();
 
   os::Host& host_;
   Client& client_;
@@ -50,7 +52,7 @@ class Follower {
   os::Time confirmed_at_ = os::Time::min();
   uint64_t questions_ = 0;  // That have been put to the leader.
   uint64_t answered_ = 0;   // The last of them that was confirmed.
-  bool is_wanted_ = false;  // The next one.
+  uint64_t awaited_ = 0;    // The last that anyone has waited for.
   std::string why_unconfirmed_;
   os::Address source_;
   os::Signal wanted_;

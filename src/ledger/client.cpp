@@ -1,0 +1,139 @@
+#include "ledger/client.hpp"
+
+#include <algorithm>
+
+#include "ledger/keepers.hpp"
+#include "ledger/timing.hpp"
+#include "protocol/rpc.hpp"
+
+namespace tickrec::ledger {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Then another keeper is asked too, which knows if there is a new leader.
+constexpr os::Duration kPatience = 150ms;
+constexpr os::Duration kFirstPause = 10ms;
+constexpr size_t kSeedsAtOnce = 3;
+constexpr const char* kNoLedger =
+    "no recorder that answers knows of a ledger; one starts as soon as enough recorders are up, and "
+    "upgraded";
+
+}  // namespace
+
+os::Task<Client::Changed> Client::change(Bytes change, os::Duration timeout,
+                                         std::vector<Bytes> given_up) {
+  Submit request;
+  request.set_change(std::move(change));
+  request.mutable_given_up()->Assign(given_up.begin(), given_up.end());
+  const Submit::Reply reply = co_await submit(std::move(request), timeout);
+  co_return Changed{reply.answer(), reply.read().clock().entry()};
+}
+
+os::Task<protocol::ReadLedger::Reply> Client::read(protocol::ReadLedger request,
+                                                   os::Duration timeout) {
+  Submit wrapped;
+  *wrapped.mutable_read() = std::move(request);
+  Submit::Reply reply = co_await submit(std::move(wrapped), timeout);
+  co_return std::move(*reply.mutable_read());
+}
+
+os::Task<Submit::Reply> Client::submit(Submit request, os::Duration timeout) {
+  const os::Time deadline = host_.loop.now() + timeout;
+  protocol::Backoff backoff(kFirstPause, kPatience);
+  std::set<os::Address> asking;
+  os::Group<os::Address, Submit::Reply> calls(host_.loop);
+  os::Scope searches(host_.loop);
+  std::string why_not;
+  std::string last_failure;
+  for (uint64_t turn = host_.random(); host_.loop.now() < deadline;) {
+    const os::Address next = next_to_ask(asking, turn);
+    if (!next.empty()) {
+      asking.insert(next);
+      calls.add(next, protocol::call(host_, next, request,
+                                     std::min<os::Duration>(deadline - host_.loop.now(), 1s)));
+    }
+    const os::Time patience_ends = std::min(deadline, host_.loop.now() + kPatience);
+    auto finished = co_await calls.next(patience_ends);
+    if (finished) asking.erase(finished->key);
+    if (finished && finished->key == leader_) leader_.clear();
+    if (finished && finished->outcome) {
+      Submit::Reply& reply = *finished->outcome;
+      learn(reply.known());
+      if (reply.has_read()) co_return std::move(reply);
+      if (!reply.why_not().empty()) why_not = reply.why_not();
+    } else if (finished) {
+      if (finished->outcome.error().cause() == Cause::kRefused)
+        throw Error(finished->outcome.error());
+      last_failure = finished->outcome.error().what();
+    }
+    if (leader_.empty() && searches.size() == 0) searches.spawn(search());
+    co_await moved_.wait_until(
+        std::min(patience_ends, host_.loop.now() + backoff.next(host_.random)));
+  }
+  if (keepers_.seats().empty()) fail(Cause::kUnavailable, "{}", kNoLedger);
+  if (!why_not.empty()) fail(Cause::kUnavailable, "{}", why_not);
+  fail(Cause::kUnavailable, "the ledger's keepers did not answer in time{}{}; see 'tickrec status'",
+       last_failure.empty() ? "" : ": ", last_failure);
+}
+
+os::Address Client::next_to_ask(const std::set<os::Address>& asking, uint64_t& turn) const {
+  if (!leader_.empty() && !asking.contains(leader_)) return leader_;
+  for (int tried = 0; tried < keepers_.seats_size(); ++tried) {
+    os::Address address = any_keeper(turn++);
+    if (!asking.contains(address)) return address;
+  }
+  return {};
+}
+
+os::Address Client::any_keeper(uint64_t turn) const {
+  if (keepers_.seats().empty()) return {};
+  return address_of(keepers_.seats(static_cast<int>(turn % keepers_.seats_size())));
+}
+
+os::Address Client::address_of(const protocol::RecorderInfo& seat) const {
+  const auto moved = new_addresses_.find(seat.id());
+  return moved == new_addresses_.end() ? seat.address() : moved->second;
+}
+
+void Client::learn(const Whereabouts& known) {
+  learn(known.keepers());
+  learn(known.recorder());
+  if (!known.leader().empty() && !is_newer(keepers_, known.keepers())) leader_ = known.leader();
+}
+
+void Client::learn(const Keepers& keepers) {
+  if (keepers.seats().empty() || !is_newer(keepers, keepers_)) return;
+  if (keepers.lineage() != keepers_.lineage()) leader_.clear();
+  keepers_ = keepers;
+  std::erase_if(new_addresses_, [this](const auto& moved) {
+    const auto seat = std::ranges::find(keepers_.seats(), moved.first, &protocol::RecorderInfo::id);
+    return seat == keepers_.seats().end() || seat->address() == moved.second;
+  });
+  moved_.notify();
+}
+
+void Client::learn(const protocol::RecorderInfo& recorder) {
+  const auto seat = std::ranges::find(keepers_.seats(), recorder.id(), &protocol::RecorderInfo::id);
+  if (seat == keepers_.seats().end() || address_of(*seat) == recorder.address()) return;
+  new_addresses_[recorder.id()] = recorder.address();
+  moved_.notify();
+}
+
+os::Task<> Client::search() {
+  if (host_.loop.now() < next_search_) co_return;
+  next_search_ = host_.loop.now() + kPatience;
+  std::vector<os::Address> seeds = seeds_();
+  std::ranges::shuffle(seeds, host_.random);
+  seeds.resize(std::min(seeds.size(), kSeedsAtOnce));
+  FindLedger question;
+  if (keepers_.has_lineage()) *question.mutable_known()->mutable_keepers() = keepers_;
+  os::Group<os::Address, FindLedger::Reply> calls(host_.loop);
+  for (const os::Address& seed : seeds)
+    calls.add(seed, protocol::call(host_, seed, question, kAnswerTime));
+  while (auto finished = co_await calls.next()) {
+    if (finished->outcome) learn(finished->outcome->known());
+  }
+}
+
+}  // namespace tickrec::ledger

@@ -1,0 +1,136 @@
+#include "ledger/follower.hpp"
+
+#include "ledger/keepers.hpp"
+#include "ledger/timing.hpp"
+#include "protocol/rpc.hpp"
+
+namespace tickrec::ledger {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::chrono::milliseconds kPeriod = 1s;
+constexpr os::Duration kFirstPause = 20ms;
+// Each search also tells a few recorders of the ledger, in case they have founded another.
+constexpr uint64_t kQuestionsToASearch = 8;
+
+std::optional<BytesView> value_of(const protocol::LedgerRow& row) {
+  return row.has_value() ? std::optional<BytesView>(row.value()) : std::nullopt;
+}
+
+}  // namespace
+
+Follower::Follower(os::Host& host, Client& client, std::vector<Bytes> prefixes, Owner owner)
+    : host_(host),
+      client_(client),
+      owner_(std::move(owner)),
+      wanted_(host.loop),
+      advanced_(host.loop),
+      pulling_(host.loop),
+      tasks_(host.loop) {
+  position_.mutable_prefixes()->Assign(prefixes.begin(), prefixes.end());
+  position_.set_wait_ms(kPeriod.count());
+  pulling_.spawn(keep_pulling());
+  tasks_.spawn(keep_confirming());
+}
+
+os::Task<> Follower::confirm(os::Duration timeout) {
+  const os::Time deadline = host_.loop.now() + timeout;
+  for (const uint64_t question = questions_ + 1; answered_ < question;) {
+    if (host_.loop.now() >= deadline) {
+      if (!why_unconfirmed_.empty()) fail(Cause::kUnavailable, "{}", why_unconfirmed_);
+      fail(Cause::kUnavailable, "the ledger's keepers did not answer in time; see 'tickrec status'");
+    }
+    awaited_ = std::max(awaited_, question);
+    wanted_.notify();
+    co_await advanced_.wait_until(deadline);
+  }
+}
+
+os::Task<> Follower::reach(uint64_t entry, os::Duration timeout) {
+  const os::Time deadline = host_.loop.now() + timeout;
+  while (!has(entry)) {
+    if (host_.loop.now() >= deadline)
+      fail(Cause::kUnavailable, "this server has yet to catch up with the ledger; try again");
+    // The keeper that it is waiting for may be the one that was replaced.
+    if (!client_.leader().empty() && source_ != client_.leader()) {
+      source_ = client_.leader();
+      pulling_.cancel();
+      pulling_.spawn(keep_pulling());
+    }
+    co_await advanced_.wait_until(deadline);
+  }
+}
+
+bool Follower::has(uint64_t entry) const {
+  return is_loaded() && position_.lineage() == client_.keepers().lineage() &&
+         position_.entry() >= entry;
+}
+
+os::Task<> Follower::keep_pulling() {
+  protocol::Backoff backoff(kFirstPause, kHeartbeat);
+  bool failed = false;
+  for (uint64_t turn = host_.random();; turn += failed ? 1 : 0) {
+    if (failed) co_await client_.moved().wait_for(backoff.next(host_.random));
+    source_ = failed || client_.leader().empty() ? client_.any_keeper(turn) : client_.leader();
+    failed = true;
+    if (source_.empty()) continue;
+    auto reply = co_await os::attempt(
+        protocol::call(host_, source_, position_, is_loaded() ? kPeriod + kAnswerTime : kSyncTime,
+                       os::Lane::kBulk));
+    if (reply) client_.learn(reply->known());
+    if (!reply || !reply->usable()) continue;
+    failed = false;
+    backoff.reset();
+    take(*reply);
+  }
+}
+
+void Follower::take(const Pull::Reply& reply) {
+  const bool was_loaded = is_loaded() && !reply.has_start_over();
+  const auto move_to = [this](const Head& head) {
+    *position_.mutable_lineage() = head.keepers().lineage();
+    position_.set_entry(head.clock().entry());
+    position_.set_hash(head.hash());
+  };
+  clock_ = reply.clock();
+  if (reply.has_start_over()) {
+    move_to(reply.start_over());
+    position_.set_next_key("");
+    owner_.on_restart();
+  }
+  for (const Entry& entry : reply.entries()) {
+    move_to(entry.head());
+    for (const protocol::LedgerRow& row : entry.rows()) owner_.on_row(row.key(), value_of(row));
+  }
+  for (const protocol::LedgerRow& row : reply.rows()) owner_.on_row(row.key(), value_of(row));
+  position_.clear_next_key();
+  if (reply.has_next_key()) position_.set_next_key(reply.next_key());
+  if (!was_loaded && is_loaded()) owner_.on_loaded();
+  advanced_.notify();
+}
+
+os::Task<> Follower::keep_confirming() {
+  os::Scope searches(host_.loop);
+  for (;;) {
+    const os::Time asked = host_.loop.now();
+    const uint64_t question = ++questions_;
+    const os::Outcome<> confirmed = co_await os::attempt(ask_leader());
+    why_unconfirmed_ = confirmed ? "" : confirmed.error().what();
+    if (!confirmed) continue;
+    confirmed_at_ = asked;
+    answered_ = question;
+    advanced_.notify();
+    if (question % kQuestionsToASearch == 0 && searches.size() == 0)
+      searches.spawn(client_.search());
+    while (awaited_ <= question && host_.loop.now() < asked + kPeriod)
+      co_await wanted_.wait_until(asked + kPeriod);
+  }
+}
+
+os::Task<> Follower::ask_leader() {
+  const protocol::ReadLedger::Reply newest = co_await client_.read(protocol::ReadLedger(), kPeriod);
+  co_await reach(newest.clock().entry(), kPeriod);
+}
+
+}  // namespace tickrec::ledger

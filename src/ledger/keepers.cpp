@@ -1,0 +1,121 @@
+#include "ledger/keepers.hpp"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+
+namespace tickrec::ledger {
+namespace {
+
+using protocol::RecorderInfo;
+
+// A fourth, sixth or eighth keeper would be one more that can fail, and let no more be down.
+size_t useful_count(size_t machines) {
+  return machines < 3 ? machines : std::min(kMostKeepers, machines - 1 + machines % 2);
+}
+
+size_t machines_of(std::span<const Candidate> candidates, Candidate::Standing worst) {
+  std::set<std::string_view> machines;
+  for (const Candidate& candidate : candidates) {
+    if (candidate.standing <= worst) machines.insert(candidate.recorder.machine());
+  }
+  return machines.size();
+}
+
+}  // namespace
+
+std::strong_ordering operator<=>(const Lineage& one, const Lineage& other) {
+  const auto rank = [](const Lineage& lineage) {
+    return std::tuple(lineage.origin() != 0, lineage.rebuilds(), ~lineage.founded_unix_ms(),
+                      lineage.origin(), lineage.rebuild());
+  };
+  return rank(one) <=> rank(other);
+}
+
+std::strong_ordering operator<=>(const Ballot& one, const Ballot& other) {
+  return std::pair(one.round(), one.draw()) <=> std::pair(other.round(), other.draw());
+}
+
+bool is_newer(const Keepers& one, const Keepers& other) {
+  if (one.lineage() != other.lineage()) return one.lineage() > other.lineage();
+  return one.since() > other.since();
+}
+
+int seat_of(const Keepers& keepers, const RecorderInfo& recorder) {
+  const auto& seats = keepers.seats();
+  auto seat = std::ranges::find(seats, recorder.id(), &RecorderInfo::id);
+  if (seat == seats.end())
+    seat = std::ranges::find(seats, recorder.address(), &RecorderInfo::address);
+  return seat == seats.end() ? -1 : static_cast<int>(seat - seats.begin());
+}
+
+void Tally::add(const RecorderInfo& voter) {
+  const int seat = seat_of(keepers_, voter);
+  if (seat < 0) return;
+  const bool is_its_own = keepers_.seats(seat).id() == voter.id();
+  seats_[seat] = std::max(seats_[seat], is_its_own ? Seat::kAgreed : Seat::kStandIn);
+}
+
+void Tally::give_up(const std::string& recorder_id) {
+  for (int seat = 0; seat < keepers_.seats_size(); ++seat) {
+    if (keepers_.seats(seat).id() == recorder_id)
+      seats_[seat] = std::max(seats_[seat], Seat::kGivenUp);
+  }
+}
+
+// Most must really answer, or two sides of a split could each give the other up.
+bool Tally::is_quorum() const {
+  const auto count = [this](Seat kind) -> size_t { return std::ranges::count(seats_, kind); };
+  const size_t empty_disks = count(Seat::kStandIn) + count(Seat::kGivenUp);
+  return 2 * (count(Seat::kAgreed) + count(Seat::kStandIn)) > seats_.size() &&
+         count(Seat::kAgreed) + std::min(empty_disks, kMostBadDisks) >= quorum_of(seats_.size());
+}
+
+std::string Tally::why_no_quorum() const {
+  std::vector<std::string> missing;
+  for (int seat = 0; seat < keepers_.seats_size(); ++seat) {
+    if (seats_[seat] != Seat::kAgreed) missing.push_back(printable(keepers_.seats(seat).address()));
+  }
+  return fmt::format(
+      "the ledger needs {} of its {} keepers, and does not hear {}; start {}, or see 'tickrec "
+      "rebuild --help'",
+      quorum_of(seats_.size()), seats_.size(), fmt::join(missing, ", "),
+      missing.size() == 1 ? "that recorder" : "those recorders");
+}
+
+std::vector<RecorderInfo> choose_keepers(std::span<const Candidate> candidates) {
+  using Standing = Candidate::Standing;
+  // Five with one silent can lose no more than three can, and are better off when it is back.
+  constexpr size_t kKeptDespiteSilence = 5;
+  const size_t wanted = std::max(
+      useful_count(machines_of(candidates, Standing::kNew)),
+      std::min(kKeptDespiteSilence,
+               useful_count(machines_of(candidates, Standing::kSeatedButSilent))));
+
+  std::vector<RecorderInfo> chosen;
+  std::set<std::string_view> machines;
+  std::map<std::string_view, size_t> in_zone;
+  const auto rank = [&](const Candidate& candidate) {
+    return std::tuple(candidate.standing == Standing::kSeatedButSilent,
+                      in_zone[candidate.recorder.zone()], candidate.standing,
+                      std::string_view(candidate.recorder.id()));
+  };
+  while (chosen.size() < wanted) {
+    const Candidate* best = nullptr;
+    for (const Candidate& candidate : candidates) {
+      if (machines.contains(candidate.recorder.machine())) continue;
+      if (best == nullptr || rank(candidate) < rank(*best)) best = &candidate;
+    }
+    TICKREC_ASSERT(best != nullptr);
+    chosen.push_back(best->recorder);
+    machines.insert(best->recorder.machine());
+    ++in_zone[best->recorder.zone()];
+  }
+  std::ranges::sort(chosen, {}, &RecorderInfo::id);
+  return chosen;
+}
+
+}  // namespace tickrec::ledger
