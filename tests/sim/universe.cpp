@@ -8,7 +8,10 @@ using namespace std::chrono_literals;
 // Simulated tokens are "ROLE/NAME", since checking real signatures would take most of the time.
 protocol::Caller trust(const std::string& token) {
   const size_t slash = token.find('/');
-  return {token, token.substr(slash + 1), protocol::parse_role(token.substr(0, slash)), INT64_MAX};
+  const size_t hash = token.find('#');
+  return {hash == token.npos ? token : token.substr(hash + 1),
+          token.substr(0, hash).substr(slash + 1), protocol::parse_role(token.substr(0, slash)),
+          INT64_MAX};
 }
 
 os::Time latest_time;

@@ -40,6 +40,7 @@ class Universe {
 class Process : os::Loop {
  public:
   // It calls others with a token of this role and name. The name is the machine's if empty.
+  // "NAME#ID" gives the token an id, such as an operator could type.
   Process(Universe& universe, const std::string& machine,
           protocol::Role role = protocol::Role::kServer, const std::string& name = "");
   ~Process() override { end(); }

@@ -166,7 +166,9 @@ void Wires::carry(const std::string& from, const std::string& to, std::function<
   const bool blocked =
       isolated_.contains(from) || isolated_.contains(to) || cuts_.contains({from, to});
   if ((from != to && blocked) || random.chance(loss)) return;
-  const os::Duration delay = random.up_to(random.chance(lateness) ? longest_delay : usual_delay);
+  os::Duration delay = random.up_to(random.chance(lateness) ? longest_delay : usual_delay);
+  if (const auto stall = stalled_until.find(from); stall != stalled_until.end() && from != to)
+    delay += std::max(stall->second - now(), os::Duration());
   const uint64_t number = carried_++;
   in_flight_[number] = scheduler_.after(delay, [this, number, arrive = std::move(arrive)] {
     in_flight_.erase(number);

@@ -59,6 +59,9 @@ class Wires {
   os::Duration usual_delay = std::chrono::milliseconds(1);
   os::Duration longest_delay = std::chrono::seconds(5);
 
+  // What these machines send arrives only at that time, as over a link that breaks and mends.
+  std::map<std::string, os::Time> stalled_until;
+
   // Sees each reply as its server sends it, for checkers and counters.
   std::function<void(const Request&, const Bytes& reply)> on_reply;
   // May alter each reply after that, as a faulty server would.

@@ -7,7 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using protocol::MarkSummary;
-using Release = Promise::Release;
 
 bool has_mark(const Remains& disk, const MarkId& mark) {
   return std::ranges::any_of(disk.holds, [&](const auto& hold) { return hold.second == mark; });
@@ -62,7 +61,7 @@ void Audit::check_marks() {
   check_usage();
   for (const auto& [mark, promise] : std::map(referee_.promises)) {
     check_without_gateways(mark, promise);
-    if (promise.release != Release::kNever) continue;
+    if (referee_.is_released(mark)) continue;
     for (const StepRange steps : promise.windows) {
       const auto outcome = engineer_.rerun_now(mark, steps);
       referee_.require(bool(outcome), "acknowledged mark {} cannot be re-run: {}", mark,
@@ -72,10 +71,10 @@ void Audit::check_marks() {
 }
 
 void Audit::check_without_gateways(const MarkId& mark, const Promise& promise) {
-  if (promise.release == Release::kAsked) return;
+  if (referee_.is_released(mark) && !promise.release_acknowledged) return;
   const auto outcome = engineer_.rerun_without_gateways_now(mark);
   const std::string told = outcome ? "it re-runs" : outcome.error().what();
-  const bool is_true = promise.release == Release::kNever
+  const bool is_true = !promise.release_acknowledged
                            ? bool(outcome)
                            : told.find("was released") != std::string::npos;
   referee_.require(is_true, "rule 17: the recorders say of mark {}: {}", mark, told);
@@ -124,7 +123,7 @@ void Audit::check_copies() {
 void Audit::check_releases() {
   for (const auto& [id, promise] : referee_.promises) {
     const MarkId& mark = id;
-    if (promise.release != Release::kAcknowledged) continue;
+    if (!promise.release_acknowledged) continue;
     const auto tombstones =
         recorders_where([&](const Remains& disk) { return disk.released.contains(mark); });
     referee_.require(referee_.spread_enough(tombstones, 0),
@@ -159,15 +158,16 @@ void Audit::check_listed(const os::Address& gateway, const MarkSummary& summary)
   const MarkId mark(summary.mark().id());
   const auto promise = referee_.promises.find(mark);
   if (promise == referee_.promises.end()) return;
-  referee_.require(promise->second.release != Release::kAcknowledged,
-                   "rule 12: {} lists released mark {}", gateway, mark);
-  if (promise->second.release != Release::kNever) return;
+  referee_.require(!promise->second.release_acknowledged, "rule 12: {} lists released mark {}",
+                   gateway, mark);
+  if (referee_.is_released(mark)) return;
   std::set<os::Address> holders;
   for (const auto& holder : summary.holders()) {
     holders.insert(holder.address());
-    referee_.require(has_mark(disks_.at(holder.address()), mark),
-                     "rule 10: {} counts a copy of mark {} on {}, which has none", gateway, mark,
-                     holder.address());
+    referee_.require(
+        disks_.contains(holder.address()) && has_mark(disks_.at(holder.address()), mark),
+        "rule 10: {} counts a copy of mark {} on {}, which has none", gateway, mark,
+        holder.address());
   }
   referee_.require(!repair_had_room() || referee_.spread_enough(holders, kCopies),
                    "{} says that mark {} is only on {}", gateway, mark, fmt::join(holders, ", "));

@@ -60,9 +60,7 @@ os::Outcome<> Engineer::restore_now(const FakeRoom& room, StepRange steps) {
   return process_.run(os::attempt(restore(room, steps)));
 }
 
-os::Address Engineer::any_gateway() {
-  return studio_.gateway_addresses[host_.random.below(studio_.gateway_addresses.size())];
-}
+os::Address Engineer::any_gateway() { return studio_.any_gateway(host_.random); }
 
 os::Task<> Engineer::rerun(MarkId mark, StepRange steps) {
   protocol::LocateMark request;
@@ -85,7 +83,7 @@ os::Task<> Engineer::rerun_without_gateways(MarkId mark) {
   protocol::LocateMark request;
   request.set_mark(mark.hex());
   const auto located = co_await directory.locate(request);
-  if (promise.release == Promise::Release::kAcknowledged) check_opened_after_release(mark, located);
+  if (promise.release_acknowledged) check_opened_after_release(mark, located);
   co_await replay_holds(mark, located, promise.windows.back());
   referee_.reach("re-run without a gateway");
 }
@@ -161,11 +159,18 @@ os::Task<> Engineer::list() {
 os::Task<> Engineer::release(MarkId mark) {
   if (referee_.is_released(mark)) co_return;
   log::info("RELEASE", "mark", mark);
-  referee_.promises.at(mark).release = Promise::Release::kAsked;
+  ++referee_.promises.at(mark).releases_asked;
+  Operation release{"release", studio_.universe.now()};
+  release.apply = [](Registers& state) {
+    state["state"] = "released";
+    return true;
+  };
   protocol::ReleaseMarks request;
   request.add_marks(mark.hex());
   const auto outcome =
       co_await os::attempt(protocol::call(host_, any_gateway(), request, kTimeout));
+  release.answered = bool(outcome);
+  referee_.record(mark, std::move(release));
   referee_.require(outcome || outcome.error().cause() == Cause::kUnavailable,
                    "rule 15: the release of acknowledged mark {} was told: {}", mark,
                    outcome ? "" : outcome.error().what());

@@ -23,6 +23,9 @@ int main(int argc, char** argv) {
   app.add_flag_callback(
       "--old", [&] { scenario = simulation::run_old_tombstones; },
       "Tombstones leave memory after seconds");
+  app.add_flag_callback(
+      "--changes", [&] { scenario = simulation::run_changes; },
+      "Edits, releases, drains and revocations");
   app.add_flag("--trace", trace, "Print every service's log, and each fault");
   CLI11_PARSE(app, argc, argv);
   log::set_level(trace ? log::Level::kDebug : log::Level::kOff);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/log.hpp"
+
 namespace tickrec::simulation {
 namespace {
 
@@ -88,7 +90,15 @@ void Referee::on_refusal(const FakeRoom& room, const shared_memory::Press& press
 const SeenHold* Referee::on_acknowledged(const FakeRoom& room, const format::Hold& claim) {
   const MarkId mark(claim.mark().id());
   const StepRange steps = format::to_range(claim.steps());
-  std::vector<StepRange>& windows = promises.try_emplace(mark, &room).first->second.windows;
+  const os::Time now = studio_.universe.now();
+  Promise& promise =
+      promises.try_emplace(mark, Promise{.room = &room, .first_held = now, .acknowledged = now})
+          .first->second;
+  for (const auto& [id, seen] : holds) {
+    if (seen.hold.mark().id() == mark.view())
+      promise.first_held = std::min(promise.first_held, seen.first_asked);
+  }
+  std::vector<StepRange>& windows = promise.windows;
   require(room.flawless(steps), "rule 9: mark {} promises flawed {}", mark, steps);
   require(claim.shortened().empty() == (steps == format::to_range(claim.asked())),
           "rule 9: mark {} got {} of {}, and was told \"{}\"", mark, steps,
@@ -136,6 +146,7 @@ bool Referee::spread_enough(const std::set<os::Address>& recorders, unsigned zon
   std::set<std::string> on_machines;
   std::set<std::string> in_zones;
   for (const os::Address& recorder : recorders) {
+    if (studio_.clone_options.contains(recorder)) continue;  // Rule 30.
     on_machines.insert(studio_.recorder_at(recorder).machine);
     in_zones.insert(studio_.recorder_at(recorder).zone);
   }
@@ -143,7 +154,27 @@ bool Referee::spread_enough(const std::set<os::Address>& recorders, unsigned zon
 }
 
 bool Referee::is_released(const MarkId& mark) const {
-  return promises.contains(mark) && promises.at(mark).release != Promise::Release::kNever;
+  return promises.contains(mark) &&
+         promises.at(mark).releases_asked > promises.at(mark).releases_refused;
+}
+
+void Referee::record(const MarkId& mark, Operation operation) {
+  record(fmt::format("mark {}", mark), std::move(operation));
+}
+
+void Referee::record(const std::string& subject, Operation operation) {
+  operation.ended = studio_.universe.now();
+  log::info(operation.answered ? "ANSWERED" : "UNANSWERED", "about", subject, "what",
+            operation.text, "after_ms", (operation.ended - operation.began) / 1ms);
+  histories_[subject].push_back(std::move(operation));
+}
+
+void Referee::check_histories() {
+  for (const auto& [subject, history] : histories_) {
+    if (const std::optional<std::string> unexplained = find_unexplained(history))
+      violate(
+          fmt::format("rule 27: no order explains the answers on {}: {}", subject, *unexplained));
+  }
 }
 
 void Referee::check_budgets() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/gateway.pb.h"
+#include "simulation/linearizability.hpp"
 #include "simulation/studio.hpp"
 
 namespace tickrec::simulation {
@@ -11,13 +12,19 @@ constexpr size_t kCopies = 3;
 struct Promise {
   const FakeRoom* room;
   std::vector<StepRange> windows;  // What it opens: at first, and after each widening.
-  enum class Release : uint8_t { kNever, kAsked, kAcknowledged } release = Release::kNever;
+  std::optional<StepRange> shown;  // All that confirmed reads have said that it opens.
+  os::Time first_held;             // Its age counts from between these two.
+  os::Time acknowledged;
+  uint64_t releases_asked = 0;
+  uint64_t releases_refused = 0;
+  bool release_acknowledged = false;
   std::set<os::Address> confirmed_release;
 };
 
 // What the network has shown of one hold.
 struct SeenHold {
   format::Hold hold;
+  os::Time first_asked;
   std::set<os::Address> asked;
   std::set<os::Address> confirmed;  // They said "held", other than to a repair.
   std::set<os::Address> full;
@@ -55,6 +62,12 @@ class Referee {
   bool recently_harmed(const os::Address& recorder) const;
   void check_budgets();
 
+  // Adds an operation that has just ended to the history of a mark, or of any other `subject`.
+  void record(const MarkId& mark, Operation operation);
+  void record(const std::string& subject, Operation operation);
+  // Call it while no change is in progress.
+  void check_histories();
+
   // Whether these are on `kCopies` machines, in as many of `zones` as the studio has.
   bool spread_enough(const std::set<os::Address>& recorders, unsigned zones = 2) const;
   bool is_released(const MarkId& mark) const;
@@ -76,6 +89,7 @@ class Referee {
                   const shared_memory::Answer& answer);
 
   Studio& studio_;
+  std::map<std::string, std::vector<Operation>> histories_;
   std::map<std::string, os::Time> harmed_;
   std::map<std::string, os::Time> rotted_;
 };

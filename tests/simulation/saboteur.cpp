@@ -34,7 +34,20 @@ void Saboteur::strike() {
        {"no gateways", &Saboteur::stop_all_gateways}}};
   // The first few have many more targets than the rest, so they are drawn more often.
   sim::SeededRandom& random = studio_.universe.random();
-  const Fault& fault = kFaults[random.below(random.chance(0.4) ? 3 : kFaults.size())];
+  cause(kFaults[random.below(random.chance(0.4) ? 3 : kFaults.size())]);
+}
+
+void Saboteur::strike_at_agreement() {
+  static constexpr std::array<Fault, 6> kFaults{{{"split", &Saboteur::split},
+                                                 {"stalled link", &Saboteur::stall_link},
+                                                 {"wrong clocks", &Saboteur::set_clocks_wrong},
+                                                 {"cloned disks", &Saboteur::clone},
+                                                 {"two old disks", &Saboteur::roll_back_two},
+                                                 {"restarts", &Saboteur::restart_several}}};
+  cause(any(kFaults));
+}
+
+void Saboteur::cause(const Fault& fault) {
   log::info("FAULT", "kind", fault.name);
   referee_.reach(fmt::format("fault: {}", fault.name));
   (this->*fault.cause)();
@@ -287,6 +300,88 @@ void Saboteur::wipe_gateway() {
 
 void Saboteur::stop_all_gateways() {
   for (Node& gateway : studio_.gateways) kill_for_a_while(gateway);
+}
+
+// Rooms and people still reach both sides.
+void Saboteur::split() {
+  std::array<std::vector<std::string>, 2> sides;
+  for (const std::string& machine : studio_.recorder_machines) any(sides).push_back(machine);
+  for (const Node& gateway : studio_.gateways) any(sides).push_back(gateway.machine);
+  log::info("SPLIT", "side", fmt::format("{}", fmt::join(sides[0], ",")));
+  for (const std::string& here : sides[0]) {
+    for (const std::string& there : sides[1]) {
+      studio_.universe.wires.cut(here, there);
+      studio_.universe.wires.cut(there, here);
+    }
+  }
+  later([this] { studio_.universe.wires.heal(); });
+}
+
+// Often for longer than its sender waits.
+void Saboteur::stall_link() {
+  sim::Universe& universe = studio_.universe;
+  const std::string machine = universe.random().chance(0.5) ? any(desks) : any_node().machine;
+  const os::Duration time = universe.random().up_to(20s);
+  log::info("STALLED", "machine", machine, "ms", time / 1ms);
+  universe.wires.stalled_until[machine] = universe.now() + time;
+}
+
+// Many are wrong alike, as when they share a wrong time server.
+void Saboteur::set_clocks_wrong() {
+  constexpr std::array<std::chrono::hours, 5> kErrors{-24h * 400, -24h * 8, 0h, 24h * 8, 24h * 400};
+  const std::chrono::hours error = any(kErrors);
+  log::info("CLOCKS", "hours", error.count());
+  const auto set = [&](Node& node) {
+    if (node.process && studio_.universe.random().chance(0.7)) node.process->calendar_error = error;
+  };
+  std::ranges::for_each(studio_.recorders, set);
+  std::ranges::for_each(studio_.gateways, set);
+  std::ranges::for_each(studio_.rooms, set, &Room::node);
+}
+
+// Backups are tried on other machines, with the live settings, and then deleted. That harms no
+// data.
+void Saboteur::clone() {
+  for (const std::string& machine : studio_.recorder_machines) {
+    if (!studio_.universe.random().chance(0.3)) continue;
+    later([this, machine, backup = studio_.universe.storage(machine).durable_copy()] {
+      if (backup.names.empty()) return;
+      Node& clone = studio_.start_clone(machine + ":7410", backup);
+      log::info("CLONED", "machine", machine, "as", clone.machine);
+      later([&clone] { clone.process.reset(); });
+    });
+  }
+}
+
+// Both forget the same moments, and are back at once, while a third machine is silent.
+void Saboteur::roll_back_two() {
+  while (victims_.size() < 2) victim();
+  std::map<std::string, sim::Storage> backups;
+  for (const std::string& machine : victims_)
+    backups[machine] = studio_.universe.storage(machine).copy();
+  later([this, backups] {
+    for (const auto& [machine, backup] : backups) {
+      referee_.on_harm(machine);
+      take_down(machine, [&backup = backup](sim::Storage& disk) {
+        disk.names = backup.names;
+        disk.durable_names = backup.durable_names;
+      });
+    }
+    for (Node& node : studio_.recorders) {
+      if (backups.contains(node.machine)) studio_.start(node);
+    }
+    kill_for_a_while(any(studio_.recorders));
+    for (Node& gateway : studio_.gateways) studio_.start(gateway);
+  });
+}
+
+// They lose only what was in memory.
+void Saboteur::restart_several() {
+  for (std::deque<Node>* nodes : {&studio_.recorders, &studio_.gateways}) {
+    for (Node& node : *nodes) {
+      if (studio_.universe.random().chance(0.5)) studio_.start(node);
+    }
+  }
 }
 
 }  // namespace tickrec::simulation

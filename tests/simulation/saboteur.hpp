@@ -14,12 +14,16 @@ class Saboteur {
 
   void unsettle_network();
   void strike();
+  // One of the faults that bear most on agreement.
+  void strike_at_agreement();
   // Cuts off one of the mark's holders during `release`, and then kills all other servers.
   void hide_release(const MarkId& mark, const std::function<void()>& release);
   // Has a mark and its session copied, and freezes the source during `meanwhile`, just after it has
   // learnt what the target lacks.
   void interrupt_repair(const MarkId& mark, const std::function<void()>& meanwhile);
   void end_faults();
+
+  std::vector<std::string> desks;  // The machines from which people make changes.
 
  private:
   struct Fault {
@@ -42,6 +46,13 @@ class Saboteur {
   void fill_disk();
   void wipe_gateway();
   void stop_all_gateways();
+  void split();
+  void stall_link();
+  void set_clocks_wrong();
+  void clone();
+  void roll_back_two();
+  void restart_several();
+  void cause(const Fault& fault);
 
   template <typename List>
   auto& any(List& list) {

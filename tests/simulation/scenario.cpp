@@ -1,9 +1,11 @@
 #include "simulation/scenario.hpp"
 
 #include "base/log.hpp"
+#include "simulation/administrator.hpp"
 #include "simulation/audit.hpp"
 #include "simulation/engineer.hpp"
 #include "simulation/saboteur.hpp"
+#include "simulation/triager.hpp"
 #include "simulation/wiretap.hpp"
 
 namespace tickrec::simulation {
@@ -13,11 +15,13 @@ using namespace std::chrono_literals;
 using Phase = shared_memory::RoomState::Phase;
 
 constexpr auto kRepairTime = 60s;
+constexpr size_t kTriagers = 3;
 
 struct Pace {
   int rounds;
   os::Duration between_events;
   bool races = false;
+  bool changes = false;
 };
 
 class Scenario {
@@ -33,6 +37,7 @@ class Scenario {
       }
     }
     while (live_.size() < studio_.shape.rooms) live_.push_back(&open_room());
+    if (pace_.changes) hire_staff();
     for (int round = 0; round < pace_.rounds && referee_.verdict.violations.empty(); ++round) {
       saboteur_.unsettle_network();
       const os::Time end = universe_.now() + 20s + random_.up_to(40s);
@@ -59,6 +64,7 @@ class Scenario {
   }
 
   void act() {
+    if (pace_.changes && random_.chance(0.86)) return change_something();
     if (pace_.races && random_.chance(0.4)) return race_eviction();
     if (pace_.races && random_.chance(0.2)) return race_repair();
     Room*& room = live_[random_.below(live_.size())];
@@ -91,6 +97,44 @@ class Scenario {
     if (draw < 65) return with_a_mark(&Engineer::start_widening);
     if (draw < 75) return with_a_mark(&Engineer::start_marking_again);
     engineer_.start_marking(*studio_.rooms[random_.below(studio_.rooms.size())].game);
+  }
+
+  void hire_staff() {
+    administrator_.emplace(studio_, referee_);
+    saboteur_.desks.emplace_back("operations");
+    while (triagers_.size() < kTriagers) hire_triager();
+  }
+
+  void hire_triager() {
+    triagers_.emplace_back(studio_, referee_, triagers_.size());
+    saboteur_.desks.push_back(triagers_.back().name());
+  }
+
+  void change_something() {
+    const uint64_t draw = random_.below(200);
+    if (draw < 7) return saboteur_.strike_at_agreement();
+    if (draw < 9) return administrator_->start_drain();
+    if (draw < 10) {
+      administrator_->start_revocation(triagers_[triagers_.size() - kTriagers].token_id());
+      return hire_triager();
+    }
+    if (draw < 16) return press(*live_[random_.below(live_.size())]);
+    // Nearly all work is on one mark at a time, so that requests meet.
+    if (!busy_mark_ || random_.chance(referee_.is_released(*busy_mark_) ? 0.15 : 0.03))
+      busy_mark_ = any_mark();
+    // Whoever was revoked last keeps trying.
+    const size_t at_work = std::min(triagers_.size(), kTriagers + 1);
+    Triager& triager = triagers_[triagers_.size() - 1 - random_.below(at_work)];
+    if (busy_mark_) triager.start_work_on(*busy_mark_);
+  }
+
+  void audit_changes() {
+    referee_.require(administrator_->is_done(), "with no fault, an operator's change still waits");
+    for (const auto& [mark, promise] : std::map(referee_.promises)) {
+      for (const os::Address& gateway : studio_.gateway_addresses)
+        triagers_.back().read_now(mark, gateway);
+    }
+    referee_.check_histories();
   }
 
   void hide_a_release() {
@@ -173,6 +217,7 @@ class Scenario {
     referee_.on_scrubbed();
     Audit audit(studio_, referee_, engineer_);
     audit.check_rooms();
+    if (pace_.changes) audit_changes();
     audit.check_marks();
     // Unmarked history that rots or is rolled back is not copied again, so it survives one round.
     audit.check_history(round == 0 && !studio_.shape.full_disks);
@@ -188,6 +233,9 @@ class Scenario {
   Wiretap wiretap_{studio_, referee_};
   Engineer engineer_{studio_, referee_};
   std::optional<Engineer> colleague_;
+  std::optional<Administrator> administrator_;
+  std::deque<Triager> triagers_;  // The last `kTriagers` have good tokens.
+  std::optional<MarkId> busy_mark_;
   Saboteur saboteur_{studio_, referee_};
   std::vector<Room*> live_;
 };
@@ -233,6 +281,16 @@ Verdict run_old_tombstones(uint64_t seed) {
     return forgetful;
   };
   return Scenario(seed, shape, {.rounds = 2, .between_events = 1200ms}).run();
+}
+
+Verdict run_changes(uint64_t seed) {
+  const auto shape = [seed](sim::SeededRandom& random) {
+    Shape drawn = small_shape(random);
+    drawn.recorder_machines = 5 + static_cast<unsigned>(random.below(8));
+    if (seed % 2 == 1) drawn.small_fleet = 0;
+    return drawn;
+  };
+  return Scenario(seed, shape, {.rounds = 2, .between_events = 300ms, .changes = true}).run();
 }
 
 Verdict run_large_studio(uint64_t seed) {

@@ -14,6 +14,10 @@ Verdict run_eviction_races(uint64_t seed);
 // The same, but tombstones are on disks alone after seconds, so that faults meet them there.
 Verdict run_old_tombstones(uint64_t seed);
 
+// People edit, release, drain and revoke at once, among splits, stalled links, wrong clocks, and
+// old and cloned disks. What they are told must be linearizable.
+Verdict run_changes(uint64_t seed);
+
 // One round with 1,000 recorders.
 Verdict run_large_studio(uint64_t seed);
 

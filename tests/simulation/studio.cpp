@@ -43,12 +43,26 @@ void Studio::add_recorder(unsigned machine_number, unsigned port) {
       .tombstone_recency = shape.tombstone_recency,
       .small_fleet = shape.small_fleet};
   recorder_options[options.listen] = options;
-  recorders.push_back({machine, [this, options](sim::Process& process) {
-                         booted[options.listen] = universe.now();
-                         process.start<recorder::Recorder>(process.host(), options,
-                                                           process.gatekeeper());
-                       }});
-  nodes_[options.listen] = &recorders.back();
+  nodes_[options.listen] = &recorders.emplace_back(recorder_node(options));
+}
+
+Node Studio::recorder_node(const recorder::RecorderOptions& options) {
+  return {options.machine, [this, options](sim::Process& process) {
+            booted[options.listen] = universe.now();
+            process.start<recorder::Recorder>(process.host(), options, process.gatekeeper());
+          }};
+}
+
+Node& Studio::start_clone(const os::Address& original, sim::Storage disk) {
+  recorder::RecorderOptions options = recorder_at(original);
+  options.machine = fmt::format("clone{}", clones_.size());
+  options.listen = options.machine + ":7410";
+  clone_options[options.listen] = options;
+  universe.storage(options.machine) = std::move(disk);
+  Node& clone = clones_.emplace_back(recorder_node(options));
+  nodes_[options.listen] = &clone;
+  start(clone);
+  return clone;
 }
 
 void Studio::start(Node& node) {

@@ -53,7 +53,12 @@ class Studio {
   static void wake_uplink(Room& room);
 
   const recorder::RecorderOptions& recorder_at(const os::Address& address) const {
-    return recorder_options.at(address);
+    return (clone_options.contains(address) ? clone_options : recorder_options).at(address);
+  }
+  // Starts a recorder with the settings of `original` on a new machine, which has `disk`.
+  Node& start_clone(const os::Address& original, sim::Storage disk);
+  os::Address any_gateway(os::Random& random) const {
+    return gateway_addresses[random.below(gateway_addresses.size())];
   }
 
   Node& node_at(const os::Address& server) { return *nodes_.at(server); }
@@ -62,6 +67,7 @@ class Studio {
   const Shape shape;
   std::vector<os::Address> gateway_addresses;
   std::map<os::Address, recorder::RecorderOptions> recorder_options;
+  std::map<os::Address, recorder::RecorderOptions> clone_options;
   std::map<os::Address, os::Time> booted;  // When each recorder and gateway last started.
   std::vector<std::string> recorder_machines;
   std::deque<Node> recorders;
@@ -70,8 +76,10 @@ class Studio {
 
  private:
   void add_recorder(unsigned machine_number, unsigned port);
+  Node recorder_node(const recorder::RecorderOptions& options);
   uplink::UplinkOptions uplink_options(const std::string& machine) const;
 
+  std::deque<Node> clones_;
   std::map<os::Address, Node*> nodes_;
 };
 

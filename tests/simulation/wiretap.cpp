@@ -42,7 +42,8 @@ sim::Storage& Wiretap::disk_of(const os::Address& recorder) {
 void Wiretap::on(const Call& call, const Keep& keep, const Keep::Reply& reply) {
   const HoldId id(keep.hold().id());
   const MarkId mark(keep.hold().mark().id());
-  SeenHold& seen = referee_.holds.try_emplace(id, keep.hold()).first->second;
+  SeenHold& seen =
+      referee_.holds.try_emplace(id, keep.hold(), studio_.universe.now()).first->second;
   seen.asked.insert(call.to);
   referee_.require(seen.hold.SerializeAsString() == keep.hold().SerializeAsString(),
                    "rule 11: two attempts for mark {} share a hold id", mark);
@@ -54,6 +55,8 @@ void Wiretap::on(const Call& call, const Keep& keep, const Keep::Reply& reply) {
   }
   if (keep.repair()) follow_repair(call.to, id, reply);
   if (reply.answer() != Keep::Reply::HELD) return;
+  referee_.require(!studio_.clone_options.contains(call.to),
+                   "rule 30: {}, a copy of another server, took mark {}", call.to, mark);
   const auto tombstone = tombstones_[mark].find(call.to);
   referee_.require(
       tombstone == tombstones_[mark].end() || tombstone->second < studio_.booted.at(call.to),
@@ -142,7 +145,7 @@ void Wiretap::on(const Call& /*call*/, const ReleaseMarks& release,
   for (const std::string& hex : release.marks()) {
     const MarkId mark = MarkId::parse(hex);
     referee_.reach("released");
-    referee_.promises.at(mark).release = Promise::Release::kAcknowledged;
+    referee_.promises.at(mark).release_acknowledged = true;
     released_at_.try_emplace(mark, studio_.universe.now());
     std::set<os::Address> confirmed;
     for (const auto& [recorder, time] : tombstones_[mark]) confirmed.insert(recorder);

@@ -1,0 +1,108 @@
+#include "simulation/linearizability.hpp"
+
+#include <algorithm>
+#include <boost/dynamic_bitset.hpp>
+#include <deque>
+
+#include "base/fmt.hpp"
+
+namespace tickrec::simulation {
+namespace {
+
+using Set = boost::dynamic_bitset<>;
+
+constexpr size_t kMostPrefixes = 1'000'000;
+
+// The start of an order: the operations in it, and the state that they leave.
+struct Prefix {
+  Set answered;
+  Set unanswered;
+  Registers state;
+};
+
+// Tries prefixes with fewer unanswered operations first. One that needs more of them to reach the
+// same place can explain nothing more, so most are never tried.
+class Search {
+ public:
+  explicit Search(std::vector<Operation> history) {
+    std::ranges::stable_sort(history, {}, &Operation::ended);
+    for (Operation& operation : history)
+      (operation.answered ? answered_ : unanswered_).push_back(std::move(operation));
+  }
+
+  std::optional<std::string> run() {
+    Prefix longest{Set(answered_.size()), Set(unanswered_.size())};
+    waiting_.push_back(longest);
+    for (size_t tried = 0; !waiting_.empty(); ++tried) {
+      if (tried == kMostPrefixes) return "the history has too many orders to check";
+      const Prefix prefix = std::move(waiting_.front());
+      waiting_.pop_front();
+      if (prefix.answered.all()) return std::nullopt;
+      if (!is_new(prefix)) continue;
+      if (prefix.answered.count() > longest.answered.count()) longest = prefix;
+      extend(prefix);
+    }
+    std::string state;
+    for (const auto& [key, value] : longest.state) state += fmt::format(" {}={}", key, value);
+    const Operation& stuck = first_to_end(longest);
+    const std::chrono::duration<double> time = stuck.ended.time_since_epoch();
+    return fmt::format("\"{}\" at {:.3f} s cannot follow{}", stuck.text, time.count(),
+                       state.empty() ? " the start" : state);
+  }
+
+ private:
+  const Operation& first_to_end(const Prefix& prefix) const {
+    return answered_[(~prefix.answered).find_first()];
+  }
+
+  bool is_new(const Prefix& prefix) {
+    std::vector<Set>& ways = seen_[{prefix.answered, prefix.state}];
+    const auto is_as_short = [&](const Set& way) { return way.is_subset_of(prefix.unanswered); };
+    if (std::ranges::any_of(ways, is_as_short)) return false;
+    ways.push_back(prefix.unanswered);
+    return true;
+  }
+
+  void extend(const Prefix& prefix) {
+    const os::Time latest_start = first_to_end(prefix).ended;
+    const auto followed_by = [&](const Operation& operation) -> std::optional<Prefix> {
+      if (operation.began > latest_start) return std::nullopt;
+      Prefix next = prefix;
+      if (!operation.apply(next.state)) return std::nullopt;
+      std::erase_if(next.state, [](const auto& entry) { return entry.second.empty(); });
+      return next;
+    };
+    os::Time last_overwrite = os::Time::min();
+    for (size_t index = 0; index < answered_.size(); ++index) {
+      const Operation& operation = answered_[index];
+      if (prefix.answered[index]) {
+        if (operation.overwrites) last_overwrite = std::max(last_overwrite, operation.began);
+      } else if (auto next = followed_by(operation)) {
+        next->answered.set(index);
+        waiting_.push_front(std::move(*next));
+      }
+    }
+    for (size_t index = 0; index < unanswered_.size(); ++index) {
+      const Operation& operation = unanswered_[index];
+      if (prefix.unanswered[index] || (operation.overwrites && operation.ended < last_overwrite))
+        continue;
+      if (auto next = followed_by(operation)) {
+        next->unanswered.set(index);
+        waiting_.push_back(std::move(*next));
+      }
+    }
+  }
+
+  std::vector<Operation> answered_;  // Both in the order of their ends.
+  std::vector<Operation> unanswered_;
+  std::deque<Prefix> waiting_;
+  std::map<std::pair<Set, Registers>, std::vector<Set>> seen_;
+};
+
+}  // namespace
+
+std::optional<std::string> find_unexplained(std::vector<Operation> history) {
+  return Search(std::move(history)).run();
+}
+
+}  // namespace tickrec::simulation

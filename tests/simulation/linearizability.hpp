@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "os/loop.hpp"
+
+namespace tickrec::simulation {
+
+// The state of one thing that people change, such as a mark. A missing key reads as empty.
+using Registers = std::map<std::string, std::string>;
+
+// One request about that thing, as its sender saw it.
+struct Operation {
+  std::string text;  // For the report.
+  os::Time began;
+  os::Time ended;  // When the answer came, or the sender gave up.
+  // Whether one server with this state would have given the answer. If so, makes the change.
+  std::function<bool(Registers&)> apply;
+  // If not, it may have taken effect at any time since it began, or never.
+  bool answered = true;
+  // Rule 27: once one such change has been given up, it cannot follow another that began later.
+  bool overwrites = false;
+};
+
+// Looks for one order of the operations that keeps to their times and explains every answer,
+// starting from empty registers. If there is none, says which answer the longest order leaves out.
+std::optional<std::string> find_unexplained(std::vector<Operation> history);
+
+}  // namespace tickrec::simulation
