@@ -96,6 +96,11 @@ class Bench {
   }
 
   // It ends when the first holder could be fetched from.
+  static os::Task<protocol::Findings> no_catalogue() {
+    fail(Cause::kUnavailable, "no gateway is asked");
+    co_return protocol::Findings();
+  }
+
   os::Task<> look_up(Way way, protocol::Match mark) {
     os::Host& warm = desk_.host();
     ColdNetwork network(warm);
@@ -113,9 +118,10 @@ class Bench {
     Findings found;
     if (way == Way::kHoldersNamed) *found.add_matches() = mark;
     if (way == Way::kEverybody) found = co_await seeds.survey(subject, protocol::kSurveyInDoubt);
-    if (way == Way::kRegistrars) found = co_await seeds.find(subject);
+    if (way == Way::kRegistrars) found = co_await seeds.find(subject, no_catalogue());
     std::ignore = protocol::only_match(found, subject, 1);
-    co_await protocol::look_up_mark(seeds, std::move(found), protocol::Locating::kCommand);
+    co_await protocol::look_up_mark(seeds, std::move(found), seeds.standing_of(mark.id()),
+                                    protocol::Locating::kCommand);
   }
 
   void compare(const char* when, bool new_marks) {

@@ -10,6 +10,7 @@
 
 #include "base/json.hpp"
 #include "os/real_host.hpp"
+#include "protocol/change_requests.hpp"
 #include "protocol/directory.hpp"
 #include "protocol/rpc.hpp"
 #include "protocol/settings.hpp"
@@ -87,6 +88,11 @@ class Context {
   template <typename Request>
   typename Request::Reply ask(const Request& request) {
     return run(gateways().call(request));
+  }
+  // The same for a change: see protocol::ChangeRequests.
+  template <typename Request>
+  typename Request::Reply change(const Request& request) {
+    return run(protocol::ChangeRequests(host(), gateways()).send(request));
   }
 
   bool json() const { return json_; }

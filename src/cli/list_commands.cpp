@@ -58,18 +58,27 @@ struct Marks {
       print_marks(found, context.host().loop.unix_ms());
     }
     warn_of_silence(found.silent_recorders());
+    warn_unless_confirmed(found.as_of());
     return Exit::kOk;
   }
 
   static void print_marks(const SearchMarks::Reply& found, int64_t now_unix_ms) {
     Table table;
-    table.add({"MARK", "MADE", "ROOM", "STEP", "TESTER", "STATE", "NOTE"});
+    const bool has_released = std::ranges::any_of(found.marks(), &MarkSummary::has_release);
+    const auto add = [&](std::vector<std::string> cells, std::string if_released,
+                         std::string note) {
+      if (has_released) cells.push_back(std::move(if_released));
+      cells.push_back(std::move(note));
+      table.add(std::move(cells));
+    };
+    add({"MARK", "MADE", "ROOM", "STEP", "TESTER", "STATE"}, "RESTORABLE", "NOTE");
     for (const MarkSummary& summary : found.marks()) {
       const format::MarkInfo& mark = summary.mark();
       const bool seen = !mark.session().empty();
-      table.add({short_id(mark.id()), seen ? ago(mark.made_unix_ms(), now_unix_ms) : "",
-                 summary.session().room(), seen ? std::to_string(mark.step()) : "", mark.tester(),
-                 condition_of(summary), mark.note()});
+      add({short_id(mark.id()), seen ? ago(mark.made_unix_ms(), now_unix_ms) : "",
+           summary.session().room(), seen ? std::to_string(mark.step()) : "", mark.tester(),
+           condition_of(summary)},
+          summary.has_release() ? restorable(summary) : "", mark.note());
     }
     table.print();
     if (!found.next().empty()) {

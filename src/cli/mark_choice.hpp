@@ -35,6 +35,12 @@ typename Request::Reply read_pages(Context& context, Request request, uint64_t l
     entries(all)->MergeFrom(*entries(page));
     entries(page)->Swap(entries(all));
     page.set_silent_recorders(std::max(page.silent_recorders(), all.silent_recorders()));
+    if constexpr (requires { page.as_of(); }) {
+      // The list is as old as its first page, and confirmed only if every page is.
+      const uint64_t version = (all.has_as_of() ? all : page).as_of().version();
+      if (all.has_as_of() && page.as_of().confirmed()) *page.mutable_as_of() = all.as_of();
+      page.mutable_as_of()->set_version(version);
+    }
     all = std::move(page);
   } while (!all.next().empty() && (limit == 0 || std::cmp_less(entries(all)->size(), limit)));
   return all;

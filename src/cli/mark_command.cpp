@@ -28,15 +28,15 @@ struct Mark {
   }
 
   Exit run(Context& context) const {
-    const gateway::Window window{parse_duration(before), parse_duration(after)};
-    gateway::MarkMaker marker(context.host(), context.gateways(), context.settings().copies);
+    const protocol::Window window{parse_duration(before), parse_duration(after)};
+    protocol::MarkMaker marker(context.host(), context.gateways(), context.settings().copies);
     const bool is_new = step || names_session(context, id);
     if (!is_new && (note || !tags.empty())) {
       fail(Cause::kInvalid, "a mark's note and tags never change; see 'tickrec edit'");
     }
     const std::optional<Step> marked_step = step ? std::optional(Step(*step)) : std::nullopt;
     Context::progress("Saving...");
-    const gateway::Marked marked = context.run(
+    const protocol::Marked marked = context.run(
         is_new ? marker.mark(id, marked_step, info(context), window) : marker.widen(id, window));
     Context::progress("");
     if (context.json()) {
@@ -75,14 +75,13 @@ struct Edit {
   Exit run(Context& context) const {
     protocol::EditMark request;
     request.set_mark(mark);
-    request.set_nonce(context.host().random());
     for (const auto& [key, value] : facts) {
       if (!value) continue;
       check_text("the " + key, *value, limits::kNoteBytes);
       (*request.mutable_facts())[key] = *value;
     }
     if (request.facts().empty()) fail(Cause::kInvalid, "give --owner, --status or --ticket");
-    const protocol::MarkSummary edited = context.ask(request).summary();
+    const protocol::MarkSummary edited = context.change(request).summary();
     if (context.json()) {
       Context::print(api::to_json(edited));
     } else {

@@ -4,7 +4,6 @@
 #include "cli/command.hpp"
 #include "gateway/api/json.hpp"
 #include "os/signal.hpp"
-#include "protocol/authority.hpp"
 #include "protocol/settings_file.hpp"
 
 namespace tickrec::cli {
@@ -23,7 +22,6 @@ struct Drain {
   bool undo = false;
   bool lost = false;
   bool no_wait = false;
-  std::string folder;
 
   void declare(Arguments& arguments) {
     arguments.required("RECORDER", recorder,
@@ -31,14 +29,10 @@ struct Drain {
     arguments.flag("--undo", undo, "Put it back to work");
     arguments.flag("--lost", lost, "It is gone for good: give up whatever only it holds");
     arguments.flag("--no-wait", no_wait, "Say how far the drain has come, and leave it going");
-    arguments.optional("--dir", folder,
-                       "With --lost, if half the machines or more are gone: the folder of "
-                       "'tickrec init', whose key then vouches for you");
   }
 
   Exit run(Context& context) const {
     if (undo && lost) fail(Cause::kInvalid, "give --undo or --lost, not both");
-    if (!folder.empty() && !lost) fail(Cause::kInvalid, "--dir is only for --lost");
     const Request::Reply reply = context.run(drain(context));
     const std::string name = printable(recorder);
     if (context.json()) {
@@ -66,9 +60,8 @@ struct Drain {
     Request request;
     request.set_recorder(recorder);
     request.set_change(undo ? Request::STOP : lost ? Request::LOST : Request::START);
-    request.set_nonce(context.host().random());
-    if (lost) request.set_consent(consent(context.settings()));
-    Request::Reply reply = co_await context.gateways().call(request);
+    protocol::ChangeRequests changes(context.host(), context.gateways());
+    Request::Reply reply = co_await changes.send(request);
     request.set_recorder(to_hex(reply.recorder().id()));
     request.set_change(Request::NONE);
     const os::Loop& clock = context.host().loop;
@@ -100,16 +93,6 @@ struct Drain {
                format_duration(kStandstill), what_is_left);
     for (const std::string& warning : status.warnings())
       fmt::print(stderr, "Warning: {}\n", printable(warning));
-  }
-
-  // Empty without the cluster's key. The first operator's settings lie beside it.
-  Bytes consent(const protocol::Settings& settings) const {
-    const std::filesystem::path beside = settings.file.parent_path();
-    const bool is_owner =
-        settings.file.filename() == "operator.toml" && protocol::Authority::exists_in(beside);
-    if (folder.empty() && !is_owner) return {};
-    const auto authority = protocol::Authority::open(folder.empty() ? beside.native() : folder);
-    return authority.consent_to_loss(protocol::read_token(settings.credentials.token), recorder);
   }
 
   static bool is_under_way(const Request::Reply& reply) {
@@ -150,7 +133,7 @@ struct Revoke {
                  "That id has no check digits, so a wrong one cannot be noticed. To be sure, give "
                  "'tickrec revoke' the token's file.\n");
     }
-    return reply.may_still_release() ? Exit::kCouldNotRun : Exit::kOk;
+    return Exit::kOk;
   }
 
   std::string token_id() const {
@@ -167,12 +150,9 @@ struct Revoke {
     std::vector<std::string> addresses;
     for (const auto& recorder : reply.unconfirmed()) addresses.push_back(recorder.address());
     return fmt::format(
-        " only in part. These recorders did not answer, and accept it until they hear, as do "
-        "gateways that reach no others: {}.\n{}",
-        printable(fmt::to_string(fmt::join(addresses, ", "))),
-        reply.may_still_release() ? "It can still release marks through them. Run this again when "
-                                    "they can be reached."
-                                  : "It can no longer release marks.");
+        ", and can change nothing. These recorders did not answer, and may let it read and record "
+        "until they hear: {}.",
+        printable(fmt::to_string(fmt::join(addresses, ", "))));
   }
 };
 

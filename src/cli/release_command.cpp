@@ -14,6 +14,9 @@ namespace {
 
 using protocol::ReleaseMarks;
 using protocol::ReleaseMatching;
+using protocol::RestoreMarks;
+using protocol::SearchMarks;
+using Names = std::span<const std::string>;
 
 constexpr size_t kMarksInRequest = 2000;
 
@@ -25,79 +28,45 @@ std::string forecast(const ReleaseMarks::Reply& weighed) {
       weighed.silent_recorders() > 0 ? "at least " : "", format_size(weighed.freed_bytes()));
 }
 
-void confirm(const ReleaseMarks::Reply& weighed) {
+void confirm(const ReleaseMarks::Reply& weighed, bool purges) {
   if (::isatty(STDIN_FILENO) != 1) {
     fail(Cause::kRefused, "{} Add --yes to do it.", forecast(weighed));
   }
-  fmt::print(stderr, "{} It cannot be undone. Go on? [y/N] ", forecast(weighed));
+  fmt::print(stderr, "{}{} Go on? [y/N] ", forecast(weighed),
+             purges ? " It cannot be undone." : "");
   std::string answer;
   std::getline(std::cin, answer);
   if (answer != "y" && answer != "Y" && answer != "yes")
     fail(Cause::kRefused, "nothing was released");
 }
 
-using Names = std::span<const std::string>;
-
-// With a filter, the gateway that releases them matches them again.
-ReleaseMatching::Reply release(Context& context, Names marks,
-                               const std::optional<protocol::MarkFilter>& filter) {
-  if (filter) {
-    ReleaseMatching request;
-    request.mutable_marks()->Add(marks.begin(), marks.end());
-    *request.mutable_filter() = *filter;
-    request.set_nonce(context.host().random());
-    protocol::Gateways::Failures failures;
-    ReleaseMatching::Reply reply = context.run(context.gateways().call_in_turn(request, failures));
-    if (failures.empty() || reply.released_size() == request.marks_size()) return reply;
-    fail(Cause::kUnavailable,
-         "{} of {} marks were released. A gateway that failed may have released the others; see "
-         "'tickrec marks --state released', then try again. It said: {}",
-         reply.released_size(), marks.size(), *failures.begin());
-  }
-  ReleaseMarks request;
-  request.mutable_marks()->Add(marks.begin(), marks.end());
-  ReleaseMatching::Reply reply;
-  *reply.mutable_released() = context.ask(request).marks();
-  return reply;
-}
-
-ReleaseMatching::Reply release_in_batches(Context& context, Names marks,
-                                          const std::optional<protocol::MarkFilter>& filter) {
-  ReleaseMatching::Reply done;
+// `what` completes "marks were ...".
+template <typename Request>
+typename Request::Reply change_in_batches(Context& context, Request request, Names marks,
+                                          std::string_view what) {
+  typename Request::Reply done;
   for (size_t next = 0; next < marks.size(); next += kMarksInRequest) {
+    Context::progress(next > 0 ? fmt::format("{} of {} marks {}", next, marks.size(), what) : "");
     const Names batch = marks.subspan(next, std::min(kMarksInRequest, marks.size() - next));
+    request.mutable_marks()->Assign(batch.begin(), batch.end());
     try {
-      done.MergeFrom(release(context, batch, filter));
+      done.MergeFrom(context.change(request));
     } catch (const Error& error) {
-      if (done.released().empty()) throw;
-      fail(error.cause(), "{} of {} marks were released; run it again for the rest. Of those: {}",
-           done.released_size(), marks.size(), error.what());
+      if (next == 0) throw;
+      fail(error.cause(), "up to {} of {} marks were {}; run it again for the rest. Of those: {}",
+           next, marks.size(), what, error.what());
     }
-    Context::progress(fmt::format("Released {} of {}", done.released_size(), marks.size()));
   }
   Context::progress("");
   return done;
 }
 
-// `weighed` is of all that were chosen.
-void print(const Context& context, const ReleaseMatching::Reply& done,
-           const std::optional<ReleaseMarks::Reply>& weighed) {
-  const bool kept_some = !done.changed().empty() || !done.unconfirmed().empty();
-  if (context.json()) {
-    Json json = api::to_json(done);
-    if (weighed) json["freed_bytes"] = kept_some ? Json() : Json(weighed->freed_bytes());
-    return Context::print(json);
-  }
-  fmt::print("Released {}{}.\n", count_of(done.released_size()),
-             weighed && !kept_some ? ", which frees " + format_size(weighed->freed_bytes()) : "");
-  if (!done.changed().empty())
-    fmt::print("Kept {} that turned out not to match.\n", count_of(done.changed_size()));
-  if (!done.unconfirmed().empty()) {
-    fmt::print(
-        "Kept {} of which silent recorders or absent disks may know more. Release by id, or first "
-        "start the silent recorders or give them up with 'tickrec drain --lost'.\n",
-        count_of(done.unconfirmed_size()));
-  }
+// In one request, since bytes that the marks share are freed only if all of them go.
+ReleaseMarks::Reply weigh(Context& context, Names marks) {
+  ReleaseMarks request;
+  request.mutable_marks()->Add(marks.begin(), marks.end());
+  request.set_dry_run(true);
+  return context.ask(request);
 }
 
 struct Release {
@@ -106,53 +75,136 @@ struct Release {
   bool all = false;
   bool dry_run = false;
   bool yes = false;
+  bool undo = false;
+  bool now = false;
+  bool by_date = false;
 
   void declare(Arguments& arguments) {
     arguments.optional("MARK", named,
                        "Marks' ids; or choose them with the flags of 'tickrec marks'");
     choice.declare(arguments);
     arguments.flag("--all", all, "Every mark");
+    arguments.flag("--undo", undo, "Bring them back from the bin");
+    arguments.flag("--now", now, "Purge them, in place of keeping them in the bin for a week");
+    arguments.flag("--by-date", by_date, "Trust the machines' calendars for marks' ages");
     arguments.flag("--dry-run", dry_run, "Only say how many bytes it would free");
     arguments.flag("--yes", yes, "Do not ask first");
   }
 
+  bool is_bulk() const { return all || !choice.empty(); }
+
   Exit run(Context& context) const {
-    const bool bulk = all || !choice.empty();
-    if (bulk == !named.empty()) {
+    if (is_bulk() == !named.empty())
       fail(Cause::kInvalid, "give either marks' ids, or flags such as --older-than 30d");
+    if (undo && (now || dry_run)) fail(Cause::kInvalid, "--undo takes neither --now nor --dry-run");
+    const SearchMarks::Reply found = is_bulk() ? search(context) : SearchMarks::Reply();
+    std::vector<std::string> marks = named;
+    for (const protocol::MarkSummary& summary : found.marks()) {
+      const bool is_binned = summary.restorable_until_unix_ms() != 0;
+      if (is_binned ? undo || now : !summary.has_release())
+        marks.push_back(to_hex(summary.mark().id()));
     }
-    const std::vector<std::string> marks = bulk ? chosen(context) : named;
+    return undo ? restore(context, marks) : release(context, marks, found);
+  }
+
+  SearchMarks::Reply search(Context& context) const {
+    protocol::MarkFilter filter = choice.filter();
+    if (undo) {
+      filter.clear_states();
+      filter.add_states(protocol::MarkSummary::RELEASED);
+    }
+    filter.set_sure_of_age(!undo && !by_date &&
+                           (filter.older_than_ms() > 0 || filter.newer_than_ms() > 0));
+    SearchMarks::Reply found = search_marks(context, filter);
+    warn_of_silence(found.silent_recorders());
+    if (!found.as_of().confirmed() && !dry_run) {
+      fail(
+          Cause::kUnavailable,
+          "nothing was changed: the ledger cannot confirm which marks match; see 'tickrec status'");
+    }
+    warn_unless_confirmed(found.as_of());
+    if (found.age_in_doubt() > 0) {
+      fmt::print(stderr,
+                 "Only calendars vouch for the age of {} more. To take those too, add --by-date.\n",
+                 count_of(found.age_in_doubt()));
+    }
+    return found;
+  }
+
+  Exit release(Context& context, Names marks, const SearchMarks::Reply& found) const {
     const std::optional<ReleaseMarks::Reply> weighed =
-        bulk || dry_run ? std::optional(weigh(context, marks)) : std::nullopt;
-    if (dry_run) {
+        is_bulk() || dry_run ? std::optional(weigh(context, marks)) : std::nullopt;
+    if (weighed && dry_run) {
       context.json() ? Context::print(api::to_json(*weighed, true))
                      : fmt::print("{}\n", forecast(*weighed));
       return Exit::kOk;
     }
-    if (bulk && !yes && !marks.empty()) confirm(*weighed);
-
+    if (weighed && !yes && !marks.empty()) confirm(*weighed, now);
     const ReleaseMatching::Reply done =
-        release_in_batches(context, marks, bulk ? std::optional(choice.filter()) : std::nullopt);
+        is_bulk() ? release_matching(context, marks, found.as_of().version())
+                  : release_named(context);
     print(context, done, weighed);
-    return done.unconfirmed().empty() ? Exit::kOk : Exit::kRefused;
+    return done.unconfirmed().empty() && (is_bulk() || done.changed().empty()) ? Exit::kOk
+                                                                               : Exit::kRefused;
   }
 
-  std::vector<std::string> chosen(Context& context) const {
-    const protocol::SearchMarks::Reply found = search_marks(context, choice.filter());
-    warn_of_silence(found.silent_recorders());
-    std::vector<std::string> marks;
-    for (const protocol::MarkSummary& summary : found.marks()) {
-      if (!summary.has_release()) marks.push_back(to_hex(summary.mark().id()));
-    }
-    return marks;
+  // The ledger takes only those that still match.
+  ReleaseMatching::Reply release_matching(Context& context, Names marks, uint64_t version) const {
+    ReleaseMatching request;
+    *request.mutable_filter() = choice.filter();
+    request.set_version(version);
+    request.set_purge(now);
+    request.set_by_date(by_date);
+    return change_in_batches(context, request, marks, "released");
   }
 
-  // In one request, since bytes that the marks share are freed only if all of them go.
-  static ReleaseMarks::Reply weigh(Context& context, const std::vector<std::string>& marks) {
+  ReleaseMatching::Reply release_named(Context& context) const {
     ReleaseMarks request;
-    request.mutable_marks()->Add(marks.begin(), marks.end());
-    request.set_dry_run(true);
-    return context.ask(request);
+    request.set_purge(now);
+    const ReleaseMarks::Reply reply = change_in_batches(context, request, named, "released");
+    ReleaseMatching::Reply done;
+    *done.mutable_released() = reply.marks();
+    *done.mutable_changed() = reply.changed();
+    return done;
+  }
+
+  // `weighed` is of all that were chosen.
+  void print(const Context& context, const ReleaseMatching::Reply& done,
+             const std::optional<ReleaseMarks::Reply>& weighed) const {
+    const bool kept_some = !done.changed().empty() || !done.unconfirmed().empty();
+    if (context.json()) {
+      Json json = api::to_json(done);
+      if (weighed) json["freed_bytes"] = kept_some ? Json() : Json(weighed->freed_bytes());
+      return Context::print(json);
+    }
+    fmt::print("Released {}{}{}.\n", count_of(done.released_size()), now ? " for good" : "",
+               weighed && !kept_some ? ", which frees " + format_size(weighed->freed_bytes()) : "");
+    if (!now && !done.released().empty())
+      fmt::print("'tickrec release --undo' brings marks back, until they are purged.\n");
+    if (!done.changed().empty()) {
+      fmt::print("Kept {} that {}.\n", count_of(done.changed_size()),
+                 is_bulk() ? "turned out not to match" : "others kept changing");
+    }
+    if (!done.unconfirmed().empty()) {
+      fmt::print(
+          "Kept {} of which silent recorders may have copies. Release by id, or first start the "
+          "silent recorders or give them up with 'tickrec drain --lost'.\n",
+          count_of(done.unconfirmed_size()));
+    }
+  }
+
+  static Exit restore(Context& context, Names marks) {
+    const RestoreMarks::Reply done = change_in_batches(context, RestoreMarks(), marks, "restored");
+    if (context.json()) {
+      Context::print(api::to_json(done));
+    } else {
+      fmt::print("Restored {}.\n", count_of(done.restored_size()));
+      for (const Bytes& mark : done.purged())
+        fmt::print("Mark {} has been purged, and cannot be restored.\n", to_hex(mark));
+      for (const Bytes& mark : done.changed())
+        fmt::print("Someone has released mark {} again.\n", to_hex(mark));
+    }
+    return done.purged().empty() && done.changed().empty() ? Exit::kOk : Exit::kRefused;
   }
 };
 

@@ -45,6 +45,7 @@ void print_mark(const DescribeMark::Reply& reply, int64_t now_unix_ms) {
     fields.add_field("released",
                      fmt::format("{} by {}", ago(summary.release().unix_ms(), now_unix_ms),
                                  summary.release().by()));
+    fields.add_field("restorable", restorable(summary));
   }
   if (!mark.session().empty()) {
     fields.add_field("note", mark.note());
@@ -74,6 +75,8 @@ void print_mark(const DescribeMark::Reply& reply, int64_t now_unix_ms) {
   fields.print("  ");
   print_holds(reply);
   if (!summary.has_release()) fmt::print("\nTo re-run it: tickrec rerun {}\n", short_id(mark.id()));
+  if (summary.restorable_until_unix_ms() != 0)
+    fmt::print("\nTo bring it back: tickrec release --undo {}\n", short_id(mark.id()));
 }
 
 void add_report(Table& fields, const format::Report& report) {
@@ -179,10 +182,10 @@ struct Show {
     } else {
       DescribeMark request;
       request.set_mark(id);
-      request.set_fresh(true);  // A script may have just edited it, through another gateway.
       const DescribeMark::Reply mark = context.ask(request);
       json = api::to_json(mark);
       if (!context.json()) print_mark(mark, now_unix_ms);
+      if (!context.json()) warn_unless_confirmed(mark.as_of());
     }
     if (!drops || (context.json() && drops->earlier > 0))
       drops = fetch_drops(context, id, is_session);

@@ -22,6 +22,7 @@ std::string part_of(uint64_t part, uint64_t whole) {
 }
 
 std::string state_of(const RecorderStatus& recorder) {
+  if (recorder.fenced()) return "fenced";
   if (recorder.usage().disk_failing()) return "disk failing";
   if (!recorder.up()) {
     return "silent for " + format_duration(std::chrono::seconds(recorder.silent_ms() / 1000));
@@ -74,6 +75,9 @@ void print_summary(const GetStatus::Reply& status, int64_t now_unix_ms) {
   lines.add_field("Servers", fmt::format("{} of {} recorders up; gateways: {}; workers: {}", up,
                                          status.recorders_size(), status.gateways_size(),
                                          status.workers_size()));
+  lines.add_field("Ledger",
+                  fmt::format("{} keepers; {}", status.keepers_size(),
+                              status.as_of().confirmed() ? "takes changes" : "changes wait"));
   lines.add_field("Sessions",
                   fmt::format("{} kept, {} live", status.sessions(), status.live_sessions()));
   lines.add_field("Marks", marks_line(status));

@@ -1,5 +1,7 @@
 #include "cli/table.hpp"
 
+#include <fmt/chrono.h>
+
 #include <algorithm>
 
 #include "base/text.hpp"
@@ -51,6 +53,23 @@ void warn_of_silence(unsigned silent_recorders) {
   std::fflush(stdout);
   fmt::print(stderr, "{} of the recorders cannot be heard, so this may be incomplete.\n",
              silent_recorders);
+}
+
+void warn_unless_confirmed(const protocol::AsOf& as_of) {
+  if (as_of.confirmed()) return;
+  std::fflush(stdout);
+  const auto time =
+      std::chrono::ceil<std::chrono::seconds>(std::chrono::milliseconds(as_of.stale_ms()));
+  fmt::print(stderr,
+             "The ledger has not confirmed this, so it may lack {}; see 'tickrec status'.\n",
+             as_of.has_stale_ms() ? "the edits and releases of the last " + format_duration(time)
+                                  : "edits and releases");
+}
+
+std::string restorable(const protocol::MarkSummary& mark) {
+  if (mark.restorable_until_unix_ms() == 0) return "no: purged";
+  return fmt::format("until {:%Y-%m-%d %H:%M} UTC",
+                     fmt::gmtime(mark.restorable_until_unix_ms() / 1000));
 }
 
 }  // namespace tickrec::cli

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "format/records.hpp"
+#include "protocol/gateway.pb.h"
 
 namespace tickrec::cli {
 
@@ -42,5 +43,9 @@ std::string machine_list(const Recorders& recorders) {
 std::string short_id(BytesView id);
 // On standard error, if any recorder is silent.
 void warn_of_silence(unsigned silent_recorders);
+// The same, if the ledger has not confirmed an answer.
+void warn_unless_confirmed(const protocol::AsOf& as_of);
+// Of a released mark: "until 2027-01-15 09:30 UTC", or "no: purged".
+std::string restorable(const protocol::MarkSummary& mark);
 
 }  // namespace tickrec::cli

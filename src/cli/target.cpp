@@ -57,6 +57,9 @@ std::unique_ptr<rerun::Recording> Target::open(Context& context) const {
   if (!names_session(context, name)) {
     auto recording = rerun::ClusterRecording::of_mark(cluster, name);
     warn_of_silence(recording->silent_recorders());
+    if (recording->is_unconfirmed())
+      fmt::print(stderr,
+                 "The ledger did not answer, so this mark may have been released or widened.\n");
     warn_of_obstacle(*recording);
     return recording;
   }

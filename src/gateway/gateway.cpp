@@ -1,12 +1,11 @@
 #include "gateway/gateway.hpp"
 
-#include "gateway/changes/revocation_quorum.hpp"
-#include "gateway/index/fresh_reports.hpp"
+#include "gateway/changes/revoker.hpp"
 #include "gateway/index/timing.hpp"
+#include "gateway/query/purged_marks.hpp"
 #include "gateway/query/search.hpp"
 #include "gateway/query/summaries.hpp"
 #include "gateway/query/warnings.hpp"
-#include "protocol/authority.hpp"
 
 namespace tickrec::gateway {
 
@@ -39,12 +38,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
       peers_(host, index_, options.advertise.empty() ? options.listen : options.advertise,
              options.peers),
       placement_(host, index_),
-      old_releases_(host, index_, readiness_),
-      tombstone_sweeper_(host, index_, readiness_),
-      locator_(host, index_, readiness_),
       repairer_(host, index_, readiness_),
-      editor_(host, index_, locator_, locks_, repairer_.history(), tombstone_sweeper_,
-              agreed_clock_),
       workers_(host.loop, index_),
       rate_limit_(host.loop, kRequestsPerSecond, kRequestsInBurst),
       server_(host, gatekeeper, options.listen) {
@@ -53,6 +47,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
           [this](const Mark& mark) {
             repairer_.review(mark.id);
             workers_.review(mark);
+            enroller_.review(mark);
           },
       .history_lost = std::bind_front(&HistoryRepairer::replace, &repairer_.history()),
       .token_revoked = [&gatekeeper](const std::string& token_id) { gatekeeper.revoke(token_id); }};
@@ -61,9 +56,11 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
   server_.on<Roster>(kServers, [this](const Caller&, const Roster& request) {
     return peers_.answer(request, caught_up());
   });
-  server_.on<Enlist>(kServers, [this](const Caller&, const Enlist& request) {
+  server_.on<Enlist>(kServers, [this](const Caller&, Enlist request) {
+    // Until then, marks that have been proved seem not to be.
+    if (!feed_.is_loaded() || index_.yet_to_be_upgraded() != nullptr) request.set_wanted(0);
     Enlist::Reply reply = workers_.enlist(request);
-    reply.set_agreed_unix_ms(agreed_clock_.unix_ms());
+    reply.set_agreed_unix_ms(feed_.agreed_unix_ms());
     peers_.name_gateways(reply);
     return reply;
   });
@@ -75,18 +72,16 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
   server_.on<Place>(kAnyone, std::bind_front(&Gateway::place, this));
   server_.on<SearchMarks>(kAnyone, std::bind_front(&Gateway::ask_serialised, this));
   serve_people<LocateMark, LocateSteps, DescribeMark, SearchSessions, DescribeSession, ReleaseMarks,
-               ReleaseMatching, EditMark, GetStatus, Drain, RevokeToken>();
+               ReleaseMatching, RestoreMarks, GetVersion, NoteSaved, Find, EditMark, GetStatus,
+               Drain, RevokeToken>();
 }
 
 Inventory::Reply Gateway::hear(const Inventory& inventory) {
-  const os::Address namesake = duplicate_ids_.hear(inventory);
   Inventory::Reply reply = index_.hear(inventory, caught_up());
-  reply.set_namesake(namesake);
-  reply.set_agreed_unix_ms(agreed_clock_.unix_ms());
+  reply.set_agreed_unix_ms(feed_.agreed_unix_ms());
   gatekeeper_.hear_agreed_time(reply.agreed_unix_ms());
   reply.set_gateway_boot(peers_.boot());
   if (server_.is_behind()) reply.set_news_gap_ms(kGapWhenBehind * reply.news_gap_ms());
-  old_releases_.qualify(reply);
   peers_.name_gateways(reply);
   return reply;
 }
@@ -101,7 +96,7 @@ ListForgotten::Reply Gateway::list_forgotten(const ListForgotten& request) const
     };
     if (hears_all && std::ranges::none_of(index_.fleet().all(), is_there)) {
       reply.add_addresses(recorder.address());
-    } else if (!index_.drain_state(RecorderId(recorder.id())).empty()) {
+    } else if (index_.member(RecorderId(recorder.id())).state() != ledger::MemberRow::ACTIVE) {
       reply.add_drained(recorder.address());
     }
   }
@@ -128,9 +123,19 @@ os::Task<> Gateway::admit(const Caller& caller, Roles roles, std::string_view ac
   gatekeeper_.require_good(caller);
 }
 
-os::Task<> Gateway::confirm_unrevoked(const Caller& caller) {
-  co_await learn_revocations(host_, index_);
+os::Task<AsOf> Gateway::admit_reader(const Caller& caller, std::string_view action, unsigned cost) {
+  co_await admit(caller, kReaders, action, cost);
+  const AsOf as_of = co_await feed_.refresh();
+  gatekeeper_.hear_agreed_time(feed_.agreed_unix_ms());
   gatekeeper_.require_good(caller);
+  co_return as_of;
+}
+
+// The ledger judges the token again, at the change's place.
+os::Task<Receipt> Gateway::admit_change(Caller caller, Roles roles, std::string_view action) {
+  const Receipt receipt = proposer_.receive(caller);
+  co_await admit(caller, roles, action);
+  co_return receipt;
 }
 
 void Gateway::screen(const Caller& caller, Roles roles, std::string_view action, unsigned cost) {
@@ -159,21 +164,29 @@ os::Task<LocateSteps::Reply> Gateway::ask(Caller caller, LocateSteps request) {
 }
 
 os::Task<Bytes> Gateway::ask_serialised(Caller caller, SearchMarks request) {
-  co_await admit(caller, kReaders, "read marks", kSearchCost);
-  // To agree on the time reads every recorder's clock, and only a filter by age needs it.
-  const bool by_age = request.filter().older_than_ms() > 0 || request.filter().newer_than_ms() > 0;
-  const AgreedTime now = by_age ? agreed_now(index_.fleet(), host_.loop) : AgreedTime();
+  SearchMarks::Reply dated;
+  *dated.mutable_as_of() = co_await admit_reader(caller, "read marks", kSearchCost);
+  const Now now{host_.loop.now(), feed_.clock()};
   const SearchSize size = size_of(index_, request);
-  co_return co_await search_turns_.take(caller, size,
-                                        old_releases_.search(std::move(request), now));
+  Bytes found = co_await search_turns_.take(
+      caller, size, search_with_purged(index_, feed_, std::move(request), now));
+  dated.AppendToString(&found);
+  co_return found;
 }
 
 os::Task<DescribeMark::Reply> Gateway::ask(Caller caller, DescribeMark request) {
-  co_await admit(caller, kReaders, "read marks");
+  const AsOf as_of = co_await admit_reader(caller, "read marks");
   const MarkRef mark = co_await locator_.find_mark(request.mark());
-  FreshReports reports(host_, index_);
-  if (request.fresh()) co_await reports.ask_about(mark);
-  co_return describe(*mark);
+  DescribeMark::Reply reply = describe(*mark);
+  *reply.mutable_as_of() = as_of;
+  co_return reply;
+}
+
+os::Task<Find::Reply> Gateway::ask(Caller caller, Find request) {
+  co_await admit(caller, kReaders, "read marks");
+  Find::Reply reply;
+  *reply.mutable_findings() = co_await locator_.find_in_catalogue(request.subject());
+  co_return reply;
 }
 
 os::Task<SearchSessions::Reply> Gateway::ask(Caller caller, SearchSessions request) {
@@ -194,52 +207,62 @@ os::Task<DescribeSession::Reply> Gateway::ask(Caller caller, DescribeSession req
   co_return reply;
 }
 
+os::Task<GetVersion::Reply> Gateway::ask(Caller caller, GetVersion /*request*/) {
+  GetVersion::Reply reply;
+  *reply.mutable_as_of() = co_await admit_reader(caller, "read or change marks");
+  co_return reply;
+}
+
+os::Task<NoteSaved::Reply> Gateway::ask(Caller caller, NoteSaved request) {
+  co_await admit(caller, kReaders, "make marks");
+  co_await enroller_.note_saved(std::move(request));
+  co_return NoteSaved::Reply();
+}
+
 os::Task<ReleaseMarks::Reply> Gateway::ask(Caller caller, ReleaseMarks request) {
-  co_await admit(caller, kPeople, "release marks");
-  if (!request.dry_run()) co_await confirm_unrevoked(caller);
-  co_return co_await releaser_.release(caller.name, std::move(request));
+  const Receipt receipt = co_await admit_change(caller, kPeople, "release marks");
+  co_return co_await releaser_.release(receipt, std::move(request));
 }
 
 os::Task<ReleaseMatching::Reply> Gateway::ask(Caller caller, ReleaseMatching request) {
-  co_await admit(caller, kPeople, "release marks");
-  co_await confirm_unrevoked(caller);
-  co_return co_await releaser_.release(caller.name, std::move(request));
+  const Receipt receipt = co_await admit_change(caller, kPeople, "release marks");
+  co_return co_await releaser_.release(receipt, std::move(request));
+}
+
+os::Task<RestoreMarks::Reply> Gateway::ask(Caller caller, RestoreMarks request) {
+  const Receipt receipt = co_await admit_change(caller, kPeople, "restore marks");
+  co_return co_await releaser_.restore(receipt, std::move(request));
 }
 
 os::Task<EditMark::Reply> Gateway::ask(Caller caller, EditMark request) {
-  co_await admit(caller, kReaders, "edit marks");
-  co_return co_await editor_.edit(caller.name, std::move(request));
+  const Receipt receipt = co_await admit_change(caller, kReaders, "edit marks");
+  co_return co_await editor_.edit(receipt, std::move(request));
 }
 
 os::Task<GetStatus::Reply> Gateway::ask(Caller caller, GetStatus /*request*/) {
   caller.require(kReaders, "read the cluster's status");
   co_await readiness_.warm_up();
+  AsOf as_of;
   // With no recorder to catch up with, that is the status to report.
-  if (!index_.fleet().all().empty()) co_await admit(caller, kReaders, "read the cluster's status");
-  co_return status();
+  if (!index_.fleet().all().empty())
+    as_of = co_await admit_reader(caller, "read the cluster's status");
+  GetStatus::Reply reply = status();
+  *reply.mutable_as_of() = as_of;
+  co_return reply;
 }
 
 os::Task<Drain::Reply> Gateway::ask(Caller caller, Drain request) {
-  co_await admit(caller, kOperators, "drain a recorder");
-  // Or a minority could make itself the majority.
-  if (request.change() == Drain::LOST &&
-      !is_consent_to_loss(request.consent(), caller, request.recorder(), gatekeeper_.authority())) {
-    const os::Outcome<> confirmed = co_await os::attempt(confirm_unrevoked(caller));
-    if (!confirmed && confirmed.error().cause() == Cause::kUnavailable) {
-      fail(Cause::kUnavailable,
-           "{}. If so many are gone for good, give 'tickrec drain --lost' the cluster's key with "
-           "--dir",
-           confirmed.error().what());
-    }
-    if (!confirmed) throw Error(confirmed.error());
-  }
-  co_return co_await editor_.drain(caller.name, std::move(request));
+  const Receipt receipt = co_await admit_change(caller, kOperators, "drain a recorder");
+  co_return co_await drainer_.drain(receipt, std::move(request));
 }
 
 os::Task<RevokeToken::Reply> Gateway::ask(Caller caller, RevokeToken request) {
   co_await admit(caller, kOperators, "revoke a token");
   const std::string token_id = parse_token_id(request.token_id(), gatekeeper_.authority());
-  RevokeToken::Reply reply = co_await editor_.revoke(caller.name, token_id);
+  ledger::Revoke credentials;
+  credentials.add_token_ids(token_id);
+  if (!request.certificate().empty()) credentials.add_certificates(request.certificate());
+  RevokeToken::Reply reply = co_await revoke(host_, index_, proposer_, caller, credentials);
   for (const os::Address& peer : co_await peers_.unaware_of_revocation(token_id))
     reply.add_unconfirmed_gateways(peer);
   co_return reply;
@@ -250,8 +273,9 @@ GetStatus::Reply Gateway::status() const {
   *status.mutable_repair() = repairer_.progress();
   peers_.name_gateways(status);
   warn_of_tokens(status, index_, gatekeeper_, host_.loop.unix_ms());
-  warn_of_calendars(status, index_, host_.loop);
-  duplicate_ids_.warn(status);
+  warn_of_calendars(status, index_, host_.loop, feed_.clock().unix_ms());
+  warn_of_ledger(status, index_, feed_);
+  for (const RecorderInfo& seat : feed_.keepers().seats()) status.add_keepers(seat.address());
   address_check_.warn(status);
   if (server_.is_behind())
     status.add_warnings("this gateway is overloaded: its news is late, and it orders no repairs");

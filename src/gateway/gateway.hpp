@@ -3,21 +3,16 @@
 #include <vector>
 
 #include "gateway/address_check.hpp"
-#include "gateway/changes/drain_finisher.hpp"
+#include "gateway/changes/drainer.hpp"
 #include "gateway/changes/editor.hpp"
-#include "gateway/changes/loss_notes.hpp"
 #include "gateway/changes/releaser.hpp"
-#include "gateway/index/agreed_clock.hpp"
-#include "gateway/index/duplicate_ids.hpp"
 #include "gateway/index/index.hpp"
 #include "gateway/index/readiness.hpp"
 #include "gateway/peers.hpp"
 #include "gateway/placement.hpp"
 #include "gateway/query/locator.hpp"
-#include "gateway/query/old_releases.hpp"
 #include "gateway/query/search_turns.hpp"
 #include "gateway/repair/repairer.hpp"
-#include "gateway/repair/tombstone_sweeper.hpp"
 #include "gateway/workers.hpp"
 #include "protocol/directory.pb.h"
 #include "protocol/rate_limit.hpp"
@@ -33,8 +28,9 @@ struct GatewayOptions {
   os::Duration tombstone_recency = protocol::kTombstoneRecency;  // As the recorders'. For tests.
 };
 
-// Hears every recorder, answers questions about the cluster, and orders repairs. It serves from
-// when it is made until it is destroyed. Gateways are equals, and losing all of them loses nothing.
+// Hears every recorder, follows the ledger, answers questions, proposes changes and orders repairs.
+// It serves from when it is made until it is destroyed. Gateways are equals, and losing all of them
+// loses nothing.
 class Gateway {
  public:
   Gateway(os::Host& host, const GatewayOptions& options, protocol::Gatekeeper& gatekeeper);
@@ -61,6 +57,11 @@ class Gateway {
                                               protocol::ReleaseMarks request);
   os::Task<protocol::ReleaseMatching::Reply> ask(protocol::Caller caller,
                                                  protocol::ReleaseMatching request);
+  os::Task<protocol::RestoreMarks::Reply> ask(protocol::Caller caller,
+                                              protocol::RestoreMarks request);
+  os::Task<protocol::GetVersion::Reply> ask(protocol::Caller caller, protocol::GetVersion request);
+  os::Task<protocol::NoteSaved::Reply> ask(protocol::Caller caller, protocol::NoteSaved request);
+  os::Task<protocol::Find::Reply> ask(protocol::Caller caller, protocol::Find request);
   os::Task<protocol::EditMark::Reply> ask(protocol::Caller caller, protocol::EditMark request);
   os::Task<protocol::GetStatus::Reply> ask(protocol::Caller caller, protocol::GetStatus request);
   os::Task<protocol::Drain::Reply> ask(protocol::Caller caller, protocol::Drain request);
@@ -79,8 +80,11 @@ class Gateway {
   void serve_people();
   void screen(const protocol::Caller& caller, protocol::Roles roles, std::string_view action,
               unsigned cost);
-  // For what cannot be undone. Throws kDenied or kUnavailable.
-  os::Task<> confirm_unrevoked(const protocol::Caller& caller);
+  // As admit(), and then brings the index up to date with the ledger, if it can.
+  os::Task<protocol::AsOf> admit_reader(const protocol::Caller& caller, std::string_view action,
+                                        unsigned cost = 1);
+  os::Task<Receipt> admit_change(protocol::Caller caller, protocol::Roles roles,
+                                 std::string_view action);
   protocol::Inventory::Reply hear(const protocol::Inventory& inventory);
   protocol::ListForgotten::Reply list_forgotten(const protocol::ListForgotten& request) const;
   os::Task<protocol::SearchSessions::Reply> search_sessions(protocol::SearchSessions request);
@@ -90,21 +94,18 @@ class Gateway {
   os::Host& host_;
   protocol::Gatekeeper& gatekeeper_;
   Index index_;
-  DuplicateIds duplicate_ids_{host_.loop, index_.fleet()};
+  LedgerFeed feed_{host_, index_};
   AddressCheck address_check_{host_, index_.fleet()};
-  AgreedClock agreed_clock_{index_.fleet(), host_.loop};
   Readiness readiness_;
   Peers peers_;
   Placement placement_;
-  OldReleases old_releases_;
-  TombstoneSweeper tombstone_sweeper_;
-  Locator locator_;
+  Locator locator_{host_, index_, readiness_, feed_};
   Repairer repairer_;
-  MarkLocks locks_{host_, index_};
-  Releaser releaser_{host_, index_, locator_, locks_};
-  Editor editor_;
-  DrainFinisher drain_finisher_{host_, index_, readiness_, editor_};
-  LossNotes loss_notes_{host_, index_, readiness_};
+  Proposer proposer_{host_, index_, feed_};
+  Enroller enroller_{host_, index_, proposer_};
+  Releaser releaser_{host_, index_, locator_, proposer_, enroller_};
+  Editor editor_{locator_, proposer_, enroller_};
+  Drainer drainer_{host_, index_, readiness_, proposer_, repairer_.history()};
   Workers workers_;
   SearchTurns search_turns_{host_.loop};
   protocol::RateLimit rate_limit_;

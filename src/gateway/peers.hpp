@@ -10,9 +10,9 @@
 
 namespace tickrec::gateway {
 
-// The other gateways. They tell each other which gateways and recorders exist, which recorders have
-// missed no release, and which marks and tokens are ended. So a new machine needs the address of
-// only one, and a gateway that is cut off from a recorder knows it.
+// The other gateways. They tell each other which gateways and recorders exist, and which tokens are
+// revoked. So a new machine needs the address of only one, and a gateway that is cut off from a
+// recorder knows it.
 class Peers {
  public:
   Peers(os::Host& host, Index& index, os::Address self, const std::vector<os::Address>& configured);
@@ -37,11 +37,9 @@ class Peers {
   uint64_t boot() const { return boot_; }
 
  private:
-  void name_releases(const protocol::Roster::Bookmark& from, protocol::Roster::Reply& reply) const;
   void learn(const protocol::Roster::Reply& reply);
   bool is_recent(os::Time heard) const;
   void meet(const os::Address& peer, bool configured);
-  os::Task<> tell_of_revocation(os::Address peer, std::string token_id);
   os::Task<> keep_in_touch(os::Address peer, bool configured);
 
   os::Host& host_;

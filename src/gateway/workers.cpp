@@ -11,9 +11,8 @@ namespace {
 // A mark or a build that is not done in this time is offered again, since its worker may have died.
 constexpr auto kProofTime = 2min;
 constexpr auto kSamplingPeriod = 5s;
-constexpr uint64_t kSampleSteps = 600;   // A session is worth sampling once it has this many.
-constexpr auto kBuildMemory = 24h;       // A build that no room has run for this long is new again.
-constexpr uint64_t kUnfit = UINT64_MAX;  // The weight of a worker that cannot take a mark.
+constexpr uint64_t kSampleSteps = 600;  // A session is worth sampling once it has this many.
+constexpr auto kBuildMemory = 24h;      // A build that no room has run for this long is new again.
 
 // The worker with the lowest gets the mark, so one that comes or goes moves only its own share.
 uint64_t weight(uint64_t mark_hash, uint64_t worker_hash) {
@@ -28,8 +27,7 @@ uint64_t hash_of(BytesView bytes) { return std::hash<BytesView>()(bytes); }
 protocol::Enlist::Reply Workers::enlist(const protocol::Enlist& request) {
   const auto [entry, added] = workers_.try_emplace(request.address(), hash_of(request.address()));
   Worker& worker = entry->second;
-  if (std::exchange(worker.rechecks, request.rechecks()) != request.rechecks() || added)
-    deal_to(worker);
+  if (added) deal_to(worker);
   worker.slots = request.slots();
   last_heard_ = worker.heard = clock_.now();
   if (clock_.now() >= next_roll_call_) remove_silent_workers();
@@ -38,30 +36,23 @@ protocol::Enlist::Reply Workers::enlist(const protocol::Enlist& request) {
   protocol::Enlist::Reply reply;
   reply.mutable_revoked_tokens()->Add(index_.revoked_tokens().begin(),
                                       index_.revoked_tokens().end());
+  reply.mutable_revoked_certificates()->Add(index_.revoked_certificates().begin(),
+                                            index_.revoked_certificates().end());
   offer_marks(worker, request.wanted(), reply);
   for (const Bytes& build : request.sampled()) {
     if (const auto found = sampled_builds_.find(build); found != sampled_builds_.end())
       found->second.next_offer = os::kNever;
   }
-  if (request.wanted() > 0 && clock_.now() >= next_sampling_)
-    offer_samples(request.reports_samples(), reply);
+  if (request.wanted() > 0 && clock_.now() >= next_sampling_) offer_samples(reply);
   return reply;
 }
 
-uint64_t Workers::weight_of(const MarkId& id, const Unproved& mark, const Worker& worker) {
-  return mark.is_recheck && !worker.rechecks ? kUnfit : weight(hash_of(id.view()), worker.hash);
-}
-
-// It is new, or is of another version than it was.
-void Workers::deal_to(Worker& worker) {
+void Workers::deal_to(Worker& newcomer) {
   for (auto& [id, mark] : unproved_) {
-    if (mark.on_offer) continue;
-    if (mark.owner == &worker) {
-      deal(id, mark);
-    } else if (weight_of(id, mark, worker) <
-               (mark.owner != nullptr ? weight_of(id, mark, *mark.owner) : kUnfit)) {
-      hand_to(&worker, id, mark);
-    }
+    const uint64_t hash = hash_of(id.view());
+    if (!mark.on_offer &&
+        (mark.owner == nullptr || weight(hash, newcomer.hash) < weight(hash, mark.owner->hash)))
+      hand_to(&newcomer, id, mark);
   }
 }
 
@@ -81,9 +72,11 @@ void Workers::remove_silent_workers() {
 }
 
 void Workers::deal(const MarkId& id, Unproved& mark) {
-  const auto weigh = [&](const auto& entry) { return weight_of(id, mark, entry.second); };
+  const auto weigh = [&](const auto& entry) {
+    return weight(hash_of(id.view()), entry.second.hash);
+  };
   const auto best = std::ranges::min_element(workers_, {}, weigh);
-  hand_to(best == workers_.end() || weigh(*best) == kUnfit ? nullptr : &best->second, id, mark);
+  hand_to(best == workers_.end() ? nullptr : &best->second, id, mark);
 }
 
 void Workers::hand_to(Worker* worker, const MarkId& id, Unproved& mark) {
@@ -111,7 +104,7 @@ void Workers::offer_marks(Worker& worker, unsigned wanted, protocol::Enlist::Rep
   }
 }
 
-void Workers::offer_samples(bool will_be_reported, protocol::Enlist::Reply& reply) {
+void Workers::offer_samples(protocol::Enlist::Reply& reply) {
   const os::Time now = clock_.now();
   next_sampling_ = now + kSamplingPeriod;
   for (const Recorder* recorder : index_.fleet().ring()) {
@@ -124,8 +117,7 @@ void Workers::offer_samples(bool will_be_reported, protocol::Enlist::Reply& repl
       }
       const StepSet kept = session.kept();
       if (kept.empty() || kept.ranges().back().count() < kSampleSteps) continue;
-      sampled_builds_[session.info.build()] = {now,
-                                               will_be_reported ? now + kProofTime : os::kNever};
+      sampled_builds_[session.info.build()] = {now, now + kProofTime};
       protocol::Enlist::Sample& sample = *reply.add_samples();
       *sample.mutable_session() = session.info;
       *sample.mutable_steps() = format::to_steps(kept.ranges().back());

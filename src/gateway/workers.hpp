@@ -32,14 +32,13 @@ class Workers {
 
   struct Worker {
     uint64_t hash = 0;  // Of its address.
-    bool rechecks = false;
     unsigned slots = 0;
     os::Time heard;
     Queue unproved;  // Those that are its to prove, and are not on offer.
   };
   struct Unproved {
     int64_t made_unix_ms = 0;
-    bool is_recheck = false;  // An older worker's proof is void.
+    bool is_recheck = false;  // It has a proof, which is void.
     Worker* owner = nullptr;  // Null while it is on offer, or no worker can take it.
     bool on_offer = false;
   };
@@ -49,14 +48,13 @@ class Workers {
   };
 
   bool is_up(const Worker& worker) const;
-  static uint64_t weight_of(const MarkId& id, const Unproved& mark, const Worker& worker);
-  void deal_to(Worker& worker);
+  void deal_to(Worker& newcomer);
   void remove_silent_workers();
   void deal(const MarkId& id, Unproved& mark);
   void hand_to(Worker* worker, const MarkId& id, Unproved& mark);
   void take_back_offers();
   void offer_marks(Worker& worker, unsigned wanted, protocol::Enlist::Reply& reply);
-  void offer_samples(bool will_be_reported, protocol::Enlist::Reply& reply);
+  void offer_samples(protocol::Enlist::Reply& reply);
 
   const os::Loop& clock_;
   const Index& index_;

@@ -46,7 +46,10 @@ void check(const SetDrain& drain) {
   if (!MemberRow::State_IsValid(drain.state())) fail(Cause::kInvalid, "that state is not known");
 }
 
-void check(const Forget& forget) { check_ids<RecorderId>(forget.recorders()); }
+void check(const NoteSilence& note) {
+  for (const auto* ids : {&note.absent(), &note.accounted_for(), &note.heard_again()})
+    check_ids<RecorderId>(*ids);
+}
 
 void check(const Revoke& revoke) {
   check_count(revoke.token_ids_size() + revoke.certificates_size());

@@ -18,7 +18,7 @@ void visit(const Change& change, Visitor visitor) {
     case Change::kJoin:       return visitor(change.join());
     case Change::kMove:       return visitor(change.move());
     case Change::kSetDrain:   return visitor(change.set_drain());
-    case Change::kForget:     return visitor(change.forget());
+    case Change::kNoteSilence: return visitor(change.note_silence());
     case Change::kRevoke:     return visitor(change.revoke());
     case Change::kEnrol:      return visitor(change.enrol());
     case Change::kEdit:       return visitor(change.edit());

@@ -41,7 +41,8 @@ Answer answer_to(Judging judging) {
   judging.answer.set_version(judging.context.entry);
   if (require_good_token(judging) && require_real_version(judging))
     visit(judging.change, [&](const auto& kind) { apply(judging, kind); });
-  if (!request.empty()) {
+  // That refusal only says "not yet".
+  if (!request.empty() && judging.answer.refusal() != Answer::UPGRADING) {
     judging.rows.put(row_key(kAnswerRows, request), judging.answer);
     judging.rows.schedule(kAnswersToForget, judging.context.time_ms + kAnswerMemory.count(),
                           request);

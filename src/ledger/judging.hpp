@@ -23,14 +23,14 @@ class TypedTable {
   std::optional<Row> get(BytesView key) const {
     const std::optional<Bytes> value = table_.get(key);
     if (!value) return std::nullopt;
-    return format::parse<Row>(*value, "a row of the ledger");
+    return parse_row<Row>(*value);
   }
   template <typename Row>
   std::vector<std::pair<Bytes, Row>> under(BytesView prefix, BytesView first = {},
                                            size_t limit = SIZE_MAX) const {
     std::vector<std::pair<Bytes, Row>> rows;
     for (auto& [key, value] : table_.scan(std::max(prefix, first), end_of(prefix), limit))
-      rows.emplace_back(std::move(key), format::parse<Row>(value, "a row of the ledger"));
+      rows.emplace_back(std::move(key), parse_row<Row>(value));
     return rows;
   }
   bool has(BytesView key) const { return table_.get(key).has_value(); }
@@ -71,7 +71,7 @@ struct Judging {
 void apply(Judging& judging, const Join& join);
 void apply(Judging& judging, const Move& move);
 void apply(Judging& judging, const SetDrain& drain);
-void apply(Judging& judging, const Forget& forget);
+void apply(Judging& judging, const NoteSilence& note);
 void apply(Judging& judging, const Revoke& revoke);
 // False, with a refusal, while a member may have edits or releases that the ledger lacks.
 bool require_upgraded(Judging& judging);

@@ -39,10 +39,13 @@ void await_others(TypedTable& rows, const Join& join) {
   }
 }
 
-size_t machines_without(const TypedTable& rows, const RecorderId& id) {
+size_t machines_left_by(const TypedTable& rows, const SetDrain& drain) {
+  std::set<BytesView> away(drain.silent().begin(), drain.silent().end());
+  away.insert(drain.recorder());
   std::set<std::string> machines;
   for (const auto& [key, member] : rows.under<MemberRow>(kMemberRows)) {
-    if (is_at_work(member) && member_in(key) != id) machines.insert(member.recorder().machine());
+    if (is_at_work(member) && !away.contains(member.recorder().id()))
+      machines.insert(member.recorder().machine());
   }
   return machines.size();
 }
@@ -61,6 +64,7 @@ void apply(Judging& judging, const Join& join) {
   *member.mutable_recorder() = join.recorder();
   member.set_joined(true);
   member.set_absent(false);
+  member.set_accounted_for(false);
   member.set_awaited(upgrading);
   rows.put(member_key(id), member);
   displace_others(rows, join.recorder());
@@ -92,7 +96,7 @@ void apply(Judging& judging, const SetDrain& drain) {
                           "meanwhile, someone has begun or undone a drain of recorder {}", id);
   }
   if (drain.state() == MemberRow::DRAINING && member.state() == MemberRow::ACTIVE) {
-    const size_t left = machines_without(judging.rows, id);
+    const size_t left = machines_left_by(judging.rows, drain);
     if (left < judging.context.copies) {
       return judging.refuse(
           Answer::TOO_FEW_MACHINES,
@@ -109,14 +113,19 @@ void apply(Judging& judging, const SetDrain& drain) {
   judging.rows.put(member_key(id), member);
 }
 
-void apply(Judging& judging, const Forget& forget) {
-  for (const Bytes& id : forget.recorders()) {
-    const Bytes key = member_key(RecorderId(id));
-    std::optional<MemberRow> member = judging.rows.get<MemberRow>(key);
-    if (!member) continue;
-    member->set_absent(true);
-    judging.rows.put(key, *member);
-  }
+void apply(Judging& judging, const NoteSilence& note) {
+  const auto set = [&](const auto& ids, void (MemberRow::*set_flag)(bool), bool value) {
+    for (const Bytes& id : ids) {
+      const Bytes key = member_key(RecorderId(id));
+      std::optional<MemberRow> member = judging.rows.get<MemberRow>(key);
+      if (!member) continue;
+      (*member.*set_flag)(value);
+      judging.rows.put(key, *member);
+    }
+  };
+  set(note.absent(), &MemberRow::set_absent, true);
+  set(note.accounted_for(), &MemberRow::set_accounted_for, true);
+  set(note.heard_again(), &MemberRow::set_accounted_for, false);
 }
 
 void apply(Judging& judging, const Revoke& revoke) {
@@ -134,10 +143,7 @@ bool require_upgraded(Judging& judging) {
   if (totals.open()) return true;
   for (const auto& [key, member] : judging.rows.under<MemberRow>(kMemberRows)) {
     if (!holds_up_changes(member)) continue;
-    judging.refuse(Answer::UPGRADING,
-                   "nothing was changed: the recorder at {} has yet to be upgraded; if it is gone "
-                   "for good, run 'tickrec drain {} --lost'",
-                   printable(member.recorder().address()), member_in(key));
+    judging.refuse(Answer::UPGRADING, "nothing was changed: {}", why_awaited(member.recorder()));
     return false;
   }
   totals.set_open(true);

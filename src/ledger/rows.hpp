@@ -1,6 +1,8 @@
 #pragma once
 
 #include "base/ids.hpp"
+#include "base/text.hpp"
+#include "format/records.hpp"
 #include "ledger/state.pb.h"
 
 // The keys of the ledger's table. Each is one of these prefixes, and then raw bytes.
@@ -39,6 +41,12 @@ inline Bytes end_of(BytesView prefix) {
   return end;
 }
 
+// Throws kDamaged.
+template <typename Row>
+Row parse_row(BytesView value) {
+  return format::parse<Row>(value, "a row of the ledger");
+}
+
 // What a row under kPurgeRows or kWithdrawalRows means to a recorder.
 inline format::Tombstone tombstone_in(BytesView key, const PurgeRow& row) {
   format::Tombstone tombstone;
@@ -48,6 +56,15 @@ inline format::Tombstone tombstone_in(BytesView key, const PurgeRow& row) {
   tombstone.set_by(row.by());
   tombstone.set_unix_ms(row.unix_ms());
   return tombstone;
+}
+
+// Who put a mark in the bin, and when.
+inline format::Tombstone release_in(const MarkId& id, const BinRow& row) {
+  format::Tombstone release;
+  release.set_mark(id.bytes());
+  release.set_by(row.released().by());
+  release.set_unix_ms(row.released().unix_ms());
+  return release;
 }
 
 // Whether an edit's key is one of those in which workers say how a re-run went.
@@ -66,6 +83,13 @@ inline bool is_at_work(const MemberRow& member) {
 // Whether changes to marks wait for it to import its records.
 inline bool holds_up_changes(const MemberRow& member) {
   return member.awaited() && !member.absent() && !is_retired(member);
+}
+
+inline std::string why_awaited(const protocol::RecorderInfo& recorder) {
+  return fmt::format(
+      "the recorder at {} has yet to be upgraded; if it is gone for good, run 'tickrec drain {} "
+      "--lost'",
+      printable(recorder.address()), to_hex(recorder.id()));
 }
 
 }  // namespace tickrec::ledger

@@ -9,7 +9,6 @@
 #include "base/text.hpp"
 #include "format/object.hpp"
 #include "os/signing.hpp"
-#include "protocol/calendar_note.hpp"
 
 namespace tickrec::protocol {
 namespace {

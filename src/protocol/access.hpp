@@ -50,6 +50,7 @@ struct Caller {
   Role role = Role::kRoom;
   int64_t expires_unix_ms = 0;
   os::Time gives_up = os::kNever;  // On the call that is being answered.
+  os::Duration waited{};           // That call lay unread on this machine for at least so long.
 
   // Throws kDenied unless this caller has one of `roles`. `action` completes "may not ...".
   void require(Roles roles, std::string_view action) const;
@@ -80,6 +81,9 @@ Caller read_token(std::string_view token);
 
 // Time to take a new file to every machine, even over a holiday.
 constexpr std::chrono::days kExpiryNotice(30);
+
+// Calendars that are closer than this agree. It is more than a press takes, or than clocks drift.
+constexpr int64_t kCalendarToleranceMs = std::chrono::milliseconds(std::chrono::minutes(2)).count();
 
 // Turns tokens into callers.
 class Gatekeeper {

@@ -24,9 +24,11 @@ bool is_session_alone(const std::string& id, bool session, bool mark) {
 template <typename Reply>
 os::Task<Reply> Directory::first_of(os::Task<Reply> from_recorders, os::Task<Reply> from_gateways) {
   if (seeds_.empty()) co_return co_await from_gateways;
+  unlisted_ = false;
   os::Outcome<Reply> first = co_await os::attempt(std::move(from_recorders));
   const Cause cause = first ? Cause::kInvalid : first.error().cause();
-  if (cause == Cause::kInvalid || gateways_.addresses().empty()) co_return std::move(*first);
+  if (cause == Cause::kInvalid || unlisted_ || gateways_.addresses().empty())
+    co_return std::move(*first);
 
   os::Loop& loop = seeds_.host().loop;
   const bool is_certain = cause == Cause::kNotFound || cause == Cause::kDamaged;
@@ -72,15 +74,25 @@ os::Task<bool> Directory::names_session(std::string id) {
   co_return co_await first_of(recorders_name_session(id), gateways_name_session(id));
 }
 
+os::Task<Findings> Directory::ask_catalogue(Subject subject) {
+  Find request;
+  *request.mutable_subject() = std::move(subject);
+  Find::Reply reply = co_await gateways_.call(request, kTimeToExplain);
+  unlisted_ = reply.findings().matches().empty();
+  co_return std::move(*reply.mutable_findings());
+}
+
 os::Task<Findings> Directory::find_one(Subject subject) {
-  Findings found = co_await seeds_.find(subject);
+  Findings found = co_await seeds_.find(subject, ask_catalogue(subject));
   std::ignore = only_match(found, subject, silent_in(found, seeds_.copies()));
   co_return found;
 }
 
 os::Task<LocateMark::Reply> Directory::ask_recorders(LocateMark request) {
   Findings found = co_await find_one(subject_of(request.mark(), Subject::MARK));
-  co_return co_await look_up_mark(seeds_, std::move(found), Locating::kCommand);
+  os::Task<GetStanding::Reply> standing = seeds_.standing_of(found.matches(0).id());
+  co_return co_await look_up_mark(seeds_, std::move(found), std::move(standing),
+                                  Locating::kCommand);
 }
 
 os::Task<LocateSteps::Reply> Directory::ask_recorders(LocateSteps request) {
@@ -90,7 +102,7 @@ os::Task<LocateSteps::Reply> Directory::ask_recorders(LocateSteps request) {
 
 os::Task<bool> Directory::recorders_name_session(std::string id) {
   const Subject subject = subject_of(id, Subject::EITHER);
-  const Findings found = co_await seeds_.find(subject);
+  const Findings found = co_await seeds_.find(subject, ask_catalogue(subject));
   const unsigned silent = silent_in(found, seeds_.copies());
   if (found.matches().empty() && silent > 0) std::ignore = only_match(found, subject, silent);
   const auto is_kept_mark = [](const Match& match) {

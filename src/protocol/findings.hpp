@@ -18,17 +18,9 @@ inline bool is_survey(const Findings& findings) { return findings.members() > 0;
 // How many of a survey's recorders did not answer. A roster that is too short for the `copies`
 // that every mark has is not the whole cluster's.
 unsigned silent_in(const Findings& findings, unsigned copies);
-// Whether those are on `copies` machines, as a release is. Each whose machine is not known counts
-// as one.
-bool could_hide_release(const Findings& findings, unsigned copies);
-
-// How many of a cluster's machines must have a release that one of the mark's holders has missed.
-size_t wide_copies(unsigned copies, size_t machines);
-// Whether the silent could have all of those.
-bool could_hide_wide_release(const Findings& findings, unsigned copies);
 
 inline bool is_session(const Match& match) { return match.id().size() == SessionId::kSize; }
-// Null unless the mark was released.
+// Null unless the mark was purged.
 const format::Tombstone* release_of(const Match& match);
 // False for an id of which only withdrawn attempts are known.
 inline bool exists(const Match& match) {

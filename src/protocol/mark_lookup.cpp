@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/text.hpp"
+#include "format/window.hpp"
 #include "os/scope.hpp"
 
 namespace tickrec::protocol {
@@ -16,10 +17,12 @@ using namespace std::chrono_literals;
 constexpr os::Duration kAnswerTime = 3s;
 // Once there is a usable answer, the other holders have this long to add to it.
 constexpr os::Duration kStragglerTime = 15ms;
-// The same where they may have something else, such as a wider window, or the mark's release.
-constexpr os::Duration kWitnessTime = 250ms;
+// The same where they may have something else, such as a wider window.
+constexpr os::Duration kOtherHoldsTime = 250ms;
 // In a burst of new marks every holder is slow, and a survey for each would make that worse.
 constexpr os::Duration kCrowdedTime = 1s;
+// It is less than an election, since a re-run needs no quorum (rule 24).
+constexpr os::Duration kLedgerTime = 400ms;
 
 bool is_window(const format::Hold& hold) { return format::is_window(hold.purpose()); }
 
@@ -32,30 +35,33 @@ class MarkLookup {
         found_(std::move(found)),
         mark_(match().id()),
         unasked_(found_.silent()),
-        doubted_(match().doubted()),
         changed_(host_.loop),
         tasks_(host_.loop) {
     TICKREC_ASSERT(found_.matches_size() == 1);
-    if (is_survey(found_) && silent_in(found_, seeds.copies()) == 0) count_silence(found_);
+    if (is_survey(found_) && silent_in(found_, seeds.copies()) == 0) silent_ = 0;
   }
 
-  os::Task<LocateMark::Reply> run() {
+  os::Task<LocateMark::Reply> run(os::Task<GetStanding::Reply> standing) {
     const os::Time start = host_.loop.now();
+    tasks_.spawn(hear_ledger(std::move(standing)));
     for (;;) {
-      if (const format::Tombstone* release = release_of(match())) fail_released(*release);
+      require_unreleased();
       ask_holders();
       const os::Time now = host_.loop.now();
+      const bool awaits_ledger = !standing_ && now < start + kLedgerTime;
       LocateMark::Reply reply = gather();
       os::Time wake = os::kNever;
-      if (!reply.holds().empty() && may_open() && !is_survey_due()) {
-        wake = first_answer_ + time_for_stragglers();
-        if (pending_ == 0 || now >= wake) co_return reply;
+      if (!reply.holds().empty() && (silent_ || !is_survey_due(reply))) {
+        const os::Time enough = pending_ == 0 ? now : first_answer_ + time_for_stragglers(reply);
+        wake = std::max(enough, awaits_ledger ? start + kLedgerTime : now);
+        if (now >= wake) co_return reply;
+      } else if (awaits_ledger) {
+        wake = start + kLedgerTime;
       } else if (silent_) {
-        if (pending_ == 0 && reply.holds().empty()) fail_without_holds();
-        if (pending_ == 0) fail_in_doubt(*std::ranges::find_if(reply.holds(), is_window));
+        if (pending_ == 0) fail_without_holds();
       } else if (!surveying_) {
-        wake = start + (answers_.empty() || is_new() ? kCrowdedTime : kWitnessTime);
-        surveying_ = doubted_ || pending_ == 0 || now >= wake;
+        wake = start + (answers_.empty() || is_new() ? kCrowdedTime : kOtherHoldsTime);
+        surveying_ = pending_ == 0 || now >= wake;
         if (surveying_) tasks_.spawn(survey());
         if (surveying_) wake = os::kNever;
       }
@@ -65,6 +71,28 @@ class MarkLookup {
 
  private:
   const Match& match() const { return found_.matches(0); }
+  bool is_confirmed() const { return standing_ && standing_->confirmed(); }
+
+  os::Task<> hear_ledger(os::Task<GetStanding::Reply> standing) {
+    os::Outcome<GetStanding::Reply> heard = co_await os::attempt(std::move(standing));
+    standing_ = heard ? std::move(*heard) : GetStanding::Reply();
+    found_.mutable_matches(0)->mutable_tombstones()->MergeFrom(standing_->tombstones());
+    changed_.notify();
+  }
+
+  // A purge is for good, but only a quorum can say that a mark is still in the bin.
+  void require_unreleased() const {
+    if (const format::Tombstone* purge = release_of(match())) {
+      fail(Cause::kNotFound,
+           "mark {0} was released by {1}; its steps may still be kept: see 'tickrec show {0}'",
+           mark_, printable(purge->by()));
+    }
+    if (is_confirmed() && standing_->has_binned()) {
+      fail(Cause::kNotFound,
+           "mark {0} was released by {1}; 'tickrec release --undo {0}' brings it back", mark_,
+           printable(standing_->binned().by()));
+    }
+  }
 
   void ask_holders() {
     for (const os::Address& holder : match().holders()) {
@@ -85,31 +113,23 @@ class MarkLookup {
     if (!answer) {
       failed_.push_back(holder);
     } else if (answer->holds().empty() && answer->damaged().empty()) {
-      doubted_ = true;  // It has lately dropped the mark, and may have the reason.
+      was_dropped_ = true;
     } else {
-      RecorderInfo& info = *answer->mutable_recorder();
-      info.set_address(holder);
-      // An older recorder does not say where it is.
-      if (!answer->unsure()) witnesses_.insert(info.machine().empty() ? holder : info.machine());
+      answer->mutable_recorder()->set_address(holder);
       first_answer_ = std::min(first_answer_, host_.loop.now());
       answers_.push_back(std::move(*answer));
     }
   }
 
   os::Task<> survey() {
-    // With no witness, silence ends in a refusal, so it is worth the longer wait.
-    const auto time = witnesses_.empty() ? kSurveyAfterMiss : kSurveyInDoubt;
+    // With no hold, silence ends in a refusal, so it is worth the longer wait.
+    const auto time = answers_.empty() ? kSurveyAfterMiss : kSurveyInDoubt;
     auto surveyed =
         co_await os::attempt(seeds_.survey(subject_of(mark_.hex(), Subject::MARK), time));
     if (surveyed) merge(found_, *surveyed);
-    count_silence(surveyed ? *surveyed : Findings());
+    silent_ = silent_in(surveyed ? *surveyed : Findings(), seeds_.copies());
+    if (!answers_.empty()) first_answer_ = host_.loop.now();  // It may have named more holders.
     changed_.notify();
-  }
-
-  void count_silence(const Findings& survey) {
-    silent_ = silent_in(survey, seeds_.copies());
-    could_miss_release_ = could_hide_release(survey, seeds_.copies());
-    could_miss_wide_release_ = could_hide_wide_release(survey, seeds_.copies());
   }
 
   bool is_new() const { return !std::ranges::all_of(answers_, &ListHolds::Reply::settled); }
@@ -117,25 +137,32 @@ class MarkLookup {
   size_t unheard() const {
     return std::max<size_t>(pending_ + failed_.size() + unasked_, silent_.value_or(0));
   }
-  bool may_lack_a_hold() const { return unheard() >= seeds_.copies(); }
 
-  os::Duration time_for_stragglers() const {
-    if (may_lack_a_hold()) return kCrowdedTime;
-    return asked_.size() <= seeds_.copies() ? kStragglerTime : kWitnessTime;
+  bool lacks_a_saved_window(const LocateMark::Reply& reply) const {
+    const auto is_missing = [&](const format::Steps& saved) {
+      return std::ranges::none_of(reply.holds(), [&](const format::Hold& hold) {
+        const StepRange steps = format::window_of(hold);
+        return is_window(hold) && steps.spanning(format::to_range(saved)) == steps;
+      });
+    };
+    return standing_ && std::ranges::any_of(standing_->windows(), is_missing);
   }
 
-  bool is_vouched_for() const {
-    if (caller_ == Locating::kGateway && !doubted_) return true;
-    const unsigned copies = seeds_.copies();
-    const bool most_will_do = is_new() && asked_.size() >= copies;
-    return !doubted_ && witnesses_.size() >= (most_will_do ? copies / 2 + 1 : copies);
+  bool knows_saved_windows() const { return is_confirmed() && !standing_->windows().empty(); }
+
+  bool may_lack_a_window(const LocateMark::Reply& reply) const {
+    return lacks_a_saved_window(reply) || (!knows_saved_windows() && unheard() >= seeds_.copies());
   }
 
-  // The registrars keep word of a release only in memory. That covers the seconds in which a mark
-  // is new, or its holders have yet to miss their gateways.
-  bool is_survey_due() const {
-    return caller_ == Locating::kCommand && !silent_ && !is_new() &&
-           (std::ranges::all_of(answers_, &ListHolds::Reply::unattended) || has_unnamed_holders());
+  os::Duration time_for_stragglers(const LocateMark::Reply& reply) const {
+    if (may_lack_a_window(reply)) return kCrowdedTime;
+    return asked_.size() <= seeds_.copies() ? kStragglerTime : kOtherHoldsTime;
+  }
+
+  bool is_survey_due(const LocateMark::Reply& reply) const {
+    return lacks_a_saved_window(reply) ||
+           (caller_ == Locating::kCommand && !knows_saved_windows() && !is_new() &&
+            has_unnamed_holders());
   }
 
   // A new registrar knows only some holders at first, and the others may have a wider window.
@@ -149,20 +176,6 @@ class MarkLookup {
     }
     return std::ranges::any_of(copies,
                                [&](const auto& entry) { return entry.second < seeds_.copies(); });
-  }
-
-  // A witness has kept every tombstone that it was sent, and among `copies` holders so has one. So
-  // if the mark was released, a holder missed that, and more machines were told.
-  bool may_open() const {
-    std::set<std::string_view> machines;
-    for (const ListHolds::Reply& answer : answers_) {
-      // Follow-ups may come even after a release, to machines that were never told of it.
-      if (std::ranges::any_of(answer.holds(), is_window) ||
-          std::ranges::any_of(answer.damaged(), is_window))
-        machines.insert(answer.recorder().machine());
-    }
-    const bool would_know = !witnesses_.empty() || machines.size() >= seeds_.copies();
-    return is_vouched_for() || !could_miss_release_ || (would_know && !could_miss_wide_release_);
   }
 
   // It leaves out holds that were withdrawn, which a holder may not know. Without a window it has
@@ -186,17 +199,9 @@ class MarkLookup {
         reply.add_holders()->set_address(holder);
     }
     reply.set_settled(!is_new());
-    if (may_lack_a_hold()) reply.set_unheard(unheard());
+    reply.set_confirmed(is_confirmed());
+    if (may_lack_a_window(reply)) reply.set_unheard(unheard());
     return reply;
-  }
-
-  [[noreturn]] void fail_in_doubt(const format::Hold& window) const {
-    const StepRange steps = format::to_range(window.steps());
-    fail(Cause::kUnavailable,
-         "mark {} may have been released: {} of the recorders cannot be heard, and those that can "
-         "may have missed that; see 'tickrec status'. Its steps can be re-run "
-         "meanwhile: tickrec rerun {} --from {} --to {}",
-         mark_, *silent_, to_hex(window.session().id()), steps.first, steps.last);
   }
 
   [[noreturn]] void fail_without_holds() const {
@@ -204,7 +209,7 @@ class MarkLookup {
       fail(Cause::kUnavailable,
            "mark {} is unreachable: none of its holders answers; see 'tickrec status'", mark_);
     }
-    if (match().tombstones().empty() && !doubted_)
+    if (match().tombstones().empty() && !was_dropped_)
       fail(Cause::kDamaged, "mark {} is lost: no recorder has a copy any more", mark_);
     // It was withdrawn, released or moved after the survey had passed.
     fail(Cause::kUnavailable, "mark {} is no longer where it was; try again", mark_);
@@ -216,32 +221,25 @@ class MarkLookup {
   Findings found_;
   const MarkId mark_;
   const unsigned unasked_;  // Silent recorders that may be holders too.
-  bool doubted_;
+  std::optional<GetStanding::Reply> standing_;
+  bool was_dropped_ = false;  // By a recorder that was named as a holder.
   bool surveying_ = false;
   std::optional<unsigned> silent_;  // Set once everybody has been asked.
-  bool could_miss_release_ = true;
-  bool could_miss_wide_release_ = true;
   std::set<os::Address> asked_;
   size_t pending_ = 0;
   os::Time first_answer_ = os::kNever;
   std::vector<os::Address> failed_;
   std::vector<ListHolds::Reply> answers_;  // Those that have some of the mark, fastest first.
-  std::set<std::string> witnesses_;        // The machines of those that are not unsure.
   os::Signal changed_;
   os::Scope tasks_;
 };
 
 }  // namespace
 
-os::Task<LocateMark::Reply> look_up_mark(Seeds& seeds, Findings found, Locating caller) {
+os::Task<LocateMark::Reply> look_up_mark(Seeds& seeds, Findings found,
+                                         os::Task<GetStanding::Reply> standing, Locating caller) {
   MarkLookup lookup(seeds, std::move(found), caller);
-  co_return co_await lookup.run();
-}
-
-void fail_released(const format::Tombstone& release) {
-  fail(Cause::kNotFound,
-       "mark {0} was released by {1}; its steps may still be kept: see 'tickrec show {0}'",
-       MarkId(release.mark()), printable(release.by()));
+  co_return co_await lookup.run(std::move(standing));
 }
 
 }  // namespace tickrec::protocol

@@ -10,18 +10,14 @@
 #include "protocol/fetcher.hpp"
 #include "protocol/hold_maker.hpp"
 
-namespace tickrec::gateway {
+namespace tickrec::protocol {
 namespace {
 
 using format::Hold;
 using format::Piece;
-using protocol::HoldResult;
-using protocol::LocateSteps;
 
 // Each try leaves out what was evicted during the last, which takes only the oldest pieces.
 constexpr int kTriesAgainstEviction = 5;
-// Holders report a widening at once, so a gateway that takes longer is frozen or cut off.
-constexpr os::Duration kListingTime = std::chrono::seconds(1);
 
 void check_limits(const format::MarkInfo& mark) {
   check_text("the note", mark.note(), limits::kNoteBytes);
@@ -34,7 +30,7 @@ void check_limits(const format::MarkInfo& mark) {
 
 // The gateway that describes a session may be the one that is cut off, so it is left to the
 // recorders to say which steps are in reach.
-StepSet stored_steps(const protocol::SessionSummary& summary) {
+StepSet stored_steps(const SessionSummary& summary) {
   StepSet stored;
   for (const auto* ranges : {&summary.kept(), &summary.unreachable()}) {
     for (const format::Steps& range : *ranges) stored.add(format::to_range(range));
@@ -43,7 +39,7 @@ StepSet stored_steps(const protocol::SessionSummary& summary) {
 }
 
 // Within the steps that the session has, or may yet have.
-StepRange steps_of(Window window, Step marked, const protocol::SessionSummary& summary) {
+StepRange steps_of(Window window, Step marked, const SessionSummary& summary) {
   const auto steps = [&](std::chrono::milliseconds time) -> uint64_t {
     constexpr std::chrono::milliseconds kLongest = std::chrono::years(10);  // Against overflow.
     return std::min(time, kLongest).count() * summary.session().steps_per_second() / 1000;
@@ -58,7 +54,7 @@ StepRange steps_of(Window window, Step marked, const protocol::SessionSummary& s
 }
 
 // The last step of `asked` that a re-run can reach from the marked one.
-Step last_in_reach(StepRange asked, Step marked, const protocol::SessionSummary& summary) {
+Step last_in_reach(StepRange asked, Step marked, const SessionSummary& summary) {
   const StepSet stored = stored_steps(summary);
   for (const StepRange steps : stored.ranges()) {
     if (steps.contains(marked)) return std::min(asked.last, steps.last);
@@ -91,27 +87,26 @@ std::vector<os::Address> addresses_of(const LocateSteps::Reply& located) {
 // Makes holds out of pieces that are on some recorders already.
 class Holder {
  public:
-  Holder(os::Host& host, protocol::Gateways& gateways, unsigned copies,
-         const LocateSteps::Reply& located)
+  Holder(os::Host& host, Gateways& gateways, unsigned copies, const LocateSteps::Reply& located)
       : fetcher_(host, addresses_of(located)),
-        object_sender_(host, std::bind_front(&protocol::Fetcher::fetch_what_is_left, &fetcher_)) {
+        object_sender_(host, std::bind_front(&Fetcher::fetch_what_is_left, &fetcher_)) {
     order_.candidates.assign(located.holders().begin(), located.holders().end());
     order_.copies = copies;
-    order_.more = protocol::placed_by(gateways, located.session());
+    order_.more = placed_by(gateways, located.session());
   }
 
   // Gives `hold` its id.
   os::Task<HoldResult> make(Hold& hold) {
     order_.hold = hold;
-    HoldResult result = co_await protocol::hold_or_withdraw(object_sender_, order_);
+    HoldResult result = co_await hold_or_withdraw(object_sender_, order_);
     hold.set_id(order_.hold.id());
     co_return result;
   }
 
  private:
-  protocol::Fetcher fetcher_;
-  protocol::ObjectSender object_sender_;
-  protocol::HoldOrder order_;
+  Fetcher fetcher_;
+  ObjectSender object_sender_;
+  HoldOrder order_;
 };
 
 void drop_gone(std::vector<Piece>& pieces, const std::set<ObjectId>& gone) {
@@ -119,17 +114,6 @@ void drop_gone(std::vector<Piece>& pieces, const std::set<ObjectId>& gone) {
     return std::ranges::any_of(piece.objects(),
                                [&](const Bytes& id) { return gone.contains(ObjectId(id)); });
   });
-}
-
-os::Task<> wait_until_listed(os::Host& host, os::Address gateway, const Hold& hold) {
-  protocol::DescribeMark question;
-  question.set_mark(to_hex(hold.mark().id()));
-  for (protocol::Backoff backoff(kListingTime / 200, kListingTime / 20);;) {
-    const auto described = co_await protocol::call(host, gateway, question, kListingTime);
-    if (std::ranges::count(described.holds(), hold.id(), &protocol::DescribeMark::Hold::id) > 0)
-      break;
-    co_await backoff.wait(host);
-  }
 }
 
 // What the clients saw during the window, and the reports that say what was dropped of that. It is
@@ -148,12 +132,22 @@ Hold clients_hold(const Hold& window, const std::vector<Piece>& pieces) {
 
 }  // namespace
 
+os::Task<> note_saved(Gateways& gateways, const Hold& window,
+                      const std::vector<RecorderInfo>& holders) {
+  constexpr os::Duration kTime = std::chrono::seconds(3);  // More than an election.
+  NoteSaved note;
+  note.set_mark(window.mark().id());
+  note.set_hold(window.id());
+  for (const RecorderInfo& holder : holders) note.add_holders(holder.id());
+  co_await os::attempt(gateways.call(note, kTime));
+}
+
 os::Task<Marked> MarkMaker::mark(std::string session, std::optional<Step> step,
                                  format::MarkInfo mark, Window window) {
   check_limits(mark);
-  protocol::DescribeSession request;
+  DescribeSession request;
   request.set_session(session);
-  const protocol::SessionSummary summary = (co_await gateways_.call(request)).summary();
+  const SessionSummary summary = (co_await gateways_.call(request)).summary();
   const StepSet stored = stored_steps(summary);
   if (!step && stored.empty()) {
     fail(Cause::kRefused, "no step of session {} can be restored now", session);
@@ -169,13 +163,13 @@ os::Task<Marked> MarkMaker::mark(std::string session, std::optional<Step> step,
 }
 
 os::Task<Marked> MarkMaker::widen(std::string mark, Window window) {
-  protocol::LocateMark locate;
+  LocateMark locate;
   locate.set_mark(mark);
-  const protocol::LocateMark::Reply located = co_await gateways_.call(locate);
+  const LocateMark::Reply located = co_await gateways_.call(locate);
   const format::MarkInfo info = located.holds(0).mark();
-  protocol::DescribeSession request;
+  DescribeSession request;
   request.set_session(to_hex(info.session()));
-  const protocol::SessionSummary summary = (co_await gateways_.call(request)).summary();
+  const SessionSummary summary = (co_await gateways_.call(request)).summary();
   StepRange asked = steps_of(window, Step(info.step()), summary);
   Step last = last_in_reach(asked, Step(info.step()), summary);
   // So that the answer names the whole of the mark's window.
@@ -184,13 +178,7 @@ os::Task<Marked> MarkMaker::widen(std::string mark, Window window) {
     asked = asked.spanning(kept->steps);
     last = std::max(last, kept->steps.last);
   }
-  Marked widened = co_await hold(Hold::WIDENED, info, asked, last);
-  os::Group<os::Address> listing(host_.loop);
-  for (const os::Address& gateway : gateways_.addresses())
-    listing.add(gateway, wait_until_listed(host_, gateway, widened.hold));
-  const os::Time deadline = host_.loop.now() + kListingTime;
-  while (co_await listing.next(deadline)) continue;
-  co_return widened;
+  co_return co_await hold(Hold::WIDENED, info, asked, last);
 }
 
 os::Task<Marked> MarkMaker::hold(Hold::Purpose purpose, format::MarkInfo mark, StepRange asked,
@@ -245,6 +233,7 @@ os::Task<Marked> MarkMaker::hold(Hold::Purpose purpose, format::MarkInfo mark, S
       continue;
     }
     result.require_held();
+    co_await note_saved(gateways_, hold, result.holders);
     Hold clients = clients_hold(hold, pieces);
     if (!clients.pieces().empty()) co_await holder.make(clients);
     Marked marked{std::move(hold), result.holders, located.silent_holders()};
@@ -252,4 +241,4 @@ os::Task<Marked> MarkMaker::hold(Hold::Purpose purpose, format::MarkInfo mark, S
   }
 }
 
-}  // namespace tickrec::gateway
+}  // namespace tickrec::protocol

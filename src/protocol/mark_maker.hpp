@@ -10,7 +10,7 @@
 
 // Marks steps that are already recorded. This runs in the caller's process, as a client of the
 // gateways, and moves bytes only to a recorder that lacks them.
-namespace tickrec::gateway {
+namespace tickrec::protocol {
 
 struct Window {
   std::chrono::milliseconds before = std::chrono::seconds(30);
@@ -19,13 +19,18 @@ struct Window {
 
 struct Marked {
   format::Hold hold;  // Its `shortened` says what could not be held.
-  std::vector<protocol::RecorderInfo> holders;
+  std::vector<RecorderInfo> holders;
   unsigned silent_recorders = 0;  // They may have screenshots and frames that it lacks.
 };
 
+// Has a window enrolled at once, so that every gateway shows it. If that fails, gateways do it
+// later.
+os::Task<> note_saved(Gateways& gateways, const format::Hold& window,
+                      const std::vector<RecorderInfo>& holders);
+
 class MarkMaker {
  public:
-  MarkMaker(os::Host& host, protocol::Gateways& gateways, unsigned copies)
+  MarkMaker(os::Host& host, Gateways& gateways, unsigned copies)
       : host_(host), gateways_(gateways), copies_(copies) {}
 
   // `mark` gives the note, tester and tags. Without a step, the newest that is kept is marked.
@@ -41,8 +46,8 @@ class MarkMaker {
                         Step last);
 
   os::Host& host_;
-  protocol::Gateways& gateways_;
+  Gateways& gateways_;
   unsigned copies_;
 };
 
-}  // namespace tickrec::gateway
+}  // namespace tickrec::protocol

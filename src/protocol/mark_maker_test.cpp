@@ -5,7 +5,7 @@
 
 #include "sim/universe.hpp"
 
-namespace tickrec::gateway {
+namespace tickrec::protocol {
 namespace {
 
 using namespace std::chrono_literals;
@@ -15,31 +15,29 @@ class StaleGateway : public testing::Test {
  protected:
   StaleGateway() {
     summary().mutable_session()->set_steps_per_second(10);
-    server_.on<protocol::DescribeSession>(protocol::kAnyone,
-                                          [this](const auto&, const auto&) { return described_; });
-    server_.on<protocol::LocateSteps>(protocol::kAnyone,
-                                      [this](const auto&, const auto&) { return located; });
+    server_.on<DescribeSession>(kAnyone, [this](const auto&, const auto&) { return described_; });
+    server_.on<LocateSteps>(kAnyone, [this](const auto&, const auto&) { return located; });
   }
 
-  protocol::SessionSummary& summary() { return *described_.mutable_summary(); }
+  SessionSummary& summary() { return *described_.mutable_summary(); }
   void store(Piece::Kind kind, uint64_t first, uint64_t last) {
     *located.add_pieces() =
         format::pack(kind, {Step(first), Step(last)}, {format::Object("bytes")}).piece;
   }
   Error failure_to_mark(std::optional<Step> step) {
-    protocol::Gateways gateways(engineer_.host(), {"gateway:1"});
+    Gateways gateways(engineer_.host(), {"gateway:1"});
     MarkMaker maker(engineer_.host(), gateways, 3);
     return engineer_.run(os::attempt(maker.mark("5e55", step, {}, {1s, 10s}))).error();
   }
 
-  protocol::LocateSteps::Reply located;
+  LocateSteps::Reply located;
 
  private:
-  protocol::DescribeSession::Reply described_;
+  DescribeSession::Reply described_;
   sim::Universe universe_{1};
-  sim::Process gateway_{universe_, "gateway", protocol::Role::kServer};
-  sim::Process engineer_{universe_, "engineer", protocol::Role::kEngineer};
-  protocol::Server server_{gateway_.host(), gateway_.gatekeeper(), "gateway:1"};
+  sim::Process gateway_{universe_, "gateway", Role::kServer};
+  sim::Process engineer_{universe_, "engineer", Role::kEngineer};
+  Server server_{gateway_.host(), gateway_.gatekeeper(), "gateway:1"};
 };
 
 TEST_F(StaleGateway, AStepThatWasJustEvictedIsRefusedThoughLaterOnesAreKept) {
@@ -59,4 +57,4 @@ TEST_F(StaleGateway, StepsThatItCannotReachAreNotCalledGone) {
 }
 
 }  // namespace
-}  // namespace tickrec::gateway
+}  // namespace tickrec::protocol

@@ -11,8 +11,7 @@ namespace tickrec::protocol {
 namespace {
 
 constexpr uint8_t kSuccess = 0;  // Any other first byte of a reply is a Cause.
-// The tag of protobuf's highest field number, as a fixed32. It carries the caller's timeout, in a
-// way that an older server passes over.
+// The tag of protobuf's highest field number, as a fixed32. It carries the caller's timeout.
 constexpr BytesView kTimeoutTag = "\xfd\xff\xff\xff\x0f";
 // No server that keeps up leaves a request unread for this long.
 constexpr os::Duration kLongWait = std::chrono::seconds(1);
@@ -21,7 +20,7 @@ constexpr size_t kMostUpkeepWaiting = 20'000;
 constexpr uint64_t kMostUpkeepBytes = 256 * limits::kMiB;
 constexpr const char* kBehindWithUpkeep = "this server is behind with its upkeep";
 
-os::Task<Bytes> checked(os::Task<Bytes> call, Gateways::Failures& failures) {
+os::Task<Bytes> checked(os::Task<Bytes> call, std::set<std::string>& failures) {
   try {
     Bytes frame = co_await call;
     detail::open_reply(frame);
@@ -76,8 +75,7 @@ BytesView detail::open_reply(BytesView frame) {
 Gateways::Gateways(os::Host& host, std::vector<os::Address> addresses)
     : host_(host), addresses_(std::move(addresses)), preferred_(host.random()) {}
 
-os::Task<Bytes> Gateways::ask(Bytes request, os::Duration timeout, os::Duration patience,
-                              Failures* failures) {
+os::Task<Bytes> Gateways::ask(Bytes request, os::Duration timeout, os::Duration patience) {
   if (addresses_.empty()) {
     fail(Cause::kUnavailable,
          "no gateway is known; start a cluster with 'tickrec up', or name one with --config");
@@ -85,7 +83,7 @@ os::Task<Bytes> Gateways::ask(Bytes request, os::Duration timeout, os::Duration 
   const os::Time deadline = host_.loop.now() + timeout;
   const std::vector<os::Address> addresses = addresses_;  // They may be set anew meanwhile.
   const size_t first = preferred_ % addresses.size();
-  Failures failed;
+  std::set<std::string> failed;
   const std::function<os::Task<Bytes>(size_t)> ask_one = [&](size_t turn) {
     return checked(host_.network.call(addresses[(first + turn) % addresses.size()], request,
                                       deadline - host_.loop.now(), os::Lane::kUrgent),
@@ -95,7 +93,6 @@ os::Task<Bytes> Gateways::ask(Bytes request, os::Duration timeout, os::Duration 
   // One may say that nothing was changed, and another that something may have been.
   if (!outcome && outcome.error().cause() == Cause::kUnavailable)
     fail(Cause::kUnavailable, "no gateway could answer: {}", fmt::join(failed, ". Another: "));
-  if (failures != nullptr) *failures = std::move(failed);
   preferred_ = first + turn;
   co_return std::move(*outcome);
 }
@@ -158,6 +155,7 @@ os::Task<Bytes> Server::answer(std::string token, Bytes request, os::Duration wa
     if (timeout && waited > std::max(*timeout, kLongWait))
       co_return encode_error(Cause::kUnavailable, "the server came to this request too late");
     Caller caller = gatekeeper_.identify(token, kind_of_call(name));
+    caller.waited = waited;
     if (timeout) caller.gives_up = loop_.now() + *timeout - waited;
     if (!rate_limit_.admit(caller.token_id, kPeople.has(caller.role) ? kCostForPeople : 1)) {
       fail(Cause::kUnavailable, "the token of '{}' has made too many calls; slow down",

@@ -25,7 +25,7 @@ Bytes encode_request(const Message& request, os::Duration timeout = std::chrono:
 struct OpenedRequest {
   BytesView name;
   BytesView message;
-  std::optional<os::Duration> timeout;  // An older caller does not say.
+  std::optional<os::Duration> timeout;
 };
 OpenedRequest open_request(BytesView frame);
 
@@ -65,7 +65,6 @@ class Gateways {
 
   static constexpr os::Duration kPatience = std::chrono::milliseconds(250);
   static constexpr os::Duration kTimeout = std::chrono::seconds(10);
-  using Failures = std::set<std::string>;
 
   // Throws kUnavailable if none can answer within `timeout`. Each has `patience` before the next
   // is asked too.
@@ -73,21 +72,13 @@ class Gateways {
   os::Task<typename Request::Reply> call(const Request& request, os::Duration timeout = kTimeout,
                                          os::Duration patience = kPatience) {
     return detail::decode_reply<typename Request::Reply>(
-        ask(detail::encode_request(request, timeout), timeout, patience, nullptr));
-  }
-  // For a change that two gateways may decide differently: the next is asked only if one fails.
-  // `failures` gets their reasons. A gateway that failed may have made the change all the same.
-  template <typename Request>
-  os::Task<typename Request::Reply> call_in_turn(const Request& request, Failures& failures) {
-    return detail::decode_reply<typename Request::Reply>(
-        ask(detail::encode_request(request, kTimeout), kTimeout, 2 * kTimeout, &failures));
+        ask(detail::encode_request(request, timeout), timeout, patience));
   }
   const std::vector<os::Address>& addresses() const { return addresses_; }
   void set_addresses(std::vector<os::Address> addresses) { addresses_ = std::move(addresses); }
 
  private:
-  os::Task<Bytes> ask(Bytes request, os::Duration timeout, os::Duration patience,
-                      Failures* failures);
+  os::Task<Bytes> ask(Bytes request, os::Duration timeout, os::Duration patience);
 
   os::Host& host_;
   std::vector<os::Address> addresses_;

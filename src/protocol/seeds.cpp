@@ -12,6 +12,10 @@ using namespace std::chrono_literals;
 // A first connection takes 65 ms at p99 on a fleet of small machines, and the hops a few each.
 constexpr os::Duration kFindPatience = 150ms;
 constexpr os::Duration kTimeForOtherSeeds = 3s;
+// These three keep the answer to a mistyped id under a second, and its cost small.
+constexpr unsigned kFewRecorders = 20;
+constexpr std::chrono::milliseconds kQuickSurvey = 400ms;
+constexpr os::Duration kTimeToRegister = 200ms;
 
 void require_digits(const Subject& subject) {
   if (subject.prefix().empty()) fail(Cause::kInvalid, "the id is empty");
@@ -31,18 +35,42 @@ os::Task<Findings> Seeds::ask(Request request, os::Duration patience) {
   auto reply = co_await os::attempt(any_.call(request, patience + kTimeForOtherSeeds, patience));
   if (reply) co_return std::move(*reply->mutable_findings());
   if (reply.error().cause() == Cause::kDenied) throw Error(reply.error());
-  // A recorder of an older version does not know the call.
   fail(Cause::kUnavailable, "none of the recorders asked could look it up; see 'tickrec status'");
 }
 
-os::Task<Findings> Seeds::find(Subject subject) {
-  require_digits(subject);
+os::Task<Findings> Seeds::ask_registrars(Subject subject) {
   Find request;
-  *request.mutable_subject() = subject;
+  *request.mutable_subject() = std::move(subject);
   Findings found = co_await ask(std::move(request), kFindPatience);
+  keep_existing(found);
+  co_return found;
+}
+
+os::Task<Findings> Seeds::find(Subject subject, os::Task<Findings> catalogue) {
+  require_digits(subject);
+  const os::Time start = host_.loop.now();
+  Findings found = co_await ask_registrars(subject);
   const bool all_heard = is_survey(found) && silent_in(found, copies_) == 0;
-  if (!all_heard && std::ranges::count_if(found.matches(), exists) != 1)
-    found = co_await survey(std::move(subject), kSurveyAfterMiss);
+  if (found.matches_size() == 1 || (all_heard && found.matches_size() > 1)) co_return found;
+
+  os::Outcome<Findings> known = co_await os::attempt(std::move(catalogue));
+  if (known && !known->matches().empty() && found.matches().empty()) {
+    *found.mutable_matches() = known->matches();
+    co_return found;
+  }
+  if (all_heard) co_return found;
+  if (!known || !found.matches().empty()) {
+    found = co_await survey(subject, kSurveyAfterMiss);
+  } else if (is_survey(found) || known->answered() + known->silent() <= kFewRecorders ||
+             subject.prefix().size() >= 2 * MarkId::kSize) {
+    if (!is_survey(found)) found = co_await survey(subject, kQuickSurvey);
+    // Those that the gateway hears are only slow.
+    if (found.matches().empty() && found.answered() < known->answered())
+      found = co_await survey(subject, kSurveyAfterMiss);
+  } else if (host_.loop.now() < start + kTimeToRegister) {
+    co_await os::sleep_until(host_.loop, start + kTimeToRegister);
+    found = co_await ask_registrars(subject);
+  }
   keep_existing(found);
   co_return found;
 }
@@ -52,6 +80,12 @@ os::Task<Findings> Seeds::survey(Subject subject, std::chrono::milliseconds time
   *request.mutable_subject() = std::move(subject);
   request.set_time_ms(time.count());
   return ask(std::move(request), time + kFindPatience);
+}
+
+os::Task<GetStanding::Reply> Seeds::standing_of(BytesView mark) {
+  GetStanding request;
+  request.set_mark(Bytes(mark));
+  return any_.call(request, kTimeForOtherSeeds, kFindPatience);
 }
 
 const Match& only_match(const Findings& findings, const Subject& subject, unsigned silent) {
@@ -64,6 +98,12 @@ const Match& only_match(const Findings& findings, const Subject& subject, unsign
   if (silent == 0)
     fail(Cause::kNotFound, "there is no {0} {1}; 'tickrec {0}s' lists them", what,
          subject.prefix());
+  if (!is_survey(findings)) {
+    fail(Cause::kUnavailable,
+         "no {0} {1} is known, though one that is only seconds old may not be; 'tickrec {0}s' "
+         "lists them",
+         what, subject.prefix());
+  }
   fail(Cause::kUnavailable,
        "no {} {} is known, but {} of the recorders cannot be heard; see 'tickrec status'", what,
        subject.prefix(), silent);

@@ -26,10 +26,12 @@ class Seeds {
   Seeds(os::Host& host, std::vector<os::Address> addresses, unsigned copies)
       : host_(host), any_(host, std::move(addresses)), copies_(copies) {}
 
-  // The registrars' answer if it is one clear match, and otherwise a survey's. It has only matches
-  // that exist.
-  os::Task<Findings> find(Subject subject);
+  // The registrars' answer, if it is one clear match. If not, `catalogue` is awaited: what a
+  // gateway knows, with its count of the recorders that report and that are silent. All recorders
+  // are asked only if they are few, if the id is a whole one, or if `catalogue` fails.
+  os::Task<Findings> find(Subject subject, os::Task<Findings> catalogue);
   os::Task<Findings> survey(Subject subject, std::chrono::milliseconds time);
+  os::Task<GetStanding::Reply> standing_of(BytesView mark);
 
   bool empty() const { return any_.addresses().empty(); }
   os::Host& host() const { return host_; }
@@ -38,6 +40,7 @@ class Seeds {
  private:
   template <typename Request>
   os::Task<Findings> ask(Request request, os::Duration patience);
+  os::Task<Findings> ask_registrars(Subject subject);
 
   os::Host& host_;
   Gateways any_;

@@ -210,8 +210,8 @@ os::Task<> Prover::sample(protocol::Enlist::Sample sample) {
   info.set_tester("worker");
   info.add_tags("nondeterministic");
   const std::optional<Step> step = report.original.stop->step;
-  const gateway::Window window{1s, 0s};
-  gateway::MarkMaker marker(host_, gateways_, copies_);
+  const protocol::Window window{1s, 0s};
+  protocol::MarkMaker marker(host_, gateways_, copies_);
   co_await marker.mark(session, step, info, window);
 }
 

@@ -117,8 +117,6 @@ os::Task<> Worker::stay_enlisted(os::Address gateway) {
     protocol::Enlist enlist;
     enlist.set_address(address_);
     enlist.set_slots(jobs_.slots());
-    enlist.set_rechecks(true);
-    enlist.set_reports_samples(true);
     enlist.mutable_sampled()->Add(prover_.sampled().begin(), prover_.sampled().end());
     enlist.set_wanted(prover_.wanted());
     auto reply = co_await os::attempt(protocol::call(host_, gateway, enlist, kEnlistTimeout));

@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-gateway::Window window_of(uint64_t steps_before) {
+protocol::Window window_of(uint64_t steps_before) {
   return {.before = 1000ms / FakeRoom::kStepsPerSecond * steps_before};
 }
 
@@ -178,7 +178,7 @@ os::Task<> Engineer::release(MarkId mark) {
 
 os::Task<> Engineer::widen(MarkId mark) {
   log::info("WIDEN", "mark", mark);
-  gateway::Window window = window_of(40 + host_.random.below(200));
+  protocol::Window window = window_of(40 + host_.random.below(200));
   window.after = 1s * host_.random.below(10);
   auto widened = co_await os::attempt(marker_.widen(mark.hex(), window));
   if (widened) {

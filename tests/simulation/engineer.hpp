@@ -62,7 +62,7 @@ class Engineer {
   sim::Process process_;
   os::Host& host_;
   protocol::Gateways gateways_;
-  gateway::MarkMaker marker_;
+  protocol::MarkMaker marker_;
   os::Scope tasks_;
 };
 

@@ -1,3 +1,4 @@
+#include "base/limits.hpp"
 #include "gateway/api/body.hpp"
 #include "gateway/api/mark_filter.hpp"
 #include "gateway/api/routes.hpp"
@@ -20,17 +21,30 @@ Search paged(const Request& request) {
   return search;
 }
 
-gateway::Window take_window(Body& body) {
-  gateway::Window window;
+protocol::Window take_window(Body& body) {
+  protocol::Window window;
   if (const auto before = body.take<std::string>("before")) window.before = parse_duration(*before);
   if (const auto after = body.take<std::string>("after")) window.after = parse_duration(*after);
   return window;
 }
 
+// Takes the fields that every change may have (rule 27), which must be the last.
+template <typename Change>
+void take_version_and_id(Body& body, Change& change) {
+  if (const auto version = body.take<uint64_t>("version")) change.set_version(*version);
+  if (const auto id = body.take<std::string>("request_id")) {
+    if (id->empty()) fail(Cause::kInvalid, "'request_id' is empty");
+    limits::check_bytes("'request_id'", id->size(), limits::kNameBytes);
+    const ObjectId digest = format::object_id(*id);
+    change.set_nonce(ByteReader(digest.view()).fixed<uint64_t>());
+  }
+  body.require_all_taken();
+}
+
 // It acts with the gateway's own token, so the caller's is checked first.
-os::Task<gateway::MarkMaker> marker_for(Backend backend, Caller caller) {
+os::Task<protocol::MarkMaker> marker_for(Backend backend, Caller caller) {
   co_await backend.gateway.admit(caller, protocol::kPeople, "make marks");
-  co_return gateway::MarkMaker(backend.host, backend.itself, backend.gateway.index().copies());
+  co_return protocol::MarkMaker(backend.host, backend.itself, backend.gateway.index().copies());
 }
 
 Answer get_caller(Backend /*backend*/, Request request) {
@@ -73,15 +87,35 @@ Answer edit_mark(Backend backend, Request request) {
   }
   if (const auto seen = body.take<std::map<std::string, std::string>>("was"))
     edit.mutable_was()->insert(seen->begin(), seen->end());
-  body.require_all_taken();
+  take_version_and_id(body, edit);
   co_return reply(to_json((co_await backend.gateway.ask(request.caller, edit)).summary()));
 }
 
 Answer release_mark(Backend backend, Request request) {
-  Body(request).require_all_taken();
+  Body body(request);
   ReleaseMarks release;
   release.add_marks(request.wildcards[0]);
-  co_return reply(to_json(co_await backend.gateway.ask(request.caller, release), false));
+  release.set_purge(body.take<bool>("now").value_or(false));
+  take_version_and_id(body, release);
+  const ReleaseMarks::Reply released = co_await backend.gateway.ask(request.caller, release);
+  if (!released.changed().empty())
+    fail(Cause::kRefused, "meanwhile, mark {} has been edited or restored",
+         to_hex(released.changed(0)));
+  co_return reply(to_json(released, false));
+}
+
+Answer restore_mark(Backend backend, Request request) {
+  Body body(request);
+  RestoreMarks restore;
+  restore.add_marks(request.wildcards[0]);
+  take_version_and_id(body, restore);
+  const RestoreMarks::Reply restored = co_await backend.gateway.ask(request.caller, restore);
+  if (!restored.purged().empty())
+    fail(Cause::kNotFound, "mark {} has been purged, and cannot be restored",
+         to_hex(restored.purged(0)));
+  if (!restored.changed().empty())
+    fail(Cause::kRefused, "meanwhile, mark {} has been released", to_hex(restored.changed(0)));
+  co_return co_await get_mark(backend, request);
 }
 
 Answer release_marks(Backend backend, Request request) {
@@ -91,16 +125,17 @@ Answer release_marks(Backend backend, Request request) {
       body.take<std::vector<std::string>>("marks").value_or(std::vector<std::string>());
   release.mutable_marks()->Add(marks.begin(), marks.end());
   release.set_dry_run(body.take<bool>("dry_run").value_or(false));
-  body.require_all_taken();
+  release.set_purge(body.take<bool>("now").value_or(false));
+  take_version_and_id(body, release);
   co_return reply(
       to_json(co_await backend.gateway.ask(request.caller, release), release.dry_run()));
 }
 
 Answer widen_mark(Backend backend, Request request) {
   Body body(request);
-  const gateway::Window window = take_window(body);
+  const protocol::Window window = take_window(body);
   body.require_all_taken();
-  gateway::MarkMaker mark_maker = co_await marker_for(backend, request.caller);
+  protocol::MarkMaker mark_maker = co_await marker_for(backend, request.caller);
   co_return reply(to_json(co_await mark_maker.widen(request.wildcards[0], window)));
 }
 
@@ -114,9 +149,9 @@ Answer make_mark(Backend backend, Request request) {
   }
   std::optional<Step> step;
   if (const auto number = body.take<uint64_t>("step")) step = Step(*number);
-  const gateway::Window window = take_window(body);
+  const protocol::Window window = take_window(body);
   body.require_all_taken();
-  gateway::MarkMaker mark_maker = co_await marker_for(backend, request.caller);
+  protocol::MarkMaker mark_maker = co_await marker_for(backend, request.caller);
   co_return reply(to_json(co_await mark_maker.mark(request.wildcards[0], step, mark, window)), 201);
 }
 
@@ -138,6 +173,8 @@ Answer drain(Backend backend, Request request) {
   Drain order;
   order.set_recorder(request.wildcards[0]);
   order.set_change(change);
+  Body body(request);
+  take_version_and_id(body, order);
   co_return reply(to_json(co_await backend.gateway.ask(request.caller, order)));
 }
 
@@ -145,7 +182,7 @@ Answer revoke(Backend backend, Request request) {
   RevokeToken order;
   order.set_token_id(request.wildcards[0]);
   const RevokeToken::Reply revoked = co_await backend.gateway.ask(request.caller, order);
-  co_return reply(to_json(revoked, order.token_id()), revoked.may_still_release() ? 202 : 200);
+  co_return reply(to_json(revoked, order.token_id()));
 }
 
 }  // namespace
@@ -165,6 +202,7 @@ void add_catalogue_routes(http::Site& site, const Backend& backend) {
   add("PATCH", "marks/*", kReaders, edit_mark);
   add("DELETE", "marks/*", protocol::kPeople, release_mark);
   add("POST", "marks/*/widen", protocol::kPeople, widen_mark);
+  add("POST", "marks/*/restore", protocol::kPeople, restore_mark);
   add("POST", "releases", protocol::kPeople, release_marks);
   add("GET", "sessions", kReaders, get_sessions, {"limit", "after", "text", "live"});
   add("GET", "sessions/*", kReaders, get_session);

@@ -44,6 +44,13 @@ Json recorder_json(const RecorderInfo& recorder) {
           {"zone", recorder.zone()}};
 }
 
+Json as_of_json(const AsOf& as_of) {
+  return {
+      {"version", as_of.version()},
+      {"confirmed", as_of.confirmed()},
+      {"stale_ms", as_of.confirmed() || as_of.has_stale_ms() ? Json(as_of.stale_ms()) : Json()}};
+}
+
 Json room_json(const format::SessionInfo& session) {
   return {{"room", session.room()},         {"game", session.game()},
           {"map", session.map()},           {"build", to_hex(session.build())},
@@ -74,6 +81,7 @@ Json recorder_status_json(const RecorderStatus& status) {
   json.update({{"up", status.up()},
                {"silent_ms", status.silent_ms()},
                {"draining", status.draining()},
+               {"fenced", status.fenced()},
                {"trouble", usage.trouble()},
                {"live_sessions", status.live_sessions()},
                {"budget_bytes", usage.budget_bytes()},
@@ -145,13 +153,17 @@ Json to_json(const MarkSummary& summary) {
             {"tags", strings(mark.tags())},
             {"made_unix_ms", mark.made_unix_ms()},
             {"facts", sorted(summary.facts())},
+            {"version", summary.version()},
             {"bytes", summary.bytes()},
             {"holders", array_of(summary.holders(), recorder_json)}};
   json.update(room_json(summary.session()));
   if (mark.signal() != 0) json["signal"] = mark.signal();
   if (!mark.backtrace().empty()) json["backtrace"] = mark.backtrace();
   if (summary.has_release()) {
-    json["released"] = {{"by", summary.release().by()}, {"unix_ms", summary.release().unix_ms()}};
+    const int64_t until = summary.restorable_until_unix_ms();
+    json["released"] = {{"by", summary.release().by()},
+                        {"unix_ms", summary.release().unix_ms()},
+                        {"until_unix_ms", until != 0 ? Json(until) : Json()}};
   }
   return json;
 }
@@ -164,6 +176,7 @@ std::string as_line(const SearchMarks::Reply& reply) {
       to_line({{"total", reply.total()},
                {"next", reply.next()},
                {"silent_recorders", reply.silent_recorders()},
+               {"ledger", as_of_json(reply.as_of())},
                {"unknown_recorders", array_of(reply.unknown_recorders(), std::identity())},
                {"usage", array_of(reply.usage(), usage_json)}});
   line.back() = ',';
@@ -177,6 +190,7 @@ std::string as_line(const SearchMarks::Reply& reply) {
 
 Json to_json(const DescribeMark::Reply& reply) {
   Json json = to_json(reply.summary());
+  json["ledger"] = as_of_json(reply.as_of());
   json["holds"] = array_of(reply.holds(), [](const DescribeMark::Hold& hold) {
     return Json{{"id", to_hex(hold.id())},
                 {"purpose", name_of(hold.purpose())},
@@ -224,6 +238,8 @@ Json to_json(const ReleaseMarks::Reply& reply, bool dry_run) {
   if (dry_run) {
     json.update(
         {{"freed_bytes", reply.freed_bytes()}, {"silent_recorders", reply.silent_recorders()}});
+  } else {
+    json["changed"] = array_of(reply.changed(), to_hex);
   }
   return json;
 }
@@ -234,7 +250,15 @@ Json to_json(const protocol::ReleaseMatching::Reply& reply) {
           {"unconfirmed", array_of(reply.unconfirmed(), to_hex)}};
 }
 
+Json to_json(const RestoreMarks::Reply& reply) {
+  return {{"restored", array_of(reply.restored(), to_hex)},
+          {"changed", array_of(reply.changed(), to_hex)},
+          {"purged", array_of(reply.purged(), to_hex)}};
+}
+
 Json to_json(const GetStatus::Reply& status) {
+  Json ledger = as_of_json(status.as_of());
+  ledger["keepers"] = strings(status.keepers());
   Json marks = Json::object();
   for (const auto& [state, count] : std::map(status.marks().begin(), status.marks().end())) {
     marks[std::string(name_of(static_cast<MarkSummary::State>(state)))] = count;
@@ -262,6 +286,7 @@ Json to_json(const GetStatus::Reply& status) {
             {"screenshots_dropped", ticks.screenshots_dropped()},
             {"added_p999_us", ticks.added_p999_us()},
             {"added_max_us", ticks.added_max_us()}}},
+          {"ledger", ledger},
           {"gateways", strings(status.gateways())},
           {"workers", strings(status.workers())},
           {"silent_recorders", std::ranges::count_if(status.recorders(), silent)},
@@ -275,7 +300,8 @@ Json to_json(const Drain::Reply& reply) {
                {"sessions_left", reply.sessions_left()},
                {"safe_to_stop", reply.safe_to_stop()},
                {"unheard", reply.unheard()},
-               {"lost", reply.lost()}});
+               {"lost", reply.lost()},
+               {"version", reply.version()}});
   return json;
 }
 
@@ -283,10 +309,10 @@ Json to_json(const protocol::RevokeToken::Reply& reply, const std::string& token
   return {{"revoked", token_id},
           {"unconfirmed", array_of(reply.unconfirmed(), recorder_json)},
           {"unconfirmed_gateways", array_of(reply.unconfirmed_gateways(), std::identity())},
-          {"may_still_release", reply.may_still_release()}};
+          {"may_still_release", false}};
 }
 
-Json to_json(const gateway::Marked& marked) {
+Json to_json(const protocol::Marked& marked) {
   const format::Hold& hold = marked.hold;
   return {{"id", to_hex(hold.mark().id())},
           {"session", to_hex(hold.mark().session())},

@@ -16,10 +16,11 @@ Json to_json(const protocol::SessionSummary& session);
 Json to_json(const protocol::SearchSessions::Reply& reply);
 Json to_json(const protocol::ReleaseMarks::Reply& reply, bool dry_run);
 Json to_json(const protocol::ReleaseMatching::Reply& reply);
+Json to_json(const protocol::RestoreMarks::Reply& reply);
 Json to_json(const protocol::GetStatus::Reply& status);
 Json to_json(const protocol::Drain::Reply& reply);
 Json to_json(const protocol::RevokeToken::Reply& reply, const std::string& token_id);
-Json to_json(const gateway::Marked& marked);
+Json to_json(const protocol::Marked& marked);
 // As text, since a tree of 50,000 marks takes seconds to build and to free.
 std::string as_line(const protocol::SearchMarks::Reply& reply);
 

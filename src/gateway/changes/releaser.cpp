@@ -1,9 +1,9 @@
 #include "gateway/changes/releaser.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/log.hpp"
-#include "gateway/changes/store_records.hpp"
 #include "gateway/index/fresh_reports.hpp"
 #include "gateway/index/timing.hpp"
 #include "gateway/query/search.hpp"
@@ -16,8 +16,10 @@ namespace {
 using protocol::MarkFilter;
 using protocol::ReleaseMarks;
 using protocol::ReleaseMatching;
+using protocol::RestoreMarks;
 
 constexpr int kMarksInRelease = 200'000;
+constexpr size_t kMarksInChange = 2000;
 
 // A short prefix may fit one mark here, and be meant for another that only silent recorders have.
 void require_unmistakable(const Index& index, const std::string& hex) {
@@ -33,20 +35,9 @@ bool asks_for_missing_copies(const MarkFilter& filter) {
           std::ranges::count(filter.states(), protocol::MarkSummary::HELD) == 0);
 }
 
-bool asks_about_edits(const MarkFilter& filter) {
-  return !filter.facts().empty() || !filter.text().empty();
-}
-
-// Whether it would still match if the unheard recorders spoke.
-bool is_sure_match(const Mark& mark, const MarkFilter& filter, const FreshReports& reports,
-                   unsigned copies) {
-  const size_t heard = reports.holders_heard(mark);
-  if (heard < copies && !reports.is_complete()) return false;
-  // A note of its loss does not say who had it, so a disk that this gateway never met may.
-  if (mark.is_known_only_by_note) return false;
-  // Any silent recorder may have been given a copy since it last reported.
-  if (asks_for_missing_copies(filter)) return reports.counts_all_copies();
-  return heard > 0 || !reports.has_unheard_holder(mark);
+void log_each(const char* event, const google::protobuf::RepeatedPtrField<Bytes>& marks,
+              const protocol::Caller& caller) {
+  for (const Bytes& mark : marks) log::info(event, "mark", MarkId(mark), "by", caller.name);
 }
 
 }  // namespace
@@ -67,72 +58,137 @@ os::Task<std::vector<MarkRef>> Releaser::find(const Names& names) {
   co_return marks;
 }
 
-os::Task<ReleaseMarks::Reply> Releaser::release(std::string by, ReleaseMarks request) {
-  const std::vector<MarkRef> marks = co_await find(request.marks());
+template <typename Request>
+os::Task<Releaser::Order> Releaser::order_for(Receipt receipt, const Request& request) {
+  co_await proposer_.prepare();
+  SeenVersion seen = proposer_.seen_by(receipt, version_in(request));
+  Order order{.caller = receipt.caller, .nonce = request.nonce()};
+  order.marks = co_await find(request.marks());
+  for (const MarkRef& mark : order.marks) {
+    if (mark->standing) seen.consider(mark->standing->version, mark->standing->version_time_ms);
+  }
+  order.seen = seen.version();
+  co_await enroller_.introduce(order.marks);
+  co_return order;
+}
+
+os::Task<Releaser::Left> Releaser::carry_out(Order order) {
+  Left left;
+  std::set<os::Address> holders;
+  protocol::CatchUp news;
+  for (size_t first = 0; first < order.marks.size(); first += kMarksInChange) {
+    const auto marks = order.marks | std::views::drop(first) | std::views::take(kMarksInChange);
+    ledger::Change change = order.change;
+    for (const MarkRef& mark : marks) {
+      change.has_release() ? change.mutable_release()->add_marks(mark->id.bytes())
+                           : change.mutable_restore()->add_marks(mark->id.bytes());
+      for (const Recorder* holder : mark->holders()) holders.insert(holder->info.address());
+    }
+    proposer_.sign(change, order.caller, order.nonce);
+    change.set_seen(order.seen);
+    for (size_t place = 0; place < marks.size(); ++place) {
+      if (order.ruled_out.contains(marks[place]->id))
+        change.mutable_release()->add_ruled_out(place);
+    }
+    const ledger::Answer answer = co_await proposer_.propose(std::move(change));
+    for (const uint32_t place : answer.changed())
+      left.changed.insert(order.marks.at(first + place)->id);
+    for (const uint32_t place : answer.purged())
+      left.purged.insert(order.marks.at(first + place)->id);
+    news.set_entry(std::max(news.entry(), answer.version()));
+  }
+  // So that the next F8 finds the room that a release has made.
+  co_await have_catch_up(host_, holders, news, kPatience);
+  co_return left;
+}
+
+os::Task<ReleaseMarks::Reply> Releaser::release(Receipt receipt, ReleaseMarks request) {
+  if (request.dry_run()) co_return co_await weigh(request.marks());
+  Order order = co_await order_for(receipt, request);
+  order.change.mutable_release()->set_purge(request.purge());
+  const Left left = co_await carry_out(order);
   ReleaseMarks::Reply reply;
-  for (const MarkRef& mark : marks) reply.add_marks(mark->id.bytes());
-  os::Task<> work = request.dry_run() ? weigh(marks, reply) : store_tombstones(by, marks);
-  co_await work;
+  for (const MarkRef& mark : order.marks)
+    *(left.changed.contains(mark->id) ? reply.add_changed() : reply.add_marks()) = mark->id.bytes();
+  log_each("mark released", reply.marks(), receipt.caller);
   co_return reply;
 }
 
-os::Task<ReleaseMatching::Reply> Releaser::release(std::string by, ReleaseMatching request) {
-  const std::vector<MarkRef> marks = co_await find(request.marks());
+os::Task<ReleaseMatching::Reply> Releaser::release(Receipt receipt, ReleaseMatching request) {
+  MarkFilter& filter = *request.mutable_filter();
+  filter.set_sure_of_age(!request.by_date());
+  Order order = co_await order_for(receipt, request);
+  bool is_sure = true;
+  if (asks_for_missing_copies(filter)) is_sure = co_await count_all_copies();
+
+  // The filter is judged as of one version, and the ledger keeps any mark that has changed since.
+  const LedgerFeed& feed = proposer_.feed();
+  if (!feed.is_loaded())
+    fail(Cause::kUnavailable, "nothing was changed: this gateway is reading the ledger anew");
+  const auto matches = matcher_for(index_, filter, {host_.loop.now(), feed.clock()});
+  std::set<MarkId> unconfirmed;
+  for (const MarkRef& mark : order.marks) {
+    const bool was_restored = mark->standing && mark->standing->restored_version > order.seen;
+    const bool is_chosen = !was_restored && matches(*mark);
+    if (!is_chosen || !is_sure) order.ruled_out.insert(mark->id);
+    if (is_chosen && !is_sure) unconfirmed.insert(mark->id);
+  }
+  order.seen = feed.version();
+  order.change.mutable_release()->set_purge(request.purge());
+  order.change.mutable_release()->set_heeds_proofs(filter.facts().contains("proof"));
+
+  const Left left = co_await carry_out(order);
   ReleaseMatching::Reply reply;
-  const uint64_t nonce = request.nonce() != 0 ? request.nonce() : host_.random();
-  co_await locks_.run_alone(marks, MarkLocks::Purpose::kRelease, nonce,
-                            release_if_matching(by, marks, request.filter(), reply));
-  co_return reply;
-}
-
-os::Task<> Releaser::release_if_matching(std::string by, std::vector<MarkRef> marks,
-                                         const MarkFilter& filter, ReleaseMatching::Reply& reply) {
-  FreshReports reports(host_, index_);
-  co_await reports.ask_all();
-  co_await reports.wait_for_stragglers();
-  reports.require_recent();
-  const auto matches = matcher_for(index_, filter, agreed_now(index_.fleet(), host_.loop));
-  // A holder may have missed an edit, and so may all who got their copies from it.
-  const bool may_miss_edits =
-      asks_about_edits(filter) && !reports.is_complete_despite(index_.copies());
-  std::vector<MarkRef> chosen;
-  for (const MarkRef& mark : marks) {
-    const bool is_repeat = mark->release() != nullptr;
-    const bool may_be_changing =
-        reports.holders_heard(*mark) > 0 && !locks_.claim_on(mark->id).is_sole;
-    if (!is_repeat && !matches(*mark)) {
-      reply.add_changed(mark->id.bytes());
-    } else if (!is_repeat && (may_be_changing || may_miss_edits ||
-                              !is_sure_match(*mark, filter, reports, index_.copies()))) {
-      reply.add_unconfirmed(mark->id.bytes());
-    } else {
+  for (const MarkRef& mark : order.marks) {
+    if (!left.changed.contains(mark->id)) {
       reply.add_released(mark->id.bytes());
-      chosen.push_back(mark);
+    } else {
+      *(unconfirmed.contains(mark->id) ? reply.add_unconfirmed() : reply.add_changed()) =
+          mark->id.bytes();
     }
   }
-  if (!chosen.empty())
-    co_await store_tombstones(by, chosen, locks_.claim_on(chosen.front()->id).until);
+  log_each("mark released", reply.released(), receipt.caller);
+  co_return reply;
 }
 
-os::Task<> Releaser::store_tombstones(std::string by, std::vector<MarkRef> marks, os::Time until) {
-  protocol::Append records;
-  for (const MarkRef& mark : marks) {
-    format::Tombstone& tombstone = *records.add_tombstones();
-    tombstone.set_mark(mark->id.bytes());
-    tombstone.set_by(by);
-    tombstone.set_unix_ms(host_.loop.unix_ms());
-    // An earlier release may have failed halfway, so it is stored again rather than trusted.
-    if (mark->release() != nullptr) tombstone = *mark->release();
+os::Task<RestoreMarks::Reply> Releaser::restore(Receipt receipt, RestoreMarks request) {
+  Order order = co_await order_for(receipt, request);
+  order.change.mutable_restore();
+  const Left left = co_await carry_out(order);
+  RestoreMarks::Reply reply;
+  for (const MarkRef& mark : order.marks) {
+    if (left.purged.contains(mark->id)) {
+      reply.add_purged(mark->id.bytes());
+    } else {
+      *(left.changed.contains(mark->id) ? reply.add_changed() : reply.add_restored()) =
+          mark->id.bytes();
+    }
   }
-  co_await store_records(host_, index_, std::move(records), until);
-  for (const MarkRef& mark : marks) log::info("mark released", "mark", mark->id, "by", by);
+  log_each("mark restored", reply.restored(), receipt.caller);
+  co_return reply;
+}
+
+// The ledger does not say where copies are. Any recorder may have been given one since it last
+// reported, and a disk that fails may yet come back.
+os::Task<bool> Releaser::count_all_copies() {
+  std::set<os::Address> recorders;
+  for (const auto& [id, recorder] : index_.fleet().all()) {
+    if (recorder.is_given_up()) continue;
+    if (!recorder.up()) co_return false;
+    recorders.insert(recorder.info.address());
+  }
+  const size_t heard = co_await hear_from(host_, index_, recorders, kFreshReportTime);
+  co_return heard == recorders.size();
 }
 
 // Only a recorder knows which objects its holds share.
-os::Task<> Releaser::weigh(const std::vector<MarkRef>& marks, ReleaseMarks::Reply& reply) {
+os::Task<ReleaseMarks::Reply> Releaser::weigh(const Names& names) {
+  const std::vector<MarkRef> marks = co_await find(names);
+  ReleaseMarks::Reply reply;
   std::map<os::Address, protocol::WeighMarks> questions;
   std::set<RecorderId> silent;
   for (const MarkRef& mark : marks) {
+    reply.add_marks(mark->id.bytes());
     for (const Recorder* holder : mark->holders()) {
       questions[holder->info.address()].add_marks(mark->id.bytes());
     }
@@ -155,6 +211,7 @@ os::Task<> Releaser::weigh(const std::vector<MarkRef>& marks, ReleaseMarks::Repl
     }
   }
   reply.set_silent_recorders(silent.size() + unanswered);
+  co_return reply;
 }
 
 }  // namespace tickrec::gateway

@@ -3,36 +3,52 @@
 #include <string>
 #include <vector>
 
-#include "gateway/changes/mark_locks.hpp"
+#include "gateway/changes/enroller.hpp"
 #include "gateway/query/locator.hpp"
 
 namespace tickrec::gateway {
 
-// Ends marks for good. A release is safe to repeat. `by` is the name on the caller's token.
+// Puts marks in the bin, takes them out, and purges them (rule 28). Each request is safe to repeat.
 class Releaser {
  public:
-  Releaser(os::Host& host, Index& index, Locator& locator, MarkLocks& locks)
-      : host_(host), index_(index), locator_(locator), locks_(locks) {}
+  Releaser(os::Host& host, Index& index, Locator& locator, Proposer& proposer, Enroller& enroller)
+      : host_(host), index_(index), locator_(locator), proposer_(proposer), enroller_(enroller) {}
 
-  os::Task<protocol::ReleaseMarks::Reply> release(std::string by, protocol::ReleaseMarks request);
-  os::Task<protocol::ReleaseMatching::Reply> release(std::string by,
+  os::Task<protocol::ReleaseMarks::Reply> release(Receipt receipt, protocol::ReleaseMarks request);
+  os::Task<protocol::ReleaseMatching::Reply> release(Receipt receipt,
                                                      protocol::ReleaseMatching request);
+  os::Task<protocol::RestoreMarks::Reply> restore(Receipt receipt, protocol::RestoreMarks request);
 
  private:
   using Names = google::protobuf::RepeatedPtrField<std::string>;
 
+  // A release or a restore, of any number of marks.
+  struct Order {
+    ledger::Change change;  // Without marks, a maker or a version.
+    protocol::Caller caller;
+    uint64_t nonce = 0;
+    uint64_t seen = 0;
+    std::vector<MarkRef> marks;
+    std::set<MarkId> ruled_out;
+  };
+  // The marks that the ledger left as they were.
+  struct Left {
+    std::set<MarkId> changed;
+    std::set<MarkId> purged;
+  };
+
   os::Task<std::vector<MarkRef>> find(const Names& names);
-  os::Task<> release_if_matching(std::string by, std::vector<MarkRef> marks,
-                                 const protocol::MarkFilter& filter,
-                                 protocol::ReleaseMatching::Reply& reply);
-  os::Task<> store_tombstones(std::string by, std::vector<MarkRef> marks,
-                              os::Time until = os::kNever);
-  os::Task<> weigh(const std::vector<MarkRef>& marks, protocol::ReleaseMarks::Reply& reply);
+  template <typename Request>
+  os::Task<Order> order_for(Receipt receipt, const Request& request);
+  os::Task<Left> carry_out(Order order);
+  os::Task<bool> count_all_copies();
+  os::Task<protocol::ReleaseMarks::Reply> weigh(const Names& names);
 
   os::Host& host_;
   Index& index_;
   Locator& locator_;
-  MarkLocks& locks_;
+  Proposer& proposer_;
+  Enroller& enroller_;
 };
 
 }  // namespace tickrec::gateway

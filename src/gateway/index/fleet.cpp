@@ -88,21 +88,6 @@ std::vector<const Recorder*> Fleet::neighbours_of(const Recorder& recorder, size
   return neighbours;
 }
 
-bool Fleet::has_unheard_stretch(size_t machines) const {
-  Spread stretch;
-  for (int lap = 0; lap < 2; ++lap) {  // A stretch may pass from the highest id to the lowest.
-    for (const auto& [id, recorder] : recorders_) {
-      if (recorder.reports > 0) {
-        stretch = {};
-        continue;
-      }
-      stretch.add(recorder.info);
-      if (stretch.machines() >= machines) return true;
-    }
-  }
-  return false;
-}
-
 bool Fleet::knows_all_zones(unsigned copies) const {
   Spread heard;
   size_t staying = 0;

@@ -39,15 +39,14 @@ struct Recorder {
   bool long_gone = false;  // For kLongSilence.
   bool failing = false;    // It reports, but says that its disk fails. It is not up.
   bool draining = false;
-  bool retired = false;      // Its drain was finished, or an operator has given it up for lost.
-  bool in_touch = false;     // As in its inventories, while they keep coming.
-  bool has_met_all = false;  // As in its inventories.
+  bool retired = false;         // Its drain was finished, or an operator has given it up for lost.
+  bool follows_ledger = false;  // If not, it has yet to report, or to be upgraded.
+  bool fenced = false;          // It is a copy of another's folder (rule 30), and is not up.
+  os::Time drain_heard_of;
   os::Time started;  // Its process, by this gateway's clock. A late inventory makes it too late.
-  os::Duration uptime_lead{};  // Of its uptime over this gateway's clock, or a little less.
   os::Time up_since;
   os::Time last_up;
   os::Time last_heard;
-  os::Time known_until = os::Time::min();  // The index has all that it had stored by then.
   os::Duration slowed_by{};  // How much longer than kHeartbeat it takes between reports.
 
   // Our place in its inventories.
@@ -65,17 +64,13 @@ struct Recorder {
   size_t revocations_sent = 0;
   size_t revocations_known = 0;
 
-  std::set<MarkId> marks;    // Those of which it has a hold, a tombstone or a fact.
+  std::set<MarkId> marks;    // Those of which it has a hold.
   std::set<MarkId> unaware;  // Those of which it has a hold that a tombstone has ended.
-  // Marks that it had when a peer vouched for it, and the report that will be newer than that.
-  std::vector<MarkId> vouched_marks;
-  uint64_t vouched_at = 0;
   std::set<SessionId> sessions;
   boost::container::flat_map<SessionId, Stream> streams;  // All are read several times a second.
 
   void end_idle_streams(os::Time now);
 
-  os::Duration uptime_at(os::Time time) const { return time.time_since_epoch() + uptime_lead; }
   bool up() const { return presence == Presence::kUp; }
   // It is silent, and an operator has said that it need not come back.
   bool is_given_up() const { return retired && !up(); }
@@ -135,9 +130,6 @@ class Fleet {
   std::chrono::milliseconds news_gap() const;
   // The next by id until they span `machines`, and one from each other zone, whether up or not.
   std::vector<const Recorder*> neighbours_of(const Recorder& recorder, size_t machines) const;
-  // Whether recorders that have never reported span `machines` in a row. If each recorder names
-  // only so many, any number that nobody has named may come next.
-  bool has_unheard_stretch(size_t machines) const;
   // With their recorders, up or not, leaving out those that are draining.
   const ByZone& known_zones() const { return known_by_zone_; }
   // How many of those have a name.

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/log.hpp"
-#include "gateway/index/old_disks.hpp"
 #include "gateway/index/timing.hpp"
+#include "ledger/rows.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -25,10 +25,9 @@ void check_ids(const protocol::Inventory& inventory) {
   for (const Bytes& id : inventory.dropped_holds()) std::ignore = HoldId(id);
   for (const auto& entry : inventory.sessions()) std::ignore = SessionId(entry.id());
   for (const Bytes& id : inventory.dropped_sessions()) std::ignore = SessionId(id);
-  for (const auto& tombstone : inventory.tombstones()) std::ignore = MarkId(tombstone.mark());
-  for (const format::Fact& fact : inventory.facts()) {
-    std::ignore = MarkId(fact.mark());
-    if (fact.has_lost()) std::ignore = HoldId(fact.lost().id());
+  for (const format::Tombstone& tombstone : inventory.tombstones()) {
+    std::ignore = MarkId(tombstone.mark());
+    if (!tombstone.hold().empty()) std::ignore = HoldId(tombstone.hold());
   }
 }
 
@@ -37,7 +36,6 @@ void check_ids(const protocol::Inventory& inventory) {
 Index::Index(os::Loop& loop, unsigned copies, os::Duration tombstone_recency)
     : loop_(loop),
       copies_(copies),
-      tombstone_recency_(tombstone_recency),
       fleet_(loop),
       marks_(loop, copies, tombstone_recency),
       last_check_(loop.now()),
@@ -70,14 +68,8 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
   }
   const bool named_all = static_cast<size_t>(reply.tombstones_size()) < most_named;
   reply.set_caught_up(caught_up && recorder.listed && named_all);
-  reply.set_vouched(reply.caught_up() && vouches_for(recorder));
   reply.set_marks_are_short(marks_.count(protocol::MarkSummary::SHORT) > 0);
-  reply.set_has_met_all(reply.caught_up() &&
-                        std::max(all_up_since_, recorder.started) <= loop_.now() - kRecordsRepair);
   reply.set_draining(recorder.draining);
-  if (const format::Fact* drain = drain_fact(recorder.id);
-      drain != nullptr && protocol::wins_over(*drain, inventory.drain()))
-    *reply.mutable_drain() = *drain;
   reply.set_heartbeat_ms(fleet_.heartbeat() / 1ms);
   reply.set_news_gap_ms(fleet_.news_gap() / 1ms);
   if (recorder.revocations_known < revoked_tokens_.size()) {
@@ -93,16 +85,10 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
   recorder.boot = inventory.boot();
   recorder.sequence = inventory.sequence();
   recorder.started = time_before(loop_.now(), inventory.uptime_ms());
-  // No process has run for this long, and any longer could overflow.
-  constexpr uint64_t kLongestUptimeMs = std::chrono::years(100) / 1ms;
-  recorder.uptime_lead =
-      std::chrono::milliseconds(std::min(inventory.uptime_ms(), kLongestUptimeMs)) -
-      loop_.now().time_since_epoch();
-  recorder.has_met_all = inventory.has_met_all();
+  recorder.follows_ledger = inventory.has_ledger_entry();
+  recorder.fenced = inventory.fenced();
   recorder.slowed_by = protocol::heartbeat_of(inventory) - kHeartbeat;
   fleet_.describe(recorder, inventory.recorder(), inventory.usage());
-  marks_.set_in_touch(recorder, inventory.in_touch());
-  if (inventory.usage().archive().bytes() > 0) has_heard_of_archive_ = true;
   if (inventory.first()) {
     ++recorder.listing;
     recorder.listed = false;
@@ -111,20 +97,18 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
   for (const std::string& token_id : inventory.revoked_tokens()) revoke(token_id);
   for (const Bytes& id : inventory.dropped_holds()) marks_.drop(recorder, HoldId(id));
   for (const protocol::HoldEntry& entry : inventory.holds()) marks_.put(recorder, entry);
-  for (const format::Tombstone& tombstone : inventory.tombstones())
-    marks_.put(&recorder, tombstone);
-  for (const format::Fact& fact : inventory.facts()) marks_.put(&recorder, fact);
+  for (const format::Tombstone& tombstone : inventory.tombstones()) marks_.put(tombstone, false);
   for (const Bytes& id : inventory.dropped_sessions()) sessions_.drop(recorder, SessionId(id));
   for (const auto& entry : inventory.sessions()) {
     const Loss loss{sessions_.put(recorder, entry, loop_.now()), Loss::Worth::kEveryCopy};
     if (!loss.steps.empty()) watchers.history_lost(recorder.id, SessionId(entry.id()), loss);
   }
 
-  if (recorder.draining && inventory.has_drain() && !is_lasting(recorder.id, inventory.drain()))
+  if (recorder.draining && recorder.follows_ledger &&
+      inventory.ledger_entry() < member(recorder.id).version())
     recorder.closed_at = recorder.reports + kReportsToClose;
   if (!inventory.more()) {
     ++recorder.reports;
-    if (recorder.reports >= recorder.current_at) recorder.known_until = loop_.now();
     recorder.ticket = inventory.ticket();
     recorder.losses_at_report = losses_;
   }
@@ -132,11 +116,6 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
     recorder.listed = true;
     if (recorder.listing > 1) drop_unlisted(recorder);
     if (recorder.draining) write_off(recorder, Loss::Worth::kEveryCopy);
-  }
-  if (recorder.reports >= recorder.vouched_at) {
-    for (const MarkId& mark : std::exchange(recorder.vouched_marks, {})) {
-      if (recorder.marks.contains(mark)) marks_.vouch_for(mark);
-    }
   }
   recorder.failing = inventory.usage().disk_failing();
   if (recorder.listed && !recorder.failing) {
@@ -173,93 +152,94 @@ void Index::expect(const protocol::RecorderInfo& recorder) {
 // A mark that it took after its last report is on other machines too, and one of those would have
 // named it, unless all of them are silent or lost.
 bool Index::knows_marks_of(const Recorder& recorder) const {
-  if (recorder.up() || recorder.closed()) return true;
-  if (recorder.reports == 0) return false;
+  const auto hides_none = [this](const Recorder& any) {
+    return any.up() || any.closed() || any.fenced || member(any.id).accounted_for();
+  };
+  if (recorder.reports == 0)
+    return hides_none(recorder) && marks_.count(protocol::MarkSummary::UNREACHABLE) == 0;
+  if (hides_none(recorder)) return true;
   const uint64_t lost_since = losses_ - recorder.losses_at_report;
   Spread silent;
   for (const auto& [id, other] : fleet_.all()) {
-    if (!other.up() && !other.closed()) silent.add(other.info);
+    if (!hides_none(other)) silent.add(other.info);
     if (silent.machines() + lost_since >= copies_) return false;
   }
   return true;
 }
 
-bool Index::may_have_new_disk(const Recorder& recorder) const {
-  return successors_.contains(recorder.id.hex()) ||
-         std::ranges::any_of(fleet_.all(), [&](const auto& entry) {
-           const protocol::RecorderInfo& other = entry.second.info;
-           return !entry.second.up() && (other.machine() == recorder.info.machine() ||
-                                         other.address() == recorder.info.address());
-         });
+const ledger::MemberRow& Index::member(const RecorderId& id) const {
+  const auto found = members_.find(id);
+  return found == members_.end() ? ledger::MemberRow::default_instance() : found->second;
 }
 
-const format::Fact* Index::drain_fact(const RecorderId& id) const {
-  const Mark* cluster = marks_.find(kCluster);
-  return cluster != nullptr ? cluster->winning_fact(kDrainingKey + id.hex()) : nullptr;
+uint64_t Index::forgotten_purges() const {
+  return totals_.purged_marks() - std::min(totals_.purged_marks(), marks_.purged());
 }
 
-std::string_view Index::drain_state(const RecorderId& id) const {
-  const format::Fact* drain = drain_fact(id);
-  return drain != nullptr ? drain->value() : std::string_view();
+const protocol::RecorderInfo* Index::yet_to_be_upgraded() const {
+  if (totals_.open()) return nullptr;
+  for (const auto& [id, row] : members_) {
+    if (ledger::holds_up_changes(row)) return &row.recorder();
+  }
+  for (const auto& [id, recorder] : fleet_.all()) {
+    if (recorder.reports > 0 && !recorder.follows_ledger && !recorder.retired &&
+        !member(id).joined())
+      return &recorder.info;
+  }
+  return nullptr;
 }
 
-// Whether it keeps the recorder closed: no undo that a late gateway might still send wins over it.
-bool Index::is_lasting(const RecorderId& id, const format::Fact& stored_drain) const {
-  const std::string key = kDrainingKey + id.hex();
-  const auto undoes = [&](const KnownFact& known) {
-    return !known.is_repeat && known.record.key() == key && known.record.value().empty() &&
-           protocol::wins_over(known.record, stored_drain);
-  };
-  return !stored_drain.value().empty() &&
-         std::ranges::none_of(marks_.find(kCluster)->facts, undoes);
-}
-
-void Index::learn(const protocol::Append& records) {
-  for (const format::Tombstone& tombstone : records.tombstones()) marks_.put(nullptr, tombstone);
-  for (const format::Fact& fact : records.facts()) marks_.put(nullptr, fact);
+void Index::hear_row(BytesView key, std::optional<BytesView> value) {
+  if (key.starts_with(ledger::kMemberRows)) {
+    hear_member(ledger::member_in(key), ledger::parse_row<ledger::MemberRow>(value.value_or("")));
+  } else if (key.starts_with(ledger::kTokenRows)) {
+    revoke(std::string(key.substr(ledger::kTokenRows.size())));
+  } else if (key.starts_with(ledger::kCertificateRows)) {
+    const Bytes digest(key.substr(ledger::kCertificateRows.size()));
+    if (revoked_certificates_.insert(digest).second) watchers.certificate_revoked(digest);
+  } else if (key == ledger::kTotalsKey) {
+    totals_ = ledger::parse_row<ledger::TotalsRow>(value.value_or(""));
+  } else if (!key.starts_with(ledger::kClusterRows)) {
+    marks_.put_row(key, value);
+  }
   settle();
 }
 
-void Index::learn_archived(const std::vector<format::Tombstone>& tombstones) {
-  for (const format::Tombstone& tombstone : tombstones) marks_.put_archived(tombstone);
-  settle();
-}
-
-void Index::settle_doubts(uint64_t until) {
-  marks_.settle_doubts(until);
-  settle();
-  changed_.notify();
-}
-
-bool Index::vouches_for(const Mark& mark) const {
-  const bool withheld = mark.withheld && has_old_tombstones();
-  return (knows_releases_ && !withheld) || mark.vouched || mark.release() != nullptr;
-}
-
-bool Index::vouches_for(const Recorder& recorder) const {
-  const auto is_sure = [this](const MarkId& id) {
-    const Mark& mark = *marks_.find(id);
-    return !mark.state || vouches_for(mark);
-  };
-  return recorder.up() && recorder.unaware.empty() &&
-         ((knows_releases_ && marks_.doubts().ids.empty()) ||
-          std::ranges::all_of(recorder.marks, is_sure));
-}
-
-// The peer may have heard more from it than this gateway has, so its reports must catch up first.
-void Index::take_word_for(const RecorderId& id) {
+void Index::hear_member(const RecorderId& id, ledger::MemberRow row) {
+  const ledger::MemberRow& known = members_[id] = std::move(row);
+  const bool has_address = !known.recorder().address().empty();
+  if (has_address && !known.absent() && !ledger::is_retired(known)) expect(known.recorder());
   Recorder* recorder = fleet_.find(id);
-  if (knows_releases_ || recorder == nullptr || !recorder->vouched_marks.empty()) return;
-  // The peer says nothing of a mark whose window it has not seen.
-  const auto is_window_here = [&](const KnownHold& hold) {
-    return hold.is_window() && !hold.ended && hold.copy_on(*recorder) != nullptr;
-  };
-  const auto needs_word = [&](const MarkId& of) {
-    const Mark& mark = *marks_.find(of);
-    return !vouches_for(mark) && std::ranges::any_of(mark.holds, is_window_here);
-  };
-  std::ranges::copy_if(recorder->marks, std::back_inserter(recorder->vouched_marks), needs_word);
-  recorder->vouched_at = recorder->reports + 2;
+  if (recorder == nullptr) return;
+  if (has_address && recorder->listing == 0) fleet_.describe(*recorder, known.recorder(), {});
+  apply_drain_state(*recorder);
+}
+
+void Index::end_snapshot() {
+  marks_.end_snapshot();
+  settle();
+}
+
+bool Index::set_saved(const HoldId& id) {
+  const bool is_known = marks_.set_saved(id);
+  settle();
+  return is_known;
+}
+
+void Index::hear_of(const format::Tombstone& tombstone) {
+  marks_.put(tombstone, false);
+  settle();
+}
+
+void Index::hear_ends(const std::vector<MarkId>& marks,
+                      const std::vector<format::Tombstone>& ends) {
+  for (const format::Tombstone& end : ends) marks_.put(end, true);
+  if (yet_to_be_upgraded() == nullptr) {
+    for (const MarkId& id : marks) {
+      if (!marks_.doubts().contains(id)) marks_.disown_purge(id);
+    }
+  }
+  settle();
 }
 
 void Index::check_presence(bool behind) {
@@ -284,14 +264,11 @@ void Index::check_presence(bool behind) {
     const bool long_gone = silence >= kLongSilence;
     if (!std::exchange(recorder.long_gone, long_gone) && long_gone)
       write_off(recorder, Loss::Worth::kSecondCopy);
-    if (silence >= protocol::longest_out_of_touch(tombstone_recency_))
-      marks_.set_in_touch(recorder, false);
     recorder.end_idle_streams(now);
   }
   settle();
   marks_.forget_old();
   forget_departed();
-  all_up_since_ = all_up_since(fleet_, copies_);
 }
 
 void Index::set_presence(Recorder& recorder, Presence presence) {
@@ -301,7 +278,6 @@ void Index::set_presence(Recorder& recorder, Presence presence) {
   const auto& address = recorder.info.address();
   if (presence == Presence::kUp) {
     recorder.up_since = loop_.now();
-    just_forgotten_.erase(recorder.id);
     log::info("recorder up", "recorder", recorder.id, "address", address);
   } else if (presence == Presence::kSilent) {
     log::warning("recorder silent", "recorder", recorder.id, "address", address);
@@ -339,18 +315,15 @@ void Index::forget_departed() {
     const bool timed_out = silence >= kForget && !is_of_second_zone &&
                            2 * machines_up.size() > machines.size() && knows_marks_of(recorder);
     const bool replaced = answering.contains(recorder.info.address());
-    if ((replaced || recorder.retired || timed_out || is_only_hearsay(recorder)) &&
-        (drain_state(id) == protocol::kLost || !is_last_hope(recorder)))
+    if ((replaced || recorder.retired || recorder.fenced || timed_out ||
+         is_only_hearsay(recorder)) &&
+        (member(id).state() == ledger::MemberRow::LOST || !is_last_hope(recorder)))
       departed.push_back(id);
   }
   for (const RecorderId& id : departed) {
     Recorder& recorder = *fleet_.find(id);
     set_presence(recorder, Presence::kGone);
-    if (!recorder.closed() && !is_only_hearsay(recorder)) ++losses_;
-    const auto successor = answering.find(recorder.info.address());
-    const std::string value = successor != answering.end() ? successor->second.hex() : "yes";
-    successors_.insert(value);
-    if (!recorder.retired && !forgotten_.contains(id.hex())) just_forgotten_[id] = value;
+    if (!recorder.closed() && !recorder.fenced && !is_only_hearsay(recorder)) ++losses_;
     ++recorder.listing;
     drop_unlisted(recorder);
     fleet_.erase(id);
@@ -360,15 +333,7 @@ void Index::forget_departed() {
 }
 
 bool Index::is_only_hearsay(const Recorder& recorder) const {
-  return recorder.listing == 0 && forgotten_.contains(recorder.id.hex());
-}
-
-std::map<RecorderId, std::string> Index::unstored_forgettings() const {
-  std::map<RecorderId, std::string> values = just_forgotten_;
-  for (const auto& [id, recorder] : fleet_.all()) {
-    if (recorder.up() && !forgotten_.empty() && forgotten_.contains(id.hex())) values[id] = "";
-  }
-  return values;
+  return recorder.listing == 0 && member(recorder.id).absent();
 }
 
 bool Index::is_last_hope(const Recorder& recorder) const {
@@ -385,39 +350,20 @@ void Index::revoke(const std::string& token_id) {
   if (revoked_tokens_.insert(token_id).second) watchers.token_revoked(token_id);
 }
 
-void Index::apply_cluster_facts() {
-  const Mark& cluster = *marks_.find(kCluster);
-  for (const KnownFact& fact : cluster.facts) {
-    if (const auto token_id = protocol::token_revoked_by(fact.record)) revoke(*token_id);
-    if (!fact.record.key().starts_with(protocol::kForgottenKey)) continue;
-    std::string id = fact.record.key().substr(protocol::kForgottenKey.size());
-    if (fact.record.value().empty()) {
-      forgotten_.erase(id);
-    } else {
-      forgotten_.insert(std::move(id));
-      successors_.insert(fact.record.value());
-    }
-  }
-  std::erase_if(just_forgotten_,
-                [&](const auto& entry) { return forgotten_.contains(entry.first.hex()); });
-  for (auto& [id, recorder] : fleet_.all()) apply_drain_state(recorder);
-}
-
 void Index::apply_drain_state(Recorder& recorder) {
-  const std::string_view state = drain_state(recorder.id);
-  const bool draining = !state.empty();
-  recorder.retired = draining && state != protocol::kDraining;
+  const bool draining = member(recorder.id).state() != ledger::MemberRow::ACTIVE;
+  recorder.retired = ledger::is_retired(member(recorder.id));
   if (draining == recorder.draining) return;
   fleet_.update(recorder, [&] { recorder.draining = draining; });
   recorder.closed_at = recorder.reports + kReportsToClose;
+  recorder.drain_heard_of = loop_.now();
   for (const MarkId& mark : recorder.marks) watchers.mark_changed(*marks_.find(mark));
   if (draining) write_off(recorder, Loss::Worth::kEveryCopy);
 }
 
 void Index::settle() {
-  const std::vector<Mark*> changed = marks_.settle(fleet_.silent() == 0, has_old_tombstones());
+  const std::vector<Mark*> changed = marks_.settle(fleet_.silent() == 0);
   if (changed.empty()) return;
-  if (std::ranges::count(changed, kCluster, &Mark::id) > 0) apply_cluster_facts();
   for (const Mark* mark : changed) watchers.mark_changed(*mark);
   changed_.notify();
 }

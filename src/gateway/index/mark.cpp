@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "gateway/index/mark_window.hpp"
+#include "ledger/rows.hpp"
 #include "protocol/void_proofs.hpp"
 
 namespace tickrec::gateway {
@@ -11,8 +12,8 @@ namespace {
 
 using Summary = protocol::MarkSummary;
 
-std::string_view value_of(const format::Fact* fact) {
-  return fact != nullptr ? std::string_view(fact->value()) : std::string_view();
+std::string_view value_of(const ledger::EditRow* edit) {
+  return edit != nullptr ? std::string_view(edit->value()) : std::string_view();
 }
 
 }  // namespace
@@ -50,11 +51,14 @@ Spread Replicated::standing() const {
   return spread;
 }
 
-const format::Tombstone* Mark::release() const {
-  for (const KnownTombstone& tombstone : tombstones) {
-    if (tombstone.record.hold().empty()) return &tombstone.record;
-  }
-  return nullptr;
+const format::Tombstone* Mark::purge() const {
+  const auto purge = std::ranges::find_if(tombstones, &KnownTombstone::is_purge);
+  return purge == tombstones.end() ? nullptr : &purge->record;
+}
+
+std::optional<format::Tombstone> Mark::release() const {
+  if (purge() != nullptr) return *purge();
+  return is_binned() ? std::optional(ledger::release_in(id, binning->row)) : std::nullopt;
 }
 
 const format::Tombstone* Mark::ending(const HoldId& hold) const {
@@ -72,28 +76,27 @@ const KnownHold* Mark::window() const {
   };
   const KnownHold* best = nullptr;
   for (const KnownHold& hold : holds) {
-    if (hold.ended || !hold.is_window()) continue;
+    if (!hold.is_shown_window()) continue;
     if (best == nullptr || rank(hold) > rank(*best)) best = &hold;
   }
   return best;
 }
 
-const format::Fact* Mark::winning_fact(std::string_view key) const {
-  const auto at = std::find_if(facts.rbegin(), facts.rend(), [&](const KnownFact& fact) {
-    return !fact.is_repeat && fact.record.key() == key;
-  });
-  return at == facts.rend() ? nullptr : &at->record;
+const ledger::EditRow* Mark::winning_edit(std::string_view key) const {
+  const auto at = std::find_if(edits.rbegin(), edits.rend(),
+                               [&](const KnownEdit& edit) { return edit.row.key() == key; });
+  return at == edits.rend() ? nullptr : &at->row;
 }
 
 std::string_view Mark::fact(std::string_view key) const {
-  if (key.starts_with("proof") && has_void_proof()) return {};
-  return value_of(winning_fact(key));
+  if (ledger::is_proof_key(key) && has_void_proof()) return {};
+  return value_of(winning_edit(key));
 }
 
 bool Mark::has_void_proof() const {
   return has_outgrown_its_proof(*this) ||
-         protocol::is_void_proof(value_of(winning_fact("proof")),
-                                 value_of(winning_fact("proof_detail")));
+         protocol::is_void_proof(value_of(winning_edit("proof")),
+                                 value_of(winning_edit("proof_detail")));
 }
 
 std::vector<const Recorder*> Mark::holders() const {
@@ -116,14 +119,15 @@ size_t Mark::batch() const {
 }
 
 std::optional<MarkState> Mark::assess(unsigned copies) const {
-  if (release() != nullptr) return Summary::RELEASED;
+  if (purge() != nullptr || is_binned()) return Summary::RELEASED;
   const KnownHold* best = window();
   if (best == nullptr) return std::nullopt;
+  if (best->being_made && best->copies.empty()) return std::nullopt;
   if (reach_of(*best) != Summary::HELD) return reach_of(*best);
   // A hold that is out of reach matters only if it promised more than what is left.
   const StepRange left = joined_window(*this).steps;
   const auto is_short = [&](const KnownHold& hold) {
-    const bool wider = hold.is_window() && hold.steps.spanning(left) != left;
+    const bool wider = hold.is_shown_window() && hold.steps.spanning(left) != left;
     return !hold.ended && !hold.being_made && (wider || reach_of(hold) == Summary::HELD) &&
            hold.spread().machines() < copies;
   };

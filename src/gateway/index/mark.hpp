@@ -7,13 +7,14 @@
 
 #include "format/records.hpp"
 #include "gateway/index/fleet.hpp"
+#include "ledger/state.pb.h"
 #include "protocol/gateway.pb.h"
 
 namespace tickrec::gateway {
 
 using MarkState = protocol::MarkSummary::State;
 
-// One recorder's copy of a hold, a tombstone or a fact.
+// One recorder's copy of a hold.
 struct Copy {
   enum class Condition : uint8_t { kWhole, kLeaving, kDamaged };
 
@@ -58,54 +59,83 @@ struct KnownHold : Replicated {
   std::string shortened;
   uint64_t bytes = 0;
   bool ended = false;  // It stays in the index until its recorders have dropped it.
-  // A follow-up whose maker may still be looking for recorders. Nobody has been promised it.
+  // Its maker may still be looking for recorders, and nobody has been promised it. Or it is new in
+  // the ledger, and its holders' reports are on their way.
   bool being_made = false;
+  // These three are of a window. It is saved once it has had all its copies, or its maker says so.
+  bool saved = false;
+  bool enrolled = false;
+  bool seen_being_made = false;
 
   // Whether it can be re-run by itself.
   bool is_window() const { return format::is_window(purpose); }
+  // A widening may yet fail, and must not be shown before it is saved.
+  bool is_shown_window() const {
+    return !ended && is_window() && (saved || !seen_being_made || purpose == format::Hold::WINDOW);
+  }
 };
 
-struct KnownTombstone : Replicated {
+struct KnownTombstone {
   format::Tombstone record;
-  bool archived = false;  // It was read from a disk, so `copies` does not say where it is.
+  os::Time first_seen;
+  bool in_ledger = false;
+
+  bool is_purge() const { return record.hold().empty(); }
 };
 
-struct KnownFact : Replicated {
-  format::Fact record;
-  bool is_repeat = false;  // Of another: see protocol::repeats().
+struct KnownEdit {
+  Bytes key;  // In the ledger.
+  ledger::EditRow row;
+  uint32_t snapshot = 0;  // The last of the ledger's that has named it.
 };
 
-// All that has been heard about one mark id.
+// What the ledger says of a mark, beside its windows and edits.
+struct Standing {
+  uint64_t version = 0;  // These three are as in ledger::MarkRow.
+  uint64_t version_time_ms = 0;
+  uint64_t restored_version = 0;
+  uint64_t enrolled_time_ms = 0;
+  int64_t enrolled_unix_ms = 0;  // 0 unless it is enrolled.
+  std::optional<uint64_t> age_when_enrolled_ms;
+  uint32_t snapshot = 0;
+};
+
+struct Binning {
+  ledger::BinRow row;
+  uint32_t snapshot = 0;
+};
+
+// All that has been heard about one mark id, from recorders and from the ledger.
 struct Mark {
   MarkId id;
-  format::MarkInfo info;  // Empty until a hold has been seen.
+  format::MarkInfo info;  // Empty until a hold or a row has described it.
   format::SessionInfo session;
   std::vector<KnownHold> holds;
   std::vector<KnownTombstone> tombstones;
-  std::vector<KnownFact> facts;  // In the order in which they win, the last one over all.
+  std::vector<KnownEdit> edits;  // In the order in which they win, the last one over all.
+  std::optional<Standing> standing;
+  std::shared_ptr<const Binning> binning;
 
-  // The index keeps these two up to date. An id has no state if nothing that was ever acknowledged
-  // is known of it: only withdrawn attempts, or facts.
+  // The index keeps these two up to date. An id has no state if nothing that can have been
+  // acknowledged is known of it.
   std::optional<MarkState> state;
   std::string words;     // What a search looks through, in lower case.
   bool changed = false;  // Since the last settle().
-  bool vouched = false;  // No release of it can date from before this gateway started.
-  // An old tombstone is on disks alone. So a mark that no recorder in touch has may have been ended
-  // long ago, and is in doubt until the disks have been asked.
-  bool is_known_only_by_note = false;  // Of its loss, which leaves some of `info` out.
-  bool suspect = false;                // That may have become so since the last settle().
-  bool doubted = false;
-  bool withheld = false;  // It is doubted, and was never known to be in force.
+  bool counts_as_purged = false;
+  bool is_abridged = false;  // Only the ledger has described it, which leaves some of `info` out.
   mutable std::weak_ptr<void> readers;
   size_t place = 0;  // In Marks::unordered().
 
-  const format::Tombstone* release() const;
+  bool is_binned() const { return binning != nullptr && purge() == nullptr; }
+  const format::Tombstone* purge() const;
+  // Who released it and when, if it is in the bin or purged.
+  std::optional<format::Tombstone> release() const;
   // The tombstone that ends this hold, or null.
   const format::Tombstone* ending(const HoldId& hold) const;
   // The widest of the windows that are in the best condition, or null.
   const KnownHold* window() const;
   // Null if the key was never set.
-  const format::Fact* winning_fact(std::string_view key) const;
+  const ledger::EditRow* winning_edit(std::string_view key) const;
   // Empty if the key was never set, or is of a void proof.
   std::string_view fact(std::string_view key) const;
   // Its proof says nothing of the mark: see protocol::is_void_proof().
@@ -117,13 +147,6 @@ struct Mark {
   size_t batch() const;
 
   std::optional<MarkState> assess(unsigned copies) const;
-
-  template <typename Visit>
-  void for_each_replicated(Visit visit) {
-    for (Replicated& hold : holds) visit(hold);
-    for (Replicated& tombstone : tombstones) visit(tombstone);
-    for (Replicated& fact : facts) visit(fact);
-  }
 };
 
 // Keeps a mark in the index, for a task that waits.

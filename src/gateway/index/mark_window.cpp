@@ -18,7 +18,7 @@ format::MarkWindow joined_window(const Mark& mark) {
   const MarkState best = reach_of(*mark.window());
   std::vector<format::MarkWindow> windows;
   for (const KnownHold& hold : mark.holds) {
-    if (!hold.ended && hold.is_window() && reach_of(hold) == best)
+    if (hold.is_shown_window() && reach_of(hold) == best)
       windows.push_back({hold.steps, hold.guaranteed});
   }
   return format::join_windows(std::move(windows));
@@ -26,17 +26,17 @@ format::MarkWindow joined_window(const Mark& mark) {
 
 bool has_outgrown_its_proof(const Mark& mark) {
   const auto is_widening = [](const KnownHold& hold) {
-    return !hold.ended && hold.purpose == format::Hold::WIDENED;
+    return hold.is_shown_window() && hold.purpose == format::Hold::WIDENED;
   };
   if (std::ranges::none_of(mark.holds, is_widening)) return false;
-  const format::Fact* const proof = mark.winning_fact("proof");
+  const ledger::EditRow* const proof = mark.winning_edit("proof");
   if (proof == nullptr || proof->value() != "verified") return false;
   const StepRange window = joined_window(mark).steps;
   // Every proof takes in the window that the mark was made with.
   const auto was_made_with = [&](const KnownHold& hold) {
     return hold.purpose == format::Hold::WINDOW && hold.steps.spanning(window) == hold.steps;
   };
-  const format::Fact* const steps = mark.winning_fact(protocol::kProofStepsKey);
+  const ledger::EditRow* const steps = mark.winning_edit(protocol::kProofStepsKey);
   return std::ranges::none_of(mark.holds, was_made_with) &&
          (steps == nullptr || !protocol::proof_covers(steps->value(), window));
 }

@@ -3,10 +3,11 @@
 #include <utf8proc.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "format/window.hpp"
 #include "gateway/index/timing.hpp"
-#include "protocol/cluster_facts.hpp"
+#include "ledger/rows.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -16,16 +17,15 @@ Copy::Condition condition_of(const protocol::HoldEntry& entry) {
   return entry.leaving() ? Copy::Condition::kLeaving : Copy::Condition::kWhole;
 }
 
-KnownHold known_hold(const protocol::HoldEntry& entry, os::Time now) {
+KnownHold known_hold(const format::Hold& record, os::Time now) {
   KnownHold hold;
   hold.first_seen = now;
-  hold.id = HoldId(entry.hold().id());
-  hold.purpose = entry.hold().purpose();
-  hold.guaranteed = format::to_range(entry.hold().steps());
-  hold.steps = format::window_of(entry.hold());
-  hold.asked = format::to_range(entry.hold().asked());
-  hold.shortened = entry.hold().shortened();
-  hold.bytes = entry.bytes();
+  hold.id = HoldId(record.id());
+  hold.purpose = record.purpose();
+  hold.guaranteed = format::to_range(record.steps());
+  hold.steps = format::window_of(record);
+  hold.asked = format::to_range(record.asked());
+  hold.shortened = record.shortened();
   return hold;
 }
 
@@ -38,11 +38,10 @@ std::string words_of(const Mark& mark) {
   add(mark.session.map());
   for (const std::string& tag : mark.info.tags()) add(tag);
   std::set<std::string_view> keys;
-  for (auto fact = mark.facts.rbegin(); fact != mark.facts.rend(); ++fact) {
+  for (const KnownEdit& edit : mark.edits | std::views::reverse) {
     // What workers say has a filter of its own.
-    const std::string& key = fact->record.key();
-    if (!fact->is_repeat && !key.starts_with("proof") && keys.insert(key).second)
-      add(fact->record.value());
+    const std::string& key = edit.row.key();
+    if (!ledger::is_proof_key(key) && keys.insert(key).second) add(edit.row.value());
   }
   return fold_case(std::move(words));
 }
@@ -51,12 +50,12 @@ std::string words_of(const Mark& mark) {
 template <typename Predicate>
 void remove_copies(Mark& mark, Recorder& recorder, Predicate unwanted) {
   bool any_left = false;
-  mark.for_each_replicated([&](Replicated& stored) {
-    std::erase_if(stored.copies, [&](const Copy& copy) {
-      return copy.recorder == &recorder && unwanted(stored, copy);
+  for (KnownHold& hold : mark.holds) {
+    std::erase_if(hold.copies, [&](const Copy& copy) {
+      return copy.recorder == &recorder && unwanted(hold, copy);
     });
-    any_left = any_left || stored.copy_on(recorder) != nullptr;
-  });
+    any_left = any_left || hold.copy_on(recorder) != nullptr;
+  }
   if (!any_left) recorder.marks.erase(mark.id);
 }
 
@@ -70,24 +69,34 @@ SessionId session_of(const Mark& mark) {
 }
 
 bool is_empty(const Mark& mark) {
-  return mark.holds.empty() && mark.tombstones.empty() && mark.facts.empty();
+  return mark.holds.empty() && mark.tombstones.empty() && mark.edits.empty() && !mark.standing &&
+         !mark.binning;
 }
 
-// A recorder keeps a mark's facts until it has the release.
+// Rule 28: no recorder is told to drop a whole mark but on the ledger's word.
 void add_missed(const Mark& mark, const Recorder& recorder,
                 std::vector<format::Tombstone>& missed) {
-  const auto is_here = [&](const Replicated& stored) {
-    return stored.copy_on(recorder) != nullptr;
-  };
   for (const KnownTombstone& tombstone : mark.tombstones) {
     const auto ends_copy = [&](const KnownHold& hold) {
-      return is_here(hold) && mark.ending(hold.id) == &tombstone.record;
+      return hold.copy_on(recorder) != nullptr && mark.ending(hold.id) == &tombstone.record;
     };
-    const bool ends_facts = tombstone.record.hold().empty() && !is_here(tombstone) &&
-                            std::ranges::any_of(mark.facts, is_here);
-    if (ends_facts || std::ranges::any_of(mark.holds, ends_copy))
+    if ((tombstone.in_ledger || !tombstone.is_purge()) &&
+        std::ranges::any_of(mark.holds, ends_copy))
       missed.push_back(tombstone.record);
   }
+}
+
+void end_holds(Mark& mark) {
+  for (KnownHold& hold : mark.holds) {
+    hold.ended = mark.ending(hold.id) != nullptr;
+    if (!hold.ended) continue;
+    for (const Copy& copy : hold.copies) copy.recorder->unaware.insert(mark.id);
+  }
+}
+
+void drop_standing(Mark& mark) {
+  mark.standing.reset();
+  for (KnownHold& hold : mark.holds) hold.enrolled = false;
 }
 
 }  // namespace
@@ -117,125 +126,157 @@ Mark& Marks::change(const MarkId& id, Recorder* recorder) {
   return *mark;
 }
 
-void Marks::describe(Mark& mark, const format::Hold& hold) {
-  if (!mark.info.id().empty() && !std::exchange(mark.is_known_only_by_note, false)) return;
-  mark.info = hold.mark();
-  mark.session = hold.session();
+void Marks::describe(Mark& mark, const format::MarkInfo& info, const format::SessionInfo& session) {
+  mark.info = info;
+  mark.session = session;
   by_session_[session_of(mark)].insert(&mark);
   mark.words = words_of(mark);
 }
 
-void Marks::put_lost(Mark& mark, const format::Hold& window) {
-  if (!mark_of_hold_.try_emplace(HoldId(window.id()), mark.id).second) return;
-  if (mark.info.id().empty()) {
-    describe(mark, window);
-    mark.is_known_only_by_note = true;
-  }
-  protocol::HoldEntry entry;
-  *entry.mutable_hold() = window;
-  mark.holds.push_back(known_hold(entry, clock_.now()));
-  mark.holds.back().lost_a_copy = true;
-  mark.suspect = true;
-  end_holds(mark);
-}
-
 void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
   const HoldId id(entry.hold().id());
-  Mark& mark = change(MarkId(entry.hold().mark().id()), &recorder);
-  describe(mark, entry.hold());
+  const format::MarkInfo& info = entry.hold().mark();
+  Mark& mark = change(MarkId(info.id()), &recorder);
+  if (mark.info.id().empty()) describe(mark, info, entry.hold().session());
+  if (std::exchange(mark.is_abridged, false)) {
+    mark.info.set_backtrace(info.backtrace());
+    mark.info.set_obstacle(info.obstacle());
+  }
   auto hold = std::ranges::find(mark.holds, id, &KnownHold::id);
   if (hold == mark.holds.end()) {
-    hold = mark.holds.insert(hold, known_hold(entry, clock_.now()));
+    hold = mark.holds.insert(hold, known_hold(entry.hold(), clock_.now()));
     hold->from_listing = !recorder.listed;
     // A first report may have waited for this gateway to start, so the second may bring old news.
-    const bool recent = recorder.listed && recorder.reports >= 2;
-    // The mark has only just been made. Its other holds may come even after its release.
-    if (hold->purpose == format::Hold::WINDOW && recent && !entry.second_hand())
-      mark.vouched = true;
-    mark.suspect = mark.suspect || !recent || entry.second_hand();
-    hold->being_made = !hold->is_window() && recent && !entry.second_hand();
+    hold->seen_being_made = recorder.listed && recorder.reports >= 2 && !entry.second_hand();
+    hold->being_made = hold->seen_being_made && hold->purpose != format::Hold::WINDOW;
     if (hold->being_made) being_made_.emplace_back(hold->first_seen + kLongestMaking, mark.id);
+    if (!hold->seen_being_made) doubt(mark.id);
     mark_of_hold_[id] = mark.id;
   }
   if (entry.has_age_ms())
     hold->made = std::max(hold->made, std::optional(time_before(clock_.now(), entry.age_ms())));
-  hold->bytes = std::max(hold->bytes, entry.bytes());  // A note of its loss does not say.
-  if (hold->shortened.empty()) hold->shortened = entry.hold().shortened();
+  hold->bytes = std::max(hold->bytes, entry.bytes());
   hold->put(recorder, clock_.now(), condition_of(entry));
+  if (hold->is_window() && !hold->saved && hold->copies.size() >= copies_) {
+    Spread spread;
+    for (const Copy& copy : hold->copies) spread.add(copy.recorder->info);
+    hold->saved = spread.machines() >= copies_;
+  }
   end_holds(mark);
 }
 
 void Marks::drop(Recorder& recorder, const HoldId& hold) {
   const auto owner = mark_of_hold_.find(hold);
   if (owner == mark_of_hold_.end()) return;
-  Mark& mark = change(owner->second, nullptr);
-  mark.suspect = true;
-  const Replicated* dropped = &*std::ranges::find(mark.holds, hold, &KnownHold::id);
-  remove_copies(mark, recorder,
-                [&](const Replicated& stored, const Copy&) { return &stored == dropped; });
+  remove_copies(change(owner->second, nullptr), recorder,
+                [&](const KnownHold& known, const Copy&) { return known.id == hold; });
 }
 
-KnownTombstone& Marks::find_or_add(Mark& mark, const format::Tombstone& tombstone) {
+bool Marks::set_saved(const HoldId& id) {
+  const auto owner = mark_of_hold_.find(id);
+  if (owner == mark_of_hold_.end()) return false;
+  KnownHold& hold = *std::ranges::find(change(owner->second, nullptr).holds, id, &KnownHold::id);
+  hold.saved = hold.is_window();
+  return true;
+}
+
+void Marks::put(const format::Tombstone& tombstone, bool in_ledger) {
+  Mark& mark = change(MarkId(tombstone.mark()), nullptr);
   auto known = std::ranges::find_if(mark.tombstones, [&](const KnownTombstone& other) {
     return other.record.hold() == tombstone.hold();
   });
   if (known == mark.tombstones.end()) {
     if (mark.tombstones.empty())
       to_forget_.emplace_back(clock_.now() + tombstone_recency_, mark.id);
-    return mark.tombstones.emplace_back(KnownTombstone{{.first_seen = clock_.now()}, tombstone});
+    known = mark.tombstones.insert(known, {tombstone, clock_.now()});
+    if (known->is_purge() && !in_ledger) doubt(mark.id);
   }
-  // If two people released it, every gateway names the first.
-  if (tombstone.unix_ms() < known->record.unix_ms()) known->record = tombstone;
-  return *known;
-}
-
-void Marks::put(Recorder* recorder, const format::Tombstone& tombstone) {
-  Mark& mark = change(MarkId(tombstone.mark()), recorder);
-  if (tombstone.hold().empty() && mark.release() == nullptr) released_.ids.push_back(mark.id);
-  KnownTombstone& known = find_or_add(mark, tombstone);
-  if (recorder != nullptr) known.put(*recorder, clock_.now());
+  if (in_ledger) *known = {tombstone, known->first_seen, true};
   end_holds(mark);
 }
 
-void Marks::put_archived(const format::Tombstone& tombstone) {
-  Mark& mark = change(MarkId(tombstone.mark()), nullptr);
-  const size_t before = mark.tombstones.size();
-  KnownTombstone& known = find_or_add(mark, tombstone);
-  if (mark.tombstones.size() == before) return;
-  known.archived = true;
-  if (tombstone.hold().empty() && forgotten_releases_ > 0) --forgotten_releases_;
+void Marks::disown_purge(const MarkId& id) {
+  if (const Mark* known = find(id); known == nullptr || known->purge() == nullptr) return;
+  Mark& mark = change(id, nullptr);
+  std::erase_if(mark.tombstones, [](const KnownTombstone& tombstone) {
+    return tombstone.is_purge() && !tombstone.in_ledger;
+  });
   end_holds(mark);
 }
 
-void Marks::put(Recorder* recorder, const format::Fact& fact) {
-  Mark& mark = change(MarkId(fact.mark()), recorder);
-  const auto rank = [](const format::Fact& of) {
-    return std::pair(of.counter(), BytesView(of.id()));
-  };
-  auto known = std::ranges::lower_bound(mark.facts, rank(fact), {},
-                                        [&](const KnownFact& other) { return rank(other.record); });
-  if (known == mark.facts.end() || rank(known->record) != rank(fact)) {
-    known = mark.facts.insert(known, {{.first_seen = clock_.now()}, fact});
-    for (KnownFact& other : mark.facts) {
-      known->is_repeat = known->is_repeat || protocol::repeats(fact, other.record);
-      other.is_repeat = other.is_repeat || protocol::repeats(other.record, fact);
-    }
-    mark.words = words_of(mark);
-    if (fact.has_lost()) put_lost(mark, fact.lost());
+void Marks::put_standing(Mark& mark, const ledger::MarkRow& row) {
+  if (mark.info.id().empty() && row.has_mark()) {
+    describe(mark, row.mark(), row.session());
+    mark.is_abridged = true;
   }
-  if (recorder != nullptr) known->put(*recorder, clock_.now());
-  if (recorder != nullptr && mark.release() != nullptr) recorder->unaware.insert(mark.id);
-}
-
-void Marks::end_holds(Mark& mark) {
-  for (const KnownFact& fact : mark.facts) {
-    if (mark.release() == nullptr) break;
-    for (const Copy& copy : fact.copies) copy.recorder->unaware.insert(mark.id);
-  }
+  mark.standing = {row.version(),
+                   row.version_time_ms(),
+                   row.restored_version(),
+                   row.enrolled().time_ms(),
+                   row.enrolled().unix_ms(),
+                   row.has_age_ms() ? std::optional(row.age_ms()) : std::nullopt,
+                   snapshot_};
   for (KnownHold& hold : mark.holds) {
-    hold.ended = mark.ending(hold.id) != nullptr;
-    if (!hold.ended) continue;
-    for (const Copy& copy : hold.copies) copy.recorder->unaware.insert(mark.id);
+    const auto is_it = [&](const auto& window) { return window.hold().id() == hold.id.view(); };
+    if (std::ranges::none_of(row.windows(), is_it) && std::exchange(hold.enrolled, false))
+      doubt(mark.id);
+  }
+  for (const ledger::MarkRow::Window& window : row.windows()) {
+    const HoldId id(window.hold().id());
+    auto hold = std::ranges::find(mark.holds, id, &KnownHold::id);
+    if (hold == mark.holds.end()) {
+      hold = mark.holds.insert(hold, known_hold(window.hold(), clock_.now()));
+      hold->from_listing = is_loading_;
+      // Another gateway has heard its holders first.
+      hold->being_made = !is_loading_;
+      if (hold->being_made) awaited_.emplace_back(clock_.now() + kLongestNewsLag, mark.id);
+      mark_of_hold_[id] = mark.id;
+    }
+    hold->bytes = std::max(hold->bytes, window.bytes());
+    hold->saved = hold->enrolled = true;
+  }
+  end_holds(mark);
+}
+
+void Marks::put_edit(Mark& mark, BytesView key, std::optional<BytesView> value) const {
+  auto place = std::ranges::lower_bound(mark.edits, key, {}, &KnownEdit::key);
+  if (place != mark.edits.end() && place->key == key) place = mark.edits.erase(place);
+  if (value)
+    mark.edits.insert(place, {Bytes(key), ledger::parse_row<ledger::EditRow>(*value), snapshot_});
+  mark.words = words_of(mark);
+}
+
+void Marks::put_row(BytesView key, std::optional<BytesView> value) {
+  Mark& mark = change(ledger::mark_in(key), nullptr);
+  if (key.starts_with(ledger::kEditRows)) {
+    put_edit(mark, key, value);
+  } else if (key.starts_with(ledger::kBinRows)) {
+    mark.binning =
+        value ? std::make_shared<Binning>(ledger::parse_row<ledger::BinRow>(*value), snapshot_)
+              : nullptr;
+  } else if (value) {
+    put_standing(mark, ledger::parse_row<ledger::MarkRow>(*value));
+  } else {
+    drop_standing(mark);
+    format::Tombstone purge;  // Nothing else erases that row. The doubt will bring the rest.
+    purge.set_mark(mark.id.bytes());
+    put(purge, false);
+  }
+}
+
+void Marks::begin_snapshot() {
+  ++snapshot_;
+  is_loading_ = true;
+}
+
+void Marks::end_snapshot() {
+  is_loading_ = false;
+  const auto is_old = [this](const auto& row) { return row.snapshot != snapshot_; };
+  for (Mark* mark : unordered_) {
+    if (std::erase_if(mark->edits, is_old) > 0) change(mark->id, nullptr).words = words_of(*mark);
+    if (mark->binning && is_old(*mark->binning)) change(mark->id, nullptr).binning.reset();
+    if (mark->standing && is_old(*mark->standing)) drop_standing(change(mark->id, nullptr));
+    if (!mark->standing) doubt(mark->id);
   }
 }
 
@@ -244,7 +285,6 @@ void Marks::drop_unlisted(Recorder& recorder) {
   for (const MarkId& id : ids) {
     Mark& mark = change(id, nullptr);
     remove_copies(mark, recorder, [&](Replicated& stored, const Copy& copy) {
-      mark.suspect = mark.suspect || copy.listing != recorder.listing;
       stored.lost_a_copy = stored.lost_a_copy || copy.listing != recorder.listing;
       return copy.listing != recorder.listing;
     });
@@ -255,36 +295,6 @@ void Marks::reassess(const Recorder& recorder) {
   for (const MarkId& id : recorder.marks) change(id, nullptr);
 }
 
-void Marks::set_in_touch(Recorder& recorder, bool in_touch) {
-  if (!std::exchange(recorder.in_touch, in_touch) || in_touch) return;
-  for (const MarkId& id : recorder.marks) change(id, nullptr).suspect = true;
-}
-
-// A recorder that is in touch would have been told of any tombstone while that was recent.
-void Marks::doubt_unless_witnessed(Mark& mark) {
-  bool in_force = false;
-  for (const KnownHold& hold : mark.holds) {
-    if (hold.ended) continue;
-    in_force = true;
-    for (const Copy& copy : hold.copies) {
-      if (copy.recorder->in_touch) return;
-    }
-  }
-  if (!in_force || std::exchange(mark.doubted, true)) return;
-  mark.withheld = !mark.state || !heard_enough_;
-  doubts_.ids.push_back(mark.id);
-}
-
-void Marks::settle_doubts(uint64_t until) {
-  for (; doubts_.first < until; doubts_.pop()) {
-    const auto found = by_id_.find(doubts_.ids.front());
-    if (found == by_id_.end()) continue;
-    Mark& mark = *found->second;
-    mark.doubted = mark.withheld = false;
-    if (mark.state == protocol::MarkSummary::UNREACHABLE) change(mark.id, nullptr);
-  }
-}
-
 void Marks::forget_old() {
   TICKREC_ASSERT(changed_.empty());
   while (!to_forget_.empty() && to_forget_.front().first <= clock_.now()) {
@@ -292,42 +302,23 @@ void Marks::forget_old() {
     to_forget_.pop_front();
     if (found != by_id_.end()) forget_spent(*found->second);
   }
-  for (; !released_.ids.empty(); released_.pop()) {
-    const Mark* mark = find(released_.ids.front());
-    if (mark != nullptr && mark->release() != nullptr) break;
-  }
 }
 
-// A recorder with no archive cannot be asked later.
 bool Marks::is_spent(const Mark& mark, const KnownTombstone& tombstone) const {
   const auto is_ended_by_it = [&](const KnownHold& hold) {
     return tombstone.record.hold().empty() || tombstone.record.hold() == hold.id.view();
   };
-  const auto has_archive = [](const Copy& copy) { return copy.recorder->usage.has_archive(); };
   return tombstone.first_seen + tombstone_recency_ <= clock_.now() && mark.readers.expired() &&
-         std::ranges::none_of(mark.holds, is_ended_by_it) &&
-         std::ranges::all_of(tombstone.copies, has_archive);
+         std::ranges::none_of(mark.holds, is_ended_by_it);
 }
 
 void Marks::forget_spent(Mark& mark) {
   const MarkId id = mark.id;
-  std::set<Recorder*> recorders;
-  mark.for_each_replicated([&](const Replicated& stored) {
-    for (const Copy& copy : stored.copies) recorders.insert(copy.recorder);
-  });
-  const bool was_released = mark.release() != nullptr;
-  const auto spent = [&](const KnownTombstone& tombstone) { return is_spent(mark, tombstone); };
-  if (std::erase_if(mark.tombstones, spent) > 0) has_forgotten_ = true;
-  if (was_released && mark.release() == nullptr) {
-    ++forgotten_releases_;
-    mark.tombstones.clear();
-    mark.facts.clear();
-  }
-  for (Recorder* recorder : recorders)
-    remove_copies(mark, *recorder, [](const Replicated&, const Copy&) { return false; });
-
+  std::erase_if(mark.tombstones,
+                [&](const KnownTombstone& tombstone) { return is_spent(mark, tombstone); });
   if (is_empty(mark) && mark.readers.expired()) {
     if (mark.state) --counts_.at(*mark.state);
+    if (mark.counts_as_purged) --purged_;
     if (const auto others = by_session_.find(session_of(mark)); others != by_session_.end()) {
       others->second.erase(&mark);
       if (others->second.empty()) by_session_.erase(others);
@@ -343,32 +334,36 @@ void Marks::forget_spent(Mark& mark) {
   }
 }
 
-std::vector<Mark*> Marks::settle(bool all_heard, bool has_old_tombstones) {
+bool Marks::may_get_copies(const KnownHold& hold) const {
+  if (hold.copies.size() >= copies_ || hold.lost_a_copy) return false;
+  if (!hold.seen_being_made) return clock_.now() < hold.first_seen + kLongestNewsLag;
+  return !hold.saved && clock_.now() < hold.first_seen + kLongestMaking;
+}
+
+std::vector<Mark*> Marks::settle(bool all_heard) {
   if (std::exchange(all_heard_, all_heard) != all_heard) {
     for (const MarkId& id : std::exchange(without_copies_, {})) change(id, nullptr);
   }
-  for (; !being_made_.empty() && being_made_.front().first <= clock_.now();
-       being_made_.pop_front()) {
-    const Mark* mark = find(being_made_.front().second);
-    if (mark != nullptr && std::ranges::any_of(mark->holds, &KnownHold::being_made))
-      change(mark->id, nullptr);
+  for (auto* waiting : {&being_made_, &awaited_}) {
+    for (; !waiting->empty() && waiting->front().first <= clock_.now(); waiting->pop_front()) {
+      const Mark* mark = find(waiting->front().second);
+      if (mark != nullptr && std::ranges::any_of(mark->holds, &KnownHold::being_made))
+        change(mark->id, nullptr);
+    }
   }
   for (Mark* changed : changed_) {
     Mark& mark = *changed;
     mark.changed = false;
-    for (KnownHold& hold : mark.holds) {
-      hold.being_made = hold.being_made && hold.copies.size() < copies_ && !hold.lost_a_copy &&
-                        clock_.now() < hold.first_seen + kLongestMaking;
-    }
-    // A window with no copy stays, so that its mark is reported as lost and never as unknown.
+    for (KnownHold& hold : mark.holds) hold.being_made = hold.being_made && may_get_copies(hold);
+    // A saved window stays with no copy, so that its mark is reported as lost and never as unknown.
     std::erase_if(mark.holds, [&](const KnownHold& hold) {
-      const bool over = hold.copies.empty() && (hold.ended || !hold.is_window());
+      const bool over = hold.copies.empty() && !hold.enrolled && (hold.ended || !hold.saved);
       if (over) mark_of_hold_.erase(hold.id);
       return over;
     });
-    if (std::exchange(mark.suspect, false)) doubt_unless_witnessed(mark);
     if (is_empty(mark)) to_forget_.emplace_back(clock_.now() + tombstone_recency_, mark.id);
     if (mark.state) --counts_.at(*mark.state);
+    if (mark.counts_as_purged) --purged_;
     const bool was_listed = is_listed(mark);
     mark.state = mark.assess(copies_);
     if (!was_listed && is_listed(mark)) by_age_[{mark.info.made_unix_ms(), mark.id}] = &mark;
@@ -376,9 +371,10 @@ std::vector<Mark*> Marks::settle(bool all_heard, bool has_old_tombstones) {
     // Repair may have put a copy on a recorder that has not been heard since.
     if (mark.state == protocol::MarkSummary::LOST) {
       without_copies_.insert(mark.id);
-      if (!all_heard || (mark.doubted && has_old_tombstones))
-        mark.state = protocol::MarkSummary::UNREACHABLE;
+      if (!all_heard) mark.state = protocol::MarkSummary::UNREACHABLE;
     }
+    mark.counts_as_purged = mark.purge() != nullptr;
+    if (mark.counts_as_purged) ++purged_;
     if (mark.state) ++counts_.at(*mark.state);
   }
   return std::exchange(changed_, {});

@@ -14,47 +14,41 @@ namespace tickrec::gateway {
 // The same for texts that differ only in case, or in how their accents are encoded.
 std::string fold_case(std::string text);
 
-// Which recorders have which holds, tombstones and facts. A tombstone is forgotten once it is no
-// longer recent and has nothing left to end, and a released mark with it. So a pointer to a mark is
-// valid only until the next wait. Changes come in batches, each ended by settle().
+// Which recorders have which holds, and what the ledger says of their marks. A purged mark is
+// forgotten some minutes after its last copy. So a pointer to a mark is valid only until the next
+// wait. Changes come in batches, each ended by settle().
 class Marks {
  public:
-  // The end of a list that only grows, in which readers keep their places by position.
-  struct Log {
-    uint64_t first = 0;
-    std::deque<MarkId> ids;
-
-    uint64_t end() const { return first + ids.size(); }
-    const MarkId& at(uint64_t position) const { return ids.at(position - first); }
-    void pop() {
-      ids.pop_front();
-      ++first;
-    }
-  };
-
   Marks(const os::Loop& clock, unsigned copies, os::Duration tombstone_recency)
       : clock_(clock), copies_(copies), tombstone_recency_(tombstone_recency) {}
 
   void put(Recorder& recorder, const protocol::HoldEntry& entry);
   void drop(Recorder& recorder, const HoldId& hold);
-  // `recorder` is null for one that this gateway knows to be stored, but not where.
-  void put(Recorder* recorder, const format::Tombstone& tombstone);
-  void put(Recorder* recorder, const format::Fact& fact);
-  void put_archived(const format::Tombstone& tombstone);
+  // A purge that is not known to be `in_ledger` is doubted, and is passed on to no recorder.
+  void put(const format::Tombstone& tombstone, bool in_ledger);
   // Drops what the recorder's newest listing has not named.
   void drop_unlisted(Recorder& recorder);
   // Its copies now count for more or less than they did.
   void reassess(const Recorder& recorder);
-  void vouch_for(const MarkId& id) { by_id_.at(id)->vouched = true; }
-  void set_in_touch(Recorder& recorder, bool in_touch);
-  // Enough recorders have said what they know of the doubts before this position.
-  void settle_doubts(uint64_t until);
-  // Nearly all recorders have been heard at once. Marks that are known by now have been in force.
-  void set_heard_enough() { heard_enough_ = true; }
-  void set_forgotten_releases(uint64_t count) { forgotten_releases_ = count; }
+  // On its maker's word. False if the hold is not known.
+  bool set_saved(const HoldId& id);
+
+  // A row of the ledger about a mark. No value erases it.
+  void put_row(BytesView key, std::optional<BytesView> value);
+  // Rows that are not put between these two no longer exist.
+  void begin_snapshot();
+  void end_snapshot();
+
+  // The ledger's purges and withdrawals are too many to follow. These marks may have some.
+  const std::set<MarkId>& doubts() const { return doubts_; }
+  void doubt(const MarkId& id) { doubts_.insert(id); }
+  void end_doubt(const MarkId& id) { doubts_.erase(id); }
+  // The ledger has no such purge.
+  void disown_purge(const MarkId& id);
+
   void forget_old();
   // Brings the changed marks' states up to date, and returns those marks.
-  std::vector<Mark*> settle(bool all_heard, bool has_old_tombstones);
+  std::vector<Mark*> settle(bool all_heard);
 
   // The tombstones for holds that the recorder still has, up to `limit`.
   std::vector<format::Tombstone> missed_by(Recorder& recorder, size_t limit) const;
@@ -68,23 +62,15 @@ class Marks {
   const ByAge& by_age() const { return by_age_; }
   using BySession = std::map<SessionId, std::set<const Mark*>>;
   const BySession& by_session() const { return by_session_; }
-  // In the order in which their releases were heard of, but for those read from archives. Some
-  // may have been forgotten.
-  const Log& released() const { return released_; }
-  const Log& doubts() const { return doubts_; }
-  bool heard_enough() const { return heard_enough_; }
-  bool has_forgotten() const { return has_forgotten_; }
-  // As of the last sweep, and kept roughly up to date since. count() leaves them out.
-  uint64_t forgotten_releases() const { return forgotten_releases_; }
+  uint64_t purged() const { return purged_; }
   uint64_t count(MarkState state) const { return counts_.at(state); }
 
  private:
   Mark& change(const MarkId& id, Recorder* recorder);
-  void describe(Mark& mark, const format::Hold& hold);
-  void put_lost(Mark& mark, const format::Hold& window);
-  KnownTombstone& find_or_add(Mark& mark, const format::Tombstone& tombstone);
-  void end_holds(Mark& mark);
-  void doubt_unless_witnessed(Mark& mark);
+  void describe(Mark& mark, const format::MarkInfo& info, const format::SessionInfo& session);
+  void put_standing(Mark& mark, const ledger::MarkRow& row);
+  void put_edit(Mark& mark, BytesView key, std::optional<BytesView> value) const;
+  bool may_get_copies(const KnownHold& hold) const;
   bool is_spent(const Mark& mark, const KnownTombstone& tombstone) const;
   void forget_spent(Mark& mark);
 
@@ -98,15 +84,16 @@ class Marks {
   BySession by_session_;
   std::unordered_map<HoldId, MarkId> mark_of_hold_;
   std::vector<Mark*> changed_;
-  Log released_;
-  Log doubts_;
+  std::set<MarkId> doubts_;
+  uint32_t snapshot_ = 0;
   std::deque<std::pair<os::Time, MarkId>> to_forget_;   // When to look at each.
   std::deque<std::pair<os::Time, MarkId>> being_made_;  // When each new follow-up's time is up.
+  std::deque<std::pair<os::Time, MarkId>>
+      awaited_;  // The same for windows first heard of from the ledger.
+  bool is_loading_ = false;
   std::set<MarkId> without_copies_;
   bool all_heard_ = false;
-  bool heard_enough_ = false;
-  bool has_forgotten_ = false;
-  uint64_t forgotten_releases_ = 0;
+  uint64_t purged_ = 0;
   std::array<uint64_t, protocol::MarkSummary::State_ARRAYSIZE> counts_{};
 };
 

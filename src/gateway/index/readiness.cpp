@@ -1,6 +1,7 @@
 #include "gateway/index/readiness.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "base/log.hpp"
 #include "gateway/index/timing.hpp"
@@ -9,8 +10,6 @@ namespace tickrec::gateway {
 namespace {
 
 constexpr auto kLongestCatchUp = 6s;  // For recorders that are known of, but say nothing at all.
-// A large fleet always has a few machines down, and cannot wait for all of them.
-constexpr size_t kMachinesForEachUnheard = 10;
 
 }  // namespace
 
@@ -33,7 +32,6 @@ os::Task<> Readiness::watch() {
     check_contact();
     if (!index_.fleet().ring().empty()) first_heard_ = std::min(first_heard_, loop_.now());
     const bool was_caught_up = std::exchange(caught_up_, caught_up_ || enough_reported());
-    check_releases();
     if (caught_up_ == was_caught_up) continue;
     became_caught_up_.notify();
     log::info("caught up", "recorders", index_.fleet().all().size(), "silent",
@@ -57,22 +55,9 @@ bool Readiness::enough_reported() const {
   }
   const bool enough = up >= index_.copies() && silent_machines.size() < index_.copies();
   if (!enough && still_arriving && now - started_ < kLongestListing) return false;
-  return up > 0 && now - started_ >= (enough ? os::Duration(kWarmUp) : kLongestCatchUp);
-}
-
-// A release is on `copies` machines, so it has been heard of once fewer than that never reported.
-void Readiness::check_releases() {
-  if (!caught_up_ || index_.knows_releases()) return;
-  // A disk with marks has named its neighbours. If they are few, the cluster has shrunk.
-  if (unmet() > 0 && index_.marks().all().empty()) return;
-  std::set<std::string_view> machines;
-  std::set<std::string_view> unheard;
-  for (const auto& [id, recorder] : index_.fleet().all()) {
-    machines.insert(recorder.info.machine());
-    if (recorder.reports == 0) unheard.insert(recorder.info.machine());
-  }
-  if (unheard.size() < std::max<size_t>(index_.copies(), machines.size() / kMachinesForEachUnheard))
-    index_.set_knows_releases();
+  const bool hears_any =
+      up > 0 || std::ranges::any_of(index_.fleet().all() | std::views::values, &Recorder::fenced);
+  return hears_any && now - started_ >= (enough ? os::Duration(kWarmUp) : kLongestCatchUp);
 }
 
 void Readiness::check_contact() {
@@ -102,7 +87,6 @@ os::Task<> Readiness::catch_up() {
   } else {
     co_await became_caught_up_.wait_for(kRequestTime);
   }
-  check_releases();  // Or a list might withhold marks, and yet say that no recorder is silent.
   if (caught_up_) co_return;
   fail(Cause::kUnavailable, "this gateway is still catching up: {} of {} recorders have reported",
        index_.fleet().all().size() - index_.fleet().silent(), index_.fleet().all().size());

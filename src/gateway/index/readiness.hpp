@@ -19,8 +19,7 @@ class Readiness {
   // Whether a copy that the index lacks is really missing, so that repair may act (rule 18).
   bool trusts_view() const { return caught_up_ && doubt_.is_over(); }
   // Throws kUnavailable if that takes too long. Also waits a little if the recorders are coming
-  // back after all were silent, since the first of them may have missed a release, or if this
-  // gateway has just been paused.
+  // back after all were silent, or if this gateway has just been paused.
   os::Task<> catch_up();
   // Waits only until every recorder that can reach this gateway has had time to.
   os::Task<> warm_up();
@@ -37,7 +36,6 @@ class Readiness {
   os::Task<> watch();
   os::Task<> catch_up_after_pause();
   bool enough_reported() const;
-  void check_releases();
   void check_contact();
   bool is_regaining_contact();
 

@@ -24,8 +24,8 @@ constexpr auto kSilence = 3s;
 constexpr auto kGrace = 20s;
 // A new follow-up hold counts as short only when its maker has had its grace, and repair as long.
 constexpr auto kLongestMaking = 2 * kGrace;
-// By then an edit that one disk has lost has been copied again, if every recorder is up.
-constexpr auto kRecordsRepair = 2 * kGrace;
+// Between two gateways' hearing of one new hold.
+constexpr auto kLongestNewsLag = 5s;
 // A recorder that is busy listing what it has gets this long, in place of the grace.
 constexpr auto kLongestListing = 40s;
 // After a partition or a pause, recorders come back one by one. The first to return is not asked to

@@ -5,7 +5,8 @@
 #include "base/prefix.hpp"
 #include "gateway/index/fresh_reports.hpp"
 #include "gateway/index/timing.hpp"
-#include "os/scope.hpp"
+#include "ledger/reads.hpp"
+#include "ledger/rows.hpp"
 #include "protocol/mark_lookup.hpp"
 #include "protocol/steps_lookup.hpp"
 
@@ -24,10 +25,6 @@ constexpr size_t kManyRecorders = 10 * kSeeds;
 // Holders that do not answer may be restarting, and are asked again for this long.
 constexpr auto kRestartTime = 2500ms;
 constexpr auto kRestartPoll = 100ms;
-
-void require_unreleased(const Mark& mark) {
-  if (const format::Tombstone* release = mark.release()) protocol::fail_released(*release);
-}
 
 size_t silent_holders_of(const Mark& mark) {
   std::set<const Recorder*> silent;
@@ -79,7 +76,6 @@ std::optional<Match> Locator::from_index(const Subject& subject) const {
       });
   if (mark == nullptr) return std::nullopt;
   match.set_id(mark->id.bytes());
-  match.set_doubted(!index_.vouches_for(*mark));
   for (const Recorder* holder : mark->holders()) match.add_holders(holder->info.address());
   for (const KnownTombstone& tombstone : mark->tombstones)
     *match.add_tombstones() = tombstone.record;
@@ -94,20 +90,38 @@ bool Locator::is_whole(const std::optional<Match>& known) const {
          host_.loop.now() > window->first_seen + index_.fleet().heartbeat();
 }
 
+os::Task<Findings> Locator::find_in_catalogue(Subject subject) {
+  Findings found;
+  const bool may_be_mark =
+      subject.kind() == Subject::MARK ||
+      (subject.kind() == Subject::EITHER && subject.prefix().size() <= 2 * MarkId::kSize);
+  if (may_be_mark) {
+    const Subject mark = protocol::subject_of(subject.prefix(), Subject::MARK);
+    const Prefix<MarkId> prefix(subject.prefix());
+    if (!from_index(mark) && index_.forgotten_purges() > 0) {
+      const auto purges = co_await feed_.read_purges(prefix.lowest(), prefix.highest(), 2);
+      index_.hear_ends({}, purges);
+    }
+    if (std::optional<Match> known = from_index(mark)) *found.add_matches() = std::move(*known);
+  }
+  if (subject.kind() != Subject::MARK) {
+    subject.set_kind(Subject::SESSION);
+    if (std::optional<Match> known = from_index(subject)) *found.add_matches() = std::move(*known);
+  }
+  found.set_silent(index_.fleet().silent());
+  found.set_answered(index_.fleet().all().size() - found.silent());
+  co_return found;
+}
+
 os::Task<Findings> Locator::find(protocol::Seeds& seeds, Subject subject) {
   Findings found;
   if (!is_whole(from_index(subject))) {
-    auto looked_up = co_await os::attempt(seeds.find(subject));
+    auto looked_up = co_await os::attempt(seeds.find(subject, find_in_catalogue(subject)));
     if (looked_up) found = std::move(*looked_up);
   }
   const unsigned fleet = index_.fleet().all().size();
   const unsigned silent = std::max(protocol::silent_in(found, index_.copies()),
                                    fleet - std::min(fleet, found.answered()));
-  // A recorder of an older version takes no part in look-ups, but soon reports what it has.
-  for (const os::Time deadline = host_.loop.now() + kPatience; found.matches().empty() &&
-                                                               silent > 0 && !from_index(subject) &&
-                                                               host_.loop.now() < deadline;)
-    co_await os::sleep(host_.loop, kPatience / 10);
   if (std::optional<Match> known = from_index(subject)) {
     Findings indexed;
     if (!protocol::is_session(*known))
@@ -119,15 +133,9 @@ os::Task<Findings> Locator::find(protocol::Seeds& seeds, Subject subject) {
   co_return found;
 }
 
-// Once one has reported, the others are waited for only briefly.
-os::Task<> Locator::hear_from(Match match) {
-  os::Group<os::Address, RecorderId> reports(host_.loop);
-  for (const os::Address& holder : match.holders())
-    reports.add(holder, gateway::hear_from(host_, index_, holder));
-  os::Time deadline = host_.loop.now() + kFreshReportTime;
-  while (auto finished = co_await reports.next(deadline)) {
-    if (finished->outcome) deadline = std::min(deadline, host_.loop.now() + kPatience);
-  }
+os::Task<size_t> Locator::hear_from(const Match& match) {
+  return gateway::hear_from(host_, index_, {match.holders().begin(), match.holders().end()},
+                            kPatience);
 }
 
 os::Task<MarkRef> Locator::find_mark(std::string hex) {
@@ -137,34 +145,14 @@ os::Task<MarkRef> Locator::find_mark(std::string hex) {
   const Match match = (co_await find(seeds, subject)).matches(0);
   const MarkId id(match.id());
   if (!was_known && protocol::release_of(match) != nullptr) {
-    index_.learn_archived({*protocol::release_of(match)});
+    index_.hear_of(*protocol::release_of(match));
   } else if (!was_known) {
     co_await hear_from(match);
   }
-
-  // A mark that is new to the index is doubted until old releases have been searched for it.
-  const auto is_shown = [&] {
-    const Mark* mark = index_.marks().find(id);
-    return mark != nullptr && mark->state && index_.vouches_for(*mark);
-  };
-  for (const os::Time deadline = host_.loop.now() + kFreshReportTime;
-       !is_shown() && host_.loop.now() < deadline;)
-    co_await os::sleep(host_.loop, kRestartPoll / 4);
-  if (is_shown()) co_return keep(*index_.marks().find(id));
-  if (const Mark* mark = index_.marks().find(id); mark == nullptr || !mark->state) {
-    fail(Cause::kUnavailable,
-         "this gateway has not heard from the holders of mark {}; see 'tickrec status'", id);
-  }
+  if (const Mark* mark = index_.marks().find(id); mark != nullptr && mark->state)
+    co_return keep(*mark);
   fail(Cause::kUnavailable,
-       "mark {0} may have been released: {1} of the recorders cannot be heard, and this gateway is "
-       "too new to know; see 'tickrec status'. It can be re-run meanwhile: tickrec rerun {0}",
-       id, index_.fleet().silent());
-}
-
-os::Task<MarkRef> Locator::find_unreleased_mark(std::string hex) {
-  const MarkRef mark = co_await find_mark(std::move(hex));
-  require_unreleased(*mark);
-  co_return mark;
+       "this gateway has not heard from the holders of mark {}; see 'tickrec status'", id);
 }
 
 os::Task<SessionId> Locator::find_session(std::string hex) {
@@ -180,27 +168,29 @@ os::Task<SessionId> Locator::find_session(std::string hex) {
        "this gateway has not heard from the recorders of session {}; see 'tickrec status'", id);
 }
 
+os::Task<protocol::GetStanding::Reply> Locator::standing_of(MarkId id) {
+  protocol::GetStanding::Reply standing;
+  standing.set_confirmed((co_await feed_.refresh()).confirmed());
+  const Mark* mark = index_.marks().find(id);
+  if (mark == nullptr || !mark->standing)
+    co_return co_await ledger::read_standing(feed_.client(), id);
+  for (const KnownTombstone& tombstone : mark->tombstones)
+    *standing.add_tombstones() = tombstone.record;
+  if (mark->is_binned()) *standing.mutable_binned() = ledger::release_in(id, mark->binning->row);
+  for (const KnownHold& hold : mark->holds) {
+    if (hold.saved && !hold.ended) *standing.add_windows() = format::to_steps(hold.steps);
+  }
+  co_return standing;
+}
+
 os::Task<LocateMark::Reply> Locator::locate(LocateMark request) {
   const Subject subject = protocol::subject_of(request.mark(), Subject::MARK);
   for (const os::Time deadline = host_.loop.now() + kRestartTime;;) {
     protocol::Seeds seeds = any_recorders();
     Findings found = co_await find(seeds, subject);
-    const MarkId id(found.matches(0).id());
-    if (!index_.knows_releases() && !from_index(subject))
-      found.mutable_matches(0)->set_doubted(true);
-    // Of a mark that it has not heard of, it knows no more than a command does.
-    const auto caller = from_index(subject) ? Locating::kGateway : Locating::kCommand;
-    auto located = co_await os::attempt(protocol::look_up_mark(seeds, std::move(found), caller));
-    if (const Mark* mark = index_.marks().find(id)) {
-      require_unreleased(*mark);
-      // Those that are cut off with a holder may have widened it.
-      if (located && silent_holders_of(*mark) > 0)
-        located->set_unheard(std::max(located->unheard(), readiness_.could_hide_steps()));
-      for (const KnownFact& fact : mark->facts) {
-        if (located && !fact.record.has_lost() && !fact.is_repeat)
-          *located->add_facts() = fact.record;
-      }
-    }
+    os::Task<protocol::GetStanding::Reply> standing = standing_of(MarkId(found.matches(0).id()));
+    auto located = co_await os::attempt(
+        protocol::look_up_mark(seeds, std::move(found), std::move(standing), Locating::kGateway));
     if (located || located.error().cause() != Cause::kUnavailable || host_.loop.now() >= deadline)
       co_return std::move(*located);
     co_await os::sleep(host_.loop, kRestartPoll);
@@ -222,7 +212,7 @@ os::Task<LocateSteps::Reply> Locator::locate(LocateSteps request) {
   });
   reply.set_silent_holders(
       std::max({reply.silent_holders(), unheard, readiness_.could_hide_steps()}));
-  // The room's report may have been evicted, and an older recorder does not send it.
+  // The room's report may have been evicted.
   const KnownSession* session = index_.sessions().find(id);
   if (session != nullptr && session->report.has_log() &&
       (reply.log().from() == UINT64_MAX || session->report.log().until() > reply.log().until()))

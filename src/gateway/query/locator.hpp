@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "gateway/index/index.hpp"
+#include "gateway/index/ledger_feed.hpp"
 #include "gateway/index/readiness.hpp"
 #include "os/host.hpp"
 #include "protocol/seeds.hpp"
@@ -14,15 +14,16 @@ namespace tickrec::gateway {
 // It says kNotFound only when every recorder has just said so, and otherwise kUnavailable.
 class Locator {
  public:
-  Locator(os::Host& host, Index& index, const Readiness& readiness)
-      : host_(host), index_(index), readiness_(readiness) {}
+  Locator(os::Host& host, Index& index, const Readiness& readiness, LedgerFeed& feed)
+      : host_(host), index_(index), readiness_(readiness), feed_(feed) {}
 
   // The mark may be in any state.
   os::Task<MarkRef> find_mark(std::string hex);
-  // The same, but throws kNotFound if it was released.
-  os::Task<MarkRef> find_unreleased_mark(std::string hex);
   // It is in the index until the next wait, as its recorders have it now.
   os::Task<SessionId> find_session(std::string hex);
+
+  // What the index and the ledger know, as a protocol::Catalogue.
+  os::Task<protocol::Findings> find_in_catalogue(protocol::Subject subject);
 
   os::Task<protocol::LocateMark::Reply> locate(protocol::LocateMark request);
   os::Task<protocol::LocateSteps::Reply> locate(protocol::LocateSteps request);
@@ -34,11 +35,13 @@ class Locator {
   bool is_whole(const std::optional<protocol::Match>& known) const;
   // It has one match.
   os::Task<protocol::Findings> find(protocol::Seeds& seeds, protocol::Subject subject);
-  os::Task<> hear_from(protocol::Match match);
+  os::Task<size_t> hear_from(const protocol::Match& match);
+  os::Task<protocol::GetStanding::Reply> standing_of(MarkId id);
 
   os::Host& host_;
   Index& index_;
   const Readiness& readiness_;
+  LedgerFeed& feed_;
 };
 
 }  // namespace tickrec::gateway

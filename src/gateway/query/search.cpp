@@ -7,7 +7,6 @@
 #include "base/limits.hpp"
 #include "base/prefix.hpp"
 #include "gateway/query/summaries.hpp"
-#include "protocol/calendar_note.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -84,7 +83,7 @@ bool may_be_an_id(const std::string& word) {
 
 class MarkMatcher {
  public:
-  MarkMatcher(const protocol::MarkFilter& filter, unsigned copies, AgreedTime now)
+  MarkMatcher(const protocol::MarkFilter& filter, unsigned copies, const Now& now)
       : filter_(filter),
         copies_(copies),
         now_(now),
@@ -118,9 +117,17 @@ class MarkMatcher {
       }
     }
   }
-  bool matches(const Mark& mark) const {
+  bool matches(const Mark& mark) const { return matches_by_date(mark) && is_age_sure(mark); }
+  bool matches_by_date(const Mark& mark) const {
     return has_state(mark) && has_ids(mark) && has_names(mark) && has_age(mark) &&
            has_facts(mark) && has_words(mark) && has_holder(mark) && is_short_without(mark);
+  }
+  // As far as the filter asks for that.
+  bool is_age_sure(const Mark& mark) const {
+    if (!filter_.sure_of_age()) return true;
+    const MarkAge age = age_of(mark, now_);
+    return age.least_ms >= filter_.older_than_ms() &&
+           (filter_.newer_than_ms() == 0 || age.is_timed);
   }
 
  private:
@@ -138,17 +145,12 @@ class MarkMatcher {
            (filter_.room().empty() || filter_.room() == mark.session.room()) &&
            (filter_.tag().empty() || std::ranges::count(mark.info.tags(), filter_.tag()) > 0);
   }
-  // What matches may be released next, so it must match by either reading.
   bool has_age(const Mark& mark) const {
     if (filter_.older_than_ms() == 0 && filter_.newer_than_ms() == 0) return true;
-    const AgreedTime made = agreed_making(mark, now_);
-    const uint64_t least_ms = std::max<int64_t>(now_.earliest_unix_ms - made.latest_unix_ms, 0);
-    const uint64_t most_ms = std::max<int64_t>(now_.latest_unix_ms - made.earliest_unix_ms, 0);
-    // If it was made in the future, a calendar is wrong, and it may have any age.
-    const bool is_dated =
-        made.earliest_unix_ms <= now_.latest_unix_ms + protocol::kCalendarToleranceMs;
-    return least_ms >= filter_.older_than_ms() &&
-           (filter_.newer_than_ms() == 0 || (is_dated && most_ms <= filter_.newer_than_ms()));
+    const MarkAge age = age_of(mark, now_);
+    return age.by_date_ms.value_or(age.least_ms) >= filter_.older_than_ms() &&
+           (filter_.newer_than_ms() == 0 ||
+            age.by_date_ms.value_or(UINT64_MAX) <= filter_.newer_than_ms());
   }
   // "diverged" finds "diverged: at step 7". A user's "none" arrives empty, and finds itself too.
   bool has_facts(const Mark& mark) const {
@@ -187,7 +189,7 @@ class MarkMatcher {
 
   const protocol::MarkFilter& filter_;
   unsigned copies_;
-  AgreedTime now_;
+  Now now_;
   Prefix<MarkId> mark_;
   Prefix<SessionId> session_;
   Prefix<BuildId> build_;
@@ -229,15 +231,13 @@ bool is_unknown(const Fleet& fleet, const std::string& name) {
 }
 
 // Whether a page can be read straight from the index by age.
-bool wants_all(const Index& index, const SearchMarks& request) {
-  const bool shows_all =
-      index.knows_releases() && (!index.has_old_tombstones() || index.marks().doubts().ids.empty());
-  return shows_all && request.filter().ByteSizeLong() == 0 && !request.usage();
+bool wants_all(const SearchMarks& request) {
+  return request.filter().ByteSizeLong() == 0 && !request.usage();
 }
 
 template <typename Add>
 void search_into(SearchMarks::Reply& reply, Add add, const Index& index, const SearchMarks& request,
-                 AgreedTime now) {
+                 const Now& now) {
   const MarkMatcher matcher(request.filter(), index.copies(), now);
   for (const std::string& name : request.filter().short_without()) {
     if (is_unknown(index.fleet(), name)) reply.add_unknown_recorders(name);
@@ -249,11 +249,12 @@ void search_into(SearchMarks::Reply& reply, Add add, const Index& index, const S
   const bool only_released =
       !states.empty() && std::ranges::count(states, MarkSummary::RELEASED) == states.size();
   const auto consider = [&](const Mark& mark) {
-    if (!matcher.matches(mark) || !index.vouches_for(mark)) return;
+    if (!matcher.matches_by_date(mark)) return;
+    if (!matcher.is_age_sure(mark)) return reply.set_age_in_doubt(reply.age_in_doubt() + 1);
     page.offer(only_released ? mark.release()->unix_ms() : mark.info.made_unix_ms(), mark);
     if (request.usage()) usage.add(mark);
   };
-  if (wants_all(index, request)) {
+  if (wants_all(request)) {
     page.offer_all(index.marks().by_age());
   } else {
     matcher.for_each_candidate(index.marks(), consider);
@@ -282,19 +283,19 @@ bool is_called(const protocol::RecorderInfo& recorder, const std::string& name) 
   constexpr size_t kFewestDigits = 4;
   return recorder.machine() == name || recorder.address() == name ||
          recorder.address().starts_with(name + ":") ||
+         recorder.address().starts_with("[" + name + "]:") ||
          (name.size() >= kFewestDigits && to_hex(recorder.id()).starts_with(fold_case(name)));
 }
 
 std::function<bool(const Mark&)> matcher_for(const Index& index, const protocol::MarkFilter& filter,
-                                             AgreedTime now) {
+                                             const Now& now) {
   return std::bind_front(&MarkMatcher::matches, MarkMatcher(filter, index.copies(), now));
 }
 
 SearchSize size_of(const Index& index, const SearchMarks& request) {
   const protocol::MarkFilter& filter = request.filter();
   const size_t digits = (filter.mark().empty() ? filter.session() : filter.mark()).size();
-  return size_among(index.marks().all().size(), digits, !wants_all(index, request),
-                    request.limit());
+  return size_among(index.marks().all().size(), digits, !wants_all(request), request.limit());
 }
 
 SearchSize size_of(const Index& index, const SearchSessions& request) {
@@ -303,13 +304,13 @@ SearchSize size_of(const Index& index, const SearchSessions& request) {
                     request.limit());
 }
 
-SearchMarks::Reply search(const Index& index, const SearchMarks& request, AgreedTime now) {
+SearchMarks::Reply search(const Index& index, const SearchMarks& request, const Now& now) {
   SearchMarks::Reply reply;
   search_into(reply, adding_to(reply.mutable_marks()), index, request, now);
   return reply;
 }
 
-Bytes search_serialised(const Index& index, const SearchMarks& request, AgreedTime now) {
+Bytes search_serialised(const Index& index, const SearchMarks& request, const Now& now) {
   Bytes serialised;  // Messages that are joined end to end read as one.
   const auto add = [&](MarkSummary summary) {
     SearchMarks::Reply one;

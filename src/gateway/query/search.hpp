@@ -1,7 +1,7 @@
 #pragma once
 
-#include "gateway/index/calendars.hpp"
 #include "gateway/index/index.hpp"
+#include "gateway/index/mark_age.hpp"
 #include "gateway/query/search_turns.hpp"
 
 // Searches read the index, in memory, and build only the page that was asked for.
@@ -10,15 +10,15 @@ namespace tickrec::gateway {
 constexpr size_t kLongestPage = 5000;
 
 protocol::SearchMarks::Reply search(const Index& index, const protocol::SearchMarks& request,
-                                    AgreedTime now);
+                                    const Now& now);
 // The same, for sending. Each mark is serialised at once: to allocate and free a whole page of them
 // was most of the work.
-Bytes search_serialised(const Index& index, const protocol::SearchMarks& request, AgreedTime now);
+Bytes search_serialised(const Index& index, const protocol::SearchMarks& request, const Now& now);
 protocol::SearchSessions::Reply search(const Index& index, const protocol::SearchSessions& request);
 
 // Whether a mark passes `filter`, which must outlive it.
 std::function<bool(const Mark&)> matcher_for(const Index& index, const protocol::MarkFilter& filter,
-                                             AgreedTime now);
+                                             const Now& now);
 
 SearchSize size_of(const Index& index, const protocol::SearchMarks& request);
 SearchSize size_of(const Index& index, const protocol::SearchSessions& request);

@@ -5,7 +5,6 @@
 #include "gateway/index/mark_window.hpp"
 #include "gateway/index/timing.hpp"
 #include "gateway/query/warnings.hpp"
-#include "protocol/calendar_note.hpp"
 #include "protocol/proof_steps.hpp"
 
 namespace tickrec::gateway {
@@ -13,11 +12,6 @@ namespace {
 
 using protocol::GetStatus;
 using protocol::MarkSummary;
-
-bool is_edit(const KnownFact& fact) {
-  return fact.record.key() != protocol::kCalendarNoteKey && !fact.record.has_lost() &&
-         !fact.is_repeat;
-}
 
 template <typename Message>
 void add_holders(Message& message, const KnownHold& hold) {
@@ -63,14 +57,20 @@ MarkSummary summarize(const Mark& mark) {
     summary.set_shortened(window->shortened);
     add_holders(summary, *window);
   }
-  for (const KnownFact& fact : mark.facts) {
-    if (is_edit(fact)) (*summary.mutable_facts())[fact.record.key()] = fact.record.value();
-  }
+  for (const KnownEdit& edit : mark.edits)
+    (*summary.mutable_facts())[edit.row.key()] = edit.row.value();
   if (mark.has_void_proof()) {
     for (const char* key : {"proof", "proof_detail", protocol::kProofStepsKey})
       summary.mutable_facts()->erase(key);
   }
-  if (mark.release() != nullptr) *summary.mutable_release() = *mark.release();
+  if (mark.standing) summary.set_version(mark.standing->version);
+  if (auto release = mark.release()) *summary.mutable_release() = std::move(*release);
+  if (mark.is_binned()) {
+    const ledger::BinRow& bin = mark.binning->row;
+    summary.set_restorable_until_unix_ms(
+        bin.released().unix_ms() +
+        static_cast<int64_t>(bin.purge_time_ms() - bin.released().time_ms()));
+  }
   return summary;
 }
 
@@ -78,7 +78,7 @@ protocol::DescribeMark::Reply describe(const Mark& mark) {
   protocol::DescribeMark::Reply reply;
   *reply.mutable_summary() = summarize(mark);
   for (const KnownHold& hold : mark.holds) {
-    if (hold.ended) continue;
+    if (hold.ended || (hold.is_window() && !hold.is_shown_window())) continue;
     protocol::DescribeMark::Hold& described = *reply.add_holds();
     described.set_id(hold.id.bytes());
     described.set_purpose(hold.purpose);
@@ -88,8 +88,14 @@ protocol::DescribeMark::Reply describe(const Mark& mark) {
   }
   std::stable_sort(reply.mutable_holds()->begin(), reply.mutable_holds()->end(),
                    [](const auto& a, const auto& b) { return a.purpose() < b.purpose(); });
-  for (const KnownFact& fact : mark.facts) {
-    if (is_edit(fact)) *reply.add_edits() = fact.record;
+  for (const KnownEdit& known : mark.edits) {
+    format::Fact& edit = *reply.add_edits();
+    edit.set_mark(mark.id.bytes());
+    edit.set_key(known.row.key());
+    edit.set_value(known.row.value());
+    edit.set_counter(reply.edits_size());
+    edit.set_by(known.row.stamp().by());
+    edit.set_unix_ms(known.row.stamp().unix_ms());
   }
   return reply;
 }
@@ -123,6 +129,7 @@ GetStatus::Reply summarize(const Index& index, os::Time now) {
     *entry.mutable_usage() = recorder.usage;
     entry.set_up(recorder.up());
     entry.set_silent_ms(recorder.up() ? 0 : (now - recorder.last_up) / 1ms);
+    entry.set_fenced(recorder.fenced);
     entry.set_draining(recorder.draining);
     entry.set_live_sessions(recorder.up() ? recorder.streams.size() : 0);
   }
@@ -130,7 +137,7 @@ GetStatus::Reply summarize(const Index& index, os::Time now) {
   for (int state = MarkSummary::State_MIN; state <= MarkSummary::State_MAX; ++state) {
     (*status.mutable_marks())[state] = index.marks().count(static_cast<MarkState>(state));
   }
-  (*status.mutable_marks())[MarkSummary::RELEASED] += index.marks().forgotten_releases();
+  (*status.mutable_marks())[MarkSummary::RELEASED] += index.forgotten_purges();
   status.set_sessions(index.sessions().all().size());
   const std::vector<const KnownSession*> live = index.sessions().live(index.fleet());
   status.set_live_sessions(live.size());

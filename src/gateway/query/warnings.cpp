@@ -4,9 +4,8 @@
 #include <ranges>
 
 #include "base/text.hpp"
-#include "gateway/index/calendars.hpp"
 #include "gateway/index/timing.hpp"
-#include "protocol/calendar_note.hpp"
+#include "ledger/rows.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -132,18 +131,6 @@ void warn_of_unnamed_zones(GetStatus::Reply& status, const Fleet& fleet) {
       (*first)->info.address()));
 }
 
-void warn_of_withheld_marks(GetStatus::Reply& status, const Index& index) {
-  if (index.knows_releases() && index.marks().doubts().ids.empty()) return;
-  const auto withheld = std::ranges::count_if(index.marks().all(), [&](const auto& entry) {
-    return entry.second.state && !index.vouches_for(entry.second);
-  });
-  if (withheld == 0) return;
-  status.add_warnings(
-      fmt::format("marks not shown, as they may have been released: {}; start the recorders that "
-                  "cannot be heard, or 'tickrec drain --lost' those that are gone for good",
-                  withheld));
-}
-
 void warn_of_marks(GetStatus::Reply& status, const Marks& marks) {
   const std::tuple<MarkState, const char*, const char*> troubles[] = {
       {MarkSummary::SHORT, "short of copies", "short"},
@@ -160,7 +147,6 @@ void warn_of_marks(GetStatus::Reply& status, const Marks& marks) {
 
 void warn_of_index(GetStatus::Reply& status, const Index& index, os::Time now) {
   warn_of_marks(status, index.marks());
-  warn_of_withheld_marks(status, index);
   warn_of_room(status, index);
   warn_of_silence(status, index);
   warn_of_small_disks(status, index.fleet());
@@ -193,19 +179,27 @@ void warn_of_tokens(GetStatus::Reply& status, const Index& index,
   }
 }
 
-void warn_of_calendars(GetStatus::Reply& status, const Index& index, const os::Loop& clock) {
-  const AgreedTime agreed = agreed_now(index.fleet(), clock);
+void warn_of_ledger(GetStatus::Reply& status, const Index& index, const LedgerFeed& feed) {
+  if (const protocol::RecorderInfo* old = index.yet_to_be_upgraded()) {
+    status.add_warnings("edits and releases wait, since " + ledger::why_awaited(*old));
+  } else if (!feed.is_in_touch() && !feed.trouble().empty()) {
+    status.add_warnings("edits, releases, drains and revocations wait: " + feed.trouble());
+  }
+}
+
+void warn_of_calendars(GetStatus::Reply& status, const Index& index, const os::Loop& clock,
+                       int64_t agreed_unix_ms) {
   const auto check = [&](std::string_view server, int64_t unix_ms) {
-    const int64_t error_ms =
-        std::max(unix_ms - agreed.earliest_unix_ms, agreed.latest_unix_ms - unix_ms);
+    const int64_t error_ms = std::abs(unix_ms - agreed_unix_ms);
     if (error_ms <= protocol::kCalendarToleranceMs) return;
     status.add_warnings(fmt::format("the clock of {} differs from other servers' by {}; set it",
                                     server, roughly(error_ms)));
   };
   check("this gateway", clock.unix_ms());
   for (const auto& [id, recorder] : index.fleet().all()) {
-    if (const auto unix_ms = calendar_of(recorder, clock.now()))
-      check(recorder.info.address(), *unix_ms);
+    if (recorder.up() && recorder.usage.unix_ms() > 0)
+      check(recorder.info.address(),
+            recorder.usage.unix_ms() + (clock.now() - recorder.last_up) / 1ms);
   }
 }
 

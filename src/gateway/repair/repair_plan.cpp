@@ -25,24 +25,6 @@ Spread hoped_for(const Replicated& stored) {
   return spread;
 }
 
-// Records that a release, or the lack of a mark, has made pointless are left alone.
-template <typename Visit>
-void for_each_needed_record(const Mark& mark, Visit visit) {
-  const bool released = mark.release() != nullptr;
-  for (const KnownTombstone& tombstone : mark.tombstones) {
-    if (!tombstone.archived && (!released || tombstone.record.hold().empty())) visit(tombstone);
-  }
-  if (released && mark.id != kCluster) return;
-  for (const KnownFact& fact : mark.facts) visit(fact);
-}
-
-void add_record(protocol::Append& records, const KnownTombstone& tombstone) {
-  *records.add_tombstones() = tombstone.record;
-}
-void add_record(protocol::Append& records, const KnownFact& fact) {
-  *records.add_facts() = fact.record;
-}
-
 // A third zone is waited for only if it has room, since it may be full for good.
 bool is_spread_enough(const Index& index, const Replicated& stored, uint64_t bytes) {
   const Goal goal = index.goal();
@@ -68,13 +50,9 @@ class Planner {
       : index_(index), goal_(index.goal()), mark_(mark), now_(now), attempt_(attempt) {}
 
   RepairPlan plan() {
-    // A mark gets one order at a time. One that keeps failing must not keep the others waiting.
-    const bool holds_first = attempt_ / kTargetsTried % 2 == 1;
     std::optional<RepairOrder> order;
     for (const Need need : {Need::kPressing, Need::kAny}) {
-      if (!order && !holds_first) order = copy_records(need);
       if (!order) order = copy_holds(need);
-      if (!order && holds_first) order = copy_records(need);
     }
     if (!order) order = drop_spares();
     return {std::move(order), look_again_};
@@ -180,19 +158,6 @@ class Planner {
     return std::nullopt;
   }
 
-  // The gateway has the records themselves, so they need no source.
-  std::optional<RepairOrder> copy_records(Need need) {
-    std::optional<RepairOrder> order;
-    for_each_needed_record(mark_, [&](const auto& known) {
-      if (!needs_copy(known, 0, need)) return;
-      if (const Recorder* target = order ? nullptr : target_for(known)) {
-        order = new_order(Kind::kCopyRecords, target, target, known.spread().machines());
-      }
-      if (order && known.copy_on(*order->target) == nullptr) add_record(order->records, known);
-    });
-    return order;
-  }
-
   // Across as many zones as they can be, even one that takes no new data just now.
   std::vector<const Recorder*> keepers_of(const KnownHold& hold) const {
     const auto is_overfull = [](const Recorder* recorder) { return recorder->usage.overfull(); };
@@ -278,16 +243,12 @@ bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& dr
   for (const KnownHold& hold : mark.holds) {
     if (!hold.ended) check(hold, hold.bytes);
   }
-  for_each_needed_record(mark, check);
   return safe;
 }
 
 size_t marks_it_may_have_unreported(const Index& index, const Recorder& draining) {
-  const format::Fact* const drain = index.drain_fact(draining.id);
-  if (drain == nullptr || draining.up() || draining.closed()) return 0;
-  const std::vector<KnownFact>& facts = index.marks().find(MarkId(drain->mark()))->facts;
-  const auto is_drain = [&](const KnownFact& fact) { return &fact.record == drain; };
-  const os::Time told = std::ranges::find_if(facts, is_drain)->first_seen + kSilence;
+  if (!draining.draining || draining.up() || draining.closed()) return 0;
+  const os::Time told = draining.drain_heard_of + kSilence;
   const auto lacks_a_copy = [&](const KnownHold& hold) {
     return hold.is_window() && !hold.ended && hold.first_seen > draining.last_heard &&
            hold.first_seen <= told && !hold.copies.empty() && hold.copies.size() < index.copies();
@@ -300,10 +261,6 @@ size_t marks_it_may_have_unreported(const Index& index, const Recorder& draining
 
 Wish wish_for(const Index& index, const Mark& mark, unsigned attempt) {
   Wish wish{mark.holders(), mark.batch(), attempt};
-  const auto add_holders = [&](const Replicated& stored) {
-    for (const Copy& copy : stored.copies) wish.familiar.push_back(copy.recorder);
-  };
-  for_each_needed_record(mark, add_holders);
   if (mark.session.id().size() != SessionId::kSize) return wish;
   if (const KnownSession* session = index.sessions().find(SessionId(mark.session.id()))) {
     for (const KnownSession::Part& part : session->parts) wish.familiar.push_back(part.recorder);

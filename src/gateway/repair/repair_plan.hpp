@@ -14,7 +14,6 @@ namespace tickrec::gateway {
 struct RepairOrder : Burden {
   // The most urgent first. What was acknowledged is small beside the holds that followed it.
   enum class Kind : uint8_t {
-    kCopyRecords,
     kCopyWindows,
     kCopyWidenings,
     kCopyFollowUps,
@@ -26,7 +25,6 @@ struct RepairOrder : Burden {
   unsigned copies_left = 0;  // Within a kind, fewest first.
   std::vector<HoldId> holds;
   std::vector<const Recorder*> keepers;
-  protocol::Append records;
 };
 
 struct RepairPlan {

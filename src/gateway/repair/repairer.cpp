@@ -132,7 +132,6 @@ os::Task<bool> Repairer::give(const MarkId& mark, const RepairOrder& order) {
     for (const HoldId& hold : order.holds) request.add_holds(hold.bytes());
     return request;
   };
-  if (order.kind == Kind::kCopyRecords) return dispatcher_.give(order, order.records);
   if (order.kind == Kind::kDropSpares) {
     auto request = about_holds(protocol::DropSpares());
     for (const Recorder* keeper : order.keepers) *request.add_keepers() = keeper->info;

@@ -52,6 +52,7 @@ void ClusterRecording::locate_mark(const std::string& mark) {
   }
   settled_ = reply.settled();
   silent_recorders_ = reply.unheard();
+  is_unconfirmed_ = !reply.confirmed();
   if (!holds().empty() && std::ssize(holds()) >= reply.holds_size()) return;
   choose_mark({reply.holds().begin(), reply.holds().end()}, {});
   add_holders(reply.holders());
@@ -60,7 +61,6 @@ void ClusterRecording::locate_mark(const std::string& mark) {
 std::vector<format::Fact> ClusterRecording::facts() const {
   protocol::DescribeMark request;
   request.set_mark(to_hex(mark()->id()));
-  request.set_fresh(true);
   const auto reply = cluster_.real.run(cluster_.gateways.call(request));
   return {reply.edits().begin(), reply.edits().end()};
 }

@@ -33,6 +33,7 @@ class ClusterRecording : public Recording {
   std::vector<format::Fact> facts() const override;
   void want_every_piece() override;
   unsigned silent_recorders() const override { return silent_recorders_; }
+  bool is_unconfirmed() const override { return is_unconfirmed_; }
 
  private:
   void locate_mark(const std::string& mark);
@@ -44,6 +45,7 @@ class ClusterRecording : public Recording {
   std::vector<os::Address> holders_;
   bool wants_every_piece_ = false;
   unsigned silent_recorders_ = 0;
+  bool is_unconfirmed_ = false;
   std::optional<protocol::Fetcher> fetcher_;            // Kept, since it learns which of them lag.
   std::optional<std::pair<StepRange, Found>> located_;  // By of_session(), so as not to ask twice.
 };

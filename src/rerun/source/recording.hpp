@@ -53,6 +53,8 @@ class Recording {
   virtual void want_every_piece() {}
   // How many recorders were missing from a look, at most.
   virtual unsigned silent_recorders() const { return 0; }
+  // The ledger could not be reached, so its mark may have been released or widened.
+  virtual bool is_unconfirmed() const { return false; }
   // Every piece that is known so far, after a look for more of `steps`.
   const std::vector<format::Piece>& pieces_around(StepRange steps);
   // How to re-run all of `steps`. Throws kRefused and names the steps if there is a gap, and

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "gateway/changes/proposer.hpp"
+#include "gateway/index/readiness.hpp"
+#include "gateway/repair/history_repairer.hpp"
+
+namespace tickrec::gateway {
+
+// Begins, watches and undoes drains. With no command waiting, it also tells the ledger what later
+// gateways cannot see for themselves: that a drain is done, and what a silent member may hide.
+class Drainer {
+ public:
+  Drainer(os::Host& host, const Index& index, const Readiness& readiness, Proposer& proposer,
+          const HistoryRepairer& history);
+
+  os::Task<protocol::Drain::Reply> drain(Receipt receipt, protocol::Drain request);
+
+ private:
+  os::Task<> change_state(Receipt receipt, RecorderId id, protocol::Drain request);
+  // Nothing, if it stays as it is. Throws kRefused.
+  std::optional<ledger::MemberRow::State> state_after(const RecorderId& id,
+                                                      protocol::Drain::Change change) const;
+  os::Task<> tell_of_its_state(RecorderId id);
+  protocol::Drain::Reply progress_of(const RecorderId& id) const;
+  os::Task<> finish(RecorderId id);
+  ledger::NoteSilence unnoted_silence() const;
+  os::Task<> keep_noting();
+
+  os::Host& host_;
+  const Index& index_;
+  const Readiness& readiness_;
+  Proposer& proposer_;
+  const HistoryRepairer& history_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::gateway

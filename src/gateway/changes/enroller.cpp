@@ -1,0 +1,132 @@
+#include "gateway/changes/enroller.hpp"
+
+#include <algorithm>
+
+#include "base/limits.hpp"
+#include "base/log.hpp"
+#include "gateway/index/fresh_reports.hpp"
+#include "gateway/index/mark_age.hpp"
+#include "gateway/index/timing.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+constexpr auto kBatchTime = 200ms;
+constexpr size_t kBatchBytes = 128 * limits::kKiB;
+
+bool wants_enrolling(const KnownHold& hold) { return hold.saved && !hold.enrolled && !hold.ended; }
+
+bool has_news(const Mark& mark) {
+  return mark.purge() == nullptr &&
+         (std::ranges::any_of(mark.holds, wants_enrolling) ||
+          !std::ranges::all_of(mark.tombstones, &KnownTombstone::in_ledger));
+}
+
+// Enough for a list to show the mark after its last copy has gone.
+ledger::MarkRow row_for(const Mark& mark, os::Time now) {
+  ledger::MarkRow row;
+  format::MarkInfo& info = *row.mutable_mark() = mark.info;
+  info.clear_backtrace();
+  info.clear_obstacle();
+  *row.mutable_session() = mark.session;
+  row.mutable_session()->clear_set_up_readings();
+  if (const std::optional<uint64_t> age_ms = timed_by_holders_ms(mark, now))
+    row.set_age_ms(*age_ms);
+  for (const KnownHold& known : mark.holds) {
+    if (!wants_enrolling(known)) continue;
+    ledger::MarkRow::Window& window = *row.add_windows();
+    window.set_bytes(known.bytes);
+    format::Hold& hold = *window.mutable_hold();
+    hold.set_id(known.id.bytes());
+    hold.set_purpose(known.purpose);
+    *hold.mutable_steps() = format::to_steps(known.guaranteed);
+    *hold.mutable_window() = format::to_steps(known.steps);
+    *hold.mutable_asked() = format::to_steps(known.asked);
+    hold.set_shortened(known.shortened);
+  }
+  return row;
+}
+
+// A press that was only ever withdrawn gets no row.
+ledger::Enrol news_of(const Mark& mark, os::Time now) {
+  ledger::Enrol news;
+  if (mark.purge() != nullptr) return news;
+  if (mark.window() != nullptr) *news.add_marks() = row_for(mark, now);
+  for (const KnownTombstone& tombstone : mark.tombstones) {
+    if (!tombstone.in_ledger) *news.add_withdrawals() = tombstone.record;
+  }
+  return news;
+}
+
+}  // namespace
+
+Enroller::Enroller(os::Host& host, Index& index, Proposer& proposer)
+    : host_(host), index_(index), proposer_(proposer), tasks_(host.loop) {
+  tasks_.spawn(keep_enrolling());
+}
+
+void Enroller::review(const Mark& mark) {
+  if (has_news(mark)) {
+    waiting_.insert(mark.id);
+  } else {
+    waiting_.erase(mark.id);
+  }
+}
+
+os::Task<> Enroller::keep_enrolling() {
+  for (;;) {
+    co_await os::sleep(host_.loop, kBatchTime);
+    if (waiting_.empty() || !proposer_.feed().is_in_touch()) continue;
+    std::erase_if(waiting_, [&](const MarkId& id) {
+      const Mark* mark = index_.marks().find(id);
+      return mark == nullptr || !has_news(*mark);
+    });
+    const std::vector<MarkId> marks(waiting_.begin(), waiting_.end());
+    const os::Outcome<> enrolled = co_await os::attempt(enrol(marks));
+    if (enrolled) continue;
+    log::warning("could not enrol marks", "why", enrolled.error().what());
+    co_await os::sleep(host_.loop, kHeartbeat);
+  }
+}
+
+os::Task<> Enroller::enrol(std::vector<MarkId> marks) {
+  for (auto next = marks.begin(); next != marks.end();) {
+    const auto first = next;
+    ledger::Change change;
+    for (size_t bytes = 0; next != marks.end() && bytes < kBatchBytes; ++next) {
+      const Mark* mark = index_.marks().find(*next);
+      if (mark == nullptr) continue;
+      const ledger::Enrol news = news_of(*mark, host_.loop.now());
+      bytes += news.ByteSizeLong();
+      change.mutable_enrol()->MergeFrom(news);
+    }
+    if (change.has_enrol()) co_await proposer_.propose(std::move(change));
+    // The ledger passes over what it has purged or withdrawn, and no gateway follows those rows.
+    std::for_each(first, next, [&](const MarkId& id) { index_.doubt(id); });
+  }
+}
+
+os::Task<> Enroller::introduce(std::vector<MarkRef> marks) {
+  std::vector<MarkId> strangers;
+  for (const MarkRef& mark : marks) {
+    if (mark->purge() == nullptr && (!mark->standing || has_news(*mark)))
+      strangers.push_back(mark->id);
+  }
+  return enrol(std::move(strangers));
+}
+
+os::Task<> Enroller::note_saved(protocol::NoteSaved request) {
+  const HoldId hold(request.hold());
+  std::set<os::Address> holders;
+  for (const Bytes& id : request.holders()) {
+    if (const Recorder* holder = index_.fleet().find(RecorderId(id)))
+      holders.insert(holder->info.address());
+  }
+  co_await hear_from(host_, index_, holders, kPatience);
+  if (!index_.set_saved(hold))
+    fail(Cause::kUnavailable, "this gateway has not heard from the holders");
+  const std::vector<MarkId> marks(1, MarkId(request.mark()));
+  if (proposer_.feed().is_in_touch()) co_await enrol(marks);
+}
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,88 @@
+#include "gateway/changes/proposer.hpp"
+
+#include "gateway/index/timing.hpp"
+#include "ledger/change_form.hpp"
+#include "ledger/rows.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+using ledger::Answer;
+
+// No sender has given up by then, so whatever came meanwhile was at the same time as its request.
+constexpr auto kPromptly = 100ms;
+constexpr size_t kRequestIdBytes = 16;
+
+Cause cause_of(Answer::Refusal refusal) {
+  switch (refusal) {
+    case Answer::MALFORMED:
+    case Answer::TOO_MANY_EDITS:
+      return Cause::kInvalid;
+    case Answer::TOKEN_REVOKED:
+    case Answer::TOKEN_EXPIRED:
+      return Cause::kDenied;
+    case Answer::UPGRADING:
+      return Cause::kUnavailable;
+    case Answer::RELEASED:
+    case Answer::NO_SUCH_MEMBER:
+      return Cause::kNotFound;
+    default:
+      return Cause::kRefused;
+  }
+}
+
+}  // namespace
+
+SeenVersion::SeenVersion(const os::Loop& clock, const LedgerFeed& feed, const Receipt& receipt,
+                         std::optional<uint64_t> named)
+    : version_(named.value_or(feed.version())) {
+  const os::Duration waited = clock.now() - receipt.time;
+  if (named || waited <= kPromptly) return;
+  version_ = std::min(version_, receipt.version);
+  // Ledger time never runs fast, so what it calls older than the receipt is.
+  const uint64_t now_ms = feed.clock().time_ms();
+  received_after_ms_ = now_ms - std::min<uint64_t>(now_ms, (waited - kPromptly) / 1ms);
+}
+
+void SeenVersion::consider(uint64_t version, uint64_t time_ms) {
+  newest_ = std::max(newest_, version);
+  if (time_ms < received_after_ms_) version_ = std::max(version_, version);
+}
+
+Receipt Proposer::receive(const protocol::Caller& caller) const {
+  return {caller, host_.loop.now() - caller.waited,
+          caller.waited <= kPromptly ? feed_.version() : 0};
+}
+
+void Proposer::sign(ledger::Change& change, const protocol::Caller& caller, uint64_t nonce) const {
+  change.set_by(caller.name);
+  Bytes named = change.SerializeAsString();
+  ByteWriter(named).fixed(nonce != 0 ? nonce : uint64_t{host_.random()});
+  change.set_request(format::object_id(named).bytes().substr(0, kRequestIdBytes));
+  change.set_token_id(caller.token_id);
+  change.set_token_expires_unix_ms(caller.expires_unix_ms);
+}
+
+os::Task<> Proposer::prepare() {
+  const os::Outcome<> confirmed = co_await os::attempt(feed_.confirm());
+  if (const protocol::RecorderInfo* old = index_.yet_to_be_upgraded())
+    fail(Cause::kUnavailable, "nothing was changed: {}", ledger::why_awaited(*old));
+  if (!confirmed) fail(Cause::kUnavailable, "nothing was changed: {}", confirmed.error().what());
+}
+
+os::Task<Answer> Proposer::propose(ledger::Change change, std::vector<Bytes> given_up) {
+  ledger::check_form(change);
+  os::Task<ledger::Client::Changed> changing = feed_.client().change(
+      change.SerializeAsString(), ledger::Client::kTimeout, std::move(given_up));
+  os::Outcome<ledger::Client::Changed> changed = co_await os::attempt(std::move(changing));
+  if (!changed) {
+    fail(Cause::kUnavailable, "the change is not confirmed, and may yet take effect: {}",
+         changed.error().what());
+  }
+  const auto answer = format::parse<Answer>(changed->answer, "the ledger's answer");
+  if (answer.refusal() != Answer::NONE) throw Error(cause_of(answer.refusal()), answer.why());
+  co_await os::attempt(feed_.reach(changed->entry));
+  co_return answer;
+}
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,69 @@
+#pragma once
+
+#include <optional>
+
+#include "gateway/index/ledger_feed.hpp"
+#include "protocol/access.hpp"
+
+namespace tickrec::gateway {
+
+// Who has asked for a change, and when this gateway got the request.
+struct Receipt {
+  protocol::Caller caller;
+  os::Time time;
+  uint64_t version = 0;  // That the index had then, or an earlier one.
+};
+
+// Works out the version that a request has seen (rule 27). One that names none has seen all that
+// was acknowledged before its receipt, and must undo nothing that came while it was held up.
+class SeenVersion {
+ public:
+  // The feed should just have been confirmed.
+  SeenVersion(const os::Loop& clock, const LedgerFeed& feed, const Receipt& receipt,
+              std::optional<uint64_t> named);
+
+  // A change that the request would replace, with its ledger time.
+  void consider(uint64_t version, uint64_t time_ms);
+  uint64_t version() const { return version_; }
+  // Whether no change that was considered may be from before the receipt, and yet count as unseen.
+  bool is_exact() const { return newest_ <= version_; }
+
+ private:
+  uint64_t version_;
+  uint64_t newest_ = 0;
+  uint64_t received_after_ms_ = 0;  // In ledger time.
+};
+
+template <typename Request>
+std::optional<uint64_t> version_in(const Request& request) {
+  return request.has_version() ? std::optional(request.version()) : std::nullopt;
+}
+
+// Puts changes to the ledger.
+class Proposer {
+ public:
+  Proposer(os::Host& host, const Index& index, LedgerFeed& feed)
+      : host_(host), index_(index), feed_(feed) {}
+
+  Receipt receive(const protocol::Caller& caller) const;
+  // Gives a change its maker and its request id. The id covers all that the change has so far, so
+  // add afterwards whatever two gateways may judge differently.
+  void sign(ledger::Change& change, const protocol::Caller& caller, uint64_t nonce) const;
+  // Confirms the feed, before a change to marks. Throws kUnavailable.
+  os::Task<> prepare();
+  // Returns once the index shows the change, if that is soon. A refusal is thrown, with its cause.
+  // After kUnavailable the change may still take effect. `given_up` is as in ledger::Client.
+  os::Task<ledger::Answer> propose(ledger::Change change, std::vector<Bytes> given_up = {});
+
+  SeenVersion seen_by(const Receipt& receipt, std::optional<uint64_t> named) const {
+    return {host_.loop, feed_, receipt, named};
+  }
+  LedgerFeed& feed() const { return feed_; }
+
+ private:
+  os::Host& host_;
+  const Index& index_;
+  LedgerFeed& feed_;
+};
+
+}  // namespace tickrec::gateway

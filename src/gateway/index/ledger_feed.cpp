@@ -1,0 +1,159 @@
+#include "gateway/index/ledger_feed.hpp"
+
+#include <algorithm>
+
+#include "base/log.hpp"
+#include "gateway/index/timing.hpp"
+#include "ledger/reads.hpp"
+#include "ledger/rows.hpp"
+#include "protocol/access.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+constexpr size_t kDoubtsInRead = 1000;
+constexpr auto kDoubtPause = 100ms;
+// A read waits this long for a quorum. It is less if none came last time, nor has since.
+constexpr auto kRefreshTime = 2s;
+constexpr auto kHopelessRefreshTime = 100ms;
+constexpr auto kPurgesTime = 500ms;
+
+std::vector<Bytes> followed_rows() {
+  using namespace ledger;
+  return {Bytes(kBinRows), Bytes(kClusterRows), Bytes(kEditRows), Bytes(kMarkRows),
+          Bytes(kTotalsKey)};
+}
+
+ledger::Follower::Owner owner_for(Index& index) {
+  const auto hear_row = [&index](BytesView key, std::optional<BytesView> value) {
+    try {
+      index.hear_row(key, value);
+    } catch (const Error& error) {
+      log::warning("a row of the ledger was passed over", "key", to_hex(key), "why", error.what());
+    }
+  };
+  return {hear_row, [&index] { index.begin_snapshot(); }, [&index] { index.end_snapshot(); }};
+}
+
+// Its row would have been changed by a purge, or by the withdrawal of a window.
+bool is_beyond_doubt(const Mark& mark) {
+  const auto is_unknown_to_ledger = [](const KnownHold& hold) {
+    return hold.is_window() && !hold.ended && !hold.enrolled;
+  };
+  return mark.standing && mark.purge() == nullptr &&
+         std::ranges::none_of(mark.holds, is_unknown_to_ledger);
+}
+
+}  // namespace
+
+LedgerFeed::LedgerFeed(os::Host& host, Index& index)
+    : host_(host),
+      index_(index),
+      client_(host, [this] { return seeds(); }),
+      follower_(host, client_, followed_rows(), owner_for(index)),
+      round_wanted_(host.loop),
+      round_done_(host.loop),
+      tasks_(host.loop) {
+  tasks_.spawn(keep_settling_doubts());
+}
+
+std::vector<os::Address> LedgerFeed::seeds() const {
+  std::vector<os::Address> heard;
+  for (const auto& [id, recorder] : index_.fleet().all()) {
+    const bool reports = recorder.up() || host_.loop.now() - recorder.last_heard < kSilence;
+    if (reports && recorder.follows_ledger) heard.push_back(recorder.info.address());
+  }
+  return heard;
+}
+
+bool LedgerFeed::is_in_touch() const {
+  return is_loaded() && follower_.confirmed_at() > host_.loop.now() - kSilence;
+}
+
+protocol::LedgerClock LedgerFeed::clock() const {
+  protocol::LedgerClock clock;
+  clock.set_entry(follower_.entry());
+  clock.set_time_ms(follower_.time_ms());
+  const int64_t own_unix_ms = host_.loop.unix_ms();
+  const bool is_wrong =
+      is_in_touch() && std::abs(follower_.unix_ms() - own_unix_ms) > protocol::kCalendarToleranceMs;
+  clock.set_unix_ms(is_wrong ? follower_.unix_ms() : own_unix_ms);
+  return clock;
+}
+
+os::Task<> LedgerFeed::confirm(os::Duration timeout) {
+  const os::Time deadline = host_.loop.now() + timeout;
+  const os::Outcome<> confirmed = co_await os::attempt(follower_.confirm(timeout));
+  if (!confirmed) {
+    trouble_ = confirmed.error().what();
+    failed_at_ = host_.loop.now();
+    throw Error(confirmed.error());
+  }
+  co_await wait_for_doubts(deadline);
+}
+
+os::Task<protocol::AsOf> LedgerFeed::refresh() {
+  const os::Duration time =
+      failed_at_ > follower_.confirmed_at() ? kHopelessRefreshTime : os::Duration(kRefreshTime);
+  const os::Outcome<> confirmed = co_await os::attempt(confirm(time));
+  protocol::AsOf as_of;
+  as_of.set_version(version());
+  if (index_.yet_to_be_upgraded() != nullptr) co_return as_of;
+  as_of.set_confirmed(static_cast<bool>(confirmed));
+  if (!confirmed && is_loaded() && follower_.confirmed_at() != os::Time::min())
+    as_of.set_stale_ms((host_.loop.now() - follower_.confirmed_at()) / 1ms + 1);
+  co_return as_of;
+}
+
+os::Task<> LedgerFeed::reach(uint64_t entry) {
+  co_await follower_.reach(entry, kFreshReportTime);
+  co_await wait_for_doubts(host_.loop.now() + kFreshReportTime);
+}
+
+os::Task<std::vector<format::Tombstone>> LedgerFeed::read_purges(MarkId first, MarkId last,
+                                                                 size_t limit) {
+  return ledger::read_purges(client_, first, last, limit, kPurgesTime);
+}
+
+os::Task<> LedgerFeed::wait_for_doubts(os::Time deadline) {
+  const uint64_t round = rounds_begun_ + (index_.marks().doubts().empty() ? 0 : 1);
+  while (last_round_done_ < round) {
+    round_wanted_.notify();
+    if (!co_await round_done_.wait_until(deadline))
+      fail(Cause::kUnavailable, "this gateway is still reading the ledger; try again");
+  }
+}
+
+os::Task<> LedgerFeed::keep_settling_doubts() {
+  const std::set<MarkId>& doubts = index_.marks().doubts();
+  for (;;) {
+    co_await round_wanted_.wait_for(kDoubtPause);
+    if (!is_loaded() || (doubts.empty() && last_round_done_ == rounds_begun_)) continue;
+    ++rounds_begun_;
+    const std::vector<MarkId> doubted(doubts.begin(), doubts.end());
+    for (const MarkId& id : doubted) index_.end_doubt(id);
+    const os::Outcome<> settled = co_await os::attempt(settle(doubted));
+    if (settled) {
+      last_round_done_ = rounds_begun_;
+      round_done_.notify();
+    } else {
+      for (const MarkId& id : doubted) index_.doubt(id);
+    }
+  }
+}
+
+os::Task<> LedgerFeed::settle(std::vector<MarkId> doubted) {
+  std::erase_if(doubted, [&](const MarkId& id) {
+    const Mark* mark = index_.marks().find(id);
+    return mark == nullptr || is_beyond_doubt(*mark);
+  });
+  while (!doubted.empty()) {
+    const size_t rest = doubted.size() - std::min(doubted.size(), kDoubtsInRead);
+    const std::vector<MarkId> some(doubted.begin() + rest, doubted.end());
+    const std::vector<format::Tombstone> ends = co_await ledger::read_ends(client_, some);
+    index_.hear_ends(some, ends);
+    doubted.resize(rest);
+  }
+}
+
+}  // namespace tickrec::gateway

@@ -1,0 +1,58 @@
+#pragma once
+
+#include "gateway/index/index.hpp"
+#include "ledger/follower.hpp"
+
+namespace tickrec::gateway {
+
+// Keeps the index up to date with the ledger, and says how far it is (rule 31). The index gets rows
+// in the ledger's order and nothing else from here, so it could as well keep them on a disk.
+class LedgerFeed {
+ public:
+  LedgerFeed(os::Host& host, Index& index);
+
+  // Returns once the index has every change that was acknowledged before the call. Throws
+  // kUnavailable, with the reason.
+  os::Task<> confirm(os::Duration timeout = ledger::Client::kTimeout);
+  // The same, if it can be done quickly. It does not throw.
+  os::Task<protocol::AsOf> refresh();
+  // Returns once the index has the effects of this entry. Throws kUnavailable.
+  os::Task<> reach(uint64_t entry);
+
+  bool is_loaded() const { return follower_.is_loaded(); }
+  // Whether a quorum has answered in the last few seconds.
+  bool is_in_touch() const;
+  // Why the last confirm() failed.
+  const std::string& trouble() const { return trouble_; }
+  uint64_t version() const { return follower_.entry(); }
+  // Its calendar is this gateway's own while that agrees with the keepers', or they are unheard.
+  protocol::LedgerClock clock() const;
+  // By most of the keepers' calendars, or 0 if they have not lately been heard.
+  int64_t agreed_unix_ms() const { return is_in_touch() ? clock().unix_ms() : 0; }
+
+  ledger::Client& client() { return client_; }
+  const ledger::Keepers& keepers() const { return client_.keepers(); }
+  // Those of marks from `first` to `last`, in order, and up to `limit`. Throws kUnavailable.
+  os::Task<std::vector<format::Tombstone>> read_purges(MarkId first, MarkId last, size_t limit);
+
+ private:
+  std::vector<os::Address> seeds() const;
+  os::Task<> keep_settling_doubts();
+  os::Task<> settle(std::vector<MarkId> doubted);
+  os::Task<> wait_for_doubts(os::Time deadline);
+
+  os::Host& host_;
+  Index& index_;
+  ledger::Client client_;
+  ledger::Follower follower_;
+  std::string trouble_;
+  os::Time failed_at_ = os::Time::min();
+  // Each round settles all the doubts that there were when it began.
+  uint64_t rounds_begun_ = 0;
+  uint64_t last_round_done_ = 0;
+  os::Signal round_wanted_;
+  os::Signal round_done_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::gateway

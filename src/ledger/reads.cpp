@@ -1,0 +1,74 @@
+#include "ledger/reads.hpp"
+
+#include "format/window.hpp"
+#include "ledger/rows.hpp"
+
+namespace tickrec::ledger {
+namespace {
+
+using protocol::ReadLedger;
+
+void ask_for(ReadLedger& request, Bytes first, Bytes end = "") {
+  ReadLedger::Range& range = *request.add_ranges();
+  range.set_first(std::move(first));
+  range.set_end(std::move(end));
+}
+
+void ask_for_ends(ReadLedger& request, const MarkId& mark) {
+  const Bytes withdrawals = row_key(kWithdrawalRows, mark.view());
+  ask_for(request, purge_key(mark));
+  ask_for(request, withdrawals, end_of(withdrawals));
+}
+
+format::Tombstone end_in(const protocol::LedgerRow& row) {
+  return tombstone_in(row.key(), parse_row<PurgeRow>(row.value()));
+}
+
+os::Task<std::vector<format::Tombstone>> ends_in(os::Task<ReadLedger::Reply> reading) {
+  const ReadLedger::Reply read = co_await reading;
+  std::vector<format::Tombstone> ends;
+  std::ranges::transform(read.rows(), std::back_inserter(ends), end_in);
+  co_return ends;
+}
+
+}  // namespace
+
+os::Task<protocol::GetStanding::Reply> read_standing(Client& client, MarkId mark) {
+  ReadLedger request;
+  request.set_stale_will_do(true);
+  ask_for(request, mark_key(mark));
+  ask_for(request, bin_key(mark));
+  ask_for_ends(request, mark);
+  const ReadLedger::Reply read = co_await client.read(request, std::chrono::seconds(1));
+  protocol::GetStanding::Reply standing;
+  standing.set_confirmed(read.confirmed());
+  for (const protocol::LedgerRow& row : read.rows()) {
+    if (row.key().starts_with(kMarkRows)) {
+      const auto saved = parse_row<MarkRow>(row.value());
+      for (const MarkRow::Window& window : saved.windows())
+        *standing.add_windows() = format::to_steps(format::window_of(window.hold()));
+    } else if (row.key().starts_with(kBinRows)) {
+      *standing.mutable_binned() = release_in(mark, parse_row<BinRow>(row.value()));
+    } else {
+      *standing.add_tombstones() = end_in(row);
+    }
+  }
+  co_return standing;
+}
+
+os::Task<std::vector<format::Tombstone>> read_purges(Client& client, MarkId first, MarkId last,
+                                                     size_t limit, os::Duration timeout) {
+  ReadLedger request;
+  request.set_stale_will_do(true);
+  request.set_limit(limit);
+  ask_for(request, purge_key(first), end_of(purge_key(last)));
+  return ends_in(client.read(std::move(request), timeout));
+}
+
+os::Task<std::vector<format::Tombstone>> read_ends(Client& client, std::vector<MarkId> marks) {
+  ReadLedger request;
+  for (const MarkId& mark : marks) ask_for_ends(request, mark);
+  return ends_in(client.read(std::move(request)));
+}
+
+}  // namespace tickrec::ledger

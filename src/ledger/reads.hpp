@@ -1,0 +1,23 @@
+#pragma once
+
+#include <vector>
+
+#include "base/ids.hpp"
+#include "ledger/client.hpp"
+#include "protocol/gateway.pb.h"
+
+// Questions about marks that are put to the keepers. Each throws kUnavailable.
+namespace tickrec::ledger {
+
+// With no quorum, it gives what any keeper has.
+os::Task<protocol::GetStanding::Reply> read_standing(Client& client, MarkId mark);
+
+// The purges of marks from `first` to `last`, in order, and up to `limit`. A purge is never undone,
+// so any keeper's word will do.
+os::Task<std::vector<format::Tombstone>> read_purges(Client& client, MarkId first, MarkId last,
+                                                     size_t limit, os::Duration timeout);
+
+// The purges of these marks and the withdrawals of their holds, confirmed by a quorum.
+os::Task<std::vector<format::Tombstone>> read_ends(Client& client, std::vector<MarkId> marks);
+
+}  // namespace tickrec::ledger
