@@ -1,6 +1,7 @@
 #include "ledger/follower.hpp"
 
 #include "ledger/keepers.hpp"
+#include "ledger/row_value.hpp"
 #include "ledger/timing.hpp"
 #include "protocol/rpc.hpp"
 
@@ -13,10 +14,6 @@ constexpr std::chrono::milliseconds kPeriod = 1s;
 constexpr os::Duration kFirstPause = 20ms;
 // Each search also tells a few recorders of the ledger, in case they have founded another.
 constexpr uint64_t kQuestionsToASearch = 8;
-
-std::optional<BytesView> value_of(const protocol::LedgerRow& row) {
-  return row.has_value() ? std::optional<BytesView>(row.value()) : std::nullopt;
-}
 
 }  // namespace
 

@@ -40,8 +40,9 @@ std::strong_ordering operator<=>(const Ballot& one, const Ballot& other) {
 }
 
 bool is_newer(const Keepers& one, const Keepers& other) {
-  if (one.lineage() != other.lineage()) return one.lineage() > other.lineage();
-  return one.since() > other.since();
+  if (one.lineage() == other.lineage()) return one.since() > other.since();
+  if (one.established() != other.established()) return one.established();
+  return one.lineage() > other.lineage();
 }
 
 int seat_of(const Keepers& keepers, const RecorderInfo& recorder) {

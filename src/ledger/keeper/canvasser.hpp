@@ -1,0 +1,61 @@
+#pragma once
+
+#include <set>
+
+#include "ledger/keeper/voter.hpp"
+#include "ledger/keepers.hpp"
+
+namespace tickrec::ledger {
+
+// Puts one question to all the keepers until a quorum agrees, and notes what their replies tell.
+class Canvasser {
+ public:
+  // All of these must outlive it.
+  Canvasser(os::Host& host, const protocol::RecorderInfo& self, Replica& replica, Voter& voter,
+            Client& client)
+      : host_(host),
+        self_(self),
+        replica_(replica),
+        voter_(voter),
+        client_(client),
+        calls_(host.loop) {}
+
+  struct Result {
+    bool agreed = false;
+    std::string why_not;  // Empty if another leader or a later entry is the reason.
+    Ballot highest_promise;
+    std::optional<Vote> highest_vote;
+  };
+  // The request's head and sender are filled in. `given_up` is as in Submit.
+  os::Task<Result> canvass(Canvass request, std::vector<Bytes> given_up);
+
+  // The earliest time there is, if that keeper has not agreed to anything.
+  os::Time last_agreed(const Bytes& recorder_id) const;
+  // What most of the keepers' calendars say now. Of two in the middle, the nearer to `expected`.
+  int64_t agreed_unix_ms(int64_t expected) const;
+  // The least of the keepers'.
+  uint64_t room_bytes() const;
+
+ private:
+  struct Round;
+  struct Contact {
+    os::Time heard;
+    os::Time agreed = os::Time::min();
+    int64_t unix_ms = 0;
+    uint64_t room_bytes = 0;
+  };
+
+  os::Task<> ask(std::shared_ptr<Round> round, int seat);
+  void note(const Canvass::Reply& reply);
+
+  os::Host& host_;
+  const protocol::RecorderInfo& self_;
+  Replica& replica_;
+  Voter& voter_;
+  Client& client_;
+  std::map<Bytes, Contact> contacts_;
+  std::multiset<os::Address> unanswered_;
+  os::Scope calls_;  // They outlast their rounds, so that slow keepers are heard too.
+};
+
+}  // namespace tickrec::ledger

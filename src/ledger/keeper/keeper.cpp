@@ -1,0 +1,172 @@
+#include "ledger/keeper/keeper.hpp"
+
+#include "base/log.hpp"
+#include "ledger/row_value.hpp"
+#include "ledger/state.pb.h"
+
+namespace tickrec::ledger {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr os::Duration kChorePeriod = 1s;
+constexpr os::Duration kWatchLife = 30s;
+// A rebuild leaves out this many entries, so that the versions of lost ones are never used again.
+constexpr uint64_t kLostEntries = 100'000'000;
+constexpr uint64_t kAbsorbedBytes = 100'000;  // In one change.
+
+}  // namespace
+
+Keeper::Keeper(os::Host& host, const Options& options, unsigned copies,
+               const protocol::RecorderInfo& self, const os::Path& folder, Space& space,
+               Client& client)
+    : host_(host),
+      options_(options),
+      copies_(copies),
+      self_(self),
+      client_(client),
+      storage_(host, folder, space),
+      replica_(host, options, storage_, client),
+      voter_(host.loop, self, space, storage_, replica_, client),
+      leader_(host, options, copies, self, replica_, voter_, client),
+      watches_(host, replica_),
+      handing_over_(host.loop),
+      tasks_(host.loop) {
+  replica_.on_entry = std::bind_front(&Watches::note, &watches_);
+  replica_.on_break = [this] {
+    watches_.end_before(os::kNever);
+    rescue_superseded_rows();
+  };
+}
+
+os::Task<> Keeper::open() {
+  co_await storage_.open();
+  client_.learn(storage_.head().keepers());
+}
+
+void Keeper::start() {
+  leader_.start();
+  tasks_.spawn(keep_house());
+}
+
+os::Task<Submit::Reply> Keeper::answer(protocol::Caller caller, Submit request) {
+  const protocol::ReadLedger read = request.read();
+  const bool stale_will_do = read.stale_will_do() && !request.has_change();
+  Submit::Reply reply = co_await leader_.answer(std::move(caller), std::move(request));
+  *reply.mutable_known() = whereabouts();
+  if (!reply.has_read() && reply.known().leader() == self_.address())
+    reply.mutable_known()->clear_leader();
+  if (!reply.has_read() && stale_will_do && reply.known().leader().empty() && replica_.is_usable())
+    *reply.mutable_read() = replica_.read(read);
+  co_return reply;
+}
+
+os::Task<Pull::Reply> Keeper::answer(Pull request) {
+  Pull::Reply reply = co_await replica_.answer(std::move(request));
+  *reply.mutable_known() = whereabouts();
+  co_return reply;
+}
+
+os::Task<Watch::Reply> Keeper::answer(Watch request) {
+  Watch::Reply reply = co_await watches_.answer(std::move(request));
+  *reply.mutable_known() = whereabouts();
+  co_return reply;
+}
+
+os::Task<> Keeper::found() {
+  TICKREC_ASSERT(!client_.keepers().has_lineage());
+  Lineage lineage;
+  lineage.set_origin(host_.random() | 1U);
+  lineage.set_founded_unix_ms(host_.loop.unix_ms());
+  co_await start_lineage(std::move(lineage), 1);
+  log::info("founded the ledger");
+}
+
+os::Task<> Keeper::rebuild(Lineage replaced) {
+  if (client_.keepers().lineage() > replaced) {
+    if (last_replaced_ != replaced) fail(Cause::kRefused, "the ledger has been rebuilt meanwhile");
+    co_return co_await storage_.sync();
+  }
+  Lineage lineage = replaced;
+  const uint64_t first_entry =
+      std::max(replica_.entry(), client_.keepers().since()) + kLostEntries;
+  if (lineage.origin() == 0) lineage.set_origin(host_.random() | 1U);
+  lineage.set_rebuilds(replaced.rebuilds() + 1);
+  lineage.set_rebuild(host_.random());
+  lineage.set_rebuilt_after(first_entry - 1);
+  last_replaced_ = std::move(replaced);
+  co_await start_lineage(std::move(lineage), first_entry);
+  log::warning("rebuilt the ledger", "rows", storage_.rows().cells().size());
+}
+
+os::Task<> Keeper::start_lineage(Lineage lineage, uint64_t first_entry) {
+  Entry first;
+  Head& head = *first.mutable_head();
+  head.mutable_clock()->set_entry(first_entry);
+  head.mutable_clock()->set_time_ms(storage_.head().clock().time_ms());
+  head.mutable_clock()->set_unix_ms(host_.loop.unix_ms());
+  head.set_previous(storage_.head().hash());
+  head.set_rows_sum(storage_.rows().sum());
+  Keepers& keepers = *head.mutable_keepers();
+  keepers.set_established(lineage.rebuilds() > 0 || fewest_keepers(copies_) == 1);
+  *keepers.mutable_lineage() = std::move(lineage);
+  keepers.set_since(first_entry);
+  *keepers.add_seats() = self_;
+  seal(first);
+  co_await replica_.start_lineage(head);
+}
+
+os::Task<> Keeper::keep_house() {
+  os::Time needed = host_.loop.now();
+  for (;;) {
+    co_await client_.moved().wait_for(kChorePeriod);
+    watches_.end_before(host_.loop.now() - kWatchLife);
+    rescue_superseded_rows();
+    if (!has_spare_rows()) needed = host_.loop.now();
+    if (host_.loop.now() < needed + options_.keeper_patience) continue;
+    // A confirmed read shows that a quorum of the keepers has all that is here.
+    const auto confirmed = co_await os::attempt(client_.read(protocol::ReadLedger()));
+    if (!confirmed || !has_spare_rows()) continue;
+    try {
+      replica_.drop_rows();
+    } catch (const Error& error) {
+      log::debug("could not drop a spare copy of the ledger", "why", error.what());
+    }
+  }
+}
+
+bool Keeper::has_spare_rows() const {
+  return !storage_.rows().cells().empty() && seat_of(client_.keepers(), self_) < 0 &&
+         !replica_.is_catching_up() && handing_over_.size() == 0;
+}
+
+// The rows wait in memory, since the ledger that is to take them may need this disk first.
+void Keeper::rescue_superseded_rows() {
+  const Keepers& own = storage_.head().keepers();
+  if (!replica_.is_superseded() || !is_newer(client_.keepers(), own) || !own.established() || rescued_ == own.lineage()) return;
+  rescued_ = own.lineage();
+  std::vector<Bytes> changes;
+  const Rows::Cells& cells = storage_.rows().cells();
+  for (auto row = cells.begin(); row != cells.end();) {
+    Change change;
+    for (uint64_t bytes = 0; row != cells.end() && bytes < kAbsorbedBytes; ++row) {
+      *change.mutable_absorb()->add_rows() = to_row(row->first, row->second.value);
+      bytes += row->first.size() + row->second.value.size();
+    }
+    changes.push_back(change.SerializeAsString());
+  }
+  handing_over_.spawn(hand_over(std::move(changes)));
+}
+
+os::Task<> Keeper::hand_over(std::vector<Bytes> changes) {
+  for (Bytes& change : changes) {
+    for (;;) {
+      const auto changed = co_await os::attempt(client_.change(change));
+      if (changed) break;
+      co_await os::sleep(host_.loop, kChorePeriod);
+    }
+    Bytes().swap(change);
+  }
+}
+
+}  // namespace tickrec::ledger

@@ -1,0 +1,57 @@
+#pragma once
+
+#include "ledger/keeper/leader.hpp"
+#include "ledger/keeper/watches.hpp"
+
+namespace tickrec::ledger {
+
+// A recorder's part in keeping the ledger. Every recorder has one, which holds nothing and does
+// nothing until a leader recruits it. docs/internals/ledger.md describes the whole.
+class Keeper {
+ public:
+  // All of these must outlive it.
+  Keeper(os::Host& host, const Options& options, unsigned copies,
+         const protocol::RecorderInfo& self, const os::Path& folder, Space& space, Client& client);
+  // Reads the folder. Call it once, first.
+  os::Task<> open();
+  // From now on it may lead, and be given the calls below. A fenced recorder's never starts.
+  void start();
+
+  os::Task<Canvass::Reply> answer(Canvass request) { return voter_.answer(std::move(request)); }
+  os::Task<Submit::Reply> answer(protocol::Caller caller, Submit request);
+  os::Task<Pull::Reply> answer(Pull request);
+  os::Task<Watch::Reply> answer(Watch request);
+
+  // Both make this the only keeper of a new lineage, which then recruits others. A rebuild keeps
+  // the rows that are here, and throws kRefused if `replaced` has been superseded by another's.
+  os::Task<> found();
+  os::Task<> rebuild(Lineage replaced);
+
+  Whereabouts whereabouts() const { return voter_.whereabouts(); }
+  const Storage& storage() const { return storage_; }
+  os::Task<> sync() { return storage_.sync(); }
+
+ private:
+  os::Task<> start_lineage(Lineage lineage, uint64_t first_entry);
+  os::Task<> keep_house();
+  bool has_spare_rows() const;
+  void rescue_superseded_rows();
+  os::Task<> hand_over(std::vector<Bytes> changes);
+
+  os::Host& host_;
+  const Options& options_;
+  const unsigned copies_;
+  const protocol::RecorderInfo& self_;
+  Client& client_;
+  Storage storage_;
+  Replica replica_;
+  Voter voter_;
+  Leader leader_;
+  Watches watches_;
+  Lineage rescued_;  // The last whose rows were handed over.
+  std::optional<Lineage> last_replaced_;  // By a rebuild here.
+  os::Scope handing_over_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::ledger

@@ -1,0 +1,279 @@
+#include "ledger/keeper/leader.hpp"
+
+#include <algorithm>
+
+#include "base/log.hpp"
+#include "ledger/judge.hpp"
+#include "ledger/row_value.hpp"
+#include "ledger/rows.hpp"
+#include "ledger/timing.hpp"
+
+namespace tickrec::ledger {
+namespace {
+
+using protocol::RecorderInfo;
+
+constexpr size_t kMostWaiting = 10'000;
+// After a tick that had work to do, since it may have left some.
+constexpr os::Duration kBusyTick = std::chrono::milliseconds(100);
+// They bound the time for which one entry holds up the recorder's other work.
+constexpr size_t kMostInBatch = 500;
+constexpr uint64_t kMostBatchBytes = 100'000;
+
+std::vector<Bytes> given_up_by_first(const auto& pending) {
+  if (pending.empty()) return {};
+  const auto& ids = pending.front()->request.given_up();
+  return {ids.begin(), ids.end()};
+}
+
+bool is_about_members(const Entry& entry) {
+  return std::ranges::any_of(entry.rows(),
+                             [](const auto& row) { return row.key().starts_with(kMemberRows); });
+}
+
+}  // namespace
+
+Leader::Leader(os::Host& host, const Options& options, unsigned copies, const RecorderInfo& self,
+               Replica& replica, Voter& voter, Client& client)
+    : host_(host),
+      options_(options),
+      copies_(copies),
+      self_(self),
+      replica_(replica),
+      voter_(voter),
+      canvasser_(host, self, replica, voter, client),
+      work_(host.loop),
+      finished_(host.loop),
+      tasks_(host.loop) {}
+
+os::Task<Submit::Reply> Leader::answer(protocol::Caller caller, Submit request) {
+  const auto pending = std::make_shared<Pending>(
+      Pending{std::move(request), std::move(caller.token_id), caller.gives_up});
+  // There may be no quorum without it, so it goes first, and is reason enough to stand.
+  const bool gives_up = !pending->request.given_up().empty();
+  const bool may_stand = replica_.is_usable() && seat_of(replica_.head().keepers(), self_) >= 0;
+  const bool is_leaderless = voter_.leader().empty();
+  if (!may_stand || (is_leaderless ? !gives_up : !voter_.last_followed(self_))) {
+    if (may_stand && is_leaderless) pending->reply.set_why_not(why_no_quorum_);
+    co_return pending->reply;
+  }
+  if (queue_.size() >= kMostWaiting) fail(Cause::kUnavailable, "the ledger is too busy; try again");
+  queue_.insert(gives_up ? queue_.begin() : queue_.end(), pending);
+  work_.notify();
+  while (!pending->is_done) co_await finished_.wait();
+  co_return std::move(pending->reply);
+}
+
+os::Task<> Leader::keep_standing() {
+  for (;;) {
+    if (!replica_.is_usable() || host_.loop.now() < time_to_stand()) {
+      const bool may_lead_soon = replica_.is_usable() && voter_.leader().empty();
+      while (!queue_.empty() && (!may_lead_soon || queue_.back()->request.given_up().empty())) {
+        finish({queue_.back()}, false);
+        queue_.pop_back();
+      }
+      co_await replica_.changed().wait_until(replica_.is_usable() ? time_to_stand() : os::kNever);
+      continue;
+    }
+    const Bytes stood_at = replica_.head().hash();
+    const os::Outcome<> stood = co_await os::attempt(stand());
+    next_attempt_ = host_.loop.now();
+    if (!stood) {
+      log::warning("could not lead the ledger", "why", stood.error().what());
+      why_no_quorum_ = fmt::format("the ledger's keeper {} failed: {}", self_.address(),
+                                   stood.error().what());
+      next_attempt_ += kSyncTime;  // Another may do better.
+    } else if (replica_.head().hash() == stood_at) {
+      next_attempt_ += kTurnToStand + host_.random.up_to(kHeartbeat);
+    }
+  }
+}
+
+os::Time Leader::time_to_stand() const {
+  if (voter_.last_followed(self_)) return next_attempt_;
+  const int turn = std::max(0, seat_of(replica_.head().keepers(), self_));
+  return std::max(next_attempt_, voter_.leader_heard() + kLeaderOverdue + turn * kTurnToStand);
+}
+
+// One that has lost its seat still sounds the keepers out, since they may not know of theirs.
+os::Task<> Leader::stand() {
+  led_from_ = replica_.head().hash();
+  const uint64_t keepers_since = replica_.head().keepers().since();
+  const std::vector<Bytes> given_up = given_up_by_first(queue_);
+  const Canvasser::Result sounded = co_await canvass(Canvass::SOUND_OUT, given_up);
+  if (!sounded.agreed && !given_up.empty()) finish(take_batch(), false);
+  if (!sounded.agreed || seat_of(replica_.head().keepers(), self_) < 0) co_return;
+
+  ballot_.set_round(std::max(ballot_.round(), sounded.highest_promise.round()) + 1);
+  ballot_.set_draw(host_.random());
+  const Canvasser::Result prepared = co_await canvass(Canvass::PREPARE, given_up);
+  if (!prepared.agreed) co_return;
+  if (prepared.highest_vote) {
+    const bool is_chosen = co_await choose(prepared.highest_vote->entry(), given_up);
+    if (!is_chosen) co_return;
+  }
+
+  // New keepers have promised nothing.
+  Recruiter recruiter(host_, options_, copies_, self_, replica_, canvasser_, work_);
+  next_tick_ = host_.loop.now();
+  while (replica_.head().keepers().since() == keepers_since) {
+    const uint64_t before = replica_.entry();
+    const os::Time next_beat = host_.loop.now() + kHeartbeat;
+    const Batch batch = take_batch();
+    os::Outcome<bool> settled = co_await os::attempt(settle(batch, recruiter));
+    finish(batch, settled && *settled);
+    if (!*settled) co_return;
+    // The others learn that an entry is chosen from the next round.
+    if (replica_.entry() == before && queue_.empty() && !recruiter.better_seats())
+      co_await work_.wait_until(std::min(next_beat, next_tick_));
+  }
+}
+
+os::Task<bool> Leader::settle(const Batch& batch, Recruiter& recruiter) {
+  if (!is_in_step()) co_return false;
+  const bool ticks = host_.loop.now() >= next_tick_;
+  const Entry entry = make_entry(batch, recruiter, ticks);
+  if (!ticks && entry.rows().empty() &&
+      entry.head().keepers().since() == replica_.head().keepers().since()) {
+    const Canvasser::Result result = co_await canvass(Canvass::HEARTBEAT, given_up_by_first(batch));
+    co_return result.agreed;
+  }
+  const bool is_chosen = co_await choose(entry, given_up_by_first(batch));
+  if (is_about_members(entry)) recruiter.review_soon();
+  co_return is_chosen;
+}
+
+Entry Leader::make_entry(const Batch& batch, const Recruiter& recruiter, bool ticks) {
+  Entry entry;
+  Head& head = *entry.mutable_head();
+  head.set_previous(replica_.head().hash());
+  *head.mutable_keepers() = replica_.head().keepers();
+  protocol::LedgerClock& clock = *head.mutable_clock() = replica_.clock();
+  clock.set_entry(replica_.entry() + 1);
+  clock.set_unix_ms(canvasser_.agreed_unix_ms(clock.unix_ms()));
+
+  Table table(replica_.rows());
+  Context context{
+      .entry = clock.entry(),
+      .time_ms = clock.time_ms(),
+      .unix_ms = clock.unix_ms(),
+      .copies = copies_,
+      .bin_time_ms = static_cast<uint64_t>(options_.bin_time / std::chrono::milliseconds(1)),
+      .rebuilt_after = head.keepers().lineage().rebuilt_after(),
+      .is_full = replica_.rows().bytes() > canvasser_.room_bytes()};
+  if (ticks) {
+    on_tick(table, context);
+    next_tick_ = host_.loop.now() + (table.writes().empty() ? options_.tick : kBusyTick);
+  }
+  for (const std::shared_ptr<Pending>& pending : batch) {
+    context.proposer_token = pending->token_id;
+    if (pending->request.has_change())
+      pending->reply.set_answer(judge(table, context, pending->request.change()));
+  }
+
+  for (const auto& [key, value] : table.writes()) *entry.add_rows() = to_row(key, value);
+  head.set_rows_sum(table.sum());
+  seat_keepers(head, table, batch, recruiter);
+  seal(entry);
+  return entry;
+}
+
+void Leader::seat_keepers(Head& head, const Table& table, const Batch& batch,
+                          const Recruiter& recruiter) const {
+  Keepers& keepers = *head.mutable_keepers();
+  Recruiter::Seats seats = recruiter.better_seats().value_or(
+      Recruiter::Seats(keepers.seats().begin(), keepers.seats().end()));
+  size_t unseated = 0;
+  for (const Bytes& id : given_up_by_first(batch)) {
+    // The judge may have refused the operator.
+    MemberRow member;
+    member.ParseFromString(table.get(row_key(kMemberRows, id)).value_or(""));
+    if (member.state() != MemberRow::ACTIVE && seats.size() > 1)
+      unseated += std::erase_if(seats, [&](const RecorderInfo& seat) { return seat.id() == id; });
+  }
+  if (unseated == 0 && !recruiter.better_seats()) return;
+  keepers.mutable_seats()->Assign(seats.begin(), seats.end());
+  keepers.set_since(head.clock().entry());
+  if (keepers.seats_size() >= fewest_keepers(copies_)) keepers.set_established(true);
+}
+
+os::Task<bool> Leader::choose(const Entry& entry, std::vector<Bytes> given_up) {
+  const os::Time made = host_.loop.now();
+  const Canvasser::Result result = co_await canvass(Canvass::ACCEPT, std::move(given_up), &entry);
+  if (!result.agreed) co_return false;
+  replica_.append(entry, made);
+  led_from_ = entry.head().hash();
+  if (const Keepers& keepers = entry.head().keepers(); keepers.since() == replica_.entry()) {
+    std::vector<std::string_view> addresses;
+    for (const RecorderInfo& seat : keepers.seats()) addresses.push_back(seat.address());
+    log::info("the ledger has new keepers", "entry", keepers.since(), "keepers",
+              fmt::format("{}", fmt::join(addresses, ",")));
+  }
+  co_return true;
+}
+
+// A ballot is never used again once one of its rounds has failed.
+os::Task<Canvasser::Result> Leader::canvass(Canvass::Kind kind, std::vector<Bytes> given_up,
+                                            const Entry* entry) {
+  Canvass request;
+  request.set_kind(kind);
+  if (kind != Canvass::SOUND_OUT) *request.mutable_ballot() = ballot_;
+  if (entry != nullptr) *request.mutable_entry() = *entry;
+  TICKREC_ASSERT(is_in_step() && (entry == nullptr || entry->head().previous() == led_from_));
+  Canvasser::Result result = co_await canvasser_.canvass(std::move(request), std::move(given_up));
+  why_no_quorum_ = result.why_not;
+  result.agreed = result.agreed && is_in_step();
+  co_return result;
+}
+
+bool Leader::is_in_step() const {
+  return replica_.is_usable() && replica_.head().hash() == led_from_;
+}
+
+std::string Leader::why_too_few(const Submit& request) const {
+  const Keepers& keepers = replica_.head().keepers();
+  if (keepers.seats_size() >= fewest_keepers(copies_)) return {};
+  Change change;
+  change.ParseFromString(request.change());
+  if (change.has_join() || change.has_move() ||
+      (keepers.established() && (change.has_set_drain() || !request.has_change())))
+    return {};
+  return fmt::format("the ledger needs recorders on {} machines, and has {}; start another",
+                     fewest_keepers(copies_), keepers.seats_size());
+}
+
+// A change that gives keepers up has a smaller quorum, and so an entry to itself.
+Leader::Batch Leader::take_batch() {
+  Batch batch;
+  for (uint64_t bytes = 0;
+       !queue_.empty() && batch.size() < kMostInBatch && bytes < kMostBatchBytes;) {
+    const std::shared_ptr<Pending> pending = std::move(queue_.front());
+    queue_.pop_front();
+    pending->reply.set_why_not(why_too_few(pending->request));
+    if (!pending->reply.why_not().empty() || host_.loop.now() >= pending->gives_up) {
+      finish({pending}, false);
+      continue;
+    }
+    batch.push_back(pending);
+    bytes += pending->request.change().size();
+    if (!pending->request.given_up().empty()) break;
+  }
+  return batch;
+}
+
+void Leader::finish(const Batch& batch, bool is_confirmed) {
+  for (const std::shared_ptr<Pending>& pending : batch) {
+    pending->is_done = true;
+    Submit::Reply& reply = pending->reply;
+    if (is_confirmed) {
+      *reply.mutable_read() = replica_.read(pending->request.read());
+      reply.mutable_read()->set_confirmed(true);
+    } else {
+      reply.clear_answer();
+      if (reply.why_not().empty()) reply.set_why_not(why_no_quorum_);
+    }
+  }
+  finished_.notify();
+}
+
+}  // namespace tickrec::ledger

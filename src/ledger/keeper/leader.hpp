@@ -1,0 +1,67 @@
+#pragma once
+
+#include <deque>
+
+#include "ledger/keeper/recruiter.hpp"
+#include "protocol/access.hpp"
+
+namespace tickrec::ledger {
+
+// Stands for leader whenever this keeper hears none, and while it leads, judges changes and has
+// their entries chosen, one at a time: the proposer of Paxos. Changes that come meanwhile share
+// the next entry.
+class Leader {
+ public:
+  // All of these must outlive it.
+  Leader(os::Host& host, const Options& options, unsigned copies,
+         const protocol::RecorderInfo& self, Replica& replica, Voter& voter, Client& client);
+  // Call it once the replica has been read from the disk.
+  void start() { tasks_.spawn(keep_standing()); }
+
+  // The reply has no `read` unless this keeper led, and a quorum agreed.
+  os::Task<Submit::Reply> answer(protocol::Caller caller, Submit request);
+
+ private:
+  struct Pending {
+    Submit request;
+    std::string token_id;
+    os::Time gives_up;
+    Submit::Reply reply;
+    bool is_done = false;
+  };
+  using Batch = std::vector<std::shared_ptr<Pending>>;
+
+  os::Task<> keep_standing();
+  os::Time time_to_stand() const;
+  os::Task<> stand();
+  os::Task<bool> settle(const Batch& batch, Recruiter& recruiter);
+  Entry make_entry(const Batch& batch, const Recruiter& recruiter, bool ticks);
+  void seat_keepers(Head& head, const Table& table, const Batch& batch,
+                    const Recruiter& recruiter) const;
+  os::Task<bool> choose(const Entry& entry, std::vector<Bytes> given_up);
+  os::Task<Canvasser::Result> canvass(Canvass::Kind kind, std::vector<Bytes> given_up,
+                                      const Entry* entry = nullptr);
+  bool is_in_step() const;
+  std::string why_too_few(const Submit& request) const;
+  Batch take_batch();
+  void finish(const Batch& batch, bool is_confirmed);
+
+  os::Host& host_;
+  const Options& options_;
+  const unsigned copies_;
+  const protocol::RecorderInfo& self_;
+  Replica& replica_;
+  Voter& voter_;
+  Canvasser canvasser_;
+  Ballot ballot_;
+  Bytes led_from_;  // The hash of the head at which `ballot_` may propose.
+  os::Time next_tick_;
+  os::Time next_attempt_ = os::Time::min();
+  std::string why_no_quorum_;
+  std::deque<std::shared_ptr<Pending>> queue_;
+  os::Signal work_;
+  os::Signal finished_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::ledger

@@ -1,0 +1,47 @@
+#pragma once
+
+#include "ledger/keeper/replica.hpp"
+
+namespace tickrec::ledger {
+
+// Answers leaders and would-be leaders: the acceptor of Paxos. A promise covers all later entries.
+class Voter {
+ public:
+  // All of these must outlive it.
+  Voter(os::Loop& loop, const protocol::RecorderInfo& self, Space& space, Storage& storage,
+        Replica& replica, Client& client)
+      : loop_(loop),
+        self_(self),
+        space_(space),
+        storage_(storage),
+        replica_(replica),
+        client_(client) {}
+
+  // Throws if the disk fails.
+  os::Task<Canvass::Reply> answer(Canvass request);
+
+  // When it last heard a leader that still has a seat.
+  os::Time leader_heard() const;
+  // That leader's address, if this was just now. Otherwise it is empty.
+  os::Address leader() const;
+  bool last_followed(const protocol::RecorderInfo& keeper) const {
+    return leader_.id() == keeper.id();
+  }
+  Whereabouts whereabouts() const;
+
+ private:
+  os::Task<> draw_level(const Canvass& request);
+  bool may_agree(const Canvass& request) const;
+  void follow(const Canvass& request);
+
+  os::Loop& loop_;
+  const protocol::RecorderInfo& self_;
+  Space& space_;
+  Storage& storage_;
+  Replica& replica_;
+  Client& client_;
+  protocol::RecorderInfo leader_;
+  os::Time leader_heard_ = os::Time::min();
+};
+
+}  // namespace tickrec::ledger
