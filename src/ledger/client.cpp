@@ -132,7 +132,9 @@ os::Task<> Client::search() {
   for (const os::Address& seed : seeds)
     calls.add(seed, protocol::call(host_, seed, question, kAnswerTime));
   while (auto finished = co_await calls.next()) {
-    if (finished->outcome) learn(finished->outcome->known());
+    if (!finished->outcome) continue;
+    learn(finished->outcome->known());
+    if (finished->outcome->has_fenced() && finished->outcome->whole()) fenced_copy_ = finished->key;
   }
 }
 

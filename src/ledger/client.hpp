@@ -44,6 +44,8 @@ class Client {
   os::Address address_of(const protocol::RecorderInfo& seat) const;
   // The address of each keeper in turn. Empty if none is known.
   os::Address any_keeper(uint64_t turn) const;
+  // A fenced recorder that has a whole copy, if one has been met.
+  const os::Address& fenced_copy() const { return fenced_copy_; }
   // Notified when the keepers or their addresses change.
   os::Signal& moved() { return moved_; }
 
@@ -62,6 +64,7 @@ class Client {
   Seeds seeds_;
   Keepers keepers_;
   os::Address leader_;
+  os::Address fenced_copy_;
   std::map<Bytes, os::Address> new_addresses_;  // Of seats' recorders.
   os::Time next_search_ = os::Time::min();
   os::Signal moved_;

@@ -1,2 +1,2 @@
-tickrec_library(recorder FOLDERS directory disk repair store
-  LINKS tickrec_protocol TEST_LINKS tickrec_sim)
+tickrec_library(recorder FOLDERS directory disk member repair store
+  LINKS tickrec_ledger TEST_LINKS tickrec_sim)

@@ -8,17 +8,13 @@
 #include "protocol/rpc.hpp"
 #include "recorder/awaited_transfers.hpp"
 #include "recorder/bulk_senders.hpp"
-#include "recorder/calendar_notes.hpp"
 #include "recorder/directory/directory.hpp"
 #include "recorder/disk/data_disk.hpp"
-#include "recorder/duplicate_id_check.hpp"
-#include "recorder/mark_claims.hpp"
-#include "recorder/own_drain.hpp"
+#include "recorder/member/member.hpp"
 #include "recorder/repair/borrower.hpp"
 #include "recorder/repair/gatewayless_repair.hpp"
 #include "recorder/repair/repairer.hpp"
 #include "recorder/reporters.hpp"
-#include "recorder/revocations.hpp"
 #include "recorder/store/listing.hpp"
 #include "recorder/store/requests.hpp"
 #include "recorder/store/scrubber.hpp"
@@ -89,6 +85,10 @@ class Recorder::Service {
     if (!ready()) return {};
     protocol::Usage usage = describe_usage(*store_);
     usage.set_unix_ms(host_.loop.unix_ms());
+    if (is_fenced()) {
+      usage.set_disk_failing(true);
+      usage.set_trouble(member_->standing().why_fenced());
+    }
     auto& counters = *usage.mutable_counters();
     counters["received_bytes"] = received_bytes_;
     counters["served_bytes"] = served_bytes_;
@@ -110,7 +110,7 @@ class Recorder::Service {
   os::Task<> sync() {
     if (!ready()) co_return;
     os::Group<int> syncing(host_.loop);
-    syncing.add(0, store_->volume.sync_all());
+    syncing.add(0, sync_all());
     for (;;) {
       const auto finished = co_await syncing.next(host_.loop.now() + kOpenPatience);
       if (finished && !finished->outcome) throw Error(finished->outcome.error());
@@ -120,6 +120,11 @@ class Recorder::Service {
   }
 
  private:
+  os::Task<> sync_all() {
+    co_await member_->sync();
+    co_await store_->volume.sync_all();
+  }
+
   os::Task<> start() {
     for (;;) {
       const os::Outcome<> opened = co_await os::attempt(open());
@@ -128,22 +133,16 @@ class Recorder::Service {
       co_await os::sleep(host_.loop, kOpenRetryDelay);
     }
     store_->neighbours.take_over(info_, options_.gateways, options_.seeds);
-    drain_.emplace(store_->ledger, info_);
-    revocations_.emplace(host_, *store_, gatekeeper_, info_, *drain_,
-                         [this] { return directory_->others(); });
-    calendar_notes_.emplace(host_.loop, *store_, info_);
     reporters_.emplace(
         host_, *store_, [this] { return blank_inventory(); },
         [this](const protocol::Inventory::Reply& reply) {
-          if (reply.has_drain()) drain_->review();
-          revocations_->hear_from_gateway(reply);
+          member_->revocations().hear_from_gateway(reply);
           gatewayless_repair_->hear_from_gateway(reply);
-          check_namesake(reply.namesake());
         });
     scrubber_.emplace(host_.loop, *store_, identity_);
     directory_.emplace(host_, *store_, info_, options_,
-                       Directory::Owner{reporters_->gateways(), [this] { return draining(); },
-                                        std::bind_front(&Service::check_former_address, this)});
+                       Directory::Owner{reporters_->gateways(), [this] { return draining() || is_fenced(); }});
+    member_->start();
     borrower_.emplace(host_, *store_, *directory_);
     repairer_.emplace(host_, *store_, info_, reporters_->gateways(), *directory_, options_.copies);
     gatewayless_repair_.emplace(host_, *store_, info_, *directory_, *repairer_, options_.copies);
@@ -155,19 +154,15 @@ class Recorder::Service {
     for (const os::Address& gateway : options_.gateways) reporters_->add(gateway);
   }
 
-  void check_namesake(const os::Address& address) {
-    duplicate_id_check_.start(address, {store_->neighbours.was_at(), options_.gateways,
-                                        reporters_->heard_at(options_.gateways)});
-  }
-  void check_former_address(const os::Address& address) {
-    if (address == store_->neighbours.was_at()) check_namesake(address);
-  }
-
   os::Task<> open() {
+    member_.reset();
     co_await identity_.save();
     store_.emplace(data_host_, options_.data, options_.budget_bytes, options_.mark_share,
                    options_.tombstone_recency);
     co_await store_->open();
+    Member::Others others{[this] { return directory_->others(); }, [this] { return directory_->staying(); }};
+    member_.emplace(data_host_, options_, gatekeeper_, identity_, info_, *store_, std::move(others));
+    co_await member_->open();
   }
 
   void add_routes() {
@@ -190,7 +185,9 @@ class Recorder::Service {
     route(kServers, &Service::copy_session);
     route(kServers, &Service::drop_spares);
     route(kServers, &Service::report_now);
-    route(kServers, &Service::claim);
+    route_to_member<ledger::FindLedger, protocol::ReadLedger>(kReaders);
+    route_to_member<ledger::ConfirmMove, ledger::Rebuild>(protocol::kOperators);
+    route_to_member<ledger::Canvass, ledger::Submit, ledger::Pull, ledger::Watch, protocol::CatchUp>(kServers);
     route_to_directory<protocol::Place>(kAnyone);
     route_to_directory<protocol::Find, protocol::Survey>(kReaders);
     route_to_directory<protocol::Gossip, protocol::Announce, protocol::AskRegistrar,
@@ -216,11 +213,20 @@ class Recorder::Service {
     co_return co_await directory_->answer(std::move(request));
   }
 
+  template <typename... Requests>
+  void route_to_member(protocol::Roles roles) {
+    (route(roles, &Service::ask_member<Requests>), ...);
+  }
+  template <typename Request>
+  Answer<Request> ask_member(Caller caller, Request request) {
+    co_return co_await member_->answer(std::move(caller), std::move(request));
+  }
+
   template <typename Reply>
   os::Task<Reply> when_ready(Caller caller, os::Task<Reply> answering) {
     if (!ready()) co_await opened_.wait_for(kOpenPatience);
     if (!ready()) fail(Cause::kUnavailable, "the recorder is checking its disk; try again soon");
-    if (protocol::kPeople.has(caller.role)) co_await revocations_->catch_up();
+    if (protocol::kPeople.has(caller.role)) co_await member_->revocations().catch_up();
     // The call may have come before that.
     gatekeeper_.require_good(caller, protocol::Gatekeeper::Call::kMayBringTheTime);
     Reply reply = co_await answering;
@@ -231,11 +237,8 @@ class Recorder::Service {
 
   Answer<protocol::Ping> ping(Caller, protocol::Ping) {
     protocol::Ping::Reply reply;
-    reply.set_uptime_ms(duplicate_id_check_.uptime() / 1ms);
+    reply.set_uptime_ms(uptime_ms());
     reply.set_disk_stalled(store_->volume.health().is_stalled());
-    reply.mutable_gateways()->Assign(options_.gateways.begin(), options_.gateways.end());
-    for (std::string& heard : reporters_->heard_at(options_.gateways))
-      reply.add_gateways_heard(std::move(heard));
     co_return reply;
   }
 
@@ -264,14 +267,14 @@ class Recorder::Service {
 
   Answer<protocol::Keep> keep(Caller caller, protocol::Keep request) {
     check(caller, request);
+    require_unfenced();
+    if (!member_->is_in_touch()) co_await member_->require_in_touch();
     receive(request);
-    std::optional<format::Fact> note;
-    if (!request.repair()) note = calendar_notes_->note_for(request.hold());
     const SessionId session(request.hold().session().id());
     const bool borrow = request.borrow();
     const bool gives_way = request.hold().purpose() >= format::Hold::SHORTCUT && is_bulky(request);
     const bool is_awaited = request.hold().purpose() <= format::Hold::SHORTCUT && !request.repair();
-    Answer<protocol::Keep> keeping = store_->keep(std::move(request), std::move(note));
+    Answer<protocol::Keep> keeping = store_->keep(std::move(request));
     if (gives_way) keeping = follow_ups_.pass(std::move(keeping));
     protocol::Keep::Reply reply = co_await keeping;
     require_open();  // A drain that began meanwhile may have been called safe without this copy.
@@ -289,10 +292,19 @@ class Recorder::Service {
     if (!failure.empty()) fail(Cause::kUnavailable, "the recorder stores nothing: {}", failure);
   }
 
-  // An older gateway sends no fact, so its word holds only while it is heard.
-  bool draining() const { return drain_->draining() || reporters_->draining(); }
+  bool draining() const { return member_->standing().is_draining(); }
+  bool is_fenced() const { return member_->standing().is_fenced(); }
+  // Never 0, which is what an older recorder gives.
+  uint64_t uptime_ms() const { return (host_.loop.now() - started_) / 1ms + 1; }
+
+  // Rule 30.
+  void require_unfenced() const {
+    if (is_fenced())
+      fail(Cause::kUnavailable, "the recorder stores nothing: {}", member_->standing().why_fenced());
+  }
 
   void require_open() const {
+    require_unfenced();
     if (draining()) fail(Cause::kUnavailable, "the recorder is being drained; try another");
   }
 
@@ -304,16 +316,9 @@ class Recorder::Service {
 
   Answer<protocol::Append> append(Caller caller, protocol::Append request) {
     check(caller, request);
-    const uint64_t uptime_ms = duplicate_id_check_.uptime() / 1ms;
-    if (request.until_uptime_ms() != 0 && uptime_ms > request.until_uptime_ms())
-      fail(Cause::kUnavailable, "the change came too late, and another may have overtaken it");
-    revocations_->hear(request);
-    directory_->note_releases(request);
     require_working_disk();
-    const bool may_be_drain =
-        std::ranges::count(request.facts(), protocol::kCluster.view(), &format::Fact::mark) > 0;
+    require_unfenced();
     co_await store_->append(std::move(request));
-    if (may_be_drain) drain_->review();
     protocol::Append::Reply reply;
     reply.set_draining(draining());
     co_return reply;
@@ -344,15 +349,13 @@ class Recorder::Service {
   }
 
   Answer<protocol::ListHolds> holds(Caller, protocol::ListHolds request) {
-    if (!request.even_if_unsure()) require_caught_up();
     const MarkId mark(request.mark());
     const std::chrono::milliseconds wait(request.shortcut_wait_ms());
     const os::Time deadline = host_.loop.now() + std::min(wait, kLongestShortcutWait);
     for (;;) {
       co_await store_->verify(store_->holds.of_mark(mark));
       protocol::ListHolds::Reply reply =
-          list_holds(*store_, mark, host_.loop.now(), reporters_->vouched_at());
-      reply.set_unattended(reporters_->unattended());
+          list_holds(*store_, mark, host_.loop.now());
       if (reply.settled() || (request.arriving_will_do() && reply.has_arriving()) ||
           format::find_shortcut_hold(reply.holds()) != nullptr || host_.loop.now() >= deadline)
         co_return reply;
@@ -377,11 +380,11 @@ class Recorder::Service {
   }
 
   Answer<protocol::ListRevocations> revocations(Caller, protocol::ListRevocations request) {
-    co_return co_await revocations_->answer(std::move(request));
+    co_return co_await member_->revocations().answer(std::move(request));
   }
 
   Answer<protocol::ConfirmHolds> confirm(Caller, protocol::ConfirmHolds request) {
-    require_caught_up();
+    if (!member_->is_in_touch()) co_await member_->require_in_touch();
     require_working_disk();
     const std::vector<HoldId> ids = to_ids<HoldId>(request.holds());
     co_await store_->verify(ids);
@@ -397,6 +400,7 @@ class Recorder::Service {
 
   Answer<protocol::WhichHolds> which_holds(Caller, protocol::WhichHolds request) {
     require_working_disk();
+    require_unfenced();
     protocol::WhichHolds::Reply reply;
     for (const HoldId& id : to_ids<HoldId>(request.holds())) {
       const Copy* copy = store_->holds.find(id);
@@ -416,7 +420,6 @@ class Recorder::Service {
   }
 
   Answer<protocol::ReportNow> report_now(Caller, protocol::ReportNow) {
-    co_await calendar_notes_->review();  // A release by age may follow.
     co_await store_->publish_releases();
     store_->changes.hurry();
     protocol::ReportNow::Reply reply;
@@ -424,26 +427,13 @@ class Recorder::Service {
     co_return reply;
   }
 
-  Answer<protocol::ClaimMarks> claim(Caller, protocol::ClaimMarks request) {
-    co_return claims_.answer(request, host_.loop.now());
-  }
-
-  // Rule 15.
-  void require_caught_up() const {
-    if (reporters_->caught_up()) return;
-    fail(Cause::kUnavailable, "the recorder has restarted and has not yet heard from a gateway");
-  }
-
   protocol::Inventory blank_inventory() const {
     protocol::Inventory inventory;
     *inventory.mutable_recorder() = info_;
     inventory.set_boot(boot_);
-    *inventory.mutable_drain() = drain_->fact();
-    inventory.set_uptime_ms(duplicate_id_check_.uptime() / 1ms);
-    inventory.set_in_touch(reporters_->in_touch_at() >
-                           host_.loop.now() -
-                               protocol::longest_out_of_touch(options_.tombstone_recency));
-    inventory.set_has_met_all(reporters_->has_met_all());
+    inventory.set_uptime_ms(uptime_ms());
+    inventory.set_ledger_entry(member_->ledger_entry());
+    inventory.set_fenced(is_fenced());
     inventory.set_ticket(boot_ + times_hurried_);
     *inventory.mutable_usage() = usage();
     return inventory;
@@ -456,6 +446,7 @@ class Recorder::Service {
   DataDisk data_disk_{host_.disk, identity_};
   os::Host data_host_{host_.loop, host_.random, host_.network, data_disk_};
   const uint64_t boot_;
+  const os::Time started_ = host_.loop.now();
   protocol::RecorderInfo info_;
   uint64_t received_bytes_ = 0;
   uint64_t served_bytes_ = 0;
@@ -463,18 +454,14 @@ class Recorder::Service {
   os::Signal opened_;
   os::Turnstile fetches_;
   os::Turnstile follow_ups_;
-  MarkClaims claims_;
   BulkSenders bulk_senders_{host_.loop};
   AwaitedTransfers awaited_{host_, options_.uplinks_cache};
-  DuplicateIdCheck duplicate_id_check_{host_, identity_, info_};
 
   std::optional<Store> store_;
   std::optional<Scrubber> scrubber_;
-  std::optional<OwnDrain> drain_;
-  std::optional<Revocations> revocations_;
-  std::optional<CalendarNotes> calendar_notes_;
   std::optional<Reporters> reporters_;
   std::optional<Directory> directory_;
+  std::optional<Member> member_;
   std::optional<Borrower> borrower_;
   std::optional<Repairer> repairer_;
   std::optional<GatewaylessRepair> gatewayless_repair_;

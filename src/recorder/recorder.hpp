@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "ledger/options.hpp"
 #include "os/host.hpp"
 #include "protocol/access.hpp"
 #include "protocol/inventory.pb.h"
@@ -27,6 +28,7 @@ struct RecorderOptions {
   os::Duration tombstone_recency = protocol::kTombstoneRecency;  // As the gateways'. For tests.
   // Up to this many recorders, a look-up asks them all, and no registrars are needed.
   size_t small_fleet = 16;
+  ledger::Options ledger;
 };
 
 // The service that keeps all durable state. It starts in its constructor and stops when destroyed,

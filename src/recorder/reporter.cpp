@@ -52,8 +52,8 @@ os::Task<> Reporter::run() {
       continue;
     }
     protocol::Append missed;
-    *missed.mutable_tombstones() = reply->tombstones();
-    if (reply->has_drain()) *missed.add_facts() = reply->drain();
+    // A backup that is only being tried stays as it was.
+    if (!inventory.fenced()) *missed.mutable_tombstones() = reply->tombstones();
     const os::Outcome<> stored = co_await os::attempt(store_.append(std::move(missed)));
     if (!stored) {
       log::warning("could not store missed releases", "why", stored.error().what());
@@ -62,7 +62,7 @@ os::Task<> Reporter::run() {
       continue;
     }
     whole_ = whole_ || !inventory.more();
-    if (!owner_.heard(gateway_, *reply, whole_)) break;
+    if (!owner_.heard(gateway_, *reply)) break;
     period_ = protocol::heartbeat_of(*reply);
     if (inventory.more()) continue;
     const os::Time gap_ends = sent + std::chrono::milliseconds(reply->news_gap_ms());

@@ -16,10 +16,8 @@ class Reporter {
     virtual ~Owner() = default;
     // An inventory with its recorder, boot and usage.
     virtual protocol::Inventory blank_inventory() = 0;
-    // By now the reply's tombstones and drain are stored. `whole`: the gateway has the full
-    // listing. False ends the reporter.
-    virtual bool heard(const os::Address& gateway, const protocol::Inventory::Reply& reply,
-                       bool whole) = 0;
+    // By now the reply's tombstones are stored. False ends the reporter.
+    virtual bool heard(const os::Address& gateway, const protocol::Inventory::Reply& reply) = 0;
     virtual void not_heard(const os::Address& gateway) = 0;
   };
 

@@ -3,13 +3,9 @@
 #include <algorithm>
 
 #include "base/log.hpp"
-#include "protocol/heartbeat.hpp"
 
 namespace tickrec::recorder {
 namespace {
-
-// A gateway that takes longer over an inventory is down, cut off or behind.
-constexpr os::Duration kReplyTime = std::chrono::seconds(2);
 
 // An older gateway is known only by the name that it gives itself.
 std::string identity_of(const os::Address& called, const protocol::Inventory::Reply& reply) {
@@ -23,21 +19,10 @@ Reporters::Reporters(os::Host& host, Store& store, Blank blank, OnReply on_reply
     : host_(host),
       store_(store),
       blank_(std::move(blank)),
-      on_reply_(std::move(on_reply)),
-      caught_up_(store.holds.size() == 0) {}
+      on_reply_(std::move(on_reply)) {}
 
 void Reporters::add(const os::Address& gateway) {
   if (known_.configure(gateway)) start(gateway);
-}
-
-std::vector<std::string> Reporters::heard_at(const std::vector<os::Address>& gateways) const {
-  std::vector<std::string> identities;
-  for (const os::Address& gateway : gateways) {
-    const auto aside = set_aside_.find(gateway);
-    const auto lead = leads_to_.find(aside == set_aside_.end() ? gateway : aside->second);
-    if (lead != leads_to_.end()) identities.push_back(lead->second);
-  }
-  return identities;
 }
 
 void Reporters::start(const os::Address& gateway) {
@@ -51,7 +36,6 @@ void Reporters::report_to(const os::Address& gateway) {
 
 void Reporters::forget(const os::Address& gateway) {
   reporters_.erase(gateway);
-  draining_.erase(gateway);
   failing_.erase(gateway);
   std::erase(gateways_, gateway);
   set_aside_.erase(gateway);
@@ -59,9 +43,7 @@ void Reporters::forget(const os::Address& gateway) {
   log::info("gateway forgotten", "gateway", gateway);
 }
 
-bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Reply& reply,
-                      bool whole) {
-  draining_.erase(gateway);
+bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Reply& reply) {
   failing_.erase(gateway);
   // One gateway may have two addresses, and two reporters would undo each other's listings.
   const std::string identity = identity_of(gateway, reply);
@@ -73,16 +55,6 @@ bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Rep
     return false;
   }
   leads_to_[gateway] = identity;
-  if (reply.draining() && reply.gateway_boot() == 0) draining_.insert(gateway);
-  if (whole && reply.caught_up() && !std::exchange(caught_up_, true)) {
-    log::info("caught up on releases", "gateway", gateway);
-  }
-  if (whole && reply.has_met_all()) has_met_all_ = true;
-  if (whole && reply.in_touch()) in_touch_at_ = host_.loop.now();
-  if (whole && reply.caught_up() && reply.vouched()) {
-    vouched_at_ = host_.loop.now();
-    vouched_until_ = vouched_at_ + protocol::heartbeat_of(reply) + kReplyTime;
-  }
   store_.neighbours.offer(reply.neighbours());
   on_reply_(reply);
   const auto change = known_.hear(gateway, reply.gateways(), host_.loop.now());
@@ -101,7 +73,6 @@ bool Reporters::heard(const os::Address& gateway, const protocol::Inventory::Rep
 }
 
 void Reporters::not_heard(const os::Address& gateway) {
-  draining_.erase(gateway);
   failing_.insert(gateway);
   lose_lead(gateway);
 }

@@ -45,8 +45,19 @@ os::Task<> Keeper::open() {
 }
 
 void Keeper::start() {
+  client_.learn(self_);
   leader_.start();
   tasks_.spawn(keep_house());
+}
+
+void Keeper::stop() {
+  leader_.stop();
+  tasks_.cancel();
+}
+
+const Head& Keeper::newest_head() const {
+  const Vote* vote = storage_.vote();
+  return vote != nullptr && storage_.is_whole() ? vote->entry().head() : storage_.head();
 }
 
 os::Task<Submit::Reply> Keeper::answer(protocol::Caller caller, Submit request) {
@@ -74,11 +85,14 @@ os::Task<Watch::Reply> Keeper::answer(Watch request) {
 }
 
 os::Task<> Keeper::found() {
-  TICKREC_ASSERT(!client_.keepers().has_lineage());
+  TICKREC_ASSERT(!client_.keepers().established());
   Lineage lineage;
   lineage.set_origin(host_.random() | 1U);
   lineage.set_founded_unix_ms(host_.loop.unix_ms());
-  co_await start_lineage(std::move(lineage), 1);
+  // Its founder has fallen silent.
+  if (client_.keepers().has_lineage())
+    lineage.set_founded_unix_ms(client_.keepers().lineage().founded_unix_ms() - 1);
+  co_await start_lineage(std::move(lineage), replica_.entry() + 1);
   log::info("founded the ledger");
 }
 
@@ -87,6 +101,7 @@ os::Task<> Keeper::rebuild(Lineage replaced) {
     if (last_replaced_ != replaced) fail(Cause::kRefused, "the ledger has been rebuilt meanwhile");
     co_return co_await storage_.sync();
   }
+  replica_.hear_of(Head(newest_head()));
   Lineage lineage = replaced;
   const uint64_t first_entry =
       std::max(replica_.entry(), client_.keepers().since()) + kLostEntries;

@@ -14,8 +14,9 @@ class Keeper {
          const protocol::RecorderInfo& self, const os::Path& folder, Space& space, Client& client);
   // Reads the folder. Call it once, first.
   os::Task<> open();
-  // From now on it may lead, and be given the calls below. A fenced recorder's never starts.
+  // From now on it may lead, and be given the calls below. A fenced recorder's is stopped.
   void start();
+  void stop();
 
   os::Task<Canvass::Reply> answer(Canvass request) { return voter_.answer(std::move(request)); }
   os::Task<Submit::Reply> answer(protocol::Caller caller, Submit request);
@@ -28,6 +29,8 @@ class Keeper {
   os::Task<> rebuild(Lineage replaced);
 
   Whereabouts whereabouts() const { return voter_.whereabouts(); }
+  // The head that a rebuild here would go on from. A vote may have been acknowledged, so it counts.
+  const Head& newest_head() const;
   const Storage& storage() const { return storage_; }
   os::Task<> sync() { return storage_.sync(); }
 

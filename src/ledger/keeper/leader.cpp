@@ -60,7 +60,9 @@ os::Task<Submit::Reply> Leader::answer(protocol::Caller caller, Submit request) 
   if (queue_.size() >= kMostWaiting) fail(Cause::kUnavailable, "the ledger is too busy; try again");
   queue_.insert(gives_up ? queue_.begin() : queue_.end(), pending);
   work_.notify();
-  while (!pending->is_done) co_await finished_.wait();
+  while (!pending->is_done && host_.loop.now() < pending->gives_up)
+    co_await finished_.wait_until(pending->gives_up);
+  if (!pending->is_done) co_return Submit::Reply();
   co_return std::move(pending->reply);
 }
 

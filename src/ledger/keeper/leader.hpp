@@ -17,6 +17,7 @@ class Leader {
          const protocol::RecorderInfo& self, Replica& replica, Voter& voter, Client& client);
   // Call it once the replica has been read from the disk.
   void start() { tasks_.spawn(keep_standing()); }
+  void stop() { tasks_.cancel(); }
 
   // The reply has no `read` unless this keeper led, and a quorum agreed.
   os::Task<Submit::Reply> answer(protocol::Caller caller, Submit request);

@@ -51,8 +51,7 @@ os::Task<> Recruiter::review() {
   Seats seats = choose_keepers(candidates);
   if (are_the_keepers(seats)) co_return;
   // Those that are leaving stay while there is nobody to take over.
-  const int fewest = std::min(fewest_keepers(copies_), replica_.head().keepers().seats_size());
-  if (std::cmp_less(seats.size(), fewest)) co_return;
+  if (std::cmp_less(seats.size(), fewest_keepers(copies_))) co_return;
 
   os::Group<Bytes, bool> recruits(host_.loop);
   for (const RecorderInfo& seat : seats) {

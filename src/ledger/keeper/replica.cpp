@@ -93,11 +93,14 @@ os::Task<> Replica::start_lineage(Head first) {
   Stored record;
   *record.mutable_head() = first;
   start_over(record);
+  tasks_.cancel();
+  is_catching_up_ = true;  // So that no snapshot takes its place meanwhile.
   for (;;) {
     const os::Outcome<> synced = co_await os::attempt(storage_.sync());
     if (synced) break;
     co_await os::sleep(host_.loop, kHeartbeat);
   }
+  is_catching_up_ = false;
   client_.learn(first.keepers());
   changed_.notify();
 }

@@ -11,6 +11,7 @@ using namespace std::chrono_literals;
 
 // What nobody waits for is synced this soon.
 constexpr os::Duration kChorePeriod = 1s;
+constexpr uint64_t kBlockBytes = 4096;
 constexpr uint64_t kRowOverheadBytes = 8;
 // Between turns, calls are served.
 constexpr size_t kRowsPerTurn = 5'000;
@@ -101,6 +102,7 @@ void Storage::append(const Stored& record) {
 }
 
 void Storage::allocate(uint64_t number, uint64_t bytes) {
+  bytes = (bytes + kBlockBytes - 1) / kBlockBytes * kBlockBytes;
   const uint64_t had_bytes = files_.contains(number) ? files_.at(number).bytes : 0;
   if (had_bytes >= bytes) return;
   space_.require(bytes - had_bytes);

@@ -162,14 +162,6 @@ os::Task<Findings> Directory::find_here(Subject subject) {
   co_return found;
 }
 
-// A recorder that stands in for a holder is a sign that the holder has not heard.
-void Directory::note_releases(const protocol::Append& records) {
-  for (const format::Tombstone& tombstone : records.tombstones()) {
-    if (tombstone.hold().empty() && !has(store_, tombstone.mark()))
-      announcer_.announce_release(MarkId(tombstone.mark()));
-  }
-}
-
 std::vector<os::Address> Directory::others() const {
   if (roster_.size() == 1) return seeds_;
   std::vector<os::Address> others;
@@ -249,7 +241,6 @@ os::Task<> Directory::keep_roster() {
     // This folder was a copy, so what seemed to be its old addresses are other recorders'.
     const bool has_new_id = self_.id() != roster_.self().recorder().id();
     if (has_new_id) overlay_.meet(roster_.former_addresses());
-    std::ranges::for_each(roster_.former_addresses(), owner_.on_former_address);
     roster_.describe_self(self_, owner_.draining());
     if (roster_.changes() != before) overlay_.wake();
     if (std::exchange(saved, roster_.changes()) != roster_.changes())

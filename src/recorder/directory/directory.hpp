@@ -15,8 +15,6 @@ class Directory {
   struct Owner {
     const std::vector<os::Address>& gateways;
     std::function<bool()> draining;
-    // Is told now and then of each other address that the roster has for this recorder.
-    std::function<void(const os::Address&)> on_former_address;
   };
 
   // `self` must outlive it.
@@ -57,8 +55,6 @@ class Directory {
   // A room has sent this. Call it for each Store.
   void note_stream(const protocol::Store& request);
   bool is_streaming(const SessionId& session) const;
-  // Call it before they are stored.
-  void note_releases(const protocol::Append& records);
 
  private:
   struct Stream {

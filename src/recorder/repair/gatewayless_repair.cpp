@@ -44,16 +44,13 @@ GatewaylessRepair::GatewaylessRepair(os::Host& host, Store& store, const Recorde
       directory_(directory),
       repairer_(repairer),
       copies_(copies),
-      ledger_repair_(host, store, self, directory, copies),
       needed_from_(host.loop.now() + kGatewayOverdue),
       tasks_(host.loop) {
   tasks_.spawn(run());
-  tasks_.spawn(look_after_ledger());
 }
 
 void GatewaylessRepair::hear_from_gateway(const protocol::Inventory::Reply& reply) {
   needed_from_ = host_.loop.now() + protocol::heartbeat_of(reply) + kGatewayOverdue;
-  ledger_repair_.forget();
   if (!old_disk_missed_by_) old_disk_missed_by_ = needed_from_;
   if (host_.loop.now() >= *old_disk_missed_by_ && !reply.marks_are_short())
     may_have_lost_its_own_ = false;
@@ -82,17 +79,6 @@ os::Task<> GatewaylessRepair::run() {
       copying.add(session, make_good(of_session));
     }
     while (copying.pending() > 0) co_await copying.next();
-  }
-}
-
-os::Task<> GatewaylessRepair::look_after_ledger() {
-  for (;;) {
-    co_await os::sleep(host_.loop, kCountPeriod);
-    const bool may_lack =
-        directory_.links_all() || has_alarm_within(kAlarmLife) || ledger_repair_.is_pending();
-    if (!is_needed() || !may_lack) continue;
-    const os::Outcome<> attended = co_await os::attempt(ledger_repair_.attend(kGrace));
-    if (!attended) log::warning("could not repair tombstones", "why", attended.error().what());
   }
 }
 

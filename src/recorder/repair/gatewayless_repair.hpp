@@ -4,12 +4,11 @@
 #include <optional>
 #include <set>
 
-#include "recorder/repair/ledger_repair.hpp"
 #include "recorder/repair/repairer.hpp"
 
 namespace tickrec::recorder {
 
-// While this recorder hears no gateway, it counts the copies of its own holds and tombstones, and
+// While this recorder hears no gateway, it counts the copies of its own holds, and
 // replaces those that are lost. It only adds copies. Gateways drop spare holds when they are back.
 class GatewaylessRepair {
  public:
@@ -30,7 +29,6 @@ class GatewaylessRepair {
   using Lacks = std::map<SessionId, LacksByMark>;
 
   os::Task<> run();
-  os::Task<> look_after_ledger();
   bool has_alarm_within(os::Duration time) const;
   bool is_needed() const { return host_.loop.now() >= needed_from_; }
   os::Task<bool> may_lack_copies();
@@ -47,7 +45,6 @@ class GatewaylessRepair {
   Directory& directory_;
   Repairer& repairer_;
   const unsigned copies_;
-  LedgerRepair ledger_repair_;
   os::Time needed_from_;
   bool may_have_lost_its_own_ = true;  // It has started, and nobody has seen to what it lacks.
   std::optional<os::Time> old_disk_missed_by_;  // By gateways, if this is a new one.

@@ -43,6 +43,7 @@ class Changes {
     for (Backlog& backlog : backlogs_) backlog.grew.notify();
   }
   void mark_changed(const MarkId& id) const {
+    if (on_mark_changed) on_mark_changed(id);
     if (on_id_changed) on_id_changed(id.view());
   }
   void session_changed(const SessionId& id) {
@@ -67,6 +68,7 @@ class Changes {
 
   // Told of each mark and session that may have come or gone.
   std::function<void(BytesView id)> on_id_changed;
+  std::function<void(const MarkId&)> on_mark_changed;
 
  private:
   std::vector<std::reference_wrapper<Backlog>> backlogs_;

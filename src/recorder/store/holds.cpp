@@ -122,6 +122,29 @@ void Holds::set_leaving(Copy& copy, std::optional<uint64_t> nonce) {
   if (std::exchange(copy.leaving_nonce, nonce) != nonce) changes_.hold_changed(copy.id);
 }
 
+void Holds::set_outside_share(Copy& copy, bool outside) {
+  copy.is_set_outside_share = outside;
+  review_share(copy);
+}
+
+void Holds::put_in_bin(const MarkId& mark, uint64_t version) {
+  if (!by_mark_.contains(mark)) return;
+  if (bin_.insert_or_assign(mark, version).second) held_at_release_bytes_ = std::max(held_at_release_bytes_, held_bytes());
+  for (const HoldId& id : of_mark(mark)) review_share(copies_.at(id));
+}
+
+void Holds::take_from_bin(const MarkId& mark) {
+  bin_.erase(mark);
+  for (const HoldId& id : of_mark(mark)) review_share(copies_.at(id));
+}
+
+void Holds::review_share(Copy& copy) {
+  const bool outside = copy.is_set_outside_share || bin_.contains(copy.mark);
+  if (copy.pins.is_outside_share()) outside_record_bytes_ -= record_footprint(copy);
+  if (outside) outside_record_bytes_ += record_footprint(copy);
+  copy.pins.set_outside_share(outside);
+}
+
 void Holds::end(Copy& copy) {
   const HoldId id = copy.id;
   if (!copy.reserved()) {
@@ -134,8 +157,11 @@ void Holds::end(Copy& copy) {
   unlist(by_session_, copy.session, id);
   reserved_.erase(id);
   damaged_.erase(id);
+  if (!by_mark_.contains(copy.mark)) bin_.erase(copy.mark);
   record_bytes_ -= record_footprint(copy);
+  if (copy.pins.is_outside_share()) outside_record_bytes_ -= record_footprint(copy);
   copies_.erase(id);
+  held_at_release_bytes_ = std::min(held_at_release_bytes_, all_held_bytes());
 }
 
 void Holds::drop(Copy& copy) {
@@ -244,13 +270,37 @@ uint64_t Holds::weigh(const std::set<MarkId>& marks) const {
   for (const MarkId& mark : marks) {
     for (const HoldId& id : of_mark(mark)) {
       const Copy& copy = copies_.at(id);
+      if (copy.pins.is_outside_share()) continue;
       bytes += record_footprint(copy);
       for (const StoredObject* object : copy.pins.objects()) {
-        if (++pins[object] == object->held_pins) bytes += object->footprint();
+        if (++pins[object] == objects_.pins_within_share(*object)) bytes += object->footprint();
       }
     }
   }
   return bytes;
+}
+
+std::vector<MarkId> Holds::oldest_in_bin(uint64_t bytes, size_t most_marks) const {
+  std::set<std::pair<uint64_t, MarkId>> by_age;
+  for (const auto& [mark, version] : bin_) by_age.emplace(version, mark);
+  std::vector<MarkId> marks;
+  size_t useful_marks = 0;
+  uint64_t freed_bytes = 0;
+  std::unordered_map<const StoredObject*, uint32_t> pins;
+  for (const auto& [version, mark] : by_age) {
+    if (freed_bytes >= bytes) break;
+    marks.push_back(mark);
+    for (const HoldId& id : of_mark(mark)) {
+      for (const StoredObject* object : copies_.at(id).pins.objects()) {
+        if (++pins[object] < object->held_pins) continue;
+        freed_bytes += object->footprint();
+        useful_marks = marks.size();
+      }
+      freed_bytes += record_footprint(copies_.at(id));
+    }
+  }
+  marks.resize(std::min(freed_bytes >= bytes ? marks.size() : useful_marks, most_marks));
+  return marks;
 }
 
 void Holds::require_same_session(const format::Hold& hold) const {
@@ -268,6 +318,7 @@ Copy& Holds::add(const format::Hold& hold) {
   by_session_[copy.session].insert(copy.id);
   reserved_.insert(copy.id);
   record_bytes_ += record_footprint(copy);
+  review_share(copy);
   return copy;
 }
 

@@ -64,6 +64,7 @@ struct Copy {
   os::Time arrived;                       // When it was reserved, or read from the disk.
   os::Time made = os::Time::min();        // When its maker was last told that it is held.
   bool within_share = false;              // Since boot, it was held within the share (rule 13).
+  bool is_set_outside_share = false;      // Whether or not its mark is in the bin.
   std::optional<uint64_t> leaving_nonce;  // Rule 14.
 };
 
@@ -79,6 +80,11 @@ class Holds {
   Copy& reserve(const format::Hold& hold, const Bytes& payload);
   void set_state(Copy& copy, Copy::State state);
   void set_leaving(Copy& copy, std::optional<uint64_t> nonce);
+  // It is held as before, but counts only in all_held_bytes(). A restart forgets this.
+  void set_outside_share(Copy& copy, bool outside);
+  // The same for all the copies of a mark, later ones too (rule 28). `version` is the release's.
+  void put_in_bin(const MarkId& mark, uint64_t version);
+  void take_from_bin(const MarkId& mark);
   // For a copy that a tombstone covers.
   void end(Copy& copy);
   // For a spare copy or a reservation. It is erased on disk too, so that no restart brings it back.
@@ -113,7 +119,16 @@ class Holds {
   os::Signal& progressed() { return progressed_; }
 
   // What counts against the share.
-  uint64_t held_bytes() const { return objects_.held_bytes() + record_bytes_; }
+  uint64_t held_bytes() const {
+    return all_held_bytes() - objects_.outside_share_bytes() - outside_record_bytes_;
+  }
+  uint64_t all_held_bytes() const { return objects_.held_bytes() + record_bytes_; }
+  // The most that held_bytes() has been at a release, or what all_held_bytes() has since fallen to.
+  uint64_t held_at_release_bytes() const { return held_at_release_bytes_; }
+  size_t binned() const { return bin_.size(); }
+  // The marks that were released first, as far as it takes to free `bytes`. It leaves out those at
+  // the end that would free no object.
+  std::vector<MarkId> oldest_in_bin(uint64_t bytes, size_t most_marks) const;
   // By how much held_bytes() would fall without these marks.
   uint64_t weigh(const std::set<MarkId>& marks) const;
 
@@ -122,6 +137,7 @@ class Holds {
 
   void require_same_session(const format::Hold& hold) const;
   Copy& add(const format::Hold& hold);
+  void review_share(Copy& copy);
   Record& add_erasure(BytesView payload);
 
   os::Loop& loop_;
@@ -138,7 +154,10 @@ class Holds {
   std::set<HoldId> reserved_;
   std::set<HoldId> damaged_;
   std::map<Erased, Record> erasures_;
+  std::map<MarkId, uint64_t> bin_;  // With each release's version.
+  uint64_t held_at_release_bytes_ = 0;
   uint64_t record_bytes_ = 0;
+  uint64_t outside_record_bytes_ = 0;
   uint64_t mended_ = 0;
   os::Signal progressed_;
 };

@@ -74,12 +74,8 @@ protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id,
   return reply;
 }
 
-protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now,
-                                      os::Time vouched_at) {
+protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now) {
   protocol::ListHolds::Reply reply;
-  bool vouched_since = false;
-  bool all_from_makers = true;
-  bool has_window = false;  // Follow-ups may come even after a release.
   reply.set_settled(true);
   for (const HoldId& id : store.holds.of_mark(mark)) {
     const Copy& copy = *store.holds.find(id);
@@ -91,11 +87,7 @@ protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os
     }
     *(copy.pins.present() ? reply.add_holds() : reply.add_damaged()) = copy.hold();
     if (copy.made > now - kShortcutTime) reply.set_settled(false);
-    vouched_since = vouched_since || copy.arrived <= vouched_at;
-    all_from_makers = all_from_makers && copy.made != os::Time::min();
-    has_window = has_window || !copy.follows_up();
   }
-  reply.set_unsure(!vouched_since && !(all_from_makers && has_window));
   return reply;
 }
 
@@ -168,6 +160,8 @@ protocol::Usage describe_usage(const Store& store) {
   usage.set_trouble(store.reclaimer.trouble());
 
   auto& counters = *usage.mutable_counters();
+  counters["binned_marks"] = store.holds.binned();
+  counters["outside_share_bytes"] = store.holds.all_held_bytes() - store.holds.held_bytes();
   counters["evicted_bytes"] = store.reclaimer.evicted_bytes();
   counters["lost_objects"] = store.volume.lost_objects();
   counters["mended_holds"] = store.holds.mended();

@@ -9,9 +9,8 @@
 namespace tickrec::recorder {
 
 protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id, StepRange steps);
-// The copies should have been through Store::verify. `vouched_at` is as in Reporters.
-protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now,
-                                      os::Time vouched_at);
+// The copies should have been through Store::verify.
+protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now);
 
 protocol::HoldEntry describe(const Copy& copy, os::Time now);
 // Nothing, if nothing of the session is here. It leaves out the report.

@@ -20,12 +20,6 @@ void disown(RecorderInfo& recorder) {
   if (!is_disowned(recorder.address())) recorder.mutable_address()->insert(0, kDisowned);
 }
 
-// Older folders have only the recorder's own line in the roster.
-os::Address own_address_in(const protocol::Acquaintances& known, const RecorderInfo& self) {
-  if (!known.address().empty()) return known.address();
-  return known.members().empty() ? self.address() : known.members(0).recorder().address();
-}
-
 }  // namespace
 
 bool is_disowned(const os::Address& address) { return address.starts_with(kDisowned); }
@@ -35,21 +29,40 @@ void Neighbours::take_over(const RecorderInfo& self, const std::vector<os::Addre
   const bool same_settings =
       std::ranges::equal(gateways, known_.gateways()) && std::ranges::equal(seeds, known_.seeds());
   if (same_settings && known_.address() == self.address()) return;
-  const os::Address before = own_address_in(known_, self);
+  const os::Address before = last_address().value_or(self.address());
   if (!same_settings && before != self.address()) {
     log::info("the folder has a new address and new settings, so it forgets where the others were",
               "was", before);
     if (std::ranges::find_first_of(gateways, known_.gateways()) == gateways.end() &&
-        !gateways.empty()) {
+        !gateways.empty())
       disown_seeds(seeds);
-      known_.set_was_at(before);
-    }
     disown_addresses();
   }
   known_.set_address(self.address());
   known_.mutable_gateways()->Assign(gateways.begin(), gateways.end());
   known_.mutable_seeds()->Assign(seeds.begin(), seeds.end());
   if (known_.sequence() > 0) write();
+}
+
+// Older folders have only the recorder's own line in the roster.
+std::optional<os::Address> Neighbours::last_address() const {
+  if (!known_.address().empty()) return known_.address();
+  if (known_.members().empty()) return std::nullopt;
+  return known_.members(0).recorder().address();
+}
+
+Neighbours::List Neighbours::all_but(const RecorderInfo& self) const {
+  List all;
+  const auto add = [&](const RecorderInfo& other) {
+    if (other.id() != self.id() && other.id().size() == RecorderId::kSize &&
+        !is_disowned(other.address()))
+      *all.Add() = other;
+  };
+  std::ranges::for_each(list(), add);
+  for (const protocol::Member& member : members()) {
+    if (!member.gone()) add(member.recorder());
+  }
+  return all;
 }
 
 bool Neighbours::has_member_at(const os::Address& address) const {
@@ -102,10 +115,29 @@ void Neighbours::save(Members members) {
   write();
 }
 
+void Neighbours::save_standing(Bytes standing) {
+  if (standing == known_.standing() && is_written_) return;
+  known_.set_standing(std::move(standing));
+  ++standings_saved_;
+  write();
+}
+
+os::Task<> Neighbours::sync() {
+  if (standings_synced_ == standings_saved_) co_return;
+  while (!is_written_ || !record_.synced()) {
+    if (!is_written_ || !record_.placed()) volume_.write(record_, Lane::kHolds);
+    is_written_ = true;
+    std::vector<Place> places(1, record_.place());
+    co_await volume_.sync(std::move(places));
+  }
+  standings_synced_ = standings_saved_;
+}
+
 void Neighbours::write() {
   known_.set_sequence(known_.sequence() + 1);
   record_.payload = known_.SerializeAsString();
-  if (volume_.try_write(record_, Lane::kHolds)) record_.place().segment->start_sync();
+  is_written_ = volume_.try_write(record_, Lane::kHolds);
+  if (is_written_) record_.place().segment->start_sync();
 }
 
 void Neighbours::adopt(const Place& place, BytesView payload) {

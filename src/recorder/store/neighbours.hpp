@@ -18,14 +18,14 @@ class Neighbours {
 
   Neighbours(os::Loop& loop, Volume& volume) : loop_(loop), volume_(volume), named_(loop) {}
 
-  // Call it first, once the folder has been read. A folder that wakes at another address with other
+  // Call it once the folder has been read. A folder that wakes at another address with other
   // settings may be a backup that is being tried beside its cluster, and must not call that
   // cluster. Those whom it remembers are then still missed, but at addresses that lead nowhere,
   // until they are met through the settings.
   void take_over(const protocol::RecorderInfo& self, const std::vector<os::Address>& gateways,
                  const std::vector<os::Address>& seeds);
-  // Where the folder was before that, if its gateways were all new too.
-  const os::Address& was_at() const { return known_.was_at(); }
+  // Before that: where the folder last ran, if it ever met another server.
+  std::optional<os::Address> last_address() const;
   // Those of the settings that may be called.
   std::vector<os::Address> seeds() const;
 
@@ -37,6 +37,15 @@ class Neighbours {
 
   void save(Members members);
   const Members& members() const { return known_.members(); }
+  // Of the list and the roster together.
+  List all_but(const protocol::RecorderInfo& self) const;
+
+  // The recorder's own standing is kept in the same record.
+  void save_standing(Bytes standing);
+  const Bytes& standing() const { return known_.standing(); }
+  // Waits until the standing is durable.
+  os::Task<> sync();
+
   // For recovery.
   void adopt(const Place& place, BytesView payload);
 
@@ -50,6 +59,9 @@ class Neighbours {
   Volume& volume_;
   protocol::Acquaintances known_;
   Record record_{EntryKind::kNeighbours, {}};
+  bool is_written_ = true;
+  uint64_t standings_saved_ = 0;
+  uint64_t standings_synced_ = 0;
   os::Time offered_ = os::Time::min();
   os::Signal named_;
 };

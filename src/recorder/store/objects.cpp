@@ -150,8 +150,31 @@ void ObjectTable::erase(ObjectNumber number) {
 }
 
 void ObjectTable::set_content_bytes(StoredObject& object, uint64_t bytes) {
-  if (object.held_pins > 0) held_bytes_ = held_bytes_ - object.content_bytes + bytes;
+  count(object, -1);
   object.content_bytes = bytes;
+  count(object, 1);
+}
+
+uint32_t ObjectTable::pins_within_share(const StoredObject& object) const {
+  const auto outside = pins_outside_share_.find(&object);
+  return object.held_pins - (outside == pins_outside_share_.end() ? 0 : outside->second);
+}
+
+void ObjectTable::change_held_pins(StoredObject& object, int all, int outside_share) {
+  count(object, -1);
+  object.held_pins += all;
+  if (outside_share != 0) {
+    uint32_t& pins = pins_outside_share_[&object];
+    pins += outside_share;
+    if (pins == 0) pins_outside_share_.erase(&object);
+  }
+  count(object, 1);
+}
+
+void ObjectTable::count(const StoredObject& object, int sign) {
+  if (object.held_pins == 0) return;
+  held_bytes_ += sign * object.footprint();
+  if (pins_within_share(object) == 0) outside_share_bytes_ += sign * object.footprint();
 }
 
 Pins::Pins(ObjectTable& table, const Piece& piece)
@@ -180,12 +203,19 @@ Pins::Pins(Pins&& other) noexcept
 Pins::~Pins() {
   for (const ObjectNumber number : numbers()) {
     StoredObject& object = table_.change(number);
-    if (strength_ == Strength::kHeld && --object.held_pins == 0) {
-      table_.held_bytes_ -= object.footprint();
-    }
+    if (strength_ != Strength::kEvictable)
+      table_.change_held_pins(object, -1, is_outside_share() ? -1 : 0);
     if (--object.pins == 0) table_.erase(number);
   }
   if (count_ > kFew) delete[] many_;
+}
+
+void Pins::set_outside_share(bool outside) {
+  TICKREC_ASSERT(strength_ != Strength::kEvictable);
+  if (outside == is_outside_share()) return;
+  strength_ = outside ? Strength::kHeldOutsideShare : Strength::kHeld;
+  for (const ObjectNumber number : numbers())
+    table_.change_held_pins(table_.change(number), 0, outside ? 1 : -1);
 }
 
 void Pins::finish(const std::vector<ObjectNumber>& numbers) {
@@ -204,9 +234,7 @@ void Pins::add(const Piece& piece, std::vector<ObjectNumber>& numbers) {
     unexplained_bytes -= std::min<uint64_t>(unexplained_bytes, object.content_bytes);
     if (std::exchange(object.being_pinned, true)) continue;
     if (object.pins++ == 0) object.kind = piece.kind();
-    if (strength_ == Strength::kHeld && object.held_pins++ == 0) {
-      table_.held_bytes_ += object.footprint();
-    }
+    if (strength_ == Strength::kHeld) table_.change_held_pins(object, 1, 0);
     if (!object.placed() && object.content_bytes == 0) unseen.push_back(&object);
     numbers.push_back(number);
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <boost/unordered/unordered_flat_set.hpp>
 #include <deque>
 #include <ranges>
@@ -62,6 +63,9 @@ class ObjectTable {
 
   // Of objects that holds and reservations name, each counted once.
   uint64_t held_bytes() const { return held_bytes_; }
+  // Of those of them that no hold within the share names.
+  uint64_t outside_share_bytes() const { return outside_share_bytes_; }
+  uint32_t pins_within_share(const StoredObject& object) const;
 
  private:
   friend class Pins;
@@ -82,12 +86,18 @@ class ObjectTable {
   ObjectNumber find_or_add(const ObjectId& id);
   void erase(ObjectNumber number);
   void set_content_bytes(StoredObject& object, uint64_t bytes);
+  void change_held_pins(StoredObject& object, int all, int outside_share);
+  // Adds it to the totals, or with -1 takes it out of them.
+  void count(const StoredObject& object, int sign);
 
   Volume& volume_;
   std::deque<StoredObject> objects_;  // By number. They never move.
   std::vector<ObjectNumber> unused_;
   boost::unordered_flat_set<ObjectNumber, ById, ById> numbers_{0, ById{this}, ById{this}};
   uint64_t held_bytes_ = 0;
+  uint64_t outside_share_bytes_ = 0;
+  // Of each object's `held_pins`. Most objects have none, so it is not in StoredObject.
+  boost::unordered_flat_map<const StoredObject*, uint32_t> pins_outside_share_;
 };
 
 // Keeps the objects of some pieces, whether or not they have arrived.
@@ -98,6 +108,10 @@ class Pins {
   Pins(ObjectTable& table, const format::Hold& hold);
   Pins(Pins&& other) noexcept;
   ~Pins();
+
+  // Of a hold's.
+  void set_outside_share(bool outside);
+  bool is_outside_share() const { return strength_ == Strength::kHeldOutsideShare; }
 
   bool present() const;
   // Present, synced, and verified since boot.
@@ -116,7 +130,7 @@ class Pins {
   const ObjectTable& table() const { return table_; }
 
  private:
-  enum class Strength : uint8_t { kEvictable, kHeld };
+  enum class Strength : uint8_t { kEvictable, kHeld, kHeldOutsideShare };
   // Most pieces have one object, and then a vector would take more than all the rest.
   static constexpr size_t kFew = 2;
 

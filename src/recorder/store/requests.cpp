@@ -14,8 +14,7 @@ using protocol::Caller;
 constexpr uint64_t kHoldBytes = 16 * limits::kMiB;
 constexpr uint64_t kSessionBytes = 2 * limits::kConfigBytes;
 constexpr uint64_t kMarkBytes = 128 * limits::kKiB;  // Gateways keep it in memory.
-constexpr uint64_t kLedgerRecordBytes = 16 * limits::kKiB;
-constexpr uint64_t kFactIdBytes = 32;
+constexpr uint64_t kTombstoneBytes = 16 * limits::kKiB;
 constexpr uint64_t kLastStep = uint64_t{1} << 62;  // Leaves room to add to a step.
 
 template <typename IdType>
@@ -75,25 +74,24 @@ void check(const Caller& caller, const protocol::Keep& request) {
   for (const Piece& piece : hold.pieces()) check_piece(piece);
 }
 
-// People release and edit through a gateway, which records who they are.
+// Rule 28. Only an older gateway or recorder sends anything but withdrawals.
 void check(const Caller& caller, const protocol::Append& request) {
   if (request.old()) caller.require(protocol::kServers, "repair");
+  bool is_for_the_ledger = !request.facts().empty();
+  if (is_for_the_ledger) caller.require(protocol::kServers, "store a fact");
   for (const format::Tombstone& tombstone : request.tombstones()) {
     check_mark(caller, MarkId(tombstone.mark()), request.session(), request.salt());
     if (tombstone.hold().empty()) {
       caller.require(protocol::kServers, "release a mark on a recorder");
+      is_for_the_ledger = true;
     } else if (HoldId(tombstone.hold()) != protocol::hold_id_from(request.hold_secret())) {
       caller.require(protocol::kServers, "withdraw a hold that another made");
     }
-    limits::check_bytes("a tombstone", tombstone.ByteSizeLong(), kLedgerRecordBytes);
+    limits::check_bytes("a tombstone", tombstone.ByteSizeLong(), kTombstoneBytes);
   }
-  for (const format::Fact& fact : request.facts()) {
-    caller.require(protocol::kServers, "store a fact");
-    check_id<MarkId>(fact.mark());
-    if (fact.has_lost()) check_id<HoldId>(fact.lost().id());
-    if (fact.id().empty()) fail(Cause::kInvalid, "a fact must have an id");
-    limits::check_bytes("a fact's id", fact.id().size(), kFactIdBytes);
-    limits::check_bytes("a fact", fact.ByteSizeLong(), kLedgerRecordBytes);
+  if (is_for_the_ledger) {
+    fail(Cause::kRefused,
+         "this recorder takes edits and releases only through the ledger; upgrade every server");
   }
 }
 

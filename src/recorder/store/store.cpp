@@ -2,8 +2,6 @@
 
 #include "base/log.hpp"
 #include "base/text.hpp"
-#include "protocol/calendar_note.hpp"
-#include "protocol/cluster_facts.hpp"
 #include "recorder/store/recovery.hpp"
 #include "recorder/store/requests.hpp"
 
@@ -20,16 +18,13 @@ constexpr os::Duration kSettlingTime = 5s;
 // An empty one may have come back with the gateways, which first have to catch up.
 constexpr os::Duration kSettlingTimeIfEmpty = 15s;
 constexpr int kMostWaits =
-    10;  // To consult the archive, verify, make room and sync, with setbacks.
+    14;  // To consult the archive, verify, purge, make room and sync, with setbacks.
 // A large write waits for a sync once this much is unsynced, which a mark's sync would have to
 // write.
 constexpr uint64_t kBulkBytes = 64 * limits::kKiB;
 constexpr uint64_t kMostUnsyncedBytes = 4 * limits::kMiB;
 // A repair brings old tombstones by the million. Past this many, they do not wait in memory.
 constexpr uint64_t kMostOldTombstones = 10'000;
-// A proof, an owner, a status and a ticket. Very many small marks need more for these than edits
-// are given, and may take it from history.
-constexpr uint64_t kUsualEditBytes = limits::kKiB;
 // A playtest's marks are alike in size, and one import should not keep room free for good.
 constexpr os::Duration kWindowSizeMemory = 1h;
 // Between turns, calls are served.
@@ -58,7 +53,8 @@ struct Store::Attempt {
   std::vector<format::Object> objects;
   bool repair;
   uint64_t most_held_bytes;
-  protocol::Append notes;  // Until they are stored.
+  int purges_left = 0;
+  bool bin_is_in_the_way = false;
   bool disk_is_full = false;
   uint64_t archive_generation = 0;  // The one that was consulted.
 };
@@ -133,14 +129,15 @@ os::Task<> Store::sync_streamed(std::span<const format::Object> latest) {
   synced_bytes_ = std::max(synced_bytes_, streamed_bytes);
 }
 
-os::Task<Keep::Reply> Store::keep(Keep request, std::optional<format::Fact> note) {
+os::Task<Keep::Reply> Store::keep(Keep request) {
   Attempt attempt;
   attempt.objects = take_objects(*request.mutable_objects());
   attempt.payload = request.hold().SerializeAsString();
   attempt.most_held_bytes = most_held_bytes(request);
   attempt.hold = std::move(*request.mutable_hold());
   attempt.repair = request.repair();
-  if (note) *attempt.notes.add_facts() = std::move(*note);
+  // One for its estimated size, and one for its real size.
+  attempt.purges_left = request.repair() && request.up_to_percent() != 0 ? 0 : 2;
 
   for (int waits = 0; waits < kMostWaits; ++waits) {
     Progress progress = advance(attempt);
@@ -157,6 +154,9 @@ os::Task<Keep::Reply> Store::keep(Keep request, std::optional<format::Fact> note
     }
     reply.set_held_bytes(holds.held_bytes());
     reply.set_share_bytes(share_bytes());
+    if (attempt.bin_is_in_the_way) {
+      reply.set_why_full("released marks fill the recorder, and the ledger has not purged them; see 'tickrec status'");
+    }
     if (attempt.disk_is_full) reply.set_why_full(volume.why_full());
     co_return reply;
   }
@@ -169,6 +169,14 @@ uint64_t Store::share_bytes() const {
   const uint64_t kept_bytes = std::min({most_admitted_bytes_, capacity.repair_share(),
                                         Budget(volume.budget_bytes()).share(mark_share_)});
   return std::max(capacity.share(mark_share_), kept_bytes);
+}
+
+uint64_t Store::most_bytes_with_bin() const {
+  constexpr uint64_t kBinPercent = 10;
+  const Budget& capacity = volume.capacity();
+  const uint64_t for_marks =
+      std::max({share_bytes(), holds.held_bytes(), holds.held_at_release_bytes()});
+  return std::min(capacity.repair_share(), for_marks + capacity.bytes() / 100 * kBinPercent);
 }
 
 bool Store::is_settling(bool gateways_are_down) const {
@@ -185,7 +193,7 @@ Store::Progress Store::advance(Attempt& attempt) {
       holds.find(HoldId(hold.id())) == nullptr)
     return consult_archive(attempt);
   Copy& copy = holds.reserve(hold, attempt.payload);
-  if (!admit(copy, attempt)) return Keep::Reply::SHARE_FULL;
+  if (std::optional<Progress> obstacle = admit(copy, attempt)) return std::move(*obstacle);
 
   if (std::vector<Place> unverified = copy.pins.unverified(); !unverified.empty()) {
     return volume.verify(std::move(unverified));
@@ -194,15 +202,13 @@ Store::Progress Store::advance(Attempt& attempt) {
       objects.cost(attempt.objects) + (copy.record.placed() ? 0 : attempt.payload.size());
   if (!reclaimer.has_room(bytes, Reclaimer::Writer::kHold)) {
     if (!attempt.disk_is_full) return seek_room(attempt, bytes);
-    if (copy.reserved()) holds.drop(copy);
-    return Keep::Reply::SHARE_FULL;
+    return refuse_or_purge(copy, attempt, bytes);
   }
   objects.put(attempt.objects,
               attempt.repair ? ObjectTable::Arrival::kRepair : ObjectTable::Arrival::kHold);
   // Until now, the size of what was missing was an estimate.
-  if (!admit(copy, attempt)) return Keep::Reply::SHARE_FULL;
+  if (std::optional<Progress> obstacle = admit(copy, attempt)) return std::move(*obstacle);
   if (!copy.pins.present()) return Keep::Reply::MISSING;
-  if (!attempt.notes.facts().empty()) return append(std::exchange(attempt.notes, {}));
 
   if (!copy.record.placed()) volume.write(copy.record, Lane::kHolds);
   if (!copy.sound()) {
@@ -249,23 +255,33 @@ uint64_t Store::most_held_bytes(const Keep& request) const {
 }
 
 // Rule 13. Copies on their way count, as reservations. One that does not fit is dropped at once.
-bool Store::admit(Copy& copy, const Attempt& attempt) {
-  if (copy.within_share || (attempt.repair && !copy.reserved())) return true;
+std::optional<Store::Progress> Store::admit(Copy& copy, Attempt& attempt) {
+  if (copy.within_share || (attempt.repair && !copy.reserved())) return std::nullopt;
   if (!attempt.repair && !copy.follows_up() && copy.bytes <= attempt.most_held_bytes)
     largest_window_.note(copy.bytes);
-  if (holds.held_bytes() <= attempt.most_held_bytes) return true;
+  if (holds.held_bytes() > attempt.most_held_bytes) return refuse_or_purge(copy, attempt, 0);
+  const uint64_t most_bytes = volume.capacity().repair_share();
+  if (holds.all_held_bytes() <= most_bytes) return std::nullopt;
+  return refuse_or_purge(copy, attempt, holds.all_held_bytes() - most_bytes);
+}
+
+// Rule 28. No mark is purged for a copy that is itself outside the share, or is only being moved.
+Store::Progress Store::refuse_or_purge(Copy& copy, Attempt& attempt, uint64_t lacking_bytes) {
+  if (lacking_bytes > 0 && holds.binned() > 0 && purge_from_bin && attempt.purges_left > 0 &&
+      !copy.pins.is_outside_share()) {
+    --attempt.purges_left;
+    attempt.disk_is_full = false;
+    return purge_from_bin(lacking_bytes);
+  }
+  attempt.bin_is_in_the_way = lacking_bytes > 0 && holds.binned() > 0;
   if (copy.reserved()) holds.drop(copy);
-  return false;
+  return Keep::Reply::SHARE_FULL;
 }
 
 os::Task<> Store::append(protocol::Append request) {
   std::vector<Ledger::Key> records;
   for (const auto& tombstone : request.tombstones())
     records.push_back(ledger.add(tombstone, request.old()));
-  for (const auto& fact : request.facts()) {
-    require_room_for(fact);
-    records.push_back(ledger.add(fact));
-  }
   co_await ledger.sync(std::move(records));
   publish_ledger();
   if (request.old()) old_tombstones_ += request.tombstones_size();
@@ -275,28 +291,6 @@ os::Task<> Store::append(protocol::Append request) {
 os::Task<> Store::publish_releases() {
   co_await ledger.sync(ledger.pending_tombstones());
   publish_ledger();
-}
-
-// Edits share the ledger with tombstones, and must leave those their reserve.
-void Store::require_room_for(const format::Fact& fact) {
-  const bool is_edit =
-      fact.mark() != protocol::kCluster.view() && fact.key() != protocol::kCalendarNoteKey;
-  if (!is_edit || ledger.has(fact)) return;
-  uint64_t of_mark_bytes = fact.ByteSizeLong();
-  const uint64_t all_bytes = ledger.fact_bytes() + of_mark_bytes;
-  const auto is_one_of_few = [&] {
-    for (const format::Fact& other : ledger.facts_of(MarkId(fact.mark())))
-      of_mark_bytes += other.ByteSizeLong();
-    return of_mark_bytes <= kUsualEditBytes &&
-           all_bytes + share_bytes() <= volume.capacity().repair_share();
-  };
-  if (all_bytes > volume.capacity().for_edits() && !is_one_of_few()) {
-    fail(Cause::kDiskFull,
-         "edits fill the {} that a recorder keeps for them; a released mark's edits go after ten "
-         "minutes",
-         format_size(volume.capacity().for_edits()));
-  }
-  volume.reserve_for_ledger();
 }
 
 // A copy ends at the instant its tombstone is published, so no gateway takes a release for a loss.

@@ -25,10 +25,7 @@ class Store {
 
   // Returns the objects that are missing. A repair that is not worth taking lacks none.
   os::Task<std::set<ObjectId>> store(protocol::Store request);
-  // `note` is stored only if the hold is, and first, so that no gateway hears of the mark without
-  // it.
-  os::Task<protocol::Keep::Reply> keep(protocol::Keep request,
-                                       std::optional<format::Fact> note = {});
+  os::Task<protocol::Keep::Reply> keep(protocol::Keep request);
   // As in Keep.Reply. Only gateways order copies, so none is on its way while they are all down.
   bool is_settling(bool gateways_are_down) const;
   os::Task<> append(protocol::Append request);
@@ -43,6 +40,11 @@ class Store {
   os::Task<> review();
 
   uint64_t share_bytes() const;
+  // Once all holds take more, the bin's oldest marks should be purged. The bin has its own part of
+  // the budget, and whatever marks leave of their share. So only new copies ever crowd it.
+  uint64_t most_bytes_with_bin() const;
+  // Tries to have marks purged that take this many bytes. It does not throw. May be unset.
+  std::function<os::Task<>(uint64_t bytes)> purge_from_bin;
   // These two are as in Usage.
   bool is_overfull() const {
     return holds.held_bytes() > Budget(volume.budget_bytes()).repair_share();
@@ -69,8 +71,9 @@ class Store {
   os::Task<> seek_room(Attempt& attempt, uint64_t bytes);
   os::Task<> consult_archive(Attempt& attempt);
   uint64_t most_held_bytes(const protocol::Keep& request) const;
-  bool admit(Copy& copy, const Attempt& attempt);
-  void require_room_for(const format::Fact& fact);
+  // Nothing, if the copy fits.
+  std::optional<Progress> admit(Copy& copy, Attempt& attempt);
+  Progress refuse_or_purge(Copy& copy, Attempt& attempt, uint64_t lacking_bytes);
   void publish_ledger();
   os::Task<> look_after();
   os::Task<> archive_tombstones();

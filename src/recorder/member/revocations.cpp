@@ -1,8 +1,7 @@
-#include "recorder/revocations.hpp"
+#include "recorder/member/revocations.hpp"
 
 #include <algorithm>
 
-#include "protocol/cluster_facts.hpp"
 #include "protocol/heartbeat.hpp"
 #include "protocol/rpc.hpp"
 
@@ -12,8 +11,8 @@ namespace {
 using namespace std::chrono_literals;
 using protocol::ListRevocations;
 
-// Gateways bring revocations. Neighbours are asked only once they are this late.
-constexpr os::Duration kGatewayOverdue = 2s;
+// Neighbours are asked only once the ledger's news is this late.
+constexpr os::Duration kNewsOverdue = 2s;
 constexpr os::Duration kTimeout = 3s;
 // As often as a gateway would have told.
 constexpr os::Duration kAskingPeriod = 1s;
@@ -33,14 +32,13 @@ int64_t agreed_lead_ms(const std::map<std::string, int64_t>& by_machine) {
 }  // namespace
 
 Revocations::Revocations(os::Host& host, Store& store, protocol::Gatekeeper& gatekeeper,
-                         const protocol::RecorderInfo& self, OwnDrain& drain, Others others)
+                         const protocol::RecorderInfo& self, Others others)
     : host_(host),
       store_(store),
       gatekeeper_(gatekeeper),
       self_(self),
-      drain_(drain),
       others_(std::move(others)),
-      gateway_due_(os::Time::min()),
+      news_due_(os::Time::min()),
       catching_up_until_(host.loop.now() + kLongestCatchUp),
       caught_up_(host.loop),
       tasks_(host.loop) {
@@ -53,24 +51,22 @@ os::Task<> Revocations::catch_up() {
 }
 
 void Revocations::hear_from_gateway(const protocol::Inventory::Reply& reply) {
-  gateway_due_ = host_.loop.now() + protocol::heartbeat_of(reply);
+  has_heard_another_ = true;
+  if (reply.agreed_unix_ms() != 0) news_due_ = host_.loop.now() + protocol::heartbeat_of(reply);
   gatekeeper_.hear_agreed_time(reply.agreed_unix_ms());
   for (const std::string& token : reply.revoked_tokens()) revoke(token);
 }
 
-void Revocations::hear(const protocol::Append& records) {
-  for (const format::Fact& fact : records.facts()) {
-    if (const std::optional<std::string> token = protocol::token_revoked_by(fact)) revoke(*token);
-  }
+void Revocations::hear_from_ledger(int64_t unix_ms) {
+  has_heard_another_ = true;
+  news_due_ = std::max(news_due_, host_.loop.now() + kAskingPeriod);
+  gatekeeper_.hear_agreed_time(unix_ms);
 }
 
 os::Task<ListRevocations::Reply> Revocations::answer(ListRevocations request) {
   for (const std::string& token : request.revoked_tokens()) revoke(token);
   if (!request.revoked_tokens().empty()) co_await store_.volume.sync_all();
   ListRevocations::Reply reply;
-  if (const format::Fact drain = OwnDrain::fact_about(request.asker(), store_.ledger);
-      !drain.id().empty())
-    *reply.mutable_drain() = drain;
   reply.set_unix_ms(host_.loop.unix_ms());
   for (const std::string& token : store_.ledger.revoked_tokens()) reply.add_revoked_tokens(token);
   co_return reply;
@@ -87,16 +83,8 @@ os::Task<> Revocations::keep_asking() {
   caught_up_.notify();
   for (;;) {
     co_await os::sleep(host_.loop, kAskingPeriod);
-    if (host_.loop.now() >= gateway_due_ + kGatewayOverdue) co_await ask_others();
+    if (host_.loop.now() >= news_due_ + kNewsOverdue) co_await ask_others();
   }
-}
-
-os::Task<> Revocations::take_drain(format::Fact fact) {
-  if (fact.counter() <= drain_.fact().counter()) co_return;
-  protocol::Append records;
-  *records.add_facts() = std::move(fact);
-  co_await os::attempt(store_.append(std::move(records)));  // If that fails, it asks again.
-  drain_.review();
 }
 
 // Neighbours form a ring, so what one recorder knows goes all the way round. A new disk names
@@ -106,8 +94,7 @@ os::Task<> Revocations::ask_others() {
   for (const protocol::RecorderInfo& other : store_.neighbours.list())
     addresses.insert(other.address());
   for (const os::Address& other : others_()) addresses.insert(other);
-  ListRevocations question;
-  question.set_asker(self_.id());
+  const ListRevocations question;
   os::Group<os::Address, ListRevocations::Reply> calls(host_.loop);
   for (const os::Address& address : addresses)
     calls.add(address, protocol::call(host_, address, question, kTimeout));
@@ -115,7 +102,7 @@ os::Task<> Revocations::ask_others() {
   while (auto finished = co_await calls.next()) {
     if (!finished->outcome) continue;
     for (const std::string& token : finished->outcome->revoked_tokens()) revoke(token);
-    if (finished->outcome->has_drain()) co_await take_drain(finished->outcome->drain());
+    if (finished->outcome->recorder().machine() != self_.machine()) has_heard_another_ = true;
     if (const int64_t unix_ms = finished->outcome->unix_ms(); unix_ms != 0)
       leads_ms[finished->outcome->recorder().machine()] = unix_ms - host_.loop.unix_ms();
   }

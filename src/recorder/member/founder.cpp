@@ -1,0 +1,112 @@
+#include "recorder/member/founder.hpp"
+
+#include "base/log.hpp"
+#include "ledger/timing.hpp"
+#include "protocol/rpc.hpp"
+#include "recorder/directory/roster.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+using ledger::FindLedger;
+
+constexpr os::Duration kFirstPause = 20ms;
+constexpr os::Duration kLongestPause = 500ms;
+// Recorders take turns by their places on the ring, so that one usually founds it alone.
+constexpr os::Duration kTurn = 1s;
+// For recorders that may have a ledger and are silent, and for a founder that has yet to recruit.
+constexpr os::Duration kPatience = 3s;
+// For a gateway to name others to a recorder that knows none.
+constexpr os::Duration kTimeAlone = 1s;
+
+}  // namespace
+
+Founder::Founder(os::Host& host, const protocol::RecorderInfo& self, unsigned copies,
+                 const Standing& standing, ledger::Client& client, ledger::Keeper& keeper,
+                 Others others)
+    : host_(host),
+      self_(self),
+      copies_(copies),
+      standing_(standing),
+      client_(client),
+      keeper_(keeper),
+      others_(std::move(others)),
+      wanted_since_(host.loop.now()),
+      tasks_(host.loop) {
+  tasks_.spawn(run());
+}
+
+os::Task<> Founder::run() {
+  for (protocol::Backoff backoff(kFirstPause, kLongestPause); !client_.keepers().established();) {
+    co_await backoff.wait(host_);
+    if (standing_.is_fenced()) continue;
+    co_await client_.search();
+    const os::Outcome<> considered = co_await os::attempt(consider_founding());
+    if (!considered) log::debug("could not found the ledger", "why", considered.error().what());
+  }
+}
+
+os::Task<> Founder::consider_founding() {
+  const ledger::Keepers known = client_.keepers();
+  if (known.has_lineage()) {
+    if (std::exchange(waited_for_, known.lineage()) != known.lineage()) wanted_since_ = host_.loop.now();
+    const FindLedger question;
+    auto founder = co_await os::attempt(
+        protocol::call(host_, client_.any_keeper(0), question, ledger::kAnswerTime));
+    if (founder) client_.learn(founder->known());
+    if (founder && !founder->known().leader().empty()) wanted_since_ = host_.loop.now();
+    if (host_.loop.now() < wanted_since_ + kPatience) co_return;
+  }
+  if (!is_its_turn(others_()) || host_.loop.now() < next_poll_) co_return;
+  const Poll poll = co_await ask_all();
+  // An upgrade of a large fleet takes hours, and all would be asking all meanwhile.
+  if (poll.has_older_program) next_poll_ = host_.loop.now() + turn_among(others_());
+  const os::Duration waited = host_.loop.now() - wanted_since_;
+  if (poll.has_older_program || ledger::is_newer(client_.keepers(), known) ||
+      known.established() ||
+      std::cmp_less(poll.machines.size(), ledger::fewest_keepers(copies_)) ||
+      !is_its_turn({poll.addresses.begin(), poll.addresses.end()}) ||
+      (poll.silent > 0 && (waited < kPatience || poll.silent >= poll.addresses.size())) ||
+      (poll.addresses.size() == 1 && waited < kTimeAlone))
+    co_return;
+  co_await keeper_.found();
+  wanted_since_ = host_.loop.now();
+  co_await tell_all();
+}
+
+os::Task<Founder::Poll> Founder::ask_all() {
+  FindLedger question;
+  *question.mutable_known() = keeper_.whereabouts();
+  os::Group<os::Address, FindLedger::Reply> calls(host_.loop);
+  for (const os::Address& other : others_())
+    calls.add(other, protocol::call(host_, other, question, ledger::kAnswerTime));
+  Poll poll;
+  poll.machines.insert(self_.machine());
+  poll.addresses.insert(self_.address());
+  while (auto finished = co_await calls.next()) {
+    os::Outcome<FindLedger::Reply>& reply = finished->outcome;
+    if (!reply) {
+      ++poll.silent;
+      if (reply.error().cause() == Cause::kInvalid) poll.has_older_program = true;
+      continue;
+    }
+    client_.learn(reply->known());
+    if (reply->has_fenced()) continue;
+    poll.machines.insert(reply->known().recorder().machine());
+    poll.addresses.insert(reply->known().recorder().address());
+  }
+  co_return poll;
+}
+
+os::Duration Founder::turn_among(const std::vector<os::Address>& recorders) const {
+  return kTurn * std::ranges::count_if(recorders, [this](const os::Address& other) {
+           return key_of(other) < key_of(self_.address());
+         });
+}
+
+bool Founder::is_its_turn(const std::vector<os::Address>& among) const {
+  return host_.loop.now() >= wanted_since_ + turn_among(among);
+}
+
+}  // namespace tickrec::recorder

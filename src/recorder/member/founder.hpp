@@ -1,0 +1,48 @@
+#pragma once
+
+#include "ledger/keeper/keeper.hpp"
+#include "recorder/member/standing.hpp"
+
+namespace tickrec::recorder {
+
+// Looks for the ledger among the recorders that this one knows, and founds it if they all run this
+// program and have none. Two that are founded apart become one when they meet.
+class Founder {
+ public:
+  using Others = std::function<std::vector<os::Address>()>;
+
+  // All of these must outlive it. `others` may name this recorder too.
+  Founder(os::Host& host, const protocol::RecorderInfo& self, unsigned copies,
+          const Standing& standing, ledger::Client& client, ledger::Keeper& keeper, Others others);
+
+  // Of a ledger that has just been founded or rebuilt here.
+  os::Task<> tell_all() { co_await ask_all(); }
+
+ private:
+  struct Poll {
+    std::set<std::string> machines;  // These two are of those that answered, and this recorder.
+    std::set<os::Address> addresses;
+    size_t silent = 0;
+    bool has_older_program = false;
+  };
+
+  os::Task<> run();
+  os::Task<> consider_founding();
+  os::Task<Poll> ask_all();
+  os::Duration turn_among(const std::vector<os::Address>& recorders) const;
+  bool is_its_turn(const std::vector<os::Address>& among) const;
+
+  os::Host& host_;
+  const protocol::RecorderInfo& self_;
+  const unsigned copies_;
+  const Standing& standing_;
+  ledger::Client& client_;
+  ledger::Keeper& keeper_;
+  Others others_;
+  os::Time wanted_since_;
+  os::Time next_poll_ = os::Time::min();
+  ledger::Lineage waited_for_;  // One that is not yet established.
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::recorder

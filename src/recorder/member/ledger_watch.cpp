@@ -1,0 +1,169 @@
+#include "recorder/member/ledger_watch.hpp"
+
+#include <algorithm>
+
+#include "base/log.hpp"
+#include "ledger/keepers.hpp"
+#include "ledger/rows.hpp"
+#include "ledger/timing.hpp"
+#include "protocol/rpc.hpp"
+#include "recorder/directory/roster.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+using ledger::Watch;
+
+constexpr std::chrono::milliseconds kNewsWait = 1s;
+constexpr os::Duration kFirstPause = 10ms;
+// A keeper that has no leader may be cut off. Another is tried, but seldom, since each has to be
+// told of all the marks here.
+constexpr os::Duration kLeaderlessPatience = 4s;
+constexpr size_t kMarksInCall = 2'000;
+
+}  // namespace
+
+LedgerWatch::LedgerWatch(os::Host& host, Store& store, const protocol::RecorderInfo& self,
+                         const Standing& standing, ledger::Client& client, Owner owner)
+    : host_(host),
+      store_(store),
+      self_(self),
+      standing_(standing),
+      client_(client),
+      owner_(std::move(owner)),
+      advanced_(host.loop),
+      tasks_(host.loop) {
+  store.changes.on_mark_changed = [this](const MarkId& mark) {
+    if (!keeper_.empty()) changed_.insert(mark);
+  };
+  tasks_.spawn(run());
+}
+
+os::Task<> LedgerWatch::catch_up(uint64_t entry, os::Time deadline) {
+  struct Awaited {
+    ~Awaited() { entries.erase(place); }
+    std::multiset<uint64_t>& entries;
+    std::multiset<uint64_t>::iterator place;
+  };
+  const Awaited awaited{awaited_entries_, awaited_entries_.insert(entry)};
+  const bool knows_all_marks = !keeper_.empty() && changed_.empty() && being_sent_.empty();
+  for (const uint64_t call = knows_all_marks ? 0 : calls_ + 1;
+       entry_ < entry || last_whole_call_ < call;) {
+    if (host_.loop.now() >= deadline || standing_.is_fenced())
+      fail(Cause::kUnavailable, "the recorder does not hear the ledger's keepers");
+    if (std::exchange(is_waiting_for_news_, false)) {
+      tasks_.cancel();
+      tasks_.spawn(run());
+    }
+    co_await advanced_.wait_until(deadline);
+  }
+}
+
+os::Task<> LedgerWatch::run() {
+  for (protocol::Backoff backoff(kFirstPause, kNewsWait);;) {
+    const os::Address keeper = preferred_keeper();
+    if (keeper.empty() || standing_.is_fenced()) {
+      keeper_.clear();
+      co_await client_.moved().wait();
+      continue;
+    }
+    if (keeper != keeper_ || lineage_ != client_.keepers().lineage()) start_anew(keeper);
+    const Watch request = next_request();
+    const bool tells_all = changed_.empty();
+    const uint64_t call = ++calls_;
+    is_waiting_for_news_ = request.wait_ms() > 0;
+    auto reply = co_await os::attempt(protocol::call(
+        host_, keeper, request, std::chrono::milliseconds(request.wait_ms()) + ledger::kAnswerTime));
+    is_waiting_for_news_ = false;
+    if (reply) client_.learn(reply->known());
+    if (!reply || !reply->usable() || reply->known().keepers().lineage() != lineage_ ||
+        client_.keepers().lineage() != lineage_) {
+      keeper_.clear();
+      ++keepers_passed_over_;
+      co_await client_.moved().wait_for(backoff.next(host_.random));
+      continue;
+    }
+    const os::Outcome<> taken = co_await os::attempt(take(*reply));
+    if (!taken) {
+      log::debug("could not act on the ledger's news", "why", taken.error().what());
+      co_await backoff.wait(host_);
+      continue;
+    }
+    backoff.reset();
+    watch_.set_heard(reply->number());
+    being_sent_.clear();
+    if (!tells_all || reply->more()) continue;
+    entry_ = reply->clock().entry();
+    last_whole_call_ = call;
+    advanced_.notify();
+    if (host_.loop.now() > leader_heard_ + kLeaderlessPatience) ++keepers_passed_over_;
+  }
+}
+
+// Each recorder ranks the keepers in its own way, so few move when one keeper is replaced.
+os::Address LedgerWatch::preferred_keeper() const {
+  std::vector<std::pair<Key, os::Address>> ranked;
+  for (const protocol::RecorderInfo& seat : client_.keepers().seats())
+    ranked.emplace_back(seat.id() == self_.id() ? 0 : key_of(seat.id() + self_.id()),
+                        client_.address_of(seat));
+  if (ranked.empty()) return {};
+  std::ranges::sort(ranked);
+  return ranked[keepers_passed_over_ % ranked.size()].second;
+}
+
+void LedgerWatch::start_anew(const os::Address& keeper) {
+  if (lineage_ != client_.keepers().lineage()) entry_ = newest_told_ = 0;
+  lineage_ = client_.keepers().lineage();
+  keeper_ = keeper;
+  leader_heard_ = host_.loop.now();
+  watch_.Clear();
+  watch_.set_recorder(self_.id());
+  watch_.set_watch(host_.random());
+  changed_.clear();
+  being_sent_.clear();
+  for (const auto& [mark, holds] : store_.holds.by_mark()) changed_.insert(changed_.end(), mark);
+}
+
+Watch LedgerWatch::next_request() {
+  watch_.set_sequence(watch_.sequence() + 1);
+  Watch request = watch_;
+  while (!changed_.empty() && being_sent_.size() < kMarksInCall)
+    being_sent_.insert(changed_.extract(changed_.begin()));
+  for (const MarkId& mark : being_sent_)
+    *(store_.holds.by_mark().contains(mark) ? request.add_added() : request.add_dropped()) =
+        mark.bytes();
+  request.set_entry(newest_told_);
+  if (const auto awaited = awaited_entries_.upper_bound(newest_told_);
+      awaited != awaited_entries_.end())
+    request.set_entry(*awaited);
+  if (changed_.empty() && awaited_entries_.empty()) request.set_wait_ms(kNewsWait.count());
+  return request;
+}
+
+os::Task<> LedgerWatch::take(const Watch::Reply& reply) {
+  newest_told_ = reply.clock().entry();
+  if (!reply.known().leader().empty()) {
+    leader_heard_ = host_.loop.now();
+    owner_.on_clock(reply.clock());
+  }
+  protocol::Append ends;
+  for (const protocol::LedgerRow& row : reply.rows()) {
+    const Bytes& key = row.key();
+    if (key.starts_with(ledger::kClusterRows)) {
+      owner_.on_cluster_row(row, reply.clock().entry());
+    } else if (key.starts_with(ledger::kBinRows) && row.has_value()) {
+      const auto binned = format::parse<ledger::BinRow>(row.value(), "a release");
+      store_.holds.put_in_bin(ledger::mark_in(key), binned.released().version());
+    } else if (key.starts_with(ledger::kBinRows)) {
+      store_.holds.take_from_bin(ledger::mark_in(key));
+    } else if (row.has_value() &&
+               (key.starts_with(ledger::kPurgeRows) || key.starts_with(ledger::kWithdrawalRows))) {
+      *ends.add_tombstones() =
+          ledger::tombstone_in(key, format::parse<ledger::PurgeRow>(row.value(), "a purge"));
+    }
+  }
+  if (!ends.tombstones().empty()) co_await store_.append(std::move(ends));
+}
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <set>
+
+#include "ledger/client.hpp"
+#include "recorder/member/standing.hpp"
+
+namespace tickrec::recorder {
+
+// Hears from one keeper of the ledger's rows that concern this recorder, and bins, restores and
+// purges its marks by them. It needs no quorum and no gateway.
+class LedgerWatch {
+ public:
+  struct Owner {
+    // Of a revocation, or the recorder's own member row.
+    std::function<void(const protocol::LedgerRow&, uint64_t entry)> on_cluster_row;
+    // From a keeper that hears its leader.
+    std::function<void(const protocol::LedgerClock&)> on_clock;
+  };
+
+  // All of these must outlive it.
+  LedgerWatch(os::Host& host, Store& store, const protocol::RecorderInfo& self,
+              const Standing& standing, ledger::Client& client, Owner owner);
+  ~LedgerWatch() { store_.changes.on_mark_changed = nullptr; }
+
+  // It has acted on all up to this entry. 0 until it has first heard a keeper.
+  uint64_t entry() const { return entry_; }
+  // Returns once it has done so up to `entry`, for all the marks that it has now. Throws
+  // kUnavailable.
+  os::Task<> catch_up(uint64_t entry, os::Time deadline);
+
+ private:
+  os::Task<> run();
+  os::Address preferred_keeper() const;
+  void start_anew(const os::Address& keeper);
+  ledger::Watch next_request();
+  os::Task<> take(const ledger::Watch::Reply& reply);
+
+  os::Host& host_;
+  Store& store_;
+  const protocol::RecorderInfo& self_;
+  const Standing& standing_;
+  ledger::Client& client_;
+  Owner owner_;
+
+  os::Address keeper_;  // Empty if there is no watch.
+  size_t keepers_passed_over_ = 0;
+  os::Time leader_heard_;
+  ledger::Lineage lineage_;
+  ledger::Watch watch_;
+  std::set<MarkId> changed_;  // These two are marks that have come or gone.
+  std::set<MarkId> being_sent_;
+  uint64_t newest_told_ = 0;  // No keeper that is behind this is listened to.
+  uint64_t entry_ = 0;
+
+  uint64_t calls_ = 0;
+  uint64_t last_whole_call_ = 0;
+  std::multiset<uint64_t> awaited_entries_;
+  bool is_waiting_for_news_ = false;
+  os::Signal advanced_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,310 @@
+#include "recorder/member/member.hpp"
+
+#include "base/log.hpp"
+#include "ledger/recovery.hpp"
+#include "ledger/row_value.hpp"
+#include "ledger/rows.hpp"
+#include "protocol/retry.hpp"
+#include "recorder/member/old_records.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Caller;
+using protocol::RecorderInfo;
+
+// Keepers that are frozen or cut off must not keep presses from a recorder for longer.
+constexpr os::Duration kLongestCatchUp = 500ms;
+// How often it asks others where the ledger is: while it hears no leader, and while it does.
+constexpr os::Duration kSearchPeriod = 2s;
+constexpr os::Duration kCalmSearchPeriod = 30s;
+constexpr int64_t kCalendarNoteGapMs = 60'000;
+
+bool names(const google::protobuf::RepeatedPtrField<RecorderInfo>& list, const RecorderInfo& one) {
+  return std::ranges::any_of(list, [&](const RecorderInfo& other) {
+    return other.id() == one.id() && other.address() == one.address();
+  });
+}
+
+}  // namespace
+
+Member::Member(os::Host& host, const RecorderOptions& options, protocol::Gatekeeper& gatekeeper,
+               Identity& identity, RecorderInfo& self, Store& store, Others others)
+    : host_(host),
+      options_(options),
+      gatekeeper_(gatekeeper),
+      self_(self),
+      store_(store),
+      others_(std::move(others)),
+      standing_(host, store, identity, self),
+      client_(host, [this] { return with_seeds(others_.near()); }),
+      keeper_(host, options.ledger, options.copies, self, options.data, space_, client_),
+      row_changed_(host.loop),
+      tasks_(host.loop) {}
+
+os::Task<> Member::open() {
+  client_.learn(standing_.stored().keepers());
+  co_await keeper_.open();
+  if (standing_.is_fenced() && store_.holds.size() == 0 && !keeper_.storage().head().has_keepers()) {
+    standing_.become_new();  // It is as good as empty.
+    co_await standing_.sync();
+  }
+}
+
+void Member::start() {
+  const StoredStanding& stored = standing_.stored();
+  if (stored.unix_ms() > host_.loop.unix_ms()) gatekeeper_.hear_agreed_time(stored.unix_ms());
+  if (stored.has_row() && options_.copies > 1)
+    keepers_awaited_until_ = host_.loop.now() + kLongestCatchUp;
+  revocations_.emplace(host_, store_, gatekeeper_, self_, others_.near);
+  watch_.emplace(host_, store_, self_, standing_, client_,
+                 LedgerWatch::Owner{std::bind_front(&Member::take_cluster_row, this),
+                                    std::bind_front(&Member::note_clock, this)});
+  purger_.emplace(host_.loop, store_, client_, *watch_);
+  founder_.emplace(host_, self_, options_.copies, standing_, client_, keeper_,
+                   [this] { return with_seeds(others_.all()); });
+  if (standing_.is_fenced()) {
+    log::warning("the recorder is fenced", "why", standing_.why_fenced());
+  } else {
+    keeper_.start();
+  }
+  tasks_.spawn(keep_looking());
+  tasks_.spawn(keep_joined());
+}
+
+std::vector<os::Address> Member::with_seeds(std::vector<os::Address> addresses) const {
+  std::erase_if(addresses, is_disowned);
+  for (os::Address& seed : store_.neighbours.seeds()) {
+    if (std::ranges::count(addresses, seed) == 0) addresses.push_back(std::move(seed));
+  }
+  return addresses;
+}
+
+bool Member::is_in_touch() const {
+  if (keepers_awaited_until_ == os::Time::min() || watch_->entry() > 0) return true;
+  return host_.loop.now() >= keepers_awaited_until_ && revocations_->has_heard_another();
+}
+
+os::Task<> Member::require_in_touch() {
+  co_await os::attempt(watch_->catch_up(1, keepers_awaited_until_));
+  if (is_in_touch()) co_return;
+  fail(Cause::kUnavailable, "the recorder has restarted, and has yet to reach any other server");
+}
+
+os::Task<> Member::sync() {
+  if (leader_heard_ != os::Time::min())
+    standing_.change([&](StoredStanding& stored) { stored.set_unix_ms(gatekeeper_.now_unix_ms()); });
+  return keeper_.sync();
+}
+
+void Member::take_cluster_row(const protocol::LedgerRow& row, uint64_t entry) {
+  const Bytes& key = row.key();
+  if (key == ledger::member_key(RecorderId(self_.id()))) take_own_row(ledger::value_of(row), entry);
+  if (!row.has_value()) return;
+  if (key.starts_with(ledger::kTokenRows))
+    revocations_->revoke(key.substr(ledger::kTokenRows.size()));
+}
+
+void Member::take_own_row(std::optional<BytesView> value, uint64_t entry) {
+  note_keepers();
+  if (entry < standing_.stored().entry()) return;
+  const auto row = format::parse<ledger::MemberRow>(value.value_or(""), "the recorder's row");
+  if (value && row.recorder().id() != self_.id())
+    fail(Cause::kUnavailable, "another recorder has that one's address now");
+  standing_.change([&](StoredStanding& stored) {
+    if (row.SerializeAsString() != stored.row().SerializeAsString()) stored.set_entry(entry);
+    *stored.mutable_row() = row;
+    if (!row.joined()) return;
+    if (row.recorder().address() == self_.address()) stored.set_moved(false);
+    if (!stored.moved()) stored.set_home(row.recorder().address());
+  });
+  row_changed_.notify();
+  if (!standing_.is_fenced()) return;
+  log::warning("the recorder is fenced", "why", standing_.why_fenced());
+  keeper_.stop();
+}
+
+void Member::note_keepers() {
+  if (!ledger::is_newer(client_.keepers(), standing_.stored().keepers())) return;
+  standing_.change([this](StoredStanding& stored) {
+    if (stored.keepers().lineage() != client_.keepers().lineage()) {
+      stored.set_entry(0);
+      if (stored.keepers().has_lineage()) stored.set_owes_records(true);
+      // The new lineage may not have heard of a move.
+      if (stored.row().recorder().address() == self_.address()) stored.set_moved(true);
+    }
+    *stored.mutable_keepers() = client_.keepers();
+  });
+}
+
+void Member::note_clock(const protocol::LedgerClock& clock) {
+  leader_heard_ = host_.loop.now();
+  revocations_->hear_from_ledger(clock.unix_ms());
+  if (std::abs(clock.unix_ms() - standing_.stored().unix_ms()) > kCalendarNoteGapMs)
+    standing_.change([&](StoredStanding& stored) { stored.set_unix_ms(clock.unix_ms()); });
+}
+
+os::Task<> Member::keep_looking() {
+  for (os::Time searched = host_.loop.now();;) {
+    note_keepers();
+    co_await client_.moved().wait_for(kSearchPeriod / 2);
+    note_keepers();
+    const os::Time now = host_.loop.now();
+    const bool is_calm = now < leader_heard_ + kSearchPeriod;
+    if (standing_.is_fenced() || (is_calm && now < searched + kCalmSearchPeriod)) continue;
+    searched = now;
+    co_await client_.search();
+  }
+}
+
+os::Task<> Member::keep_joined() {
+  for (protocol::Backoff backoff(kLongestCatchUp, kSearchPeriod);;) {
+    const Bytes before = standing_.stored().row().SerializeAsString();
+    const os::Outcome<> joined = co_await os::attempt(join());
+    if (!joined) {
+      log::debug("could not join the ledger", "why", joined.error().what());
+      co_await row_changed_.wait_for(backoff.next(host_.random));
+    } else if (standing_.stored().row().SerializeAsString() == before) {
+      co_await row_changed_.wait_for(kSearchPeriod);
+    }
+  }
+}
+
+os::Task<> Member::join() {
+  const StoredStanding& stored = standing_.stored();
+  if (standing_.is_fenced() || !stored.keepers().has_lineage()) co_return;
+  if (stored.moved() && stored.row().joined() &&
+      stored.row().recorder().address() != self_.address()) {
+    ledger::Change change;
+    change.mutable_move()->set_recorder(self_.id());
+    change.mutable_move()->set_address(self_.address());
+    co_await propose(std::move(change));
+  }
+  if (!standing_.is_fenced() &&
+      (!stored.row().joined() || stored.row().absent() ||
+       stored.row().recorder().SerializeAsString() != self_.SerializeAsString())) {
+    ledger::Change change;
+    ledger::Join& join = *change.mutable_join();
+    *join.mutable_recorder() = self_;
+    join.set_has_old_records(stored.has_old_records());
+    if (stored.has_old_records()) *join.mutable_others() = store_.neighbours.all_but(self_);
+    co_await propose(std::move(change));
+  }
+  if (standing_.is_fenced() ||
+      !(stored.has_old_records() || stored.owes_records() || stored.row().awaited()))
+    co_return;
+  const ledger::Lineage lineage = client_.keepers().lineage();
+  const uint64_t entry = co_await import_records(store_, client_, self_.id());
+  if (lineage != client_.keepers().lineage()) co_return;
+  co_await watch_->catch_up(entry, host_.loop.now() + ledger::Client::kTimeout);
+  if (lineage != client_.keepers().lineage()) co_return;
+  standing_.change([](StoredStanding& changed) {
+    changed.set_has_old_records(false);
+    changed.set_owes_records(false);
+  });
+}
+
+// A refusal shows in the recorder's own row.
+os::Task<> Member::propose(ledger::Change change) {
+  const auto changed = co_await client_.change(change.SerializeAsString());
+  co_await watch_->catch_up(changed.entry, host_.loop.now() + ledger::Client::kTimeout);
+}
+
+void Member::require_unfenced() const {
+  if (standing_.is_fenced())
+    fail(Cause::kUnavailable, "the recorder casts no vote: {}", standing_.why_fenced());
+}
+
+os::Task<ledger::FindLedger::Reply> Member::answer(Caller caller, ledger::FindLedger request) {
+  if (caller.role == protocol::Role::kServer) client_.learn(request.known());
+  ledger::FindLedger::Reply reply;
+  *reply.mutable_known() = keeper_.whereabouts();
+  if (standing_.is_fenced()) {
+    reply.mutable_known()->clear_recorder();
+    *reply.mutable_fenced() = standing_.unfenced_self();
+    reply.set_was_at(standing_.stored().home());
+  }
+  reply.set_whole(keeper_.storage().is_whole());
+  if (caller.role == protocol::Role::kServer) co_return reply;
+  if (!keeper_.storage().rows().cells().empty()) *reply.mutable_head() = keeper_.newest_head();
+  for (os::Address& other : with_seeds(others_.all())) reply.add_others(std::move(other));
+  co_return reply;
+}
+
+os::Task<ledger::Canvass::Reply> Member::answer(Caller, ledger::Canvass request) {
+  require_unfenced();
+  const std::string& failure = store_.volume.health().failure();
+  if (!failure.empty()) fail(Cause::kUnavailable, "the recorder casts no vote: {}", failure);
+  return keeper_.answer(std::move(request));
+}
+
+os::Task<ledger::Submit::Reply> Member::answer(Caller caller, ledger::Submit request) {
+  require_unfenced();
+  return keeper_.answer(std::move(caller), std::move(request));
+}
+
+// A fenced recorder serves its copy too, so that a backup shows its edits.
+os::Task<ledger::Pull::Reply> Member::answer(Caller, ledger::Pull request) {
+  ledger::Pull::Reply reply = co_await keeper_.answer(std::move(request));
+  if (standing_.is_fenced()) reply.mutable_known()->clear_recorder();
+  co_return reply;
+}
+
+os::Task<ledger::Watch::Reply> Member::answer(Caller, ledger::Watch request) {
+  require_unfenced();
+  return keeper_.answer(std::move(request));
+}
+
+os::Task<ledger::ConfirmMove::Reply> Member::answer(Caller caller, ledger::ConfirmMove request) {
+  ledger::require_consent(request, caller.token_id, gatekeeper_.authority());
+  const auto order = format::parse<ledger::ConfirmMove::Order>(request.order(), "the order");
+  const bool was_fenced = standing_.is_fenced();
+  if (was_fenced && names(order.copied(), standing_.unfenced_self())) {
+    standing_.become_new();
+  } else if (was_fenced && names(order.moved(), standing_.unfenced_self())) {
+    standing_.change([this](StoredStanding& stored) {
+      stored.set_home(self_.address());
+      stored.set_moved(true);
+    });
+  }
+  for (const RecorderInfo& moved : order.moved()) client_.learn(moved);
+  if (was_fenced && !standing_.is_fenced()) {
+    log::info("the recorder has moved", "by", caller.name, "id", RecorderId(self_.id()));
+    keeper_.start();
+    client_.moved().notify();
+    row_changed_.notify();
+    store_.changes.hurry();
+  }
+  co_await standing_.sync();
+  co_return ledger::ConfirmMove::Reply();
+}
+
+os::Task<ledger::Rebuild::Reply> Member::answer(Caller caller, ledger::Rebuild request) {
+  ledger::require_consent(request, caller.token_id, gatekeeper_.authority());
+  require_unfenced();
+  const auto order = format::parse<ledger::Rebuild::Order>(request.order(), "the order");
+  if (order.recorder() != self_.id()) fail(Cause::kRefused, "the order is for another recorder");
+  co_await keeper_.rebuild(order.replaces());
+  tasks_.spawn(founder_->tell_all());
+  co_return ledger::Rebuild::Reply();
+}
+
+os::Task<protocol::ReadLedger::Reply> Member::answer(Caller caller, protocol::ReadLedger request) {
+  if (standing_.is_fenced()) fail(Cause::kUnavailable, "{}", standing_.why_fenced());
+  const os::Time deadline = std::min(caller.gives_up, host_.loop.now() + ledger::Client::kTimeout);
+  return client_.read(std::move(request), (deadline - host_.loop.now()) * 7 / 8);
+}
+
+os::Task<protocol::CatchUp::Reply> Member::answer(Caller caller, protocol::CatchUp request) {
+  if (request.has_own_row()) {
+    take_own_row(request.own_row(), request.entry());
+  } else {
+    co_await watch_->catch_up(
+        request.entry(), std::min(caller.gives_up, host_.loop.now() + ledger::Client::kTimeout));
+  }
+  co_await store_.neighbours.sync();
+  co_return protocol::CatchUp::Reply();
+}
+
+}  // namespace tickrec::recorder

@@ -1,0 +1,82 @@
+#pragma once
+
+#include "recorder/member/bin_purger.hpp"
+#include "recorder/member/founder.hpp"
+#include "recorder/member/ledger_space.hpp"
+#include "recorder/member/revocations.hpp"
+#include "recorder/recorder.hpp"
+
+namespace tickrec::recorder {
+
+// All of a recorder's dealings with the ledger: it finds or founds it, joins it, acts on it, and
+// keeps it if it is asked to. docs/internals/ledger.md describes the whole.
+class Member {
+ public:
+  using Addresses = std::function<std::vector<os::Address>()>;
+  // What it needs to know of the rest of the recorder. Neither is called before start().
+  struct Others {
+    Addresses near;  // A few, to which it has connections.
+    Addresses all;   // That it knows of, and that are not being drained.
+  };
+
+  // `store` must be open. All of these must outlive it. It may give `self` another id at any time.
+  Member(os::Host& host, const RecorderOptions& options, protocol::Gatekeeper& gatekeeper,
+         Identity& identity, protocol::RecorderInfo& self, Store& store, Others others);
+  // Reads its files. Call it first, and then start().
+  os::Task<> open();
+  void start();
+
+  const Standing& standing() const { return standing_; }
+  // As in Inventory.
+  uint64_t ledger_entry() const { return watch_->entry(); }
+  Revocations& revocations() { return *revocations_; }
+  // A member that has been off may have been drained meanwhile. This waits a little for any keeper,
+  // and then makes do with having heard any other server. Otherwise it throws kUnavailable.
+  os::Task<> require_in_touch();
+  bool is_in_touch() const;
+  os::Task<> sync();
+
+  os::Task<ledger::FindLedger::Reply> answer(protocol::Caller, ledger::FindLedger request);
+  os::Task<ledger::Canvass::Reply> answer(protocol::Caller, ledger::Canvass request);
+  os::Task<ledger::Submit::Reply> answer(protocol::Caller caller, ledger::Submit request);
+  os::Task<ledger::Pull::Reply> answer(protocol::Caller, ledger::Pull request);
+  os::Task<ledger::Watch::Reply> answer(protocol::Caller, ledger::Watch request);
+  os::Task<ledger::ConfirmMove::Reply> answer(protocol::Caller caller, ledger::ConfirmMove request);
+  os::Task<ledger::Rebuild::Reply> answer(protocol::Caller caller, ledger::Rebuild request);
+  os::Task<protocol::ReadLedger::Reply> answer(protocol::Caller caller,
+                                               protocol::ReadLedger request);
+  os::Task<protocol::CatchUp::Reply> answer(protocol::Caller caller, protocol::CatchUp request);
+
+ private:
+  std::vector<os::Address> with_seeds(std::vector<os::Address> addresses) const;
+  void take_cluster_row(const protocol::LedgerRow& row, uint64_t entry);
+  void take_own_row(std::optional<BytesView> value, uint64_t entry);
+  void note_keepers();
+  void note_clock(const protocol::LedgerClock& clock);
+  os::Task<> keep_looking();
+  os::Task<> keep_joined();
+  os::Task<> join();
+  os::Task<> propose(ledger::Change change);
+  void require_unfenced() const;
+
+  os::Host& host_;
+  const RecorderOptions& options_;
+  protocol::Gatekeeper& gatekeeper_;
+  const protocol::RecorderInfo& self_;
+  Store& store_;
+  Others others_;
+  Standing standing_;
+  LedgerSpace space_{store_};
+  ledger::Client client_;
+  ledger::Keeper keeper_;
+  os::Time keepers_awaited_until_ = os::Time::min();  // Only a member that has restarted waits.
+  os::Time leader_heard_ = os::Time::min();
+  os::Signal row_changed_;
+  std::optional<Revocations> revocations_;
+  std::optional<LedgerWatch> watch_;
+  std::optional<BinPurger> purger_;
+  std::optional<Founder> founder_;
+  os::Scope tasks_;
+};
+
+}  // namespace tickrec::recorder

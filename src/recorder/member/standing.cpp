@@ -1,0 +1,66 @@
+#include "recorder/member/standing.hpp"
+
+#include "base/text.hpp"
+#include "protocol/cluster_facts.hpp"
+
+namespace tickrec::recorder {
+
+Standing::Standing(os::Host& host, Store& store, Identity& identity, protocol::RecorderInfo& self)
+    : host_(host), store_(store), identity_(identity), self_(self) {
+  const Neighbours& known = store.neighbours;
+  stored_ = format::parse<StoredStanding>(known.standing(), "the recorder's standing");
+  change([&](StoredStanding& stored) {
+    if (stored.home().empty()) {
+      stored.set_home(known.last_address().value_or(self.address()));
+      stored.set_has_old_records(known.last_address() || !store.ledger.published().empty());
+    }
+    // It has lost its identity file, and with that its place.
+    if (stored.has_row() && stored.row().recorder().id() != identity.id().view())
+      stored.clear_row();
+  });
+  const std::string drain_key = protocol::kDrainingKey + identity.id().hex();
+  has_old_drain_ = !store.ledger.winning_fact(protocol::kCluster, drain_key).value().empty();
+}
+
+std::string Standing::why_fenced() const {
+  return fmt::format(
+      "its folder belongs at {}, so it only serves reads; if it has moved, run 'tickrec move {}'",
+      printable(stored_.home()), self_.address());
+}
+
+protocol::RecorderInfo Standing::unfenced_self() const {
+  protocol::RecorderInfo info = self_;
+  info.set_id(identity_.id().bytes());
+  return info;
+}
+
+bool Standing::is_draining() const {
+  return stored_.row().state() != ledger::MemberRow::ACTIVE ||
+         (has_old_drain_ && stored_.has_old_records());
+}
+
+void Standing::change(const std::function<void(StoredStanding&)>& edit) {
+  edit(stored_);
+  store_.neighbours.save_standing(stored_.SerializeAsString());
+  const Bytes id = identity_.id().bytes();
+  self_.set_id(is_fenced()
+                   ? format::object_id(id + self_.address()).bytes().substr(0, RecorderId::kSize)
+                   : id);
+}
+
+void Standing::become_new() {
+  identity_.renew(host_.random);
+  has_old_drain_ = false;
+  change([this](StoredStanding& stored) {
+    stored.set_home(self_.address());
+    stored.clear_moved();
+    stored.clear_row();
+  });
+}
+
+os::Task<> Standing::sync() {
+  co_await identity_.save();
+  co_await store_.neighbours.sync();
+}
+
+}  // namespace tickrec::recorder
