@@ -16,7 +16,8 @@ constexpr os::Duration kPatience = 150ms;
 constexpr os::Duration kFirstPause = 10ms;
 constexpr size_t kSeedsAtOnce = 3;
 constexpr const char* kNoLedger =
-    "no recorder that answers knows of a ledger; one starts as soon as enough recorders are up, and "
+    "no recorder that answers knows of a ledger; one starts as soon as enough recorders are up, "
+    "and "
     "upgraded";
 
 }  // namespace

@@ -36,7 +36,8 @@ os::Task<> Follower::confirm(os::Duration timeout) {
   for (const uint64_t question = questions_ + 1; answered_ < question;) {
     if (host_.loop.now() >= deadline) {
       if (!why_unconfirmed_.empty()) fail(Cause::kUnavailable, "{}", why_unconfirmed_);
-      fail(Cause::kUnavailable, "the ledger's keepers did not answer in time; see 'tickrec status'");
+      fail(Cause::kUnavailable,
+           "the ledger's keepers did not answer in time; see 'tickrec status'");
     }
     awaited_ = std::max(awaited_, question);
     wanted_.notify();

@@ -91,10 +91,10 @@ std::vector<RecorderInfo> choose_keepers(std::span<const Candidate> candidates) 
   using Standing = Candidate::Standing;
   // Five with one silent can lose no more than three can, and are better off when it is back.
   constexpr size_t kKeptDespiteSilence = 5;
-  const size_t wanted = std::max(
-      useful_count(machines_of(candidates, Standing::kNew)),
-      std::min(kKeptDespiteSilence,
-               useful_count(machines_of(candidates, Standing::kSeatedButSilent))));
+  const size_t wanted =
+      std::max(useful_count(machines_of(candidates, Standing::kNew)),
+               std::min(kKeptDespiteSilence,
+                        useful_count(machines_of(candidates, Standing::kSeatedButSilent))));
 
   std::vector<RecorderInfo> chosen;
   std::set<std::string_view> machines;

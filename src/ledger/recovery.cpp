@@ -7,6 +7,7 @@
 #include "ledger/client.hpp"
 #include "ledger/keepers.hpp"
 #include "os/signing.hpp"
+#include "protocol/authority.hpp"
 #include "protocol/rpc.hpp"
 
 namespace tickrec::ledger {
@@ -61,7 +62,8 @@ os::Task<Replies> ask_around(os::Host& host, std::vector<os::Address> seeds) {
     }
     replies.emplace_back(finished->key, reply);
   }
-  if (replies.empty() && failure) fail(failure->cause(), "no recorder answers: {}", failure->what());
+  if (replies.empty() && failure)
+    fail(failure->cause(), "no recorder answers: {}", failure->what());
   if (replies.empty()) fail(Cause::kInvalid, "no recorder is known; name some with --recorders");
   co_return replies;
 }
@@ -88,6 +90,11 @@ void assess_loss(const Replies& replies, const Keepers& keepers, RebuildResult& 
 
 }  // namespace
 
+KeyHolder key_holder(const os::Path& folder, std::string_view token) {
+  return {protocol::read_token(token).token_id,
+          std::bind_front(&protocol::Authority::sign, protocol::Authority::open(folder))};
+}
+
 void require_consent(const ConfirmMove& request, std::string_view token_id,
                      const std::string& authority) {
   verify(request, token_id, authority);
@@ -99,7 +106,8 @@ void require_consent(const Rebuild& request, std::string_view token_id,
 }
 
 os::Task<std::vector<MoveResult>> confirm_moves(os::Host& host, KeyHolder holder,
-                                                std::vector<os::Address> addresses) {
+                                                std::vector<os::Address> addresses,
+                                                Originals asking) {
   using Kind = MoveResult::Kind;
   const FindLedger question;
   std::vector<MoveResult> results;
@@ -108,7 +116,8 @@ os::Task<std::vector<MoveResult>> confirm_moves(os::Host& host, KeyHolder holder
   for (const os::Address& address : addresses) {
     const FindLedger::Reply found = co_await protocol::call(host, address, question, kTimeout);
     if (found.has_fenced()) {
-      originals.add(results.size(), protocol::call(host, found.was_at(), question, kTimeout));
+      if (asking == Originals::kAsk)
+        originals.add(results.size(), protocol::call(host, found.was_at(), question, kTimeout));
       results.push_back({Kind::kMoved, found.fenced(), found.was_at()});
     } else {
       results.push_back({Kind::kWasNotFenced, found.known().recorder(), {}});
@@ -153,9 +162,10 @@ os::Task<RebuildResult> rebuild_ledger(os::Host& host, KeyHolder holder,
   for (const auto& [address, reply] : replies) {
     if (!reply.has_fenced()) continue;
     if (best.has_fenced() || std::ranges::count(result.silent_keepers, reply.was_at()) > 0) {
-      fail(Cause::kRefused,
-           "nothing was changed: the folder of {} is at {}; run 'tickrec move {}' first, or stop it",
-           printable(reply.was_at()), printable(address), printable(address));
+      fail(
+          Cause::kRefused,
+          "nothing was changed: the folder of {} is at {}; run 'tickrec move {}' first, or stop it",
+          printable(reply.was_at()), printable(address), printable(address));
     }
   }
   result.was_needed = true;

@@ -14,6 +14,9 @@ struct KeyHolder {
   std::function<Bytes(BytesView)> sign;  // With the cluster's key.
 };
 
+// With the key that is in `folder`. Throws kNotFound if there is none.
+KeyHolder key_holder(const os::Path& folder, std::string_view token);
+
 // These throw kDenied unless the key of `authority` (PEM) has signed the order for this token.
 void require_consent(const ConfirmMove& request, std::string_view token_id,
                      const std::string& authority);
@@ -30,10 +33,13 @@ struct MoveResult {
   protocol::RecorderInfo recorder;
   os::Address was_at;
 };
+// Whether a folder whose original still runs becomes a new recorder.
+enum class Originals : uint8_t { kAsk, kIgnore };
 // Lets the recorders at these addresses count there (rule 30). Safe to repeat. If one cannot be
 // reached at first, it throws before it has changed any.
 os::Task<std::vector<MoveResult>> confirm_moves(os::Host& host, KeyHolder holder,
-                                                std::vector<os::Address> addresses);
+                                                std::vector<os::Address> addresses,
+                                                Originals asking = Originals::kAsk);
 
 struct RebuildResult {
   bool was_needed = false;        // If not, the ledger has a quorum, and nothing was done.

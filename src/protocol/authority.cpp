@@ -21,11 +21,6 @@ std::string certificate_in(const std::filesystem::path& folder) {
   return read_file(folder / kCertificateFile);
 }
 
-// It starts unlike a token or a certificate, so its signature is of no use as theirs.
-Bytes loss_to_sign(const Caller& caller, std::string_view recorder) {
-  return fmt::format("tickrec-lost {} {}", caller.token_id, recorder);
-}
-
 }  // namespace
 
 bool Authority::exists_in(const std::filesystem::path& folder) {
@@ -64,15 +59,6 @@ os::Credentials Authority::issue(os::Host& host, const std::string& name, Role r
     credentials.private_key = std::move(server.private_key);
   }
   return credentials;
-}
-
-Bytes Authority::consent_to_loss(const Caller& caller, std::string_view recorder) const {
-  return os::sign(loss_to_sign(caller, recorder), identity_.private_key);
-}
-
-bool is_consent_to_loss(BytesView consent, const Caller& caller, std::string_view recorder,
-                        const std::string& authority) {
-  return !consent.empty() && os::verify(loss_to_sign(caller, recorder), consent, authority);
 }
 
 }  // namespace tickrec::protocol

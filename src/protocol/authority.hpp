@@ -22,17 +22,12 @@ class Authority {
   os::Credentials issue(os::Host& host, const std::string& name, Role role,
                         std::chrono::milliseconds life) const;
 
-  // Lets the bearer of one token give one recorder up, though most machines cannot be asked whether
-  // that token is revoked.
-  Bytes consent_to_loss(const Caller& caller, std::string_view recorder) const;
+  // `order` must start unlike a token or a certificate.
+  Bytes sign(BytesView order) const { return os::sign(order, identity_.private_key); }
 
  private:
   explicit Authority(os::Identity identity) : identity_(std::move(identity)) {}
   os::Identity identity_;
 };
-
-// `authority` is the cluster's certificate (PEM).
-bool is_consent_to_loss(BytesView consent, const Caller& caller, std::string_view recorder,
-                        const std::string& authority);
 
 }  // namespace tickrec::protocol

@@ -109,8 +109,9 @@ namespace {
 Gatekeeper::Call kind_of_call(std::string_view name) {
   static const std::string kReport = Inventory().GetTypeName();
   static const std::string kQuestion = ListRevocations().GetTypeName();
-  return name == kReport || name == kQuestion || name.starts_with("tickrec.ledger.") ? Gatekeeper::Call::kMayBringTheTime
-                                              : Gatekeeper::Call::kOrdinary;
+  return name == kReport || name == kQuestion || name.starts_with("tickrec.ledger.")
+             ? Gatekeeper::Call::kMayBringTheTime
+             : Gatekeeper::Call::kOrdinary;
 }
 
 }  // namespace

@@ -140,8 +140,9 @@ class Recorder::Service {
           gatewayless_repair_->hear_from_gateway(reply);
         });
     scrubber_.emplace(host_.loop, *store_, identity_);
-    directory_.emplace(host_, *store_, info_, options_,
-                       Directory::Owner{reporters_->gateways(), [this] { return draining() || is_fenced(); }});
+    directory_.emplace(
+        host_, *store_, info_, options_,
+        Directory::Owner{reporters_->gateways(), [this] { return draining() || is_fenced(); }});
     member_->start();
     borrower_.emplace(host_, *store_, *directory_);
     repairer_.emplace(host_, *store_, info_, reporters_->gateways(), *directory_, options_.copies);
@@ -160,8 +161,10 @@ class Recorder::Service {
     store_.emplace(data_host_, options_.data, options_.budget_bytes, options_.mark_share,
                    options_.tombstone_recency);
     co_await store_->open();
-    Member::Others others{[this] { return directory_->others(); }, [this] { return directory_->staying(); }};
-    member_.emplace(data_host_, options_, gatekeeper_, identity_, info_, *store_, std::move(others));
+    Member::Others others{[this] { return directory_->others(); },
+                          [this] { return directory_->staying(); }};
+    member_.emplace(data_host_, options_, gatekeeper_, identity_, info_, *store_,
+                    std::move(others));
     co_await member_->open();
   }
 
@@ -185,9 +188,10 @@ class Recorder::Service {
     route(kServers, &Service::copy_session);
     route(kServers, &Service::drop_spares);
     route(kServers, &Service::report_now);
-    route_to_member<ledger::FindLedger, protocol::ReadLedger>(kReaders);
+    route_to_member<ledger::FindLedger, protocol::ReadLedger, protocol::GetStanding>(kReaders);
     route_to_member<ledger::ConfirmMove, ledger::Rebuild>(protocol::kOperators);
-    route_to_member<ledger::Canvass, ledger::Submit, ledger::Pull, ledger::Watch, protocol::CatchUp>(kServers);
+    route_to_member<ledger::Canvass, ledger::Submit, ledger::Pull, ledger::Watch,
+                    protocol::CatchUp>(kServers);
     route_to_directory<protocol::Place>(kAnyone);
     route_to_directory<protocol::Find, protocol::Survey>(kReaders);
     route_to_directory<protocol::Gossip, protocol::Announce, protocol::AskRegistrar,
@@ -300,7 +304,8 @@ class Recorder::Service {
   // Rule 30.
   void require_unfenced() const {
     if (is_fenced())
-      fail(Cause::kUnavailable, "the recorder stores nothing: {}", member_->standing().why_fenced());
+      fail(Cause::kUnavailable, "the recorder stores nothing: {}",
+           member_->standing().why_fenced());
   }
 
   void require_open() const {
@@ -354,8 +359,7 @@ class Recorder::Service {
     const os::Time deadline = host_.loop.now() + std::min(wait, kLongestShortcutWait);
     for (;;) {
       co_await store_->verify(store_->holds.of_mark(mark));
-      protocol::ListHolds::Reply reply =
-          list_holds(*store_, mark, host_.loop.now());
+      protocol::ListHolds::Reply reply = list_holds(*store_, mark, host_.loop.now());
       if (reply.settled() || (request.arriving_will_do() && reply.has_arriving()) ||
           format::find_shortcut_hold(reply.holds()) != nullptr || host_.loop.now() >= deadline)
         co_return reply;

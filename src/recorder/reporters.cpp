@@ -16,10 +16,7 @@ std::string identity_of(const os::Address& called, const protocol::Inventory::Re
 }  // namespace
 
 Reporters::Reporters(os::Host& host, Store& store, Blank blank, OnReply on_reply)
-    : host_(host),
-      store_(store),
-      blank_(std::move(blank)),
-      on_reply_(std::move(on_reply)) {}
+    : host_(host), store_(store), blank_(std::move(blank)), on_reply_(std::move(on_reply)) {}
 
 void Reporters::add(const os::Address& gateway) {
   if (known_.configure(gateway)) start(gateway);

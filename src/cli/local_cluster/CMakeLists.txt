@@ -1,1 +1,1 @@
-tickrec_library(local_cluster LINKS tickrec_protocol tickrec_recorder)
+tickrec_library(local_cluster LINKS tickrec_ledger tickrec_recorder)

@@ -9,6 +9,7 @@
 
 #include "base/files.hpp"
 #include "base/text.hpp"
+#include "ledger/recovery.hpp"
 #include "os/signal.hpp"
 #include "protocol/gateway.pb.h"
 #include "protocol/rpc.hpp"
@@ -22,6 +23,7 @@ using namespace std::chrono_literals;
 
 // Recorders first read their folders, which may be large and cold.
 constexpr auto kStartTimeout = 60s;
+constexpr auto kLedgerTimeout = 3s;
 // For servers to sync and exit, before they are killed.
 constexpr auto kStopTimeout = 15s;
 // Too short for a person to notice.
@@ -116,6 +118,7 @@ void Cluster::check_alive() {
 os::Task<> Cluster::ready(os::Host& caller) {
   const os::Time deadline = caller.loop.now() + kStartTimeout;
   const size_t recorders = layout_.addresses("recorder").size();
+  co_await confirm_addresses(caller, deadline);
   const protocol::GetStatus question;
   for (const os::Address& gateway : layout_.addresses("gateway")) {
     while (true) {
@@ -131,6 +134,25 @@ os::Task<> Cluster::ready(os::Host& caller) {
       }
       co_await os::sleep(caller.loop, kPollInterval);
     }
+  }
+  // With too few recorders there is no ledger, and `tickrec status` says why.
+  const protocol::ReadLedger nothing;
+  const os::Address recorder = layout_.addresses("recorder").front();
+  co_await os::attempt(protocol::call(caller, recorder, nothing, kLedgerTimeout));
+}
+
+// The ports may be others than last time. A copy of the whole folder is a cluster of its own.
+os::Task<> Cluster::confirm_addresses(os::Host& caller, os::Time deadline) {
+  const auto user = protocol::load_settings({{"config", layout_.user_settings()}});
+  const ledger::KeyHolder key = ledger::key_holder(layout_.folder(), user.credentials.token);
+  for (;;) {
+    auto moved = co_await os::attempt(ledger::confirm_moves(
+        caller, key, layout_.addresses("recorder"), ledger::Originals::kIgnore));
+    check_alive();
+    if (moved) co_return;
+    if (moved.error().cause() != Cause::kUnavailable || caller.loop.now() > deadline)
+      throw Error(moved.error());
+    co_await os::sleep(caller.loop, kPollInterval);
   }
 }
 

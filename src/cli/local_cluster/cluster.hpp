@@ -14,7 +14,8 @@ class Cluster {
   // already running.
   Cluster(os::Host& host, Layout layout, const Flags& flags);
 
-  // Ends once every gateway hears every recorder. Throws, with its log, if a member stops first.
+  // Ends once every gateway hears every recorder, and the ledger has its keepers. Throws, with its
+  // log, if a member stops first.
   os::Task<> ready(os::Host& caller);
   void detach();
 
@@ -26,6 +27,7 @@ class Cluster {
 
  private:
   void check_alive();
+  os::Task<> confirm_addresses(os::Host& caller, os::Time deadline);
 
   const Layout layout_;
   std::list<Running> running_;

@@ -103,8 +103,7 @@ os::Task<> Keeper::rebuild(Lineage replaced) {
   }
   replica_.hear_of(Head(newest_head()));
   Lineage lineage = replaced;
-  const uint64_t first_entry =
-      std::max(replica_.entry(), client_.keepers().since()) + kLostEntries;
+  const uint64_t first_entry = std::max(replica_.entry(), client_.keepers().since()) + kLostEntries;
   if (lineage.origin() == 0) lineage.set_origin(host_.random() | 1U);
   lineage.set_rebuilds(replaced.rebuilds() + 1);
   lineage.set_rebuild(host_.random());
@@ -158,7 +157,9 @@ bool Keeper::has_spare_rows() const {
 // The rows wait in memory, since the ledger that is to take them may need this disk first.
 void Keeper::rescue_superseded_rows() {
   const Keepers& own = storage_.head().keepers();
-  if (!replica_.is_superseded() || !is_newer(client_.keepers(), own) || !own.established() || rescued_ == own.lineage()) return;
+  if (!replica_.is_superseded() || !is_newer(client_.keepers(), own) || !own.established() ||
+      rescued_ == own.lineage())
+    return;
   rescued_ = own.lineage();
   std::vector<Bytes> changes;
   const Rows::Cells& cells = storage_.rows().cells();

@@ -51,7 +51,7 @@ class Keeper {
   Voter voter_;
   Leader leader_;
   Watches watches_;
-  Lineage rescued_;  // The last whose rows were handed over.
+  Lineage rescued_;                       // The last whose rows were handed over.
   std::optional<Lineage> last_replaced_;  // By a rebuild here.
   os::Scope handing_over_;
   os::Scope tasks_;

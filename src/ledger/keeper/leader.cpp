@@ -82,8 +82,8 @@ os::Task<> Leader::keep_standing() {
     next_attempt_ = host_.loop.now();
     if (!stood) {
       log::warning("could not lead the ledger", "why", stood.error().what());
-      why_no_quorum_ = fmt::format("the ledger's keeper {} failed: {}", self_.address(),
-                                   stood.error().what());
+      why_no_quorum_ =
+          fmt::format("the ledger's keeper {} failed: {}", self_.address(), stood.error().what());
       next_attempt_ += kSyncTime;  // Another may do better.
     } else if (replica_.head().hash() == stood_at) {
       next_attempt_ += kTurnToStand + host_.random.up_to(kHeartbeat);

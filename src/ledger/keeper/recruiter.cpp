@@ -44,7 +44,8 @@ os::Task<> Recruiter::keep_reviewing() {
 }
 
 os::Task<> Recruiter::review() {
-  std::erase_if(unfit_until_, [this](const auto& unfit) { return unfit.second < host_.loop.now(); });
+  std::erase_if(unfit_until_,
+                [this](const auto& unfit) { return unfit.second < host_.loop.now(); });
   std::vector<Candidate> candidates = list_candidates();
   if (are_the_keepers(choose_keepers(candidates))) co_return;
   co_await keep_those_that_answer(candidates);
@@ -97,7 +98,8 @@ os::Task<> Recruiter::keep_those_that_answer(std::vector<Candidate>& candidates)
   for (const auto& [recorder, standing] : candidates) {
     const bool is_best = std::ranges::count(best, recorder.id(), &RecorderInfo::id) > 0;
     if (standing == Standing::kNew && (is_best || calls.pending() < kOthersToTry))
-      calls.add(recorder.id(), protocol::call(host_, recorder.address(), FindLedger(), kAnswerTime));
+      calls.add(recorder.id(),
+                protocol::call(host_, recorder.address(), FindLedger(), kAnswerTime));
   }
   std::set<Bytes> answering;
   while (auto finished = co_await calls.next()) {
@@ -126,7 +128,8 @@ os::Task<bool> Recruiter::recruit(RecorderInfo recorder) {
 }
 
 bool Recruiter::is_seated(const RecorderInfo& recorder) const {
-  return std::ranges::count(replica_.head().keepers().seats(), recorder.id(), &RecorderInfo::id) > 0;
+  return std::ranges::count(replica_.head().keepers().seats(), recorder.id(), &RecorderInfo::id) >
+         0;
 }
 
 bool Recruiter::are_the_keepers(const Seats& seats) const {

@@ -179,7 +179,8 @@ os::Task<Pull::Reply> Replica::answer(Pull request) {
          host_.loop.now() < deadline)
     co_await changed_.wait_until(deadline);
   Pull::Reply reply;
-  if (!is_usable() || (request.lineage() == head().keepers().lineage() && request.entry() > entry()))
+  if (!is_usable() ||
+      (request.lineage() == head().keepers().lineage() && request.entry() > entry()))
     co_return reply;
   reply.set_usable(true);
   *reply.mutable_clock() = clock();
@@ -217,7 +218,8 @@ void Replica::add_page(const Pull& request, Pull::Reply& reply) const {
   const Rows::Cells& cells = rows().cells();
   auto row = cells.lower_bound(request.next_key());
   for (uint64_t bytes = 0; row != cells.end() && bytes < options_.page_bytes;) {
-    if (const std::optional<BytesView> next = next_wanted(request, row->first); next != row->first) {
+    if (const std::optional<BytesView> next = next_wanted(request, row->first);
+        next != row->first) {
       row = next ? cells.lower_bound(*next) : cells.end();
       continue;
     }

@@ -131,7 +131,8 @@ os::Task<> Storage::sync() {
 
 os::Task<> Storage::keep_flushing() {
   for (;;) {
-    if (failure_ || awaited_writes_ <= synced_writes_) co_await flush_wanted_.wait_for(kChorePeriod);
+    if (failure_ || awaited_writes_ <= synced_writes_)
+      co_await flush_wanted_.wait_for(kChorePeriod);
     if (synced_writes_ == writes_) continue;
     const uint64_t writes = writes_;
     const os::Outcome<> flushed = co_await os::attempt(flush());

@@ -51,7 +51,7 @@ class Storage {
     std::shared_ptr<os::File> handle;
     uint64_t bytes = 0;  // Allocated.
     uint64_t used_bytes = 0;
-    Bytes unsynced;  // The end of those, which a failed sync may have lost.
+    Bytes unsynced;           // The end of those, which a failed sync may have lost.
     bool has_litter = false;  // What follows those may not be zeros.
   };
 

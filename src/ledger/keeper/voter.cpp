@@ -19,7 +19,8 @@ os::Task<Canvass::Reply> Voter::answer(Canvass request) {
   const bool is_binding =
       reply.agreed() && (request.kind() == Canvass::PREPARE || request.kind() == Canvass::ACCEPT);
   if (is_binding) {
-    TICKREC_ASSERT(storage_.is_whole() && storage_.head().hash() == request.head().hash());  // Rule 26.
+    TICKREC_ASSERT(storage_.is_whole() &&
+                   storage_.head().hash() == request.head().hash());  // Rule 26.
     const Vote* vote = storage_.vote();
     Stored record;
     *record.mutable_promise() = request.ballot();
@@ -34,7 +35,8 @@ os::Task<Canvass::Reply> Voter::answer(Canvass request) {
   *reply.mutable_promise() = storage_.promise();
   if (!replica_.is_superseded() && replica_.entry() > request.head().clock().entry())
     *reply.mutable_ahead() = replica_.head();
-  if (is_binding || (reply.agreed() && request.kind() == Canvass::RECRUIT)) co_await storage_.sync();
+  if (is_binding || (reply.agreed() && request.kind() == Canvass::RECRUIT))
+    co_await storage_.sync();
 
   *reply.mutable_known() = whereabouts();
   reply.set_room_bytes(space_.room_bytes());
@@ -58,8 +60,7 @@ bool Voter::may_agree(const Canvass& request) const {
   if (!replica_.is_usable() ||
       request.head().keepers().lineage() != replica_.head().keepers().lineage())
     return false;
-  if (request.kind() == Canvass::RECRUIT)
-    return replica_.entry() >= request.head().clock().entry();
+  if (request.kind() == Canvass::RECRUIT) return replica_.entry() >= request.head().clock().entry();
   if (replica_.head().hash() != request.head().hash()) return false;
   const bool is_free = leader().empty() || last_followed(request.sender());
   if (request.kind() == Canvass::SOUND_OUT) return is_free;

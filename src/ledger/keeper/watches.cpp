@@ -56,7 +56,8 @@ std::shared_ptr<Watches::Watcher> Watches::renew(const Watch& request) {
   const std::shared_ptr<Watcher> watcher = watchers_.at(recorder);
   // A late first call may have started a watch again that had ended.
   if (request.sequence() < watcher->sequence ||
-      (request.heard() != 0 && (request.heard() < watcher->first_reply || request.heard() > replies_)))
+      (request.heard() != 0 &&
+       (request.heard() < watcher->first_reply || request.heard() > replies_)))
     return nullptr;
   watcher->sequence = request.sequence();
   watcher->renewed = loop_.now();

@@ -12,7 +12,8 @@ namespace tickrec::ledger {
 class Watches {
  public:
   // `replica` must outlive it.
-  Watches(os::Host& host, Replica& replica) : loop_(host.loop), replica_(replica), replies_(host.random() / 2) {}
+  Watches(os::Host& host, Replica& replica)
+      : loop_(host.loop), replica_(replica), replies_(host.random() / 2) {}
 
   // Throws kInvalid for a malformed id.
   os::Task<Watch::Reply> answer(Watch request);

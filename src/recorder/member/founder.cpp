@@ -50,7 +50,8 @@ os::Task<> Founder::run() {
 os::Task<> Founder::consider_founding() {
   const ledger::Keepers known = client_.keepers();
   if (known.has_lineage()) {
-    if (std::exchange(waited_for_, known.lineage()) != known.lineage()) wanted_since_ = host_.loop.now();
+    if (std::exchange(waited_for_, known.lineage()) != known.lineage())
+      wanted_since_ = host_.loop.now();
     const FindLedger question;
     auto founder = co_await os::attempt(
         protocol::call(host_, client_.any_keeper(0), question, ledger::kAnswerTime));
@@ -63,8 +64,7 @@ os::Task<> Founder::consider_founding() {
   // An upgrade of a large fleet takes hours, and all would be asking all meanwhile.
   if (poll.has_older_program) next_poll_ = host_.loop.now() + turn_among(others_());
   const os::Duration waited = host_.loop.now() - wanted_since_;
-  if (poll.has_older_program || ledger::is_newer(client_.keepers(), known) ||
-      known.established() ||
+  if (poll.has_older_program || ledger::is_newer(client_.keepers(), known) || known.established() ||
       std::cmp_less(poll.machines.size(), ledger::fewest_keepers(copies_)) ||
       !is_its_turn({poll.addresses.begin(), poll.addresses.end()}) ||
       (poll.silent > 0 && (waited < kPatience || poll.silent >= poll.addresses.size())) ||

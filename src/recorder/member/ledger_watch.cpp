@@ -73,8 +73,9 @@ os::Task<> LedgerWatch::run() {
     const bool tells_all = changed_.empty();
     const uint64_t call = ++calls_;
     is_waiting_for_news_ = request.wait_ms() > 0;
-    auto reply = co_await os::attempt(protocol::call(
-        host_, keeper, request, std::chrono::milliseconds(request.wait_ms()) + ledger::kAnswerTime));
+    auto reply = co_await os::attempt(
+        protocol::call(host_, keeper, request,
+                       std::chrono::milliseconds(request.wait_ms()) + ledger::kAnswerTime));
     is_waiting_for_news_ = false;
     if (reply) client_.learn(reply->known());
     if (!reply || !reply->usable() || reply->known().keepers().lineage() != lineage_ ||

@@ -1,6 +1,7 @@
 #include "recorder/member/member.hpp"
 
 #include "base/log.hpp"
+#include "ledger/reads.hpp"
 #include "ledger/recovery.hpp"
 #include "ledger/row_value.hpp"
 #include "ledger/rows.hpp"
@@ -46,7 +47,8 @@ Member::Member(os::Host& host, const RecorderOptions& options, protocol::Gatekee
 os::Task<> Member::open() {
   client_.learn(standing_.stored().keepers());
   co_await keeper_.open();
-  if (standing_.is_fenced() && store_.holds.size() == 0 && !keeper_.storage().head().has_keepers()) {
+  if (standing_.is_fenced() && store_.holds.size() == 0 &&
+      !keeper_.storage().head().has_keepers()) {
     standing_.become_new();  // It is as good as empty.
     co_await standing_.sync();
   }
@@ -94,7 +96,8 @@ os::Task<> Member::require_in_touch() {
 
 os::Task<> Member::sync() {
   if (leader_heard_ != os::Time::min())
-    standing_.change([&](StoredStanding& stored) { stored.set_unix_ms(gatekeeper_.now_unix_ms()); });
+    standing_.change(
+        [&](StoredStanding& stored) { stored.set_unix_ms(gatekeeper_.now_unix_ms()); });
   return keeper_.sync();
 }
 
@@ -182,7 +185,7 @@ os::Task<> Member::join() {
     co_await propose(std::move(change));
   }
   if (!standing_.is_fenced() &&
-      (!stored.row().joined() || stored.row().absent() ||
+      (!stored.row().joined() || stored.row().absent() || stored.row().accounted_for() ||
        stored.row().recorder().SerializeAsString() != self_.SerializeAsString())) {
     ledger::Change change;
     ledger::Join& join = *change.mutable_join();
@@ -213,7 +216,7 @@ os::Task<> Member::propose(ledger::Change change) {
 
 void Member::require_unfenced() const {
   if (standing_.is_fenced())
-    fail(Cause::kUnavailable, "the recorder casts no vote: {}", standing_.why_fenced());
+    fail(Cause::kUnavailable, "the recorder is fenced: {}", standing_.why_fenced());
 }
 
 os::Task<ledger::FindLedger::Reply> Member::answer(Caller caller, ledger::FindLedger request) {
@@ -291,9 +294,14 @@ os::Task<ledger::Rebuild::Reply> Member::answer(Caller caller, ledger::Rebuild r
 }
 
 os::Task<protocol::ReadLedger::Reply> Member::answer(Caller caller, protocol::ReadLedger request) {
-  if (standing_.is_fenced()) fail(Cause::kUnavailable, "{}", standing_.why_fenced());
+  require_unfenced();
   const os::Time deadline = std::min(caller.gives_up, host_.loop.now() + ledger::Client::kTimeout);
   return client_.read(std::move(request), (deadline - host_.loop.now()) * 7 / 8);
+}
+
+os::Task<protocol::GetStanding::Reply> Member::answer(Caller, protocol::GetStanding request) {
+  require_unfenced();
+  return ledger::read_standing(client_, MarkId(request.mark()));
 }
 
 os::Task<protocol::CatchUp::Reply> Member::answer(Caller caller, protocol::CatchUp request) {

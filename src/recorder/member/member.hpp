@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/gateway.pb.h"
 #include "recorder/member/bin_purger.hpp"
 #include "recorder/member/founder.hpp"
 #include "recorder/member/ledger_space.hpp"
@@ -45,6 +46,7 @@ class Member {
   os::Task<ledger::Rebuild::Reply> answer(protocol::Caller caller, ledger::Rebuild request);
   os::Task<protocol::ReadLedger::Reply> answer(protocol::Caller caller,
                                                protocol::ReadLedger request);
+  os::Task<protocol::GetStanding::Reply> answer(protocol::Caller, protocol::GetStanding request);
   os::Task<protocol::CatchUp::Reply> answer(protocol::Caller caller, protocol::CatchUp request);
 
  private:

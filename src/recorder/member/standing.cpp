@@ -1,9 +1,20 @@
 #include "recorder/member/standing.hpp"
 
 #include "base/text.hpp"
-#include "protocol/cluster_facts.hpp"
 
 namespace tickrec::recorder {
+namespace {
+
+// By the facts that it stored before there was a ledger.
+bool was_draining(const Store& store, const RecorderId& id) {
+  format::Fact newest;
+  for (const format::Fact& fact : store.ledger.facts_of(MarkId())) {
+    if (fact.key() == "draining/" + id.hex() && fact.counter() >= newest.counter()) newest = fact;
+  }
+  return !newest.value().empty();
+}
+
+}  // namespace
 
 Standing::Standing(os::Host& host, Store& store, Identity& identity, protocol::RecorderInfo& self)
     : host_(host), store_(store), identity_(identity), self_(self) {
@@ -18,8 +29,7 @@ Standing::Standing(os::Host& host, Store& store, Identity& identity, protocol::R
     if (stored.has_row() && stored.row().recorder().id() != identity.id().view())
       stored.clear_row();
   });
-  const std::string drain_key = protocol::kDrainingKey + identity.id().hex();
-  has_old_drain_ = !store.ledger.winning_fact(protocol::kCluster, drain_key).value().empty();
+  has_old_drain_ = was_draining(store, identity.id());
 }
 
 std::string Standing::why_fenced() const {

@@ -1,7 +1,6 @@
 #include "recorder/repair/repairer.hpp"
 
 #include "base/log.hpp"
-#include "protocol/calendar_note.hpp"
 #include "protocol/fetcher.hpp"
 #include "protocol/findings.hpp"
 #include "protocol/gateway.pb.h"
@@ -37,24 +36,6 @@ std::vector<ObjectId> unshared_objects(const Copy& copy) {
     if (object->held_pins == 1) ids.push_back(object->id);
   }
   return ids;
-}
-
-struct Facts {
-  // They go ahead, so that a gateway which hears only the new holders knows the mark's age.
-  protocol::Append calendar_notes;
-  // They follow, so that they are replaced with the mark while no gateway runs. The target may have
-  // no room for them, and the mark matters more.
-  protocol::Append edits;
-};
-
-Facts facts_that_go_with(const Copy& copy, const Ledger& ledger) {
-  Facts facts;
-  if (copy.purpose != format::Hold::WINDOW) return facts;
-  for (format::Fact& fact : ledger.facts_of(copy.mark)) {
-    const bool is_note = fact.key() == protocol::kCalendarNoteKey;
-    *(is_note ? facts.calendar_notes : facts.edits).add_facts() = std::move(fact);
-  }
-  return facts;
 }
 
 std::vector<ObjectId> missing_in(const Keep::Reply& reply) {
@@ -150,12 +131,9 @@ os::Task<> Repairer::copy_hold(HoldId id, os::Address to, uint32_t up_to_percent
   *request.mutable_hold() = copy->hold();
   request.set_repair(true);
   request.set_up_to_percent(up_to_percent);
-  const Facts facts = facts_that_go_with(*copy, store_.ledger);
   // What no other hold here needs is likely to be missing, so it need not be asked about.
   const std::vector<ObjectId> own = unshared_objects(*copy);
   if (is_light(own)) co_await attach(own, request);
-  if (!facts.calendar_notes.facts().empty())
-    co_await protocol::call(host_, to, facts.calendar_notes, kPeerTimeout);
   Keep::Reply reply = co_await protocol::call(host_, to, request, kPeerTimeout);
   request.clear_objects();
   if (!is_light(missing_in(reply)))
@@ -171,8 +149,6 @@ os::Task<> Repairer::copy_hold(HoldId id, os::Address to, uint32_t up_to_percent
     fail(Cause::kUnavailable, "hold {} is damaged at {}; try another holder", id, self_.address());
   }
   ++copied_holds_;
-  if (reply.answer() == Keep::Reply::HELD && !facts.edits.facts().empty())
-    co_await os::attempt(protocol::call(host_, to, facts.edits, kPeerTimeout));
 }
 
 // While it waited for its turn, another hold may have brought most of its objects.

@@ -129,7 +129,8 @@ void Holds::set_outside_share(Copy& copy, bool outside) {
 
 void Holds::put_in_bin(const MarkId& mark, uint64_t version) {
   if (!by_mark_.contains(mark)) return;
-  if (bin_.insert_or_assign(mark, version).second) held_at_release_bytes_ = std::max(held_at_release_bytes_, held_bytes());
+  if (bin_.insert_or_assign(mark, version).second)
+    held_at_release_bytes_ = std::max(held_at_release_bytes_, held_bytes());
   for (const HoldId& id : of_mark(mark)) review_share(copies_.at(id));
 }
 

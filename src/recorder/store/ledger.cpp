@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/log.hpp"
-#include "protocol/cluster_facts.hpp"
 
 namespace tickrec::recorder {
 namespace {
@@ -135,7 +134,6 @@ void Ledger::forget_facts(const MarkId& released) {
   for (auto entry = records_.lower_bound(prefix);
        entry != records_.end() && entry->first.starts_with(prefix);) {
     const bool was_published = published_.erase(entry->second.position) > 0;
-    if (was_published) fact_bytes_ -= entry->second.payload.size();
     entry = was_published ? records_.erase(entry) : std::next(entry);
   }
 }
@@ -148,7 +146,6 @@ void Ledger::adopt(EntryKind kind, const Place& place, BytesView payload) {
   const auto [record, is_new] = records_.try_emplace(key, kind, Bytes(payload));
   if (!is_new) return;
   record->second.settle(place);
-  if (is_fact) fact_bytes_ += payload.size();
   if (fact.key() == kRevocationKey) {
     revoked_tokens_.insert(fact.id());
   } else {
@@ -166,20 +163,6 @@ std::vector<format::Fact> Ledger::facts_of(const MarkId& mark) const {
   }
   return facts;
 }
-
-format::Fact Ledger::winning_fact(const MarkId& mark, std::string_view key) const {
-  format::Fact winner;
-  std::vector<format::Fact> facts = facts_of(mark);
-  std::erase_if(facts, [&](const format::Fact& fact) { return fact.key() != key; });
-  for (const format::Fact& fact : facts) {
-    const auto is_its_first = std::bind_front(protocol::repeats, std::cref(fact));
-    if (protocol::wins_over(fact, winner) && std::ranges::none_of(facts, is_its_first))
-      winner = fact;
-  }
-  return winner;
-}
-
-bool Ledger::has(const format::Fact& fact) const { return records_.contains(key_of(fact)); }
 
 bool Ledger::ends(const MarkId& mark, const HoldId& hold) const {
   return records_.contains(tombstone_key(mark.view(), {})) ||
@@ -219,7 +202,6 @@ Ledger::Key Ledger::write_once(Key key, EntryKind kind, Bytes payload, bool old)
   if (records_.contains(key)) return key;
   const Place place = volume_.append(Lane::kLedger, kind, {payload}, "other");
   Noted& record = records_.try_emplace(key, kind, std::move(payload)).first->second;
-  if (kind == EntryKind::kFact) fact_bytes_ += record.payload.size();
   record.old = old;
   record.settle(place);
   unpublished_.push_back(&record);

@@ -45,10 +45,6 @@ class Ledger {
 
   // The synced ones.
   std::vector<format::Fact> facts_of(const MarkId& mark) const;
-  // Of those. Empty if there is none.
-  format::Fact winning_fact(const MarkId& mark, std::string_view key) const;
-  bool has(const format::Fact& fact) const;
-  uint64_t fact_bytes() const { return fact_bytes_; }
   // Of recent tombstones only, and true as soon as one is added.
   bool ends(const MarkId& mark, const HoldId& hold) const;
   // These two give all that are synced, recent or not.
@@ -88,7 +84,6 @@ class Ledger {
   Published published_;
   uint64_t last_position_ = 0;
   uint64_t unarchived_bytes_ = 0;
-  uint64_t fact_bytes_ = 0;
   std::set<std::string> revoked_tokens_;
 };
 

@@ -77,8 +77,10 @@ void check(const Caller& caller, const protocol::Keep& request) {
 // Rule 28. Only an older gateway or recorder sends anything but withdrawals.
 void check(const Caller& caller, const protocol::Append& request) {
   if (request.old()) caller.require(protocol::kServers, "repair");
-  bool is_for_the_ledger = !request.facts().empty();
-  if (is_for_the_ledger) caller.require(protocol::kServers, "store a fact");
+  if (!request.facts().empty()) caller.require(protocol::kServers, "store a fact");
+  // An older recorder repairs no hold until its note of the time is taken. That is just dropped.
+  bool is_for_the_ledger = std::ranges::any_of(
+      request.facts(), [](const format::Fact& fact) { return fact.key() != "received_at"; });
   for (const format::Tombstone& tombstone : request.tombstones()) {
     check_mark(caller, MarkId(tombstone.mark()), request.session(), request.salt());
     if (tombstone.hold().empty()) {

@@ -155,7 +155,9 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
     reply.set_held_bytes(holds.held_bytes());
     reply.set_share_bytes(share_bytes());
     if (attempt.bin_is_in_the_way) {
-      reply.set_why_full("released marks fill the recorder, and the ledger has not purged them; see 'tickrec status'");
+      reply.set_why_full(
+          "released marks fill the recorder, and the ledger has not purged them; see 'tickrec "
+          "status'");
     }
     if (attempt.disk_is_full) reply.set_why_full(volume.why_full());
     co_return reply;
