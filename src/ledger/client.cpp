@@ -89,12 +89,12 @@ os::Address Client::next_to_ask(const std::set<os::Address>& asking, uint64_t& t
 
 os::Address Client::any_keeper(uint64_t turn) const {
   if (keepers_.seats().empty()) return {};
-  return address_of(keepers_.seats(static_cast<int>(turn % keepers_.seats_size())));
+  return keepers_.seats(static_cast<int>(turn % keepers_.seats_size())).address();
 }
 
 os::Address Client::address_of(const protocol::RecorderInfo& seat) const {
-  const auto moved = new_addresses_.find(seat.id());
-  return moved == new_addresses_.end() ? seat.address() : moved->second;
+  const auto known = std::ranges::find(keepers_.seats(), seat.id(), &protocol::RecorderInfo::id);
+  return known == keepers_.seats().end() ? seat.address() : known->address();
 }
 
 void Client::learn(const Whereabouts& known) {
@@ -107,17 +107,16 @@ void Client::learn(const Keepers& keepers) {
   if (keepers.seats().empty() || !is_newer(keepers, keepers_)) return;
   if (keepers.lineage() != keepers_.lineage()) leader_.clear();
   keepers_ = keepers;
-  std::erase_if(new_addresses_, [this](const auto& moved) {
-    const auto seat = std::ranges::find(keepers_.seats(), moved.first, &protocol::RecorderInfo::id);
-    return seat == keepers_.seats().end() || seat->address() == moved.second;
-  });
+  for (const auto& [id, recorder] : std::exchange(moved_keepers_, {})) learn(recorder);
   moved_.notify();
 }
 
 void Client::learn(const protocol::RecorderInfo& recorder) {
-  const auto seat = std::ranges::find(keepers_.seats(), recorder.id(), &protocol::RecorderInfo::id);
-  if (seat == keepers_.seats().end() || address_of(*seat) == recorder.address()) return;
-  new_addresses_[recorder.id()] = recorder.address();
+  auto& seats = *keepers_.mutable_seats();
+  const auto seat = std::ranges::find(seats, recorder.id(), &protocol::RecorderInfo::id);
+  if (seat == seats.end() || seat->address() == recorder.address()) return;
+  seat->set_address(recorder.address());
+  moved_keepers_[recorder.id()] = recorder;
   moved_.notify();
 }
 

@@ -36,7 +36,8 @@ class Client {
   os::Task<protocol::ReadLedger::Reply> read(protocol::ReadLedger request,
                                              os::Duration timeout = kTimeout);
 
-  // The newest that it has heard of. No seats, if it has heard of no ledger.
+  // The newest that it has heard of, at their latest addresses. No seats, if it has heard of no
+  // ledger.
   const Keepers& keepers() const { return keepers_; }
   // The last that was named. May be empty.
   const os::Address& leader() const { return leader_; }
@@ -65,7 +66,7 @@ class Client {
   Keepers keepers_;
   os::Address leader_;
   os::Address fenced_copy_;
-  std::map<Bytes, os::Address> new_addresses_;  // Of seats' recorders.
+  std::map<Bytes, protocol::RecorderInfo> moved_keepers_;  // Until the ledger itself says so.
   os::Time next_search_ = os::Time::min();
   os::Signal moved_;
 };

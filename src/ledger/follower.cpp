@@ -68,15 +68,12 @@ bool Follower::has(uint64_t entry) const {
 os::Task<> Follower::keep_pulling() {
   protocol::Backoff backoff(kFirstPause, kHeartbeat);
   bool failed = false;
-  const uint64_t first_turn = host_.random() / 2;
-  for (uint64_t turn = first_turn;; turn += failed ? 1 : 0) {
+  for (uint64_t turn = host_.random();; turn += failed ? 1 : 0) {
     if (failed) co_await client_.moved().wait_for(backoff.next(host_.random));
     if (failed || source_.empty()) source_ = client_.any_keeper(turn);
     if (!failed && !client_.leader().empty()) source_ = client_.leader();
     // Where a backup is being tried, there is no other.
-    if (!position_.has_lineage() && !client_.fenced_copy().empty() &&
-        (turn - first_turn) % (kMostKeepers + 2) == kMostKeepers)
-      source_ = client_.fenced_copy();
+    if (source_.empty()) source_ = client_.fenced_copy();
     failed = true;
     if (source_.empty()) continue;
     auto reply = co_await os::attempt(

@@ -62,9 +62,9 @@ os::Task<> Founder::consider_founding() {
   if (!is_its_turn(others_()) || host_.loop.now() < next_poll_) co_return;
   const Poll poll = co_await ask_all();
   // An upgrade of a large fleet takes hours, and all would be asking all meanwhile.
-  if (poll.has_older_program) next_poll_ = host_.loop.now() + turn_among(others_());
+  if (poll.must_wait) next_poll_ = host_.loop.now() + turn_among(others_());
   const os::Duration waited = host_.loop.now() - wanted_since_;
-  if (poll.has_older_program || ledger::is_newer(client_.keepers(), known) || known.established() ||
+  if (poll.must_wait || ledger::is_newer(client_.keepers(), known) || known.established() ||
       std::cmp_less(poll.machines.size(), ledger::fewest_keepers(copies_)) ||
       !is_its_turn({poll.addresses.begin(), poll.addresses.end()}) ||
       (poll.silent > 0 && (waited < kPatience || poll.silent >= poll.addresses.size())) ||
@@ -88,10 +88,11 @@ os::Task<Founder::Poll> Founder::ask_all() {
     os::Outcome<FindLedger::Reply>& reply = finished->outcome;
     if (!reply) {
       ++poll.silent;
-      if (reply.error().cause() == Cause::kInvalid) poll.has_older_program = true;
+      if (reply.error().cause() == Cause::kInvalid) poll.must_wait = true;
       continue;
     }
     client_.learn(reply->known());
+    if (reply->has_fenced() && reply->whole()) poll.must_wait = true;
     if (reply->has_fenced()) continue;
     poll.machines.insert(reply->known().recorder().machine());
     poll.addresses.insert(reply->known().recorder().address());

@@ -23,7 +23,7 @@ class Founder {
     std::set<std::string> machines;  // These two are of those that answered, and this recorder.
     std::set<os::Address> addresses;
     size_t silent = 0;
-    bool has_older_program = false;
+    bool must_wait = false;  // One runs an older program, or has a ledger and is fenced.
   };
 
   os::Task<> run();

@@ -220,16 +220,19 @@ void Member::require_unfenced() const {
 }
 
 os::Task<ledger::FindLedger::Reply> Member::answer(Caller caller, ledger::FindLedger request) {
-  if (caller.role == protocol::Role::kServer) client_.learn(request.known());
+  const bool is_server = caller.role == protocol::Role::kServer;
+  if (is_server && !standing_.is_fenced()) client_.learn(request.known());
   ledger::FindLedger::Reply reply;
   *reply.mutable_known() = keeper_.whereabouts();
   if (standing_.is_fenced()) {
     reply.mutable_known()->clear_recorder();
+    // A backup must not lead its own gateways to the live ledger.
+    if (is_server) reply.mutable_known()->clear_keepers();
     *reply.mutable_fenced() = standing_.unfenced_self();
     reply.set_was_at(standing_.stored().home());
   }
   reply.set_whole(keeper_.storage().is_whole());
-  if (caller.role == protocol::Role::kServer) co_return reply;
+  if (is_server) co_return reply;
   if (!keeper_.storage().rows().cells().empty()) *reply.mutable_head() = keeper_.newest_head();
   for (os::Address& other : with_seeds(others_.all())) reply.add_others(std::move(other));
   co_return reply;
@@ -250,7 +253,7 @@ os::Task<ledger::Submit::Reply> Member::answer(Caller caller, ledger::Submit req
 // A fenced recorder serves its copy too, so that a backup shows its edits.
 os::Task<ledger::Pull::Reply> Member::answer(Caller, ledger::Pull request) {
   ledger::Pull::Reply reply = co_await keeper_.answer(std::move(request));
-  if (standing_.is_fenced()) reply.mutable_known()->clear_recorder();
+  if (standing_.is_fenced()) reply.clear_known();
   co_return reply;
 }
 
