@@ -228,6 +228,17 @@ TEST_F(LostCopies, AreReplacedInAnotherZoneIfTheRestAreInOne) {
   EXPECT_THAT(recorders_with(mark), ElementsAre("a", "b", "f"));
 }
 
+TEST_F(LostCopies, ThatComeBackAreDroppedAsSparesWithNoGateway) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  stop({"east", "west"});
+  universe.wires.isolate("c");
+  universe.run_for(1min);
+  universe.wires.heal();
+  EXPECT_THAT(recorders_with(mark), SizeIs(4));
+  universe.run_for(1min);
+  EXPECT_THAT(recorders_with(mark), SizeIs(3));
+}
+
 TEST_F(LostCopies, AreNotReplacedAfterARebootOrByAFewThatAreCutOff) {
   const std::string mark = save_mark({"a", "b", "c"});
   stop({"east", "west"});
@@ -378,8 +389,7 @@ TEST_F(FullShares, NorOfAMachineThatStaysDown) {
   EXPECT_EQ(short_marks(), 0U);
 }
 
-// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
-TEST_F(FullShares, DISABLED_NorDoTheyDelayThat) {
+TEST_F(FullShares, NorDoTheyDelayThat) {
   stop({"c"});
   universe.run_for(80s);
   EXPECT_EQ(short_marks(), 0U);

@@ -90,7 +90,8 @@ class Gatekeeper {
  public:
   // `verify` throws kDenied for a forgery, and is asked once for each token.
   using Verify = std::function<Caller(const std::string& token)>;
-  Gatekeeper(const os::Loop& clock, Verify verify) : clock_(clock), verify_(std::move(verify)) {}
+  Gatekeeper(const os::Loop& clock, Verify verify, std::string authority = "")
+      : clock_(clock), verify_(std::move(verify)), authority_(std::move(authority)) {}
   // Trusts tokens that were signed by the key of the cluster's certificate (PEM).
   Gatekeeper(const os::Loop& clock, const std::string& authority);
 

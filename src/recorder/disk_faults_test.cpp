@@ -35,6 +35,23 @@ TEST_F(DiskFaults, TheScrubFindsRotThatNobodyReadsAndTellsTheUplink) {
   EXPECT_NE(ask(machine, store_of(room, {})).boot(), boot);
 }
 
+TEST_F(DiskFaults, TheScrubReadsWhatMarksHoldManyTimesInOnePassOverHistory) {
+  Machine& large = add_machine(400 * kMB);
+  for (int count = 0; count < 50; ++count) {
+    Room room = new_room();
+    store(large, room, play(room, 10, 4 * kMB), true);
+    contents.clear();
+  }
+  for (uint64_t rotten = 1; rotten <= 3; ++rotten) {
+    const Keep request = held_on(large);
+    universe.run_for(rotten * 25s);  // Past the hurry that damage brings, to any point of a pass.
+    const uint64_t before = large.counter("scrubbed_bytes");
+    ASSERT_EQ(large.rot(content_of(request.hold().pieces(1))), 1);
+    ASSERT_TRUE(eventually([&] { return large.counter("lost_objects") == rotten; }));
+    EXPECT_LT(large.counter("scrubbed_bytes") - before, 70 * kMB);
+  }
+}
+
 TEST_F(DiskFaults, AfterARestartHeldIsSaidOnlyOfWhatHasBeenRead) {
   Room room = new_room();
   const std::vector<Piece> pieces = play(room, 10);

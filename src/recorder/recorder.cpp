@@ -146,7 +146,8 @@ class Recorder::Service {
     member_->start();
     borrower_.emplace(host_, *store_, *directory_);
     repairer_.emplace(host_, *store_, info_, reporters_->gateways(), *directory_, options_.copies);
-    gatewayless_repair_.emplace(host_, *store_, info_, *directory_, *repairer_, options_.copies);
+    gatewayless_repair_.emplace(host_, *store_, info_, *directory_, *repairer_, options_.copies,
+                                std::bind_front(&Service::count_holds, this));
     opened_.notify();
     log::info("recorder ready", "id", identity_.id(), "address", info_.address(), "holds",
               store_->holds.size(), "used", format_size(store_->volume.used_bytes()));
@@ -405,12 +406,21 @@ class Recorder::Service {
   Answer<protocol::WhichHolds> which_holds(Caller, protocol::WhichHolds request) {
     require_working_disk();
     require_unfenced();
+    co_return count_holds(request);
+  }
+
+  protocol::WhichHolds::Reply count_holds(const protocol::WhichHolds& request) const {
     protocol::WhichHolds::Reply reply;
+    *reply.mutable_recorder() = info_;
+    *reply.mutable_usage() = usage();
+    reply.mutable_usage()->clear_counters();
+    reply.set_draining(draining());
+    reply.set_uptime_ms(uptime_ms());
     for (const HoldId& id : to_ids<HoldId>(request.holds())) {
       const Copy* copy = store_->holds.find(id);
       if (copy != nullptr && copy->counts()) reply.add_holds(id.bytes());
     }
-    co_return reply;
+    return reply;
   }
 
   Answer<protocol::CopyHolds> copy_holds(Caller, protocol::CopyHolds order) {

@@ -5,6 +5,7 @@
 
 #include "gateway/index/timing.hpp"
 #include "protocol/known_zones.hpp"
+#include "protocol/repair_planner.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -22,11 +23,6 @@ void Recorder::end_idle_streams(os::Time now) {
   const os::Time idle_since = now - kStreamIdle - slowed_by;
   for (auto stream = streams.begin(); stream != streams.end();)
     stream = stream->second.grew <= idle_since ? streams.erase(stream) : std::next(stream);
-}
-
-double Recorder::share_used() const {
-  if (usage.share_bytes() == 0) return 1;
-  return static_cast<double>(usage.held_bytes()) / static_cast<double>(usage.share_bytes());
 }
 
 Recorder& Fleet::expect(const protocol::RecorderInfo& info) {
@@ -130,9 +126,7 @@ std::chrono::milliseconds Fleet::news_gap() const {
   return std::chrono::milliseconds(1000 * all().size() / kNewsEachSecond);
 }
 
-size_t Fleet::position(const RecorderId& id) const {
-  return std::ranges::lower_bound(ring_, id, {}, &Recorder::id) - ring_.begin();
-}
+size_t Fleet::position(const RecorderId& id) const { return protocol::position_on(ring_, id); }
 
 void Fleet::count(const Recorder& recorder, bool in) {
   const auto count_in = [&](ByZone& by_zone) {

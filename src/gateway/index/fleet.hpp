@@ -8,21 +8,16 @@
 
 #include "base/ids.hpp"
 #include "os/loop.hpp"
-#include "protocol/inventory.pb.h"
-#include "protocol/spread.hpp"
+#include "protocol/copies.hpp"
 
 namespace tickrec::gateway {
 
-enum class Presence : uint8_t {
-  kUp,      // It reports, has listed all that it has, and its disk works.
-  kSilent,  // It does not, but may well come back.
-  kGone,    // Its grace is over, and its copies are being replaced.
-};
-
-// Marks may be moved from shares that are fuller than the first to those emptier than the second.
-constexpr unsigned kCrowdedPercent = 90;
-constexpr unsigned kRoomyPercent = 80;
-constexpr unsigned kWindowsPercent = 95;  // Recorders keep up to the rest for shortcuts.
+using protocol::Goal;
+using protocol::kCrowdedPercent;
+using protocol::kRoomyPercent;
+using protocol::kWindowsPercent;
+using protocol::Presence;
+using protocol::Spread;
 
 // A session whose log is growing on a recorder.
 struct Stream {
@@ -31,20 +26,12 @@ struct Stream {
 };
 
 // What a gateway knows of one recorder.
-struct Recorder {
-  RecorderId id;
-  protocol::RecorderInfo info;
-  protocol::Usage usage;
-  Presence presence = Presence::kSilent;
-  bool long_gone = false;  // For kLongSilence.
-  bool failing = false;    // It reports, but says that its disk fails. It is not up.
-  bool draining = false;
+struct Recorder : protocol::RecorderCondition {
+  bool long_gone = false;       // For kLongSilence.
   bool retired = false;         // Its drain was finished, or an operator has given it up for lost.
   bool follows_ledger = false;  // If not, it has yet to report, or to be upgraded.
   bool fenced = false;          // It is a copy of another's folder (rule 30), and is not up.
   os::Time drain_heard_of;
-  os::Time started;  // Its process, by this gateway's clock. A late inventory makes it too late.
-  os::Time up_since;
   os::Time last_up;
   os::Time last_heard;
   os::Duration slowed_by{};  // How much longer than kHeartbeat it takes between reports.
@@ -71,21 +58,10 @@ struct Recorder {
 
   void end_idle_streams(os::Time now);
 
-  bool up() const { return presence == Presence::kUp; }
   // It is silent, and an operator has said that it need not come back.
   bool is_given_up() const { return retired && !up(); }
   // It has been told to drain, takes nothing new, and has reported the last that it took.
   bool closed() const { return draining && reports >= closed_at; }
-  bool usable() const { return up() && !draining && usage.trouble().empty(); }
-  // From 0, and past 1 if repair has exceeded the share.
-  double share_used() const;
-  bool nearly_full() const { return 100 * share_used() > kCrowdedPercent; }
-  // Or it has no room for another mark like the largest that it has lately been asked for.
-  bool crowded() const {
-    return nearly_full() || 100 * (usage.held_bytes() + usage.largest_window_bytes()) >
-                                kWindowsPercent * usage.share_bytes();
-  }
-  bool roomy() const { return 100 * share_used() < kRoomyPercent; }
 };
 
 // The recorders. A pointer to one stays valid until the next wait, or while it has copies.
@@ -154,25 +130,6 @@ class Fleet {
   ByZone known_by_zone_;
   size_t up_ = 0;
   os::Time paused_at_ = os::Time::min();
-};
-
-using protocol::Spread;
-
-// What rule 8 asks of copies, given the zones that can be reached now.
-struct Goal {
-  size_t machines;
-  size_t zones;
-
-  Goal in_any_zones() const { return {machines, 0}; }
-  // Enough to outlast the loss of one.
-  Goal in_two_zones() const { return {machines, std::min<size_t>(zones, 2)}; }
-  bool met_by(const Spread& spread) const {
-    return spread.machines() >= machines && spread.zones() >= zones;
-  }
-  // Whether one more copy, on `recorder`, is a step towards it.
-  bool helped_by(const protocol::RecorderInfo& recorder, const Spread& spread) const {
-    return !spread.has_machine(recorder) && (spread.zones() >= zones || !spread.has_zone(recorder));
-  }
 };
 
 }  // namespace tickrec::gateway

@@ -18,39 +18,6 @@ std::string_view value_of(const ledger::EditRow* edit) {
 
 }  // namespace
 
-const Copy* Replicated::copy_on(const Recorder& recorder) const {
-  const auto at = std::ranges::find(copies, &recorder, &Copy::recorder);
-  return at == copies.end() ? nullptr : &*at;
-}
-
-void Replicated::put(Recorder& recorder, os::Time now, Copy::Condition condition) {
-  const Copy copy{&recorder, recorder.listing, condition};
-  const auto at = std::ranges::lower_bound(copies, recorder.id, {},
-                                           [](const Copy& other) { return other.recorder->id; });
-  if (at != copies.end() && at->recorder == &recorder) {
-    *at = copy;
-  } else {
-    copies.insert(at, copy);
-    last_copied = now;
-  }
-}
-
-Spread Replicated::spread() const {
-  Spread spread;
-  for (const Copy& copy : copies) {
-    if (copy.counts()) spread.add(copy.recorder->info);
-  }
-  return spread;
-}
-
-Spread Replicated::standing() const {
-  Spread spread;
-  for (const Copy& copy : copies) {
-    if (copy.stands()) spread.add(copy.recorder->info);
-  }
-  return spread;
-}
-
 const format::Tombstone* Mark::purge() const {
   const auto purge = std::ranges::find_if(tombstones, &KnownTombstone::is_purge);
   return purge == tombstones.end() ? nullptr : &purge->record;

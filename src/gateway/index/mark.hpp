@@ -14,41 +14,8 @@ namespace tickrec::gateway {
 
 using MarkState = protocol::MarkSummary::State;
 
-// One recorder's copy of a hold.
-struct Copy {
-  enum class Condition : uint8_t { kWhole, kLeaving, kDamaged };
-
-  Recorder* recorder;
-  uint32_t listing;  // The recorder's listing that last named it.
-  Condition condition = Condition::kWhole;
-
-  bool whole() const { return condition == Condition::kWhole; }
-  // Perhaps: a failing disk is worth a try.
-  bool readable() const {
-    return (recorder->up() || recorder->failing) && condition != Condition::kDamaged;
-  }
-  bool counts() const { return recorder->up() && whole(); }
-  bool stays() const { return whole() && !recorder->draining; }
-  bool stands() const { return recorder->up() && stays(); }
-};
-
-// Anything that is stored on several recorders and repaired.
-struct Replicated {
-  os::Time first_seen;
-  os::Time last_copied;
-  std::optional<os::Time>
-      made;                   // Of a hold: when its maker last got a copy held, if that is known.
-  bool lost_a_copy = false;   // For certain: its recorder came back without it, or was replaced.
-  bool from_listing = false;  // It was there before this gateway heard its recorder.
-  std::vector<Copy> copies;   // In order of recorder id.
-
-  const Copy* copy_on(const Recorder& recorder) const;
-  void put(Recorder& recorder, os::Time now, Copy::Condition condition = Copy::Condition::kWhole);
-  // Of the copies that count now.
-  Spread spread() const;
-  // Of those that will go on counting.
-  Spread standing() const;
-};
+using Copy = protocol::Copy<Recorder>;
+using Replicated = protocol::Replicated<Recorder>;
 
 struct KnownHold : Replicated {
   HoldId id;

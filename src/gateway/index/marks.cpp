@@ -156,7 +156,7 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
   if (entry.has_age_ms())
     hold->made = std::max(hold->made, std::optional(time_before(clock_.now(), entry.age_ms())));
   hold->bytes = std::max(hold->bytes, entry.bytes());
-  hold->put(recorder, clock_.now(), condition_of(entry));
+  hold->put({&recorder, recorder.listing, condition_of(entry)}, clock_.now());
   if (hold->is_window() && !hold->saved && hold->copies.size() >= copies_) {
     Spread spread;
     for (const Copy& copy : hold->copies) spread.add(copy.recorder->info);

@@ -3,6 +3,7 @@
 #include <chrono>
 
 #include "os/loop.hpp"
+#include "protocol/copies.hpp"
 #include "protocol/heartbeat.hpp"
 
 // How long a gateway waits for things. None of it bears on safety: a wrong view of who is alive
@@ -10,6 +11,9 @@
 namespace tickrec::gateway {
 
 using namespace std::chrono_literals;
+using protocol::kGrace;
+using protocol::kLongSilence;
+using protocol::kSettle;
 
 // The times below are for this heartbeat. Those that wait for a report grow by as much as it slows.
 using protocol::kHeartbeat;
@@ -20,19 +24,12 @@ constexpr auto kWarmUp = 1300ms;
 constexpr auto kPause = 1500ms;
 // Without a report for this long, a recorder is silent.
 constexpr auto kSilence = 3s;
-// Repair leaves a silent recorder this long to come back, and a new hold to reach all its holders.
-constexpr auto kGrace = 20s;
 // A new follow-up hold counts as short only when its maker has had its grace, and repair as long.
 constexpr auto kLongestMaking = 2 * kGrace;
 // Between two gateways' hearing of one new hold.
 constexpr auto kLongestNewsLag = 5s;
 // A recorder that is busy listing what it has gets this long, in place of the grace.
 constexpr auto kLongestListing = 40s;
-// After a partition or a pause, recorders come back one by one. The first to return is not asked to
-// repair what the others seem to lack until they have had this long to follow.
-constexpr auto kSettle = 3s;
-// Longer than a reboot. Only then is other history evicted to copy what a silent recorder had.
-constexpr auto kLongSilence = 5min;
 // A recorder that has been silent this long, and is no mark's last hope, is forgotten.
 constexpr auto kForget = 1h;
 // A session whose log has not grown on a recorder for this long is no longer streaming there.

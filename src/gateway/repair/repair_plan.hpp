@@ -5,21 +5,14 @@
 
 #include "gateway/index/index.hpp"
 #include "gateway/repair/dispatcher.hpp"
+#include "protocol/repair_planner.hpp"
 
-// What to repair next. Every gateway that has heard the same inventories makes the same plan, so
-// two that repair one mark at once make one copy, not two.
+// Applies the repair planner to a gateway's index.
 namespace tickrec::gateway {
 
 // Its pointers are valid until the next wait.
 struct RepairOrder : Burden {
-  // The most urgent first. What was acknowledged is small beside the holds that followed it.
-  enum class Kind : uint8_t {
-    kCopyWindows,
-    kCopyWidenings,
-    kCopyFollowUps,
-    kDropSpares,
-    kMoveHolds
-  };
+  using Kind = protocol::RepairKind;
 
   Kind kind;
   unsigned copies_left = 0;  // Within a kind, fewest first.
@@ -42,14 +35,7 @@ bool is_safe_from_drain(const Index& index, const Mark& mark, const Recorder& dr
 // could hear of its drain: fewer copies of them are known than an acknowledged one has.
 size_t marks_it_may_have_unreported(const Index& index, const Recorder& draining);
 
-struct Wish {
-  // They already have some of the bytes, and come first. Then come those near them on the ring,
-  // which are likely to have the same map.
-  std::vector<const Recorder*> familiar;
-  size_t seed = 0;
-  unsigned attempt = 0;
-  uint64_t spare_bytes = 0;  // It must take this much without evicting.
-};
+using Wish = protocol::Wish<Recorder>;
 
 // Where to add a copy to `spread`, or null.
 const Recorder* choose_target(const Index& index, const Spread& spread, const Wish& wish);

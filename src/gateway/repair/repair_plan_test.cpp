@@ -141,15 +141,5 @@ TEST_F(RepairPlanTest, AFullShareIsTheLastResort) {
   EXPECT_TRUE(order_for(hold));
 }
 
-TEST_F(RepairPlanTest, AReleasedMarksTombstoneIsRepairedAndItsHoldIsNot) {
-  add_recorders(5);
-  const format::Hold hold = new_mark({0, 1});
-  recorders[2].next.add_tombstones()->set_mark(hold.mark().id());
-  pass(kGrace + 1s);
-  const RepairOrder order = order_for(hold).value();
-  EXPECT_EQ(order.kind, Kind::kCopyRecords);
-  EXPECT_EQ(order.records.tombstones_size(), 1);
-}
-
 }  // namespace
 }  // namespace tickrec::gateway

@@ -63,7 +63,8 @@ void Repairer::review_due() {
     due_.erase(mark);
     if (const auto order = plan(mark)) {
       queues_[order->actor->id].insert(
-          {order->kind, order->copies_left, order->batch * lot_factor_, mark});
+          {index_.marks().find(mark)->state == protocol::MarkSummary::RELEASED, order->kind,
+           order->copies_left, order->batch * lot_factor_, mark});
     }
   }
 }

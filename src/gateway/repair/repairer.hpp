@@ -25,6 +25,7 @@ class Repairer {
   // share the work without a word to each other, since each hears of what the others have done
   // before it gets there.
   struct Turn {
+    bool is_binned;
     RepairOrder::Kind kind;
     unsigned copies_left;
     uint64_t lot;

@@ -6,44 +6,36 @@
 #include "base/log.hpp"
 #include "protocol/findings.hpp"
 #include "protocol/heartbeat.hpp"
-#include "protocol/hold_maker.hpp"
-#include "protocol/spread.hpp"
-#include "recorder/store/requests.hpp"
 
 namespace tickrec::recorder {
 namespace {
 
 using namespace std::chrono_literals;
+using protocol::kGrace;
 using protocol::RecorderInfo;
-using protocol::Spread;
+using protocol::RepairKind;
 using protocol::WhichHolds;
 
 // A gateway that is restarted is back by then.
 constexpr os::Duration kGatewayOverdue = 5s;
 constexpr os::Duration kCountPeriod = 10s;
-// As gateways do, it leaves a silent recorder this long to come back, and a new hold to its maker.
-constexpr os::Duration kGrace = 20s;
 // So that each counts again after any trouble that was not told because an alarm had just been.
 constexpr os::Duration kAlarmLife = 3 * kCountPeriod;
 constexpr os::Duration kPeerTimeout = 3s;
-constexpr size_t kHoldsAskedAtOnce = 2000;  // So that a call fits in a socket's buffer.
-constexpr size_t kSessionsAtOnce = 16;      // Half of what the repairer takes at once.
-// Nobody drops spare copies meanwhile, so while a holder may yet come back they must not take the
-// room of new marks, which may fill 95%.
-constexpr os::Duration kLongestAbsence = 5min;
-constexpr uint32_t kMostSharePercent = 80;
-constexpr uint32_t kMostSharePercentForALastCopy = 85;
+constexpr size_t kSessionsAtOnce = 16;  // Half of what the repairer takes at once.
 
 }  // namespace
 
 GatewaylessRepair::GatewaylessRepair(os::Host& host, Store& store, const RecorderInfo& self,
-                                     Directory& directory, Repairer& repairer, unsigned copies)
+                                     Directory& directory, Repairer& repairer, unsigned copies,
+                                     Census::Count count_here)
     : host_(host),
       store_(store),
       self_(self),
       directory_(directory),
       repairer_(repairer),
       copies_(copies),
+      count_here_(std::move(count_here)),
       needed_from_(host.loop.now() + kGatewayOverdue),
       tasks_(host.loop) {
   tasks_.spawn(run());
@@ -57,28 +49,18 @@ void GatewaylessRepair::hear_from_gateway(const protocol::Inventory::Reply& repl
 }
 
 os::Task<> GatewaylessRepair::run() {
-  for (;;) {
-    co_await os::sleep(host_.loop, kCountPeriod);
-    const auto before = std::exchange(lacking_since_, {});
-    if (!is_needed()) partners_.clear();
-    if (!is_needed()) continue;
-    const bool is_worth_a_count = co_await may_lack_copies();
-    if ((!is_worth_a_count && before.empty()) || store_.holds.size() == 0) continue;
-    os::Outcome<Lacks> lacks = co_await os::attempt(take_count());
-    if (!lacks) {
-      log::warning("could not count copies", "why", lacks.error().what());
+  for (os::Time last = host_.loop.now();;) {
+    co_await os::sleep(host_.loop, last + kCountPeriod - host_.loop.now());
+    last = host_.loop.now();
+    if (!is_needed()) {
+      partners_.clear();
+      sightings_.clear();
       continue;
     }
-    os::Group<SessionId> copying(host_.loop);
-    for (auto& [session, of_session] : *lacks) {
-      for (Lack& lack : of_session | std::views::values | std::views::join) {
-        if (before.contains(lack.hold)) lack.since = before.at(lack.hold);
-        lacking_since_[lack.hold] = lack.since;
-      }
-      if (copying.pending() == kSessionsAtOnce) co_await copying.next();
-      copying.add(session, make_good(of_session));
-    }
-    while (copying.pending() > 0) co_await copying.next();
+    const bool is_worth_a_count = co_await may_lack_copies();
+    if (!is_worth_a_count && sightings_.empty()) continue;
+    const os::Outcome<> done = co_await os::attempt(count_and_repair());
+    if (!done) log::warning("could not count copies", "why", done.error().what());
   }
 }
 
@@ -102,124 +84,89 @@ os::Task<bool> GatewaylessRepair::may_lack_copies() {
   co_return has_alarm_within(kAlarmLife);
 }
 
-os::Task<GatewaylessRepair::Lacks> GatewaylessRepair::take_count() {
-  asked_ = directory_.linked();
-  asked_.insert(partners_.begin(), partners_.end());
-  answering_ = asked_;
-  Lacks lacks;
-  for (std::vector<HoldId> ids = store_.holds.ids(); !ids.empty();) {
-    const auto batch = ids.end() - std::min(ids.size(), kHoldsAskedAtOnce);
-    co_await count_batch({batch, ids.end()}, lacks);
-    ids.erase(batch, ids.end());
+os::Task<> GatewaylessRepair::count_and_repair() {
+  std::set<os::Address> others = directory_.linked();
+  others.insert(partners_.begin(), partners_.end());
+  Census census(host_, std::move(others), copies_);
+  co_await census.take(store_.holds, count_here_, sightings_);
+  os::Group<SessionId> repairs(host_.loop);
+  for (const auto& [session, marks] : census.unsettled) {
+    if (repairs.pending() == kSessionsAtOnce) co_await repairs.next();
+    repairs.add(session, repair_session(census, session));
   }
-  // A few that are cut off together would copy all that they have to each
-  // other.
-  if (2 * (answering_.size() + 1) < asked_.size() + 1) lacks.clear();
-  co_return lacks;
+  while (repairs.pending() > 0) co_await repairs.next();
 }
 
-os::Task<> GatewaylessRepair::count_batch(std::vector<HoldId> ids, Lacks& lacks) {
-  WhichHolds question;
-  for (const HoldId& id : ids) question.add_holds(id.bytes());
-  os::Group<os::Address, WhichHolds::Reply> calls(host_.loop);
-  for (const os::Address& other : answering_)
-    calls.add(other, protocol::call(host_, other, question, kPeerTimeout, os::Lane::kUpkeep));
-  std::map<HoldId, std::vector<RecorderInfo>> holders;
-  while (auto answer = co_await calls.next()) {
-    if (answer->outcome) {
-      if (answer->outcome->recorder().id() == self_.id()) continue;
-      for (const HoldId& id : to_ids<HoldId>(answer->outcome->holds()))
-        holders[id].push_back(answer->outcome->recorder());
-    } else if (answer->outcome.error().cause() == Cause::kInvalid) {
-      throw Error(answer->outcome.error());  // It is too old to say, and may have them all.
+os::Task<> GatewaylessRepair::repair_session(Census& census, SessionId session) {
+  const Census::Wish wish = census.wish_for(session);
+  for (auto& [mark, holds] : census.unsettled.at(session))
+    co_await repair_mark(census, mark, holds, wish);
+}
+
+os::Task<> GatewaylessRepair::repair_mark(Census& census, MarkId mark, Census::Holds& holds,
+                                          Census::Wish wish) {
+  const os::Time since = std::ranges::min(holds | std::views::transform(&Census::Hold::first_seen));
+  // In a large fleet the other holders may not have been asked yet.
+  if (is_needed() && since == census.began && !directory_.links_all()) {
+    os::Outcome<bool> counted = co_await os::attempt(has_counted_all(census, mark));
+    if (!counted || !*counted) co_return;
+  }
+  for (bool is_first = true; is_needed() && wish.attempt < protocol::kTargetsTried;
+       is_first = false) {
+    const std::optional<Census::Step> step = census.plan(holds, wish);
+    if (!step) co_return;
+    const auto place = std::ranges::find(step->actors, census.self());
+    if (place == step->actors.end()) co_return;
+    if (is_first) {
+      // Those ahead get a count each, so that one copy is made and not two.
+      const auto ahead = place - step->actors.begin();
+      if (ahead > 0 && host_.loop.now() < since + kGrace + ahead * kCountPeriod) co_return;
+      os::Outcome<bool> counted = co_await os::attempt(has_counted_all(census, mark));
+      if (!counted || !*counted) co_return;
+    }
+    const bool may_prove_spare =
+        census.silent() > 0 && host_.loop.now() < since + protocol::kLongSilence;
+    const os::Outcome<> taken = co_await os::attempt(take(*step, may_prove_spare));
+    if (taken) {
+      census.note(*step, holds);
     } else {
-      answering_.erase(answer->key);
-    }
-  }
-  for (const HoldId& id : ids) {
-    const Copy* copy = store_.holds.find(id);
-    if (copy == nullptr || !copy->counts()) continue;
-    if (store_.volume.health().failure().empty()) holders[id].push_back(self_);
-    if (Spread(holders[id]).machines() < copies_)
-      lacks[copy->session][copy->mark].emplace_back(id, std::move(holders[id]), host_.loop.now());
-  }
-}
-
-// The holders take turns, so that one copy is made and not two. A last copy waits for one count.
-bool GatewaylessRepair::is_due(const Lack& lack, const MarkId& mark) const {
-  const auto lot = [&](const RecorderInfo& holder) {
-    return std::hash<Bytes>()(holder.id()) ^ std::hash<MarkId>()(mark);
-  };
-  const auto turn = std::ranges::count_if(
-      lack.holders, [&](const RecorderInfo& holder) { return lot(holder) < lot(self_); });
-  const os::Duration grace = lack.holders.size() > 1 ? kGrace : kCountPeriod;
-  return host_.loop.now() >= lack.since + grace + turn * kCountPeriod;
-}
-
-os::Task<> GatewaylessRepair::make_good(const LacksByMark& lacks) {
-  std::optional<protocol::Place::Reply> placed;
-  for (const auto& [mark, of_mark] : lacks) {
-    if (!is_needed()) break;
-    std::vector<const Lack*> due;
-    for (const Lack& lack : of_mark) {
-      if (is_due(lack, mark)) due.push_back(&lack);
-    }
-    // In a large fleet the other holders may not have been asked yet.
-    const bool is_news = of_mark.front().since > host_.loop.now() - kCountPeriod;
-    if (due.empty() && (!is_news || directory_.links_all())) continue;
-    os::Outcome<bool> is_worth_it = co_await os::attempt(is_worth_copying(mark));
-    if (!is_worth_it || !*is_worth_it) continue;
-    for (const Lack* lack : due) {
-      const Copy* copy = store_.holds.find(lack->hold);
-      if (copy == nullptr) continue;
-      if (!placed) {
-        protocol::Place request = protocol::place_request(copy->hold().session(), {});
-        request.set_spares(true);
-        placed = co_await directory_.answer(std::move(request));
-      }
-      std::vector<RecorderInfo> targets(placed->recorders().begin(), placed->recorders().end());
-      co_await add_copy(*lack, std::move(targets));
+      ++wish.attempt;
     }
   }
 }
 
 // Not if it has holders that were not counted, or has been ended out of this recorder's hearing.
-os::Task<bool> GatewaylessRepair::is_worth_copying(MarkId mark) {
+os::Task<bool> GatewaylessRepair::has_counted_all(const Census& census, MarkId mark) {
   const protocol::Subject subject = protocol::subject_of(mark.hex(), protocol::Subject::MARK);
   const protocol::Findings found = co_await directory_.find(subject);
-  bool is_worth_it = true;
+  bool has_all = true;
   protocol::Append missed;
   for (const protocol::Match& match : found.matches()) {
     *missed.mutable_tombstones() = match.tombstones();
-    is_worth_it = !match.doubted();
+    has_all = protocol::release_of(match) == nullptr;
     for (const os::Address& holder : match.holders()) {
-      if (holder == self_.address() || asked_.contains(holder)) continue;
+      if (holder == self_.address() || census.asked.contains(holder)) continue;
       partners_.insert(holder);
-      is_worth_it = false;
+      has_all = false;
     }
   }
   if (!missed.tombstones().empty()) co_await store_.append(std::move(missed));
-  co_return is_worth_it;
+  co_return has_all;
 }
 
-os::Task<> GatewaylessRepair::add_copy(const Lack& lack, std::vector<RecorderInfo> targets) {
-  const Spread spread(lack.holders);
-  std::erase_if(targets, [&](const RecorderInfo& target) { return spread.has_machine(target); });
-  std::ranges::stable_partition(
-      targets, [&](const RecorderInfo& target) { return !spread.has_zone(target); });
-  protocol::CopyHolds order;
-  order.add_holds(lack.hold.bytes());
-  if (answering_.size() < asked_.size() && host_.loop.now() < lack.since + kLongestAbsence) {
-    order.set_up_to_percent(spread.machines() > 1 ? kMostSharePercent
-                                                  : kMostSharePercentForALastCopy);
-  }
-  for (const RecorderInfo& target : targets) {
-    *order.mutable_to() = target;
-    const auto copied = co_await os::attempt(repairer_.copy_holds(order));
-    if (!copied) continue;
-    partners_.insert(target.address());
+os::Task<> GatewaylessRepair::take(const Census::Step& step, bool may_prove_spare) {
+  if (step.kind == RepairKind::kDropSpares) {
+    protocol::DropSpares order;
+    for (const HoldId& hold : step.holds) order.add_holds(hold.bytes());
+    for (const Census::Recorder* keeper : step.keepers) *order.add_keepers() = keeper->info;
+    co_await repairer_.drop_spares(std::move(order));
     co_return;
   }
+  protocol::CopyHolds order;
+  for (const HoldId& hold : step.holds) order.add_holds(hold.bytes());
+  *order.mutable_to() = step.target->info;
+  order.set_may_prove_spare(may_prove_spare);
+  co_await repairer_.copy_holds(std::move(order));
 }
 
 }  // namespace tickrec::recorder

@@ -4,40 +4,32 @@
 #include <optional>
 #include <set>
 
+#include "recorder/repair/census.hpp"
 #include "recorder/repair/repairer.hpp"
 
 namespace tickrec::recorder {
 
-// While this recorder hears no gateway, it counts the copies of its own holds, and
-// replaces those that are lost. It only adds copies. Gateways drop spare holds when they are back.
+// While this recorder hears no gateway, it counts the copies of its own holds, and takes those
+// steps of the repair planner that fall to it.
 class GatewaylessRepair {
  public:
-  // `self` must outlive it.
+  // `self` must outlive it. `count_here` gives its own answer to a census.
   GatewaylessRepair(os::Host& host, Store& store, const protocol::RecorderInfo& self,
-                    Directory& directory, Repairer& repairer, unsigned copies);
+                    Directory& directory, Repairer& repairer, unsigned copies,
+                    Census::Count count_here);
 
   void hear_from_gateway(const protocol::Inventory::Reply& reply);
 
  private:
-  struct Lack {
-    HoldId hold;
-    std::vector<protocol::RecorderInfo> holders;  // With this recorder, if its disk works.
-    os::Time since;
-  };
-  using LacksByMark = std::map<MarkId, std::vector<Lack>>;
-  // Marks of one session share most of their bytes, so they go to the same recorders.
-  using Lacks = std::map<SessionId, LacksByMark>;
-
   os::Task<> run();
   bool has_alarm_within(os::Duration time) const;
   bool is_needed() const { return host_.loop.now() >= needed_from_; }
   os::Task<bool> may_lack_copies();
-  os::Task<Lacks> take_count();
-  os::Task<> count_batch(std::vector<HoldId> ids, Lacks& lacks);
-  os::Task<> make_good(const LacksByMark& lacks);
-  bool is_due(const Lack& lack, const MarkId& mark) const;
-  os::Task<bool> is_worth_copying(MarkId mark);
-  os::Task<> add_copy(const Lack& lack, std::vector<protocol::RecorderInfo> targets);
+  os::Task<> count_and_repair();
+  os::Task<> repair_session(Census& census, SessionId session);
+  os::Task<> repair_mark(Census& census, MarkId mark, Census::Holds& holds, Census::Wish wish);
+  os::Task<bool> has_counted_all(const Census& census, MarkId mark);
+  os::Task<> take(const Census::Step& step, bool may_prove_spare);
 
   os::Host& host_;
   Store& store_;
@@ -45,13 +37,12 @@ class GatewaylessRepair {
   Directory& directory_;
   Repairer& repairer_;
   const unsigned copies_;
+  const Census::Count count_here_;
   os::Time needed_from_;
   bool may_have_lost_its_own_ = true;  // It has started, and nobody has seen to what it lacks.
   std::optional<os::Time> old_disk_missed_by_;  // By gateways, if this is a new one.
   std::set<os::Address> partners_;  // Recorders that the directory has named as holders.
-  std::set<os::Address> asked_;     // These two are of the latest count.
-  std::set<os::Address> answering_;
-  std::map<HoldId, os::Time> lacking_since_;
+  Census::Sightings sightings_;
   os::Scope tasks_;
 };
 

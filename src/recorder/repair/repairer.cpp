@@ -112,7 +112,7 @@ Repairer::Repairer(os::Host& host, Store& store, const protocol::RecorderInfo& s
 os::Task<protocol::CopyHolds::Reply> Repairer::copy_holds(protocol::CopyHolds order) {
   std::optional<Error> no_room;  // For one hold. The next may be smaller.
   for (const HoldId& id : to_ids<HoldId>(order.holds())) {
-    os::Task<> copying = copy_hold(id, order.to().address(), order.up_to_percent());
+    os::Task<> copying = copy_hold(id, order);
     const os::Outcome<> copied = co_await os::attempt(holds_turnstile_.pass(std::move(copying)));
     if (copied) continue;
     if (copied.error().cause() != Cause::kDiskFull) throw Error(copied.error());
@@ -122,7 +122,8 @@ os::Task<protocol::CopyHolds::Reply> Repairer::copy_holds(protocol::CopyHolds or
   co_return protocol::CopyHolds::Reply();
 }
 
-os::Task<> Repairer::copy_hold(HoldId id, os::Address to, uint32_t up_to_percent) {
+os::Task<> Repairer::copy_hold(HoldId id, const protocol::CopyHolds& order) {
+  const os::Address& to = order.to().address();
   const Copy* copy = store_.holds.find(id);
   if (copy == nullptr || copy->reserved()) {
     fail(Cause::kUnavailable, "hold {} is not at {}; try another holder", id, self_.address());
@@ -130,7 +131,8 @@ os::Task<> Repairer::copy_hold(HoldId id, os::Address to, uint32_t up_to_percent
   Keep request;
   *request.mutable_hold() = copy->hold();
   request.set_repair(true);
-  request.set_up_to_percent(up_to_percent);
+  request.set_up_to_percent(order.up_to_percent());
+  request.set_may_prove_spare(order.may_prove_spare());
   // What no other hold here needs is likely to be missing, so it need not be asked about.
   const std::vector<ObjectId> own = unshared_objects(*copy);
   if (is_light(own)) co_await attach(own, request);

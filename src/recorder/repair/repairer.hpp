@@ -25,7 +25,7 @@ class Repairer {
   uint64_t copied_holds() const { return copied_holds_; }
 
  private:
-  os::Task<> copy_hold(HoldId id, os::Address to, uint32_t up_to_percent);
+  os::Task<> copy_hold(HoldId id, const protocol::CopyHolds& order);
   os::Task<protocol::Keep::Reply> deliver_if_heavy(os::Address to, const protocol::Keep& request);
   os::Task<> attach(std::vector<ObjectId> ids, protocol::Keep& request);
   bool is_light(const std::vector<ObjectId>& ids) const;

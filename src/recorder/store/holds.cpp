@@ -1,6 +1,7 @@
 #include "recorder/store/holds.hpp"
 
 #include "format/window.hpp"
+#include "protocol/copies.hpp"
 
 namespace tickrec::recorder {
 namespace {
@@ -123,7 +124,8 @@ void Holds::set_leaving(Copy& copy, std::optional<uint64_t> nonce) {
 }
 
 void Holds::set_outside_share(Copy& copy, bool outside) {
-  copy.is_set_outside_share = outside;
+  if (std::exchange(copy.is_set_outside_share, outside) == outside) return;
+  if (outside) outside_share_until_.emplace_back(loop_.now() + protocol::kLongSilence, copy.id);
   review_share(copy);
 }
 
@@ -179,6 +181,10 @@ void Holds::drop(Copy& copy) {
 }
 
 void Holds::expire() {
+  while (!outside_share_until_.empty() && outside_share_until_.front().first <= loop_.now()) {
+    if (Copy* copy = find(outside_share_until_.front().second)) set_outside_share(*copy, false);
+    outside_share_until_.pop_front();
+  }
   std::erase_if(lately_moved_,
                 [this](const auto& moved) { return moved.second < loop_.now() - kMoveMemory; });
   for (auto id = reserved_.begin(); id != reserved_.end();) {

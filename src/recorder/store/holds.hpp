@@ -80,7 +80,7 @@ class Holds {
   Copy& reserve(const format::Hold& hold, const Bytes& payload);
   void set_state(Copy& copy, Copy::State state);
   void set_leaving(Copy& copy, std::optional<uint64_t> nonce);
-  // It is held as before, but counts only in all_held_bytes(). A restart forgets this.
+  // It is held as before, but for five minutes, or until a restart, counts only in all_held_bytes().
   void set_outside_share(Copy& copy, bool outside);
   // The same for all the copies of a mark, later ones too (rule 28). `version` is the release's.
   void put_in_bin(const MarkId& mark, uint64_t version);
@@ -155,6 +155,7 @@ class Holds {
   std::set<HoldId> damaged_;
   std::map<Erased, Record> erasures_;
   std::map<MarkId, uint64_t> bin_;  // With each release's version.
+  std::deque<std::pair<os::Time, HoldId>> outside_share_until_;
   uint64_t held_at_release_bytes_ = 0;
   uint64_t record_bytes_ = 0;
   uint64_t outside_record_bytes_ = 0;

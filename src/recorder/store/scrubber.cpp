@@ -13,6 +13,22 @@ constexpr os::Duration kHurriedTimePerByte = 5ns;  // 200 MB/s.
 // leaves most of a hard disk's time to marks.
 constexpr os::Duration kLongestPass = 6h;
 constexpr int kSecondsBetweenPasses = 20;
+constexpr uint64_t kMarkBytesPerHistoryByte = 4;
+constexpr uint64_t kShortestStretchBytes = 32'000'000;  // Of history, between two reads of marks.
+constexpr uint64_t kMostStretches = 100;
+
+// The first is what marks hold, and all records, which are small.
+enum class Part : uint8_t { kMarks, kHistory };
+
+std::vector<Place> places_in(Segment& segment, Part part) {
+  std::vector<Place> places = segment.live_places();
+  std::erase_if(places, [&](const Place& place) {
+    const bool is_history =
+        segment.has_objects() && static_cast<const StoredObject&>(*place.resident()).held_pins == 0;
+    return is_history != (part == Part::kHistory);
+  });
+  return places;
+}
 
 }  // namespace
 
@@ -35,13 +51,13 @@ os::Task<> Scrubber::run() {
   holds_checked_ = true;
   checked_.notify();
   for (;;) {
-    for (int waited = 0; waited < kSecondsBetweenPasses && hurry_bytes_ == 0; ++waited) {
+    for (int waited = 0; waited < kSecondsBetweenPasses && hurried_passes_ == 0; ++waited) {
       co_await os::sleep(loop_, 1s);
       hurry_if_damaged();
     }
     const os::Outcome<> pass = co_await os::attempt(make_pass());
     if (!pass) log::warning("the scrub was cut short", "why", pass.error().what());
-    if (!pass || store_.volume.live_bytes() == 0) hurry_bytes_ = 0;
+    hurried_passes_ = pass ? std::max(hurried_passes_ - 1, 0) : 0;
   }
 }
 
@@ -60,15 +76,14 @@ os::Task<> Scrubber::check_holds() {
   co_await store_.review();
 }
 
+// Starts with what marks hold, and comes back to that after each stretch of unmarked history.
 os::Task<> Scrubber::make_pass() {
+  co_await read_marks();
   const Volume::Segments segments = store_.volume.segments();
   for (const auto& [id, segment] : segments) {
-    for (std::vector<Place>& batch : in_batches(segment->live_places())) {
-      uint64_t bytes = 0;
-      for (const Place& place : batch) bytes += place.bytes;
-      co_await verify(std::move(batch));
-      co_await rest_after(bytes);
-    }
+    if (history_bytes_due_ == 0) co_await read_marks();
+    const uint64_t bytes = co_await read(places_in(*segment, Part::kHistory));
+    history_bytes_due_ -= std::min(history_bytes_due_, bytes);
   }
   for (;;) {
     const uint64_t bytes = co_await store_.ledger.archive.scrub();
@@ -76,6 +91,30 @@ os::Task<> Scrubber::make_pass() {
     co_await rest_after(bytes);
   }
   co_await identity_.save();
+}
+
+os::Task<> Scrubber::read_marks() {
+  uint64_t bytes = 0;
+  const Volume::Segments segments = store_.volume.segments();
+  for (const auto& [id, segment] : segments)
+    bytes += co_await read(places_in(*segment, Part::kMarks));
+  // To find what marks hold takes a walk over every object in memory.
+  history_bytes_due_ = std::max({bytes / kMarkBytesPerHistoryByte, kShortestStretchBytes,
+                                 store_.volume.live_bytes() / kMostStretches});
+  if (hurried_passes_ > 0) history_bytes_due_ = UINT64_MAX;  // Or the hurry would last for hours.
+}
+
+os::Task<uint64_t> Scrubber::read(std::vector<Place> places) {
+  uint64_t all_bytes = 0;
+  if (places.empty()) co_await os::yield(loop_);
+  for (std::vector<Place>& batch : in_batches(std::move(places))) {
+    uint64_t bytes = 0;
+    for (const Place& place : batch) bytes += place.bytes;
+    co_await verify(std::move(batch));
+    co_await rest_after(bytes);
+    all_bytes += bytes;
+  }
+  co_return all_bytes;
 }
 
 // What can be neither read nor given up as damaged makes the whole disk count as failing.
@@ -87,16 +126,18 @@ os::Task<> Scrubber::verify(std::vector<Place> batch) {
 
 os::Task<> Scrubber::rest_after(uint64_t bytes) {
   scrubbed_bytes_ += bytes;
-  hurry_bytes_ -= std::min(hurry_bytes_, bytes);
   hurry_if_damaged();
-  const os::Duration pace =
-      hurry_bytes_ > 0 ? kHurriedTimePerByte : calm_scrub_time_per_byte(store_.volume.live_bytes());
+  const os::Duration pace = hurried_passes_ > 0
+                                ? kHurriedTimePerByte
+                                : calm_scrub_time_per_byte(store_.volume.live_bytes());
   co_await os::sleep(loop_, pace * static_cast<int64_t>(bytes));
 }
 
 void Scrubber::hurry_if_damaged() {
   const uint64_t losses = store_.volume.lost_objects();
-  if (std::exchange(losses_seen_, losses) != losses) hurry_bytes_ = store_.volume.live_bytes();
+  if (std::exchange(losses_seen_, losses) == losses) return;
+  hurried_passes_ = 2;  // The rest of this one, and a whole one.
+  history_bytes_due_ = 0;
 }
 
 }  // namespace tickrec::recorder

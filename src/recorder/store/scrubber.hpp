@@ -9,7 +9,8 @@ namespace tickrec::recorder {
 os::Duration calm_scrub_time_per_byte(uint64_t live_bytes);
 
 // Reads everything back from the device, round and round, so that rot is found while other copies
-// are still good. It hurries after a restart, and after any damage, which seldom comes alone.
+// are still good. What marks hold is read first, and most often. It hurries after a restart, and
+// after any damage, which seldom comes alone.
 class Scrubber {
  public:
   Scrubber(os::Loop& loop, Store& store, Identity& identity);
@@ -22,6 +23,8 @@ class Scrubber {
   os::Task<> run();
   os::Task<> check_holds();
   os::Task<> make_pass();
+  os::Task<> read_marks();
+  os::Task<uint64_t> read(std::vector<Place> places);
   os::Task<> verify(std::vector<Place> batch);
   os::Task<> rest_after(uint64_t bytes);
   void hurry_if_damaged();
@@ -31,7 +34,8 @@ class Scrubber {
   Identity& identity_;
   bool holds_checked_ = false;
   uint64_t losses_seen_ = 0;
-  uint64_t hurry_bytes_ = 0;  // How much more to read at the fast pace.
+  int hurried_passes_ = 0;
+  uint64_t history_bytes_due_ = 0;  // Before marks are read again.
   uint64_t scrubbed_bytes_ = 0;
   os::Signal checked_;
   os::Scope tasks_;

@@ -2,6 +2,7 @@
 
 #include "base/log.hpp"
 #include "base/text.hpp"
+#include "protocol/copies.hpp"
 #include "recorder/store/recovery.hpp"
 #include "recorder/store/requests.hpp"
 
@@ -52,6 +53,7 @@ struct Store::Attempt {
   Bytes payload;
   std::vector<format::Object> objects;
   bool repair;
+  bool may_prove_spare;
   uint64_t most_held_bytes;
   int purges_left = 0;
   bool bin_is_in_the_way = false;
@@ -136,6 +138,7 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
   attempt.most_held_bytes = most_held_bytes(request);
   attempt.hold = std::move(*request.mutable_hold());
   attempt.repair = request.repair();
+  attempt.may_prove_spare = request.repair() && request.may_prove_spare();
   // One for its estimated size, and one for its real size.
   attempt.purges_left = request.repair() && request.up_to_percent() != 0 ? 0 : 2;
 
@@ -195,6 +198,7 @@ Store::Progress Store::advance(Attempt& attempt) {
       holds.find(HoldId(hold.id())) == nullptr)
     return consult_archive(attempt);
   Copy& copy = holds.reserve(hold, attempt.payload);
+  if (copy.reserved() || !attempt.repair) holds.set_outside_share(copy, attempt.may_prove_spare);
   if (std::optional<Progress> obstacle = admit(copy, attempt)) return std::move(*obstacle);
 
   if (std::vector<Place> unverified = copy.pins.unverified(); !unverified.empty()) {
@@ -262,7 +266,8 @@ std::optional<Store::Progress> Store::admit(Copy& copy, Attempt& attempt) {
   if (!attempt.repair && !copy.follows_up() && copy.bytes <= attempt.most_held_bytes)
     largest_window_.note(copy.bytes);
   if (holds.held_bytes() > attempt.most_held_bytes) return refuse_or_purge(copy, attempt, 0);
-  const uint64_t most_bytes = volume.capacity().repair_share();
+  const uint64_t for_presses = attempt.may_prove_spare ? share_bytes() / 100 * (100 - protocol::kRoomyPercent) : 0;
+  const uint64_t most_bytes = volume.capacity().repair_share() - for_presses;
   if (holds.all_held_bytes() <= most_bytes) return std::nullopt;
   return refuse_or_purge(copy, attempt, holds.all_held_bytes() - most_bytes);
 }

@@ -17,7 +17,6 @@ from harness import BIN, run
     ("gateway_test", "Membership.DISABLED_ADrillsGatewayWithTheLiveSettingsReleasesNoLiveMark"),
     ("gateway_test", "Membership.DISABLED_ADrillsRecorderWithTheLiveSettingsTakesNoLiveMark"),
     ("gateway_test", "Membership.DISABLED_SoIsOneThatWasOffUntilItsDrainWasOver"),
-    ("gateway_test", "FullShares.DISABLED_NorDoTheyDelayThat"),
     ("gateway_test", "OldDisks.DISABLED_NorIsOneThatWasReplacedLongBefore"),
     ("gateway_test", "Operations.DISABLED_AMarkIsNotOldIfItsOnlyReadingThatIsNotSlowIsFast"),
     ("gateway_test", "Membership.DISABLED_ADrainIsUndoneThoughMostMachinesAreDead"),

@@ -1,0 +1,139 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "os/loop.hpp"
+#include "protocol/inventory.pb.h"
+#include "protocol/spread.hpp"
+
+// Where the copies of a hold are, as far as one server knows. A gateway learns that from
+// inventories, and a recorder that hears no gateway by asking the others.
+namespace tickrec::protocol {
+
+// Repair leaves a silent recorder this long to come back, and a new hold to reach all its holders.
+constexpr std::chrono::seconds kGrace(20);
+// After a partition or a pause, recorders come back one by one. The first to return is not asked to
+// repair what the others seem to lack until they have had this long to follow.
+constexpr std::chrono::seconds kSettle(3);
+// Longer than a reboot. Only then does a copy of what a silent recorder had take room from others.
+constexpr std::chrono::minutes kLongSilence(5);
+
+// Marks may be moved from shares that are fuller than the first to those emptier than the second.
+constexpr unsigned kCrowdedPercent = 90;
+constexpr unsigned kRoomyPercent = 80;
+constexpr unsigned kWindowsPercent = 95;  // Recorders keep up to the rest for shortcuts.
+
+enum class Presence : uint8_t {
+  kUp,      // It answers, has said what it holds, and its disk works.
+  kSilent,  // It does not, but may well come back.
+  kGone,    // Its grace is over, and its copies are being replaced.
+};
+
+// What repair needs to know of a recorder.
+struct RecorderCondition {
+  RecorderId id;
+  RecorderInfo info;
+  Usage usage;
+  Presence presence = Presence::kSilent;
+  bool failing = false;  // It answers, but says that its disk fails. It is not up.
+  bool draining = false;
+  os::Time started;  // Its process, by this server's clock. Late news makes it too late.
+  os::Time up_since;
+
+  bool up() const { return presence == Presence::kUp; }
+  bool usable() const { return up() && !draining && usage.trouble().empty(); }
+  // From 0, and past 1 if repair has exceeded the share.
+  double share_used() const {
+    if (usage.share_bytes() == 0) return 1;
+    return static_cast<double>(usage.held_bytes()) / static_cast<double>(usage.share_bytes());
+  }
+  bool nearly_full() const { return 100 * share_used() > kCrowdedPercent; }
+  // Or it has no room for another mark like the largest that it has lately been asked for.
+  bool crowded() const {
+    return nearly_full() || 100 * (usage.held_bytes() + usage.largest_window_bytes()) >
+                                kWindowsPercent * usage.share_bytes();
+  }
+  bool roomy() const { return 100 * share_used() < kRoomyPercent; }
+};
+
+// What rule 8 asks of copies, given the zones that can be reached now.
+struct Goal {
+  size_t machines;
+  size_t zones;
+
+  Goal in_any_zones() const { return {machines, 0}; }
+  // Enough to outlast the loss of one.
+  Goal in_two_zones() const { return {machines, std::min<size_t>(zones, 2)}; }
+  bool met_by(const Spread& spread) const {
+    return spread.machines() >= machines && spread.zones() >= zones;
+  }
+  // Whether one more copy, on `recorder`, is a step towards it.
+  bool helped_by(const RecorderInfo& recorder, const Spread& spread) const {
+    return !spread.has_machine(recorder) && (spread.zones() >= zones || !spread.has_zone(recorder));
+  }
+};
+
+// One recorder's copy of a hold. `Recorder` is RecorderCondition, or derives from it.
+template <typename Recorder>
+struct Copy {
+  enum class Condition : uint8_t { kWhole, kLeaving, kDamaged };
+
+  Recorder* recorder;
+  uint32_t listing = 0;  // On a gateway: the recorder's listing that last named it.
+  Condition condition = Condition::kWhole;
+
+  bool whole() const { return condition == Condition::kWhole; }
+  // Perhaps: a failing disk is worth a try.
+  bool readable() const {
+    return (recorder->up() || recorder->failing) && condition != Condition::kDamaged;
+  }
+  bool counts() const { return recorder->up() && whole(); }
+  bool stays() const { return whole() && !recorder->draining; }
+  bool stands() const { return recorder->up() && stays(); }
+  bool may_stand() const { return stays() && recorder->presence != Presence::kGone; }
+};
+
+// All the copies of a hold.
+template <typename Recorder>
+struct Replicated {
+  os::Time first_seen;
+  os::Time last_copied;
+  std::optional<os::Time> made;  // When its maker last got a copy held, if that is known.
+  bool lost_a_copy = false;      // For certain: its recorder came back without it, or was replaced.
+  bool from_listing = false;     // It was there before this server heard its recorder.
+  std::vector<Copy<Recorder>> copies;  // In order of recorder id.
+
+  const Copy<Recorder>* copy_on(const Recorder& recorder) const {
+    const auto at = std::ranges::find(copies, &recorder, &Copy<Recorder>::recorder);
+    return at == copies.end() ? nullptr : &*at;
+  }
+  void put(const Copy<Recorder>& copy, os::Time now) {
+    const auto at = std::ranges::lower_bound(copies, copy.recorder->id, {},
+                                             [](const auto& other) { return other.recorder->id; });
+    if (at != copies.end() && at->recorder == copy.recorder) {
+      *at = copy;
+    } else {
+      copies.insert(at, copy);
+      last_copied = now;
+    }
+  }
+  // Of the copies that count now.
+  Spread spread() const { return spread_where(&Copy<Recorder>::counts); }
+  // Of those that will go on counting.
+  Spread standing() const { return spread_where(&Copy<Recorder>::stands); }
+  // The same, if the recorders that are in their grace come back.
+  Spread hoped_for() const { return spread_where(&Copy<Recorder>::may_stand); }
+
+ private:
+  Spread spread_where(bool (Copy<Recorder>::*test)() const) const {
+    Spread spread;
+    for (const Copy<Recorder>& copy : copies) {
+      if ((copy.*test)()) spread.add(copy.recorder->info);
+    }
+    return spread;
+  }
+};
+
+}  // namespace tickrec::protocol

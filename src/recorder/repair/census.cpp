@@ -1,0 +1,128 @@
+#include "recorder/repair/census.hpp"
+
+#include <ranges>
+
+#include "os/scope.hpp"
+#include "protocol/rpc.hpp"
+#include "recorder/store/requests.hpp"
+
+namespace tickrec::recorder {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::WhichHolds;
+
+constexpr os::Duration kAnswerTime = 3s;
+constexpr size_t kHoldsAskedAtOnce = 2000;     // So that a call fits in a socket's buffer.
+constexpr uint64_t kLongUptimeMs = 3'600'000;  // Any longer is alike.
+
+}  // namespace
+
+os::Task<> Census::take(const recorder::Holds& here, const Count& count_here,
+                        Sightings& sightings) {
+  const Sightings earlier = std::exchange(sightings, {});
+  for (std::vector<HoldId> ids = here.ids(); !ids.empty();) {
+    WhichHolds question;
+    for (size_t count = 0; count < kHoldsAskedAtOnce && !ids.empty(); ++count, ids.pop_back())
+      question.add_holds(ids.back().bytes());
+    Counted counted;
+    self_ = &hear(count_here(question), counted);
+    co_await ask_others(question, counted);
+    for (auto& [id, hold] : counted) {
+      const Copy* copy = here.find(id);
+      const bool is_short = !goal().met_by(hold.standing());
+      if (copy == nullptr || !copy->counts() || (!is_short && hold.copies.size() <= copies_))
+        continue;
+      const auto before = earlier.find(id);
+      const bool is_news = before == earlier.end() || before->second.is_short != is_short;
+      hold.first_seen = hold.last_copied = is_news ? began : before->second.since;
+      sightings[id] = {hold.first_seen, is_short};
+      hold.id = id;
+      hold.purpose = copy->purpose;
+      hold.bytes = copy->bytes;
+      hold.from_listing = true;
+      if (copy->made != os::Time::min()) hold.made = copy->made;
+      unsettled[copy->session][copy->mark].push_back(std::move(hold));
+    }
+  }
+  if (2 * silent() > asked.size() + 1) {
+    unsettled.clear();
+    sightings.clear();
+  }
+}
+
+os::Task<> Census::ask_others(const WhichHolds& question, Counted& counted) {
+  os::Group<os::Address, WhichHolds::Reply> calls(host_.loop);
+  for (const os::Address& other : asked) {
+    if (!silent_.contains(other))
+      calls.add(other, protocol::call(host_, other, question, kAnswerTime, os::Lane::kUpkeep));
+  }
+  while (auto answer = co_await calls.next()) {
+    if (!answer->outcome || answer->outcome->recorder().id().size() != RecorderId::kSize) {
+      silent_.insert(answer->key);
+    } else if (answer->outcome->recorder().id() != self_->info.id()) {
+      hear(*answer->outcome, counted);
+    }
+  }
+}
+
+Census::Recorder& Census::hear(const WhichHolds::Reply& reply, Counted& counted) {
+  const auto [entry, is_new] = recorders_.try_emplace(RecorderId(reply.recorder().id()));
+  Recorder& recorder = entry->second;
+  if (is_new) {
+    const bool fails = reply.usage().disk_failing();
+    const uint64_t uptime_ms =
+        reply.has_uptime_ms() ? std::min(reply.uptime_ms(), kLongUptimeMs) : kLongUptimeMs;
+    const os::Time started = host_.loop.now() - std::chrono::milliseconds(uptime_ms);
+    recorder = {.id = entry->first,
+                .info = reply.recorder(),
+                .usage = reply.usage(),
+                .presence = fails ? protocol::Presence::kGone : protocol::Presence::kUp,
+                .failing = fails,
+                .draining = reply.draining(),
+                .started = started,
+                .up_since = started};
+    if (recorder.usable()) {
+      ring_.insert(ring_.begin() + protocol::position_on(ring_, recorder.id), &recorder);
+      if (!recorder.info.zone().empty()) zones_.insert(recorder.info.zone());
+    }
+  }
+  for (const HoldId& id : to_ids<HoldId>(reply.holds())) counted[id].put({&recorder}, began);
+  return recorder;
+}
+
+bool Census::all_running_since(os::Time time) const {
+  return silent_.empty() &&
+         std::ranges::all_of(recorders_ | std::views::values,
+                             [time](const Recorder& recorder) { return recorder.started <= time; });
+}
+
+Census::Wish Census::wish_for(const SessionId& session) const {
+  Wish wish{.seed = std::hash<SessionId>()(session)};
+  for (const Hold& hold : unsettled.at(session) | std::views::values | std::views::join) {
+    for (const auto& copy : hold.copies) {
+      if (std::ranges::count(wish.familiar, copy.recorder) == 0)
+        wish.familiar.push_back(copy.recorder);
+    }
+  }
+  return wish;
+}
+
+std::optional<Census::Step> Census::plan(const Holds& holds, const Wish& wish) const {
+  std::vector<const Hold*> all;
+  for (const Hold& hold : holds) all.push_back(&hold);
+  return protocol::RepairPlanner(*this, goal(), std::move(all), wish, host_.loop.now()).plan();
+}
+
+void Census::note(const Step& step, Holds& holds) {
+  for (Hold& hold : holds) {
+    if (std::ranges::count(step.holds, hold.id) == 0) continue;
+    if (step.kind == protocol::RepairKind::kDropSpares) {
+      std::erase_if(hold.copies, [&](const auto& copy) { return copy.recorder == step.target; });
+    } else {
+      hold.put({&recorders_.at(step.target->id)}, host_.loop.now());
+    }
+  }
+}
+
+}  // namespace tickrec::recorder
