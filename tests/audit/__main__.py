@@ -15,6 +15,7 @@ import local
 import outage_rooms
 import rooms
 import servers
+import triage
 import upkeep_rooms
 from desk import Desk
 from forge import faults_of_the_checks
@@ -52,6 +53,8 @@ def be_a_machine(options: argparse.Namespace) -> int | None:
                    *rooms.start_rooms(machine, desk)]
         if plan.is_upkeep:
             threads += upkeep_rooms.start(machine, desk)
+        if plan.is_changes:
+            threads += triage.start(machine, desk)
         if plan.is_outage:
             threads += outage_rooms.start(machine, desk)
         if plan.is_engines:
@@ -97,10 +100,10 @@ def judge_records(folders: Iterable[Path], timing: bool) -> int:
 def run_locally(options: argparse.Namespace) -> int:
     if options.isolate:
         isolation.enter_own_namespaces()
-    elif options.size in ("upkeep", "outage", "engines"):
+    elif options.size in ("upkeep", "outage", "engines", "changes"):
         sys.exit(f"The faults of --size {options.size} need --isolate")
-    if options.size == "upkeep" and not servers.FAKETIME.exists():
-        sys.exit("The wrong clocks of --size upkeep need Debian's libfaketime")
+    if options.size in ("upkeep", "changes") and not servers.FAKETIME.exists():
+        sys.exit(f"The wrong clocks of --size {options.size} need Debian's libfaketime")
     folder = options.folder or Path(tempfile.mkdtemp(prefix="tickrec-audit-"))
     print(f"The records go in {folder / 'records'}", flush=True)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
@@ -114,7 +117,7 @@ def run_everything(options: argparse.Namespace) -> int:
     """The long run has the computer to itself, since it judges the 2 ms."""
     folder = options.folder or Path(tempfile.mkdtemp(prefix="tickrec-audit-"))
     codes = {"forge": forge(options)}
-    for sizes in (["long"], ["upkeep", "outage"], ["engines"]):
+    for sizes in (["long"], ["upkeep", "outage"], ["engines", "changes"]):
         runs = {size: subprocess.Popen(
             [sys.executable, "-B", Path(__file__).parent, "local", "--isolate", "--size", size,
              "--seed", str(options.seed), "--programs", options.programs, "--folder", folder / size,

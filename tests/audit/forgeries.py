@@ -1,4 +1,5 @@
 """Small honest records, and for each check at least one lie that it must catch."""
+from change_forgeries import CHANGE_LIES, HONEST_CHANGES
 from engine_forgeries import ENGINE_LIES, HONEST_ENGINES
 
 HASHES = "".join(f"{step:08x}" for step in range(61))
@@ -334,7 +335,11 @@ OUTAGE_LIES = [
     ("recording_adds_at_most_2_ms_in_playtests", "playtest", {"added_us": [2001] * 10}),
 ]
 
+HONEST_WITH_CHANGES = {
+    **HONEST, **HONEST_CHANGES, "restored": {**RERUN, "why": "restored"},
+    "boot": {"plan": {"size_name": "changes", "machines": 12, "seed": 1}, "hosts": HOSTS}}
+
 RECORDS = [(HONEST, LIES), (HONEST_UPKEEP, UPKEEP_LIES), (HONEST_REVIEW, REVIEW_LIES),
            (HONEST_ACCESS, ACCESS_LIES), (HONEST_OUTAGE, OUTAGE_LIES),
-           (HONEST_ENGINES, ENGINE_LIES)]
+           (HONEST_ENGINES, ENGINE_LIES), (HONEST_WITH_CHANGES, CHANGE_LIES)]
 FORGERIES = [(honest, *lie) for honest, lies in RECORDS for lie in lies]

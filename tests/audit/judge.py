@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 import checks, upkeep_checks, history_checks, review_checks, access_checks  # noqa: E401, F401
+import change_checks
 import doubt_checks
 import engine_checks
 import outage_checks
@@ -78,9 +79,8 @@ def shortfalls(evidence: Evidence, cases: dict[str, int]) -> Iterator[str]:
         yield "the storm overloaded nothing"
     if plan.is_engines:
         yield from engine_checks.shortfalls(evidence)
-    # A short run need not meet any case, nor an outage or engines run those that others do.
-    owed = {"short": (), "outage": ("outage",), "engines": ("engines",)}.get(
-        plan.size_name, (None, plan.size_name))
+    # Only a long or an upkeep run must meet the cases that are no one run's own.
+    owed = (plan.size_name, *[None] * (plan.size_name in ("long", "upkeep")))
     yield from (f"{name} met no case" for name, count in cases.items()
                 if not count and ONLY_MET_IN.get(name) in owed)
 
@@ -109,6 +109,7 @@ def figures(evidence: Evidence) -> list[str]:
         *(f"Added to {len(added_us)} steps of {game}, {shape.split()[1]} MB: median "
           f"{percentile(added_us, 0.5)} us, p99 {percentile(added_us, 0.99)} us"
           for (game, shape), added_us in doubt_checks.added_by_shape(evidence).items()),
+        *(change_checks.figures(evidence) if evidence.plan.is_changes else ()),
         *(outage_checks.figures(evidence) if evidence.plan.is_outage else ())]
 
 

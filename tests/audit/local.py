@@ -103,7 +103,7 @@ def run(plan: Plan, programs: Path, released: Path, folder: Path,
     """Leaves the records in folder/records."""
     network = machine_class.make_network()
     hosts = ",".join(f"{network}.{index + 1}" for index in range(plan.machines))
-    installed = released if plan.is_upkeep else programs
+    installed = released if plan.all_upgraded_s() else programs
     subprocess.run([installed / "bin/tickrec", "init", folder / "credentials", "--gateways",
                     "unused:1"], check=True, stdout=subprocess.DEVNULL)
     start_unix_s = time.time() + WARM_UP_S

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 RECORDERS, GATEWAYS = 6, 2
 GATEWAY_PORT, WEB_PORT, RECORDER_PORT, TWIN_PORT, WORKER_PORT = 7400, 7401, 7410, 7412, 7420
+CLONE_PORT = 7418
 COPIES, ZONES = 3, 3
 REPAIR_S = 60
 NEWS_S = 4  # For news to reach a gateway, or for it to find that a recorder is silent.
@@ -33,7 +34,8 @@ SIZES = {"short": Size(24, 30, 3, 4, False, 6, 0.4, 0.5, 50),
          "long": Size(240, 250, 3, 20, True, 16, 0.8, 0.04, 10_000),
          "upkeep": Size(240, 400, 2, 20, True, 16, 0.8, 0.2, 5_000),
          "outage": Size(180, 300, 2, 20, False, 16, 0.5, 0.4, 5_000),
-         "engines": Size(120, 250, 1, 20, False, 16, 0.8, 0.4, 2_000)}
+         "engines": Size(120, 250, 1, 20, False, 16, 0.8, 0.4, 2_000),
+         "changes": Size(240, 250, 1, 20, False, 16, 1.6, 1, 1_000)}
 
 
 @dataclass(frozen=True)
@@ -91,6 +93,10 @@ class Plan:
         return self.size_name == "engines"
 
     @property
+    def is_changes(self) -> bool:
+        return self.size_name == "changes"
+
+    @property
     def victims(self) -> list[int]:
         return random.Random(self.seed).sample(self.recorders, RECORDERS)
 
@@ -116,8 +122,13 @@ class Plan:
         upgrades = [fault.at_s for fault in self.own_faults(machine) if fault.kind == "upgrade"]
         return upgrades[0] if upgrades else float("-inf")
 
+    def all_upgraded_s(self) -> float:
+        return max((fault.at_s + NEWS_S for fault in self.faults() if fault.kind == "upgrade"),
+                   default=0)
+
     def faults(self) -> list[Fault]:
-        return {"upkeep": self.upkeep, "outage": self.outages}.get(self.size_name, self.disasters)()
+        schedules = {"upkeep": self.upkeep, "outage": self.outages, "changes": self.disagreements}
+        return schedules.get(self.size_name, self.disasters)()
 
     def fault(self, kind: str) -> Fault:
         """The first of this kind."""
@@ -175,6 +186,32 @@ class Plan:
             (234, 3, "wipe", (a, d)),
         ]
         return [Fault(*fault) for fault in sorted(in_seconds)]
+
+    def disagreements(self) -> list[Fault]:
+        """A rolling upgrade, a calm, and then the faults that bear on the ledger."""
+        a, b, c, d, e, f = self.victims
+        east, west = self.gateways
+        first, *others = self.room_machines
+        upgrades = [(first,), (a,), (east,), (b,), (c,), (d,), (e,), (f,), (west,), tuple(others)]
+        in_seconds = [
+            *((10 + 4 * turn, 0, "upgrade", machines) for turn, machines in enumerate(upgrades)),
+            # One of each round strikes the leader.
+            *((76 + 4 * turn, 3, "pause", (each,)) for turn, each in enumerate(self.victims)),
+            *((101 + 4 * turn, 1, "crash", (each,)) for turn, each in enumerate(self.victims)),
+            (126, 12, "old_disk", (e, f)),
+            (128, 6, "partition", (c, east)),
+            (137, 5, "crash", (a,)),  # So the old disks are half of all that answer.
+            (137, 1, "crash", self.gateways),
+            (146, 24, "clone", (a, b, c)),
+            (148, 8, "pause", (west,)),
+            (160, 14, "mute", (d,)),  # For long enough to lose its seat.
+            (176, 8, "fast_clock", (a, b, c, d, west)),
+            (188, 2, "power_loss", self.recorders),
+            (198, 8, "partition", (a, b, c, west)),
+            (210, 5, "deaf", (east,)),
+            (220, 4, "destroy", (e, f)),
+        ]
+        return [Fault(*fault) for fault in in_seconds]
 
     def disasters(self) -> list[Fault]:
         """Never more than the promises allow: until repair has had its time, only the two

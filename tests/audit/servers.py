@@ -10,11 +10,12 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+import triage
 from desk import Desk
 from footprint import footprint
 from machine import Machine
 from page import Reader
-from plan import GATEWAY_PORT, WORKER_PORT
+from plan import CLONE_PORT, DAY_S, GATEWAY_PORT, WORKER_PORT
 from scripts import Scripts
 from visitors import Visitors
 
@@ -30,18 +31,23 @@ class Server:
     def __init__(self, machine: Machine, role: str, port: int, *flags: object) -> None:
         self.machine, self.role, self.data = machine, role, machine.data / f"{role}-{port}"
         self.address = f"{machine.host}:{port}"
-        listen = machine.host if machine.on_loopback else "0.0.0.0"
-        self.flags = [f"--listen={listen}:{port}", f"--advertise={self.address}",
-                      f"--data={self.data}", *flags]
+        self.port, self.flags = port, flags
+        self.clock_error_s = machine.plan.clock_error_s(machine.index)
         self.being_broken = threading.Lock()
         self.start()
         machine.thread(self.notice_death)
         if machine.plan.is_outage:
             machine.thread(self.watch_footprint)
 
+    def command(self, port: int, data: Path) -> list[object]:
+        host = self.machine.host
+        listen = host if self.machine.on_loopback else "0.0.0.0"
+        return ["tickrec", self.role, f"--listen={listen}:{port}", f"--advertise={host}:{port}",
+                f"--data={data}", *self.flags]
+
     def start(self) -> None:
-        error_s = self.machine.plan.clock_error_s(self.machine.index)
-        self.process = self.machine.spawn("server", "tickrec", self.role, *self.flags,
+        error_s = self.clock_error_s
+        self.process = self.machine.spawn("server", *self.command(self.port, self.data),
                                           variables=wrong_clock(error_s) if error_s else {},
                                           stderr=subprocess.PIPE, errors="replace")
         self.machine.thread(self.read_log, self.process)
@@ -137,6 +143,27 @@ class Server:
             shutil.rmtree(self.data)
             copy.rename(self.data)
 
+    def clone(self, for_s: float) -> None:
+        """Takes a backup, and later tries it at another address, with the live settings."""
+        copy = self.data.with_name("clone")
+        with self.down(signal.SIGKILL, 0):
+            shutil.copytree(self.data, copy)
+        time.sleep(for_s / 4)
+        clone = self.machine.spawn("server", *self.command(CLONE_PORT, copy))
+        time.sleep(for_s * 3 / 4)
+        self.machine.note("cloned", code=clone.poll())
+        clone.kill()
+        clone.wait()
+        shutil.rmtree(copy)
+
+    def fast_clock(self, for_s: float) -> None:
+        """By more than a released mark is kept."""
+        self.clock_error_s = 9 * DAY_S
+        self.crash(0)
+        time.sleep(for_s)
+        self.clock_error_s = 0
+        self.crash(0)
+
     def corrupt(self, _: float) -> None:
         """Inverts a byte in every 100 kB of every file, under the running server."""
         dice = self.machine.dice("corrupt")
@@ -192,6 +219,7 @@ def watch_status(machine: Machine, own_gateway: str) -> None:
         up = [recorder for recorder in status.get("recorders", []) if recorder["up"]]
         if up:
             machine.note("status", marks=status["marks"], up=len(up),
+                         keepers=status.get("ledger", {}).get("keepers"),
                          held_bytes=sum(recorder["held_bytes"] for recorder in up),
                          share_bytes=sum(recorder["share_bytes"] for recorder in up),
                          copied_holds=sum(r["counters"].get("copied_holds", 0) for r in up),
@@ -216,6 +244,8 @@ def start_gateway(machine: Machine, desk: Desk) -> None:
     certificate = gateway.data / "web.pem"
     machine.thread(lambda: Visitors(machine, gateway.address, certificate).keep_visiting())
     machine.thread(lambda: Scripts(machine, gateway.address, certificate).keep_running())
+    if machine.plan.is_changes:
+        triage.start_scripts(machine, certificate)
     if machine.plan.is_engines:
         machine.thread(lambda: Reader(desk, certificate).work())
     if machine.index == machine.plan.gateways[-1]:

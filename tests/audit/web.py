@@ -17,16 +17,17 @@ NO_ANSWER = 0
 class Web:
     """Trusts only `certificate`. With none, or on loopback, it speaks plain HTTP."""
 
-    def __init__(self, machine: Machine, certificate: Path | None) -> None:
-        self.machine, self.certificate = machine, certificate
+    def __init__(self, machine: Machine, certificate: Path | None,
+                 timeout_s: float = TIMEOUT_S) -> None:
+        self.machine, self.certificate, self.timeout_s = machine, certificate, timeout_s
         self.on_loopback = socket.gethostbyname(machine.host).startswith("127.")
         self.connection: http.client.HTTPConnection | None = None
 
     def connect(self) -> http.client.HTTPConnection:
         if self.on_loopback or not self.certificate:
-            return http.client.HTTPConnection(self.machine.host, WEB_PORT, TIMEOUT_S)
+            return http.client.HTTPConnection(self.machine.host, WEB_PORT, self.timeout_s)
         trust = ssl.create_default_context(cafile=self.certificate)
-        return http.client.HTTPSConnection(self.machine.host, WEB_PORT, timeout=TIMEOUT_S,
+        return http.client.HTTPSConnection(self.machine.host, WEB_PORT, timeout=self.timeout_s,
                                            context=trust)
 
     def ask(self, token: str, route: str, body: Any = None,
