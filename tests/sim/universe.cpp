@@ -19,6 +19,11 @@ std::string latest_machine;
 
 }  // namespace
 
+const os::Identity& authority() {
+  static const os::Identity kAuthority = os::make_authority();
+  return kAuthority;
+}
+
 std::string running_now() {
   const std::chrono::duration<double> time = latest_time.time_since_epoch();
   return fmt::format("{:.3f} {}", time.count(), latest_machine);
@@ -47,7 +52,7 @@ Process::Process(Universe& universe, const std::string& machine, protocol::Role 
                             std::bind_front(&Process::spend, this))),
       disk_(make_disk(universe.storage(machine), *this, random_)),
       host_{*this, random_, *network_, *disk_},
-      gatekeeper_(*this, trust) {}
+      gatekeeper_(*this, trust, authority().certificate) {}
 
 void Process::resume() {
   paused_ = false;

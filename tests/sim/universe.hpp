@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "os/signing.hpp"
 #include "protocol/access.hpp"
 #include "sim/storage.hpp"
 #include "sim/wires.hpp"
@@ -17,6 +18,9 @@ namespace tickrec::sim {
 
 // The time, and the machine whose process is taking its turn, to put before a line of the log.
 std::string running_now();
+
+// The key and certificate of every simulated cluster.
+const os::Identity& authority();
 
 class Universe {
  public:

@@ -140,6 +140,8 @@ class Network : public os::Network {
 }  // namespace
 
 void Wires::send(Request request, Respond respond) {
+  request.sent = now();
+  if (on_request) on_request(request);
   const auto shared = std::make_shared<const Request>(std::move(request));
   const std::string to = os::split_address(shared->to).host;
   for (int copies = scheduler_.random.chance(repeats) ? 2 : 1; copies > 0; --copies) {

@@ -31,6 +31,7 @@ class Wires {
     std::string token;
     Bytes payload;
     std::shared_ptr<Connection> connection = std::make_shared<Connection>();
+    os::Time sent;
   };
   using Respond = std::function<void(os::Outcome<Bytes>)>;
   using Receiver = std::function<void(const Request&, Respond)>;
@@ -62,6 +63,8 @@ class Wires {
   // What these machines send arrives only at that time, as over a link that breaks and mends.
   std::map<std::string, os::Time> stalled_until;
 
+  // Sees each request as it is sent.
+  std::function<void(const Request&)> on_request;
   // Sees each reply as its server sends it, for checkers and counters.
   std::function<void(const Request&, const Bytes& reply)> on_reply;
   // May alter each reply after that, as a faulty server would.

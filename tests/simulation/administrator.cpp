@@ -58,7 +58,7 @@ os::Task<> Administrator::drain(os::Address recorder) {
   // An old disk may yet bring back one that was emptied.
   for (int tries = 0; tries < kMostTries; ++tries) {
     progress = co_await ask_drain(id, Drain::STOP);
-    if (progress || progress.error().cause() != Cause::kUnavailable) break;
+    if (progress || progress.error().cause() == Cause::kNotFound) break;
     co_await os::sleep(host_.loop, 1s);
   }
   is_draining_ = false;
@@ -69,10 +69,18 @@ os::Task<os::Outcome<Drain::Reply>> Administrator::ask_drain(std::string id, Dra
   request.set_recorder(id);
   request.set_change(change);
   request.set_nonce(host_.random());
-  Operation operation{.began = studio_.universe.now(), .overwrites = change != Drain::NONE};
+  Operation operation{.began = studio_.universe.now(), .would_undo = {"change"}};
+  if (change != Drain::NONE) operation.kind = "change";
+  if (change != Drain::NONE && host_.random.below(2) == 0) {
+    const protocol::GetVersion question;
+    auto seen = co_await os::attempt(
+        protocol::call(host_, studio_.any_gateway(host_.random), question, kTimeout));
+    if (seen && seen->as_of().confirmed()) request.set_version(seen->as_of().version());
+  }
   auto outcome = co_await os::attempt(
       protocol::call(host_, studio_.any_gateway(host_.random), request, kTimeout));
   operation.answered = bool(outcome);
+  if (!outcome && !request.has_version()) operation.ended = studio_.last_arrival_from("operations");
   if (!outcome && (change == Drain::NONE || outcome.error().cause() != Cause::kUnavailable))
     co_return outcome;
   const bool draining = change == Drain::NONE ? outcome->draining() : change == Drain::START;
@@ -95,7 +103,7 @@ void Administrator::check_safe_to_stop(const os::Address& recorder) {
     return referee_.holds.contains(id) && referee_.holds.at(id).acknowledged;
   };
   for (const auto& [id, mark] : holds_on(recorder, is_promised)) {
-    if (!referee_.is_released(mark) && !referee_.recently_harmed(recorder)) others[id];
+    if (!referee_.may_be_purged(mark) && !referee_.recently_harmed(recorder)) others[id];
   }
   for (const auto& [address, options] : studio_.recorder_options) {
     if (address == recorder || others.empty()) continue;
@@ -123,7 +131,7 @@ os::Task<> Administrator::revoke(std::string token_id) {
     if (tries > 0) co_await os::sleep(host_.loop, 1s);
     auto outcome = co_await os::attempt(
         protocol::call(host_, studio_.any_gateway(host_.random), request, kTimeout));
-    revocation.answered = outcome && !outcome->may_still_release();
+    revocation.answered = bool(outcome);
   }
   referee_.record("token " + token_id, std::move(revocation));
 }

@@ -61,7 +61,7 @@ void Audit::check_marks() {
   check_usage();
   for (const auto& [mark, promise] : std::map(referee_.promises)) {
     check_without_gateways(mark, promise);
-    if (referee_.is_released(mark)) continue;
+    if (promise.is_binned || referee_.may_be_purged(mark)) continue;
     for (const StepRange steps : promise.windows) {
       const auto outcome = engineer_.rerun_now(mark, steps);
       referee_.require(bool(outcome), "acknowledged mark {} cannot be re-run: {}", mark,
@@ -71,10 +71,9 @@ void Audit::check_marks() {
 }
 
 void Audit::check_without_gateways(const MarkId& mark, const Promise& promise) {
-  if (referee_.is_released(mark) && !promise.release_acknowledged) return;
   const auto outcome = engineer_.rerun_without_gateways_now(mark);
   const std::string told = outcome ? "it re-runs" : outcome.error().what();
-  const bool is_true = !promise.release_acknowledged
+  const bool is_true = !promise.is_binned && promise.purged_by == os::kNever
                            ? bool(outcome)
                            : told.find("was released") != std::string::npos;
   referee_.require(is_true, "rule 17: the recorders say of mark {}: {}", mark, told);
@@ -110,7 +109,7 @@ bool Audit::repair_had_room() const {
 void Audit::check_copies() {
   for (const auto& [id, seen] : referee_.holds) {
     const MarkId mark(seen.hold.mark().id());
-    if (!seen.acknowledged || referee_.is_released(mark)) continue;
+    if (!seen.acknowledged || referee_.may_be_purged(mark)) continue;
     const auto holders =
         recorders_where([&id = id](const Remains& disk) { return disk.holds.contains(id); });
     referee_.require(!holders.empty(), "rule 11: no disk has hold {} of mark {}", id, mark);
@@ -123,14 +122,9 @@ void Audit::check_copies() {
 void Audit::check_releases() {
   for (const auto& [id, promise] : referee_.promises) {
     const MarkId& mark = id;
-    if (!promise.release_acknowledged) continue;
-    const auto tombstones =
-        recorders_where([&](const Remains& disk) { return disk.released.contains(mark); });
-    referee_.require(referee_.spread_enough(tombstones, 0),
-                     "rule 12: repair left the release of {} only on {}", mark,
-                     fmt::join(tombstones, ", "));
+    if (promise.purged_by > studio_.universe.now() - 5s) continue;
     const std::set<os::Address> holders = live_holders(mark);
-    referee_.require(holders.empty(), "rule 12: released mark {} is still held on {}", mark,
+    referee_.require(holders.empty(), "rule 12: purged mark {} is still held on {}", mark,
                      fmt::join(holders, ", "));
   }
 }
@@ -148,7 +142,9 @@ void Audit::check_list(const os::Address& gateway) {
   // A mark whose answer never arrived is listed too.
   for (const auto& [id, seen] : referee_.holds) {
     const MarkId mark(seen.hold.mark().id());
-    if (seen.hold.purpose() != format::Hold::WINDOW || referee_.is_released(mark)) continue;
+    if (seen.hold.purpose() != format::Hold::WINDOW || referee_.may_be_purged(mark) ||
+        (referee_.promises.contains(mark) && referee_.promises.at(mark).is_binned))
+      continue;
     referee_.require(found.contains(mark) || (!seen.acknowledged && live_holders(mark).empty()),
                      "rule 11: {} does not list mark {}", gateway, mark);
   }
@@ -158,9 +154,9 @@ void Audit::check_listed(const os::Address& gateway, const MarkSummary& summary)
   const MarkId mark(summary.mark().id());
   const auto promise = referee_.promises.find(mark);
   if (promise == referee_.promises.end()) return;
-  referee_.require(!promise->second.release_acknowledged, "rule 12: {} lists released mark {}",
-                   gateway, mark);
-  if (referee_.is_released(mark)) return;
+  referee_.require(!promise->second.is_binned && promise->second.purged_by == os::kNever,
+                   "rule 12: {} lists released mark {}", gateway, mark);
+  if (referee_.may_be_purged(mark)) return;
   std::set<os::Address> holders;
   for (const auto& holder : summary.holders()) {
     holders.insert(holder.address());
@@ -173,9 +169,17 @@ void Audit::check_listed(const os::Address& gateway, const MarkSummary& summary)
                    "{} says that mark {} is only on {}", gateway, mark, fmt::join(holders, ", "));
 }
 
+void Audit::check_keepers(const std::set<os::Address>& keepers) {
+  const size_t machines = std::min<size_t>(studio_.recorder_machines.size(), 9);
+  referee_.require(keepers.size() + 1 >= machines && keepers.size() % 2 == 1 &&
+                       referee_.spread_enough(keepers, kCopies),
+                   "rule 25: with no fault, the keepers are only {}", fmt::join(keepers, ", "));
+}
+
 void Audit::check_usage() {
   auto status = engineer_.ask_now(engineer_.any_gateway(), protocol::GetStatus());
   if (!status) return referee_.require(false, "there is no status: {}", status.error().what());
+  check_keepers({status->keepers().begin(), status->keepers().end()});
   for (const protocol::RecorderStatus& recorder : status->recorders()) {
     const auto& counters = recorder.usage().counters();
     const auto counted = [&](const char* name) {

@@ -25,6 +25,7 @@ class Audit {
   void check_releases();
   void check_list(const os::Address& gateway);
   void check_listed(const os::Address& gateway, const protocol::MarkSummary& summary);
+  void check_keepers(const std::set<os::Address>& keepers);
   void check_usage();
   void check_no_gap(const FakeRoom& room, const std::vector<StepRange>& kept);
   std::vector<StepRange> kept_steps(const FakeRoom& room);

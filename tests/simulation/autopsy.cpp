@@ -1,5 +1,6 @@
 #include "simulation/autopsy.hpp"
 
+#include "ledger/keeper/storage.hpp"
 #include "protocol/fetcher.hpp"
 #include "protocol/rpc.hpp"
 #include "sim/universe.hpp"
@@ -86,6 +87,14 @@ class Examiner {
   protocol::Server gateway_;
 };
 
+class NoSpace : public ledger::Space {
+  void require(uint64_t /*bytes*/) override { fail(Cause::kDiskFull, "it is only being read"); }
+  void take(uint64_t /*bytes*/) override {}
+  void give_back(uint64_t /*bytes*/) override {}
+  uint64_t file_bytes() const override { return 0; }
+  uint64_t room_bytes() const override { return 0; }
+};
+
 }  // namespace
 
 Remains autopsy(sim::Storage disk, recorder::RecorderOptions options,
@@ -102,6 +111,16 @@ Remains autopsy(sim::Storage disk, recorder::RecorderOptions options,
   Remains remains = examiner.examine(options.listen);
   under_way = false;
   return remains;
+}
+
+LedgerRemains ledger_autopsy(sim::Storage disk, const recorder::RecorderOptions& options) {
+  sim::Universe morgue;
+  morgue.storage(options.machine) = std::move(disk);
+  sim::Process body(morgue, options.machine);
+  NoSpace space;
+  ledger::Storage files(body.host(), options.data, space);
+  body.run(files.open());
+  return {files.head(), files.is_whole(), files.promise(), files.vote() != nullptr};
 }
 
 bool in_autopsy() { return under_way; }

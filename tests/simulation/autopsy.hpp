@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "ledger/agreement.pb.h"
 #include "recorder/recorder.hpp"
 #include "sim/storage.hpp"
 
@@ -19,6 +20,16 @@ struct Remains {
 // that are `wanted` are read.
 Remains autopsy(sim::Storage disk, recorder::RecorderOptions options,
                 const std::function<bool(const HoldId&)>& wanted);
+
+struct LedgerRemains {
+  ledger::Head head;
+  bool is_whole = false;
+  ledger::Ballot promise;
+  bool has_vote = false;
+};
+
+// The same for its copy of the ledger.
+LedgerRemains ledger_autopsy(sim::Storage disk, const recorder::RecorderOptions& options);
 
 // Whether one is under way. Its recorder's log has no place in a trace.
 bool in_autopsy();

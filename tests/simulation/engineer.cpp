@@ -35,7 +35,6 @@ void Engineer::start_rerun(const MarkId& mark) {
 }
 
 void Engineer::start_listing() { tasks_.spawn(list()); }
-void Engineer::start_release(const MarkId& mark) { tasks_.spawn(release(mark)); }
 void Engineer::start_widening(const MarkId& mark) { tasks_.spawn(widen(mark)); }
 void Engineer::start_filling(const os::Address& recorder, uint64_t bytes) {
   tasks_.spawn(fill(recorder, bytes));
@@ -65,7 +64,9 @@ os::Address Engineer::any_gateway() { return studio_.any_gateway(host_.random); 
 os::Task<> Engineer::rerun(MarkId mark, StepRange steps) {
   protocol::LocateMark request;
   request.set_mark(mark.hex());
+  const os::Time began = studio_.universe.now();
   const auto located = co_await protocol::call(host_, any_gateway(), request, kTimeout);
+  record_opening(mark, began, located);
   co_await replay_holds(mark, located, steps);
   referee_.reach("re-run");
 }
@@ -82,26 +83,19 @@ os::Task<> Engineer::rerun_without_gateways(MarkId mark) {
   const Promise promise = referee_.promises.at(mark);
   protocol::LocateMark request;
   request.set_mark(mark.hex());
+  const os::Time began = studio_.universe.now();
   const auto located = co_await directory.locate(request);
-  if (promise.release_acknowledged) check_opened_after_release(mark, located);
+  record_opening(mark, began, located);
   co_await replay_holds(mark, located, promise.windows.back());
   referee_.reach("re-run without a gateway");
 }
 
-// It must not be, unless the release was kept from two of the mark's holders, or a tombstone has
-// since been destroyed.
-void Engineer::check_opened_after_release(const MarkId& mark,
-                                          const protocol::LocateMark::Reply& located) {
-  const std::set<os::Address>& told = referee_.promises.at(mark).confirmed_release;
-  std::set<std::string> untold;
-  for (const protocol::RecorderInfo& holder : located.holders()) {
-    if (!holder.machine().empty() && !told.contains(holder.address()))
-      untold.insert(holder.machine());
-  }
-  const auto was_harmed = [&](const os::Address& told) { return referee_.recently_harmed(told); };
-  referee_.require(untold.size() >= 2 || std::ranges::any_of(told, was_harmed),
-                   "rule 17: released mark {} was opened on the word of {}", mark,
-                   fmt::join(untold, ", "));
+// Rule 31: a mark that opens is not released, unless the answer says that it may be.
+void Engineer::record_opening(const MarkId& mark, os::Time began,
+                              const protocol::LocateMark::Reply& located) {
+  if (!located.confirmed()) return referee_.reach("a re-run went on without the ledger");
+  const auto is_held = [](Registers& state) { return state["state"].empty(); };
+  referee_.record(mark, {.text = "open", .began = began, .apply = is_held});
 }
 
 os::Task<> Engineer::replay_holds(MarkId mark, protocol::LocateMark::Reply located,
@@ -143,7 +137,7 @@ os::Task<> Engineer::fetch_and_replay(const FakeRoom& room, format::WindowPlan p
 
 os::Task<> Engineer::try_rerun(MarkId mark, os::Task<> rerunning) {
   const auto outcome = co_await os::attempt(std::move(rerunning));
-  if (outcome || referee_.is_released(mark)) co_return;
+  if (outcome || referee_.may_be_released(mark)) co_return;
   referee_.require(outcome.error().cause() == Cause::kUnavailable,
                    "rule 15: an engineer was told of acknowledged mark {}: {}", mark,
                    outcome.error().what());
@@ -154,26 +148,6 @@ os::Task<> Engineer::list() {
   protocol::SearchMarks request;
   request.set_limit(5'000);
   co_await os::attempt(protocol::call(host_, any_gateway(), request, kTimeout));
-}
-
-os::Task<> Engineer::release(MarkId mark) {
-  if (referee_.is_released(mark)) co_return;
-  log::info("RELEASE", "mark", mark);
-  ++referee_.promises.at(mark).releases_asked;
-  Operation release{"release", studio_.universe.now()};
-  release.apply = [](Registers& state) {
-    state["state"] = "released";
-    return true;
-  };
-  protocol::ReleaseMarks request;
-  request.add_marks(mark.hex());
-  const auto outcome =
-      co_await os::attempt(protocol::call(host_, any_gateway(), request, kTimeout));
-  release.answered = bool(outcome);
-  referee_.record(mark, std::move(release));
-  referee_.require(outcome || outcome.error().cause() == Cause::kUnavailable,
-                   "rule 15: the release of acknowledged mark {} was told: {}", mark,
-                   outcome ? "" : outcome.error().what());
 }
 
 os::Task<> Engineer::widen(MarkId mark) {
@@ -190,7 +164,7 @@ os::Task<> Engineer::widen(MarkId mark) {
   }
   const Cause cause = widened.error().cause();
   referee_.require(
-      cause == Cause::kUnavailable || cause == Cause::kRefused || referee_.is_released(mark),
+      cause == Cause::kUnavailable || cause == Cause::kRefused || referee_.may_be_released(mark),
       "rule 15: the widening of acknowledged mark {} was told: {}", mark, widened.error().what());
 }
 
@@ -230,7 +204,7 @@ os::Task<> Engineer::mark_steps(const FakeRoom& room, StepRange steps,
   const bool only_unhashed =
       marked && format::to_range(marked->hold.window()) == steps && !room.flawless(steps);
   referee_.require(
-      shortfall.empty() || only_unhashed || excused || !held_by || referee_.is_released(*held_by),
+      shortfall.empty() || only_unhashed || excused || !held_by || referee_.may_be_purged(*held_by),
       "rule 15: a mark of {} of {}, which are held, was told: {}", steps, room.start().session,
       shortfall);
 }

@@ -16,7 +16,6 @@ class Engineer {
   // While faults last, these may fail to get an answer, but must never get a wrong one.
   void start_rerun(const MarkId& mark);
   void start_listing();
-  void start_release(const MarkId& mark);
   void start_widening(const MarkId& mark);
   // Marks any steps of the room, which may be gone or going.
   void start_marking(const FakeRoom& room);
@@ -44,13 +43,13 @@ class Engineer {
 
   os::Task<> rerun(MarkId mark, StepRange steps);
   os::Task<> rerun_without_gateways(MarkId mark);
-  void check_opened_after_release(const MarkId& mark, const protocol::LocateMark::Reply& located);
+  void record_opening(const MarkId& mark, os::Time began,
+                      const protocol::LocateMark::Reply& located);
   os::Task<> replay_holds(MarkId mark, protocol::LocateMark::Reply located, StepRange steps);
   os::Task<> restore(const FakeRoom& room, StepRange steps);
   os::Task<> fetch_and_replay(const FakeRoom& room, format::WindowPlan plan, Holders holders);
   os::Task<> try_rerun(MarkId mark, os::Task<> rerunning);
   os::Task<> list();
-  os::Task<> release(MarkId mark);
   os::Task<> widen(MarkId mark);
   os::Task<> mark_old_history(const FakeRoom& room);
   // `held_by` is a mark that has all of `steps`, if one is known to.

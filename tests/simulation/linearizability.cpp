@@ -72,11 +72,11 @@ class Search {
       std::erase_if(next.state, [](const auto& entry) { return entry.second.empty(); });
       return next;
     };
-    os::Time last_overwrite = os::Time::min();
+    std::map<std::string, os::Time> last_begun;  // By kind.
     for (size_t index = 0; index < answered_.size(); ++index) {
       const Operation& operation = answered_[index];
       if (prefix.answered[index]) {
-        if (operation.overwrites) last_overwrite = std::max(last_overwrite, operation.began);
+        last_begun[operation.kind] = std::max(last_begun[operation.kind], operation.began);
       } else if (auto next = followed_by(operation)) {
         next->answered.set(index);
         waiting_.push_front(std::move(*next));
@@ -84,7 +84,8 @@ class Search {
     }
     for (size_t index = 0; index < unanswered_.size(); ++index) {
       const Operation& operation = unanswered_[index];
-      if (prefix.unanswered[index] || (operation.overwrites && operation.ended < last_overwrite))
+      const auto came_later = [&](const auto& kind) { return last_begun[kind] > operation.ended; };
+      if (prefix.unanswered[index] || std::ranges::any_of(operation.would_undo, came_later))
         continue;
       if (auto next = followed_by(operation)) {
         next->unanswered.set(index);

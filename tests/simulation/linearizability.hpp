@@ -3,6 +3,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -22,8 +23,10 @@ struct Operation {
   std::function<bool(Registers&)> apply;
   // If not, it may have taken effect at any time since it began, or never.
   bool answered = true;
-  // Rule 27: once one such change has been given up, it cannot follow another that began later.
-  bool overwrites = false;
+  // Rule 27: once it has been given up, it cannot follow a change that began later, if the `kind`
+  // of that is one which it would undo.
+  std::string kind;
+  std::set<std::string> would_undo;
 };
 
 // Looks for one order of the operations that keeps to their times and explains every answer,

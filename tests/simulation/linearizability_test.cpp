@@ -39,7 +39,8 @@ Operation unanswered(Operation operation) {
 }
 
 Operation overwriting(Operation operation) {
-  operation.overwrites = true;
+  operation.kind = "write";
+  operation.would_undo = {"write"};
   return operation;
 }
 

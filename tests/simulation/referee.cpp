@@ -146,16 +146,20 @@ bool Referee::spread_enough(const std::set<os::Address>& recorders, unsigned zon
   std::set<std::string> on_machines;
   std::set<std::string> in_zones;
   for (const os::Address& recorder : recorders) {
-    if (studio_.clone_options.contains(recorder)) continue;  // Rule 30.
+    if (studio_.is_clone(studio_.recorder_at(recorder).machine)) continue;  // Rule 30.
     on_machines.insert(studio_.recorder_at(recorder).machine);
     in_zones.insert(studio_.recorder_at(recorder).zone);
   }
   return on_machines.size() >= kCopies && in_zones.size() >= std::min(zones, studio_.shape.zones);
 }
 
-bool Referee::is_released(const MarkId& mark) const {
+bool Referee::may_be_released(const MarkId& mark) const {
   return promises.contains(mark) &&
          promises.at(mark).releases_asked > promises.at(mark).releases_refused;
+}
+
+bool Referee::may_be_purged(const MarkId& mark) const {
+  return promises.contains(mark) && promises.at(mark).purge_proposed;
 }
 
 void Referee::record(const MarkId& mark, Operation operation) {
@@ -163,7 +167,7 @@ void Referee::record(const MarkId& mark, Operation operation) {
 }
 
 void Referee::record(const std::string& subject, Operation operation) {
-  operation.ended = studio_.universe.now();
+  operation.ended = std::max(operation.ended, studio_.universe.now());
   log::info(operation.answered ? "ANSWERED" : "UNANSWERED", "about", subject, "what",
             operation.text, "after_ms", (operation.ended - operation.began) / 1ms);
   histories_[subject].push_back(std::move(operation));

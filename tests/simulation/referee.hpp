@@ -17,8 +17,10 @@ struct Promise {
   os::Time acknowledged;
   uint64_t releases_asked = 0;
   uint64_t releases_refused = 0;
-  bool release_acknowledged = false;
-  std::set<os::Address> confirmed_release;
+  bool is_binned = false;           // By the last confirmed read.
+  bool purge_asked = false;         // By a person.
+  bool purge_proposed = false;      // In an entry that may have been chosen.
+  os::Time purged_by = os::kNever;  // Someone had been told so by then.
 };
 
 // What the network has shown of one hold.
@@ -70,7 +72,9 @@ class Referee {
 
   // Whether these are on `kCopies` machines, in as many of `zones` as the studio has.
   bool spread_enough(const std::set<os::Address>& recorders, unsigned zones = 2) const;
-  bool is_released(const MarkId& mark) const;
+  bool may_be_released(const MarkId& mark) const;
+  // If not, it must be whole, even in the bin.
+  bool may_be_purged(const MarkId& mark) const;
 
   template <typename... Args>
   void require(bool holds, fmt::format_string<Args...> text, Args&&... args) {
@@ -80,7 +84,9 @@ class Referee {
 
   std::map<MarkId, Promise> promises;
   std::map<HoldId, SeenHold> holds;
+  std::map<HoldId, std::set<os::Address>> ever_held;
   os::Time repair_refused = os::Time::min();  // When a recorder last had no room for one.
+  os::Address leader;                         // The keeper that last proposed an entry.
   Verdict verdict;
 
  private:

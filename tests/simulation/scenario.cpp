@@ -3,6 +3,7 @@
 #include "base/log.hpp"
 #include "simulation/administrator.hpp"
 #include "simulation/audit.hpp"
+#include "simulation/disasters.hpp"
 #include "simulation/engineer.hpp"
 #include "simulation/saboteur.hpp"
 #include "simulation/triager.hpp"
@@ -37,7 +38,7 @@ class Scenario {
       }
     }
     while (live_.size() < studio_.shape.rooms) live_.push_back(&open_room());
-    if (pace_.changes) hire_staff();
+    hire_staff();
     for (int round = 0; round < pace_.rounds && referee_.verdict.violations.empty(); ++round) {
       saboteur_.unsettle_network();
       const os::Time end = universe_.now() + 20s + random_.up_to(40s);
@@ -52,6 +53,7 @@ class Scenario {
       // Among faults, a source or target is often down.
       for (int count = 0; pace_.races && count < 4; ++count) race_repair();
     }
+    if (pace_.changes && referee_.verdict.violations.empty()) end_in_disaster();
     return referee_.verdict;
   }
 
@@ -93,7 +95,7 @@ class Scenario {
     const uint64_t draw = random_.below(100);
     if (draw < 15) return with_a_mark(&Engineer::start_rerun);
     if (draw < 20) return hide_a_release();
-    if (draw < 45) return with_a_mark(&Engineer::start_release);
+    if (draw < 45) return release_any();
     if (draw < 65) return with_a_mark(&Engineer::start_widening);
     if (draw < 75) return with_a_mark(&Engineer::start_marking_again);
     engineer_.start_marking(*studio_.rooms[random_.below(studio_.rooms.size())].game);
@@ -120,7 +122,7 @@ class Scenario {
     }
     if (draw < 16) return press(*live_[random_.below(live_.size())]);
     // Nearly all work is on one mark at a time, so that requests meet.
-    if (!busy_mark_ || random_.chance(referee_.is_released(*busy_mark_) ? 0.15 : 0.03))
+    if (!busy_mark_ || random_.chance(referee_.may_be_purged(*busy_mark_) ? 0.15 : 0.03))
       busy_mark_ = any_mark();
     // Whoever was revoked last keeps trying.
     const size_t at_work = std::min(triagers_.size(), kTriagers + 1);
@@ -129,17 +131,38 @@ class Scenario {
   }
 
   void audit_changes() {
+    Triager& triager = triagers_.back();
     referee_.require(administrator_->is_done(), "with no fault, an operator's change still waits");
     for (const auto& [mark, promise] : std::map(referee_.promises)) {
-      for (const os::Address& gateway : studio_.gateway_addresses)
-        triagers_.back().read_now(mark, gateway);
+      for (const os::Address& gateway : studio_.gateway_addresses) triager.read_now(mark, gateway);
+      const bool is_restored = referee_.promises.at(mark).is_binned && random_.chance(0.5);
+      if (is_restored) referee_.reach("a mark was restored for the audit");
+      if (!is_restored && mark != busy_mark_) continue;
+      triager.change_now(mark, 1s);
+      triager.read_now(mark, studio_.any_gateway(random_));
     }
-    referee_.check_histories();
+  }
+
+  void end_in_disaster() {
+    const std::optional<MarkId> mark = any_mark();
+    if (!mark) return;
+    universe_.run_for(2s);  // For the audit's own mark to be enrolled.
+    Disasters disasters(studio_, referee_, engineer_, triagers_.back());
+    const uint64_t draw = random_.below(4);
+    if (draw == 0) return disasters.lose_most_disks();
+    if (draw > 1) return disasters.lose_the_leader(*mark);
+    disasters.move_the_cluster();
+    calm_down();
+    audit(pace_.rounds);
+  }
+
+  void release_any() {
+    if (const auto mark = any_mark()) triagers_.back().start_release(*mark);
   }
 
   void hide_a_release() {
     if (const auto mark = any_mark()) {
-      saboteur_.hide_release(*mark, [&] { engineer_.start_release(*mark); });
+      saboteur_.hide_release(*mark, [&] { triagers_.back().start_release(*mark); });
       engineer_.start_rerun(*mark);
     }
   }
@@ -180,7 +203,7 @@ class Scenario {
       for (uint64_t count = 2 + random_.below(5); count > 0; --count)
         colleague_->start_filling(address, options.budget_bytes / 6);
     }
-    if (const auto mark = any_mark()) colleague_->start_release(*mark);
+    release_any();
     if (const auto mark = any_mark()) colleague_->start_rerun(*mark);
   }
 
@@ -217,12 +240,13 @@ class Scenario {
     referee_.on_scrubbed();
     Audit audit(studio_, referee_, engineer_);
     audit.check_rooms();
-    if (pace_.changes) audit_changes();
+    audit_changes();
     audit.check_marks();
     // Unmarked history that rots or is rolled back is not copied again, so it survives one round.
     audit.check_history(round == 0 && !studio_.shape.full_disks);
     audit.check_a_press(*live_.front());
     referee_.check_budgets();
+    referee_.check_histories();
   }
 
   sim::Universe universe_;
@@ -287,6 +311,9 @@ Verdict run_changes(uint64_t seed) {
   const auto shape = [seed](sim::SeededRandom& random) {
     Shape drawn = small_shape(random);
     drawn.recorder_machines = 5 + static_cast<unsigned>(random.below(8));
+    if (random.chance(0.5)) drawn.ledger.bin_time = 10s + 1s * random.below(80);
+    if (random.chance(0.5)) drawn.ledger.keeper_patience = 2s;
+    if (random.chance(0.5)) drawn.ledger.recent_bytes = drawn.ledger.page_bytes = 2'000;
     if (seed % 2 == 1) drawn.small_fleet = 0;
     return drawn;
   };

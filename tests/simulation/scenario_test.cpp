@@ -25,7 +25,7 @@ TEST_F(Simulation, TheFirstSeedsKeepEveryRuleAndReachTheRareCases) {
         "shortened: unhashed", "a hold was repaired", "a spare copy was dropped",
         "a hold was withdrawn", "a damaged copy was mended", "widened", "history was marked",
         "history was marked in part", "history was restored", "re-run without a gateway",
-        "a holder was unsure"}) {
+        "a re-run went on without the ledger"}) {
     EXPECT_GT(reached[situation], 0) << situation;
   }
 }
@@ -51,6 +51,24 @@ TEST_F(Simulation, TombstonesThatAreOnDisksAloneKeepEveryRule) {
     archived += verdict.reached["tombstones were archived"];
   }
   EXPECT_GT(archived, 0);
+}
+
+TEST_F(Simulation, ChangesAreLinearizableAndReachTheRareCases) {
+  std::map<std::string, uint64_t> reached;
+  for (uint64_t seed = 0; seed < 24; ++seed) {
+    const Verdict verdict = run_changes(seed);
+    EXPECT_THAT(verdict.violations, IsEmpty())
+        << "see: tickrec-simulate --changes --trace " << seed;
+    for (const auto& [situation, times] : verdict.reached) reached[situation] += times;
+  }
+  for (const char* situation :
+       {"edited", "an edit was refused", "a repeat was answered", "released by status",
+        "released by age", "a read said that it may be old", "a mark was restored for the audit",
+        "a mark's time in the bin ended", "a recorder was safe to stop",
+        "a vote was found on its disk", "a dead keeper was replaced", "the cluster moved",
+        "the ledger was rebuilt", "a mark was listed as lost"}) {
+    EXPECT_GT(reached[situation], 0) << situation;
+  }
 }
 
 TEST_F(Simulation, ASeedRepeatsExactly) {

@@ -41,7 +41,8 @@ void Studio::add_recorder(unsigned machine_number, unsigned port) {
       .budget_bytes = shape.budget_bytes,
       .mark_share = shape.mark_share,
       .tombstone_recency = shape.tombstone_recency,
-      .small_fleet = shape.small_fleet};
+      .small_fleet = shape.small_fleet,
+      .ledger = shape.ledger};
   recorder_options[options.listen] = options;
   nodes_[options.listen] = &recorders.emplace_back(recorder_node(options));
 }
@@ -57,12 +58,41 @@ Node& Studio::start_clone(const os::Address& original, sim::Storage disk) {
   recorder::RecorderOptions options = recorder_at(original);
   options.machine = fmt::format("clone{}", clones_.size());
   options.listen = options.machine + ":7410";
-  clone_options[options.listen] = options;
+  outsiders_[options.listen] = options;
+  clone_machines_.insert(options.machine);
   universe.storage(options.machine) = std::move(disk);
   Node& clone = clones_.emplace_back(recorder_node(options));
   nodes_[options.listen] = &clone;
   start(clone);
   return clone;
+}
+
+std::vector<os::Address> Studio::move_recorders() {
+  for (Node& node : recorders) node.process.reset();
+  for (std::string& machine : recorder_machines) {
+    sim::Storage& disk = universe.storage(machine);
+    machine += "-moved";
+    universe.storage(machine) = disk.copy();
+    clone_machines_.insert(machine);
+  }
+  std::vector<os::Address> moved;
+  for (auto [address, options] : recorder_options) {
+    outsiders_[address] = options;
+    options.listen.insert(options.machine.size(), "-moved");
+    options.machine += "-moved";
+    outsiders_[moved.emplace_back(options.listen)] = options;
+    nodes_[options.listen] = &(node_at(address) = recorder_node(options));
+    start(node_at(options.listen));
+  }
+  return moved;
+}
+
+void Studio::adopt(const std::vector<os::Address>& moved) {
+  recorder_options.clear();
+  for (const os::Address& address : moved) {
+    recorder_options[address] = outsiders_.at(address);
+    clone_machines_.erase(recorder_at(address).machine);
+  }
 }
 
 void Studio::start(Node& node) {

@@ -19,6 +19,7 @@ struct Shape {
   uint64_t budget_bytes = 1'000'000;
   double mark_share = 0.5;
   os::Duration tombstone_recency = protocol::kTombstoneRecency;
+  ledger::Options ledger;
   size_t small_fleet = recorder::RecorderOptions().small_fleet;  // 0 gives any fleet registrars.
 };
 
@@ -53,10 +54,23 @@ class Studio {
   static void wake_uplink(Room& room);
 
   const recorder::RecorderOptions& recorder_at(const os::Address& address) const {
-    return (clone_options.contains(address) ? clone_options : recorder_options).at(address);
+    return (recorder_options.contains(address) ? recorder_options : outsiders_).at(address);
   }
   // Starts a recorder with the settings of `original` on a new machine, which has `disk`.
   Node& start_clone(const os::Address& original, sim::Storage disk);
+  // Stops every recorder, and starts its folder on another machine. They are clones until adopted.
+  std::vector<os::Address> move_recorders();
+  void adopt(const std::vector<os::Address>& moved);
+  bool is_clone(const std::string& machine) const { return clone_machines_.contains(machine); }
+  // The machine that it was before any move.
+  static std::string first_name_of(const std::string& machine) {
+    return machine.substr(0, machine.find('-'));
+  }
+  // When all that the machine has sent so far will have arrived, if it ever does.
+  os::Time last_arrival_from(const std::string& machine) const {
+    return std::max(universe.now(),
+                    universe.wires.stalled_until[machine] + universe.wires.longest_delay);
+  }
   os::Address any_gateway(os::Random& random) const {
     return gateway_addresses[random.below(gateway_addresses.size())];
   }
@@ -67,7 +81,6 @@ class Studio {
   const Shape shape;
   std::vector<os::Address> gateway_addresses;
   std::map<os::Address, recorder::RecorderOptions> recorder_options;
-  std::map<os::Address, recorder::RecorderOptions> clone_options;
   std::map<os::Address, os::Time> booted;  // When each recorder and gateway last started.
   std::vector<std::string> recorder_machines;
   std::deque<Node> recorders;
@@ -80,6 +93,9 @@ class Studio {
   uplink::UplinkOptions uplink_options(const std::string& machine) const;
 
   std::deque<Node> clones_;
+  std::set<std::string> clone_machines_;
+  std::map<os::Address, recorder::RecorderOptions>
+      outsiders_;  // Clones, and those that have moved.
   std::map<os::Address, Node*> nodes_;
 };
 

@@ -12,6 +12,12 @@ using namespace protocol;
 
 Wiretap::Wiretap(Studio& studio, Referee& referee) : studio_(studio), referee_(referee) {
   studio.universe.wires.on_reply = std::bind_front(&Wiretap::on_reply, this);
+  studio.universe.wires.on_request = std::bind_front(&LedgerTap::on_request, &ledger_tap_);
+}
+
+Wiretap::~Wiretap() {
+  studio_.universe.wires.on_reply = nullptr;
+  studio_.universe.wires.on_request = nullptr;
 }
 
 template <typename... Requests>
@@ -31,8 +37,7 @@ void Wiretap::on_reply(const Call& call, const Bytes& frame) {
   fingerprint = XXH3_64bits_withSeed(frame.data(), hashed, fingerprint ^ time);
   if (frame.front() != 0) return;
   if (request_in<LocateSteps>(call.payload)) referee_.reach("steps were located");
-  dispatch<Keep, Append, ReleaseMarks, DropSpares, Inventory, ListHolds, ConfirmHolds, LocateMark,
-           SearchMarks>(call, frame);
+  dispatch<Keep, Append, ledger::Canvass, DropSpares, Inventory, SearchMarks>(call, frame);
 }
 
 sim::Storage& Wiretap::disk_of(const os::Address& recorder) {
@@ -47,7 +52,6 @@ void Wiretap::on(const Call& call, const Keep& keep, const Keep::Reply& reply) {
   seen.asked.insert(call.to);
   referee_.require(seen.hold.SerializeAsString() == keep.hold().SerializeAsString(),
                    "rule 11: two attempts for mark {} share a hold id", mark);
-  kept_at_[{call.to, id}] = studio_.universe.now();
   if (reply.answer() == Keep::Reply::SHARE_FULL) {
     referee_.reach("a share was full");
     seen.full.insert(call.to);
@@ -55,12 +59,12 @@ void Wiretap::on(const Call& call, const Keep& keep, const Keep::Reply& reply) {
   }
   if (keep.repair()) follow_repair(call.to, id, reply);
   if (reply.answer() != Keep::Reply::HELD) return;
-  referee_.require(!studio_.clone_options.contains(call.to),
+  referee_.require(!studio_.is_clone(studio_.recorder_at(call.to).machine),
                    "rule 30: {}, a copy of another server, took mark {}", call.to, mark);
-  const auto tombstone = tombstones_[mark].find(call.to);
-  referee_.require(
-      tombstone == tombstones_[mark].end() || tombstone->second < studio_.booted.at(call.to),
-      "rule 12: {} held mark {} after it confirmed its release", call.to, mark);
+  referee_.ever_held[id].insert(call.to);
+  const auto purged = purged_[mark].find(call.to);
+  referee_.require(purged == purged_[mark].end() || purged->second < studio_.booted.at(call.to),
+                   "rule 12: {} held mark {} after it reported its purge", call.to, mark);
   if (keep.repair()) {
     referee_.reach("a hold was repaired");
   } else {
@@ -106,30 +110,14 @@ void Wiretap::check_durable(const os::Address& recorder, const HoldId& hold, con
 }
 
 void Wiretap::on(const Call& call, const Append& append, const Append::Reply& /*reply*/) {
-  std::vector<MarkId> released;
-  for (const format::Tombstone& tombstone : append.tombstones()) {
-    check_tombstone(call, tombstone);
-    if (tombstone.hold().empty()) released.emplace_back(tombstone.mark());
-  }
-  for (const MarkId& mark : released) {
-    tombstones_[mark][call.to] = studio_.universe.now();
-    if (referee_.promises.contains(mark))
-      referee_.promises.at(mark).confirmed_release.insert(call.to);
-  }
-  if (released.empty() || referee_.has_hidden_rot(call.to)) return;
-  const Remains remains = autopsy(disk_of(call.to).durable_copy(), studio_.recorder_at(call.to),
-                                  [](const HoldId&) { return false; });
-  for (const MarkId& mark : released) {
-    referee_.require(remains.released.contains(mark),
-                     "rule 12: {} confirmed the release of {} before it was synced", call.to, mark);
-  }
+  for (const format::Tombstone& tombstone : append.tombstones()) check_tombstone(call, tombstone);
 }
 
 void Wiretap::check_tombstone(const Call& call, const format::Tombstone& tombstone) {
   const MarkId mark(tombstone.mark());
   if (tombstone.hold().empty()) {
-    return referee_.require(referee_.is_released(mark),
-                            "rule 11: {} released mark {}, which nobody asked for", call.from,
+    return referee_.require(referee_.may_be_purged(mark),
+                            "rule 28: {} ends mark {}, which the ledger has not purged", call.from,
                             mark);
   }
   const auto seen = referee_.holds.find(HoldId(tombstone.hold()));
@@ -140,30 +128,16 @@ void Wiretap::check_tombstone(const Call& call, const format::Tombstone& tombsto
   seen->second.withdrawn = true;
 }
 
-void Wiretap::on(const Call& /*call*/, const ReleaseMarks& release,
-                 const ReleaseMarks::Reply& /*reply*/) {
-  for (const std::string& hex : release.marks()) {
-    const MarkId mark = MarkId::parse(hex);
-    referee_.reach("released");
-    referee_.promises.at(mark).release_acknowledged = true;
-    released_at_.try_emplace(mark, studio_.universe.now());
-    std::set<os::Address> confirmed;
-    for (const auto& [recorder, time] : tombstones_[mark]) confirmed.insert(recorder);
-    referee_.require(referee_.spread_enough(confirmed, 0),
-                     "rule 12: the release of {} was acknowledged on too few machines", mark);
-  }
-}
-
 void Wiretap::on(const Call& call, const DropSpares& drop, const DropSpares::Reply& /*reply*/) {
   referee_.reach("a spare copy was dropped");
-  if (referee_.is_released(MarkId(drop.mark()))) return;
+  if (referee_.may_be_purged(MarkId(drop.mark()))) return;
   for (const Bytes& raw : drop.holds()) {
     const HoldId id(raw);
     const auto seen = referee_.holds.find(id);
     if (seen == referee_.holds.end() || !seen->second.acknowledged) continue;
     // A drop is not synced, so the disks are read as they are now.
     std::set<os::Address> left = seen->second.asked;
-    left.insert(listed_by_[id].begin(), listed_by_[id].end());
+    left.insert(referee_.ever_held[id].begin(), referee_.ever_held[id].end());
     std::erase_if(left, [&](const os::Address& holder) {
       return !referee_.recently_harmed(holder) &&
              autopsy(disk_of(holder).copy(), studio_.recorder_at(holder), [&](const HoldId& hold) {
@@ -175,57 +149,30 @@ void Wiretap::on(const Call& call, const DropSpares& drop, const DropSpares::Rep
   }
 }
 
-void Wiretap::on(const Call& /*call*/, const Inventory& inventory, const Inventory::Reply& reply) {
+void Wiretap::on(const Call& call, const Inventory& inventory, const Inventory::Reply& /*reply*/) {
+  const os::Address& recorder = inventory.recorder().address();
   // A recorder that crashed before it could answer may have the hold all the same.
-  for (const HoldEntry& entry : inventory.holds()) {
-    listed_by_[HoldId(entry.hold().id())].insert(inventory.recorder().address());
+  for (const HoldEntry& entry : inventory.holds())
+    referee_.ever_held[HoldId(entry.hold().id())].insert(recorder);
+  for (const format::Tombstone& tombstone : inventory.tombstones()) {
+    if (!tombstone.hold().empty()) continue;
+    check_tombstone(call, tombstone);
+    purged_[MarkId(tombstone.mark())][recorder] = call.sent;
   }
-  const auto& counters = inventory.usage().counters();
-  evicted_bytes_[inventory.recorder().address()] = counters.at("evicted_bytes");
-  if (reply.caught_up()) caught_up_at_[inventory.recorder().address()] = studio_.universe.now();
-}
-
-void Wiretap::on(const Call& call, const ListHolds& /*request*/, const ListHolds::Reply& reply) {
-  if (reply.holds().empty()) return;
-  if (reply.unsure()) return referee_.reach("a holder was unsure");
-  for (const format::Hold& hold : reply.holds()) check_caught_up(call.to, HoldId(hold.id()));
-}
-
-void Wiretap::on(const Call& call, const ConfirmHolds& question, const ConfirmHolds::Reply& reply) {
-  if (!reply.confirmed()) return;
-  for (const Bytes& hold : question.holds()) check_caught_up(call.to, HoldId(hold));
-}
-
-void Wiretap::on(const Call& call, const LocateMark& locate, const LocateMark::Reply& /*reply*/) {
-  check_not_released(call.to, MarkId::parse(locate.mark()));
+  evicted_bytes_[recorder] = inventory.usage().counters().at("evicted_bytes");
 }
 
 void Wiretap::on(const Call& call, const SearchMarks& /*search*/, const SearchMarks::Reply& reply) {
-  for (const MarkSummary& summary : reply.marks())
-    check_not_released(call.to, MarkId(summary.mark().id()));
-}
-
-// A gateway that was running at the time may have been cut off from the release. One that started
-// later has no such excuse, unless a tombstone has since been destroyed.
-void Wiretap::check_not_released(const os::Address& gateway, const MarkId& mark) {
-  const auto released = released_at_.find(mark);
-  if (released == released_at_.end()) return;
-  const auto has_run_since = [&](const os::Address& other) {
-    return studio_.node_at(other).process && studio_.booted.at(other) <= released->second;
-  };
-  const auto was_harmed = [&](const auto& stored) {
-    return referee_.recently_harmed(stored.first);
-  };
-  referee_.require(std::ranges::any_of(studio_.gateway_addresses, has_run_since) ||
-                       std::ranges::any_of(tombstones_[mark], was_harmed),
-                   "rule 12: new gateway {} shows released mark {}", gateway, mark);
-}
-
-void Wiretap::check_caught_up(const os::Address& recorder, const HoldId& hold) {
-  const os::Time heard = std::max(caught_up_at_[recorder], kept_at_[{recorder, hold}]);
-  referee_.require(heard >= studio_.booted.at(recorder),
-                   "rule 15: {} vouched for hold {} before it had heard of missed releases",
-                   recorder, hold);
+  const AsOf& as_of = reply.as_of();
+  if (!as_of.confirmed() && !as_of.has_stale_ms()) return;
+  for (const MarkSummary& summary : reply.marks()) {
+    const auto promise = referee_.promises.find(MarkId(summary.mark().id()));
+    if (promise == referee_.promises.end()) continue;
+    referee_.require(
+        promise->second.purged_by >= call.sent - std::chrono::milliseconds(as_of.stale_ms()),
+        "rule 31: {} lists mark {}, and does not say that it may have missed its purge", call.to,
+        promise->first);
+  }
 }
 
 }  // namespace tickrec::simulation

@@ -2,6 +2,7 @@
 
 #include "protocol/directory.pb.h"
 #include "simulation/autopsy.hpp"
+#include "simulation/ledger_tap.hpp"
 #include "simulation/referee.hpp"
 
 namespace tickrec::simulation {
@@ -10,7 +11,7 @@ namespace tickrec::simulation {
 class Wiretap {
  public:
   Wiretap(Studio& studio, Referee& referee);
-  ~Wiretap() { studio_.universe.wires.on_reply = nullptr; }
+  ~Wiretap();
 
  private:
   using Call = sim::Wires::Request;
@@ -20,38 +21,28 @@ class Wiretap {
   void dispatch(const Call& call, const Bytes& frame);
   void on(const Call& call, const protocol::Keep& keep, const protocol::Keep::Reply& reply);
   void on(const Call& call, const protocol::Append& append, const protocol::Append::Reply&);
-  void on(const Call& call, const protocol::ReleaseMarks& release,
-          const protocol::ReleaseMarks::Reply&);
+  void on(const Call& call, const ledger::Canvass& request, const ledger::Canvass::Reply& reply) {
+    ledger_tap_.on_reply(call, request, reply);
+  }
   void on(const Call& call, const protocol::DropSpares& drop, const protocol::DropSpares::Reply&);
   void on(const Call& call, const protocol::Inventory& inventory,
           const protocol::Inventory::Reply& reply);
-  void on(const Call& call, const protocol::ListHolds& request,
-          const protocol::ListHolds::Reply& reply);
-  void on(const Call& call, const protocol::ConfirmHolds& question,
-          const protocol::ConfirmHolds::Reply& reply);
-  void on(const Call& call, const protocol::LocateMark& locate,
-          const protocol::LocateMark::Reply& reply);
   void on(const Call& call, const protocol::SearchMarks&,
           const protocol::SearchMarks::Reply& reply);
 
   void follow_repair(const os::Address& recorder, const HoldId& hold,
                      const protocol::Keep::Reply& reply);
-  void check_not_released(const os::Address& gateway, const MarkId& mark);
   void check_share(const os::Address& recorder, const HoldId& hold,
                    const protocol::Keep::Reply& reply);
   void check_durable(const os::Address& recorder, const HoldId& hold, const MarkId& mark);
   void check_tombstone(const Call& call, const format::Tombstone& tombstone);
-  void check_caught_up(const os::Address& recorder, const HoldId& hold);
   sim::Storage& disk_of(const os::Address& recorder);
 
   Studio& studio_;
   Referee& referee_;
-  std::set<std::pair<Bytes, HoldId>> within_share_;               // By recorder id.
-  std::map<MarkId, std::map<os::Address, os::Time>> tombstones_;  // When each was confirmed.
-  std::map<MarkId, os::Time> released_at_;
-  std::map<HoldId, std::set<os::Address>> listed_by_;
-  std::map<os::Address, os::Time> caught_up_at_;
-  std::map<std::pair<os::Address, HoldId>, os::Time> kept_at_;
+  LedgerTap ledger_tap_{studio_, referee_};
+  std::set<std::pair<Bytes, HoldId>> within_share_;           // By recorder id.
+  std::map<MarkId, std::map<os::Address, os::Time>> purged_;  // When each recorder reported it.
   std::map<os::Address, uint64_t> evicted_bytes_;
   std::map<std::pair<os::Address, HoldId>, uint64_t> evicted_before_repair_;
 };

@@ -1,0 +1,134 @@
+#include "simulation/disasters.hpp"
+
+#include "base/log.hpp"
+#include "simulation/autopsy.hpp"
+
+namespace tickrec::simulation {
+
+using namespace std::chrono_literals;
+
+Disasters::Disasters(Studio& studio, Referee& referee, Engineer& engineer, Triager& triager)
+    : studio_(studio),
+      universe_(studio.universe),
+      referee_(referee),
+      engineer_(engineer),
+      triager_(triager),
+      owner_(studio.universe, "owner", protocol::Role::kOperator),
+      key_holder_{"operator/owner",
+                  [](BytesView order) { return os::sign(order, sim::authority().private_key); }} {}
+
+std::vector<os::Address> Disasters::keepers() {
+  auto status = engineer_.ask_now(engineer_.any_gateway(), protocol::GetStatus());
+  return {status->keepers().begin(), status->keepers().end()};
+}
+
+void Disasters::require_rerun(const MarkId& mark, std::string_view when) {
+  const auto outcome = engineer_.rerun_now(mark, referee_.promises.at(mark).windows.front());
+  referee_.require(outcome || referee_.may_be_purged(mark), "{}, mark {} cannot be re-run: {}",
+                   when, mark, outcome ? "" : outcome.error().what());
+}
+
+void Disasters::lose_the_leader(const MarkId& mark) {
+  const os::Address address = referee_.leader;
+  Node& leader = studio_.node_at(address);
+  const size_t seats = keepers().size();
+  const uint64_t way = universe_.random().below(3);
+  log::info("LEADER LOST", "machine", leader.machine, "way", way);
+  if (way == 0) leader.process.reset();
+  if (way == 1) leader.process->pause();
+  if (way == 2) universe_.wires.isolate(leader.machine);
+  triager_.change_now(mark, 2s);
+  universe_.run_for(studio_.shape.ledger.keeper_patience + 10s);
+  const std::vector<os::Address> after = keepers();
+  if (studio_.recorder_machines.size() > seats) {
+    referee_.reach("a dead keeper was replaced");
+    referee_.require(after.size() == seats && std::ranges::count(after, address) == 0,
+                     "rule 25: {} was not replaced: the keepers are {}", address,
+                     fmt::join(after, ", "));
+  }
+  universe_.wires.heal();
+  leader.process ? leader.process->resume() : studio_.start(leader);
+}
+
+void Disasters::move_the_cluster() {
+  log::info("MOVING");
+  const std::vector<os::Address> addresses = studio_.move_recorders();
+  universe_.run_for(10s + universe_.random().up_to(30s));
+  for (const auto& [mark, promise] : std::map(referee_.promises)) {
+    if (!referee_.may_be_released(mark))
+      require_rerun(mark, "rule 30: before its move is confirmed");
+  }
+  studio_.adopt(addresses);
+  const auto moved =
+      owner_.run(os::attempt(ledger::confirm_moves(owner_.host(), key_holder_, addresses)));
+  referee_.require(bool(moved), "rule 30: the move failed: {}", moved ? "" : moved.error().what());
+  referee_.reach("the cluster moved");
+}
+
+void Disasters::lose_most_disks() {
+  sim::SeededRandom& random = universe_.random();
+  const std::vector<os::Address> seats = keepers();
+  std::set<std::string> spared{studio_.recorder_at(seats.at(random.below(seats.size()))).machine};
+  if (random.chance(0.5))
+    spared.insert(studio_.recorder_machines[random.below(studio_.recorder_machines.size())]);
+  log::info("DESTROYING", "all_but", fmt::to_string(fmt::join(spared, ",")));
+  std::set<MarkId> with_a_window;
+  std::set<MarkId> with_its_first;
+  for (const auto& [address, options] : studio_.recorder_options) {
+    if (!spared.contains(options.machine)) {
+      referee_.on_harm(options.machine);
+      studio_.node_at(address).process.reset();
+      continue;
+    }
+    const auto is_window = [&](const HoldId& id) {
+      return referee_.holds.contains(id) && format::is_window(referee_.holds.at(id).hold.purpose());
+    };
+    for (const auto& [id, mark] :
+         autopsy(universe_.storage(options.machine).copy(), options, is_window).holds) {
+      with_a_window.insert(mark);
+      const SeenHold& seen = referee_.holds.at(id);
+      if (seen.acknowledged && seen.hold.purpose() == format::Hold::WINDOW)
+        with_its_first.insert(mark);
+    }
+  }
+  const std::map<MarkId, Promise> promises = referee_.promises;
+  for (const std::string& machine : studio_.recorder_machines) {
+    if (!spared.contains(machine)) universe_.storage(machine) = {};
+  }
+  for (Node& node : studio_.recorders) {
+    if (!node.process) studio_.start(node);
+  }
+  for (Node& gateway : studio_.gateways) {
+    if (random.chance(0.7)) studio_.start(gateway);
+  }
+  universe_.run_for(1s + random.up_to(30s));
+
+  Operation restore{.text = "rebuild", .began = universe_.now(), .answered = false};
+  restore.apply = [](Registers& state) { return std::exchange(state["state"], "") == "binned"; };
+  for (const auto& [mark, promise] : promises) referee_.record(mark, restore);
+  const auto rebuilt =
+      owner_.run(os::attempt(ledger::rebuild_ledger(owner_.host(), key_holder_, seats)));
+  referee_.require(bool(rebuilt), "rule 25: the rebuild failed: {}",
+                   rebuilt ? "" : rebuilt.error().what());
+  referee_.reach("the ledger was rebuilt");
+  universe_.run_for(1min);
+
+  for (const auto& [mark, promise] : promises) {
+    for (const os::Address& gateway : studio_.gateway_addresses) triager_.read_now(mark, gateway);
+    if (referee_.may_be_purged(mark)) continue;
+    if (with_its_first.contains(mark)) {
+      require_rerun(mark, "rule 28: after a rebuild");
+      triager_.change_now(mark, 1s);
+    } else if (!with_a_window.contains(mark)) {
+      protocol::DescribeMark question;
+      question.set_mark(mark.hex());
+      auto described = engineer_.ask_now(engineer_.any_gateway(), question);
+      referee_.reach("a mark was listed as lost");
+      referee_.require(described && described->summary().state() == protocol::MarkSummary::LOST,
+                       "rule 25: mark {} has lost every copy, and is not listed as lost", mark);
+    }
+  }
+  referee_.check_histories();
+}
+
+}  // namespace tickrec::simulation
