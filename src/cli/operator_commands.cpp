@@ -4,6 +4,7 @@
 #include "cli/command.hpp"
 #include "gateway/api/json.hpp"
 #include "os/signal.hpp"
+#include "protocol/authority.hpp"
 #include "protocol/settings_file.hpp"
 
 namespace tickrec::cli {
@@ -113,10 +114,16 @@ struct Revoke {
   }
 
   Exit run(Context& context) const {
-    const std::string id = token_id();
+    std::map<std::string, std::string> file = settings_in_file();
+    const std::string id =
+        file.empty() ? token
+                     : protocol::printed_token_id(protocol::read_token(file["token"]).token_id,
+                                                  file["authority"]);
     const bool checked = protocol::has_check_digits(id);
     protocol::RevokeToken request;
     request.set_token_id(id);
+    if (file.contains("certificate"))
+      request.set_certificate(os::certificate_digest(file["certificate"]));
     const protocol::RevokeToken::Reply reply = context.ask(request);
     if (context.json()) {
       Context::print(api::to_json(reply, id));
@@ -128,6 +135,7 @@ struct Revoke {
             printable(fmt::to_string(fmt::join(reply.unconfirmed_gateways(), ", "))));
       }
     }
+    if (!request.certificate().empty()) pass_on(context.settings(), request.certificate());
     if (!checked) {
       fmt::print(stderr,
                  "That id has no check digits, so a wrong one cannot be noticed. To be sure, give "
@@ -136,13 +144,26 @@ struct Revoke {
     return Exit::kOk;
   }
 
-  std::string token_id() const {
+  // None, if an id was given.
+  std::map<std::string, std::string> settings_in_file() const {
     std::error_code too_long;
-    if (!std::filesystem::is_regular_file(token, too_long)) return token;
-    std::map<std::string, std::string> file;
+    if (!std::filesystem::is_regular_file(token, too_long)) return {};
+    std::map<std::string, std::string> file{{"token", ""}};
     for (const auto& line : protocol::read_settings_file(token)) file[line.key] = line.value;
-    return protocol::printed_token_id(protocol::read_token(file["token"]).token_id,
-                                      file["authority"]);
+    return file;
+  }
+
+  // Rooms and commands must know of it before they call any server. The first operator's settings
+  // lie beside the cluster's key.
+  static void pass_on(const protocol::Settings& settings, BytesView certificate) {
+    const std::filesystem::path folder = settings.file.parent_path();
+    const bool has_key = protocol::Authority::exists_in(folder);
+    if (has_key) protocol::Authority::open(folder).note_revoked(certificate);
+    fmt::print(
+        stderr,
+        "Servers no longer trust its certificate. Rooms and commands do, until their setting "
+        "'revoked_certificates' has {}.{}\n",
+        to_hex(certificate), has_key ? " New files from 'tickrec token' have it." : "");
   }
 
   static std::string reach(const protocol::RevokeToken::Reply& reply) {

@@ -39,11 +39,15 @@ struct Token {
            "it: copy it back from a server, and write the new one elsewhere",
            printable(cluster.file.native()));
     }
-    const protocol::Membership member{
+    protocol::Membership member{
         with_added(its_role, "gateways", &protocol::Settings::gateways, cluster),
         with_added(its_role, "recorders", &protocol::Settings::recorders, cluster),
         authority.issue(context.host(), name, its_role, token_life), cluster.copies,
         added_settings(its_role, cluster)};
+    std::vector<Bytes>& revoked = member.credentials.revoked_certificates;
+    for (const Bytes& digest : cluster.credentials.revoked_certificates) {
+      if (std::ranges::count(revoked, digest) == 0) revoked.push_back(digest);
+    }
     const protocol::Caller caller = protocol::read_token(member.credentials.token);
     const std::string text = protocol::settings_text(member);
     if (context.json()) {
@@ -95,7 +99,8 @@ struct Token {
   // What an operator has added to the file that the new one will replace.
   std::map<std::string, std::string> added_settings(protocol::Role of,
                                                     const protocol::Settings& cluster) const {
-    std::vector<std::string> written_anew{"token", "authority", "certificate", "private_key"};
+    std::vector<std::string> written_anew{"token", "authority", "certificate", "private_key",
+                                          "revoked_certificates"};
     if (!cluster.gateways.empty()) written_anew.emplace_back("gateways");
     if (!cluster.recorders.empty()) written_anew.emplace_back("recorders");
     if (cluster.copies != protocol::Settings().copies) written_anew.emplace_back("copies");

@@ -89,7 +89,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   send_one_of<Keep, Store, Append, Fetch, ListPieces, ListHolds, WeighMarks>(
       cluster, "recorder:1", data[0], damage.substr(0, cut));
   send_one_of<Place, LocateMark, LocateSteps, SearchMarks, DescribeMark, SearchSessions,
-              DescribeSession, ReleaseMarks, ReleaseMatching, EditMark, GetStatus, Drain,
-              RevokeToken>(cluster, "gateway:1", data[1], damage.substr(cut));
+              DescribeSession, ReleaseMarks, ReleaseMatching, RestoreMarks, GetVersion, NoteSaved,
+              Find, EditMark, GetStatus, Drain, RevokeToken>(cluster, "gateway:1", data[1],
+                                                             damage.substr(cut));
   return 0;
 }

@@ -35,7 +35,7 @@ struct Changes : testing::SmallCluster {
   }
   // On a, b and c.
   Keep save_out_of_wests_hearing() {
-    start_seventh_recorder();
+    grow_to_nine();
     cut_from("west", {"a", "b", "c"});
     universe.run_for(2 * kGrace);
     Keep keep = keep_of_new_mark();
@@ -295,7 +295,7 @@ TEST_F(Changes, AReleaseByEditsKeepsAMarkThatHasMovedAwayFromThem) {
 }
 
 TEST_F(Changes, AReleaseByEditsGoesOnOnceOneOfThreeDeadMachinesIsGivenUp) {
-  start_seventh_recorder();
+  grow_to_nine();
   const std::string mark = save_mark({"b", "c", "d"});
   ASSERT_TRUE(ask(setting(mark, "status", "fixed")));
   for (const char* name : {"a", "e", "f"}) running.erase(name);
@@ -488,7 +488,7 @@ TEST_F(Changes, ALaterEditWinsOverOneThatItsGatewayMissedThoughACalendarIsWrong)
 }
 
 TEST_F(Changes, InASplitOnlyTheLargerSideEditsAMarkThatBothHave) {
-  start_seventh_recorder();
+  grow_to_nine();
   const std::string mark = settled_mark();
   split();
   EditMark edit = setting(mark, "owner", "ana");
@@ -501,7 +501,7 @@ TEST_F(Changes, InASplitOnlyTheLargerSideEditsAMarkThatBothHave) {
 }
 
 TEST_F(Changes, AReleaseByEditsKeepsAMarkThatWasReopenedOnMachinesThatAreNowAway) {
-  start_seventh_recorder();
+  grow_to_nine();
   const std::string mark = settled_mark();
   ASSERT_TRUE(ask(setting(mark, "status", "fixed")));
   cut_from("west", {"a", "d", "e"});
@@ -520,7 +520,7 @@ TEST_F(Changes, AReleaseByEditsKeepsAMarkThatWasReopenedOnMachinesThatAreNowAway
 }
 
 TEST_F(Changes, InASplitAGatewaySaysThatAMarkMayHaveBeenWidened) {
-  start_seventh_recorder();
+  grow_to_nine();
   const std::string mark = settled_mark();
   split();
   EXPECT_EQ(ask(about<LocateMark>(mark))->unheard(), 3U);
@@ -528,7 +528,7 @@ TEST_F(Changes, InASplitAGatewaySaysThatAMarkMayHaveBeenWidened) {
 
 // It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
 TEST_F(Changes, DISABLED_InASplitAGatewayShowsNoOwnerThatHasBeenReplaced) {
-  start_seventh_recorder();
+  grow_to_nine();
   const std::string mark = settled_mark();
   split();
   ASSERT_TRUE(ask(setting(mark, "owner", "ana"), "west"));
@@ -611,7 +611,6 @@ TEST_F(Changes, AFreshDescriptionHasAnEditThatAnotherGatewayHasJustMade) {
   for (int i = 0; i < 60; ++i) start_recorder(fmt::format("more-{}", i));
   universe.run_for(kGrace);
   auto question = about<DescribeMark>(settled_mark());
-  question.set_fresh(true);
   for (int edits = 1; edits <= 10; ++edits) {
     ASSERT_TRUE(ask(setting(question.mark(), "ticket", "LF-1"), "east"));
     EXPECT_EQ(ask(question)->edits_size(), edits);

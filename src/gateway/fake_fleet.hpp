@@ -6,6 +6,7 @@
 #include "gateway/fake_inventories.hpp"
 #include "gateway/index/index.hpp"
 #include "gateway/index/timing.hpp"
+#include "ledger/rows.hpp"
 #include "sim/universe.hpp"
 
 namespace tickrec::gateway::testing {
@@ -55,6 +56,20 @@ class FakeFleet {
     format::Hold hold = new_mark(holders);
     pass(kGrace);
     return hold;
+  }
+  void edit(const format::Hold& hold, const std::string& key, const std::string& value) {
+    ledger::EditRow row;
+    row.set_key(key);
+    row.set_value(value);
+    const Mark& mark = mark_of(hold);
+    index.hear_row(ledger::edits_prefix(mark.id) + fmt::format("{:04}", mark.edits.size()),
+                   row.SerializeAsString());
+  }
+  void set_state(size_t recorder, ledger::MemberRow::State state) {
+    ledger::MemberRow row;
+    *row.mutable_recorder() = recorders.at(recorder).info;
+    row.set_state(state);
+    index.hear_row(ledger::member_key(RecorderId(row.recorder().id())), row.SerializeAsString());
   }
   const Mark& mark_of(const format::Hold& hold) const {
     return *index.marks().find(MarkId(hold.mark().id()));

@@ -77,6 +77,7 @@ class FakeRecorder {
     *inventory.mutable_recorder() = info;
     *inventory.mutable_usage() = usage;
     inventory.set_boot(boot_);
+    inventory.set_ledger_entry(UINT64_MAX);
     inventory.set_first(sequence_ == 0);
     inventory.set_sequence(++sequence_);
     return inventory;

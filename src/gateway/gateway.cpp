@@ -50,7 +50,8 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
             enroller_.review(mark);
           },
       .history_lost = std::bind_front(&HistoryRepairer::replace, &repairer_.history()),
-      .token_revoked = [&gatekeeper](const std::string& token_id) { gatekeeper.revoke(token_id); }};
+      .token_revoked = [&gatekeeper](const std::string& token_id) { gatekeeper.revoke(token_id); },
+      .certificate_revoked = [&host](const Bytes& digest) { host.network.distrust(digest); }};
 
   server_.on_upkeep<Inventory>(kServers, std::bind_front(&Gateway::hear, this));
   server_.on<Roster>(kServers, [this](const Caller&, const Roster& request) {

@@ -144,7 +144,7 @@ TEST_F(GatewayTest, TheFirstRoomOfANewClusterIsToldOfAZoneThatStartsLate) {
 }
 
 TEST_F(GatewayTest, AReleaseOutlivesItsHoldersSilence) {
-  start_seventh_recorder();
+  grow_to_nine();
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(1s);
   for (const char* holder : {"a", "b", "c"}) running.at(holder).pause();
@@ -165,7 +165,7 @@ TEST_F(GatewayTest, AReleaseIsNotUndoneByNewGatewaysThatHearOnlyAHolderThatMisse
   for (const char* name : {"b", "c", "d", "e"}) running.erase(name);
   for (const char* gateway : {"east", "west"}) start_gateway(gateway);
   universe.wires.heal();
-  start_seventh_recorder();
+  grow_to_nine();
   universe.run_for(3 * kGrace);  // Repair copies it to f and g meanwhile.
   // Nothing in reach tells the two marks apart.
   for (const std::string& mark : {released, kept}) {
@@ -408,16 +408,6 @@ TEST_F(GatewayTest, ARecorderThatFallsSilentWhileDrainingIsNotSafeUntilItsMarksA
 }
 
 struct RevocationTest : GatewayTest {
-  // As a gateway does, but the ids of simulated tokens are not those that a person may give.
-  void store_revocation_on(const std::string& recorder) {
-    Append revocation;
-    format::Fact& fact = *revocation.add_facts();
-    fact.set_id("1");
-    fact.set_mark(kCluster.bytes());
-    fact.set_key(kRevokedKey + "engineer/thief");
-    sim::Process& west = running.at("west");
-    west.run(call(west.host(), recorder + ":1", revocation, 1s));
-  }
   template <typename Request>
   std::optional<Cause> refusal(const Request& request, const std::string& server) {
     const auto outcome = thief.run(os::attempt(call(thief.host(), server + ":1", request, 10s)));
@@ -430,7 +420,7 @@ struct RevocationTest : GatewayTest {
 TEST_F(RevocationTest, SpreadsAmongRecordersThatHearNoGateway) {
   running.erase("east");
   for (const char* name : {"b", "c", "d", "e", "f"}) universe.wires.cut(name, "west");
-  store_revocation_on("a");
+  revoke_in_ledger("engineer/thief", "a:1");
   running.erase("west");
   EXPECT_EQ(refusal(Ping(), "a"), Cause::kDenied);
   universe.run_for(2 * kSilence);
@@ -443,14 +433,14 @@ TEST_F(RevocationTest, ReachesAGatewayThroughAnyRecorderThatKnows) {
     universe.wires.cut(name, "east");
     universe.wires.cut("east", name);
   }
-  store_revocation_on("a");
+  revoke_in_ledger("engineer/thief", "a:1");
   universe.run_for(kSilence);
   EXPECT_EQ(refusal(SearchMarks(), "east"), Cause::kDenied);
 }
 
 TEST_F(RevocationTest, OutlivesEveryProcessOnAnyOneRecordersDisk) {
   ASSERT_EQ(refusal(Ping(), "a"), std::nullopt);
-  store_revocation_on("a");
+  revoke_in_ledger("engineer/thief", "a:1");
   universe.run_for(2s);
   for (const char* survivor : {"a", "b", "c", "d", "e", "f"}) {
     running.clear();

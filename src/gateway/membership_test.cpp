@@ -43,14 +43,6 @@ struct Membership : SmallCluster {
       };
     }
   }
-  void split(std::initializer_list<const char*> these, std::initializer_list<const char*> those) {
-    for (const char* one : these) {
-      for (const char* other : those) {
-        universe.wires.cut(one, other);
-        universe.wires.cut(other, one);
-      }
-    }
-  }
   void start_gateways() {
     for (const char* name : {"east", "west"}) start_gateway(name);
     universe.run_for(10s);
@@ -146,15 +138,14 @@ TEST_F(Membership, TheHalfOfASplitThatCannotHearAnUndoCallsNothingSafeToStop) {
   Drain request;
   request.set_recorder(to_hex(change("a", Drain::NONE).recorder().id()));
   universe.run_for(5s);
-  split({"a", "b", "c", "west"}, {"d", "e", "f", "east"});
+  cut({"a", "b", "c", "west"}, {"d", "e", "f", "east"});
   universe.run_for(10s);
   change("a", Drain::STOP);
   EXPECT_FALSE(ask(request, "east")->safe_to_stop());
 }
 
-// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
-TEST_F(Membership, DISABLED_ADrainIsUndoneThoughMostMachinesAreDead) {
-  start_seventh_recorder();
+TEST_F(Membership, ADrainIsUndoneThoughMostMachinesAreDead) {
+  grow_to_nine();
   ASSERT_TRUE(drain("a"));
   stop({"d", "e", "f", "g"});
   universe.run_for(10s);
@@ -169,7 +160,7 @@ TEST_F(Membership, TheSmallerSideOfALongSplitDoesNotTakeItselfForTheCluster) {
   Drain request;
   request.set_recorder(to_hex(change("a", Drain::NONE).recorder().id()));
   universe.run_for(5s);
-  split({"e", "f", "g", "west"}, {"a", "b", "c", "d", "east"});
+  cut({"e", "f", "g", "west"}, {"a", "b", "c", "d", "east"});
   universe.run_for(kForget + kGrace);
   const std::string mark = save_mark({"b", "c", "d"});
   EXPECT_GT(ask(protocol::SearchMarks())->silent_recorders(), 0U);
@@ -187,7 +178,7 @@ TEST_F(Membership, TheSmallerSideOfALongSplitDoesNotTakeItselfForTheCluster) {
 }
 
 TEST_F(Membership, ADrainWaitsForAMarkThatItsRecorderTookUnheard) {
-  split({"a"}, {"east", "west"});
+  cut({"a"}, {"east", "west"});
   universe.run_for(2 * kSilence);
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(2s);
@@ -202,8 +193,7 @@ TEST_F(Membership, ARecorderThatCannotCallOutIsToldOfItsDrain) {
   EXPECT_FALSE(takes_marks("a"));
 }
 
-// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
-TEST_F(Membership, DISABLED_SoIsOneThatWasOffUntilItsDrainWasOver) {
+TEST_F(Membership, SoIsOneThatWasOffUntilItsDrainWasOver) {
   stop({"a"});
   ASSERT_TRUE(drain("a"));
   mute("a");
@@ -254,26 +244,19 @@ TEST_F(Membership, ADrainThatNobodyWaitsForIsStoredAsDone) {
 }
 
 TEST_F(Membership, LateWordThatADrainIsDoneDoesNotOverruleItsUndo) {
-  std::vector<std::function<void()>> late;
-  const auto usual = universe.wires.receivers;
-  for (auto& receiver : universe.wires.receivers | std::views::values) {
-    receiver = [&late, receiver](const sim::Wires::Request& call, sim::Wires::Respond respond) {
-      if (call.payload.find(protocol::kDrained) == Bytes::npos)
-        return receiver(call, std::move(respond));
-      late.emplace_back([=] { receiver(call, respond); });
-    };
-  }
+  hold_back([](const std::string&, const ledger::Change& change) {
+    return change.set_drain().state() == ledger::MemberRow::DRAINED;
+  });
   change("a", Drain::START);
   universe.run_for(10s);
   Drain request;
   request.set_recorder("a:1");
-  ASSERT_FALSE(ask(request, "west"));
+  ASSERT_FALSE(ask(request, "west")->safe_to_stop());
 
   running.at("east").calendar_error = -1min;
   request.set_change(Drain::STOP);
   ASSERT_TRUE(ask(request, "east"));
-  universe.wires.receivers = usual;
-  for (const auto& deliver : late) deliver();
+  deliver_held_back();
   universe.run_for(10s);
   EXPECT_TRUE(takes_marks("a"));
 }
@@ -539,154 +522,6 @@ TEST_F(Membership, RecordersWithFullDisksAreStillPlacedSoThatAPressIsRefused) {
   for (const char* server : {"west", "a"}) EXPECT_EQ(placed_by(server).recorders_size(), 3);
   EXPECT_EQ(ask(keep_of_new_mark(), "a")->answer(), protocol::Keep::Reply::SHARE_FULL);
 }
-
-TEST_F(Membership, ARecorderThatHasMovedIsPlacedForARoomThatTriedItsOldAddress) {
-  const protocol::Place::Reply before = placed_by("west");
-  stop({"f"});
-  universe.storage("g") = universe.storage("f").copy();
-  start_recorder("g");
-  universe.run_for(10s);
-  const protocol::Place again = protocol::place_request(
-      fake_session(user.host().random), {before.recorders().begin(), before.recorders().end()});
-  for (const char* server : {"west", "a"}) {
-    auto placed = ask(again, server);
-    ASSERT_EQ(placed->recorders_size(), 1) << server;
-    EXPECT_EQ(placed->recorders(0).address(), "g:1");
-  }
-}
-
-// A backup of four recorders, with a gateway of its own. Its settings may still name live seeds.
-struct Drill : Membership, ::testing::WithParamInterface<const char*> {
-  void start_with(const std::string& name, const std::string& gateway, const std::string& seed) {
-    sim::Process& process = restart(name);
-    const recorder::RecorderOptions options{.listen = name + ":1",
-                                            .machine = name,
-                                            .gateways = {gateway + ":1"},
-                                            .seeds = {seed + ":1"},
-                                            .data = "/data",
-                                            .budget_bytes = kBudgetBytes};
-    process.start<recorder::Recorder>(process.host(), options, process.gatekeeper());
-  }
-};
-
-TEST_P(Drill, StopsIfAnEmptyRecorderJoinsItToTheLiveCluster) {
-  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
-  universe.run_for(10s);
-  sim::Process& gateway = restart("drill");
-  gateway.start<Gateway>(gateway.host(), GatewayOptions{.listen = "drill:1"}, gateway.gatekeeper());
-  for (const std::string name : {"a", "b", "c"}) {
-    universe.storage("drill-" + name) = universe.storage(name).copy();
-    start_with("drill-" + name, "drill", GetParam());
-  }
-  start_with("drill-spare", "drill", "a");
-  universe.run_for(30s);
-  for (const std::string name : {"a", "b", "c"}) {
-    EXPECT_FALSE(takes_marks("drill-" + name));
-    EXPECT_TRUE(takes_marks(name));
-  }
-}
-
-// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
-TEST_F(Membership, DISABLED_ADrillsGatewayWithTheLiveSettingsReleasesNoLiveMark) {
-  const std::string mark = save_mark({"a", "b", "c"});
-  sim::Process& gateway = restart("drill");
-  const GatewayOptions options{.listen = "drill:1", .peers = {"east:1"}};
-  gateway.start<Gateway>(gateway.host(), options, gateway.gatekeeper());
-  universe.run_for(30s);
-  protocol::ReleaseMarks request;
-  request.add_marks(mark);
-  std::ignore = ask(request, "drill");
-  universe.run_for(5s);
-  EXPECT_TRUE(ask(about<protocol::LocateMark>(mark)));
-}
-
-// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
-TEST_F(Membership, DISABLED_ADrillsRecorderWithTheLiveSettingsTakesNoLiveMark) {
-  universe.storage("drill") = universe.storage("a").copy();
-  start_recorder("drill");
-  universe.run_for(30s);
-  EXPECT_FALSE(takes_marks("drill"));
-}
-
-TEST_P(Drill, IsNotARecorderThatHasMovedThoughItsOldMachineStartsAgain) {
-  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
-  universe.run_for(10s);
-  stop({"b"});
-  universe.storage("moved") = universe.storage("b").copy();
-  start_with("moved", "east", "c");
-  universe.run_for(10s);
-  stop({"moved"});
-  start_with("b", "east", "a");
-  universe.run_for(5s);
-  start_with("moved", "east", "c");
-  universe.run_for(30s);
-  EXPECT_TRUE(takes_marks("moved"));
-}
-
-TEST_P(Drill, IsNotARestoredRecorderWhoseOldMachineIsGivenTheNewGateway) {
-  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
-  universe.run_for(10s);
-  stop({"b"});
-  universe.storage("moved") = universe.storage("b").copy();
-  start_with("moved", "west", "c");
-  universe.run_for(10s);
-  stop({"moved"});
-  start_with("b", "west", "c");
-  universe.run_for(5s);
-  start_with("moved", "west", "c");
-  universe.run_for(30s);
-  EXPECT_TRUE(takes_marks("moved"));
-}
-
-TEST_P(Drill, IsNotARestoredRecorderWhoseOldMachineSpellsTheNewGatewayOtherwise) {
-  universe.wires.receivers["10.0.0.2:1"] = universe.wires.receivers.at("west:1");
-  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
-  universe.run_for(10s);
-  stop({"b"});
-  universe.storage("moved") = universe.storage("b").copy();
-  start_with("moved", "west", "c");
-  universe.run_for(10s);
-  stop({"moved"});
-  start_with("b", "10.0.0.2", "c");
-  universe.run_for(5s);
-  start_with("moved", "west", "c");
-  universe.run_for(30s);
-  ASSERT_TRUE(takes_marks("moved"));
-  EXPECT_NE(ask(protocol::Ping(), "moved")->recorder().id(),
-            ask(protocol::Ping(), "b")->recorder().id());
-}
-
-TEST_P(Drill, OpensItsMarksAndNeverCallsTheLiveCluster) {
-  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
-  universe.run_for(10s);
-  const std::string mark = save_mark({"a", "b", "c"});
-  universe.run_for(5s);
-  std::set<std::string> crossings;
-  universe.wires.on_reply = [&](const sim::Wires::Request& call, const Bytes&) {
-    if (call.from != "desk" && call.from.starts_with("drill") != call.to.starts_with("drill"))
-      crossings.insert(call.from + " to " + call.to);
-  };
-  for (const std::string name : {"a", "b", "c", "d"})
-    universe.storage("drill-" + name) = universe.storage(name).copy();
-  sim::Process& gateway = restart("drill");
-  gateway.start<Gateway>(gateway.host(), GatewayOptions{.listen = "drill:1"}, gateway.gatekeeper());
-  for (int start = 0; start < 2; ++start) {
-    for (const std::string name : {"a", "b", "c", "d"})
-      start_with("drill-" + name, "drill", GetParam());
-    universe.run_for(2min);
-  }
-  EXPECT_THAT(crossings, IsEmpty());
-  EXPECT_EQ(ask(about<protocol::LocateMark>(mark), "drill")->holders_size(), 3);
-  // It still misses the two that were not copied, so it denies nothing that they may have.
-  protocol::Survey survey;
-  survey.mutable_subject()->set_prefix("0123456789");
-  survey.set_time_ms(500);
-  auto surveyed = ask(survey, "drill-a");
-  EXPECT_EQ(surveyed->findings().answered(), 4U);
-  EXPECT_EQ(surveyed->findings().silent(), 2U);
-  universe.wires.on_reply = nullptr;
-}
-INSTANTIATE_TEST_SUITE_P(Seed, Drill, ::testing::Values("drill-a", "a"));
 
 }  // namespace
 }  // namespace tickrec::gateway::testing

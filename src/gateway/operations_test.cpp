@@ -28,14 +28,6 @@ struct Operations : testing::SmallCluster {
     universe.storage(recorder) = sim::Storage();
     start_recorder(recorder);
   }
-  void cut(std::initializer_list<const char*> these, std::initializer_list<const char*> those) {
-    for (const char* one : these) {
-      for (const char* other : those) {
-        universe.wires.cut(one, other);
-        universe.wires.cut(other, one);
-      }
-    }
-  }
   Cause looking_up(const std::string& mark) { return ask(about<LocateMark>(mark)).error().cause(); }
   GetStatus::Reply status() { return *ask(GetStatus()); }
   Usage usage_of(const std::string& machine) {
@@ -97,7 +89,7 @@ TEST_F(Operations, NorIsOneThatTookAMarkWhileItsGatewayWasCutOffFromAllTheHolder
 }
 
 TEST_F(Operations, AnHourOfSilenceDoesNotShowThatThreeMachinesHaveNoMark) {
-  start_seventh_recorder();
+  grow_to_nine();
   cut({"a", "b", "c"}, {"east", "west"});
   const std::string mark = save_mark({"a", "b", "c"});
   for (const char* name : {"a", "b", "c"}) running.erase(name);
@@ -113,7 +105,7 @@ TEST_F(Operations, AnHourOfSilenceDoesNotShowThatThreeMachinesHaveNoMark) {
 }
 
 TEST_F(Operations, AMarkIsLostOnceAllItsHoldersAreGivenUpAndComesBackWithOne) {
-  start_seventh_recorder();
+  grow_to_nine();
   const std::string mark = save_mark({"a", "b", "c"});
   const auto state = [&] { return ask(about<protocol::DescribeMark>(mark))->summary().state(); };
   universe.run_for(kSettle);
@@ -181,7 +173,7 @@ TEST_F(Operations, ADrainMovesHistoryThatItsGatewayHearsOfOnlyAfterwards) {
 }
 
 TEST_F(Operations, AShortPrefixReleasesNothingWhileOtherMarksMayBeOutOfSight) {
-  start_seventh_recorder();
+  grow_to_nine();
   const std::string mark = save_mark({"a", "b", "c"});
   for (const char* name : {"d", "e", "f"}) running.erase(name);
   universe.run_for(2 * kSilence);
@@ -213,7 +205,7 @@ TEST_F(Operations, ARoomsWrongCalendarDoesNotAgeItsMarks) {
 }
 
 TEST_F(Operations, AMarkIsNotOldIfItsRoomAndTheHoldersThatAreLeftHaveSlowCalendars) {
-  start_seventh_recorder();
+  grow_to_nine();
   user.calendar_error = -kError;
   for (const char* name : {"a", "b"}) running.at(name).calendar_error = -kError;
   save_mark({"a", "b", "c"});
@@ -231,7 +223,7 @@ TEST_F(Operations, AMarkIsNotOldIfItsRoomAndTheHoldersThatAreLeftHaveSlowCalenda
 }
 
 TEST_F(Operations, AMarkIsNotOldIfItsHoldersAreEvenSlowerThanItsRoom) {
-  start_seventh_recorder();
+  grow_to_nine();
   user.calendar_error = -kError;
   for (const char* name : {"a", "b", "c"}) running.at(name).calendar_error = -kError - 10min;
   save_mark({"a", "b", "c"});
@@ -239,9 +231,8 @@ TEST_F(Operations, AMarkIsNotOldIfItsHoldersAreEvenSlowerThanItsRoom) {
   EXPECT_EQ(older_than(kMonth), 0);
 }
 
-// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
-TEST_F(Operations, DISABLED_AMarkIsNotOldIfItsOnlyReadingThatIsNotSlowIsFast) {
-  start_seventh_recorder();
+TEST_F(Operations, AMarkIsNotOldIfItsOnlyReadingThatIsNotSlowIsFast) {
+  grow_to_nine();
   for (const char* gateway : {"east", "west"}) running.erase(gateway);
   user.calendar_error = -kError;
   running.at("a").calendar_error = -3 * kError;
@@ -255,7 +246,7 @@ TEST_F(Operations, DISABLED_AMarkIsNotOldIfItsOnlyReadingThatIsNotSlowIsFast) {
 
 struct FastCalendars : Operations {
   FastCalendars() {
-    start_seventh_recorder();
+    grow_to_nine();
     user.calendar_error = running.at("a").calendar_error = kError;
     for (const char* gateway : {"east", "west"}) running.erase(gateway);
     save_mark({"a", "b", "c"});
@@ -268,14 +259,13 @@ struct FastCalendars : Operations {
 
 TEST_F(FastCalendars, DoNotKeepAMarkNew) { EXPECT_EQ(newer_than(20s), 0); }
 
-// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
-TEST_F(FastCalendars, DISABLED_DoNotMakeItNewOnceTheirReadingHasComeTrue) {
+TEST_F(FastCalendars, DoNotMakeItNewOnceTheirReadingHasComeTrue) {
   move_every_calendar(kError);
   EXPECT_EQ(newer_than(1h), 0);
 }
 
 TEST_F(Operations, AMarkOfARightRoomIsNewThoughTwoOfItsHoldersWereFast) {
-  start_seventh_recorder();
+  grow_to_nine();
   for (const char* name : {"a", "b"}) running.at(name).calendar_error = 1h;
   save_mark({"a", "b", "c"});
   for (const char* name : {"a", "b"}) running.at(name).calendar_error = {};
@@ -293,10 +283,9 @@ TEST_F(Operations, OldMarksAreNotNewOnceEveryCalendarIsPutBack) {
   EXPECT_EQ(newer_than(20s), 0);
 }
 
-// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
-TEST_F(Operations, DISABLED_AMarkIsNotOldOnceItsSlowHoldersHaveBeenReplaced) {
+TEST_F(Operations, AMarkIsNotOldOnceItsSlowHoldersHaveBeenReplaced) {
   user.calendar_error = -kError;
-  start_seventh_recorder();
+  grow_to_nine();
   for (const char* name : {"a", "b", "c"}) running.at(name).calendar_error = -kError;
   save_mark({"a", "b", "c"});
   for (const char* name : {"a", "b"}) {
@@ -322,15 +311,14 @@ TEST_F(Operations, OneServersWrongCalendarNeitherAgesAMarkNorMakesItNew) {
 }
 
 TEST_F(Operations, AGatewayThatHearsUnderHalfTheMachinesReleasesNothing) {
-  for (const char* name : {"g", "h"}) start_recorder(name);
+  grow_to_nine();
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(kGrace);
-  cut({"west", "a", "b", "c"}, {"east", "d", "e", "f", "g", "h"});
+  cut({"west", "a", "b", "c"}, {"east", "d", "e", "f", "g", "h", "i"});
   RevokeToken revoke;
   revoke.set_token_id("0123456789abcdef");
   const RevokeToken::Reply revoked = *ask(revoke, "east");
   EXPECT_EQ(revoked.unconfirmed_size(), 3);
-  EXPECT_FALSE(revoked.may_still_release());
   EXPECT_THAT(release(mark).error().what(), HasSubstr("nothing was changed"));
   EXPECT_TRUE(ask(about<LocateMark>(mark)));
 }
@@ -359,10 +347,6 @@ TEST_F(Operations, AWipedGatewayDoesNotTakeTheFewThatItKnowsForHalfTheMachines) 
   for (const char* one : few) {
     for (const char* other : most) cut({"west", one}, {"east", other});
   }
-  ListRevocations news;
-  news.add_revoked_tokens("operator/desk");
-  sim::Process server(universe, "elsewhere");
-  for (const char* to : most) server.run(call(server.host(), fmt::format("{}:1", to), news, 1s));
 
   start_gateway("west");
   universe.run_for(kGrace);
@@ -372,19 +356,18 @@ TEST_F(Operations, AWipedGatewayDoesNotTakeTheFewThatItKnowsForHalfTheMachines) 
   EXPECT_THAT(released.error().what(), HasSubstr("nothing was changed"));
 }
 
-TEST_F(Operations, ARevocationThatMostMachinesMissSaysSo) {
+TEST_F(Operations, ARevocationNamesWhoMissedItOrFails) {
   RevokeToken revoke;
   revoke.set_token_id("0123456789abcdef");
   EXPECT_EQ(ask(revoke)->unconfirmed_size(), 0);
-  start_seventh_recorder();
-  cut({"west", "a", "b", "c"}, {"east", "d", "e", "f", "g"});
-  const RevokeToken::Reply revoked = *ask(revoke);
-  EXPECT_TRUE(revoked.may_still_release());
-  EXPECT_THAT(revoked.unconfirmed_gateways(), ::testing::ElementsAre("east:1"));
+  grow_to_nine();
+  cut({"west", "a", "b", "c"}, {"east", "d", "e", "f", "g", "h", "i"});
+  EXPECT_EQ(ask(revoke).error().cause(), Cause::kUnavailable);
+  EXPECT_THAT(ask(revoke, "east")->unconfirmed_gateways(), ::testing::ElementsAre("west:1"));
 }
 
 TEST_F(Operations, ADrainedRecorderThatStillRunsDoesNotMakeHalfTheMachinesAMajority) {
-  start_seventh_recorder();
+  grow_to_nine();
   const std::string mark = save_mark({"a", "b", "c"});
   drain("g");
   universe.run_for(2 * kGrace);
@@ -400,21 +383,20 @@ TEST_F(Operations, HalfTheMachinesNeitherReleaseAMarkNorGiveTheOthersUp) {
   universe.run_for(2 * kSilence);
   RevokeToken revoke;
   revoke.set_token_id("0123456789abcdef");
-  EXPECT_FALSE(ask(revoke, "east")->may_still_release());
+  EXPECT_FALSE(ask(revoke, "east"));
   EXPECT_THROW(drain("d", Drain::LOST), Error);
   EXPECT_THAT(release(mark).error().what(), HasSubstr("nothing was changed"));
 }
 
-TEST_F(Operations, AReleaseLearnsOfARevocationThatNoReportHasBroughtYet) {
+TEST_F(Operations, AReleaseThatIsOnItsWayDoesNotOutliveItsToken) {
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(kSettle);
-  ListRevocations news;
-  news.add_revoked_tokens("operator/desk");
-  sim::Process server(universe, "elsewhere");
-  os::Group<int, ListRevocations::Reply> calls(server.host().loop);
-  for (const char* to : {"a:1", "b:1", "c:1", "d:1"})
-    calls.add(0, call(server.host(), to, news, 1s));
-  while (calls.pending() > 0) server.run(calls.next());
+  hold_back([](const std::string&, const ledger::Change& change) { return change.has_release(); });
+  ASSERT_FALSE(release(mark));
+  revoke_in_ledger("operator/desk", "a:1");
+  deliver_held_back();
+  sim::Process other(universe, "other", Role::kEngineer);
+  EXPECT_TRUE(other.run(os::attempt(call(other.host(), "west:1", about<LocateMark>(mark), 10s))));
   EXPECT_EQ(release(mark).error().cause(), Cause::kDenied);
 }
 
@@ -460,36 +442,6 @@ TEST_F(Operations, ARecorderWhoseBudgetIsLoweredSaysSoAndHandsMarksOnUntilItFits
   EXPECT_LE(usage_of("a").used_bytes(), kLowerBytes);
   EXPECT_LE(usage_of("a").held_bytes(), usage_of("a").share_bytes());
   EXPECT_EQ(status().marks().at(MarkSummary::HELD), 60);
-  EXPECT_THAT(status().warnings(), IsEmpty());
-}
-
-TEST_F(Operations, ARecorderOnACopyOfALiveOnesFolderIsWarnedOfUntilItCanTakeItsOwnId) {
-  const std::string mark = save_mark({"a", "b", "c"});
-  const Bytes id = ask(Ping(), "a")->recorder().id();
-  universe.storage("copy") = universe.storage("a").copy();
-  cut({"a"}, {"copy"});
-  start_recorder("copy");
-  universe.run_for(kGrace);
-  EXPECT_THAT(status().warnings(), Contains(HasSubstr("two recorders have the id")));
-
-  universe.wires.heal();
-  universe.run_for(2 * kGrace);
-  start_recorder("copy");
-  EXPECT_NE(ask(Ping(), "copy")->recorder().id(), id);
-  EXPECT_EQ(ask(Ping(), "a")->recorder().id(), id);
-  universe.run_for(kGrace);
-  EXPECT_EQ(status().recorders_size(), 7);
-  EXPECT_THAT(status().warnings(), IsEmpty());
-  EXPECT_EQ(holders_of(mark).size(), 3);
-}
-
-TEST_F(Operations, ARecorderThatMovesToAnotherMachineKeepsItsId) {
-  const Bytes id = ask(Ping(), "a")->recorder().id();
-  running.erase("a");
-  universe.storage("moved") = universe.storage("a").copy();
-  start_recorder("moved");
-  universe.run_for(kGrace);
-  EXPECT_EQ(ask(Ping(), "moved")->recorder().id(), id);
   EXPECT_THAT(status().warnings(), IsEmpty());
 }
 

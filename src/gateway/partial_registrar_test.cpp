@@ -16,6 +16,7 @@ struct PartialRegistrar : SmallCluster {
     for (const char* holder : holders) ASSERT_TRUE(ask(keep, holder));
   }
   bool finds_the_widening_from(Names named) {
+    keep.mutable_hold()->mutable_steps()->set_last(2000);
     hold(format::Hold::WIDENED, {"d", "e", "f"});
     universe.run_for(1min);
     protocol::Findings found;
@@ -23,8 +24,8 @@ struct PartialRegistrar : SmallCluster {
     match.set_id(keep.hold().mark().id());
     for (const std::string name : named) match.add_holders(name + ":1");
     protocol::Seeds seeds(user.host(), {"a:1"}, 3);
-    const auto located =
-        user.run(protocol::look_up_mark(seeds, found, protocol::Locating::kCommand));
+    const auto located = user.run(protocol::look_up_mark(
+        seeds, found, seeds.standing_of(match.id()), protocol::Locating::kCommand));
     return std::ranges::count(located.holds(), format::Hold::WIDENED, &format::Hold::purpose) > 0;
   }
 
@@ -37,8 +38,7 @@ TEST_F(PartialRegistrar, HidesNoWideningIfAWindowLacksAHolder) {
   EXPECT_TRUE(finds_the_widening_from({"a", "b", "c"}));
 }
 
-// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
-TEST_F(PartialRegistrar, DISABLED_NorIfItNamesJustTheFirstWindowsHolders) {
+TEST_F(PartialRegistrar, NorIfItNamesJustTheFirstWindowsHolders) {
   hold(format::Hold::WINDOW, {"a", "b", "c"});
   EXPECT_TRUE(finds_the_widening_from({"a", "b", "c"}));
 }

@@ -41,9 +41,52 @@ class SmallCluster : public ::testing::Test {
                                             .budget_bytes = budget_bytes};
     process.start<recorder::Recorder>(process.host(), options, process.gatekeeper());
   }
-  // So that three can be silent, and a majority still answers.
-  void start_seventh_recorder() {
-    start_recorder("g");
+  // G to i, so that three can fall silent at once, and the ledger still has its quorum.
+  void grow_to_nine() {
+    for (const char* name : {"g", "h", "i"}) start_recorder(name);
+    universe.run_for(2 * kSettle);
+  }
+  // Slowly enough for each to lose its seat in the ledger before the next goes.
+  void stop_one_by_one(std::initializer_list<const char*> names) {
+    for (const char* name : names) {
+      running.erase(name);
+      universe.run_for(ledger::Options().keeper_patience + kSettle);
+    }
+  }
+  void cut(std::initializer_list<const char*> these, std::initializer_list<const char*> those) {
+    for (const char* one : these) {
+      for (const char* other : those) {
+        universe.wires.cut(one, other);
+        universe.wires.cut(other, one);
+      }
+    }
+  }
+  // As a gateway does, but the ids of simulated tokens are not those that a person may give.
+  void revoke_in_ledger(const std::string& token_id, const os::Address& seed) {
+    sim::Process server(universe, "elsewhere");
+    ledger::Client client(server.host(), [&] { return std::vector{seed}; });
+    ledger::Change change;
+    change.mutable_revoke()->add_token_ids(token_id);
+    server.run(client.change(change.SerializeAsString()));
+  }
+  // From now on such changes stay in the network, on their way to the keepers.
+  void hold_back(std::function<bool(const std::string& from, const ledger::Change&)> is_held) {
+    is_held_back = std::move(is_held);
+    for (auto& [address, receiver] : universe.wires.receivers) {
+      receiver = [this, deliver = receiver](const auto& request, const auto& respond) {
+        const auto submit = protocol::request_in<ledger::Submit>(request.payload);
+        if (!is_held_back || !submit ||
+            !is_held_back(request.from,
+                          format::parse<ledger::Change>(submit->change(), "a change")))
+          return deliver(request, respond);
+        held_back.emplace_back(std::bind_front(deliver, request, respond));
+      };
+    }
+  }
+  void deliver_held_back() {
+    ASSERT_FALSE(held_back.empty());
+    is_held_back = nullptr;
+    for (const auto& deliver : std::exchange(held_back, {})) deliver();
     universe.run_for(kSettle);
   }
   sim::Process& restart(const std::string& name) {
@@ -108,6 +151,8 @@ class SmallCluster : public ::testing::Test {
   sim::Universe universe;
   std::map<std::string, sim::Process> running;
   sim::Process user{universe, "desk", protocol::Role::kOperator};
+  std::function<bool(const std::string&, const ledger::Change&)> is_held_back;
+  std::vector<std::function<void()>> held_back;
 };
 
 }  // namespace tickrec::gateway::testing

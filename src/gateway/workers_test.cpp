@@ -32,16 +32,11 @@ struct WorkersTest : ::testing::Test, FakeFleet {
   }
 
   const Mark& prove(const Bytes& mark, const char* proof, const char* detail) {
-    protocol::Append edit;
-    for (const auto& [key, value] : {std::pair("proof", proof), {"proof_detail", detail}}) {
-      format::Fact& fact = *edit.add_facts();
-      fact.set_id(key);
-      fact.set_mark(mark);
-      fact.set_key(key);
-      fact.set_value(value);
-    }
-    index.learn(edit);
-    return *index.marks().find(MarkId(mark));
+    format::Hold hold;
+    hold.mutable_mark()->set_id(mark);
+    edit(hold, "proof", proof);
+    edit(hold, "proof_detail", detail);
+    return mark_of(hold);
   }
 
   static constexpr size_t kMarks = 3000;
@@ -75,7 +70,6 @@ TEST_F(WorkersTest, ABuildIsOfferedUntilAWorkerHasSampledIt) {
   protocol::Enlist request;
   request.set_address("w:1");
   request.set_wanted(1);
-  request.set_reports_samples(true);
   Step last(1000);
   const auto offers_within = [&](std::chrono::seconds time) {
     int offers = 0;
@@ -96,7 +90,6 @@ TEST_F(WorkersTest, AProofThatTellsOfAKillOrAPauseIsMadeAgain) {
   protocol::Enlist request;
   request.set_address("w:1");
   request.set_wanted(kMarks);
-  request.set_rechecks(true);
   const auto offered = workers.enlist(request).unproved();
   prove(offered[0], "diverged", "It crashed in step 2 (it was killed by signal 9 (Killed))");
   prove(offered[1], "failed", "steps 100 to 1000 take a worker over 10 minutes");
@@ -106,14 +99,13 @@ TEST_F(WorkersTest, AProofThatTellsOfAKillOrAPauseIsMadeAgain) {
 }
 
 TEST_F(WorkersTest, AMarkThatAWorkerWasTooOldForIsNotFailedButGoesToANewerOne) {
-  const auto offer = [&](const char* address, bool rechecks) {
+  const auto offer = [&](const char* address) {
     protocol::Enlist request;
     request.set_address(address);
     request.set_wanted(kMarks);
-    request.set_rechecks(rechecks);
     return workers.enlist(request).unproved();
   };
-  const auto offered = offer("w:1", false);
+  const auto offered = offer("w:1");
   const Mark& good =
       prove(offered[0], "failed", "this log has format 2, and this tickrec reads 1; upgrade it");
   const Mark& bad = prove(offered[1], "failed", "the log has a gap at step 7");
@@ -121,9 +113,7 @@ TEST_F(WorkersTest, AMarkThatAWorkerWasTooOldForIsNotFailedButGoesToANewerOne) {
   EXPECT_TRUE(summarize(good).facts().empty());
   EXPECT_EQ(summarize(bad).facts().at("proof"), "failed");
 
-  EXPECT_TRUE(offer("w:1", false).empty());
-  EXPECT_TRUE(offer("other:1", false).empty());
-  EXPECT_THAT(offer("w:1", true), ::testing::ElementsAre(offered[0]));
+  EXPECT_THAT(offer("w:1"), ::testing::ElementsAre(offered[0]));
 }
 
 }  // namespace

@@ -7,10 +7,6 @@
 namespace tickrec::ledger {
 namespace {
 
-bool is_open(const TypedTable& rows) {
-  return rows.get<TotalsRow>(kTotalsKey).value_or(TotalsRow()).open();
-}
-
 // One address has one recorder, so whoever was there before has lost its disk or has left.
 void displace_others(TypedTable& rows, const protocol::RecorderInfo& newcomer) {
   for (auto& [key, member] : rows.under<MemberRow>(kMemberRows)) {
@@ -60,7 +56,8 @@ void apply(Judging& judging, const Join& join) {
     return judging.refuse(Answer::AT_ANOTHER_ADDRESS, "recorder {} belongs at {}", id,
                           printable(member.recorder().address()));
   }
-  const bool upgrading = join.has_old_records() && !is_open(rows);
+  TotalsRow totals = rows.get<TotalsRow>(kTotalsKey).value_or(TotalsRow());
+  const bool upgrading = join.has_old_records() && !totals.open();
   *member.mutable_recorder() = join.recorder();
   member.set_joined(true);
   member.set_absent(false);
@@ -68,7 +65,10 @@ void apply(Judging& judging, const Join& join) {
   member.set_awaited(upgrading);
   rows.put(member_key(id), member);
   displace_others(rows, join.recorder());
-  if (upgrading) await_others(rows, join);
+  if (!upgrading) return;
+  await_others(rows, join);
+  totals.set_upgraded_unix_ms(judging.context.unix_ms);
+  rows.put(kTotalsKey, totals);
 }
 
 void apply(Judging& judging, const Move& move) {

@@ -12,8 +12,6 @@ namespace {
 constexpr std::string_view kRevokedKey = "revoked/";
 constexpr std::string_view kDrainingKey = "draining/";
 constexpr std::string_view kForgottenKey = "forgotten/";
-// A holder's own reading of when it got the mark, if that differed from the maker's.
-constexpr std::string_view kCalendarNoteKey = "received_at";
 
 // An imported edit's rank is this byte, its counter and its id.
 constexpr char kImported = 0;
@@ -98,7 +96,7 @@ void import_fact(Judging& judging, const format::Fact& fact) {
       import_member_fact(judging.rows, fact);
   } else if (fact.has_lost()) {
     import_loss(judging, fact);
-  } else if (key != kCalendarNoteKey && !judging.rows.has(purge_key(id))) {
+  } else if (!judging.rows.has(purge_key(id))) {
     put_in_order(judging.rows, edits_prefix(id), fact);
   }
 }

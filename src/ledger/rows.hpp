@@ -70,6 +70,12 @@ inline format::Tombstone release_in(const MarkId& id, const BinRow& row) {
 // Whether an edit's key is one of those in which workers say how a re-run went.
 inline bool is_proof_key(std::string_view key) { return key.starts_with("proof"); }
 
+// Before there was a ledger, a holder stored one if its calendar differed from the maker's. It is
+// no edit: its stamp says when the holder got the mark.
+inline bool is_calendar_note(const EditRow& row) {
+  return row.key() == "received_at" && !row.fact_id().empty();
+}
+
 inline bool is_retired(const MemberRow& member) {
   return member.state() == MemberRow::DRAINED || member.state() == MemberRow::LOST;
 }

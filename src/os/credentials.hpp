@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 namespace tickrec::os {
 
@@ -10,6 +11,7 @@ struct Credentials {
   std::string authority;    // The cluster's certificate. It vouches for servers and signs tokens.
   std::string certificate;  // A server's own, needed to listen off loopback.
   std::string private_key;
+  std::vector<std::string> revoked_certificates;  // Digests: see certificate_digest().
 };
 
 }  // namespace tickrec::os

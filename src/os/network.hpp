@@ -52,6 +52,8 @@ class Network {
   virtual Task<Bytes> call(Address to, Bytes request, Duration timeout, Lane lane) = 0;
   // `service` must outlive the listener.
   virtual std::unique_ptr<Listener> listen(const Address& address, Service& service) = 0;
+  // From now on, nothing is sent to a server that shows this certificate, or taken from it.
+  virtual void distrust(BytesView /*certificate_digest*/) {}
 };
 
 }  // namespace tickrec::os

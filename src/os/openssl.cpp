@@ -38,4 +38,12 @@ Owned<EVP_PKEY> read_private_key(std::string_view pem) {
   return key;
 }
 
+std::string key_digest(const X509& certificate) {
+  std::string digest(SHA256_DIGEST_LENGTH, '\0');
+  auto* const bytes = reinterpret_cast<unsigned char*>(digest.data());
+  check(X509_pubkey_digest(&certificate, EVP_sha256(), bytes, nullptr) == 1,
+        "read a certificate's key");
+  return digest;
+}
+
 }  // namespace tickrec::os::openssl

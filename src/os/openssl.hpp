@@ -31,5 +31,7 @@ void check(bool succeeded, std::string_view doing);
 
 Owned<X509> read_certificate(std::string_view pem);
 Owned<EVP_PKEY> read_private_key(std::string_view pem);
+// The SHA-256 of its public key.
+std::string key_digest(const X509& certificate);
 
 }  // namespace tickrec::os::openssl

@@ -82,6 +82,10 @@ Identity make_web_identity(const std::string& host) {
   return make_identity(name, nullptr, nullptr, (is_address ? "IP:" : "DNS:") + host);
 }
 
+Bytes certificate_digest(const std::string& certificate) {
+  return openssl::key_digest(*openssl::read_certificate(certificate));
+}
+
 Bytes sign(BytesView message, const std::string& private_key) {
   const auto key = openssl::read_private_key(private_key);
   const Owned<EVP_MD_CTX> context(EVP_MD_CTX_new());

@@ -19,6 +19,9 @@ Identity make_server_identity(const Identity& authority);
 // A self-signed P-256 certificate for a host's name or IP address, since browsers refuse Ed25519.
 Identity make_web_identity(const std::string& host);
 
+// What a revocation names: the SHA-256 of its public key.
+Bytes certificate_digest(const std::string& certificate);
+
 Bytes sign(BytesView message, const std::string& private_key);
 bool verify(BytesView message, BytesView signature, const std::string& certificate);
 

@@ -116,7 +116,7 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
       network_.resolver_->prefer(split_address(address_).host, reached.address());
       connection_->socket() = std::move(socket);
       plain_ = !always_tls_ && is_loopback(reached.address());
-      connection_->start(plain_ ? nullptr : network_.client_tls().open(),
+      connection_->start(plain_ ? nullptr : network_.client_tls().open(network_.revoked_),
                          lane_ == Lane::kUpkeep ? kDeadPath : kLongestRetransmission);
     } catch (const Error& failure) {
       give_up(failure);
@@ -160,6 +160,8 @@ TcpNetwork::TcpNetwork(boost::asio::io_context& io, Loop& loop, Credentials cred
     : io_(io),
       loop_(loop),
       credentials_(std::move(credentials)),
+      revoked_(std::make_shared<RevokedCertificates>(credentials_.revoked_certificates.begin(),
+                                                     credentials_.revoked_certificates.end())),
       resolver_(std::make_unique<Resolver>(io, loop)) {
   forget_idle_peers();
 }

@@ -18,6 +18,7 @@ class TcpNetwork : public Network {
 
   Task<Bytes> call(Address to, Bytes request, Duration timeout, Lane lane) override;
   std::unique_ptr<Listener> listen(const Address& address, Service& service) override;
+  void distrust(BytesView certificate_digest) override { revoked_->emplace(certificate_digest); }
 
   uint64_t bytes_sent() const { return bytes_sent_; }
 
@@ -33,6 +34,7 @@ class TcpNetwork : public Network {
   boost::asio::io_context& io_;
   Loop& loop_;
   const Credentials credentials_;
+  const std::shared_ptr<RevokedCertificates> revoked_;
   const std::unique_ptr<Resolver> resolver_;
   std::optional<TlsContext> client_tls_;
   uint64_t bytes_sent_ = 0;

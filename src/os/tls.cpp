@@ -68,13 +68,22 @@ const BIO_METHOD* TlsSession::buffer_method() {
   return kMethod;
 }
 
-TlsSession::TlsSession(openssl::Owned<SSL> session) : session_(std::move(session)) {
+TlsSession::TlsSession(openssl::Owned<SSL> session,
+                       std::shared_ptr<const RevokedCertificates> revoked)
+    : revoked_(std::move(revoked)), session_(std::move(session)) {
   BIO* const buffers = BIO_new(buffer_method());
   check(buffers != nullptr, "start TLS");
   BIO_set_data(buffers, this);
   BIO_set_init(buffers, 1);
   SSL_set_bio(session_.get(), buffers, buffers);
   SSL_do_handshake(session_.get());  // A client writes its first message.
+}
+
+void TlsSession::require_unrevoked() {
+  const X509* const peer = SSL_get0_peer_certificate(session_.get());
+  if (!revoked_ || revoked_->empty() || peer == nullptr) return;
+  if (peer_digest_.empty()) peer_digest_ = openssl::key_digest(*peer);
+  if (revoked_->contains(peer_digest_)) fail(Cause::kUnavailable, "its certificate was revoked");
 }
 
 void TlsSession::receive(BytesView encrypted, Bytes& plain) {
@@ -86,6 +95,7 @@ void TlsSession::receive(BytesView encrypted, Bytes& plain) {
     plain.append(record.data(), count);
   }
   input_ = {};  // OpenSSL has taken it all, unless the session is over.
+  require_unrevoked();
   if (SSL_get_error(session_.get(), count) == SSL_ERROR_WANT_READ) return;
   if (SSL_get_verify_result(session_.get()) != X509_V_OK) {
     fail(Cause::kUnavailable, "its certificate is not from this cluster");
@@ -94,6 +104,7 @@ void TlsSession::receive(BytesView encrypted, Bytes& plain) {
 }
 
 void TlsSession::send(BytesView plain) {
+  require_unrevoked();
   const size_t records = plain.size() / SSL3_RT_MAX_PLAIN_LENGTH + 1;
   output_.reserve(output_.size() + plain.size() + records * kRecordOverheadBytes);
   size_t written = 0;
@@ -117,11 +128,12 @@ TlsContext::TlsContext(Side side, const Credentials& credentials)
   }
 }
 
-std::unique_ptr<TlsSession> TlsContext::open() const {
+std::unique_ptr<TlsSession> TlsContext::open(
+    std::shared_ptr<const RevokedCertificates> revoked) const {
   openssl::Owned<SSL> session(SSL_new(context_.get()));
   check(session != nullptr, "start TLS");
   (side_ == Side::kClient ? SSL_set_connect_state : SSL_set_accept_state)(session.get());
-  return std::make_unique<TlsSession>(std::move(session));
+  return std::make_unique<TlsSession>(std::move(session), std::move(revoked));
 }
 
 }  // namespace tickrec::os

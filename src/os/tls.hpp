@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <utility>
 
 #include "base/bytes.hpp"
@@ -9,11 +10,13 @@
 
 namespace tickrec::os {
 
+using RevokedCertificates = std::set<Bytes>;  // By digest.
+
 // One connection's TLS, as a filter between buffers. The caller moves the bytes, so that a socket
 // gets a few large writes in place of one for each 16 kB record.
 class TlsSession {
  public:
-  explicit TlsSession(openssl::Owned<SSL> session);
+  TlsSession(openssl::Owned<SSL> session, std::shared_ptr<const RevokedCertificates> revoked);
   TlsSession(const TlsSession&) = delete;
 
   // Takes bytes from the peer and appends what they decrypt to. Throws kUnavailable if the peer is
@@ -27,7 +30,10 @@ class TlsSession {
 
  private:
   static const BIO_METHOD* buffer_method();
+  void require_unrevoked();
 
+  std::shared_ptr<const RevokedCertificates> revoked_;
+  Bytes peer_digest_;
   BytesView input_;  // What is left of receive()'s argument.
   Bytes output_;
   openssl::Owned<SSL> session_;
@@ -41,7 +47,9 @@ class TlsContext {
 
   // Throws kInvalid if the credentials that this side needs are missing or malformed.
   TlsContext(Side side, const Credentials& credentials);
-  std::unique_ptr<TlsSession> open() const;
+  // `revoked` may grow while the session lasts.
+  std::unique_ptr<TlsSession> open(
+      std::shared_ptr<const RevokedCertificates> revoked = nullptr) const;
 
  private:
   Side side_;

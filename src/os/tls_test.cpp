@@ -13,7 +13,7 @@ using Side = TlsContext::Side;
 
 struct Conversation {
   Conversation(const Identity& trusted, const Identity& server_identity)
-      : client(TlsContext(Side::kClient, {.authority = trusted.certificate}).open()),
+      : client(TlsContext(Side::kClient, {.authority = trusted.certificate}).open(revoked)),
         server(TlsContext(Side::kServer, {.certificate = server_identity.certificate,
                                           .private_key = server_identity.private_key})
                    .open()) {}
@@ -26,6 +26,7 @@ struct Conversation {
     client->receive(server->take_output(), ignored);
   }
 
+  std::shared_ptr<RevokedCertificates> revoked = std::make_shared<RevokedCertificates>();
   std::unique_ptr<TlsSession> client, server;
   Bytes wire, heard;
 };
@@ -45,6 +46,21 @@ TEST(Tls, AServerOfAnotherClusterIsNotTrusted) {
   Conversation talk(make_authority(), make_server_identity(make_authority()));
   EXPECT_THAT([&] { talk.exchange(); },
               testing::ThrowsMessage<Error>(HasSubstr("not from this cluster")));
+}
+
+TEST(Tls, ARevokedCertificateGetsNothingEvenOnAnOpenConnection) {
+  const Identity authority = make_authority();
+  const Identity leaked = make_server_identity(authority);
+  const auto is_refused = testing::ThrowsMessage<Error>(HasSubstr("was revoked"));
+  Conversation fresh(authority, leaked);
+  fresh.revoked->insert(certificate_digest(leaked.certificate));
+  EXPECT_THAT([&] { fresh.exchange(); }, is_refused);
+
+  Conversation open(authority, leaked);
+  open.revoked->insert(certificate_digest(make_server_identity(authority).certificate));
+  open.exchange();
+  open.revoked->insert(certificate_digest(leaked.certificate));
+  EXPECT_THAT([&] { open.client->send("a token"); }, is_refused);
 }
 
 }  // namespace

@@ -24,9 +24,15 @@ class Authority {
 
   // `order` must start unlike a token or a certificate.
   Bytes sign(BytesView order) const { return os::sign(order, identity_.private_key); }
+  // Credentials that are issued from now on do not trust this certificate.
+  void note_revoked(BytesView certificate_digest) const;
 
  private:
-  explicit Authority(os::Identity identity) : identity_(std::move(identity)) {}
+  Authority(std::filesystem::path folder, os::Identity identity)
+      : folder_(std::move(folder)), identity_(std::move(identity)) {}
+  std::vector<Bytes> revoked_certificates() const;
+
+  std::filesystem::path folder_;
   os::Identity identity_;
 };
 

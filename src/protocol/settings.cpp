@@ -10,6 +10,7 @@
 #include <climits>
 
 #include "base/files.hpp"
+#include "base/ids.hpp"
 #include "base/limits.hpp"
 #include "base/log.hpp"
 #include "base/text.hpp"
@@ -25,13 +26,21 @@ using Text = const std::string&;
 
 os::Address address(Text text) { return os::join_address(os::split_address(text)); }
 
-std::vector<os::Address> addresses(Text text) {
-  std::vector<os::Address> list;
+Bytes certificate_digest(Text text) {
+  if (text.size() != 2 * ObjectId::kSize)
+    fail(Cause::kInvalid, "'{}' does not have {} hex digits", printable(text), 2 * ObjectId::kSize);
+  return from_hex(text);
+}
+
+std::vector<std::string> list_of(Text text, std::string (*parse)(Text)) {
+  std::vector<std::string> list;
   boost::split(list, text, boost::is_any_of(", \t\r\n"));
   std::erase(list, "");
-  std::ranges::transform(list, list.begin(), address);
+  std::ranges::transform(list, list.begin(), parse);
   return list;
 }
+
+std::vector<os::Address> addresses(Text text) { return list_of(text, address); }
 
 std::string name_from(Text text) {
   check_text("a name", text, limits::kNameBytes);
@@ -86,7 +95,7 @@ struct Key {
 constexpr bool kServers = true;
 
 // clang-format off
-const std::array<Key, 18> kKeys{{
+const std::array<Key, 19> kKeys{{
     {{"gateways", "HOST:PORT of one or more gateways"},
      [](Settings& s, Text t) { s.gateways = addresses(t); }, Form::kList},
     {{"recorders", "HOST:PORT of a few recorders, through which marks and the rest are found"},
@@ -99,6 +108,8 @@ const std::array<Key, 18> kKeys{{
      [](Settings& s, Text t) { s.credentials.certificate = t; }},
     {{"private_key", "A server's key (PEM)", kServers},
      [](Settings& s, Text t) { s.credentials.private_key = t; }},
+    {{"revoked_certificates", "Servers' certificates not to trust, as 'tickrec revoke' prints them"},
+     [](Settings& s, Text t) { s.credentials.revoked_certificates = list_of(t, certificate_digest); }, Form::kList},
     {{"machine", "This failure domain's name (default: from the host name and machine id)",
       kServers},
      [](Settings& s, Text t) { s.machine = name_from(not_empty(t)); }},

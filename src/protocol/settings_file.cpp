@@ -51,6 +51,9 @@ std::string settings_text(const Membership& membership) {
   };
   add_list("gateways", membership.gateways);
   add_list("recorders", membership.recorders);
+  std::vector<std::string> revoked = membership.credentials.revoked_certificates;
+  for (std::string& digest : revoked) digest = to_hex(digest);
+  add_list("revoked_certificates", revoked);
   if (membership.copies != Settings().copies) out << "copies = " << membership.copies << "\n";
   for (const auto& [key, text] : membership.more) add(key.c_str(), text);
   add("token", membership.credentials.token);

@@ -123,6 +123,7 @@ os::Task<> Worker::stay_enlisted(os::Address gateway) {
     if (reply) {
       last_heard_ = host_.loop.now();
       for (const std::string& token : reply->revoked_tokens()) gatekeeper_.revoke(token);
+      for (const Bytes& digest : reply->revoked_certificates()) host_.network.distrust(digest);
       gatekeeper_.hear_agreed_time(reply->agreed_unix_ms());
       heard_.notify();
       note_answer(gateway, true);

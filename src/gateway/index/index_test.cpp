@@ -21,6 +21,11 @@ struct IndexTest : ::testing::Test, FakeFleet {
     recorders[recorder].next.add_dropped_holds(hold.id());
     report(recorder);
   }
+  void purge_in_ledger(const format::Hold& hold) {
+    format::Tombstone purge;
+    purge.set_mark(hold.mark().id());
+    index.hear_ends({}, {purge});
+  }
 };
 
 TEST_F(IndexTest, ALargeFleetIsAskedToReportLessOftenAndIsGivenTheTime) {
@@ -140,7 +145,7 @@ TEST_F(IndexTest, ARepeatedInventoryIsIgnoredAndAMissedOneStartsOver) {
   recorders[0].next.add_dropped_holds(hold.id());
   report(0);
   EXPECT_FALSE(index.hear(adding, true).start_over());
-  EXPECT_TRUE(mark_of(hold).window()->copies.empty());
+  EXPECT_TRUE(mark_of(hold).holders().empty());
 
   recorders[0].take_inventory();
   EXPECT_TRUE(report(0).start_over());
@@ -149,6 +154,7 @@ TEST_F(IndexTest, ARepeatedInventoryIsIgnoredAndAMissedOneStartsOver) {
 TEST_F(IndexTest, AnOldDiskIsToldOfTheReleaseThatItMissed) {
   const format::Hold hold = new_mark({0, 1, 2});
   for (const size_t holder : {0, 1, 2}) tombstone(holder, hold, true);
+  purge_in_ledger(hold);
   recorders[0].restart();
   recorders[0].add(hold);
   ASSERT_EQ(report(0).tombstones_size(), 1);
@@ -159,7 +165,7 @@ TEST_F(IndexTest, AnOldDiskIsToldOfTheReleaseThatItMissed) {
 }
 
 TEST_F(IndexTest, ARecorderThatHasMoreToSayIsToldOfFewReleasesAtATime) {
-  for (int i = 0; i < 1000; ++i) tombstone(1, new_mark({0, 1, 2}), true);
+  for (int i = 0; i < 1000; ++i) purge_in_ledger(new_mark({0, 1, 2}));
   recorders[0].next.set_more(true);
   const protocol::Inventory::Reply reply = report(0);
   EXPECT_EQ(reply.tombstones_size(), 200);
@@ -177,26 +183,38 @@ TEST_F(IndexTest, AWithdrawnAttemptIsNoMarkAndLeavesTheNextOneAlone) {
   EXPECT_EQ(report(2).tombstones_size(), 0);
 }
 
-TEST_F(IndexTest, TheHighestCounterWinsAndTiesGoById) {
+TEST_F(IndexTest, ARecordersWordAlonePurgesNoCopyElsewhere) {
   const format::Hold hold = new_mark({0, 1, 2});
-  for (const auto& [counter, id] : {std::pair(2, "b"), {1, "z"}, {2, "a"}}) {
-    format::Fact& fact = *recorders[0].next.add_facts();
-    fact.set_mark(hold.mark().id());
-    fact.set_key("owner");
-    fact.set_counter(counter);
-    fact.set_id(id);
-    fact.set_value(id);
-  }
-  report();
-  EXPECT_EQ(mark_of(hold).fact("owner"), "b");
-  EXPECT_EQ(summarize(mark_of(hold)).facts().at("owner"), "b");
+  tombstone(0, hold, true);
+  EXPECT_EQ(report(1).tombstones_size(), 0);
+  index.end_doubt(mark_of(hold).id);
+  index.hear_ends({mark_of(hold).id}, {});
+  EXPECT_EQ(mark_of(hold).state, MarkSummary::SHORT);
+}
+
+TEST_F(IndexTest, APressThatWasNeverSavedIsNotListedAsLost) {
+  const Mark& mark = mark_of(new_mark({0, 1}));
+  for (const size_t holder : {0, 1}) recorders[holder].restart();
+  pass(1s);
+  EXPECT_EQ(mark.state, std::nullopt);
+}
+
+TEST_F(IndexTest, ANewSnapshotTakesOutOnlyWhatItLacks) {
+  const format::Hold hold = new_mark({0, 1, 2});
+  const Mark& mark = mark_of(hold);
+  edit(hold, "owner", "ana");
+  index.hear_row(ledger::bin_key(mark.id), "");
+  index.begin_snapshot();
+  edit(hold, "status", "open");
+  EXPECT_EQ(mark.state, MarkSummary::RELEASED);
+  index.end_snapshot();
+  EXPECT_EQ(mark.state, MarkSummary::HELD);
+  EXPECT_EQ(mark.fact("owner"), "");
+  EXPECT_EQ(mark.fact("status"), "open");
 }
 
 TEST_F(IndexTest, RevocationsAreSentUntilTheyHaveArrivedAndAgainAfterARestart) {
-  format::Fact& fact = *recorders[0].next.add_facts();
-  fact.set_mark(kCluster.bytes());
-  fact.set_key(protocol::kRevokedKey + "stolen");
-  report(0);
+  index.hear_row(ledger::token_key("stolen"), "");
   const protocol::Inventory unanswered = recorders[1].take_inventory();
   for (int sent = 0; sent < 2; ++sent) {
     EXPECT_THAT(index.hear(unanswered, true).revoked_tokens(), ::testing::ElementsAre("stolen"));
@@ -225,14 +243,6 @@ TEST_F(IndexTest, NeighboursTellAnEmptyIndexWhomItIsMissing) {
   EXPECT_GE(empty.fleet().silent(), 2);
 }
 
-TEST_F(IndexTest, ANewFollowUpIsNoSignThatItsMarkIsNew) {
-  const format::Hold window = fake_hold(random, fake_session(random));
-  put(follow_up(random, window, format::Hold::AFTERMATH), {0});
-  EXPECT_FALSE(index.vouches_for(mark_of(window)));
-  put(window, {0});
-  EXPECT_TRUE(index.vouches_for(mark_of(window)));
-}
-
 TEST_F(IndexTest, AWindowIsNewOnlyFromItsRecordersThirdReport) {
   Index fresh(process.host().loop, 3);
   FakeRecorder recorder(random, "late");
@@ -240,31 +250,8 @@ TEST_F(IndexTest, AWindowIsNewOnlyFromItsRecordersThirdReport) {
     const format::Hold window = fake_hold(random, fake_session(random));
     recorder.add(window);
     fresh.hear(recorder.take_inventory(), false);
-    EXPECT_EQ(fresh.vouches_for(*fresh.marks().find(MarkId(window.mark().id()))), is_new);
+    EXPECT_NE(fresh.marks().doubts().contains(MarkId(window.mark().id())), is_new);
   }
-}
-
-TEST_F(IndexTest, APeersWordCountsOnlyForWindowsThatTheRecorderHadBeforeAndStillHasAfter) {
-  const auto add_old_mark = [&] {
-    format::Hold hold = fake_hold(random, fake_session(random));
-    recorders[0].add(hold).set_second_hand(true);
-    report(0);
-    return hold;
-  };
-  const format::Hold kept = add_old_mark();
-  const format::Hold dropped = add_old_mark();
-  const format::Hold elsewhere = fake_hold(random, fake_session(random));
-  recorders[1].add(elsewhere).set_second_hand(true);
-  put(follow_up(random, elsewhere, format::Hold::AFTERMATH), {0, 1});
-  index.take_word_for(RecorderId(recorders[0].info.id()));
-  EXPECT_FALSE(index.vouches_for(mark_of(kept)));
-  recorders[0].next.add_dropped_holds(dropped.id());
-  const format::Hold later = add_old_mark();
-  report(0);
-  EXPECT_TRUE(index.vouches_for(mark_of(kept)));
-  EXPECT_FALSE(index.vouches_for(mark_of(dropped)));
-  EXPECT_FALSE(index.vouches_for(mark_of(later)));
-  EXPECT_FALSE(index.vouches_for(mark_of(elsewhere)));
 }
 
 TEST_F(IndexTest, NeighboursSpanThreeMachinesBesidesAnyTwoThatAreWiped) {

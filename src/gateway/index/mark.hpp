@@ -80,6 +80,7 @@ struct Mark {
   std::vector<KnownHold> holds;
   std::vector<KnownTombstone> tombstones;
   std::vector<KnownEdit> edits;  // In the order in which they win, the last one over all.
+  int64_t noted_unix_ms = 0;  // The latest of its calendar notes: see ledger::is_calendar_note().
   std::optional<Standing> standing;
   std::shared_ptr<const Binning> binning;
 

@@ -1,6 +1,7 @@
 #include "gateway/index/mark_age.hpp"
 
 #include <algorithm>
+#include <boost/container/small_vector.hpp>
 
 #include "gateway/index/timing.hpp"
 #include "protocol/access.hpp"
@@ -16,23 +17,40 @@ std::optional<uint64_t> timed_by_holders_ms(const Mark& mark, os::Time now) {
   return std::nullopt;
 }
 
-MarkAge age_of(const Mark& mark, const Now& now) {
-  MarkAge age;
-  int64_t made_unix_ms = std::max<int64_t>(mark.info.made_unix_ms(), 0);
-  if (mark.standing && mark.standing->enrolled_unix_ms != 0) {
-    const Standing& standing = *mark.standing;
-    const uint64_t before_ms = standing.age_when_enrolled_ms.value_or(0);
-    age.is_timed = standing.age_when_enrolled_ms.has_value();
-    age.least_ms = before_ms + std::max(now.ledger.time_ms(), standing.enrolled_time_ms) -
-                   standing.enrolled_time_ms;
-    if (age.is_timed) made_unix_ms = standing.enrolled_unix_ms - static_cast<int64_t>(before_ms);
-    if (made_unix_ms > standing.enrolled_unix_ms + protocol::kCalendarToleranceMs) return age;
-  } else if (const std::optional<uint64_t> timed_ms = timed_by_holders_ms(mark, now.steady)) {
-    return {*timed_ms, timed_ms, true};
+MarkAge age_of(const Mark& mark, const Now& now, int64_t upgraded_unix_ms) {
+  const bool is_enrolled = mark.standing && mark.standing->enrolled_unix_ms != 0;
+  const Standing standing =
+      is_enrolled ? *mark.standing
+                  : Standing{.enrolled_time_ms = now.ledger.time_ms(),
+                             .enrolled_unix_ms = now.ledger.unix_ms(),
+                             .age_when_enrolled_ms = timed_by_holders_ms(mark, now.steady)};
+  const uint64_t before_ms = standing.age_when_enrolled_ms.value_or(0);
+  MarkAge age{.is_timed = standing.age_when_enrolled_ms.has_value()};
+  age.least_ms = before_ms + std::max(now.ledger.time_ms(), standing.enrolled_time_ms) -
+                 standing.enrolled_time_ms;
+  const auto since = [&](int64_t unix_ms) {
+    return std::max<uint64_t>(age.least_ms, std::max<int64_t>(now.ledger.unix_ms() - unix_ms, 0));
+  };
+  // A date that was then in the future is wrong.
+  const auto is_possible = [&](int64_t unix_ms) {
+    return unix_ms <= std::min(standing.enrolled_unix_ms, now.ledger.unix_ms()) +
+                          protocol::kCalendarToleranceMs;
+  };
+
+  const int64_t saved_by_unix_ms = standing.enrolled_unix_ms - static_cast<int64_t>(before_ms);
+  age.least_by_date_ms = since(saved_by_unix_ms);
+  boost::container::small_vector<int64_t, 2> dates{saved_by_unix_ms};
+  if (!age.is_timed) {
+    dates = {std::max<int64_t>(mark.info.made_unix_ms(), 0)};
+    if (mark.noted_unix_ms > 0) dates.push_back(mark.noted_unix_ms);
   }
-  const int64_t dated_ms = now.ledger.unix_ms() - made_unix_ms;
-  if (dated_ms >= -protocol::kCalendarToleranceMs)
-    age.by_date_ms = std::max<uint64_t>(age.least_ms, std::max<int64_t>(dated_ms, 0));
+  dates.erase(std::remove_if(dates.begin(), dates.end(), std::not_fn(is_possible)), dates.end());
+  if (dates.empty()) return age;
+  const auto [earliest, latest] = std::ranges::minmax(dates);
+  // Of a mark from before the ledger, nothing better is known.
+  if (!is_enrolled || latest < upgraded_unix_ms)
+    age.least_by_date_ms = std::max(age.least_by_date_ms, since(latest));
+  age.most_by_date_ms = std::max(age.least_by_date_ms, since(earliest));
   return age;
 }
 

@@ -17,13 +17,15 @@ struct Now {
 struct MarkAge {
   // It is at least this old, whatever any calendar says (rule 29).
   uint64_t least_ms = 0;
-  // By the calendars, unless they are plainly wrong. It counts the time that the cluster was off.
-  std::optional<uint64_t> by_date_ms;
+  // These two go by calendars, and so count the time for which the cluster was off.
+  uint64_t least_by_date_ms = 0;
+  uint64_t most_by_date_ms = UINT64_MAX;
   // A holder timed it from the start, so the date is not that of its maker's calendar.
   bool is_timed = false;
 };
 
-MarkAge age_of(const Mark& mark, const Now& now);
+// `upgraded_unix_ms` is as in ledger::TotalsRow.
+MarkAge age_of(const Mark& mark, const Now& now, int64_t upgraded_unix_ms);
 
 // Nothing, if its holders have restarted since, or that was long ago.
 std::optional<uint64_t> timed_by_holders_ms(const Mark& mark, os::Time now);

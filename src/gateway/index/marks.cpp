@@ -241,8 +241,12 @@ void Marks::put_standing(Mark& mark, const ledger::MarkRow& row) {
 void Marks::put_edit(Mark& mark, BytesView key, std::optional<BytesView> value) const {
   auto place = std::ranges::lower_bound(mark.edits, key, {}, &KnownEdit::key);
   if (place != mark.edits.end() && place->key == key) place = mark.edits.erase(place);
-  if (value)
-    mark.edits.insert(place, {Bytes(key), ledger::parse_row<ledger::EditRow>(*value), snapshot_});
+  if (auto row = ledger::parse_row<ledger::EditRow>(value.value_or(""));
+      ledger::is_calendar_note(row)) {
+    mark.noted_unix_ms = std::max(mark.noted_unix_ms, row.stamp().unix_ms());
+  } else if (value) {
+    mark.edits.insert(place, {Bytes(key), std::move(row), snapshot_});
+  }
   mark.words = words_of(mark);
 }
 

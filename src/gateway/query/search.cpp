@@ -83,9 +83,9 @@ bool may_be_an_id(const std::string& word) {
 
 class MarkMatcher {
  public:
-  MarkMatcher(const protocol::MarkFilter& filter, unsigned copies, const Now& now)
+  MarkMatcher(const protocol::MarkFilter& filter, const Index& index, const Now& now)
       : filter_(filter),
-        copies_(copies),
+        index_(index),
         now_(now),
         mark_(filter.mark()),
         session_(filter.session()),
@@ -125,7 +125,7 @@ class MarkMatcher {
   // As far as the filter asks for that.
   bool is_age_sure(const Mark& mark) const {
     if (!filter_.sure_of_age()) return true;
-    const MarkAge age = age_of(mark, now_);
+    const MarkAge age = age_of(mark, now_, index_.upgraded_unix_ms());
     return age.least_ms >= filter_.older_than_ms() &&
            (filter_.newer_than_ms() == 0 || age.is_timed);
   }
@@ -147,10 +147,9 @@ class MarkMatcher {
   }
   bool has_age(const Mark& mark) const {
     if (filter_.older_than_ms() == 0 && filter_.newer_than_ms() == 0) return true;
-    const MarkAge age = age_of(mark, now_);
-    return age.by_date_ms.value_or(age.least_ms) >= filter_.older_than_ms() &&
-           (filter_.newer_than_ms() == 0 ||
-            age.by_date_ms.value_or(UINT64_MAX) <= filter_.newer_than_ms());
+    const MarkAge age = age_of(mark, now_, index_.upgraded_unix_ms());
+    return age.least_by_date_ms >= filter_.older_than_ms() &&
+           (filter_.newer_than_ms() == 0 || age.most_by_date_ms <= filter_.newer_than_ms());
   }
   // "diverged" finds "diverged: at step 7". A user's "none" arrives empty, and finds itself too.
   bool has_facts(const Mark& mark) const {
@@ -184,11 +183,11 @@ class MarkMatcher {
           std::ranges::count(others, machine) == 0)
         others.push_back(machine);
     }
-    return others.size() < copies_;
+    return others.size() < index_.copies();
   }
 
   const protocol::MarkFilter& filter_;
-  unsigned copies_;
+  const Index& index_;
   Now now_;
   Prefix<MarkId> mark_;
   Prefix<SessionId> session_;
@@ -238,7 +237,7 @@ bool wants_all(const SearchMarks& request) {
 template <typename Add>
 void search_into(SearchMarks::Reply& reply, Add add, const Index& index, const SearchMarks& request,
                  const Now& now) {
-  const MarkMatcher matcher(request.filter(), index.copies(), now);
+  const MarkMatcher matcher(request.filter(), index, now);
   for (const std::string& name : request.filter().short_without()) {
     if (is_unknown(index.fleet(), name)) reply.add_unknown_recorders(name);
   }
@@ -289,7 +288,7 @@ bool is_called(const protocol::RecorderInfo& recorder, const std::string& name) 
 
 std::function<bool(const Mark&)> matcher_for(const Index& index, const protocol::MarkFilter& filter,
                                              const Now& now) {
-  return std::bind_front(&MarkMatcher::matches, MarkMatcher(filter, index.copies(), now));
+  return std::bind_front(&MarkMatcher::matches, MarkMatcher(filter, index, now));
 }
 
 SearchSize size_of(const Index& index, const SearchMarks& request) {

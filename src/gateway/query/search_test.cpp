@@ -15,7 +15,11 @@ struct SearchTest : ::testing::Test, FakeFleet {
     add_recorders(4);
     report();  // Marks count as new only after two reports.
   }
-  protocol::SearchMarks::Reply run() { return search(index, request, {10'000, 10'000}); }
+  protocol::SearchMarks::Reply run() {
+    Now now{universe.now()};
+    now.ledger.set_unix_ms(10'000);
+    return search(index, request, now);
+  }
   void add_at(int64_t unix_ms, const std::string& tester = "") {
     format::Hold hold = fake_hold(random, fake_session(random));
     hold.mutable_mark()->set_made_unix_ms(unix_ms);
@@ -52,25 +56,17 @@ TEST_F(SearchTest, PagesDoNotSkipAMarkThatIsReleasedMeanwhile) {
     filter.add_states(state);
   request.set_limit(1);
   request.set_after(run().next());
-  protocol::Append records;
-  records.add_tombstones()->set_mark(run().marks(0).mark().id());
-  records.mutable_tombstones(0)->set_unix_ms(9000);
-  index.learn(records);
+  ledger::BinRow bin;
+  bin.mutable_released()->set_unix_ms(9000);
+  index.hear_row(ledger::bin_key(MarkId(run().marks(0).mark().id())), bin.SerializeAsString());
   request.set_limit(10);
   EXPECT_EQ(run().marks_size(), 2);
 }
 
 TEST_F(SearchTest, WordsAreFoundInEditsButNotInWhatWorkersSay) {
   const format::Hold hold = new_mark({0, 1, 2});
-  protocol::Append records;
-  for (const auto& [key, value] : {std::pair("proof", "verified"), {"status", "reopened"}}) {
-    format::Fact& fact = *records.add_facts();
-    fact.set_id(key);
-    fact.set_mark(hold.mark().id());
-    fact.set_key(key);
-    fact.set_value(value);
-  }
-  index.learn(records);
+  edit(hold, "proof", "verified");
+  edit(hold, "status", "reopened");
   filter.set_text("reopened");
   EXPECT_EQ(run().total(), 1);
   filter.set_text("verified");
@@ -83,6 +79,15 @@ TEST_F(SearchTest, ShortWithoutTakesAnyNameOfARecorderAndNamesOthers) {
   EXPECT_EQ(run().total(), 1);
   filter.set_short_without(0, "mistyped");
   EXPECT_THAT(run().unknown_recorders(), ::testing::ElementsAre("mistyped"));
+}
+
+TEST_F(SearchTest, AHoldersHostMayBeAnIpv6AddressWithOrWithoutBrackets) {
+  recorders[0].info.set_address("[::1]:7410");
+  new_mark({0, 1, 2});
+  for (const char* name : {"::1", "[::1]", "[::1]:7410"}) {
+    filter.set_holder(name);
+    EXPECT_EQ(run().total(), 1) << name;
+  }
 }
 
 TEST_F(SearchTest, EveryConditionMustHold) {

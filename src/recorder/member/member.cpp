@@ -107,6 +107,8 @@ void Member::take_cluster_row(const protocol::LedgerRow& row, uint64_t entry) {
   if (!row.has_value()) return;
   if (key.starts_with(ledger::kTokenRows))
     revocations_->revoke(key.substr(ledger::kTokenRows.size()));
+  if (key.starts_with(ledger::kCertificateRows))
+    host_.network.distrust(key.substr(ledger::kCertificateRows.size()));
 }
 
 void Member::take_own_row(std::optional<BytesView> value, uint64_t entry) {

@@ -1,0 +1,204 @@
+// A copy of a server is not that server (rule 30).
+#include <gmock/gmock.h>
+
+#include "gateway/small_cluster.hpp"
+#include "protocol/hold_maker.hpp"
+
+namespace tickrec::gateway::testing {
+namespace {
+
+using protocol::Ping;
+using ::testing::Contains;
+using ::testing::HasSubstr;
+using ::testing::IsEmpty;
+
+struct Fencing : SmallCluster {
+  bool takes_marks(const std::string& recorder) {
+    return static_cast<bool>(ask(keep_of_new_mark(), recorder));
+  }
+  void stop(std::initializer_list<const char*> names) {
+    for (const char* name : names) running.erase(name);
+  }
+  protocol::GetStatus::Reply status() { return *ask(protocol::GetStatus()); }
+};
+
+TEST_F(Fencing, ARecorderThatHasMovedIsPlacedForARoomThatTriedItsOldAddress) {
+  const protocol::Place::Reply before = placed_by("west");
+  stop({"f"});
+  universe.storage("g") = universe.storage("f").copy();
+  start_recorder("g");
+  universe.run_for(10s);
+  const protocol::Place again = protocol::place_request(
+      fake_session(user.host().random), {before.recorders().begin(), before.recorders().end()});
+  for (const char* server : {"west", "a"}) {
+    auto placed = ask(again, server);
+    ASSERT_EQ(placed->recorders_size(), 1) << server;
+    EXPECT_EQ(placed->recorders(0).address(), "g:1");
+  }
+}
+
+// A backup of four recorders, with a gateway of its own. Its settings may still name live seeds.
+struct Drill : Fencing, ::testing::WithParamInterface<const char*> {
+  void start_with(const std::string& name, const std::string& gateway, const std::string& seed) {
+    sim::Process& process = restart(name);
+    const recorder::RecorderOptions options{.listen = name + ":1",
+                                            .machine = name,
+                                            .gateways = {gateway + ":1"},
+                                            .seeds = {seed + ":1"},
+                                            .data = "/data",
+                                            .budget_bytes = kBudgetBytes};
+    process.start<recorder::Recorder>(process.host(), options, process.gatekeeper());
+  }
+};
+
+TEST_P(Drill, StopsIfAnEmptyRecorderJoinsItToTheLiveCluster) {
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
+  universe.run_for(10s);
+  sim::Process& gateway = restart("drill");
+  gateway.start<Gateway>(gateway.host(), GatewayOptions{.listen = "drill:1"}, gateway.gatekeeper());
+  for (const std::string name : {"a", "b", "c"}) {
+    universe.storage("drill-" + name) = universe.storage(name).copy();
+    start_with("drill-" + name, "drill", GetParam());
+  }
+  start_with("drill-spare", "drill", "a");
+  universe.run_for(30s);
+  for (const std::string name : {"a", "b", "c"}) {
+    EXPECT_FALSE(takes_marks("drill-" + name));
+    EXPECT_TRUE(takes_marks(name));
+  }
+}
+
+// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
+TEST_F(Fencing, DISABLED_ADrillsGatewayWithTheLiveSettingsReleasesNoLiveMark) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  sim::Process& gateway = restart("drill");
+  const GatewayOptions options{.listen = "drill:1", .peers = {"east:1"}};
+  gateway.start<Gateway>(gateway.host(), options, gateway.gatekeeper());
+  universe.run_for(30s);
+  protocol::ReleaseMarks request;
+  request.add_marks(mark);
+  std::ignore = ask(request, "drill");
+  universe.run_for(5s);
+  EXPECT_TRUE(ask(about<protocol::LocateMark>(mark)));
+}
+
+// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
+TEST_F(Fencing, DISABLED_ADrillsRecorderWithTheLiveSettingsTakesNoLiveMark) {
+  universe.storage("drill") = universe.storage("a").copy();
+  start_recorder("drill");
+  universe.run_for(30s);
+  EXPECT_FALSE(takes_marks("drill"));
+}
+
+TEST_P(Drill, IsNotARecorderThatHasMovedThoughItsOldMachineStartsAgain) {
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
+  universe.run_for(10s);
+  stop({"b"});
+  universe.storage("moved") = universe.storage("b").copy();
+  start_with("moved", "east", "c");
+  universe.run_for(10s);
+  stop({"moved"});
+  start_with("b", "east", "a");
+  universe.run_for(5s);
+  start_with("moved", "east", "c");
+  universe.run_for(30s);
+  EXPECT_TRUE(takes_marks("moved"));
+}
+
+TEST_P(Drill, IsNotARestoredRecorderWhoseOldMachineIsGivenTheNewGateway) {
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
+  universe.run_for(10s);
+  stop({"b"});
+  universe.storage("moved") = universe.storage("b").copy();
+  start_with("moved", "west", "c");
+  universe.run_for(10s);
+  stop({"moved"});
+  start_with("b", "west", "c");
+  universe.run_for(5s);
+  start_with("moved", "west", "c");
+  universe.run_for(30s);
+  EXPECT_TRUE(takes_marks("moved"));
+}
+
+TEST_P(Drill, IsNotARestoredRecorderWhoseOldMachineSpellsTheNewGatewayOtherwise) {
+  universe.wires.receivers["10.0.0.2:1"] = universe.wires.receivers.at("west:1");
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
+  universe.run_for(10s);
+  stop({"b"});
+  universe.storage("moved") = universe.storage("b").copy();
+  start_with("moved", "west", "c");
+  universe.run_for(10s);
+  stop({"moved"});
+  start_with("b", "10.0.0.2", "c");
+  universe.run_for(5s);
+  start_with("moved", "west", "c");
+  universe.run_for(30s);
+  ASSERT_TRUE(takes_marks("moved"));
+  EXPECT_NE(ask(protocol::Ping(), "moved")->recorder().id(),
+            ask(protocol::Ping(), "b")->recorder().id());
+}
+
+TEST_P(Drill, OpensItsMarksAndNeverCallsTheLiveCluster) {
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
+  universe.run_for(10s);
+  const std::string mark = save_mark({"a", "b", "c"});
+  universe.run_for(5s);
+  std::set<std::string> crossings;
+  universe.wires.on_reply = [&](const sim::Wires::Request& call, const Bytes&) {
+    if (call.from != "desk" && call.from.starts_with("drill") != call.to.starts_with("drill"))
+      crossings.insert(call.from + " to " + call.to);
+  };
+  for (const std::string name : {"a", "b", "c", "d"})
+    universe.storage("drill-" + name) = universe.storage(name).copy();
+  sim::Process& gateway = restart("drill");
+  gateway.start<Gateway>(gateway.host(), GatewayOptions{.listen = "drill:1"}, gateway.gatekeeper());
+  for (int start = 0; start < 2; ++start) {
+    for (const std::string name : {"a", "b", "c", "d"})
+      start_with("drill-" + name, "drill", GetParam());
+    universe.run_for(2min);
+  }
+  EXPECT_THAT(crossings, IsEmpty());
+  EXPECT_EQ(ask(about<protocol::LocateMark>(mark), "drill")->holders_size(), 3);
+  // It still misses the two that were not copied, so it denies nothing that they may have.
+  protocol::Survey survey;
+  survey.mutable_subject()->set_prefix("0123456789");
+  survey.set_time_ms(500);
+  auto surveyed = ask(survey, "drill-a");
+  EXPECT_EQ(surveyed->findings().answered(), 4U);
+  EXPECT_EQ(surveyed->findings().silent(), 2U);
+  universe.wires.on_reply = nullptr;
+}
+INSTANTIATE_TEST_SUITE_P(Seed, Drill, ::testing::Values("drill-a", "a"));
+
+TEST_F(Fencing, ARecorderOnACopyOfALiveOnesFolderIsWarnedOfUntilItCanTakeItsOwnId) {
+  const std::string mark = save_mark({"a", "b", "c"});
+  const Bytes id = ask(Ping(), "a")->recorder().id();
+  universe.storage("copy") = universe.storage("a").copy();
+  cut({"a"}, {"copy"});
+  start_recorder("copy");
+  universe.run_for(kGrace);
+  EXPECT_THAT(status().warnings(), Contains(HasSubstr("two recorders have the id")));
+
+  universe.wires.heal();
+  universe.run_for(2 * kGrace);
+  start_recorder("copy");
+  EXPECT_NE(ask(Ping(), "copy")->recorder().id(), id);
+  EXPECT_EQ(ask(Ping(), "a")->recorder().id(), id);
+  universe.run_for(kGrace);
+  EXPECT_EQ(status().recorders_size(), 7);
+  EXPECT_THAT(status().warnings(), IsEmpty());
+  EXPECT_EQ(holders_of(mark).size(), 3);
+}
+
+TEST_F(Fencing, ARecorderThatMovesToAnotherMachineKeepsItsId) {
+  const Bytes id = ask(Ping(), "a")->recorder().id();
+  running.erase("a");
+  universe.storage("moved") = universe.storage("a").copy();
+  start_recorder("moved");
+  universe.run_for(kGrace);
+  EXPECT_EQ(ask(Ping(), "moved")->recorder().id(), id);
+  EXPECT_THAT(status().warnings(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tickrec::gateway::testing
