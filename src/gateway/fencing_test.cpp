@@ -23,7 +23,8 @@ struct Fencing : SmallCluster {
 };
 
 TEST_F(Fencing, ARecorderThatHasMovedIsPlacedForARoomThatTriedItsOldAddress) {
-  const protocol::Place::Reply before = placed_by("west");
+  const protocol::Place::Reply before =
+      *ask(protocol::place_request(fake_session(user.host().random), {}));
   stop({"f"});
   universe.storage("g") = universe.storage("f").copy();
   start_recorder("g");

@@ -248,6 +248,9 @@ TEST_F(Judge, LetsNoLateRequestUndoARestoreOrARelease) {
   make(releasing());
   make(purging_early(), in_bin);
   EXPECT_THAT(make(restoring(), in_bin).changed(), ElementsAre(0));
+  const uint64_t before_repeat = context.entry;
+  make(releasing());
+  EXPECT_THAT(make(restoring(), before_repeat).changed(), ElementsAre(0));
   EXPECT_TRUE(is_binned());
   make(purging_early());
   EXPECT_TRUE(is_purged());

@@ -237,20 +237,25 @@ void apply(Judging& judging, const Release& release) {
   const std::set<uint32_t> ruled_out(release.ruled_out().begin(), release.ruled_out().end());
   for (int place = 0; place < release.marks_size(); ++place) {
     const MarkId id(release.marks(place));
-    if (rows.has(purge_key(id)) || (rows.has(bin_key(id)) && !release.purge())) continue;
+    if (rows.has(purge_key(id))) continue;
+    std::optional<BinRow> bin = rows.get<BinRow>(bin_key(id));
     MarkRow row = row_of(rows, id);
     const uint64_t version =
         std::max(row.version(), release.heeds_proofs() ? row.proof_version() : 0);
-    if (ruled_out.contains(place) || version > judging.change.seen()) {
+    const bool is_unchanged = !ruled_out.contains(place) && version <= judging.change.seen();
+    if (!is_unchanged && (!bin || release.purge())) {
       judging.answer.add_changed(place);
     } else if (release.purge()) {
       purge(rows, id, judging.change.by(), context.unix_ms);
     } else {
-      BinRow bin;
-      *bin.mutable_released() = judging.stamp();
-      bin.set_purge_time_ms(context.time_ms + context.bin_time_ms);
-      rows.put(bin_key(id), bin);
-      rows.schedule(kMarksToPurge, bin.purge_time_ms(), id.view());
+      if (!bin) {
+        *bin.emplace().mutable_released() = judging.stamp();
+        bin->set_purge_time_ms(context.time_ms + context.bin_time_ms);
+        rows.schedule(kMarksToPurge, bin->purge_time_ms(), id.view());
+      }
+      // Even if it was there already: a restore from before this release may be on its way.
+      bin->mutable_released()->set_version(context.entry);
+      rows.put(bin_key(id), *bin);
       set_version(row, context);
       rows.put(mark_key(id), row);
     }

@@ -101,7 +101,7 @@ bool Fleet::knows_all_zones(unsigned copies) const {
 unsigned Fleet::unheard() const {
   if (clock_.now() > paused_at_ + kGrace) return silent();
   return std::ranges::count_if(recorders_ | std::views::values, [](const Recorder& recorder) {
-    return !recorder.up() || recorder.reports < recorder.current_at;
+    return !recorder.fenced && (!recorder.up() || recorder.reports < recorder.current_at);
   });
 }
 
@@ -137,9 +137,10 @@ void Fleet::count(const Recorder& recorder, bool in) {
       by_zone.erase(recorder.info.zone());
     }
   };
-  if (recorder.up()) up_ += in ? 1 : -1;
+  if (recorder.fenced) fenced_ += in ? 1 : -1;
+  if (recorder.up() && !recorder.fenced) up_ += in ? 1 : -1;
   if (recorder.usable() && !recorder.info.zone().empty()) count_in(usable_by_zone_);
-  if (!recorder.draining) count_in(known_by_zone_);
+  if (!recorder.draining && !recorder.fenced) count_in(known_by_zone_);
 }
 
 }  // namespace tickrec::gateway

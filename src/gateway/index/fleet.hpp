@@ -92,7 +92,9 @@ class Fleet {
 
   std::map<RecorderId, Recorder>& all() { return recorders_; }
   const std::map<RecorderId, Recorder>& all() const { return recorders_; }
-  unsigned silent() const { return recorders_.size() - up_; }
+  // These two leave out the fenced.
+  unsigned size() const { return recorders_.size() - fenced_; }
+  unsigned silent() const { return size() - up_; }
   // Those, and the ones that have not reported since this gateway was paused.
   unsigned unheard() const;
   // What each has said so far may be old, and so may a report that was waiting meanwhile.
@@ -129,6 +131,7 @@ class Fleet {
   ByZone usable_by_zone_;
   ByZone known_by_zone_;
   size_t up_ = 0;
+  size_t fenced_ = 0;
   os::Time paused_at_ = os::Time::min();
 };
 

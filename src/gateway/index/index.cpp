@@ -86,7 +86,8 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
   recorder.sequence = inventory.sequence();
   recorder.started = time_before(loop_.now(), inventory.uptime_ms());
   recorder.follows_ledger = inventory.has_ledger_entry();
-  recorder.fenced = inventory.fenced();
+  if (recorder.fenced != inventory.fenced())
+    fleet_.update(recorder, [&] { recorder.fenced = inventory.fenced(); });
   recorder.slowed_by = protocol::heartbeat_of(inventory) - kHeartbeat;
   fleet_.describe(recorder, inventory.recorder(), inventory.usage());
   if (inventory.first()) {
@@ -292,13 +293,13 @@ void Index::set_presence(Recorder& recorder, Presence presence) {
 // Time alone never ends the doubt about marks that only it may have (rule 15). Nor does it turn the
 // smaller side of a split into a whole cluster.
 void Index::forget_departed() {
-  if (fleet_.silent() == 0) return;
+  if (fleet_.silent() == 0 && fleet_.size() == fleet_.all().size()) return;
   std::map<std::string_view, RecorderId> answering;
   std::set<std::string_view> zones_up;
   std::set<std::string_view> machines;
   std::set<std::string_view> machines_up;
   for (const auto& [id, recorder] : fleet_.all()) {
-    if (!recorder.is_given_up()) machines.insert(recorder.info.machine());
+    if (!recorder.is_given_up() && !recorder.fenced) machines.insert(recorder.info.machine());
     if (!recorder.up()) continue;
     answering.emplace(recorder.info.address(), id);
     if (!recorder.draining && !recorder.info.zone().empty()) zones_up.insert(recorder.info.zone());
@@ -317,7 +318,8 @@ void Index::forget_departed() {
     const bool replaced = answering.contains(recorder.info.address());
     if ((replaced || recorder.retired || recorder.fenced || timed_out ||
          is_only_hearsay(recorder)) &&
-        (member(id).state() == ledger::MemberRow::LOST || !is_last_hope(recorder)))
+        (member(id).state() == ledger::MemberRow::LOST || recorder.fenced ||
+         !is_last_hope(recorder)))
       departed.push_back(id);
   }
   for (const RecorderId& id : departed) {

@@ -159,7 +159,9 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
   hold->put({&recorder, recorder.listing, condition_of(entry)}, clock_.now());
   if (hold->is_window() && !hold->saved && hold->copies.size() >= copies_) {
     Spread spread;
-    for (const Copy& copy : hold->copies) spread.add(copy.recorder->info);
+    for (const Copy& copy : hold->copies) {
+      if (!copy.recorder->fenced) spread.add(copy.recorder->info);
+    }
     hold->saved = spread.machines() >= copies_;
   }
   end_holds(mark);

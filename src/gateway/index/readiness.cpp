@@ -51,7 +51,7 @@ bool Readiness::enough_reported() const {
     if (still_listing && now - started_ < kGrace) return false;
     up += recorder.up() ? 1 : 0;
     still_arriving = still_arriving || (recorder.up() && now - recorder.up_since < kWarmUp);
-    if (!recorder.up()) silent_machines.insert(recorder.info.machine());
+    if (!recorder.up() && !recorder.fenced) silent_machines.insert(recorder.info.machine());
   }
   const bool enough = up >= index_.copies() && silent_machines.size() < index_.copies();
   if (!enough && still_arriving && now - started_ < kLongestListing) return false;
@@ -108,7 +108,7 @@ os::Task<> Readiness::wait_for_zones() {
 unsigned Readiness::could_hide_steps() const {
   std::set<std::string_view> machines;
   for (const auto& [id, recorder] : index_.fleet().all()) {
-    if (!recorder.up()) machines.insert(recorder.info.machine());
+    if (!recorder.up() && !recorder.fenced) machines.insert(recorder.info.machine());
   }
   return machines.size() >= index_.copies() ? index_.fleet().silent() : unmet();
 }

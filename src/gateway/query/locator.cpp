@@ -109,7 +109,7 @@ os::Task<Findings> Locator::find_in_catalogue(Subject subject) {
     if (std::optional<Match> known = from_index(subject)) *found.add_matches() = std::move(*known);
   }
   found.set_silent(index_.fleet().silent());
-  found.set_answered(index_.fleet().all().size() - found.silent());
+  found.set_answered(index_.fleet().size() - found.silent());
   co_return found;
 }
 
@@ -119,7 +119,7 @@ os::Task<Findings> Locator::find(protocol::Seeds& seeds, Subject subject) {
     auto looked_up = co_await os::attempt(seeds.find(subject, find_in_catalogue(subject)));
     if (looked_up) found = std::move(*looked_up);
   }
-  const unsigned fleet = index_.fleet().all().size();
+  const unsigned fleet = index_.fleet().size();
   const unsigned silent = std::max(protocol::silent_in(found, index_.copies()),
                                    fleet - std::min(fleet, found.answered()));
   if (std::optional<Match> known = from_index(subject)) {

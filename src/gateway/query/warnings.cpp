@@ -94,8 +94,9 @@ void warn_of_room(GetStatus::Reply& status, const Index& index) {
 }
 
 void warn_of_silence(GetStatus::Reply& status, const Index& index) {
-  const auto failing =
-      std::ranges::count_if(index.fleet().all() | std::views::values, &Recorder::failing);
+  const auto failing = std::ranges::count_if(
+      index.fleet().all() | std::views::values,
+      [](const Recorder& recorder) { return recorder.failing && !recorder.fenced; });
   if (const unsigned silent = index.fleet().silent() - failing) {
     status.add_warnings(
         fmt::format("{} of {} recorders cannot be heard", silent, index.fleet().all().size()));
