@@ -100,6 +100,8 @@ class NoSpace : public ledger::Space {
 Remains autopsy(sim::Storage disk, recorder::RecorderOptions options,
                 const std::function<bool(const HoldId&)>& wanted) {
   under_way = true;
+  // A keeper would go on to act on its own copy of the ledger.
+  std::erase_if(disk.names, [](const auto& file) { return file.first.extension() == ".keeper"; });
   sim::Universe morgue;
   morgue.storage(options.machine) = std::move(disk);
   Examiner examiner(morgue, wanted);

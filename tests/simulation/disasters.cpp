@@ -125,7 +125,7 @@ void Disasters::lose_most_disks() {
       auto described = engineer_.ask_now(engineer_.any_gateway(), question);
       referee_.reach("a mark was listed as lost");
       referee_.require(described && described->summary().state() == protocol::MarkSummary::LOST,
-                       "rule 25: mark {} has lost every copy, and is not listed as lost", mark);
+                       "rule 25: mark {} has lost every copy, and is called {}", mark, described ? protocol::MarkSummary::State_Name(described->summary().state()) : described.error().what());
     }
   }
   referee_.check_histories();

@@ -95,7 +95,7 @@ void Engineer::record_opening(const MarkId& mark, os::Time began,
                               const protocol::LocateMark::Reply& located) {
   if (!located.confirmed()) return referee_.reach("a re-run went on without the ledger");
   const auto is_held = [](Registers& state) { return state["state"].empty(); };
-  referee_.record(mark, {.text = "open", .began = began, .apply = is_held});
+  referee_.record(mark, {.text = "open", .began = began, .apply = is_held, .only_reads = true});
 }
 
 os::Task<> Engineer::replay_holds(MarkId mark, protocol::LocateMark::Reply located,

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <boost/dynamic_bitset.hpp>
-#include <deque>
+#include <ranges>
 
 #include "base/fmt.hpp"
 
@@ -11,7 +11,7 @@ namespace {
 
 using Set = boost::dynamic_bitset<>;
 
-constexpr size_t kMostPrefixes = 1'000'000;
+constexpr size_t kMostPrefixes = 300'000;
 
 // The start of an order: the operations in it, and the state that they leave.
 struct Prefix {
@@ -20,8 +20,8 @@ struct Prefix {
   Registers state;
 };
 
-// Tries prefixes with fewer unanswered operations first. One that needs more of them to reach the
-// same place can explain nothing more, so most are never tried.
+// Depth first, trying answers in the order in which they came. A prefix that needs more unanswered
+// operations than another to reach the same place can explain nothing more.
 class Search {
  public:
   explicit Search(std::vector<Operation> history) {
@@ -33,21 +33,20 @@ class Search {
   std::optional<std::string> run() {
     Prefix longest{Set(answered_.size()), Set(unanswered_.size())};
     waiting_.push_back(longest);
-    for (size_t tried = 0; !waiting_.empty(); ++tried) {
-      if (tried == kMostPrefixes) return "the history has too many orders to check";
-      const Prefix prefix = std::move(waiting_.front());
-      waiting_.pop_front();
+    for (size_t tried = 0; !waiting_.empty() && tried < kMostPrefixes; ++tried) {
+      const Prefix prefix = std::move(waiting_.back());
+      waiting_.pop_back();
       if (prefix.answered.all()) return std::nullopt;
       if (!is_new(prefix)) continue;
       if (prefix.answered.count() > longest.answered.count()) longest = prefix;
-      extend(prefix);
+      std::ranges::move(extend(prefix) | std::views::reverse, std::back_inserter(waiting_));
     }
     std::string state;
     for (const auto& [key, value] : longest.state) state += fmt::format(" {}={}", key, value);
     const Operation& stuck = first_to_end(longest);
     const std::chrono::duration<double> time = stuck.ended.time_since_epoch();
-    return fmt::format("\"{}\" at {:.3f} s cannot follow{}", stuck.text, time.count(),
-                       state.empty() ? " the start" : state);
+    return fmt::format("\"{}\" at {:.3f} s cannot follow{}{}", stuck.text, time.count(),
+                       state.empty() ? " the start" : state, waiting_.empty() ? "" : ", in the orders that there was time for");
   }
 
  private:
@@ -63,40 +62,49 @@ class Search {
     return true;
   }
 
-  void extend(const Prefix& prefix) {
+  bool loses_a_needed_value(Registers before, Prefix& after) const {
+    for (size_t index = 0; index < answered_.size(); ++index) {
+      if (after.answered[index]) continue;
+      for (const auto& [key, value] : answered_[index].needs) {
+        if (before[key] == value && after.state[key] != value) return true;
+      }
+    }
+    return false;
+  }
+
+  std::vector<Prefix> extend(const Prefix& prefix) const {
+    std::vector<Prefix> longer;
     const os::Time latest_start = first_to_end(prefix).ended;
-    const auto followed_by = [&](const Operation& operation) -> std::optional<Prefix> {
-      if (operation.began > latest_start) return std::nullopt;
+    const auto add = [&](const Operation& operation, size_t index) {
+      if (operation.began > latest_start) return false;
       Prefix next = prefix;
-      if (!operation.apply(next.state)) return std::nullopt;
+      (operation.answered ? next.answered : next.unanswered).set(index);
+      if (!operation.apply(next.state) || loses_a_needed_value(prefix.state, next)) return false;
       std::erase_if(next.state, [](const auto& entry) { return entry.second.empty(); });
-      return next;
+      longer.push_back(std::move(next));
+      return true;
     };
     std::map<std::string, os::Time> last_begun;  // By kind.
     for (size_t index = 0; index < answered_.size(); ++index) {
       const Operation& operation = answered_[index];
       if (prefix.answered[index]) {
         last_begun[operation.kind] = std::max(last_begun[operation.kind], operation.began);
-      } else if (auto next = followed_by(operation)) {
-        next->answered.set(index);
-        waiting_.push_front(std::move(*next));
+      } else if (add(operation, index) && operation.only_reads && longer.back().state == prefix.state) {
+        return {longer.back()};  // Nothing is gained by putting it off.
       }
     }
     for (size_t index = 0; index < unanswered_.size(); ++index) {
       const Operation& operation = unanswered_[index];
       const auto came_later = [&](const auto& kind) { return last_begun[kind] > operation.ended; };
-      if (prefix.unanswered[index] || std::ranges::any_of(operation.would_undo, came_later))
-        continue;
-      if (auto next = followed_by(operation)) {
-        next->unanswered.set(index);
-        waiting_.push_back(std::move(*next));
-      }
+      if (!prefix.unanswered[index] && std::ranges::none_of(operation.would_undo, came_later))
+        add(operation, index);
     }
+    return longer;
   }
 
   std::vector<Operation> answered_;  // Both in the order of their ends.
   std::vector<Operation> unanswered_;
-  std::deque<Prefix> waiting_;
+  std::vector<Prefix> waiting_;
   std::map<std::pair<Set, Registers>, std::vector<Set>> seen_;
 };
 

@@ -27,6 +27,10 @@ struct Operation {
   // of that is one which it would undo.
   std::string kind;
   std::set<std::string> would_undo;
+  // These two only shorten the search. The first has values that it needs, and that never come back
+  // once they are replaced.
+  Registers needs;
+  bool only_reads = false;
 };
 
 // Looks for one order of the operations that keeps to their times and explains every answer,

@@ -93,7 +93,7 @@ os::Task<> Triager::work_on(MarkId mark) {
 }
 
 os::Task<Triager::Seen> Triager::read(MarkId mark, os::Address gateway) {
-  Operation read{.began = studio_.universe.now()};
+  Operation read{.began = studio_.universe.now(), .only_reads = true};
   Promise& promise = referee_.promises.at(mark);
   const StepRange least = promise.shown.value_or(promise.windows.front());
   protocol::DescribeMark request;
@@ -114,10 +114,11 @@ os::Task<Triager::Seen> Triager::read(MarkId mark, os::Address gateway) {
   read.apply = [shown](Registers& state) { return state == shown; };
   read.text =
       fmt::format("{}read: {} {}", as_of.confirmed() ? "" : "old ", shown["owner"], shown["state"]);
+  if (shown["state"] != kPurged) read.needs["owner"] = shown["owner"];
   if (shown["state"] == kPurged) {
     read.apply = is_purged;
     promise.purged_by = std::min(promise.purged_by, studio_.universe.now());
-  } else if (as_of.confirmed() && summary.has_window()) {
+  } else if (as_of.confirmed() && summary.state() == protocol::MarkSummary::HELD) {
     const StepRange window = format::to_range(summary.window());
     referee_.require(window.spanning(least) == window,
                      "rule 25: the window of mark {} shrank from {} to {}", mark, least, window);
@@ -150,7 +151,7 @@ os::Task<os::Outcome<typename Request::Reply>> Triager::send(Request request, Se
   if (!change.answered) co_return outcome;
   const Apply is_good = [](Registers& state) { return state["revoked"].empty(); };
   referee_.record("token " + token_id_,
-                  {.text = "a change", .began = change.began, .apply = is_good});
+                  {.text = "a change", .began = change.began, .apply = is_good, .only_reads = true});
   if (host_.random.below(8) > 0) co_return outcome;
 
   const auto repeat = [](Triager& self, Request request, std::string first) -> os::Task<> {
@@ -184,6 +185,7 @@ os::Task<> Triager::edit(MarkId mark, Seen seen) {
     return !was || state["owner"] == *was;
   };
   if (outcome || !edit.answered) {
+    if (seen.owner) edit.needs["owner"] = *seen.owner;
     edit.apply = [is_as_seen, owner, status](Registers& state) {
       if (is_released(state) || !is_as_seen(state)) return false;
       state = {{"owner", owner}, {"status", status}};
@@ -191,7 +193,8 @@ os::Task<> Triager::edit(MarkId mark, Seen seen) {
     };
   } else {
     referee_.reach("an edit was refused");
-    edit = {"refused " + edit.text, edit.began, edit.ended, is_released};
+    edit = {fmt::format("refused {}: {}", edit.text, outcome.error().what()), edit.began, edit.ended, is_released};
+    edit.only_reads = true;
     if (!failed_with(outcome, Cause::kNotFound)) {
       if (!seen.version) co_return;  // It may have waited, and been overtaken.
       edit.apply = std::not_fn(is_as_seen);
