@@ -180,6 +180,8 @@ os::Task<DescribeMark::Reply> Gateway::ask(Caller caller, DescribeMark request) 
   const MarkRef mark = co_await locator_.find_mark(request.mark());
   DescribeMark::Reply reply = describe(*mark);
   *reply.mutable_as_of() = as_of;
+  // A change that names it must not be refused for an edit that is shown here.
+  if (feed_.is_loaded()) reply.mutable_as_of()->set_version(feed_.version());
   co_return reply;
 }
 

@@ -35,8 +35,11 @@ void Audit::check_a_press(Room& room) {
   const MarkId mark = room.game->press();
   Studio::wake_uplink(room);
   const auto answered = [&] { return !room.game->unanswered().contains(mark); };
-  referee_.require(studio_.universe.run_until(answered, 1s),
-                   "with no fault, the press of mark {} took over a second", mark);
+  const os::Time pressed = studio_.universe.now();
+  studio_.universe.run_until(answered, 10s);
+  const os::Duration time = studio_.universe.now() - pressed;
+  referee_.require(time <= 1s, "with no fault, the press of mark {} was {} after {} ms", mark,
+                   referee_.promises.contains(mark) ? "saved" : "not saved", time / 1ms);
   std::set<os::Address> with_room;
   for (const auto& [address, options] : studio_.recorder_options) with_room.insert(address);
   bool refused = false;

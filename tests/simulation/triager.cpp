@@ -191,6 +191,9 @@ os::Task<> Triager::edit(MarkId mark, Seen seen) {
       state = {{"owner", owner}, {"status", status}};
       return true;
     };
+  } else if (std::string_view(outcome.error().what()).find("the ledger is full") != std::string_view::npos) {
+    ++changes_made_;  // Budgets are tiny here.
+    co_return referee_.reach("the ledger was full");
   } else {
     referee_.reach("an edit was refused");
     edit = {fmt::format("refused {}: {}", edit.text, outcome.error().what()), edit.began, edit.ended, is_released};
