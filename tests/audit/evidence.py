@@ -88,6 +88,9 @@ class Evidence:
         return [fault for fault in self.faults
                 if fault.at_s - EARLY_S < last_s and first_s < fault.at_s + fault.for_s + LATE_S]
 
+    def may_lack_the_ledger(self, event: Event) -> bool:
+        return bool(self.faults_between(event["began"], event["t"]))
+
     def own_gateway_was_away(self, event: Event) -> bool:
         """For a request that only the gateway of its own machine could answer."""
         machine, span = event["machine"], (event["began"], event["t"])

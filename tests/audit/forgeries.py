@@ -114,7 +114,10 @@ LIES = [
     ("recording_adds_at_most_2_ms", "steps", {"over_2ms": [2001]}),
     ("programs_end_only_when_told", "room_ended", {"code": -6}),
     ("no_gateway_lists_a_released_mark", "list", {"marks": "kept gone"}),
+    ("no_gateway_lists_a_released_mark", "list", {"marks": "kept gone", "stale_s": 1}),
     ("a_released_mark_does_not_open", "reopen", {"code": 0}),
+    ("a_released_mark_does_not_open", "reopen",
+     {"code": 0, "unconfirmed": True, "began": 300, "t": 301}),
     ("a_list_is_whole_or_says_who_is_silent", "list", {"marks": ""}),
 ]
 

@@ -16,6 +16,12 @@ from record import Event, Record, short_id
 PATIENCE_S = 120  # Only ends what has hung.
 
 
+def stale_s(listing: Event) -> float:
+    """For how long before it was asked for a list says that it may lack changes."""
+    stale_ms = listing.get("ledger", {"stale_ms": 0})["stale_ms"]
+    return float("inf") if stale_ms is None else stale_ms / 1000
+
+
 class Machine:
     def __init__(self, plan: Plan, hosts: list[str], index: int, start_unix_s: float,
                  credentials: Path, programs: Path, released: Path, data: Path,
@@ -96,6 +102,8 @@ class Machine:
         outcome = {"began": began, "code": process.returncode}
         if process.returncode:
             outcome["error"] = errors.strip()[-400:]
+        if "The ledger did not answer" in errors:
+            outcome["unconfirmed"] = True
         return json.loads(output or "{}"), outcome
 
     def mint(self, role: str, *flags: str, folder: Path | None = None) -> Event:

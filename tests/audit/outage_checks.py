@@ -81,7 +81,11 @@ def a_mark_that_repair_moved_reruns_with_no_gateway(evidence: Evidence) -> Cases
 @met_only_in("outage")
 def a_released_mark_is_called_that_with_no_gateway(evidence: Evidence) -> Cases:
     for attempt in without_gateways(evidence, evidence["reopen"]):
-        yield attempt, unless("was released by" in attempt.get("error", ""), "it is not")
+        down = sum(map(evidence.plan.recorders_struck,
+                       evidence.faults_between(attempt["began"], attempt["t"])))
+        is_excused = attempt.get("unconfirmed") and down >= COPIES
+        yield attempt, unless("was released by" in attempt.get("error", "") or is_excused,
+                              "it is not")
 
 
 def percentile(values: list[float], part: float) -> float:

@@ -3,7 +3,7 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
-from machine import Machine
+from machine import Machine, stale_s
 from record import Event
 from web import Web
 
@@ -45,15 +45,17 @@ class Scripts:
     def read_every_page(self) -> list[Event]:
         began, silent, after = round(self.machine.now(), 3), 0, ""
         marks: list[Event] = []
+        stalest_s = 0.0
         while True:
             page, outcome = self.web.ask(self.token, f"GET marks?limit={PAGE}{after}")
             if outcome["status"] != 200:
                 return []
             marks += page["marks"]
             silent, after = max(silent, page["silent_recorders"]), f"&after={page['next']}"
+            stalest_s = max(stalest_s, stale_s(page))
             if not page["next"]:
                 break
-        self.machine.note_list("pages", marks, began=began, silent=silent)
+        self.machine.note_list("pages", marks, began=began, silent=silent, stale_s=stalest_s)
         return marks
 
     def open_through_the_api(self, mark: Event) -> None:

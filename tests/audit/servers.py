@@ -13,7 +13,7 @@ from pathlib import Path
 import triage
 from desk import Desk
 from footprint import footprint
-from machine import Machine
+from machine import Machine, stale_s
 from page import Reader
 from plan import CLONE_PORT, DAY_S, GATEWAY_PORT, WORKER_PORT
 from scripts import Scripts
@@ -209,7 +209,7 @@ def watch_list(machine: Machine, own_gateway: str) -> None:
         listing, outcome = machine.tickrec("marks", "--limit", 0, "--gateways", own_gateway)
         if outcome["code"] == 0:
             machine.note_list("list", listing["marks"], began=outcome["began"],
-                              silent=listing["silent_recorders"])
+                              silent=listing["silent_recorders"], stale_s=stale_s(listing))
         time.sleep(0.5)
 
 

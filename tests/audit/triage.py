@@ -115,12 +115,13 @@ class Script(Triager):
         return {**outcome, "was": was, "effect": outcome["status"] == 200 if is_sure else None}
 
 
-def make_and_check_marks(machine: Machine, desk: Desk) -> None:
-    """They are in and out of the bin, so the desk leaves them alone. All must re-run at the end."""
+def make_and_check_marks(machine: Machine) -> None:
+    """They are in and out of the bin, so no working desk gets them. All must re-run at the end."""
+    desk = Desk(machine)
     room = Room(machine, desk, "synthetic", "--room", ROOM, "--players", 2,
                 "--steps", STEPS[-1] + 9, "--mark", ",".join(map(str, STEPS)), keeps_marks=True)
     room.wait()
-    marks = [desk.held.pop(answer["mark"]) for answer in room.answers.values()]
+    marks = list(desk.held.values())
     for mark in marks:
         machine.note("releasing", mark=mark["mark"])
     machine.sleep_until(machine.plan.size.seconds + 2 * SCRIPT_PATIENCE_S)
@@ -133,7 +134,7 @@ def make_and_check_marks(machine: Machine, desk: Desk) -> None:
 def start(machine: Machine, desk: Desk) -> list[Thread]:
     threads = [machine.thread(upgrade, machine), machine.thread(Triager(machine, "desk").work)]
     if machine.index == machine.plan.room_machines[0]:
-        threads.append(machine.thread(make_and_check_marks, machine, desk))
+        threads.append(machine.thread(make_and_check_marks, machine))
     return threads
 
 

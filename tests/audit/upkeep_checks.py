@@ -6,23 +6,30 @@ from record import Event, short_id
 
 STOPS = {"crash": "crashed", "hang": "hung"}
 SIGSEGV = 11
+CLOCKS_S = 0.5  # How far apart two machines' records may be.
 
 
 @check
 def no_gateway_lists_a_released_mark(evidence: Evidence) -> Cases:
-    """A gateway that hears none of a mark's holders calls it unreachable, and promises nothing."""
+    """Unless something is failing, and the list says that it may be that old (rule 31)."""
     released_s = {short_id(mark): release["t"] for mark, release in evidence.released.items()}
     for listing in evidence["list"] + evidence["pages"]:
-        back = [mark for mark in set(listing["marks"].split()) - set(listing["out_of_reach"])
-                if released_s.get(mark, listing["began"]) + NEWS_S < listing["began"]]
+        stale_s = listing.get("stale_s", 0) if evidence.may_lack_the_ledger(listing) else 0
+        # The last release's gateways confirm nothing, and its commands wait for no ledger.
+        is_todays = listing["began"] > evidence.plan.all_upgraded_s()
+        as_of_s = listing["began"] - stale_s - (CLOCKS_S if is_todays else NEWS_S)
+        marks = set(listing["marks"].split()) - set(() if is_todays else listing["out_of_reach"])
+        back = [mark for mark in marks if released_s.get(mark, listing["began"]) < as_of_s]
         yield {**listing, "marks": "..."}, unless(not back, f"{len(back)} are back: {back[:3]}")
 
 
 @check
 def a_released_mark_does_not_open(evidence: Evidence) -> Cases:
+    """Unless something is failing, and the re-run says that the ledger did not answer (rule 31)."""
     for attempt in evidence["reopen"]:
         if evidence.released[attempt["mark"]]["t"] + NEWS_S < attempt["began"]:
-            yield attempt, unless(attempt["code"] not in (OK, DIFFERS), "it re-ran")
+            is_excused = attempt.get("unconfirmed") and evidence.may_lack_the_ledger(attempt)
+            yield attempt, unless(attempt["code"] not in (OK, DIFFERS) or is_excused, "it re-ran")
 
 
 @about_time

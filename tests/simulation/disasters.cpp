@@ -117,15 +117,17 @@ void Disasters::lose_most_disks() {
     for (const os::Address& gateway : studio_.gateway_addresses) triager_.read_now(mark, gateway);
     if (referee_.may_be_purged(mark)) continue;
     if (with_its_first.contains(mark)) {
-      require_rerun(mark, "rule 28: after a rebuild");
       triager_.change_now(mark, 1s);
+      require_rerun(mark, "rule 28: after a rebuild");
     } else if (!with_a_window.contains(mark)) {
       protocol::DescribeMark question;
       question.set_mark(mark.hex());
       auto described = engineer_.ask_now(engineer_.any_gateway(), question);
       referee_.reach("a mark was listed as lost");
       referee_.require(described && described->summary().state() == protocol::MarkSummary::LOST,
-                       "rule 25: mark {} has lost every copy, and is called {}", mark, described ? protocol::MarkSummary::State_Name(described->summary().state()) : described.error().what());
+                       "rule 25: mark {} has lost every copy, and is called {}", mark,
+                       described ? protocol::MarkSummary::State_Name(described->summary().state())
+                                 : described.error().what());
     }
   }
   referee_.check_histories();

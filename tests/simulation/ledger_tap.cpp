@@ -132,17 +132,19 @@ void LedgerTap::check_purge(const Proposal& proposal, const MarkId& mark) {
     if (promise->second.purge_asked) return;
   }
   const Bytes key = ledger::bin_key(mark);
+  std::optional<os::Duration> in_bin;
   for (const Proposal* earlier = before(proposal); earlier != nullptr; earlier = before(*earlier)) {
     const auto row = std::ranges::find(earlier->entry.rows(), key, &protocol::LedgerRow::key);
     if (row == earlier->entry.rows().end()) continue;
     if (!row->has_value()) break;
-    const os::Duration in_bin = proposal.made - earlier->made;
-    const bool is_due = in_bin >= studio_.shape.ledger.bin_time;
-    referee_.reach(is_due ? "a mark's time in the bin ended" : "a full bin had a mark purged");
-    return referee_.require(is_due || crowded_out_.contains(mark),
-                            "rule 28: mark {} is purged after {} s in the bin", mark, in_bin / 1s);
+    in_bin = proposal.made - earlier->made;
   }
-  referee_.require(false, "rule 28: mark {} is purged, though it is not in the bin", mark);
+  if (!in_bin)
+    return referee_.require(false, "rule 28: mark {} is purged, though it is not in the bin", mark);
+  const bool is_due = *in_bin >= studio_.shape.ledger.bin_time;
+  referee_.reach(is_due ? "a mark's time in the bin ended" : "a full bin had a mark purged");
+  referee_.require(is_due || crowded_out_.contains(mark),
+                   "rule 28: mark {} is purged after {} s in the bin", mark, *in_bin / 1s);
 }
 
 void LedgerTap::check_enrolment(const MarkId& mark, const Bytes& row) {

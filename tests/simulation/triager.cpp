@@ -104,9 +104,8 @@ os::Task<Triager::Seen> Triager::read(MarkId mark, os::Address gateway) {
   if (!described) co_return Seen();
   const protocol::AsOf& as_of = described->as_of();
   referee_.reach(as_of.confirmed() ? "a read was confirmed" : "a read said that it may be old");
-  if (!as_of.confirmed()) {
-    read.began = as_of.has_stale_ms() ? read.began - std::chrono::milliseconds(as_of.stale_ms()) : os::Time();
-  }
+  if (!as_of.confirmed() && !as_of.has_stale_ms()) co_return Seen();
+  read.began -= std::chrono::milliseconds(as_of.stale_ms());
   const protocol::MarkSummary& summary = described->summary();
   Registers shown(summary.facts().begin(), summary.facts().end());
   if (summary.state() == protocol::MarkSummary::RELEASED)
@@ -150,8 +149,9 @@ os::Task<os::Outcome<typename Request::Reply>> Triager::send(Request request, Se
       change.answered || seen.version ? studio_.universe.now() : studio_.last_arrival_from(name_);
   if (!change.answered) co_return outcome;
   const Apply is_good = [](Registers& state) { return state["revoked"].empty(); };
-  referee_.record("token " + token_id_,
-                  {.text = "a change", .began = change.began, .apply = is_good, .only_reads = true});
+  referee_.record(
+      "token " + token_id_,
+      {.text = "a change", .began = change.began, .apply = is_good, .only_reads = true});
   if (host_.random.below(8) > 0) co_return outcome;
 
   const auto repeat = [](Triager& self, Request request, std::string first) -> os::Task<> {
@@ -191,12 +191,14 @@ os::Task<> Triager::edit(MarkId mark, Seen seen) {
       state = {{"owner", owner}, {"status", status}};
       return true;
     };
-  } else if (std::string_view(outcome.error().what()).find("the ledger is full") != std::string_view::npos) {
+  } else if (std::string_view(outcome.error().what()).find("the ledger is full") !=
+             std::string_view::npos) {
     ++changes_made_;  // Budgets are tiny here.
     co_return referee_.reach("the ledger was full");
   } else {
     referee_.reach("an edit was refused");
-    edit = {fmt::format("refused {}: {}", edit.text, outcome.error().what()), edit.began, edit.ended, is_released};
+    edit = {fmt::format("refused {}: {}", edit.text, outcome.error().what()), edit.began,
+            edit.ended, is_released};
     edit.only_reads = true;
     if (!failed_with(outcome, Cause::kNotFound)) {
       if (!seen.version) co_return;  // It may have waited, and been overtaken.

@@ -112,7 +112,9 @@ os::Task<> Enroller::introduce(std::vector<MarkRef> marks) {
     if (mark->purge() == nullptr && (!mark->standing || has_news(*mark)))
       strangers.push_back(mark->id);
   }
-  return enrol(std::move(strangers));
+  // A full ledger refuses them, and only releases can make room in it.
+  const os::Outcome<> enrolled = co_await os::attempt(enrol(std::move(strangers)));
+  if (!enrolled && enrolled.error().cause() != Cause::kRefused) throw Error(enrolled.error());
 }
 
 os::Task<> Enroller::note_saved(protocol::NoteSaved request) {

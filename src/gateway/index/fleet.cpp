@@ -69,9 +69,10 @@ void Fleet::describe(Recorder& recorder, const protocol::RecorderInfo& info,
 std::vector<const Recorder*> Fleet::neighbours_of(const Recorder& recorder, size_t machines) const {
   std::vector<const Recorder*> neighbours;
   auto next = recorders_.find(recorder.id);
-  for (Spread spread; spread.machines() < machines &&
-                      neighbours.size() < std::min(kMostInARow, recorders_.size() - 1);) {
+  for (Spread spread; spread.machines() < machines && neighbours.size() < kMostInARow;) {
     if (++next == recorders_.end()) next = recorders_.begin();
+    if (next->first == recorder.id) break;
+    if (next->second.fenced) continue;  // A later gateway would wait for it.
     neighbours.push_back(&next->second);
     spread.add(next->second.info);
   }
