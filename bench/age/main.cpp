@@ -58,6 +58,7 @@ class Cluster {
   }
 
   os::Task<> note_heaps() {
+    timed_marks_.set_purged(true);
     co_await send_to_all(timed_marks_);
     co_await finish_calls();
     const GetStatus::Reply status = co_await insist(gateway_, GetStatus());
@@ -113,10 +114,11 @@ class Cluster {
     return keep;
   }
 
-  // One release in a hundred ends a hold and a fact. The others cost the same once they are old.
+  // One release in a hundred ends a hold. The others cost the same once they are old.
   os::Task<> age(size_t events) {
     for (size_t done = 0; done < events; done += kEventsInRound) {
       Append records;
+      records.set_purged(true);
       for (size_t i = 0; i < kEventsInRound / 3; ++i) {
         format::Tombstone& refusal = *records.add_tombstones();
         refusal.set_mark(host_.random.id<MarkId>().bytes());
@@ -128,9 +130,6 @@ class Cluster {
         if (i % 100 == 0) {
           const Keep keep = new_keep();
           release.set_mark(keep.hold().mark().id());
-          format::Fact& fact = *records.add_facts();
-          fact.set_mark(release.mark());
-          fact.set_id("proof");
           co_await send_to_all(keep);
         }
         protocol::Store session;

@@ -6,7 +6,6 @@ namespace tickrec::protocol {
 namespace {
 
 void merge(Match& match, const Match& more) {
-  match.set_doubted(match.doubted() || more.doubted());
   for (const std::string& holder : more.holders()) {
     if (std::ranges::count(match.holders(), holder) == 0) match.add_holders(holder);
   }

@@ -97,37 +97,6 @@ TEST_F(LargeBudget, PowerLossWhileAFileIsCutBackLosesNoMark) {
   expect_it_goes_on();
 }
 
-using Edits = OneRecorder;
-
-TEST_F(Edits, StopShortOfTheRoomForReleasesAndMarks) {
-  const Keep request = held_on(machine);
-  protocol::Append edit;
-  format::Fact& fact = *edit.add_facts();
-  fact.set_mark(request.hold().mark().id());
-  fact.set_value(std::string(4000, 'x'));
-  do {
-    fact.set_id(client.host().random.bytes(8));
-  } while (!refusal(machine, edit));
-
-  protocol::Append releases = release_of(request);
-  for (int i = 0; i < 500; ++i)
-    releases.add_tombstones()->set_mark(client.host().random.id<MarkId>().bytes());
-  EXPECT_EQ(refusal(machine, releases), std::nullopt);
-  held_on(machine, 4 * kMB);
-}
-
-TEST_F(Edits, AFewForEachOfVeryManyMarksAreTakenBeyondThat) {
-  protocol::Append edits;
-  while (edits.ByteSizeLong() < machine.options.budget_bytes / 20) {
-    format::Fact& fact = *edits.add_facts();
-    fact.set_id(client.host().random.bytes(8));
-    fact.set_mark(client.host().random.id<MarkId>().bytes());
-    fact.set_value(std::string(500, 'x'));
-  }
-  EXPECT_EQ(refusal(machine, edits), std::nullopt);
-  held_on(machine, 4 * kMB);
-}
-
 TEST(Scrub, ReadsALargeDiskWithinSixHours) {
   constexpr int64_t kLiveBytes = 500'000 * kMB;
   EXPECT_LE(calm_scrub_time_per_byte(kLiveBytes) * kLiveBytes, 6h);

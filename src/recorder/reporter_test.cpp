@@ -49,16 +49,14 @@ TEST_F(Reporting, AGatewayThatForgotEverythingHearsItAllAgain) {
   protocol::Append records;
   for (int i = 0; i < 1500; ++i) {
     ASSERT_EQ(keep(machine, keep_of(room, pieces)), Keep::Reply::HELD);
-    format::Fact& fact = *records.add_facts();
-    fact.set_id(std::to_string(i));
-    fact.set_mark(Bytes(MarkId::kSize, 'm'));
+    records.MergeFrom(release_of(keep_of(room, {})));
   }
   ask(machine, records);
   ask(machine, records);
   gateway.views.clear();
   universe.run_for(2s);
   EXPECT_EQ(view_of(machine).holds.size(), 1500U);
-  EXPECT_EQ(view_of(machine).facts.size(), 1500U);
+  EXPECT_EQ(view_of(machine).tombstones.size(), 1500U);
   EXPECT_EQ(view_of(machine).reports.at(room.info.id()), content_of(report));
 }
 
@@ -91,7 +89,7 @@ TEST_F(Reporting, AReleaseOfThousandsStartsNoNewListing) {
   EXPECT_EQ(gateway.listings, listings);
 }
 
-TEST_F(Reporting, AnOldDiskSaysNothingOfMarksUntilItHasLearntTheReleases) {
+TEST_F(Reporting, AnOldDiskServesAndStoresUntilAGatewayNamesThePurgesThatItMissed) {
   const Keep released = held_on(machine);
   const sim::Storage old_disk = machine.storage.copy();
   ask(machine, release_of(released));
@@ -100,15 +98,13 @@ TEST_F(Reporting, AnOldDiskSaysNothingOfMarksUntilItHasLearntTheReleases) {
   gateway.reply.set_caught_up(false);
   machine.start();
 
-  protocol::ListHolds question;
-  question.set_mark(released.hold().mark().id());
   universe.run_for(10s);
-  EXPECT_EQ(refusal(machine, question), Cause::kUnavailable);
   EXPECT_TRUE(serves(machine, released.hold().pieces()));
   held_on(machine);
 
   *gateway.reply.mutable_tombstones() = release_of(released).tombstones();
   gateway.reply.set_caught_up(true);
+  universe.run_for(2s);
   EXPECT_EQ(holds_on(machine, released).holds_size(), 0);
 }
 
@@ -146,13 +142,11 @@ TEST_F(Reporting, RemembersTheNeighboursThatItWasLastGiven) {
 
 TEST_F(Reporting, WhileDrainingItTakesNothingNewAndServesAll) {
   const Keep request = held_on(machine);
-  gateway.reply.set_draining(true);
-  universe.run_for(2s);
+  set_drain(machine, ledger::MemberRow::DRAINING);
   EXPECT_EQ(refusal(machine, new_keep()), Cause::kUnavailable);
   EXPECT_EQ(refusal(machine, store_of(new_room(), {})), Cause::kUnavailable);
   EXPECT_TRUE(has(machine, request));
-  gateway.reply.set_draining(false);
-  universe.run_for(2s);
+  set_drain(machine, ledger::MemberRow::ACTIVE);
   held_on(machine);
 }
 

@@ -8,7 +8,9 @@
 
 #include "base/log.hpp"
 #include "base/mark_id.hpp"
+#include "ledger/state.pb.h"
 #include "os/scope.hpp"
+#include "os/signing.hpp"
 #include "protocol/object_sender.hpp"
 #include "protocol/rpc.hpp"
 #include "recorder/fake_gateway.hpp"
@@ -26,6 +28,11 @@ using protocol::Keep;
 constexpr uint64_t kMB = 1'000'000;
 constexpr uint64_t kSecond = 30;  // In steps.
 
+inline const os::Identity& authority() {
+  static const os::Identity identity = os::make_authority();
+  return identity;
+}
+
 // A machine with a recorder, which is stopped to begin with.
 class Machine {
  public:
@@ -42,7 +49,11 @@ class Machine {
 
   void start() {
     process_.emplace(universe_, name_);
-    recorder_ = &process_->start<Recorder>(process_->host(), options, process_->gatekeeper());
+    auto& gatekeeper = process_->start<protocol::Gatekeeper>(
+        process_->host().loop,
+        [this](const std::string& token) { return process_->gatekeeper().identify(token); },
+        authority().certificate);
+    recorder_ = &process_->start<Recorder>(process_->host(), options, gatekeeper);
     ASSERT_TRUE(universe_.run_until([&] { return recorder_->ready(); }, 1min));
   }
   void crash() {
@@ -61,6 +72,8 @@ class Machine {
 
   int rot(BytesView bytes) { return storage.rot(bytes); }
 
+  bool is_up() const { return process_.has_value(); }
+  sim::Process& process() { return process_.value(); }
   const os::Address& address() const { return options.listen; }
   const protocol::RecorderInfo& info() const { return recorder_->info(); }
   protocol::Usage usage() const { return recorder_->usage(); }
@@ -96,9 +109,12 @@ class World {
     for (Machine& machine : machines_) machine.crash();
   }
 
+  Machine& add_stopped_machine(uint64_t budget_bytes = 10 * kMB) {
+    return machines_.emplace_back(universe, fmt::format("m{}", machines_.size()), budget_bytes);
+  }
+  std::deque<Machine>& machines() { return machines_; }
   Machine& add_machine(uint64_t budget_bytes = 10 * kMB, const std::string& zone = "") {
-    Machine& machine =
-        machines_.emplace_back(universe, fmt::format("m{}", machines_.size()), budget_bytes);
+    Machine& machine = add_stopped_machine(budget_bytes);
     machine.options.zone = zone;
     machine.start();
     return machine;
@@ -201,8 +217,20 @@ class World {
 
   static protocol::Append release_of(const Keep& request) {
     protocol::Append release;
+    release.set_purged(true);
     release.add_tombstones()->set_mark(request.hold().mark().id());
     return release;
+  }
+
+  void set_drain(const Machine& machine, ledger::MemberRow::State state) {
+    ledger::MemberRow row;
+    *row.mutable_recorder() = machine.info();
+    row.set_joined(true);
+    row.set_state(state);
+    protocol::CatchUp news;
+    news.set_entry(UINT32_MAX);
+    news.set_own_row(row.SerializeAsString());
+    ask(machine, news);
   }
 
   // Whether a fetch gives every byte of these pieces.

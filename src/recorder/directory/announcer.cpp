@@ -38,7 +38,6 @@ Announcer::Announcer(os::Host& host, Store& store, const Roster& roster, Overlay
 void Announcer::announce_changes() {
   for (const Bytes& id : std::exchange(changed_, {})) {
     if (!has(store_, id)) {
-      // Holders that say nothing more of a released mark cannot vouch for it.
       if (announced_.erase(id) > 0) announce(id, News::DROPPED, false);
     } else if (announced_.insert(id).second) {
       // A session that is here only for a mark's sake is found by that mark.
@@ -50,10 +49,6 @@ void Announcer::announce_changes() {
 }
 
 void Announcer::repeat(const Bytes& id) { announce(id, News::HAS, true); }
-
-void Announcer::announce_release(const MarkId& mark) {
-  announce(mark.bytes(), News::RELEASED, true);
-}
 
 void Announcer::announce(const Bytes& id, News::Kind kind, bool urgent) {
   if (overlay_.is_small()) return;

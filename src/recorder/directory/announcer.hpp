@@ -22,7 +22,6 @@ class Announcer {
   void pass_on(News news);
   // Says so again, since somebody had to make a survey for it.
   void repeat(const Bytes& id);
-  void announce_release(const MarkId& mark);
 
  private:
   struct Batch {

@@ -127,7 +127,7 @@ os::Task<std::vector<os::Address>> Directory::others_with(Subject subject) {
 
 bool Directory::has_every_holder(const Findings& findings) const {
   return std::ranges::any_of(findings.matches(), [&](const protocol::Match& match) {
-    return match.doubted() || std::cmp_greater_equal(match.holders_size(), copies_);
+    return std::cmp_greater_equal(match.holders_size(), copies_);
   });
 }
 
@@ -158,7 +158,6 @@ os::Task<Findings> Directory::find_here(Subject subject) {
   Findings found = co_await find_in(store_, IdRange(subject), roster_.self().recorder().address());
   if (found.matches_size() == 1 && has(store_, found.matches(0).id()))
     announcer_.repeat(found.matches(0).id());
-  if (found.answered() > 0) found.add_answered_machines(self_.machine());
   co_return found;
 }
 

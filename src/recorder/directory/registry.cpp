@@ -14,8 +14,6 @@ using protocol::Subject;
 constexpr os::Duration kLife = 5 * Registry::kRepeatPeriod / 2;
 // About 200 MB. Past it, look-ups of new ids fall back on surveys.
 constexpr size_t kMostIds = 1'000'000;
-// A doubt matters only until a gateway has passed the release on to the holders.
-constexpr size_t kMostDoubts = 4096;
 
 }  // namespace
 
@@ -36,12 +34,6 @@ IdRange::IdRange(const Subject& subject)
 void Registry::hear(const News& news) {
   const Bytes& id = news.id();
   if (id.size() != MarkId::kSize && id.size() != SessionId::kSize) return;
-  if (news.kind() == News::RELEASED) {
-    if (doubted_.insert(id).second) doubts_by_age_.push_back(id);
-    if (doubted_.size() <= kMostDoubts) return;
-    doubted_.erase(doubts_by_age_.front());
-    return doubts_by_age_.pop_front();
-  }
   std::vector<Holder>& holders = holders_[id];
   std::erase_if(holders, [&](const Holder& holder) { return holder.address == news.holder(); });
   if (news.kind() == News::HAS) holders.push_back({news.holder(), loop_.now()});
@@ -59,7 +51,6 @@ protocol::Findings Registry::find(const IdRange& range) const {
     if (!(id.size() == MarkId::kSize ? range.marks : range.sessions)) continue;
     protocol::Match& match = *findings.add_matches();
     match.set_id(id);
-    match.set_doubted(doubted_.contains(id));
     for (const Holder& holder : holders) match.add_holders(holder.address);
   }
   return findings;

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <map>
 #include <vector>
 
@@ -52,8 +51,6 @@ class Registry {
 
   os::Loop& loop_;
   std::map<Bytes, std::vector<Holder>, std::less<>> holders_;
-  std::set<Bytes> doubted_;
-  std::deque<Bytes> doubts_by_age_;
   os::Signal changed_;
 };
 

@@ -1,4 +1,3 @@
-#include "protocol/cluster_facts.hpp"
 #include "recorder/testing.hpp"
 
 namespace tickrec::recorder::testing {
@@ -152,14 +151,8 @@ TEST_F(Repairing, KeepsACopyUnlessThreeMachinesHaveCompleteOnes) {
 // The gateway that gave the order had not yet heard of the drain.
 TEST_F(Repairing, KeepsACopyIfAKeeperIsBeingDrained) {
   const std::vector<Machine*> m = holders({"", "", "", ""});
-  protocol::Append drain;
-  format::Fact& fact = *drain.add_facts();
-  fact.set_id(Bytes(16, 'd'));
-  fact.set_mark(protocol::kCluster.bytes());
-  fact.set_key(protocol::kDrainingKey + to_hex(m[3]->info().id()));
-  fact.set_value(protocol::kDraining);
-  fact.set_counter(1);
-  ask(*m[3], drain);
+  universe.run_for(5s);  // They have all joined the ledger by then.
+  set_drain(*m[3], ledger::MemberRow::DRAINING);
   m[3]->restart();
   ASSERT_TRUE(has(*m[3], request));
   EXPECT_EQ(refusal(*m[0], drop_order({m[1], m[2], m[3]})), Cause::kUnavailable);

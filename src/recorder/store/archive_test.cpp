@@ -14,6 +14,7 @@ struct Archiving : OneRecorder {
 
   void release(const std::vector<MarkId>& marks) {
     protocol::Append append;
+    append.set_purged(true);
     for (const MarkId& mark : marks) {
       append.add_tombstones()->set_mark(mark.bytes());
       append.mutable_tombstones()->rbegin()->set_by("ada");
@@ -102,14 +103,11 @@ TEST_F(Archiving, IdsThatAreNotRandomAreFoundToo) {
   expect_all_there();
 }
 
-TEST_F(Archiving, AnOldTombstoneStillWinsOverHoldsAndFacts) {
+TEST_F(Archiving, AnOldTombstoneStillWinsOverHolds) {
   const Keep kept = held_on(machine);  // It keeps the segment with the others' records alive.
   const Keep ended = held_on(machine);
   const Keep withdrawn = held_on(machine);
   protocol::Append records = release_of(ended);
-  format::Fact& fact = *records.add_facts();
-  fact.set_mark(ended.hold().mark().id());
-  fact.set_id("fact");
   records.add_tombstones()->set_mark(withdrawn.hold().mark().id());
   records.mutable_tombstones(1)->set_hold(withdrawn.hold().id());
   ask(machine, records);
@@ -118,7 +116,6 @@ TEST_F(Archiving, AnOldTombstoneStillWinsOverHoldsAndFacts) {
   machine.lose_power();
   universe.run_for(2s);
   EXPECT_EQ(view_of(machine).holds.size(), 1U);
-  EXPECT_TRUE(view_of(machine).facts.empty());
   EXPECT_TRUE(has(machine, kept));
   EXPECT_EQ(keep(machine, ended), Keep::Reply::ENDED);
   EXPECT_EQ(keep(machine, withdrawn), Keep::Reply::ENDED);

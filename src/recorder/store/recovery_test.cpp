@@ -50,6 +50,20 @@ TEST_F(FirstFormat, StillOpens) {
   }
 }
 
+TEST_F(FirstFormat, ItsFactsGoWithTheirMark) {
+  machine.options.tombstone_recency = 10s;
+  machine.start();
+  universe.run_for(5s);
+  protocol::Append purge;
+  purge.set_purged(true);
+  purge.add_tombstones()->set_mark(view_of(machine).facts.at(0).mark());
+  ask(machine, purge);
+  universe.run_for(20s);
+  machine.lose_power();
+  universe.run_for(5s);
+  EXPECT_TRUE(view_of(machine).facts.empty());
+}
+
 TEST_F(FirstFormat, ANewerOneIsRefused) {
   Bytes stamp = "TRID";
   ByteWriter(stamp).fixed(Identity::kFormatVersion + 1);
@@ -57,7 +71,7 @@ TEST_F(FirstFormat, ANewerOneIsRefused) {
   ByteWriter(stamp).fixed(XXH3_64bits(stamp.data(), stamp.size()));
   machine.storage.names.at(machine.options.data / "identity")->cached.write(0, stamp);
   EXPECT_THAT([&] { machine.start(); },
-              ::testing::ThrowsMessage<Error>(::testing::HasSubstr("has format 3")));
+              ::testing::ThrowsMessage<Error>(::testing::HasSubstr("has format 4")));
 }
 
 }  // namespace

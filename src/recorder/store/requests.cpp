@@ -74,7 +74,7 @@ void check(const Caller& caller, const protocol::Keep& request) {
   for (const Piece& piece : hold.pieces()) check_piece(piece);
 }
 
-// Rule 28. Only an older gateway or recorder sends anything but withdrawals.
+// Rule 28. Only an older gateway or recorder sends edits, or releases of its own.
 void check(const Caller& caller, const protocol::Append& request) {
   if (request.old()) caller.require(protocol::kServers, "repair");
   if (!request.facts().empty()) caller.require(protocol::kServers, "store a fact");
@@ -85,7 +85,7 @@ void check(const Caller& caller, const protocol::Append& request) {
     check_mark(caller, MarkId(tombstone.mark()), request.session(), request.salt());
     if (tombstone.hold().empty()) {
       caller.require(protocol::kServers, "release a mark on a recorder");
-      is_for_the_ledger = true;
+      is_for_the_ledger = is_for_the_ledger || !request.purged();
     } else if (HoldId(tombstone.hold()) != protocol::hold_id_from(request.hold_secret())) {
       caller.require(protocol::kServers, "withdraw a hold that another made");
     }

@@ -108,6 +108,17 @@ TEST_F(Requests, OnlyServersRepairReleaseOrStoreFacts) {
   }
 }
 
+TEST_F(Requests, AnOlderGatewayCanNeitherEditNorRelease) {
+  ASSERT_EQ(keep(machine, hold), Keep::Reply::HELD);
+  protocol::Append release = release_of(hold);
+  release.clear_purged();
+  EXPECT_EQ(refusal(machine, release), Cause::kRefused);
+  protocol::Append edit;
+  edit.add_facts()->set_mark(hold.hold().mark().id());
+  EXPECT_EQ(refusal(machine, edit), Cause::kRefused);
+  EXPECT_TRUE(has(machine, hold));
+}
+
 TEST_F(Requests, AMalformedOneIsRefusedAndLeavesNothingBehind) {
   const std::function<void(Keep&)> spoilers[] = {
       [](Keep& k) { k.mutable_hold()->set_id("short"); },

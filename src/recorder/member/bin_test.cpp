@@ -1,0 +1,132 @@
+// Rule 28, on the recorders' side.
+#include "recorder/member/testing.hpp"
+
+namespace tickrec::recorder::testing {
+namespace {
+
+struct Bin : ::testing::Test, Cluster {
+  static constexpr size_t kMarkBytes = 400'000;
+
+  void fill_share(const Machine& machine) {
+    for (Keep next = new_keep(kMarkBytes); keep(machine, next) == Keep::Reply::HELD;
+         next = new_keep(kMarkBytes)) {
+      held.push_back(next);
+      ASSERT_LT(held.size(), 100U);
+    }
+  }
+  bool is_purged(const Keep& request) {
+    return has_row(ledger::purge_key(MarkId(request.hold().mark().id())));
+  }
+
+  std::vector<Keep> held;
+};
+
+TEST_F(Bin, AReleaseFreesTheShareAndAnUndoBringsEveryMarkBackWhole) {
+  start(4);
+  Machine& machine = non_keeper();
+  fill_share(machine);
+  const uint64_t full_bytes = machine.usage().held_bytes();
+  for (const Keep& request : held) release(request);
+  EXPECT_EQ(machine.usage().held_bytes(), 0U);
+  flood(machine, 20 * kMB);
+  machine.lose_power();
+  universe.run_for(1s);
+  EXPECT_EQ(machine.usage().held_bytes(), 0U);
+  for (const Keep& request : held) restore(request);
+  EXPECT_EQ(machine.usage().held_bytes(), full_bytes);
+  for (const Keep& request : held) EXPECT_TRUE(has(machine, request));
+}
+
+TEST_F(Bin, NewMarksPushOutTheOldestOnlyAsFarAsTheyMust) {
+  start(3);
+  Machine& machine = machines()[0];
+  fill_share(machine);
+  const std::vector<Keep> released = std::exchange(held, {});
+  for (const Keep& request : released) release(request);
+  fill_share(machine);
+  EXPECT_EQ(held.size(), released.size());
+  universe.run_for(3s);
+  const auto first_kept =
+      std::ranges::find_if_not(released, std::bind_front(&Bin::is_purged, this));
+  EXPECT_GE(released.end() - first_kept, 2);  // A tenth of the budget.
+  EXPECT_LE(released.end() - first_kept, 3);
+  for (auto request = released.begin(); request != released.end(); ++request)
+    EXPECT_EQ(has(machine, *request), request >= first_kept);
+  EXPECT_LE(machine.storage.peak_bytes, budget_bytes);
+}
+
+TEST_F(Bin, WithTheLargestShareAndAFullDiskAReleaseStillMakesRoom) {
+  mark_share = 1;
+  start(3);
+  Machine& machine = machines()[0];
+  fill_share(machine);
+  for (const Machine& other : machines()) flood(other, 12 * kMB);
+  for (int i = 0; i < 5; ++i) {
+    release(held[i]);
+    held_on(machine, kMarkBytes);
+  }
+  for (const Machine& other : machines()) EXPECT_LE(other.storage.peak_bytes, budget_bytes);
+}
+
+TEST_F(Bin, ReleasesWorkThoughSomethingElseHasFilledEveryKeepersDisk) {
+  start(3);
+  fill_share(machines()[0]);
+  universe.run_for(2s);
+  for (Machine& machine : machines()) machine.storage.capacity_bytes = machine.storage.used_bytes();
+  for (const Keep& request : held) release(request);
+  held_on(machines()[0], kMarkBytes);
+}
+
+TEST_F(Bin, ALedgerThatIsFullOfRowsLeavesRoomForReleasesAndMarks) {
+  start(3);
+  Machine& machine = machines()[0];
+  const Keep request = held_on(machine, 4 * kMB);
+  while (write_row(4000)) ASSERT_LT(written.size(), 1000U);
+  EXPECT_GT(written.size() * 4000, budget_bytes / 20);
+  ledger::Change many;
+  for (int i = 0; i < 500; ++i)
+    many.mutable_release()->add_marks(client.host().random.id<MarkId>().bytes());
+  make(many);
+  release(request);
+  held_on(machine, 4 * kMB);
+  flood(machine, 10 * kMB);
+  EXPECT_LE(machine.storage.peak_bytes, budget_bytes);
+}
+
+TEST_F(Bin, WithNoQuorumAndNoRoomANewMarkIsRefusedAndNothingIsPurged) {
+  mark_share = 1;
+  start(3);
+  Machine& machine = machines()[0];
+  fill_share(machine);
+  release(held[0]);
+  machines()[1].crash();
+  const Keep next = new_keep(kMarkBytes);
+  const Keep::Reply reply = ask(machine, next);
+  EXPECT_EQ(reply.answer(), Keep::Reply::SHARE_FULL);
+  EXPECT_THAT(reply.why_full(), ::testing::HasSubstr("released marks"));
+  EXPECT_TRUE(has(machine, held[0]));
+  machines()[1].start();
+  ASSERT_TRUE(is_confirmed());
+  EXPECT_EQ(keep(machine, next), Keep::Reply::HELD);
+}
+
+TEST_F(Bin, AMarkIsPurgedWhenItsTimeIsUpAndAnOldDiskLearnsThat) {
+  options.bin_time = 60s;
+  start(4);
+  Machine& machine = non_keeper();
+  const Keep request = held_on(machine);
+  const sim::Storage backup = machine.storage.copy();
+  release(request);
+  for (Machine& other : machines()) other.process().calendar_error = 2400h;
+  universe.run_for(55s);
+  EXPECT_TRUE(has(machine, request));
+  universe.run_for(15s);
+  EXPECT_FALSE(has(machine, request));
+  machine.crash();
+  machine.storage = backup.copy();
+  machine.start();
+  EXPECT_EQ(keep(machine, request), Keep::Reply::ENDED);
+}
+
+}  // namespace
+}  // namespace tickrec::recorder::testing

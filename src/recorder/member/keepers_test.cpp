@@ -1,0 +1,298 @@
+// The ledger's agreement, on whole recorders.
+#include "ledger/follower.hpp"
+#include "recorder/member/testing.hpp"
+
+namespace tickrec::recorder::testing {
+namespace {
+
+struct Keepers : ::testing::Test, Cluster {};
+
+TEST_F(Keepers, AreNineAndSpreadOverTheZonesSoThatOneZoneMayFail) {
+  start(20, 3);
+  universe.run_for(5s);
+  ASSERT_TRUE(write_row());
+  for (const char* zone : {"z0", "z1", "z2"})
+    EXPECT_EQ(std::ranges::count(ledger.keepers().seats(), zone, &protocol::RecorderInfo::zone), 3);
+  const std::string zone = leader().options.zone;
+  for (Machine& machine : machines()) {
+    if (machine.options.zone == zone) machine.crash();
+  }
+  EXPECT_TRUE(write_row());
+  EXPECT_TRUE(has_keepers(9));
+  expect_all_rows();
+}
+
+TEST_F(Keepers, SeveralRecordersOfOneMachineHaveOneSeat) {
+  start(3);
+  for (int i = 0; i < 4; ++i) {
+    Machine& extra = add_stopped();
+    extra.options.machine = "m0";
+    extra.start();
+  }
+  universe.run_for(20s);
+  EXPECT_TRUE(has_keepers(3, 0s));
+}
+
+TEST_F(Keepers, ALeaderThatDiesFreezesOrIsCutOffDelaysAChangeByUnderTwoSeconds) {
+  start(5);
+  for (int round = 0; round < 30; ++round) {
+    Machine& victim = leader();
+    universe.run_for(universe.random().up_to(1s));
+    if (round % 3 == 0) victim.crash();
+    if (round % 3 == 1) victim.process().pause();
+    if (round % 3 == 2) universe.wires.isolate(victim.options.machine);
+    const os::Time failed = universe.now();
+    ASSERT_TRUE(write_row());
+    EXPECT_LT((universe.now() - failed) / 1ms, 2000);
+    if (round % 3 == 0) victim.start();
+    if (round % 3 == 1) victim.process().resume();
+    universe.wires.heal();
+    universe.run_for(3s);
+  }
+  expect_all_rows();
+}
+
+TEST_F(Keepers, AllCanBeReplacedOneByOneWithNoOperator) {
+  options.recent_bytes = options.page_bytes = 2000;
+  start(18);
+  for (int i = 0; i < 200; ++i) ASSERT_TRUE(write_row(100));
+  const ledger::Keepers first = ledger.keepers();
+  for (const protocol::RecorderInfo& seat : first.seats()) {
+    at(seat.address()).crash();
+    ASSERT_TRUE(eventually([&] { return write_row() && has_keepers(9, 0s); }, 20s));
+  }
+  expect_all_rows();
+}
+
+TEST_F(Keepers, OneThatIsDrainedGivesUpItsSeatAndThenItsRows) {
+  start(4);
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(write_row(3000));
+  Machine& leaving = leader();
+  make(drain_of(leaving.info().id(), ledger::MemberRow::DRAINING));
+  ASSERT_TRUE(has_keepers(3));
+  EXPECT_FALSE(is_keeper(leaving));
+  EXPECT_TRUE(eventually([&] { return leaving.storage.used_bytes() < 150'000; }));
+  leaving.crash();
+  expect_all_rows();
+}
+
+TEST_F(Keepers, ThreeTakeNoChangeWhileOneIsDownAndSayWhich) {
+  start(3);
+  machines()[1].crash();
+  universe.run_for(1min);
+  EXPECT_THAT([&] { client.run(ledger.change("")); },
+              ::testing::ThrowsMessage<Error>(::testing::HasSubstr("does not hear m1:7410")));
+  protocol::ReadLedger question;
+  question.set_stale_will_do(true);
+  EXPECT_FALSE(client.run(ledger.read(question)).confirmed());
+  held_on(machines()[0]);
+  machines()[1].start();
+  EXPECT_TRUE(write_row());
+}
+
+TEST_F(Keepers, TwoEmptyDisksStandInAndTakeTheirSeats) {
+  start(3);
+  ASSERT_TRUE(write_row());
+  for (const int i : {0, 2}) {
+    machines()[i].crash();
+    machines()[i].storage = {};
+  }
+  for (const int i : {0, 2}) machines()[i].start();
+  EXPECT_TRUE(has_keepers(3, 10s));
+  expect_all_rows();
+}
+
+TEST_F(Keepers, ThreeEmptyDisksAndOneThatLagsAreNoQuorum) {
+  start(5);
+  machines()[3].crash();
+  ASSERT_TRUE(write_row());
+  for (const int i : {0, 1, 2, 4}) machines()[i].crash();
+  for (const int i : {0, 1, 2}) machines()[i].storage = {};
+  for (const int i : {3, 0, 1, 2}) machines()[i].start();
+  universe.run_for(20s);
+  EXPECT_FALSE(is_confirmed());
+  machines()[4].start();
+  expect_all_rows();
+}
+
+TEST_F(Keepers, TwoOldDisksAndOneThatLagsLoseNothing) {
+  start(5);
+  for (int round = 0; round < 10; ++round) {
+    const auto machine = [&](int i) -> Machine& { return machines()[(round + i) % 5]; };
+    const std::array backups{machine(0).storage.copy(), machine(1).storage.copy()};
+    machine(2).crash();
+    ASSERT_TRUE(write_row());
+    for (const int i : {0, 1, 3, 4}) machine(i).crash();
+    for (const int i : {0, 1}) machine(i).storage = backups.at(i).copy();
+    for (const int i : {0, 1, 2}) machine(i).start();
+    EXPECT_FALSE(is_confirmed());
+    machine(3).lose_power();
+    expect_all_rows();
+    machine(4).start();
+    ASSERT_TRUE(has_keepers(5));
+  }
+}
+
+TEST_F(Keepers, AnOperatorCanGiveUpOneOfThreeButNotTwo) {
+  start(4);
+  ASSERT_TRUE(write_row());
+  Machine& second = keeper(1);
+  const std::vector<Bytes> ids{keeper(0).info().id(), second.info().id()};
+  keeper(0).crash();
+  second.crash();
+  EXPECT_FALSE(propose(drain_of(ids[0], ledger::MemberRow::LOST), ids));
+  second.start();
+  EXPECT_FALSE(write_row());
+  EXPECT_TRUE(propose(drain_of(ids[0], ledger::MemberRow::LOST), {ids[0]}));
+  EXPECT_TRUE(has_keepers(3, 5s));
+  EXPECT_TRUE(write_row());
+  expect_all_rows();
+}
+
+TEST_F(Keepers, TwoLedgersThatWereFoundedApartBecomeOneWithTheRowsOfBoth) {
+  start(3);
+  ASSERT_TRUE(write_row());
+  seeds = {"m3:7410"};
+  for (int i = 0; i < 3; ++i) add_stopped().start();
+  ledger::Client other(client.host(), [] { return std::vector<os::Address>{"m3:7410"}; });
+  ledger::Change change;
+  change.mutable_revoke()->add_token_ids("0123456789abcdef");
+  client.run(other.change(change.SerializeAsString(), 20s));
+  ASSERT_FALSE(other.keepers().lineage() == ledger.keepers().lineage());
+
+  seeds = {"m0:7410", "m3:7410"};
+  add_stopped().start();
+  EXPECT_TRUE(has_keepers(7, 3min));
+  EXPECT_TRUE(eventually([&] { return has_row(ledger::token_key("0123456789abcdef")); }));
+  expect_all_rows();
+}
+
+TEST_F(Keepers, AFounderThatDiesAtOnceIsSucceeded) {
+  for (int i = 0; i < 5; ++i) add_stopped().start();
+  os::Address founder;
+  universe.wires.on_reply = [&](const sim::Wires::Request& call, const Bytes&) {
+    const auto told = protocol::request_in<ledger::FindLedger>(call.payload);
+    if (told && told->known().has_keepers()) founder = told->known().keepers().seats(0).address();
+  };
+  ASSERT_TRUE(universe.run_until([&] { return !founder.empty(); }, 1min));
+  universe.wires.on_reply = nullptr;
+  at(founder).crash();
+  EXPECT_TRUE(has_keepers(3));
+}
+
+TEST_F(Keepers, TimeIgnoresCalendarsAndStandsStillWhileAllAreOff) {
+  start(3);
+  const auto clock = [&] { return client.run(ledger.read({}, 1min)).clock(); };
+  const uint64_t first_ms = clock().time_ms();
+  leader().process().calendar_error = 24h;
+  universe.run_for(100s);
+  EXPECT_NEAR(clock().time_ms() - first_ms, 100'000, 100);
+  EXPECT_NEAR(clock().unix_ms(), client.host().loop.unix_ms(), 100);
+
+  for (Machine& machine : machines()) machine.crash();
+  universe.run_for(1h);
+  for (Machine& machine : machines()) machine.start();
+  for (Machine& machine : machines()) machine.process().calendar_error = 2400h;
+  universe.run_for(20s);
+  EXPECT_NEAR(clock().time_ms() - first_ms, 117'000, 3500);
+}
+
+TEST_F(Keepers, AFollowerGetsExactlyItsRowsThoughTheyChangeDuringItsSnapshot) {
+  options.page_bytes = 300;
+  start(5);
+  for (int i = 0; i < 300; ++i) ASSERT_TRUE(write_row(100));
+  std::set<Bytes> keys;
+  int snapshots = 0;
+  ledger::Follower follower(client.host(), ledger, {Bytes(ledger::kMarkRows)},
+                            {[&](BytesView key, auto) { EXPECT_TRUE(keys.emplace(key).second); },
+                             [&] { ++snapshots; }, [] {}});
+  const size_t before = written.size();
+  for (int i = 0; i < 1000 && !follower.is_loaded(); ++i) ASSERT_TRUE(write_row());
+  EXPECT_GT(written.size(), before + 5);
+  leader().crash();
+  ASSERT_TRUE(write_row());
+  client.run(follower.confirm());
+  EXPECT_EQ(keys, std::set(written.begin(), written.end()));
+  EXPECT_EQ(snapshots, 1);
+}
+
+TEST_F(Keepers, AnOrdinaryRecorderHearsNothingOfOthersMarks) {
+  start(12);
+  const std::string& machine = non_keeper().options.machine;
+  const auto calls_during = [&](bool releases) {
+    size_t calls = 0;
+    universe.wires.on_reply = [&](const sim::Wires::Request& call, const Bytes&) {
+      calls += call.from == machine && protocol::request_in<ledger::Watch>(call.payload) ? 1 : 0;
+    };
+    for (const os::Time end = universe.now() + 10s; universe.now() < end; universe.run_for(10ms)) {
+      ledger::Change change;
+      change.mutable_release()->add_marks(client.host().random.id<MarkId>().bytes());
+      EXPECT_TRUE(!releases || propose(change));
+    }
+    universe.wires.on_reply = nullptr;
+    return calls;
+  };
+  universe.run_for(5s);
+  EXPECT_LE(calls_during(true), calls_during(false) + 1);
+}
+
+class KeepersUnderFaults : public ::testing::TestWithParam<int>, public Cluster {
+ protected:
+  KeepersUnderFaults() : Cluster(GetParam()) {}
+
+  // Only the first two have bad disks.
+  void strike() {
+    auto& random = universe.random();
+    const size_t number = random.below(machines().size());
+    Machine& machine = machines()[number];
+    const uint64_t kind = random.below(number < 2 ? 10 : 7);
+    if (!machine.is_up()) return machine.start();
+    if (kind == 0) machine.crash();
+    if (kind == 1) machine.lose_power();
+    if (kind == 2) universe.wires.isolate(machine.options.machine);
+    if (kind == 3)
+      universe.wires.cut(machine.options.machine,
+                         fmt::format("m{}", random.below(machines().size())));
+    if (kind == 4 || kind == 5) universe.wires.heal();
+    if (kind == 6) machine.storage.syncs_to_fail = 2;
+    if (kind == 7) backups.at(number) = machine.storage.copy();
+    if (kind == 8) machine.storage.damage(random);
+    if (kind != 9) return;
+    machine.crash();
+    machine.storage = backups.at(number).copy();
+    machine.start();
+  }
+
+  std::array<sim::Storage, 2> backups;
+};
+
+TEST_P(KeepersUnderFaults, NeverChooseTwoEntriesForOnePlaceOrLoseOne) {
+  options.recent_bytes = options.page_bytes = 3000;
+  options.keeper_patience = 2s;
+  const int count = 3 + GetParam() % 9;
+  start(count, GetParam() % 4);
+  std::map<uint64_t, Bytes> hashes;
+  const ledger::Lineage lineage = ledger.keepers().lineage();
+  universe.wires.on_reply = [&](const sim::Wires::Request& call, const Bytes&) {
+    const auto sent = protocol::request_in<ledger::Canvass>(call.payload);
+    if (!sent || sent->head().keepers().lineage() != lineage) return;
+    const ledger::Head& head = sent->head();
+    EXPECT_EQ(hashes.emplace(head.clock().entry(), head.hash()).first->second, head.hash());
+  };
+  universe.wires.loss = universe.wires.repeats = universe.wires.lateness = 0.02;
+  for (int round = 0; round < 60; ++round) {
+    strike();
+    for (int i = 0; i < 5 && write_row(200); ++i) universe.run_for(universe.random().up_to(500ms));
+  }
+  universe.wires.heal();
+  universe.wires.loss = universe.wires.lateness = 0;
+  for (Machine& machine : machines()) machine.lose_power();
+  EXPECT_TRUE(has_keepers(std::min(9, count - 1 + count % 2)));
+  EXPECT_TRUE(write_row());
+  expect_all_rows();
+  universe.wires.on_reply = nullptr;
+}
+INSTANTIATE_TEST_SUITE_P(Seeds, KeepersUnderFaults, ::testing::Range(1, 37));
+
+}  // namespace
+}  // namespace tickrec::recorder::testing
