@@ -29,7 +29,7 @@ size_t machines_of(std::span<const Candidate> candidates, Candidate::Standing wo
 
 std::strong_ordering operator<=>(const Lineage& one, const Lineage& other) {
   const auto rank = [](const Lineage& lineage) {
-    return std::tuple(lineage.origin() != 0, lineage.rebuilds(), ~lineage.founded_unix_ms(),
+    return std::tuple(lineage.origin() != 0, lineage.rebuilds(), lineage.attempt(),
                       lineage.origin(), lineage.rebuild());
   };
   return rank(one) <=> rank(other);
@@ -40,9 +40,13 @@ std::strong_ordering operator<=>(const Ballot& one, const Ballot& other) {
 }
 
 bool is_newer(const Keepers& one, const Keepers& other) {
-  if (one.lineage() == other.lineage()) return one.since() > other.since();
-  if (one.established() != other.established()) return one.established();
-  return one.lineage() > other.lineage();
+  if (one.lineage() == other.lineage())
+    return std::pair(one.since(), one.age_ms()) > std::pair(other.since(), other.age_ms());
+  const auto rank = [](const Keepers& keepers) {
+    return std::tuple(keepers.established(), keepers.lineage().rebuilds(), keepers.age_ms(),
+                      keepers.lineage());
+  };
+  return rank(one) > rank(other);
 }
 
 int seat_of(const Keepers& keepers, const RecorderInfo& recorder) {

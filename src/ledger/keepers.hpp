@@ -22,12 +22,13 @@ static_assert(quorum_of(3) == 3 && quorum_of(5) == 4 && quorum_of(7) == 5 && quo
 // With fewer, the ledger takes only changes to its members.
 constexpr int fewest_keepers(unsigned copies) { return static_cast<int>(std::min(copies, 3U)); }
 
-// The greater lineage supersedes the other: the one rebuilt more often, or else the older one. An
-// absent one is the least.
+// An absent one is the least.
 std::strong_ordering operator<=>(const Lineage& one, const Lineage& other);
 inline bool operator==(const Lineage& one, const Lineage& other) { return one <=> other == 0; }
 std::strong_ordering operator<=>(const Ballot& one, const Ballot& other);
-// A lineage that was never established supersedes none that was.
+// Of two lineages, the established one supersedes the other, or else the one that was rebuilt more
+// often, or else the one that has run for longer. A lineage's rank only grows, so all come to
+// agree.
 bool is_newer(const Keepers& one, const Keepers& other);
 
 // The place of `recorder`'s own seat, or else of the one that it stands in for by having its

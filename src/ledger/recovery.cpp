@@ -151,10 +151,10 @@ os::Task<RebuildResult> rebuild_ledger(os::Host& host, KeyHolder holder,
   }
   RebuildResult result;
   assess_loss(replies, keepers, result);
-  const auto worth = [](const auto& found) {
+  const auto worth = [&](const auto& found) {
     const Head& head = found.second.head();
-    return std::tuple(!found.second.has_fenced(), head.keepers().established(),
-                      found.second.whole(), head.keepers().lineage(), head.clock().entry());
+    return std::tuple(!found.second.has_fenced(), head.keepers().lineage() == keepers.lineage(),
+                      found.second.whole(), head.clock().entry());
   };
   const auto [source, best] = *std::ranges::max_element(replies, {}, worth);
   const bool is_alive = co_await has_quorum(host, source);

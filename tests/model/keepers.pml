@@ -34,7 +34,6 @@ mtype chosen[3];  /* The truth, for entries 1 and 2. */
 
 /* Each machine's disk. Its vote is on the entry after its head. */
 byte head[MACHINES], promise[MACHINES], vote[MACHINES];
-byte whole = OLD_KEEPERS;  /* Those that have all the rows as of their heads. */
 
 /* The leader of each ballot. */
 byte newest[BALLOTS + 1], promises[BALLOTS + 1], highest[BALLOTS + 1], votes[BALLOTS + 1];
@@ -42,7 +41,7 @@ bool leads[BALLOTS + 1];
 mtype proposals[2 * BALLOTS + 2];
 #define PROPOSAL(b, after) proposals[2 * (b) + (after)]
 
-#define HAS_SEAT(entry) ((whole & ME) && (entry) < 2 && (KEEPERS_AFTER(entry) & ME))
+#define HAS_SEAT(entry) ((entry) < 2 && (KEEPERS_AFTER(entry) & ME))
 #define IS_LEVEL(b) (head[_pid] == newest[b] || WITHOUT(VOTING_ONLY_WHEN_LEVEL))
 
 /* In order: promise; vote; go back to the disk of a vote that it may have cast. */
@@ -54,20 +53,18 @@ mtype proposals[2 * BALLOTS + 2];
        promise[_pid] = b; vote[_pid] = b; \
        votes[b] = (head[_pid] == newest[b] -> votes[b] | ME : votes[b]) } \
   :: d_step { IS_BAD && PROPOSAL(b, 0) -> \
-       head[_pid] = 0; promise[_pid] = b; vote[_pid] = b; whole = whole | ME }
+       head[_pid] = 0; promise[_pid] = b; vote[_pid] = b }
 
 active [MACHINES] proctype Machine() {
 end:
   do
   ANSWER(1)
   ANSWER(2)
-  :: d_step { head[_pid] < 2 && chosen[head[_pid] + 1] -> head[_pid]++; vote[_pid] = 0 }
-  :: d_step { head[_pid] == 1 && (whole & ME) ->  /* It retires, or starts a snapshot. */
-       whole = whole & ~ME;
+  :: d_step { head[_pid] == 0 && chosen[1] -> head[_pid] = 1; vote[_pid] = 0 }
+  :: d_step { head[_pid] == 1 ->  /* It drops its rows, and later takes a snapshot from anyone. */
        promise[_pid] = (WITHOUT(PROMISES_OUTLASTING_SNAPSHOTS) -> 0 : promise[_pid]);
        vote[_pid] = (WITHOUT(HEADS_OUTLASTING_ROWS) -> 0 : vote[_pid]);
        head[_pid] = (WITHOUT(HEADS_OUTLASTING_ROWS) -> 0 : 1) }
-  :: whole = whole | ME
   :: d_step { IS_BAD -> head[_pid] = 0; promise[_pid] = 0; vote[_pid] = 0 }
   :: d_step { WITHOUT(SYNCED_PROMISES) -> promise[_pid] = vote[_pid] }
   od

@@ -88,16 +88,14 @@ os::Task<> Keeper::found() {
   TICKREC_ASSERT(!client_.keepers().established());
   Lineage lineage;
   lineage.set_origin(host_.random() | 1U);
-  lineage.set_founded_unix_ms(host_.loop.unix_ms());
-  // Its founder has fallen silent.
   if (client_.keepers().has_lineage())
-    lineage.set_founded_unix_ms(client_.keepers().lineage().founded_unix_ms() - 1);
+    lineage.set_attempt(client_.keepers().lineage().attempt() + 1);
   co_await start_lineage(std::move(lineage), replica_.entry() + 1);
   log::info("founded the ledger");
 }
 
 os::Task<> Keeper::rebuild(Lineage replaced) {
-  if (client_.keepers().lineage() > replaced) {
+  if (client_.keepers().lineage().rebuilds() > replaced.rebuilds()) {
     if (last_replaced_ != replaced) fail(Cause::kRefused, "the ledger has been rebuilt meanwhile");
     co_return co_await storage_.sync();
   }

@@ -153,6 +153,9 @@ Entry Leader::make_entry(const Batch& batch, const Recruiter& recruiter, bool ti
   protocol::LedgerClock& clock = *head.mutable_clock() = replica_.clock();
   clock.set_entry(replica_.entry() + 1);
   clock.set_unix_ms(canvasser_.agreed_unix_ms(clock.unix_ms()));
+  // Every recorder stores each new value, so there are few.
+  if (head.keepers().established() && clock.time_ms() / 5 * 4 > head.keepers().age_ms())
+    head.mutable_keepers()->set_age_ms(clock.time_ms());
 
   Table table(replica_.rows());
   Context context{

@@ -30,27 +30,27 @@ Storage::Storage(os::Host& host, os::Path folder, Space& space)
       tasks_(host.loop) {}
 
 os::Task<> Storage::open() {
-  uint64_t first = 0;
   for (const std::string& name : host_.disk.list(folder_)) {
     const std::optional<uint64_t> number = file_number(name);
-    if (!number) continue;
-    // A power loss may bring back only some of the files that were removed together.
-    if (!files_.contains(*number - 1)) first = *number;
+    if (!number || *number == 0) continue;
+    const FileContent content = co_await read(*number);
     File& file = files_[*number];
     file.bytes = host_.disk.open_to_read(folder_ / name)->size();
+    file.used_bytes = content.bytes;
     all_bytes_ += file.bytes;
     space_.take(file.bytes);
-  }
-  if (first > 0) current_ = damaged_ = first - 1;
-  for (auto file = files_.lower_bound(first); file != files_.end(); ++file) {
-    const FileContent content = co_await read(file->first);
-    for (const Stored& record : content.records) apply(record, file->first);
-    file->second.used_bytes = content.bytes;
-    if (content.bytes > 0) current_ = file->first;
+    if (content.bytes == 0) continue;
+    // A power loss may bring back only some of the files that were removed together.
+    if (!files_.contains(*number - 1)) {
+      rows_ = {};
+      damaged_ = current_;
+    }
+    current_ = *number;
+    for (const Stored& record : content.records) apply(record, current_);
   }
   // A killed process may have left the last of that unsynced. A power loss may have left records
   // after a torn one, which must not come to life behind new ones.
-  for (auto file = files_.lower_bound(std::max(first, current_)); file != files_.end(); ++file)
+  for (auto file = files_.lower_bound(current_); file != files_.end(); ++file)
     file->second.has_litter = true;
   writes_ = files_.empty() ? 0 : 1;
   tasks_.spawn(keep_flushing());

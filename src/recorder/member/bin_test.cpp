@@ -98,9 +98,9 @@ TEST_F(Bin, WithNoQuorumAndNoRoomANewMarkIsRefusedAndNothingIsPurged) {
   start(3);
   Machine& machine = machines()[0];
   fill_share(machine);
-  release(held[0]);
+  for (int i = 0; i < 3; ++i) release(held[i]);
   machines()[1].crash();
-  const Keep next = new_keep(kMarkBytes);
+  const Keep next = new_keep(3 * kMarkBytes);
   const Keep::Reply reply = ask(machine, next);
   EXPECT_EQ(reply.answer(), Keep::Reply::SHARE_FULL);
   EXPECT_THAT(reply.why_full(), ::testing::HasSubstr("released marks"));

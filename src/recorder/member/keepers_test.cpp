@@ -152,8 +152,13 @@ TEST_F(Keepers, AnOperatorCanGiveUpOneOfThreeButNotTwo) {
 TEST_F(Keepers, TwoLedgersThatWereFoundedApartBecomeOneWithTheRowsOfBoth) {
   start(3);
   ASSERT_TRUE(write_row());
+  const ledger::Lineage elder = ledger.keepers().lineage();
+  universe.run_for(1min);
   seeds = {"m3:7410"};
-  for (int i = 0; i < 3; ++i) add_stopped().start();
+  for (int i = 0; i < 3; ++i) {
+    add_stopped().start();
+    machines().back().process().calendar_error = -24h;
+  }
   ledger::Client other(client.host(), [] { return std::vector<os::Address>{"m3:7410"}; });
   ledger::Change change;
   change.mutable_revoke()->add_token_ids("0123456789abcdef");
@@ -163,6 +168,7 @@ TEST_F(Keepers, TwoLedgersThatWereFoundedApartBecomeOneWithTheRowsOfBoth) {
   seeds = {"m0:7410", "m3:7410"};
   add_stopped().start();
   EXPECT_TRUE(has_keepers(7, 3min));
+  EXPECT_TRUE(ledger.keepers().lineage() == elder);
   EXPECT_TRUE(eventually([&] { return has_row(ledger::token_key("0123456789abcdef")); }));
   expect_all_rows();
 }

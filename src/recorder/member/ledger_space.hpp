@@ -18,8 +18,14 @@ class LedgerSpace final : public ledger::Space {
         volume.used_bytes() + bytes > budget().for_ledger())
       fail(Cause::kDiskFull, "no room for the ledger: {}", volume.why_full());
   }
-  void take(uint64_t bytes) override { store_.volume.count_other_file(bytes); }
-  void give_back(uint64_t bytes) override { store_.volume.uncount_other_file(bytes); }
+  void take(uint64_t bytes) override {
+    store_.volume.count_other_file(bytes);
+    store_.keeper_bytes += bytes;
+  }
+  void give_back(uint64_t bytes) override {
+    store_.volume.uncount_other_file(bytes);
+    store_.keeper_bytes -= bytes;
+  }
 
   uint64_t file_bytes() const override {
     return std::clamp(store_.volume.capacity().bytes() / 1024, 8 * limits::kKiB, limits::kMiB);

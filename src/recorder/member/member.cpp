@@ -45,11 +45,12 @@ Member::Member(os::Host& host, const RecorderOptions& options, protocol::Gatekee
       tasks_(host.loop) {}
 
 os::Task<> Member::open() {
-  client_.learn(standing_.stored().keepers());
+  const StoredStanding& stored = standing_.stored();
+  client_.learn(stored.keepers());
   co_await keeper_.open();
-  if (standing_.is_fenced() && store_.holds.size() == 0 &&
-      !keeper_.storage().head().has_keepers()) {
-    standing_.become_new();  // It is as good as empty.
+  if (standing_.is_fenced() && !stored.has_keepers() && !stored.has_old_records() &&
+      store_.holds.size() == 0 && !keeper_.storage().head().has_keepers()) {
+    standing_.become_new();  // It has never been in a cluster.
     co_await standing_.sync();
   }
 }
@@ -57,8 +58,8 @@ os::Task<> Member::open() {
 void Member::start() {
   const StoredStanding& stored = standing_.stored();
   if (stored.unix_ms() > host_.loop.unix_ms()) gatekeeper_.hear_agreed_time(stored.unix_ms());
-  if (stored.has_row() && options_.copies > 1)
-    keepers_awaited_until_ = host_.loop.now() + kLongestCatchUp;
+  if (stored.has_row() && options_.copies > 1 && !standing_.is_fenced())
+    may_have_missed_news_ = is_catching_up_ = true;
   revocations_.emplace(host_, store_, gatekeeper_, self_, others_.near);
   watch_.emplace(host_, store_, self_, standing_, client_,
                  LedgerWatch::Owner{std::bind_front(&Member::take_cluster_row, this),
@@ -71,6 +72,7 @@ void Member::start() {
   } else {
     keeper_.start();
   }
+  if (is_catching_up_) tasks_.spawn(catch_up());
   tasks_.spawn(keep_looking());
   tasks_.spawn(keep_joined());
 }
@@ -83,13 +85,22 @@ std::vector<os::Address> Member::with_seeds(std::vector<os::Address> addresses) 
   return addresses;
 }
 
+// Its own copy of the ledger, if it has one, is as old as the rest of its disk.
+os::Task<> Member::catch_up() {
+  const os::Time deadline = host_.loop.now() + kLongestCatchUp;
+  auto newest = co_await os::attempt(client_.read(protocol::ReadLedger(), kLongestCatchUp));
+  if (newest)
+    co_await os::attempt(watch_->catch_up(newest->clock().entry(), deadline + kLongestCatchUp));
+  is_catching_up_ = false;
+  caught_up_.notify();
+}
+
 bool Member::is_in_touch() const {
-  if (keepers_awaited_until_ == os::Time::min() || watch_->entry() > 0) return true;
-  return host_.loop.now() >= keepers_awaited_until_ && revocations_->has_heard_another();
+  return !may_have_missed_news_ || (!is_catching_up_ && revocations_->has_heard_another());
 }
 
 os::Task<> Member::require_in_touch() {
-  co_await os::attempt(watch_->catch_up(1, keepers_awaited_until_));
+  while (is_catching_up_) co_await caught_up_.wait();
   if (is_in_touch()) co_return;
   fail(Cause::kUnavailable, "the recorder has restarted, and has yet to reach any other server");
 }

@@ -31,7 +31,7 @@ class Member {
   // As in Inventory.
   uint64_t ledger_entry() const { return watch_->entry(); }
   Revocations& revocations() { return *revocations_; }
-  // A member that has been off may have been drained meanwhile. This waits a little for any keeper,
+  // A member that has been off may have been drained meanwhile. This waits a little for the ledger,
   // and then makes do with having heard any other server. Otherwise it throws kUnavailable.
   os::Task<> require_in_touch();
   bool is_in_touch() const;
@@ -55,6 +55,7 @@ class Member {
   void take_own_row(std::optional<BytesView> value, uint64_t entry);
   void note_keepers();
   void note_clock(const protocol::LedgerClock& clock);
+  os::Task<> catch_up();
   os::Task<> keep_looking();
   os::Task<> keep_joined();
   os::Task<> join();
@@ -71,7 +72,9 @@ class Member {
   LedgerSpace space_{store_};
   ledger::Client client_;
   ledger::Keeper keeper_;
-  os::Time keepers_awaited_until_ = os::Time::min();  // Only a member that has restarted waits.
+  bool may_have_missed_news_ = false;  // It was a member before it started.
+  bool is_catching_up_ = false;
+  os::Signal caught_up_{host_.loop};
   os::Time leader_heard_ = os::Time::min();
   os::Signal row_changed_;
   std::optional<Revocations> revocations_;

@@ -176,12 +176,18 @@ uint64_t Store::share_bytes() const {
   return std::max(capacity.share(mark_share_), kept_bytes);
 }
 
+// Holds outside the share must not take the room of live sessions on a keeper either.
+uint64_t Store::room_for_holds_bytes() const {
+  const uint64_t most_bytes = volume.capacity().repair_share();
+  return most_bytes - std::min(keeper_bytes, most_bytes - share_bytes());
+}
+
 uint64_t Store::most_bytes_with_bin() const {
   constexpr uint64_t kBinPercent = 10;
   const Budget& capacity = volume.capacity();
   const uint64_t for_marks =
       std::max({share_bytes(), holds.held_bytes(), holds.held_at_release_bytes()});
-  return std::min(capacity.repair_share(), for_marks + capacity.bytes() / 100 * kBinPercent);
+  return std::min(room_for_holds_bytes(), for_marks + capacity.bytes() / 100 * kBinPercent);
 }
 
 bool Store::is_settling(bool gateways_are_down) const {
@@ -266,7 +272,8 @@ std::optional<Store::Progress> Store::admit(Copy& copy, Attempt& attempt) {
   if (!attempt.repair && !copy.follows_up() && copy.bytes <= attempt.most_held_bytes)
     largest_window_.note(copy.bytes);
   if (holds.held_bytes() > attempt.most_held_bytes) return refuse_or_purge(copy, attempt, 0);
-  const uint64_t for_presses = attempt.may_prove_spare ? share_bytes() / 100 * (100 - protocol::kRoomyPercent) : 0;
+  const uint64_t for_presses =
+      attempt.may_prove_spare ? share_bytes() / 100 * (100 - protocol::kRoomyPercent) : 0;
   const uint64_t most_bytes = volume.capacity().repair_share() - for_presses;
   if (holds.all_held_bytes() <= most_bytes) return std::nullopt;
   return refuse_or_purge(copy, attempt, holds.all_held_bytes() - most_bytes);

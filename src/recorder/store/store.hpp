@@ -45,6 +45,7 @@ class Store {
   uint64_t most_bytes_with_bin() const;
   // Tries to have marks purged that take this many bytes. It does not throw. May be unset.
   std::function<os::Task<>(uint64_t bytes)> purge_from_bin;
+  uint64_t keeper_bytes = 0;  // Of the ledger's files.
   // These two are as in Usage.
   bool is_overfull() const {
     return holds.held_bytes() > Budget(volume.budget_bytes()).repair_share();
@@ -70,6 +71,7 @@ class Store {
   Progress advance(Attempt& attempt);
   os::Task<> seek_room(Attempt& attempt, uint64_t bytes);
   os::Task<> consult_archive(Attempt& attempt);
+  uint64_t room_for_holds_bytes() const;
   uint64_t most_held_bytes(const protocol::Keep& request) const;
   // Nothing, if the copy fits.
   std::optional<Progress> admit(Copy& copy, Attempt& attempt);
