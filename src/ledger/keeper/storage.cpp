@@ -51,7 +51,12 @@ os::Task<> Storage::open() {
   // A killed process may have left the last of that unsynced. A power loss may have left records
   // after a torn one, which must not come to life behind new ones.
   for (auto file = files_.lower_bound(current_); file != files_.end(); ++file)
-    file->second.has_litter = true;
+    file->second.litter = file->second.used_bytes;
+  if (current_ > 0) {
+    File& last = files_.at(current_);
+    last.unsynced = host_.disk.open_to_read(folder_ / file_name(current_))->read(0, last.used_bytes);
+    if (last.unsynced.size() < last.used_bytes) fail(Cause::kSystem, "a file of the ledger shrank");
+  }
   writes_ = files_.empty() ? 0 : 1;
   tasks_.spawn(keep_flushing());
   tasks_.spawn(keep_tidy());
@@ -147,7 +152,7 @@ os::Task<> Storage::flush() {
   const uint64_t last_to_flush = current_;
   std::vector<uint64_t> numbers;
   for (const auto& [number, file] : files_) {
-    if (file.has_litter || !file.unsynced.empty()) numbers.push_back(number);
+    if (file.litter || !file.unsynced.empty()) numbers.push_back(number);
   }
   for (const uint64_t number : numbers) {
     File& file = files_.at(number);
@@ -157,10 +162,10 @@ os::Task<> Storage::flush() {
       file.handle = std::move(handle);
     }
     const uint64_t offset = file.used_bytes - file.unsynced.size();
-    if (file.has_litter) {
-      file.handle->write(offset, Bytes(file.bytes - offset, '\0'));
+    if (file.litter) {
+      file.handle->write(*file.litter, Bytes(file.bytes - *file.litter, '\0'));
       co_await file.handle->sync();
-      file.has_litter = false;
+      file.litter.reset();
     }
     const size_t bytes = file.unsynced.size();
     if (bytes == 0 || number > last_to_flush) continue;

@@ -52,7 +52,7 @@ class Storage {
     uint64_t bytes = 0;  // Allocated.
     uint64_t used_bytes = 0;
     Bytes unsynced;           // The end of those, which a failed sync may have lost.
-    bool has_litter = false;  // What follows those may not be zeros.
+    std::optional<uint64_t> litter;  // From this offset on, it should be zeros and may not be.
   };
 
   os::Task<FileContent> read(uint64_t number);

@@ -274,7 +274,7 @@ std::optional<Store::Progress> Store::admit(Copy& copy, Attempt& attempt) {
   if (holds.held_bytes() > attempt.most_held_bytes) return refuse_or_purge(copy, attempt, 0);
   const uint64_t for_presses =
       attempt.may_prove_spare ? share_bytes() / 100 * (100 - protocol::kRoomyPercent) : 0;
-  const uint64_t most_bytes = volume.capacity().repair_share() - for_presses;
+  const uint64_t most_bytes = room_for_holds_bytes() - for_presses;
   if (holds.all_held_bytes() <= most_bytes) return std::nullopt;
   return refuse_or_purge(copy, attempt, holds.all_held_bytes() - most_bytes);
 }
