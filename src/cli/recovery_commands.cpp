@@ -86,7 +86,7 @@ struct Rebuild {
         os::attempt(context.gateways().call(protocol::GetStatus(), std::chrono::seconds(3))));
     if (!status) return addresses;
     for (const protocol::RecorderStatus& recorder : status->recorders()) {
-      if (recorder.up() && addresses.size() < kEnough)
+      if (recorder.fenced() || (recorder.up() && addresses.size() < kEnough))
         addresses.push_back(recorder.recorder().address());
     }
     return addresses;

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "gateway/small_cluster.hpp"
+#include "ledger/recovery.hpp"
 #include "protocol/hold_maker.hpp"
 
 namespace tickrec::gateway::testing {
@@ -19,6 +20,12 @@ struct Fencing : SmallCluster {
   void stop(std::initializer_list<const char*> names) {
     for (const char* name : names) running.erase(name);
   }
+  void confirm_move(const std::string& recorder) {
+    const ledger::KeyHolder key{"operator/desk", [](BytesView order) {
+                                  return os::sign(order, sim::authority().private_key);
+                                }};
+    user.run(ledger::confirm_moves(user.host(), key, {recorder + ":1"}));
+  }
   protocol::GetStatus::Reply status() { return *ask(protocol::GetStatus()); }
 };
 
@@ -28,6 +35,7 @@ TEST_F(Fencing, ARecorderThatHasMovedIsPlacedForARoomThatTriedItsOldAddress) {
   stop({"f"});
   universe.storage("g") = universe.storage("f").copy();
   start_recorder("g");
+  confirm_move("g");
   universe.run_for(10s);
   const protocol::Place again = protocol::place_request(
       fake_session(user.host().random), {before.recorders().begin(), before.recorders().end()});
@@ -52,7 +60,7 @@ struct Drill : Fencing, ::testing::WithParamInterface<const char*> {
   }
 };
 
-TEST_P(Drill, StopsIfAnEmptyRecorderJoinsItToTheLiveCluster) {
+TEST_P(Drill, TakesNoMarkThoughAnEmptyRecorderJoinsItToTheLiveCluster) {
   for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
   universe.run_for(10s);
   sim::Process& gateway = restart("drill");
@@ -69,8 +77,8 @@ TEST_P(Drill, StopsIfAnEmptyRecorderJoinsItToTheLiveCluster) {
   }
 }
 
-// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
-TEST_F(Fencing, DISABLED_ADrillsGatewayWithTheLiveSettingsReleasesNoLiveMark) {
+// It has no folder to tell it by, so it is one more gateway of the live cluster.
+TEST_F(Fencing, ADrillsGatewayWithTheLiveSettingsDestroysNoLiveMark) {
   const std::string mark = save_mark({"a", "b", "c"});
   sim::Process& gateway = restart("drill");
   const GatewayOptions options{.listen = "drill:1", .peers = {"east:1"}};
@@ -78,65 +86,41 @@ TEST_F(Fencing, DISABLED_ADrillsGatewayWithTheLiveSettingsReleasesNoLiveMark) {
   universe.run_for(30s);
   protocol::ReleaseMarks request;
   request.add_marks(mark);
-  std::ignore = ask(request, "drill");
-  universe.run_for(5s);
+  ASSERT_TRUE(ask(request, "drill"));
+  universe.run_for(1h);
+  protocol::RestoreMarks undo;
+  undo.add_marks(mark);
+  ASSERT_TRUE(ask(undo));
+  EXPECT_EQ(holders_of(mark).size(), 3);
   EXPECT_TRUE(ask(about<protocol::LocateMark>(mark)));
 }
 
-// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
-TEST_F(Fencing, DISABLED_ADrillsRecorderWithTheLiveSettingsTakesNoLiveMark) {
+TEST_F(Fencing, ADrillsRecorderWithTheLiveSettingsTakesNoLiveMark) {
   universe.storage("drill") = universe.storage("a").copy();
   start_recorder("drill");
   universe.run_for(30s);
   EXPECT_FALSE(takes_marks("drill"));
 }
 
-TEST_P(Drill, IsNotARecorderThatHasMovedThoughItsOldMachineStartsAgain) {
+TEST_F(Fencing, ARecorderThatHasMovedCountsThoughItsOldMachineStartsAgain) {
   for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
   universe.run_for(10s);
-  stop({"b"});
-  universe.storage("moved") = universe.storage("b").copy();
-  start_with("moved", "east", "c");
-  universe.run_for(10s);
-  stop({"moved"});
-  start_with("b", "east", "a");
-  universe.run_for(5s);
-  start_with("moved", "east", "c");
-  universe.run_for(30s);
-  EXPECT_TRUE(takes_marks("moved"));
-}
-
-TEST_P(Drill, IsNotARestoredRecorderWhoseOldMachineIsGivenTheNewGateway) {
-  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
-  universe.run_for(10s);
-  stop({"b"});
-  universe.storage("moved") = universe.storage("b").copy();
-  start_with("moved", "west", "c");
-  universe.run_for(10s);
-  stop({"moved"});
-  start_with("b", "west", "c");
-  universe.run_for(5s);
-  start_with("moved", "west", "c");
-  universe.run_for(30s);
-  EXPECT_TRUE(takes_marks("moved"));
-}
-
-TEST_P(Drill, IsNotARestoredRecorderWhoseOldMachineSpellsTheNewGatewayOtherwise) {
-  universe.wires.receivers["10.0.0.2:1"] = universe.wires.receivers.at("west:1");
-  for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");
-  universe.run_for(10s);
-  stop({"b"});
-  universe.storage("moved") = universe.storage("b").copy();
-  start_with("moved", "west", "c");
-  universe.run_for(10s);
-  stop({"moved"});
-  start_with("b", "10.0.0.2", "c");
-  universe.run_for(5s);
-  start_with("moved", "west", "c");
-  universe.run_for(30s);
-  ASSERT_TRUE(takes_marks("moved"));
-  EXPECT_NE(ask(protocol::Ping(), "moved")->recorder().id(),
-            ask(protocol::Ping(), "b")->recorder().id());
+  for (const auto& [old, gateway] : {std::pair("b", "east"), std::pair("d", "west")}) {
+    const std::string moved = fmt::format("moved-{}", old);
+    stop({old});
+    universe.storage(moved) = universe.storage(old).copy();
+    start_with(moved, gateway, "c");
+    confirm_move(moved);
+    universe.run_for(10s);
+    running.erase(moved);
+    start_with(old, gateway, "a");
+    universe.run_for(5s);
+    start_with(moved, gateway, "c");
+    universe.run_for(30s);
+    EXPECT_TRUE(takes_marks(moved));
+    EXPECT_FALSE(takes_marks(old));
+    EXPECT_NE(ask(Ping(), moved)->recorder().id(), ask(Ping(), old)->recorder().id());
+  }
 }
 
 TEST_P(Drill, OpensItsMarksAndNeverCallsTheLiveCluster) {
@@ -160,6 +144,10 @@ TEST_P(Drill, OpensItsMarksAndNeverCallsTheLiveCluster) {
   }
   EXPECT_THAT(crossings, IsEmpty());
   EXPECT_EQ(ask(about<protocol::LocateMark>(mark), "drill")->holders_size(), 3);
+  protocol::ReleaseMarks release;
+  release.add_marks(mark);
+  EXPECT_FALSE(ask(release, "drill"));
+  EXPECT_THAT(crossings, IsEmpty());
   // It still misses the two that were not copied, so it denies nothing that they may have.
   protocol::Survey survey;
   survey.mutable_subject()->set_prefix("0123456789");
@@ -171,16 +159,17 @@ TEST_P(Drill, OpensItsMarksAndNeverCallsTheLiveCluster) {
 }
 INSTANTIATE_TEST_SUITE_P(Seed, Drill, ::testing::Values("drill-a", "a"));
 
-TEST_F(Fencing, ARecorderOnACopyOfALiveOnesFolderIsWarnedOfUntilItCanTakeItsOwnId) {
+TEST_F(Fencing, ARecorderOnACopyOfALiveOnesFolderIsWarnedOfUntilItIsGivenItsOwnId) {
   const std::string mark = save_mark({"a", "b", "c"});
   const Bytes id = ask(Ping(), "a")->recorder().id();
   universe.storage("copy") = universe.storage("a").copy();
   cut({"a"}, {"copy"});
   start_recorder("copy");
   universe.run_for(kGrace);
-  EXPECT_THAT(status().warnings(), Contains(HasSubstr("two recorders have the id")));
+  EXPECT_THAT(status().warnings(), Contains(HasSubstr("tickrec move copy:1")));
 
   universe.wires.heal();
+  confirm_move("copy");
   universe.run_for(2 * kGrace);
   start_recorder("copy");
   EXPECT_NE(ask(Ping(), "copy")->recorder().id(), id);
@@ -196,6 +185,9 @@ TEST_F(Fencing, ARecorderThatMovesToAnotherMachineKeepsItsId) {
   running.erase("a");
   universe.storage("moved") = universe.storage("a").copy();
   start_recorder("moved");
+  universe.run_for(kSettle);
+  EXPECT_FALSE(takes_marks("moved"));
+  confirm_move("moved");
   universe.run_for(kGrace);
   EXPECT_EQ(ask(Ping(), "moved")->recorder().id(), id);
   EXPECT_THAT(status().warnings(), IsEmpty());

@@ -10,7 +10,6 @@
 #include "base/mark_id.hpp"
 #include "ledger/state.pb.h"
 #include "os/scope.hpp"
-#include "os/signing.hpp"
 #include "protocol/object_sender.hpp"
 #include "protocol/rpc.hpp"
 #include "recorder/fake_gateway.hpp"
@@ -28,11 +27,6 @@ using protocol::Keep;
 constexpr uint64_t kMB = 1'000'000;
 constexpr uint64_t kSecond = 30;  // In steps.
 
-inline const os::Identity& authority() {
-  static const os::Identity identity = os::make_authority();
-  return identity;
-}
-
 // A machine with a recorder, which is stopped to begin with.
 class Machine {
  public:
@@ -49,11 +43,7 @@ class Machine {
 
   void start() {
     process_.emplace(universe_, name_);
-    auto& gatekeeper = process_->start<protocol::Gatekeeper>(
-        process_->host().loop,
-        [this](const std::string& token) { return process_->gatekeeper().identify(token); },
-        authority().certificate);
-    recorder_ = &process_->start<Recorder>(process_->host(), options, gatekeeper);
+    recorder_ = &process_->start<Recorder>(process_->host(), options, process_->gatekeeper());
     ASSERT_TRUE(universe_.run_until([&] { return recorder_->ready(); }, 1min));
   }
   void crash() {

@@ -25,7 +25,9 @@ std::string roughly(int64_t ms) {
 void warn_of_recorder(GetStatus::Reply& status, const Recorder& recorder, os::Time now) {
   const std::string& address = recorder.info.address();
   const protocol::Usage& usage = recorder.usage;
-  if (recorder.failing) {
+  if (recorder.fenced) {
+    status.add_warnings(fmt::format("the recorder at {} is fenced: {}", address, usage.trouble()));
+  } else if (recorder.failing) {
     status.add_warnings(fmt::format(
         "the copies on the recorder at {} do not count, since {}; check or replace that disk",
         address, usage.trouble()));

@@ -54,7 +54,8 @@ os::Task<> Storage::open() {
     file->second.litter = file->second.used_bytes;
   if (current_ > 0) {
     File& last = files_.at(current_);
-    last.unsynced = host_.disk.open_to_read(folder_ / file_name(current_))->read(0, last.used_bytes);
+    last.unsynced =
+        host_.disk.open_to_read(folder_ / file_name(current_))->read(0, last.used_bytes);
     if (last.unsynced.size() < last.used_bytes) fail(Cause::kSystem, "a file of the ledger shrank");
   }
   writes_ = files_.empty() ? 0 : 1;

@@ -51,7 +51,7 @@ class Storage {
     std::shared_ptr<os::File> handle;
     uint64_t bytes = 0;  // Allocated.
     uint64_t used_bytes = 0;
-    Bytes unsynced;           // The end of those, which a failed sync may have lost.
+    Bytes unsynced;                  // The end of those, which a failed sync may have lost.
     std::optional<uint64_t> litter;  // From this offset on, it should be zeros and may not be.
   };
 

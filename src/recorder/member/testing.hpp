@@ -118,10 +118,12 @@ struct Cluster : World {
             [identity](BytesView order) { return os::sign(order, identity.private_key); }};
   }
   std::vector<ledger::MoveResult> confirm_moves(std::vector<os::Address> addresses) {
-    return desk.run(ledger::confirm_moves(desk.host(), key_of(authority()), std::move(addresses)));
+    return desk.run(
+        ledger::confirm_moves(desk.host(), key_of(sim::authority()), std::move(addresses)));
   }
   ledger::RebuildResult rebuild(const Machine& seed) {
-    return desk.run(ledger::rebuild_ledger(desk.host(), key_of(authority()), {seed.address()}));
+    return desk.run(
+        ledger::rebuild_ledger(desk.host(), key_of(sim::authority()), {seed.address()}));
   }
 
   // These four are for the recorders that are added next.

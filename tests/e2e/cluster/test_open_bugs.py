@@ -14,8 +14,6 @@ from harness import BIN, run
     ("gateway_test", "FastCalendars.DISABLED_DoNotMakeItNewOnceTheirReadingHasComeTrue"),
     ("gateway_test", "OldDisks.DISABLED_TwoLetNoEditOverlookIt"),
     ("gateway_test", "OldDisks.DISABLED_NorDoesOneFromBeforeTheRevocation"),
-    ("gateway_test", "Membership.DISABLED_ADrillsGatewayWithTheLiveSettingsReleasesNoLiveMark"),
-    ("gateway_test", "Membership.DISABLED_ADrillsRecorderWithTheLiveSettingsTakesNoLiveMark"),
     ("gateway_test", "Membership.DISABLED_SoIsOneThatWasOffUntilItsDrainWasOver"),
     ("gateway_test", "OldDisks.DISABLED_NorIsOneThatWasReplacedLongBefore"),
     ("gateway_test", "Operations.DISABLED_AMarkIsNotOldIfItsOnlyReadingThatIsNotSlowIsFast"),

@@ -133,11 +133,14 @@ class Cluster:
         self.programs.append(server)
         return server
 
-    def start(self):
+    def init(self):
         run(BIN / "tickrec", "init", self.folder, env=clean_environment(self.folder),
             *["--gateways", ",".join(gateway.listen for gateway in self.gateways)],
             *["--recorders", ",".join(recorder.listen for recorder in self.recorders)])
-        for server in self.servers.values():
+        return self
+
+    def start(self):
+        for server in self.init().servers.values():
             server.start()
         self.wait_ready()
         return self

@@ -1,0 +1,123 @@
+"""The ledger's keepers die, move and are copied, and an operator mends what they cannot."""
+import shutil
+import signal
+
+from harness import BIN, COULD_NOT_RUN, REFUSED, Cluster, clean_environment, run, wait_until
+from recordings import Recorded
+
+
+def keepers(cluster):
+    done = cluster.json("status", code=None)
+    return set(done.get("ledger", {}).get("keepers", []))
+
+
+def wait_for_keepers(cluster, count):
+    """The keepers, once there are so many and all of them run."""
+    def running():
+        named = keepers(cluster)
+        found = [r for r in cluster.recorders if r.listen in named and r.process.poll() is None]
+        return len(found) == len(named) == count and found
+    return wait_until(running, f"the ledger has {count} keepers")
+
+
+def owned_mark(cluster):
+    [mark] = Recorded(cluster, 100, steps=200).marks
+    cluster.tickrec("edit", mark, "--owner", "ana")
+    return mark
+
+
+def owner(cluster, mark):
+    return cluster.json("show", mark, code=None).get("owner")
+
+
+def start_copy(cluster, original):
+    copy = cluster.add("recorder")
+    shutil.copytree(original.data, copy.data)
+    copy.start()
+    wait_until(lambda: "recorder ready" in copy.log.read_text(), "the copy runs")
+    return copy
+
+
+def test_edits_go_on_while_any_one_keeper_is_frozen(make_cluster):
+    cluster = make_cluster(recorders=5, gateways=1)
+    mark = owned_mark(cluster)
+    for keeper in wait_for_keepers(cluster, 5):
+        keeper.signal(signal.SIGSTOP)
+        cluster.tickrec("edit", mark, "--owner", keeper.name)
+        keeper.signal(signal.SIGCONT)
+        assert owner(cluster, mark) == keeper.name
+
+
+def test_a_dead_keeper_is_replaced_so_that_another_may_die(make_cluster):
+    cluster = make_cluster(recorders=6, gateways=1)
+    mark = owned_mark(cluster)
+    for _ in range(2):
+        wait_for_keepers(cluster, 5)[0].kill()
+    assert owner(cluster, mark) == "ana"
+    cluster.tickrec("edit", mark, "--owner", "bo")
+
+
+def test_a_lost_quorum_is_rebuilt_with_every_mark(make_cluster, tmp_path):
+    cluster = make_cluster(recorders=5, gateways=1)
+    kept, released = owned_mark(cluster), owned_mark(cluster)
+    cluster.tickrec("release", released)
+    lost = wait_for_keepers(cluster, 5)[:2]
+    assert not cluster.json("rebuild")["needed"]
+    for keeper in lost:
+        keeper.kill()
+    refused = cluster.tickrec("edit", kept, "--status", "fixed", code=COULD_NOT_RUN).stderr
+    assert "tickrec rebuild" in refused and all(keeper.listen in refused for keeper in lost)
+    cluster.tickrec("rerun", Recorded(cluster, 100, steps=200).marks[0])
+
+    run(BIN / "tickrec", "init", tmp_path / "other", "--gateways", "127.0.0.1:9",
+        env=clean_environment(tmp_path))
+    assert "not this cluster's key" in cluster.tickrec(
+        "rebuild", "--dir", tmp_path / "other", code=COULD_NOT_RUN).stderr
+    assert not cluster.json("rebuild", "--dry-run")["rebuilt"]
+    done = cluster.json("rebuild")
+    assert done["rebuilt"] and not done["may_have_lost_changes"]
+    cluster.tickrec("edit", kept, "--status", "fixed")
+    wait_until(lambda: cluster.tickrec("rerun", released, code=None).returncode == 0, "it is back")
+    assert owner(cluster, kept) == owner(cluster, released) == "ana"
+
+
+def test_a_folder_at_another_address_counts_only_once_it_is_said_to_have_moved(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    mark = owned_mark(cluster)
+    original = cluster.recorders[0]
+    assert original.stop() == 0
+    copy = start_copy(cluster, original)
+    wait_until(lambda: f"tickrec move {copy.listen}" in cluster.tickrec("status", code=None).stdout,
+               "status says what to do")
+    cluster.tickrec("edit", mark, "--status", "fixed", code=COULD_NOT_RUN)
+    assert "tickrec move" in cluster.tickrec("rebuild", code=REFUSED).stderr
+
+    assert cluster.json("move", copy.listen)["moved"]
+    cluster.recorders[0] = copy
+    wait_for_keepers(cluster, 3)
+    assert owner(cluster, mark) == owner(cluster, owned_mark(cluster)) == "ana"
+    original.start()
+    wait_until(lambda: "is fenced" in original.log.read_text(), "the original hears of it")
+
+
+def test_a_backup_with_its_own_credentials_opens_and_is_made_a_cluster(make_cluster, tmp_path):
+    live = make_cluster(recorders=3, gateways=1)
+    mark = owned_mark(live)
+    drill = Cluster(tmp_path / "drill", recorders=3, gateways=1)
+    try:
+        for original, copy in zip(live.recorders, drill.recorders):
+            assert original.stop() == 0
+            shutil.copytree(original.data, copy.data)
+            original.start()
+        for server in drill.init().servers.values():
+            server.start()
+        wait_until(lambda: owner(drill, mark) == "ana", "the backup shows the mark")
+        drill.tickrec("rerun", mark)
+        drill.tickrec("release", mark, code=COULD_NOT_RUN)
+
+        drill.tickrec("move", *[recorder.listen for recorder in drill.recorders])
+        wait_for_keepers(drill, 3)
+        drill.tickrec("release", mark)
+        live.tickrec("rerun", mark)
+    finally:
+        drill.close()
