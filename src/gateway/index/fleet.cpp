@@ -72,7 +72,7 @@ std::vector<const Recorder*> Fleet::neighbours_of(const Recorder& recorder, size
   for (Spread spread; spread.machines() < machines && neighbours.size() < kMostInARow;) {
     if (++next == recorders_.end()) next = recorders_.begin();
     if (next->first == recorder.id) break;
-    if (next->second.fenced) continue;  // A later gateway would wait for it.
+    if (next->second.fenced && !recorder.fenced) continue;  // A later gateway would wait for it.
     neighbours.push_back(&next->second);
     spread.add(next->second.info);
   }
