@@ -180,13 +180,6 @@ os::Task<> RecorderPool::keep_spare_warm() {
 void RecorderPool::learn(const Placement& placement) {
   zones_.learn(placement);
   if (placement.recorders().empty()) return;
-  const auto has_moved = [&](const RecorderInfo& known) {
-    const auto now = std::ranges::find(placement.recorders(), known.id(), &RecorderInfo::id);
-    return !known.id().empty() && now != placement.recorders().end() &&
-           now->address() != known.address();
-  };
-  std::erase_if(used_, has_moved);
-  std::erase_if(spares_, has_moved);
   spares_ = merged(recorders_of(placement), spares_, kMaxSpares);
   ready_ = true;
   changed_.notify();

@@ -184,6 +184,8 @@ void Audit::check_usage() {
   if (!status) return referee_.require(false, "there is no status: {}", status.error().what());
   check_keepers({status->keepers().begin(), status->keepers().end()});
   for (const protocol::RecorderStatus& recorder : status->recorders()) {
+    referee_.require(recorder.up(), "with no fault, a gateway waits for {}",
+                     recorder.recorder().address());
     const auto& counters = recorder.usage().counters();
     const auto counted = [&](const char* name) {
       return counters.contains(name) && counters.at(name) > 0;

@@ -135,10 +135,8 @@ TEST_F(WithoutGateways, WithATenthCutOffEveryMarkInReachIsFoundAndNoneIsSaidNotT
   for (size_t i = 0; i < 30; ++i) universe.wires.isolate(machine_of(addresses[i]));
   for (size_t first = 60; first-- > 0;) {
     auto located = locate(marks[first].id.hex());
-    if (first >= 30) {
+    if (first + 2 >= 30) {
       EXPECT_TRUE(located) << first << ": " << located.error().what();
-    } else if (first + 2 >= 30) {
-      EXPECT_THAT(refusal(marks[first].id.hex()), HasSubstr("can be re-run meanwhile"));
     } else {
       EXPECT_EQ(located.error().cause(), Cause::kUnavailable);
     }
@@ -173,24 +171,21 @@ class InAnyFleet : public WithoutGateways, public testing::WithParamInterface<un
 };
 INSTANTIATE_TEST_SUITE_P(Of, InAnyFleet, testing::Values(10, 100));
 
-TEST_P(InAnyFleet, RecordersReplaceLostTombstonesWithoutPassingThemRoundTheRing) {
+TEST_P(InAnyFleet, AReleaseOutlivesEveryKeeperThatStoredIt) {
   const Saved mark = save(0);
   universe.run_for(5s);
   release(mark.id);
+  const auto status = ask(studio->gateway_addresses[0], protocol::GetStatus());
   gateway().process.reset();
-  for (const os::Address& holder : mark.holders) {
-    studio->node_at(holder).process.reset();
-    std::erase(addresses, holder);
+  ASSERT_EQ(status.keepers_size(), 9);
+  for (const os::Address& keeper : status.keepers()) {
+    studio->node_at(keeper).process.reset();
+    universe.storage(machine_of(keeper)) = {};
+    studio->start(studio->node_at(keeper));
     universe.run_for(1min);
   }
-  universe.run_for(3min);
-  protocol::ListTombstones question;
-  question.add_marks(mark.id.bytes());
-  const auto copies = std::ranges::count_if(addresses, [&](const os::Address& recorder) {
-    return !ask(recorder, question).tombstones().empty();
-  });
-  EXPECT_GE(copies, 3);
-  EXPECT_LE(copies, GetParam() < 32 ? 3 : 9);
+  EXPECT_THAT(refusal(mark.id.hex()), HasSubstr("released by desk"));
+  EXPECT_EQ(holders_of(mark), 3);
 }
 
 TEST_P(InAnyFleet, RecordersReplaceLostCopiesWithinAMinuteByThemselves) {
@@ -239,16 +234,15 @@ TEST_P(InAnyFleet, AMarkOpensWithThreeMachinesDownAndTheGatewayRestarted) {
   }
 }
 
-TEST_P(InAnyFleet, AfterAllHaveRestartedAMarkOpensOnceTooFewAreSilentToHideARelease) {
+TEST_P(InAnyFleet, AfterAllHaveRestartedAMarkOpensAtOnceAndIsSoonConfirmed) {
   const Saved mark = save(1);
   gateway().process.reset();
   for (Node& node : studio->recorders) node.process.reset();
   for (size_t i = 3; i < addresses.size(); ++i) studio->start(studio->node_at(addresses[i]));
   universe.run_for(1s);
-  EXPECT_THAT(refusal(mark.id.hex()), HasSubstr("can be re-run meanwhile: tickrec rerun"));
-  studio->start(studio->node_at(addresses[0]));
-  universe.run_for(5s);
   EXPECT_TRUE(locate(mark.id.hex()));
+  universe.run_for(5s);
+  EXPECT_TRUE(locate(mark.id.hex())->confirmed());
 }
 
 TEST_F(WithoutGateways, TwoSilentMachinesHideNoReleaseHoweverManyRecordersTheyHave) {
@@ -276,17 +270,12 @@ TEST_F(WithoutGateways, AReleaseIsNotUndoneByAHolderThatWasDownAndANewGateway) {
   studio->node_at(mark.holders[0]).process.reset();
   release(mark.id);
   gateway().process.reset();
-  protocol::ListTombstones question;
-  question.add_marks(mark.id.bytes());
-  for (size_t i = 1; i < addresses.size(); ++i) {
-    if (!ask(addresses[i], question).tombstones().empty())
-      studio->node_at(addresses[i]).process.reset();
-  }
+  for (size_t i = 1; i <= 3; ++i) studio->node_at(addresses[i]).process.reset();
   studio->start(studio->node_at(mark.holders[0]));
   studio->start(gateway());
   for (int second = 0; second < 90; second += 5) {
     universe.run_for(5s);
-    EXPECT_THAT(refusal(mark.id.hex()), HasSubstr("may have been released")) << second;
+    EXPECT_THAT(refusal(mark.id.hex()), HasSubstr("released by desk")) << second;
   }
   EXPECT_GT(calls["tickrec.protocol.CopyHolds"], 0U);
 }

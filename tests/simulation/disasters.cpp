@@ -72,6 +72,7 @@ void Disasters::lose_most_disks() {
   if (random.chance(0.5))
     spared.insert(studio_.recorder_machines[random.below(studio_.recorder_machines.size())]);
   log::info("DESTROYING", "all_but", fmt::to_string(fmt::join(spared, ",")));
+  const os::Time destroyed = universe_.now();
   std::set<MarkId> with_a_window;
   std::set<MarkId> with_its_first;
   for (const auto& [address, options] : studio_.recorder_options) {
@@ -122,9 +123,14 @@ void Disasters::lose_most_disks() {
     } else if (!with_a_window.contains(mark)) {
       protocol::DescribeMark question;
       question.set_mark(mark.hex());
-      auto described = engineer_.ask_now(engineer_.any_gateway(), question);
+      const os::Address gateway = engineer_.any_gateway();
+      auto described = engineer_.ask_now(gateway, question);
+      // One that saw the disks go cannot know that they are not merely unmounted.
+      const bool saw_them_go = studio_.booted.at(gateway) < destroyed;
       referee_.reach("a mark was listed as lost");
-      referee_.require(described && described->summary().state() == protocol::MarkSummary::LOST,
+      referee_.require(described && described->summary().state() ==
+                                        (saw_them_go ? protocol::MarkSummary::UNREACHABLE
+                                                     : protocol::MarkSummary::LOST),
                        "rule 25: mark {} has lost every copy, and is called {}", mark,
                        described ? protocol::MarkSummary::State_Name(described->summary().state())
                                  : described.error().what());

@@ -44,7 +44,9 @@ Index::Index(os::Loop& loop, unsigned copies, os::Duration tombstone_recency)
 protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, bool caught_up) {
   check_ids(inventory);
   expect(inventory.recorder());
-  for (const protocol::RecorderInfo& neighbour : inventory.neighbours()) expect(neighbour);
+  for (const protocol::RecorderInfo& neighbour : inventory.neighbours()) {
+    if (!inventory.fenced()) expect(neighbour);
+  }
   Recorder& recorder = *fleet_.find(RecorderId(inventory.recorder().id()));
   recorder.last_heard = loop_.now();
 
