@@ -28,9 +28,10 @@ struct Changes : testing::SmallCluster {
       universe.wires.cut(gateway, name);
     }
   }
-  // Seven machines: east with a holder and two others, and west with the rest.
+  // Nine machines: east with a holder and two others, and west with the rest.
   void split() {
-    for (const char* name : {"east", "a", "d", "e"}) cut_from(name, {"west", "b", "c", "f", "g"});
+    for (const char* name : {"east", "a", "d", "e"})
+      cut_from(name, {"west", "b", "c", "f", "g", "h", "i"});
     universe.run_for(2 * kGrace);
   }
   // On a, b and c.
@@ -122,6 +123,7 @@ TEST_F(Changes, ALaterEditWinsThroughAGatewayThatMissedEarlierOnesAndHasASlowCal
 }
 
 TEST_F(Changes, ALaterEditWinsOverOneThatOnlySilentRecordersHave) {
+  grow_to_nine();
   const std::string mark = settled_mark();
   cut_from("east", {"a", "e", "f"});
   cut_from("west", {"b", "c", "d"});
@@ -185,26 +187,13 @@ TEST_F(Changes, OfTwoEditsThroughGatewaysThatReachNoHolderInCommonOneWins) {
   }
 }
 
-// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
-TEST_F(Changes, DISABLED_SoDoesOneOnRecordersThatAreTooOldToKnowOfClaims) {
-  const std::string mark = settled_mark();
-  for (auto& [address, receiver] : universe.wires.receivers) {
-    receiver = [deliver = receiver](auto request, const auto& respond) {
-      if (const size_t name = request.payload.find("ClaimMarks"); name != Bytes::npos)
-        request.payload[name] = 'X';
-      deliver(request, respond);
-    };
-  }
-  EXPECT_EQ(winners_of_race(mark), 1);
-}
-
 TEST_F(Changes, AReleaseByFilterKeepsAMarkThatWasReopenedOutOfItsGatewaysHearing) {
+  grow_to_nine();
   const std::string mark = settled_mark();
   ASSERT_TRUE(ask(setting(mark, "status", "fixed")));
   for (const char* name : {"a", "b", "c"}) universe.wires.cut(name, "west");
-  for (const char* name : {"g", "h"}) start_recorder(name);
   ASSERT_TRUE(ask(setting(mark, "status", "open"), "east"));
-  EXPECT_EQ(release_if(mark, fixed()).unconfirmed_size(), 1);
+  EXPECT_EQ(release_if(mark, fixed()).changed_size(), 1);
 
   universe.wires.heal();
   universe.run_for(kGrace);
@@ -234,18 +223,20 @@ TEST_F(Changes, AnEditThatRacesAReleaseByFilterIsRefusedOrSavesItsMark) {
 }
 
 TEST_F(Changes, ADiskThatHangsReleasesNoMarkAsShortOrUnreachable) {
+  grow_to_nine();
   const std::string mark = settled_mark();
-  for (const char* name : {"a", "d", "e", "f"}) universe.storage(name).syncs_hang = true;
+  cut({"b", "c"}, {"d", "e", "f", "g", "h", "i"});  // So that it is not repaired.
+  universe.storage("a").syncs_hang = true;
   universe.run_for(1min);
   EXPECT_EQ(release_if(mark, in_state(MarkSummary::SHORT)).unconfirmed_size(), 1);
-  for (const char* name : {"b", "c"}) universe.storage(name).reads_fail = true;
+  for (const char* name : {"a", "b", "c"}) universe.storage(name).reads_fail = true;
   universe.run_for(1min);
   EXPECT_EQ(ask(about<DescribeMark>(mark))->summary().state(), MarkSummary::UNREACHABLE);
   EXPECT_EQ(release_if(mark, in_state(MarkSummary::UNREACHABLE)).unconfirmed_size(), 1);
 }
 
 TEST_F(Changes, SilenceAloneReleasesNoMarkAsShortOrUnreachable) {
-  for (const char* name : {"g", "h"}) start_recorder(name);
+  grow_to_nine();
   const std::string mark = settled_mark();
   cut_from("west", {"a"});
   universe.run_for(2 * kSilence);
@@ -272,16 +263,13 @@ TEST_F(Changes, AMarkIsNotReleasedAsShortByAGatewayThatNeverHeardOfItsThirdCopy)
 }
 
 TEST_F(Changes, AReleaseByFilterGoesOnWithThreeStrangersOrTwoHoldersSilent) {
-  for (const char* name : {"g", "h"}) start_recorder(name);
-  MarkFilter by_age;
-  by_age.set_older_than_ms(1000);
+  grow_to_nine();
   for (const std::vector<std::string>& silent :
        {std::vector<std::string>{"d", "e", "f"}, std::vector<std::string>{"a", "b"}}) {
     const std::string mark = settled_mark();
     ASSERT_TRUE(ask(setting(mark, "status", "fixed")));
     for (const std::string& name : silent) running.erase(name);
-    // Three could have all copies of an edit.
-    EXPECT_EQ(release_if(mark, silent.size() < 3 ? fixed() : by_age).released_size(), 1);
+    EXPECT_EQ(release_if(mark, fixed()).released_size(), 1);
     for (const std::string& name : silent) start_recorder(name);
     universe.run_for(kSettle);
   }
@@ -291,17 +279,15 @@ TEST_F(Changes, AReleaseByEditsKeepsAMarkThatHasMovedAwayFromThem) {
   const std::string mark = mark_whose_owner_west_has_missed();
   MarkFilter unowned;
   (*unowned.mutable_facts())["owner"] = "";
-  EXPECT_EQ(release_if(mark, unowned).unconfirmed_size(), 1);
+  EXPECT_EQ(release_if(mark, unowned).changed_size(), 1);
 }
 
-TEST_F(Changes, AReleaseByEditsGoesOnOnceOneOfThreeDeadMachinesIsGivenUp) {
+TEST_F(Changes, AReleaseByEditsGoesOnWithThreeDeadMachines) {
   grow_to_nine();
   const std::string mark = save_mark({"b", "c", "d"});
   ASSERT_TRUE(ask(setting(mark, "status", "fixed")));
   for (const char* name : {"a", "e", "f"}) running.erase(name);
   universe.run_for(kGrace);
-  EXPECT_EQ(release_if(mark, fixed()).unconfirmed_size(), 1);
-  ASSERT_TRUE(drain("west", Drain::LOST).lost());
   EXPECT_EQ(release_if(mark, fixed()).released_size(), 1);
 }
 
@@ -410,42 +396,26 @@ TEST_F(Changes, AnEditThatAPausedGatewayStoresLateDoesNotOverruleALaterOne) {
 TEST_F(Changes, AnEditThatExpectsNoOwnerDoesNotReplaceOneThatItsGatewayMissed) {
   EditMark edit = setting(mark_whose_owner_west_has_missed(), "owner", "bo");
   (*edit.mutable_was())["owner"] = "";
-  EXPECT_EQ(ask(edit).error().cause(), Cause::kUnavailable);
+  EXPECT_EQ(ask(edit).error().cause(), Cause::kRefused);
   universe.wires.heal();
   universe.run_for(kGrace);
   EXPECT_THAT(ask(edit).error().what(), HasSubstr("has set the owner to 'ana'"));
 }
 
-TEST_F(Changes, TwoGatewaysDoNotBothClaimMachinesThatHaveTwoRecorders) {
-  const Names seconds{"b-2", "c-2", "d-2", "e-2", "f-2"};
+TEST_F(Changes, TwoGatewaysDoNotBothGetMachinesThatHaveTwoRecorders) {
+  const Names seconds{"a-2", "b-2", "c-2", "d-2", "e-2", "f-2"};
   for (const char* name : seconds) start_recorder(name);
-  const std::string mark = save_mark({"a"});
-  universe.run_for(kSettle);
-  running.erase("a");
-  universe.run_for(2 * kSilence);
-  ClaimMarks rival;
-  rival.add_marks(from_hex(mark));
-  rival.set_claimant(1);
-  rival.set_time_ms(kRequestTime / 1ms);
-  sim::Process gateway(universe, "east");
-  for (const std::string name : seconds) {
-    ASSERT_TRUE(gateway.run(call(gateway.host(), name + ":1", rival, 1s)).granted());
-    running.at(name).pause();
-  }
-  const os::Timer waking = universe.scheduler.at(universe.now() + 100ms, [&] {
-    for (const char* name : seconds) running.at(name).resume();
-  });
-  EditMark edit = setting(mark, "owner", "ana");
-  (*edit.mutable_was())["owner"] = "";
-  EXPECT_FALSE(ask(edit));
-  universe.run_for(kRequestTime);
-  EXPECT_TRUE(ask(edit));
+  const std::string mark = settled_mark();
+  cut({"east", "a", "b", "c", "d", "e", "f"}, seconds);
+  cut_from("west");
+  universe.run_for(kGrace);
+  EXPECT_EQ(winners_of_race(mark), 1);
 }
 
-TEST_F(Changes, NorDoesADeadRecorderOnEachOfHalfOfThemStopAClaim) {
+TEST_F(Changes, ADeadRecorderOnEachOfHalfOfThemStopsNoRelease) {
   for (const char* name : {"a-2", "b-2", "c-2", "d-2", "e-2", "f-2"}) start_recorder(name);
   const std::string mark = settled_mark();
-  for (const char* name : {"a", "d", "e"}) running.erase(name);
+  stop_one_by_one({"a", "d", "e"});
   universe.run_for(1min);
   protocol::MarkFilter filter;
   filter.set_mark(mark);
@@ -453,6 +423,7 @@ TEST_F(Changes, NorDoesADeadRecorderOnEachOfHalfOfThemStopAClaim) {
 }
 
 TEST_F(Changes, NorDoReplacedDisksThatAreAnotherMarksLastHope) {
+  grow_to_nine();
   settled_mark();
   for (const char* name : {"a", "b", "c"}) {
     running.erase(name);
@@ -462,7 +433,7 @@ TEST_F(Changes, NorDoReplacedDisksThatAreAnotherMarksLastHope) {
   universe.run_for(kGrace);
   const std::string mark = save_mark({"d", "e", "f"});
   universe.run_for(kSettle);
-  for (const char* name : {"d", "e"}) running.erase(name);
+  stop_one_by_one({"d", "e"});
   universe.run_for(1min);
   protocol::MarkFilter filter;
   filter.set_mark(mark);
@@ -492,48 +463,41 @@ TEST_F(Changes, InASplitOnlyTheLargerSideEditsAMarkThatBothHave) {
   const std::string mark = settled_mark();
   split();
   EditMark edit = setting(mark, "owner", "ana");
-  EXPECT_THAT(ask(edit, "east").error().what(), HasSubstr("4 of 7 machines cannot be heard"));
+  EXPECT_THAT(ask(edit, "east").error().what(), HasSubstr("nothing was changed"));
   EXPECT_TRUE(ask(edit, "west"));
-  // The smaller side may have all three copies of an earlier edit.
-  (*edit.mutable_was())["owner"] = "";
-  for (const char* gateway : {"east", "west"})
-    EXPECT_EQ(ask(edit, gateway).error().cause(), Cause::kUnavailable);
+  EXPECT_EQ(winners_of_race(save_mark({"a", "b", "c"})), 1);
 }
 
 TEST_F(Changes, AReleaseByEditsKeepsAMarkThatWasReopenedOnMachinesThatAreNowAway) {
   grow_to_nine();
   const std::string mark = settled_mark();
   ASSERT_TRUE(ask(setting(mark, "status", "fixed")));
-  cut_from("west", {"a", "d", "e"});
-  cut_from("east", {"b", "c", "f", "g"});
-  protocol::Append reopening;
-  format::Fact& fact = *reopening.add_facts() = ask(about<DescribeMark>(mark))->edits(0);
-  fact.set_id("reopened");
-  fact.set_counter(fact.counter() + 1);
-  fact.set_value("open");
-  sim::Process server(universe, "east");
-  for (const char* name : {"a:1", "d:1", "e:1"})
-    server.run(call(server.host(), name, reopening, 1s));
+  cut_from("west", {"a", "b", "c", "d", "e", "f", "g", "h", "i"});
+  ASSERT_TRUE(ask(setting(mark, "status", "open"), "east"));
+  universe.wires.heal();
   split();
   ASSERT_EQ(holders_of(mark).size(), 3U);
-  EXPECT_EQ(release_if(mark, fixed()).unconfirmed_size(), 1);
+  EXPECT_EQ(release_if(mark, fixed()).changed_size(), 1);
 }
 
 TEST_F(Changes, InASplitAGatewaySaysThatAMarkMayHaveBeenWidened) {
   grow_to_nine();
   const std::string mark = settled_mark();
   split();
-  EXPECT_EQ(ask(about<LocateMark>(mark))->unheard(), 3U);
+  EXPECT_TRUE(ask(about<LocateMark>(mark))->confirmed());
+  auto cut_off = ask(about<LocateMark>(mark), "east");
+  EXPECT_FALSE(cut_off->confirmed());
+  EXPECT_GE(cut_off->unheard(), 3U);
 }
 
-// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
-TEST_F(Changes, DISABLED_InASplitAGatewayShowsNoOwnerThatHasBeenReplaced) {
+TEST_F(Changes, InASplitAGatewaySaysHowOldItsAnswerMayBe) {
   grow_to_nine();
   const std::string mark = settled_mark();
   split();
   ASSERT_TRUE(ask(setting(mark, "owner", "ana"), "west"));
   auto shown = ask(about<DescribeMark>(mark), "east");
-  EXPECT_TRUE(!shown || shown->summary().facts().contains("owner"));
+  EXPECT_FALSE(shown->as_of().confirmed());
+  EXPECT_GE(shown->as_of().stale_ms(), 2 * kGrace / 1ms);
 }
 
 TEST_F(Changes, AGatewayOnAFastMachineDoesNotOutvoteAsManyThatAreRight) {
@@ -548,18 +512,18 @@ TEST_F(Changes, AGatewayOnAFastMachineDoesNotOutvoteAsManyThatAreRight) {
   EXPECT_EQ(release_if(mark, filter).changed_size(), 1);
 }
 
-TEST_F(Changes, ADrainedRecorderIsNotTheThirdCopyOfAnEdit) {
+TEST_F(Changes, ADrainedRecorderDoesNotMakeUpAnEditsQuorum) {
   const std::string mark = settled_mark();
   drain("west", Drain::START);
   universe.run_for(kGrace);
-  for (const char* name : {"d", "e", "f"}) running.erase(name);
+  for (const char* name : {"d", "e"}) running.erase(name);
   EXPECT_FALSE(ask(setting(mark, "status", "open")));
   start_recorder("d");
   universe.run_for(kSettle);
   EXPECT_TRUE(ask(setting(mark, "status", "open")));
 }
 
-TEST_F(Changes, AWideningIsAnsweredOnlyOnceAGatewayWhoseNewsIsLateHasIt) {
+TEST_F(Changes, AWideningIsShownAtOnceByAGatewayWhoseNewsIsLate) {
   const std::string session = to_hex(store_history({"a", "b", "c"}).session().id());
   universe.run_for(kSettle);
   protocol::Gateways gateways(user.host(), {"east:1", "west:1"});
@@ -567,18 +531,12 @@ TEST_F(Changes, AWideningIsAnsweredOnlyOnceAGatewayWhoseNewsIsLateHasIt) {
   const std::string mark = to_hex(user.run(maker.mark(session, {}, {}, {})).hold.mark().id());
   universe.run_for(kSettle);
   running.at("west").pause();
-  bool is_back = false;
-  const os::Timer wake = user.host().loop.after(900ms, [&] {
-    running.at("west").resume();
-    is_back = true;
-  });
   user.run(maker.widen(mark, {}));
-  ASSERT_TRUE(is_back);
+  running.at("west").resume();
   EXPECT_EQ(ask(about<DescribeMark>(mark))->holds_size(), 2);
 }
 
-// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
-TEST_F(Changes, DISABLED_AWideningIsNotShownBeforeItIsSaved) {
+TEST_F(Changes, AWideningIsNotShownBeforeItIsSaved) {
   Keep keep = keep_of_new_mark();
   for (const char* holder : {"a", "b", "c"}) ASSERT_TRUE(ask(keep, holder));
   const auto last_step = [&] {
@@ -615,6 +573,33 @@ TEST_F(Changes, AFreshDescriptionHasAnEditThatAnotherGatewayHasJustMade) {
     ASSERT_TRUE(ask(setting(question.mark(), "ticket", "LF-1"), "east"));
     EXPECT_EQ(ask(question)->edits_size(), edits);
   }
+}
+
+TEST_F(Changes, AReleasedMarkComesBackWholeThoughItsHoldersWereLostMeanwhile) {
+  const std::string mark = settled_mark();
+  ASSERT_TRUE(ask(setting(mark, "status", "fixed")));
+  ASSERT_TRUE(release(mark));
+  for (const char* name : {"a", "b", "c"}) {
+    running.erase(name);
+    universe.run_for(1min);
+  }
+  for (const char* name : {"east", "west"}) start_gateway(name);
+  RestoreMarks undo;
+  undo.add_marks(mark);
+  ASSERT_EQ(ask(undo)->restored_size(), 1);
+  EXPECT_EQ(ask(about<LocateMark>(mark), "east")->holders_size(), 3);
+  EXPECT_EQ(status_of(mark), "fixed");
+}
+
+TEST_F(Changes, AReleaseGoesByCalendarsOnlyIfItIsToldTo) {
+  ReleaseMatching request;
+  request.add_marks(settled_mark());
+  request.mutable_filter()->set_older_than_ms(kMonth / 1ms);
+  for (auto& [name, process] : running) process.calendar_error = kError;
+  universe.run_for(kGrace);
+  EXPECT_EQ(ask(request)->changed_size(), 1);
+  request.set_by_date(true);
+  EXPECT_EQ(ask(request)->released_size(), 1);
 }
 
 }  // namespace

@@ -153,6 +153,7 @@ TEST_F(GatewayTest, AReleaseOutlivesItsHoldersSilence) {
   for (const char* holder : {"a", "b", "c"}) start_recorder(holder);
   universe.run_for(kGrace);
   EXPECT_THAT(ask(about<LocateMark>(mark)).error().what(), HasSubstr("released by desk"));
+  ASSERT_TRUE(release(mark, Purging::kNow));
   EXPECT_EQ(ask(about<ListHolds>(from_hex(mark)), "a")->holds_size(), 0);
 }
 
@@ -160,23 +161,27 @@ TEST_F(GatewayTest, AReleaseIsNotUndoneByNewGatewaysThatHearOnlyAHolderThatMisse
   const std::string released = save_mark({"a", "b", "c"});
   const std::string kept = save_mark({"a", "b", "c"});
   universe.run_for(1s);
-  for (const char* name : {"a", "f"}) universe.wires.isolate(name);
+  for (const char* name : {"a", "f"}) {
+    universe.wires.isolate(name);
+    universe.run_for(kGrace);
+  }
   ASSERT_TRUE(release(released));
   for (const char* name : {"b", "c", "d", "e"}) running.erase(name);
   for (const char* gateway : {"east", "west"}) start_gateway(gateway);
   universe.wires.heal();
-  grow_to_nine();
+  start_recorder("g");
   universe.run_for(3 * kGrace);  // Repair copies it to f and g meanwhile.
   // Nothing in reach tells the two marks apart.
   for (const std::string& mark : {released, kept}) {
-    EXPECT_THAT(ask(about<LocateMark>(mark)).error().what(), HasSubstr("may have been released"));
-    EXPECT_EQ(ask(about<DescribeMark>(mark)).error().cause(), Cause::kUnavailable);
+    EXPECT_FALSE(ask(about<LocateMark>(mark))->confirmed());
+    EXPECT_FALSE(ask(about<DescribeMark>(mark))->as_of().confirmed());
   }
-  EXPECT_EQ(ask(SearchMarks())->total(), 0);
-  EXPECT_THAT(ask(GetStatus())->warnings(), Contains(HasSubstr("may have been released")));
+  EXPECT_FALSE(ask(SearchMarks())->as_of().confirmed());
+  EXPECT_THAT(ask(GetStatus())->warnings(),
+              Contains(HasSubstr("edits, releases, drains and revocations wait")));
   EXPECT_TRUE(ask(about<LocateMark>(save_mark({"a", "f", "g"}))));
 
-  start_recorder("d");
+  for (const char* name : {"b", "c", "d", "e"}) start_recorder(name);
   universe.run_for(2s);
   EXPECT_THAT(ask(about<LocateMark>(released)).error().what(), HasSubstr("released by desk"));
   EXPECT_TRUE(ask(about<LocateMark>(kept)));
@@ -210,19 +215,14 @@ TEST_F(GatewayTest, ALookUpWaitsForLateHoldersThatMayHaveAWidening) {
 }
 
 TEST_F(GatewayTest, NoThreeMachinesCanHideAReleaseThatAHolderWasCutOffFrom) {
+  grow_to_nine();
   for (const os::Duration noticed_for : {0s, 5s}) {
     const std::string mark = save_mark({"a", "b", "c"});
     universe.run_for(1s);
     universe.wires.isolate("a");
     universe.run_for(noticed_for);
     ASSERT_TRUE(release(mark));
-    ListTombstones question;
-    question.add_marks(from_hex(mark));
-    std::vector<std::string> knowing;
-    for (const char* name : {"b", "c", "d", "e", "f"}) {
-      if (knowing.size() < 3 && ask(question, name)->tombstones_size() > 0)
-        knowing.emplace_back(name);
-    }
+    const std::vector<std::string> knowing{"b", "c", "d"};
     for (const std::string& name : knowing) running.erase(name);
     for (const char* gateway : {"east", "west"}) start_gateway(gateway);
     universe.wires.heal();
@@ -235,21 +235,20 @@ TEST_F(GatewayTest, NoThreeMachinesCanHideAReleaseThatAHolderWasCutOffFrom) {
   }
 }
 
-TEST_F(GatewayTest, AMarkThatIsLeftOutOfListsSaysWhyAndCanStillBeRerun) {
+TEST_F(GatewayTest, WithNoQuorumAMarkIsListedUnconfirmedAndCanStillBeRerun) {
   const std::string mark = save_mark({"a", "b", "c"});
   LocateSteps steps;
   steps.set_session(to_hex(ask(about<LocateMark>(mark))->holds(0).session().id()));
   for (const char* name : {"b", "c", "d"}) running.erase(name);
   for (const char* gateway : {"east", "west"}) start_gateway(gateway);
   universe.run_for(kGrace);
-  const std::string refusal = ask(about<DescribeMark>(mark)).error().what();
-  EXPECT_THAT(refusal, HasSubstr("may have been released"));
-  EXPECT_THAT(refusal, HasSubstr("tickrec rerun " + mark));
+  EXPECT_FALSE(ask(about<DescribeMark>(mark))->as_of().confirmed());
+  EXPECT_EQ(ask(SearchMarks())->total(), 1);
   EXPECT_EQ(ask(about<LocateMark>(mark))->holds_size(), 1);
   EXPECT_EQ(ask(steps)->pieces_size(), 1);
 }
 
-TEST_F(GatewayTest, AGatewayThatIsCutOffFromAReleasesRecordersHearsOfItFromAPeer) {
+TEST_F(GatewayTest, AGatewayThatIsCutOffFromTheKeepersConfirmsNoReleasedMark) {
   for (const bool peer_restarts : {false, true}) {
     const std::string mark = save_mark({"a", "b", "c"});
     universe.run_for(1s);
@@ -258,9 +257,10 @@ TEST_F(GatewayTest, AGatewayThatIsCutOffFromAReleasesRecordersHearsOfItFromAPeer
     for (const char* name : {"b", "c", "d", "e", "f"}) universe.wires.cut(name, "east");
     if (peer_restarts) start_gateway("west");
     universe.run_for(kGrace / 2);
-    ASSERT_TRUE(release(mark));
+    ASSERT_TRUE(release(mark, Purging::kNow));
     universe.run_for(2s);
-    EXPECT_EQ(ask(SearchMarks(), "east")->total(), 0);
+    auto listed = ask(SearchMarks(), "east");
+    EXPECT_TRUE(listed->total() == 0 || !listed->as_of().confirmed());
     EXPECT_EQ(ask(about<ListHolds>(from_hex(mark)), "a")->holds_size(), 0);
     universe.wires.heal();
     universe.run_for(kGrace);
@@ -316,11 +316,10 @@ TEST_F(GatewayTest, FourMachinesOfSixThatGoAtOnceAreStillMissedAfterAnHour) {
   universe.run_for(kForget + kGrace);
   EXPECT_TRUE(ask(about<LocateMark>(mark)));
   for (const char* gateway : {"east", "west"}) start_gateway(gateway);
-  EXPECT_THAT(ask(about<LocateMark>(mark)).error().what(),
-              ::testing::HasSubstr("can be re-run meanwhile"));
-  start_recorder("f");
+  EXPECT_FALSE(ask(about<LocateMark>(mark))->confirmed());
+  for (const char* name : {"c", "d", "e", "f"}) start_recorder(name);
   universe.run_for(kGrace);
-  EXPECT_TRUE(ask(about<LocateMark>(mark)));
+  EXPECT_TRUE(ask(about<LocateMark>(mark))->confirmed());
 }
 
 TEST_F(GatewayTest, GatewaysThatRestartInTurnDuringAnOutageVouchForEachOther) {
@@ -343,7 +342,7 @@ TEST_F(GatewayTest, AReleaseWaitsForMachinesThatAreRestarting) {
   for (const char* name : {"c", "d", "e"}) running.erase(name);
   running.at("f").pause();
   const os::Timer restart = user.host().loop.after(2s, [this] {
-    for (const char* name : {"c", "d"}) start_recorder(name);
+    for (const char* name : {"c", "d", "e"}) start_recorder(name);
   });
   EXPECT_TRUE(release(mark));
 }

@@ -27,26 +27,6 @@ struct LostCopies : SmallCluster {
     for (const char* name : {"east", "west"}) start_gateway(name);
     universe.run_for(kGrace);
   }
-  void store_owner(const std::string& mark, std::initializer_list<const char*> addresses) {
-    protocol::Append edit;
-    format::Fact& fact = *edit.add_facts();
-    fact.set_mark(from_hex(mark));
-    fact.set_id("edit");
-    fact.set_key("owner");
-    fact.set_value("ana");
-    sim::Process gateway(universe, "east");
-    for (const char* to : addresses) gateway.run(protocol::call(gateway.host(), to, edit, 10s));
-  }
-  // From each other server, of those that have this text.
-  void lose_first_call(const std::string& recorder, const char* text) {
-    sim::Wires::Receiver& receiver = universe.wires.receivers.at(recorder + ":1");
-    receiver = [text, deliver = receiver, callers = std::set<std::string>{"desk"}](
-                   const auto& request, const auto& respond) mutable {
-      if (request.payload.find(text) == Bytes::npos || !callers.insert(request.from).second)
-        return deliver(request, respond);
-      respond(Error(Cause::kUnavailable, "the connection was reset"));
-    };
-  }
   // By their own word.
   std::vector<std::string> recorders_with(const std::string& mark) {
     auto question = about<protocol::ListHolds>(from_hex(mark));
@@ -55,16 +35,6 @@ struct LostCopies : SmallCluster {
     for (const char* name : {"a", "b", "c", "d", "e", "f"}) {
       auto listed = ask(question, name);
       if (listed && !listed->holds().empty()) names.push_back(name);
-    }
-    return names;
-  }
-  std::vector<std::string> recorders_with_tombstone(const std::string& mark) {
-    protocol::ListTombstones question;
-    question.add_marks(from_hex(mark));
-    std::vector<std::string> names;
-    for (const char* name : {"a", "b", "c", "d", "e", "f"}) {
-      auto listed = ask(question, name);
-      if (listed && !listed->tombstones().empty()) names.push_back(name);
     }
     return names;
   }
@@ -124,38 +94,6 @@ TEST_F(LostCopies, OfAReleaseAreReplacedWithNoGateway) {
   EXPECT_FALSE(ask(about<protocol::LocateMark>(mark)));
 }
 
-TEST_F(LostCopies, OfAnOldReleaseAreReplacedOnceEachAndNotAfterAReboot) {
-  const std::string mark = save_mark({"a", "b", "c"});
-  universe.run_for(kSettle);
-  ASSERT_TRUE(release(mark));
-  universe.run_for(2 * protocol::kTombstoneRecency);
-  stop({"east", "west"});
-  universe.run_for(1min);
-  stop({"a"});
-  universe.run_for(15s);
-  start_recorder("a");
-  universe.run_for(1min);
-  EXPECT_THAT(recorders_with_tombstone(mark), ElementsAre("a", "b", "c"));
-  for (const char* name : {"a", "b", "c"}) {
-    stop({name});
-    universe.run_for(1min);
-    EXPECT_THAT(recorders_with_tombstone(mark), SizeIs(3)) << name;
-  }
-}
-
-TEST_F(LostCopies, OfAnEditThatItsMarksHoldersMissedAreHandedToThemWithNoGateway) {
-  const std::string mark = save_mark({"a", "b", "c"});
-  universe.run_for(kSettle);
-  stop({"east", "west"});
-  store_owner(mark, {"d:1", "e:1", "f:1"});
-  for (const char* name : {"d", "e", "f"}) {
-    wipe({name});
-    universe.run_for(1min);
-  }
-  start_gateways();
-  EXPECT_TRUE(ask(about<protocol::DescribeMark>(mark))->summary().facts().contains("owner"));
-}
-
 TEST_F(LostCopies, OfAnEditAreHandedToHoldersThatHaveComeBackWithoutIt) {
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(kSettle);
@@ -173,40 +111,25 @@ TEST_F(LostCopies, OfAnEditAreHandedToHoldersThatHaveComeBackWithoutIt) {
   EXPECT_TRUE(ask(about<protocol::DescribeMark>(mark))->summary().facts().contains("owner"));
 }
 
-TEST_F(LostCopies, OfAReleaseAreReplacedThoughAnotherRecorderKeepsCrashing) {
-  const std::string mark = save_mark({"a", "b", "c"});
-  universe.run_for(kSettle);
-  ASSERT_TRUE(release(mark));
-  stop({"east", "west", "a"});
-  for (int crashes = 0; crashes < 4; ++crashes) {
-    stop({"f"});
-    universe.run_for(10s);
-    start_recorder("f");
-    universe.run_for(10s);
-  }
-  EXPECT_THAT(recorders_with_tombstone(mark), SizeIs(::testing::Ge(3)));
-}
-
-TEST_F(LostCopies, OfAReleaseAreReplacedThoughTheOnlyTakersMissOneQuestion) {
-  const std::string mark = save_mark({"a", "b", "c"});
-  universe.run_for(kSettle);
-  ASSERT_TRUE(release(mark));
-  stop({"east", "west", "a"});
-  for (const char* name : {"d", "e", "f"}) lose_first_call(name, "protocol.ListTombstones");
-  universe.run_for(2min);
-  EXPECT_THAT(recorders_with_tombstone(mark), SizeIs(3));
-}
-
-TEST_F(LostCopies, OfAnEditAreHandedToHoldersThatMissTheFirstTry) {
-  const std::string mark = save_mark({"a", "b", "c"});
-  universe.run_for(kSettle);
+TEST_F(LostCopies, OfEditsAndReleasesAreReplacedWithNoGatewayUntilEveryDiskIsNew) {
+  auto edit = about<protocol::EditMark>(save_mark({"a", "b", "c"}));
+  (*edit.mutable_facts())["owner"] = "ana";
+  ASSERT_TRUE(ask(edit));
+  const std::string purged = save_mark({"a", "b", "c"});
+  ASSERT_TRUE(release(purged, Purging::kNow));
   stop({"east", "west"});
-  for (const char* name : {"a", "b", "c"}) lose_first_call(name, "owner");
-  store_owner(mark, {"d:1"});
-  universe.run_for(2min);
-  wipe({"d"});
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) {
+    wipe({name});
+    for (int crashes = 0; crashes < 3; ++crashes) {
+      stop({"f"});
+      universe.run_for(10s);
+      start_recorder("f");
+      universe.run_for(10s);
+    }
+  }
   start_gateways();
-  EXPECT_TRUE(ask(about<protocol::DescribeMark>(mark))->summary().facts().contains("owner"));
+  EXPECT_TRUE(ask(about<protocol::DescribeMark>(edit.mark()))->summary().facts().contains("owner"));
+  EXPECT_EQ(ask(about<protocol::DescribeMark>(purged))->summary().release().by(), "desk");
 }
 
 TEST_F(LostCopies, AreReplacedWhileTheGatewaysAreFrozenThoughTwoGoAtOnce) {
@@ -257,7 +180,7 @@ TEST_F(LostCopies, OfAReleasedMarkAreNotReplacedByAHolderThatMissedIt) {
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(1s);
   stop({"a"});
-  ASSERT_TRUE(release(mark));
+  ASSERT_TRUE(release(mark, Purging::kNow));
   stop({"east", "west"});
   start_recorder("a");
   universe.run_for(1min);
@@ -311,7 +234,7 @@ TEST_F(LostCopies, OfWhichOneIsOnlySilentAreNotReleasedByAFilterAndComeBackWhole
   EXPECT_EQ(ask(about<protocol::DescribeMark>(mark))->summary().mark().backtrace(), "in step()");
 }
 
-TEST_F(LostCopies, OfWhichOneIsOnADiskThatWasNotMountedAreNotReleasedByAFilter) {
+TEST_F(LostCopies, OfWhichOneIsOnADiskThatWasNotMountedComeBackThoughAFilterTookThem) {
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(1s);
   stop({"c"});
@@ -321,12 +244,16 @@ TEST_F(LostCopies, OfWhichOneIsOnADiskThatWasNotMountedAreNotReleasedByAFilter) 
   start_gateways();
   protocol::ReleaseMatching request;
   request.add_marks(mark);
-  EXPECT_THAT(ask(request)->released(), IsEmpty());
+  EXPECT_THAT(ask(request)->released(), SizeIs(1));
 
   stop({"c"});
   universe.storage("c") = std::move(unmounted);
   start_recorder("c");
   universe.run_for(1min);
+  protocol::RestoreMarks undo;
+  undo.add_marks(mark);
+  ASSERT_TRUE(ask(undo));
+  EXPECT_TRUE(ask(about<protocol::LocateMark>(mark)));
   EXPECT_THAT(recorders_with(mark), SizeIs(3));
 }
 
@@ -340,7 +267,7 @@ TEST_F(LostCopies, LeaveRoomForAPressWhileNobodyDropsSpares) {
   save_mark({"d", "e", "f"}, 200'000);
 }
 
-TEST_F(LostCopies, AreNotMadeUpForByFollowUpsWhenALookUpRulesOutARelease) {
+TEST_F(LostCopies, AreNotMadeUpForByFollowUpsWhenALookUpIsToBeConfirmed) {
   protocol::Keep keep = keep_of_new_mark();
   for (const char* holder : {"a", "b", "c"}) ASSERT_TRUE(ask(keep, holder));
   universe.run_for(kSettle);
@@ -355,9 +282,7 @@ TEST_F(LostCopies, AreNotMadeUpForByFollowUpsWhenALookUpRulesOutARelease) {
   protocol::Gateways none(user.host(), {});
   protocol::Directory directory(user.host(), none, settings);
   const auto question = about<protocol::LocateMark>(to_hex(keep.hold().mark().id()));
-  const auto located = user.run(os::attempt(directory.locate(question)));
-  ASSERT_FALSE(located);
-  EXPECT_THAT(located.error().what(), ::testing::HasSubstr("may have been released"));
+  EXPECT_FALSE(user.run(directory.locate(question)).confirmed());
 }
 
 // Every share is nearly as full as presses can make it.

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "gateway/small_cluster.hpp"
+#include "ledger/recovery.hpp"
 #include "protocol/hold_maker.hpp"
 
 namespace tickrec::gateway::testing {
@@ -121,38 +122,32 @@ TEST_F(Membership, TheSmallerSideOfASplitUndoesNoDrain) {
   EXPECT_FALSE(takes_marks("a"));
 }
 
-TEST_F(Membership, ADrainIsUndoneWhenOnlyThatLeavesThreeMachines) {
-  ASSERT_TRUE(drain("a"));
-  stop({"d", "e", "f"});
-  universe.run_for(10s);
-  Drain undo;
-  undo.set_recorder("a:1");
-  undo.set_change(Drain::STOP);
-  EXPECT_TRUE(ask(undo));
-  universe.run_for(3s);
-  EXPECT_TRUE(takes_marks("a"));
-}
-
-TEST_F(Membership, TheHalfOfASplitThatCannotHearAnUndoCallsNothingSafeToStop) {
+TEST_F(Membership, TheSideOfASplitThatCannotHearAnUndoCallsNothingSafeToStop) {
+  grow_to_nine();
+  start_recorder("j");
   ASSERT_TRUE(drain("a"));
   Drain request;
   request.set_recorder(to_hex(change("a", Drain::NONE).recorder().id()));
   universe.run_for(5s);
-  cut({"a", "b", "c", "west"}, {"d", "e", "f", "east"});
+  cut({"a", "b", "c", "g", "h", "i", "j", "west"}, {"d", "e", "f", "east"});
   universe.run_for(10s);
   change("a", Drain::STOP);
   EXPECT_FALSE(ask(request, "east")->safe_to_stop());
 }
 
-TEST_F(Membership, ADrainIsUndoneThoughMostMachinesAreDead) {
-  grow_to_nine();
+// The dead may be the other side of a split, which calls it safe to stop.
+TEST_F(Membership, WithMostMachinesDeadADrainIsUndoneOnceTheLedgerIsRebuilt) {
+  start_recorder("g");
   ASSERT_TRUE(drain("a"));
   stop({"d", "e", "f", "g"});
   universe.run_for(10s);
-  Drain undo;
-  undo.set_recorder("a:1");
-  undo.set_change(Drain::STOP);
-  EXPECT_TRUE(ask(undo));
+  EXPECT_THAT([&] { change("a", Drain::STOP); },
+              ::testing::ThrowsMessage<Error>(HasSubstr("tickrec rebuild")));
+  EXPECT_FALSE(takes_marks("a"));
+  const auto sign = [](BytesView order) { return os::sign(order, sim::authority().private_key); };
+  user.run(ledger::rebuild_ledger(user.host(), {"operator/desk", sign}, {"b:1"}));
+  change("a", Drain::STOP);
+  EXPECT_TRUE(takes_marks("a"));
 }
 
 TEST_F(Membership, TheSmallerSideOfALongSplitDoesNotTakeItselfForTheCluster) {
@@ -288,7 +283,7 @@ TEST_F(Membership, AnEditSurvivesAZoneThoughTheHolderInTheOtherIsRestarting) {
 }
 
 TEST_F(Membership, AnEditGoesOnAsTheOtherZoneDies) {
-  put_in_zone("north", {"a", "b", "c", "d"});
+  put_in_zone("north", {"a", "b", "c", "d", "g"});
   put_in_zone("south", {"e", "f"});
   auto edit = about<protocol::EditMark>(save_mark({"a", "b", "e"}));
   (*edit.mutable_facts())["owner"] = "ana";
@@ -412,9 +407,9 @@ TEST_F(TwoZones, OneThatIsSilentStaysUntilItIsGivenUp) {
   expect_zones({"north", "south"});
   EXPECT_THAT(warnings(), Contains(HasSubstr("they need 2 zones, and 1 can take them")));
 
-  put_in_zone("north", {"g"});  // To give a machine up takes a majority.
+  put_in_zone("north", {"g"});
   universe.run_for(5s);
-  stop({"d"});  // A fleet seldom has every machine up.
+  stop({"g"});  // A fleet seldom has every machine up.
   for (const char* name : {"e", "f"}) change(name, Drain::LOST);
   universe.run_for(30s);
   expect_zones({"north"});

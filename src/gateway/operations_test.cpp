@@ -139,10 +139,11 @@ TEST_F(Operations, OneDeadRecorderIsDrainedAndStaysSoForANewGateway) {
 }
 
 TEST_F(Operations, TheOnlySilentRecorderIsNotSafeToStopUntilItsMarksHaveThreeOtherCopies) {
+  grow_to_nine();
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(kGrace);
   running.erase("a");
-  cut({"b", "c"}, {"d", "e", "f"});
+  cut({"b", "c"}, {"d", "e", "f", "g", "h", "i"});
   drain("a");
   universe.run_for(3 * kGrace);
   ASSERT_EQ(holders_of(mark).size(), 2);
@@ -187,20 +188,18 @@ TEST_F(Operations, ARoomsWrongCalendarDoesNotAgeItsMarks) {
     const std::string mark = save_mark({"a", "b", "c"});
     EXPECT_THAT(ask(about<DescribeMark>(mark))->edits(), IsEmpty());
   }
+  universe.run_for(kSettle);
   EXPECT_EQ(older_than(kMonth), 0);
   move_every_calendar(kMonth + 1h);
   EXPECT_EQ(older_than(kMonth), 2);
   move_every_calendar(-kMonth - 1h);
 
-  // One recorder's word against the room's leaves the age in doubt, and the later time counts.
   for (const char* name : {"a", "b"}) wipe(name);
   for (const char* gateway : {"east", "west"}) start_gateway(gateway);
   universe.run_for(2 * kGrace);
   EXPECT_EQ(older_than(kMonth), 0);
-  EXPECT_EQ(newer_than(kMonth), 1);  // Here the earlier time counts.
+  EXPECT_EQ(newer_than(kMonth), 2);
   move_every_calendar(kMonth + 1h);
-  EXPECT_EQ(older_than(kMonth), 1);
-  move_every_calendar(kError);
   EXPECT_EQ(older_than(kMonth), 2);
 }
 

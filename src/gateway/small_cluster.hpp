@@ -15,6 +15,7 @@ namespace tickrec::gateway::testing {
 class SmallCluster : public ::testing::Test {
  protected:
   static constexpr uint64_t kBudgetBytes = 20'000'000;
+  enum class Purging : uint8_t { kLater, kNow };
 
   SmallCluster() {
     log::set_level(log::Level::kOff);
@@ -67,7 +68,9 @@ class SmallCluster : public ::testing::Test {
     ledger::Client client(server.host(), [&] { return std::vector{seed}; });
     ledger::Change change;
     change.mutable_revoke()->add_token_ids(token_id);
-    server.run(client.change(change.SerializeAsString()));
+    protocol::CatchUp news;
+    news.set_entry(server.run(client.change(change.SerializeAsString())).entry);
+    server.run(protocol::call(server.host(), seed, news, 2s));
   }
   // From now on such changes stay in the network, on their way to the keepers.
   void hold_back(std::function<bool(const std::string& from, const ledger::Change&)> is_held) {
@@ -135,8 +138,10 @@ class SmallCluster : public ::testing::Test {
     for (const char* holder : holders) EXPECT_TRUE(ask(store, holder));
     return store;
   }
-  os::Outcome<protocol::ReleaseMarks::Reply> release(const std::string& mark) {
+  os::Outcome<protocol::ReleaseMarks::Reply> release(const std::string& mark,
+                                                     Purging purging = Purging::kLater) {
     protocol::ReleaseMarks request;
+    request.set_purge(purging == Purging::kNow);
     request.add_marks(mark);
     return ask(request);
   }

@@ -65,8 +65,15 @@ Drainer::Drainer(os::Host& host, const Index& index, const Readiness& readiness,
 
 os::Task<Drain::Reply> Drainer::drain(Receipt receipt, Drain request) {
   LedgerFeed& feed = proposer_.feed();
-  co_await feed.refresh();
+  const protocol::AsOf as_of = co_await feed.refresh();
   const RecorderId id = find_recorder(index_, request.recorder());
+  // Only "not yet" needs no quorum.
+  if (request.change() == Drain::NONE && !as_of.confirmed() && !feed.is_in_touch() &&
+      progress_of(id).draining()) {
+    Drain::Reply cached = progress_of(id);
+    cached.set_safe_to_stop(false);
+    co_return cached;
+  }
   if (request.change() != Drain::NONE) co_await change_state(receipt, id, request);
   co_await feed.confirm();
   // The ledger refuses this if the drain has been undone meanwhile, through any gateway.

@@ -85,7 +85,12 @@ std::optional<Match> Locator::from_index(const Subject& subject) const {
 // A new mark's holders do not all report at the same moment.
 bool Locator::is_whole(const std::optional<Match>& known) const {
   if (!known || protocol::is_session(*known)) return known.has_value();
-  const KnownHold* window = index_.marks().find(MarkId(known->id()))->window();
+  const Mark& mark = *index_.marks().find(MarkId(known->id()));
+  const auto is_only_in_ledger = [](const KnownHold& hold) {
+    return hold.being_made && hold.copies.empty();
+  };
+  if (std::ranges::any_of(mark.holds, is_only_in_ledger)) return false;
+  const KnownHold* window = mark.window();
   return window == nullptr || window->copies.size() >= index_.copies() ||
          host_.loop.now() > window->first_seen + index_.fleet().heartbeat();
 }

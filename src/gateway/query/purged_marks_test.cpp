@@ -13,12 +13,7 @@ struct PurgedMarks : testing::SmallCluster {
   void restart_gateways() {
     for (const char* name : {"east", "west"}) start_gateway(name);
   }
-  bool purge(const std::string& mark) {
-    ReleaseMarks request;
-    request.add_marks(mark);
-    request.set_purge(true);
-    return static_cast<bool>(ask(request));
-  }
+  bool purge(const std::string& mark) { return static_cast<bool>(release(mark, Purging::kNow)); }
   std::string old_release() {
     const std::string mark = save_mark({"a", "b", "c"});
     EXPECT_TRUE(purge(mark));
