@@ -9,9 +9,9 @@
 
 #include "base/files.hpp"
 #include "base/limits.hpp"
-#include "game/io/surroundings.hpp"
-#include "game/loader/cards.hpp"
+#include "game/io/game_io.hpp"
 #include "game/loader/game.hpp"
+#include "game/runtime/cards.hpp"
 #include "rerun/process/absent_chunks.hpp"
 #include "rerun/process/changed_lines.hpp"
 #include "rerun/process/channel.hpp"
@@ -89,12 +89,12 @@ class Child {
     switch (order.kind()) {
       case Order::LOAD:
         game_.emplace(library_path(), marks_);
-        if (order.doubts_unknown_files()) game_->surroundings().doubt_unknown_files();
-        if (order.has_usual_readings()) game_->surroundings().assume(order.usual_readings());
-        if (order.invents_other_results()) game_->surroundings().invent_other_results();
-        if (order.has_still_step()) game_->surroundings().stand_still_in(order.still_step());
-        game_->surroundings().begin_recorded({});
-        game_->surroundings().log_to(readings_);
+        if (order.doubts_unknown_files()) game_->io().simulate_for_patch();
+        if (order.has_usual_readings()) game_->io().simulate_other_play(order.usual_readings());
+        if (order.invents_other_results()) game_->io().invent_other_results();
+        if (order.has_still_step()) game_->io().stand_still_in(order.still_step());
+        game_->io().begin_recorded({});
+        game_->io().log_to(readings_);
         return false;
       case Order::ALLOW_IMPORTS:
         for (const std::string& name : order.allowed_imports()) game_->allow_import(name);
@@ -151,12 +151,12 @@ class Child {
 
   void begin_readings(const Order& order) {
     if (!order.reads_machine())
-      return game_->surroundings().begin_recorded(std::exchange(readings_, {}) + order.readings());
+      return game_->io().begin_recorded(std::exchange(readings_, {}) + order.readings());
     const auto in_us = [](auto time) {
       return time.time_since_epoch() / std::chrono::microseconds(1);
     };
-    game_->surroundings().begin_live({in_us(std::chrono::system_clock::now()),
-                                      in_us(std::chrono::steady_clock::now()) - in_us(started_)});
+    game_->io().begin_live({in_us(std::chrono::system_clock::now()),
+                            in_us(std::chrono::steady_clock::now()) - in_us(started_)});
   }
 
   void step(const Order& order) {
@@ -412,6 +412,7 @@ class Child {
   }
 
   void send_answer() {
+    std::fflush(stdout);  // After any answer this process may be killed.
     channel_.queue(answer_);
     for (int i = 0; i < answer_.pages_size(); ++i) {
       for_each_run(&world_->bytes()[answer_.pages(i) * capture::kPageBytes], answer_.lines(i),
@@ -450,6 +451,7 @@ class Child {
 void run_child(std::optional<uint64_t> memory_bytes, bool debuggable) {
   prctl(PR_SET_NAME, "tickrec-player");
   prctl(PR_SET_PDEATHSIG, SIGKILL);  // A game that loops never finds the channel closed.
+  std::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);  // A crash must not lose what the game printed.
   if (debuggable) prctl(PR_SET_PTRACER, getppid());
   if (!debuggable) sort_signals_by_sender();
   capture::ensure_signal_stack();  // A handler must leave nothing on the game's.

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "base/error.hpp"
+#include "base/readings.hpp"
+#include "game/io/reading_log.hpp"
+#include "game/runtime/exchange.hpp"
+#include "game/runtime/instructions.hpp"
+
+namespace tickrec::game {
+
+// A game that is given a recording has asked for something that the live room did not. The text
+// completes "the game ...".
+class Unrecorded : public Error {
+ public:
+  explicit Unrecorded(const std::string& what) : Error(Cause::kRefused, what) {}
+};
+
+// The clock, files and random bytes, as a game finds them. In a live room they are the machine's,
+// and each answer is logged before the game has it (LiveIo). In a re-run the log is all there is
+// (RecordedIo), and a patch or another play also gets what follows from it (SimulatedIo). Within
+// one step, or one set-up, the same question has the same answer until the game changes it or uses
+// a lock. call_table.cpp declares the calls.
+//
+// Until it is told otherwise, it is the machine's files with no clock and no log.
+class GameIo {
+ public:
+  using Log = ReadingLog::Sink;
+
+  GameIo();
+  ~GameIo();
+
+  void log_to(Log log);
+  // Once it would pass `most_bytes`, the rest are left out.
+  void log_to(Bytes& readings, size_t most_bytes = SIZE_MAX);
+  // One of these two comes before each step, and before Game::world_bytes().
+  void begin_live(ClockTimes now);
+  void begin_recorded(Bytes readings);
+  // For a room that takes over, before the game resumes: see FormerFolders.
+  std::string take_over_from(const std::vector<std::string>& folders, const std::string& launch);
+
+  // Either or both of these two may come before the first begin_recorded().
+  // For a patch. Once it has written to a path that the room did not use, no file can be read.
+  void simulate_for_patch();
+  // For steps that no room has played. What a step's own readings lack is taken from these, or from
+  // what the game has done to the FirstFiles among them.
+  void simulate_other_play(Bytes usual_readings);
+  // These vary what rdtsc and its kin give a re-run: see ingame::ResultsStart.
+  void invent_other_results();
+  void stand_still_in(uint64_t step);
+
+  // For a step that may never end: logs what its instructions have given so far. If it does go on,
+  // that is taken back. Safe in a signal handler, on a thread that is playing the step.
+  void log_unfinished_results();
+  // The step has run a breakpoint instruction, which is logged if it ends all the same. Safe in a
+  // signal handler.
+  void note_breakpoint();
+  // The step is dying of something else, so it has outlived any such instruction. The same.
+  void log_outlived_breakpoints();
+
+  // For a re-run: each setting of the process, outside the world, that the game has left otherwise
+  // than the live room, with a digest of what it did. The recorded build may have such too, through
+  // its OutsideWorld scopes. A name is such as "the format of std::cout".
+  std::map<std::string, uint64_t> other_settings() const;
+
+  // ---- For the Game ----
+  void get_unfinished_results_from(ingame::PackResults* pack);
+  // The step has failed, and so not logged them itself.
+  void log_failed_steps_results();
+  // A call that is not declared gets -ENOSYS.
+  int64_t answer(ingame::Request request, const char* path, uint64_t number, void* data,
+                 uint64_t size, const ingame::FileHandle* file);
+  // What it first gave ingame::kUnrecorded for, since the last time.
+  std::optional<std::string> take_unrecorded();
+  void end_step();
+  void note_restored_world();
+  // From here on the log says that a tickrec which knows no readings must not re-run the game.
+  void note_new_feature();
+  // For an engine that owns its memory.
+  void keep_held_files();
+  // Each step's log has it from now on, so that any mark of that step can say so.
+  void note_obstacle(const char* text);
+
+ private:
+  struct Sources;
+  const std::unique_ptr<Sources> sources_;
+};
+
+}  // namespace tickrec::game
