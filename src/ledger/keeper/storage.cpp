@@ -30,28 +30,34 @@ Storage::Storage(os::Host& host, os::Path folder, Space& space)
       tasks_(host.loop) {}
 
 os::Task<> Storage::open() {
-  uint64_t first = 0;
   for (const std::string& name : host_.disk.list(folder_)) {
     const std::optional<uint64_t> number = file_number(name);
-    if (!number) continue;
-    // A power loss may bring back only some of the files that were removed together.
-    if (!files_.contains(*number - 1)) first = *number;
+    if (!number || *number == 0) continue;
+    const FileContent content = co_await read(*number);
     File& file = files_[*number];
     file.bytes = host_.disk.open_to_read(folder_ / name)->size();
+    file.used_bytes = content.bytes;
     all_bytes_ += file.bytes;
     space_.take(file.bytes);
-  }
-  if (first > 0) current_ = damaged_ = first - 1;
-  for (auto file = files_.lower_bound(first); file != files_.end(); ++file) {
-    const FileContent content = co_await read(file->first);
-    for (const Stored& record : content.records) apply(record, file->first);
-    file->second.used_bytes = content.bytes;
-    if (content.bytes > 0) current_ = file->first;
+    if (content.bytes == 0) continue;
+    // A power loss may bring back only some of the files that were removed together.
+    if (!files_.contains(*number - 1)) {
+      rows_ = {};
+      damaged_ = current_;
+    }
+    current_ = *number;
+    for (const Stored& record : content.records) apply(record, current_);
   }
   // A killed process may have left the last of that unsynced. A power loss may have left records
   // after a torn one, which must not come to life behind new ones.
-  for (auto file = files_.lower_bound(std::max(first, current_)); file != files_.end(); ++file)
-    file->second.has_litter = true;
+  for (auto file = files_.lower_bound(current_); file != files_.end(); ++file)
+    file->second.litter = file->second.used_bytes;
+  if (current_ > 0) {
+    File& last = files_.at(current_);
+    last.unsynced =
+        host_.disk.open_to_read(folder_ / file_name(current_))->read(0, last.used_bytes);
+    if (last.unsynced.size() < last.used_bytes) fail(Cause::kSystem, "a file of the ledger shrank");
+  }
   writes_ = files_.empty() ? 0 : 1;
   tasks_.spawn(keep_flushing());
   tasks_.spawn(keep_tidy());
@@ -147,7 +153,7 @@ os::Task<> Storage::flush() {
   const uint64_t last_to_flush = current_;
   std::vector<uint64_t> numbers;
   for (const auto& [number, file] : files_) {
-    if (file.has_litter || !file.unsynced.empty()) numbers.push_back(number);
+    if (file.litter || !file.unsynced.empty()) numbers.push_back(number);
   }
   for (const uint64_t number : numbers) {
     File& file = files_.at(number);
@@ -157,10 +163,10 @@ os::Task<> Storage::flush() {
       file.handle = std::move(handle);
     }
     const uint64_t offset = file.used_bytes - file.unsynced.size();
-    if (file.has_litter) {
-      file.handle->write(offset, Bytes(file.bytes - offset, '\0'));
+    if (file.litter) {
+      file.handle->write(*file.litter, Bytes(file.bytes - *file.litter, '\0'));
       co_await file.handle->sync();
-      file.has_litter = false;
+      file.litter.reset();
     }
     const size_t bytes = file.unsynced.size();
     if (bytes == 0 || number > last_to_flush) continue;

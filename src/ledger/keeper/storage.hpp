@@ -51,8 +51,8 @@ class Storage {
     std::shared_ptr<os::File> handle;
     uint64_t bytes = 0;  // Allocated.
     uint64_t used_bytes = 0;
-    Bytes unsynced;           // The end of those, which a failed sync may have lost.
-    bool has_litter = false;  // What follows those may not be zeros.
+    Bytes unsynced;                  // The end of those, which a failed sync may have lost.
+    std::optional<uint64_t> litter;  // From this offset on, it should be zeros and may not be.
   };
 
   os::Task<FileContent> read(uint64_t number);
