@@ -25,6 +25,10 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Real C++ in a restored world](real-cpp-in-a-world.md)
 - [What a game may import from libc](imports-from-libc.md)
 - [Files, rand and the clock](recorded-readings.md)
+- [One table of calls, and plays that guess nothing](declared-calls.md)
+- [Games that are built against a newer glibc](newer-toolchains.md)
+- [Telling a press what is verified](telling-what-is-verified.md)
+- [Checkpoints in a room with no idle time](starved-checkpoints.md)
 - [A world that grows](growing-worlds.md)
 - [The hash of a step that grows the world](growing-steps.md)
 - [Building a game with any build system](any-build-system.md)
@@ -101,6 +105,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Blocks that no pointer leads to](unreached-blocks.md)
 - [Which Lua keys are new](lua-keys.md)
 - [Running all of a patch](whole-patch.md)
+- [Typed values in checks](typed-values-in-checks.md)
 - [Excluding luck from a proof](excluding-luck.md)
 - [Judging verdicts against a ground truth](judging-verdicts.md)
 - [The limits that a verdict still has](remaining-limits.md)

@@ -83,6 +83,7 @@ Inventory::Reply Gateway::hear(const Inventory& inventory) {
   gatekeeper_.hear_agreed_time(reply.agreed_unix_ms());
   reply.set_gateway_boot(peers_.boot());
   if (server_.is_behind()) reply.set_news_gap_ms(kGapWhenBehind * reply.news_gap_ms());
+  workers_.diverged_builds().name_in(reply);
   peers_.name_gateways(reply);
   return reply;
 }

@@ -11,6 +11,8 @@
 #include <map>
 #include <memory>
 
+#include "game/io/folder_names.hpp"
+
 namespace tickrec::game {
 namespace {
 
@@ -63,6 +65,7 @@ MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
       (file.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY
           ? before
           : former_.to_write(target.c_str(), starts_empty ? kNotNeeded : kNeeded);
+  if (place.empty() && !before.empty()) return close(file), Result{EBUSY};
   const auto fd = static_cast<int>(
       TEMP_FAILURE_RETRY(::open(place.c_str(), file.flags | O_CLOEXEC, permissions)));
   Result result = outcome(fd);
@@ -87,12 +90,16 @@ void MachineFiles::move_readers(const std::string& original, const std::string& 
 
 // A lock on the original would hold up the recorded room, and not this one's writers.
 int MachineFiles::own_descriptor(const char* path, const Handle& file) {
-  descriptor(path, file);
+  if (descriptor(path, file) < 0) return -1;
   if (former_.is_in_use() && !std::exchange(opened_.at(file.slot).is_own, true)) {
     const std::string target = former_.followed(path);
     const std::string before = former_.to_read(target.c_str());
-    if (leads_to(before, opened_.at(file.slot).fd))
-      move_readers(before, former_.to_write(target.c_str(), kNeeded));
+    const std::string copy = leads_to(before, opened_.at(file.slot).fd)
+                                 ? former_.to_write(target.c_str(), kNeeded)
+                                 : before;
+    opened_.at(file.slot).is_own = !copy.empty();
+    if (copy.empty()) return -1;
+    move_readers(before, copy);
   }
   return opened_.at(file.slot).fd.get();
 }
@@ -244,9 +251,10 @@ MachineFiles::Result MachineFiles::lock_range(const char* path, const Handle& fi
       former_.is_in_use() && !opened_.at(file.slot).is_own && command == F_SETLK &&
       lock.l_type == F_RDLCK && (file.flags & O_ACCMODE) == O_RDONLY &&
       fcntl(descriptor(path, file), F_GETLK, &other) == 0 && other.l_type != F_UNLCK;
-  Result result =
-      must_wait ? Result{EAGAIN}
-                : outcome(TEMP_FAILURE_RETRY(fcntl(own_descriptor(path, file), command, &lock)));
+  const int own = must_wait ? -1 : own_descriptor(path, file);
+  Result result = own < 0 && former_.is_in_use()
+                      ? Result{EAGAIN}
+                      : outcome(TEMP_FAILURE_RETRY(fcntl(own, command, &lock)));
   ByteWriter(result.bytes)
       .fixed(ingame::LockedRange{lock.l_type, lock.l_whence, lock.l_start, lock.l_len, lock.l_pid});
   return result;
@@ -290,6 +298,27 @@ MachineFiles::Result MachineFiles::list(const char* path, const Handle& folder) 
   Result result;
   for (const auto& [name, type] : types) result.bytes += static_cast<char>(type) + name + '\0';
   return result;
+}
+
+MachineFiles::Result MachineFiles::names_in(const char* folder) const {
+  constexpr size_t kMostNames = 512;
+  Result result;
+  ByteWriter out(result.bytes);
+  const auto is_full = [&] {
+    return result.bytes.size() > kMostNames * sizeof(folder_names::Entry);
+  };
+  if (const auto all = former_.all_entries(folder)) {
+    for (const auto& [name, type] : *all) out.fixed(folder_names::entry_of(name, type));
+  } else {
+    const std::unique_ptr<DIR, int (*)(DIR*)> stream(opendir(former_.to_read(folder).c_str()),
+                                                     closedir);
+    if (!stream) return {errno};
+    errno = 0;
+    for (const dirent* entry = nullptr; !is_full() && (entry = readdir(stream.get())) != nullptr;)
+      out.fixed(folder_names::entry_of(entry->d_name, entry->d_type));
+    if (errno != 0) return {errno};
+  }
+  return is_full() ? Result{E2BIG} : result;
 }
 
 MachineFiles::Result MachineFiles::status(const char* path, const Handle* file,
