@@ -27,13 +27,7 @@ void Candidates::correct(const os::Address& address, const RecorderInfo& info) {
 Spread Candidates::spread(std::initializer_list<State> states) const {
   Spread covered;
   for (const Candidate& candidate : candidates_) {
-    if (std::ranges::count(states, candidate.state) == 0) continue;
-    const auto is_where_it_moved = [&](const Candidate& other) {
-      return other.info.id() == candidate.info.id() &&
-             (other.state == State::kHeld || other.state == State::kFull);
-    };
-    if (candidate.state != State::kFailed || candidate.info.id().empty() ||
-        std::ranges::none_of(candidates_, is_where_it_moved))
+    if (std::ranges::count(states, candidate.state) > 0)
       covered.add(candidate.machine(), candidate.info.zone());
   }
   return covered;

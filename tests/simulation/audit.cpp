@@ -31,14 +31,15 @@ void Audit::check_rooms() {
   }
 }
 
-void Audit::check_a_press(Room& room) {
+void Audit::check_a_press(Room& room, os::Duration refusal_time) {
   const MarkId mark = room.game->press();
   Studio::wake_uplink(room);
   const auto answered = [&] { return !room.game->unanswered().contains(mark); };
   const os::Time pressed = studio_.universe.now();
   studio_.universe.run_until(answered, 10s);
   const os::Duration time = studio_.universe.now() - pressed;
-  referee_.require(time <= 1s, "with no fault, the press of mark {} was {} after {} ms", mark,
+  referee_.require(time <= (referee_.promises.contains(mark) ? 1s : refusal_time),
+                   "with no fault, the press of mark {} was {} after {} ms", mark,
                    referee_.promises.contains(mark) ? "saved" : "not saved", time / 1ms);
   std::set<os::Address> with_room;
   for (const auto& [address, options] : studio_.recorder_options) with_room.insert(address);

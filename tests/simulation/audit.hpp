@@ -13,8 +13,8 @@ class Audit {
       : studio_(studio), referee_(referee), engineer_(engineer) {}
 
   void check_rooms();
-  // It is answered within a second, and refused only if no three machines have room.
-  void check_a_press(Room& room);
+  // It is saved within a second, or refused within that time because no three machines have room.
+  void check_a_press(Room& room, os::Duration refusal_time);
   void check_marks();
   // All that is listed can be restored. If `complete`, all that was logged must be listed too.
   void check_history(bool complete);

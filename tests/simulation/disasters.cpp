@@ -1,5 +1,7 @@
 #include "simulation/disasters.hpp"
 
+#include <ranges>
+
 #include "base/log.hpp"
 #include "simulation/autopsy.hpp"
 
@@ -48,6 +50,34 @@ void Disasters::lose_the_leader(const MarkId& mark) {
   }
   universe_.wires.heal();
   leader.process ? leader.process->resume() : studio_.start(leader);
+}
+
+void Disasters::lose_the_quorum(Room& room) {
+  log::info("QUORUM LOST");
+  const auto left = studio_.recorder_machines | std::views::take(kCopies);
+  for (Node& gateway : studio_.gateways) gateway.process.reset();
+  for (Node& node : studio_.recorders) {
+    if (std::ranges::count(left, node.machine) == 0) node.process.reset();
+  }
+  for (Node& node : studio_.recorders) {
+    if (node.process && universe_.random().chance(0.5)) studio_.start(node);
+  }
+  const uint64_t refusals = referee_.refusals;
+  const MarkId mark = room.game->press();
+  Studio::wake_uplink(room);
+  universe_.run_until([&] { return !room.game->unanswered().contains(mark); }, 10s);
+  const auto met_a_full_share = [&](const SeenHold& seen) {
+    return seen.hold.mark().id() == mark.view() && !seen.full.empty();
+  };
+  if (referee_.refusals > refusals ||
+      std::ranges::any_of(referee_.holds | std::views::values, met_a_full_share))
+    return;
+  if (!referee_.promises.contains(mark))
+    return referee_.require(false, "rule 24: with no quorum, mark {} was not saved", mark);
+  const auto outcome = engineer_.rerun_without_gateways_now(mark, {left.front() + ":7410"});
+  referee_.require(bool(outcome), "rule 24: with no quorum, mark {} cannot be re-run: {}", mark,
+                   outcome ? "" : outcome.error().what());
+  referee_.reach("a mark was saved with no quorum");
 }
 
 void Disasters::move_the_cluster() {

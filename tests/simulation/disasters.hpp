@@ -14,6 +14,8 @@ class Disasters {
 
   // Changes to `mark` go on within 2 s, and another machine takes the seat.
   void lose_the_leader(const MarkId& mark);
+  // All but three machines stop, with every gateway. A press is still saved, and re-runs (rule 24).
+  void lose_the_quorum(Room& room);
   // Every folder wakes at another address. Marks re-run there, and one command makes it count.
   void move_the_cluster();
   // Most disks are destroyed, and the ledger is rebuilt. Marks that have a copy left re-run, the

@@ -51,8 +51,9 @@ os::Outcome<> Engineer::rerun_now(const MarkId& mark, StepRange steps) {
   return process_.run(os::attempt(rerun(mark, steps)));
 }
 
-os::Outcome<> Engineer::rerun_without_gateways_now(const MarkId& mark) {
-  return process_.run(os::attempt(rerun_without_gateways(mark)));
+os::Outcome<> Engineer::rerun_without_gateways_now(const MarkId& mark,
+                                                   std::vector<os::Address> seeds) {
+  return process_.run(os::attempt(rerun_without_gateways(mark, std::move(seeds))));
 }
 
 os::Outcome<> Engineer::restore_now(const FakeRoom& room, StepRange steps) {
@@ -71,8 +72,9 @@ os::Task<> Engineer::rerun(MarkId mark, StepRange steps) {
   referee_.reach("re-run");
 }
 
-os::Task<> Engineer::rerun_without_gateways(MarkId mark) {
+os::Task<> Engineer::rerun_without_gateways(MarkId mark, std::vector<os::Address> seeds) {
   protocol::Settings settings;
+  settings.recorders = std::move(seeds);
   while (settings.recorders.size() < kCopies) {
     const auto& recorders = studio_.recorder_options;
     settings.recorders.push_back(

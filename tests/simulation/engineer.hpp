@@ -29,7 +29,7 @@ class Engineer {
 
   // These run the universe until they have an answer.
   os::Outcome<> rerun_now(const MarkId& mark, StepRange steps);
-  os::Outcome<> rerun_without_gateways_now(const MarkId& mark);
+  os::Outcome<> rerun_without_gateways_now(const MarkId& mark, std::vector<os::Address> seeds = {});
   os::Outcome<> restore_now(const FakeRoom& room, StepRange steps);
   template <typename Request>
   os::Outcome<typename Request::Reply> ask_now(const os::Address& to, const Request& request) {
@@ -42,7 +42,7 @@ class Engineer {
   using Holders = google::protobuf::RepeatedPtrField<protocol::RecorderInfo>;
 
   os::Task<> rerun(MarkId mark, StepRange steps);
-  os::Task<> rerun_without_gateways(MarkId mark);
+  os::Task<> rerun_without_gateways(MarkId mark, std::vector<os::Address> seeds = {});
   void record_opening(const MarkId& mark, os::Time began,
                       const protocol::LocateMark::Reply& located);
   os::Task<> replay_holds(MarkId mark, protocol::LocateMark::Reply located, StepRange steps);

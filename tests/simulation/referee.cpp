@@ -74,6 +74,7 @@ void Referee::on_answer(const FakeRoom& room, const shared_memory::Press& press,
 
 void Referee::on_refusal(const FakeRoom& room, const shared_memory::Press& press,
                          const shared_memory::Answer& answer) {
+  ++refusals;
   reach("refused: " + answer.reason);
   if (answer.reason != "share_full" && answer.reason != "flooding") {
     return require(!room.unbroken({press.step - kWindowSteps, press.step}),

@@ -86,6 +86,7 @@ class Referee {
   std::map<HoldId, SeenHold> holds;
   std::map<HoldId, std::set<os::Address>> ever_held;
   os::Time repair_refused = os::Time::min();  // When a recorder last had no room for one.
+  uint64_t refusals = 0;                      // Of presses.
   os::Address leader;                         // The keeper that last proposed an entry.
   Verdict verdict;
 

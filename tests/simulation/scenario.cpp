@@ -150,7 +150,8 @@ class Scenario {
     Disasters disasters(studio_, referee_, engineer_, triagers_.back());
     const uint64_t draw = random_.below(4);
     if (draw == 0) return disasters.lose_most_disks();
-    if (draw > 1) return disasters.lose_the_leader(*mark);
+    if (draw == 2) return disasters.lose_the_leader(*mark);
+    if (draw == 3) return disasters.lose_the_quorum(*live_.front());
     disasters.move_the_cluster();
     calm_down();
     audit(pace_.rounds);
@@ -244,7 +245,8 @@ class Scenario {
     audit.check_marks();
     // Unmarked history that rots or is rolled back is not copied again, so it survives one round.
     audit.check_history(round == 0 && !studio_.shape.full_disks);
-    audit.check_a_press(*live_.front());
+    // After a move, a room gives the old addresses the time that a restart would take.
+    audit.check_a_press(*live_.front(), round < pace_.rounds ? 1s : 4s);
     referee_.check_budgets();
     referee_.check_histories();
   }

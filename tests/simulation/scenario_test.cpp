@@ -65,8 +65,9 @@ TEST_F(Simulation, ChangesAreLinearizableAndReachTheRareCases) {
        {"edited", "an edit was refused", "a repeat was answered", "released by status",
         "released by age", "a read said that it may be old", "a mark was restored for the audit",
         "a mark's time in the bin ended", "a recorder was safe to stop",
-        "a vote was found on its disk", "a dead keeper was replaced", "the cluster moved",
-        "the ledger was rebuilt", "a mark was listed as lost"}) {
+        "a vote was found on its disk", "a dead keeper was replaced",
+        "a mark was saved with no quorum", "the cluster moved", "the ledger was rebuilt",
+        "a mark was listed as lost"}) {
     EXPECT_GT(reached[situation], 0) << situation;
   }
 }

@@ -49,6 +49,8 @@ protocol::Inventory::Reply Index::hear(const protocol::Inventory& inventory, boo
   }
   Recorder& recorder = *fleet_.find(RecorderId(inventory.recorder().id()));
   recorder.last_heard = loop_.now();
+  if (recorder.fenced != inventory.fenced())
+    fleet_.update(recorder, [&] { recorder.fenced = inventory.fenced(); });
 
   protocol::Inventory::Reply reply;
   const bool same_boot = recorder.listing > 0 && inventory.boot() == recorder.boot;
@@ -88,8 +90,6 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
   recorder.sequence = inventory.sequence();
   recorder.started = time_before(loop_.now(), inventory.uptime_ms());
   recorder.follows_ledger = inventory.has_ledger_entry();
-  if (recorder.fenced != inventory.fenced())
-    fleet_.update(recorder, [&] { recorder.fenced = inventory.fenced(); });
   recorder.slowed_by = protocol::heartbeat_of(inventory) - kHeartbeat;
   fleet_.describe(recorder, inventory.recorder(), inventory.usage());
   if (inventory.first()) {
