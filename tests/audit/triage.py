@@ -57,7 +57,7 @@ class Triager:
             "release_if_fixed": (["release", "--id", mark, "--status=fixed", "--yes"], "released"),
             "restore": (["release", "--undo", mark], "restored")}[act]
         answer, outcome = self.machine.tickrec(*words)
-        is_sure = done in answer or "nothing was changed" in outcome["error"]
+        is_sure = done in answer or outcome["error"].startswith("tickrec: nothing was changed")
         return {**outcome, "was": None, "effect": bool(answer.get(done)) if is_sure else None}
 
     def work(self) -> None:
