@@ -84,6 +84,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [A gateway that knows what it does not know](gateway-index.md)
 - [A gateway that falls behind](overload.md)
 - [Repair that is fast for marks and sparing with history](repair.md)
+- [One repair planner, and a scrub that puts marks first](one-repair-planner.md)
 - [Showing an old session](showing-old-sessions.md)
 - [Telling an operator only what is known](operator-answers.md)
 - [Name look-ups when a name server is dead](name-look-ups.md)
@@ -115,6 +116,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 ## Testing
 
 - [What the simulation found](simulation.md)
+- [Simulating changes, and checking that they are linearizable](simulating-changes.md)
 - [A load driver that cannot flatter](load-driver.md)
 - [Telling recording's cost from a machine's stalls](tick-gate.md)
 - [The fleet on one-core machines](fleet.md)

@@ -9,7 +9,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Recorders of e554561 let two gateways change one mark at once](old-recorders-grant-every-claim.md): **open**
 - [A backup that was tried beside its cluster still joined it, in four ways](drill-joins-live-cluster.md): **partly fixed**
 - [A release by age takes a young mark if every clock that dated it was slow](every-calendar-slow.md): **partly fixed**
-- [With full shares and no gateway, marks were never repaired](full-shares-stop-gatewayless-repair.md): **partly fixed**
+- [With full shares and no gateway, marks were never repaired](full-shares-stop-gatewayless-repair.md)
 - [`--newer-than` took an old mark that was dated in the future](future-mark-is-always-new.md): **partly fixed**
 - [A gateway carried out an HTTP request that had been given up, over later edits](given-up-request-carried-out.md): **partly fixed**
 - [A hang's mark was dropped on a full share](hang-mark-dropped-on-full-share.md): **partly fixed**

@@ -1,5 +1,5 @@
 # With full shares and no gateway, marks were never repaired
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
 
 **Found by** a model tester's record check, which lost ten acknowledged marks.
 
@@ -7,8 +7,9 @@ Kind: loss. State: partly fixed.
 
 **Cause.** [Such repair stopped at 80% of a share](gatewayless-repair-fills-shares.md), so that spare copies would leave room for presses.
 
-**Fix.** The limit holds only while a copy may prove spare: some recorder is silent, and the hold has been short for under five minutes. Otherwise repair may use what a gateway's may. Without that wait, a reboot or a short split would again stop F8 until a gateway is back. To let presses overlook spare copies would cure both, and was not tried for lack of time.
+**Fix.** At first the limit was kept for five minutes while some recorder was silent, so marks still waited that long. Now a copy that may prove spare
+[counts outside the share](../one-repair-planner.md) for those five minutes, and recorders drop spares themselves.
 
-**Cost.** With no gateway, a split of over five minutes can fill the shares with spare copies. F8 is then refused until a gateway is back.
+**Cost.** With no gateway, a split of over five minutes can fill the shares with spare copies. F8 is then refused until the split ends.
 
-**Test.** `FullShares.DoNotStopTheRepairOfReplacedDisksWithNoGateway` and `NorOfAMachineThatStaysDown`, seen to fail without the fix. Expected to fail: `FullShares.DISABLED_NorDoTheyDelayThat`.
+**Test.** `FullShares.DoNotStopTheRepairOfReplacedDisksWithNoGateway` and `NorOfAMachineThatStaysDown`, seen to fail without the fix. So was `NorDoTheyDelayThat`.

@@ -1,0 +1,52 @@
+# Simulating changes, and checking that they are linearizable
+
+Most known losses came from edits, releases by filter, drains, revocations, clocks and backups. The simulation did none of these, so its
+10,000 passing seeds said nothing of them. `tickrec-simulate --changes` does, and was written before the ledger and apart from it.
+
+## What it finds in the old design
+
+These are seeds 0 to 299 at 105b9123, whose servers are those of ff0cc037. A cloned disk hides other faults, so they were run again with that fault left out.
+
+| Violation | Seeds, with clones | Without |
+|---|--:|--:|
+| A backup that was started beside the cluster took a mark | 181 | |
+| An acknowledged mark was then no longer listed | 53 | 0 |
+| A read showed an owner that had been replaced, or a released mark as held | about 20 | 27 |
+| `--older-than` took a younger mark (an age of a day; any age) | about 11 | 2; 17 |
+| `--newer-than` took an older one | 0 | 1 |
+| A mark's window shrank | 5 | 11 |
+| A drain that was acknowledged was then denied | 0 | 1 |
+| Any | 214 | 52 |
+
+The count of windows is too high: it includes marks that were shown as short of copies, which the check now allows.
+
+Three known bugs did not show in these 600 runs: a late edit that undoes a later one, an edit hidden by two old disks, and a revoked token that releases.
+Each needs three or four faults in one order. So the ledger is not judged by its answers alone. A tap on the keepers' calls checks every entry's quorum,
+time, purges and enrolments, and one vote in 23 against the disk. That catches a wrong rule when it is first used, not when it first does harm.
+
+## The checker
+
+Each mark, token and drain has its own history. A request with no answer may have taken effect or not. Plain linearizability lets it do so at any later time, which
+would allow the very bug of the late edit. Here it may not follow a change that it would undo, if that began after its sender gave up. An unconfirmed read is
+held to the age that it gives.
+
+| Search | Result |
+|---|---|
+| Fewest unanswered requests first, dropping an order that needs more of them to reach the same place | Gave up in 7 of 40 seeds. When a fault ends, twenty edits are answered at once, and every subset of them was tried |
+| **Depth first. A read is taken as soon as it fits, and no order may replace a value that a later answer needs** | Gave up in none of the next 120. Each edit writes a value that no other does |
+
+A test compares it with trying every order, on 1,000 random histories. The audit has a second checker, in Python, since it shares no code with tickrec.
+
+## What it found in the ledger
+
+| What happened | Why |
+|---|---|
+| After most disks were replaced, acknowledged edits came back in another order | The empty recorders founded a ledger within 25 ms. Its founder's calendar was slow, so it counted as the older one and won |
+| A backup took live marks and a keeper's seat | It held no mark yet, so it passed for an empty recorder |
+| A hold with two copies was enrolled | A fenced backup's copy counted as the third |
+| Marks that were lost stayed `unreachable`, and gateways waited for ever | Deleted backups lived on in recorders' lists of neighbours |
+| A full ledger refused the releases that would have made room | A release first enrolled its marks |
+| An edit was refused for the value that its maker had just been shown | The answer's version was taken before its content |
+
+The checks were wrong about as often. An autopsy's recorder acted on its own copy of the ledger, and so found purges that were not on the disk. A second
+release of a binned mark was taken to start its time anew. And the audit read "nothing was changed" as true of a command, where only one of two gateways had said it.
