@@ -20,6 +20,16 @@ struct Fencing : SmallCluster {
   void stop(std::initializer_list<const char*> names) {
     for (const char* name : names) running.erase(name);
   }
+  void start_with(const std::string& name, const std::string& gateway, const std::string& seed) {
+    sim::Process& process = restart(name);
+    const recorder::RecorderOptions options{.listen = name + ":1",
+                                            .machine = name,
+                                            .gateways = {gateway + ":1"},
+                                            .seeds = {seed + ":1"},
+                                            .data = "/data",
+                                            .budget_bytes = kBudgetBytes};
+    process.start<recorder::Recorder>(process.host(), options, process.gatekeeper());
+  }
   void confirm_move(const std::string& recorder) {
     const ledger::KeyHolder key{"operator/desk", [](BytesView order) {
                                   return os::sign(order, sim::authority().private_key);
@@ -47,18 +57,7 @@ TEST_F(Fencing, ARecorderThatHasMovedIsPlacedForARoomThatTriedItsOldAddress) {
 }
 
 // A backup of four recorders, with a gateway of its own. Its settings may still name live seeds.
-struct Drill : Fencing, ::testing::WithParamInterface<const char*> {
-  void start_with(const std::string& name, const std::string& gateway, const std::string& seed) {
-    sim::Process& process = restart(name);
-    const recorder::RecorderOptions options{.listen = name + ":1",
-                                            .machine = name,
-                                            .gateways = {gateway + ":1"},
-                                            .seeds = {seed + ":1"},
-                                            .data = "/data",
-                                            .budget_bytes = kBudgetBytes};
-    process.start<recorder::Recorder>(process.host(), options, process.gatekeeper());
-  }
-};
+struct Drill : Fencing, ::testing::WithParamInterface<const char*> {};
 
 TEST_P(Drill, TakesNoMarkThoughAnEmptyRecorderJoinsItToTheLiveCluster) {
   for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_with(name, "east", "a");

@@ -45,28 +45,42 @@ os::Task<Submit::Reply> Client::submit(Submit request, os::Duration timeout) {
   std::set<os::Address> asking;
   os::Group<os::Address, Submit::Reply> calls(host_.loop);
   os::Scope searches(host_.loop);
+  os::Address passing_on;
+  os::Duration time_for_call = 1s;  // A message may be lost, or a disk slow.
   std::string why_not;
   std::string last_failure;
+  const auto ask = [&](const os::Address& keeper) {
+    if (keeper.empty() || !asking.insert(keeper).second) return;
+    // One at a time, since the leader may only be slow.
+    request.set_pass_on(keeper != leader_ && !asking.contains(passing_on) &&
+                        (asking.contains(leader_) || !last_failure.empty()));
+    if (request.pass_on()) passing_on = keeper;
+    calls.add(keeper,
+              protocol::call(host_, keeper, request,
+                             std::min<os::Duration>(deadline - host_.loop.now(), time_for_call)));
+  };
   for (uint64_t turn = host_.random(); host_.loop.now() < deadline;) {
-    const os::Address next = next_to_ask(asking, turn);
-    if (!next.empty()) {
-      asking.insert(next);
-      calls.add(next, protocol::call(host_, next, request,
-                                     std::min<os::Duration>(deadline - host_.loop.now(), 1s)));
-    }
+    ask(next_to_ask(asking, turn));
+    ask(relay_);
     const os::Time patience_ends = std::min(deadline, host_.loop.now() + kPatience);
     auto finished = co_await calls.next(patience_ends);
     if (finished) asking.erase(finished->key);
+    if (finished && finished->key == passing_on) passing_on.clear();
+    if (finished && finished->key == relay_) relay_.clear();
     if (finished && finished->key == leader_) leader_.clear();
     if (finished && finished->outcome) {
       Submit::Reply& reply = *finished->outcome;
       learn(reply.known());
-      if (reply.has_read()) co_return std::move(reply);
+      if (reply.has_read()) {
+        relay_ = leader_.empty() || finished->key == leader_ ? "" : finished->key;
+        co_return std::move(reply);
+      }
       if (!reply.why_not().empty()) why_not = reply.why_not();
     } else if (finished) {
       if (finished->outcome.error().cause() == Cause::kRefused)
         throw Error(finished->outcome.error());
       last_failure = finished->outcome.error().what();
+      time_for_call = kSyncTime;
     }
     if (leader_.empty() && searches.size() == 0) searches.spawn(search());
     co_await moved_.wait_until(

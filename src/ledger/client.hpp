@@ -41,6 +41,8 @@ class Client {
   const Keepers& keepers() const { return keepers_; }
   // The last that was named. May be empty.
   const os::Address& leader() const { return leader_; }
+  // The leader, or a keeper through which it is reached.
+  const os::Address& nearest_to_leader() const { return relay_.empty() ? leader_ : relay_; }
   // Where the keeper of a seat was last known to be.
   os::Address address_of(const protocol::RecorderInfo& seat) const;
   // The address of each keeper in turn. Empty if none is known.
@@ -65,6 +67,7 @@ class Client {
   Seeds seeds_;
   Keepers keepers_;
   os::Address leader_;
+  os::Address relay_;
   os::Address fenced_copy_;
   std::map<Bytes, protocol::RecorderInfo> moved_keepers_;  // Until the ledger itself says so.
   os::Time next_search_ = os::Time::min();

@@ -51,8 +51,8 @@ os::Task<> Follower::reach(uint64_t entry, os::Duration timeout) {
     if (host_.loop.now() >= deadline)
       fail(Cause::kUnavailable, "this server has yet to catch up with the ledger; try again");
     // The keeper that it is waiting for may be the one that was replaced.
-    if (!client_.leader().empty() && source_ != client_.leader()) {
-      source_ = client_.leader();
+    if (!client_.nearest_to_leader().empty() && source_ != client_.nearest_to_leader()) {
+      source_ = client_.nearest_to_leader();
       pulling_.cancel();
       pulling_.spawn(keep_pulling());
     }
@@ -71,7 +71,7 @@ os::Task<> Follower::keep_pulling() {
   for (uint64_t turn = host_.random();; turn += failed ? 1 : 0) {
     if (failed) co_await client_.moved().wait_for(backoff.next(host_.random));
     if (failed || source_.empty()) source_ = client_.any_keeper(turn);
-    if (!failed && !client_.leader().empty()) source_ = client_.leader();
+    if (!failed && !client_.nearest_to_leader().empty()) source_ = client_.nearest_to_leader();
     // Where a backup is being tried, there is no other.
     if (source_.empty()) source_ = client_.fenced_copy();
     failed = true;

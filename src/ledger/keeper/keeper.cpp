@@ -3,6 +3,8 @@
 #include "base/log.hpp"
 #include "ledger/row_value.hpp"
 #include "ledger/state.pb.h"
+#include "ledger/timing.hpp"
+#include "protocol/rpc.hpp"
 
 namespace tickrec::ledger {
 namespace {
@@ -61,6 +63,12 @@ const Head& Keeper::newest_head() const {
 }
 
 os::Task<Submit::Reply> Keeper::answer(protocol::Caller caller, Submit request) {
+  if (const os::Address leader = voter_.leader();
+      request.pass_on() && !leader.empty() && leader != self_.address()) {
+    request.clear_pass_on();
+    auto passed = co_await os::attempt(protocol::call(host_, leader, request, kLoyalty));
+    if (passed) co_return std::move(*passed);
+  }
   const protocol::ReadLedger read = request.read();
   const bool stale_will_do = read.stale_will_do() && !request.has_change();
   Submit::Reply reply = co_await leader_.answer(std::move(caller), std::move(request));

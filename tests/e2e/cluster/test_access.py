@@ -25,7 +25,11 @@ ALLOWED = {
         "Place": ROLES, "Find": READERS, "Survey": READERS, "Gossip": {"server"},
         "Announce": {"server"}, "AskRegistrar": {"server"}, "SurveyArc": {"server"},
         "PlaceNear": {"server"}, "GetLoad": {"server"}, "ReportNow": {"server"},
-        "ListRevocations": {"server"}, "ClaimMarks": {"server"}, "WhichHolds": {"server"}},
+        "ListRevocations": {"server"}, "WhichHolds": {"server"}, "CatchUp": {"server"},
+        "ReadLedger": READERS, "GetStanding": READERS, "ledger.FindLedger": READERS,
+        "ledger.Canvass": {"server"}, "ledger.Submit": {"server"}, "ledger.Pull": {"server"},
+        "ledger.Watch": {"server"}, "ledger.ConfirmMove": {"operator"},
+        "ledger.Rebuild": {"operator"}},
     "gateway": {
         "Place": ROLES, "LocateMark": READERS, "LocateSteps": READERS, "SearchMarks": READERS,
         "DescribeMark": READERS, "SearchSessions": READERS, "DescribeSession": READERS,

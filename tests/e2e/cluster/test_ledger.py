@@ -27,7 +27,7 @@ def owned_mark(cluster):
 
 
 def owner(cluster, mark):
-    return cluster.json("show", mark, code=None).get("owner")
+    return cluster.json("show", mark, code=None).get("facts", {}).get("owner")
 
 
 def start_copy(cluster, original):

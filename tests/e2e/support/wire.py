@@ -35,7 +35,7 @@ class Caller:
 
     def call(self, name, fields=None):
         """Returns ANSWERED or the cause of the error, and the rest of the reply as text."""
-        name = f"tickrec.protocol.{name}".encode()
+        name = f"tickrec.{name if '.' in name else 'protocol.' + name}".encode()
         self.socket.sendall(frame(1, varint(len(name)) + name + message(fields or {})))
         header = self.replies.read(8)
         if len(header) < 8:
