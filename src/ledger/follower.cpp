@@ -2,6 +2,7 @@
 
 #include "ledger/keepers.hpp"
 #include "ledger/row_value.hpp"
+#include "ledger/rows.hpp"
 #include "ledger/timing.hpp"
 #include "protocol/rpc.hpp"
 
@@ -73,7 +74,12 @@ os::Task<> Follower::keep_pulling() {
     if (failed || source_.empty()) source_ = client_.any_keeper(turn);
     if (!failed && !client_.nearest_to_leader().empty()) source_ = client_.nearest_to_leader();
     // Where a backup is being tried, there is no other.
-    if (source_.empty()) source_ = client_.fenced_copy();
+    const bool is_fenced = client_.keepers().seats().empty();
+    if (is_fenced) source_ = client_.fenced_copy();
+    if (std::exchange(has_fenced_source_, is_fenced) && !is_fenced) {
+      position_.clear_lineage();
+      position_.clear_hash();
+    }
     failed = true;
     if (source_.empty()) continue;
     auto reply = co_await os::attempt(
@@ -94,6 +100,11 @@ void Follower::take(const Pull::Reply& reply) {
     position_.set_entry(head.clock().entry());
     position_.set_hash(head.hash());
   };
+  // A backup's members are the live cluster's, which must not be called.
+  const auto tell = [this](const protocol::LedgerRow& row) {
+    if (!has_fenced_source_ || !row.key().starts_with(kMemberRows))
+      owner_.on_row(row.key(), value_of(row));
+  };
   clock_ = reply.clock();
   if (reply.has_start_over()) {
     move_to(reply.start_over());
@@ -102,9 +113,9 @@ void Follower::take(const Pull::Reply& reply) {
   }
   for (const Entry& entry : reply.entries()) {
     move_to(entry.head());
-    for (const protocol::LedgerRow& row : entry.rows()) owner_.on_row(row.key(), value_of(row));
+    for (const protocol::LedgerRow& row : entry.rows()) tell(row);
   }
-  for (const protocol::LedgerRow& row : reply.rows()) owner_.on_row(row.key(), value_of(row));
+  for (const protocol::LedgerRow& row : reply.rows()) tell(row);
   position_.clear_next_key();
   if (reply.has_next_key()) position_.set_next_key(reply.next_key());
   if (!was_loaded && is_loaded()) owner_.on_loaded();

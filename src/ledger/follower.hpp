@@ -55,6 +55,7 @@ class Follower {
   uint64_t awaited_ = 0;    // The last that anyone has waited for.
   std::string why_unconfirmed_;
   os::Address source_;
+  bool has_fenced_source_ = false;
   os::Signal wanted_;
   os::Signal advanced_;
   os::Scope pulling_;

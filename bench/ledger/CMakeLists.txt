@@ -1,0 +1,1 @@
+tickrec_program(ledger-load SOURCES main.cpp LINKS tickrec_ledger)
