@@ -67,6 +67,8 @@ class Context {
 
   // If set, the exit code of any error that leaves the command.
   std::optional<Exit> exit_on_error;
+  // Of the last mark that was opened in a cluster (rule 31).
+  std::optional<bool> ledger_confirmed;
 
   // The settings given as flags, by key.
   const std::map<std::string, std::string>& flags() const { return flags_; }

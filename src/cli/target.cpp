@@ -57,6 +57,7 @@ std::unique_ptr<rerun::Recording> Target::open(Context& context) const {
   if (!names_session(context, name)) {
     auto recording = rerun::ClusterRecording::of_mark(cluster, name);
     warn_of_silence(recording->silent_recorders());
+    context.ledger_confirmed = !recording->is_unconfirmed();
     if (recording->is_unconfirmed())
       fmt::print(stderr,
                  "The ledger did not answer, so this mark may have been released or widened.\n");
@@ -158,7 +159,9 @@ void catch_up(rerun::Replay& replay) {
 void print(const Context& context, const rerun::Report& report) {
   Context::progress("");
   if (context.json()) {
-    Context::print(to_json(report));
+    Json json = to_json(report);
+    if (context.ledger_confirmed) json["ledger_confirmed"] = *context.ledger_confirmed;
+    Context::print(json);
   } else {
     fmt::print("{}", to_text(report));
   }

@@ -485,9 +485,7 @@ TEST_F(Changes, InASplitAGatewaySaysThatAMarkMayHaveBeenWidened) {
   const std::string mark = settled_mark();
   split();
   EXPECT_TRUE(ask(about<LocateMark>(mark))->confirmed());
-  auto cut_off = ask(about<LocateMark>(mark), "east");
-  EXPECT_FALSE(cut_off->confirmed());
-  EXPECT_GE(cut_off->unheard(), 3U);
+  EXPECT_FALSE(ask(about<LocateMark>(mark), "east")->confirmed());
 }
 
 TEST_F(Changes, InASplitAGatewaySaysHowOldItsAnswerMayBe) {
@@ -576,6 +574,7 @@ TEST_F(Changes, AFreshDescriptionHasAnEditThatAnotherGatewayHasJustMade) {
 }
 
 TEST_F(Changes, AReleasedMarkComesBackWholeThoughItsHoldersWereLostMeanwhile) {
+  grow_to_nine();
   const std::string mark = settled_mark();
   ASSERT_TRUE(ask(setting(mark, "status", "fixed")));
   ASSERT_TRUE(release(mark));

@@ -37,6 +37,7 @@ class Gateway {
 
   os::Address address() const { return server_.address(); }
   bool caught_up() const { return readiness_.caught_up(); }
+  bool hears_ledger() const { return feed_.is_in_touch(); }
   bool knows_revocations() const { return caught_up() || !peers_.caught_up().empty(); }
   const Index& index() const { return index_; }
   const Workers& workers() const { return workers_; }

@@ -74,8 +74,9 @@ os::Task<Drain::Reply> Drainer::drain(Receipt receipt, Drain request) {
     cached.set_safe_to_stop(false);
     co_return cached;
   }
-  if (request.change() != Drain::NONE) co_await change_state(receipt, id, request);
-  co_await feed.confirm();
+  bool is_confirmed = as_of.confirmed();
+  if (request.change() != Drain::NONE) is_confirmed = co_await change_state(receipt, id, request);
+  if (!is_confirmed) co_await feed.confirm();
   // The ledger refuses this if the drain has been undone meanwhile, through any gateway.
   if (progress_of(id).safe_to_stop()) co_await finish(id);
   Drain::Reply progress = progress_of(id);
@@ -83,7 +84,7 @@ os::Task<Drain::Reply> Drainer::drain(Receipt receipt, Drain request) {
   co_return progress;
 }
 
-os::Task<> Drainer::change_state(Receipt receipt, RecorderId id, Drain request) {
+os::Task<bool> Drainer::change_state(Receipt receipt, RecorderId id, Drain request) {
   // A silent keeper may be what the quorum lacks, so that is not waited for.
   const bool gives_up = request.change() != Drain::STOP && !is_up(index_, id);
   if (!gives_up) {
@@ -91,7 +92,7 @@ os::Task<> Drainer::change_state(Receipt receipt, RecorderId id, Drain request) 
     if (!confirmed) fail(Cause::kUnavailable, "nothing was changed: {}", confirmed.error().what());
   }
   const std::optional<MemberRow::State> state = state_after(id, request.change());
-  if (!state) co_return;
+  if (!state) co_return false;
   ledger::Change change;
   ledger::SetDrain& drain = *change.mutable_set_drain();
   drain.set_recorder(id.bytes());
@@ -105,10 +106,11 @@ os::Task<> Drainer::change_state(Receipt receipt, RecorderId id, Drain request) 
     if (!recorder.usable()) drain.add_silent(other.bytes());
   }
   const std::vector<Bytes> given_up(gives_up ? 1 : 0, id.bytes());
-  co_await proposer_.propose(std::move(change), given_up);
+  const ledger::Answer answer = co_await proposer_.propose(std::move(change), given_up);
   log::info("drain changed", "recorder", id, "state", MemberRow::State_Name(*state), "by",
             receipt.caller.name);
   co_await tell_of_its_state(id);
+  co_return proposer_.feed().version() >= answer.version();
 }
 
 std::optional<MemberRow::State> Drainer::state_after(const RecorderId& id,

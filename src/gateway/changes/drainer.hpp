@@ -16,7 +16,8 @@ class Drainer {
   os::Task<protocol::Drain::Reply> drain(Receipt receipt, protocol::Drain request);
 
  private:
-  os::Task<> change_state(Receipt receipt, RecorderId id, protocol::Drain request);
+  // True if the ledger took a change, and the index has it.
+  os::Task<bool> change_state(Receipt receipt, RecorderId id, protocol::Drain request);
   // Nothing, if it stays as it is. Throws kRefused.
   std::optional<ledger::MemberRow::State> state_after(const RecorderId& id,
                                                       protocol::Drain::Change change) const;

@@ -265,3 +265,25 @@ def test_status_warns_before_a_servers_token_expires_and_names_it_afterwards(clu
 def test_a_renewed_token_lasts_as_long_as_the_first(cluster):
     for role, days in [("server", 730), ("room", 730), ("engineer", 90)]:
         assert round((issue(cluster, role)["expires_unix_ms"] / 1000 - time.time()) / 86400) == days
+
+
+def test_nobody_shows_a_token_to_a_server_whose_certificate_is_revoked(lan):
+    server, thief, desk = (lan.add(name) for name in ("server", "thief", "desk"))
+    desk.shell("tickrec init studio --gateways server:7400 --copies 1\n"
+               "tickrec token server --role server --dir studio > leaked.toml")
+    shutil.copy(desk.folder / "studio/server.toml", server.folder)
+    shutil.copy(desk.folder / "leaked.toml", thief.folder)
+    server.env["TICKREC_CONFIG"], desk.env["TICKREC_CONFIG"] = "server.toml", "studio/operator.toml"
+    server.start("tickrec gateway --listen 0.0.0.0:7400 --data /srv/gateway --gateways thief:7400")
+    server.start("tickrec recorder --listen 0.0.0.0:7410 --data /srv/recorder")
+    wait_until(lambda: "1 of 1" in desk.shell("tickrec status", code=None).stdout, "it is up")
+    assert "revoked_certificates" in desk.shell("tickrec revoke leaked.toml").stderr
+    desk.shell("tickrec token ana --dir studio > ana.toml")
+
+    thief.start("tickrec gateway --config leaked.toml --listen 0.0.0.0:7400 --data /srv/gateway")
+    asking = "tickrec marks --config ana.toml --gateways thief:7400"
+    wait_until(lambda: "certificate was revoked" in desk.shell(asking, code=COULD_NOT_RUN).stderr,
+               "the command turns it down")
+    lured = server.start("tickrec recorder --listen 0.0.0.0:7412 --data /srv/lured "
+                         "--gateways server:7400,thief:7400")
+    wait_until(lambda: "certificate was revoked" in lured.log.read_text(), "a recorder does too")
