@@ -366,7 +366,8 @@ TEST_F(Operations, ARevocationNamesWhoMissedItOrFails) {
 }
 
 TEST_F(Operations, ADrainedRecorderThatStillRunsDoesNotMakeHalfTheMachinesAMajority) {
-  grow_to_nine();
+  start_recorder("g");
+  universe.run_for(kSettle);
   const std::string mark = save_mark({"a", "b", "c"});
   drain("g");
   universe.run_for(2 * kGrace);

@@ -90,6 +90,7 @@ Handler::Admission Site::admit(Request& request) {
         fail(Cause::kDenied, "send a token from 'tickrec token' as 'Authorization: Bearer TOKEN'");
       }
       request.caller = gatekeeper_.identify(authorization.substr(kBearer.size()));
+      request.caller.arrived = loop_.now();
     } catch (const Error& error) {
       refusal = ask_for_another_token(error);
     }

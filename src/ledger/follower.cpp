@@ -143,6 +143,7 @@ os::Task<> Follower::keep_confirming() {
 os::Task<> Follower::ask_leader() {
   const protocol::ReadLedger::Reply newest = co_await client_.read(protocol::ReadLedger(), kPeriod);
   co_await reach(newest.clock().entry(), kPeriod);
+  if (newest.clock().time_ms() > clock_.time_ms()) clock_ = newest.clock();
 }
 
 }  // namespace tickrec::ledger

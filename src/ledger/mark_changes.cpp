@@ -225,6 +225,7 @@ void apply(Judging& judging, const Edit& edit) {
     row.set_key(value.key());
     row.set_value(value.value());
     *row.mutable_stamp() = judging.stamp();
+    row.set_nonce(edit.nonce());
     row.set_blind(edit.blind());
     add_edit(judging, id, rank, row);
   }

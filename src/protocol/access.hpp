@@ -50,7 +50,7 @@ struct Caller {
   Role role = Role::kRoom;
   int64_t expires_unix_ms = 0;
   os::Time gives_up = os::kNever;  // On the call that is being answered.
-  os::Duration waited{};           // That call lay unread on this machine for at least so long.
+  os::Time arrived = os::kNever;   // That call, on this machine.
 
   // Throws kDenied unless this caller has one of `roles`. `action` completes "may not ...".
   void require(Roles roles, std::string_view action) const;

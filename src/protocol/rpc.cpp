@@ -156,7 +156,7 @@ os::Task<Bytes> Server::answer(std::string token, Bytes request, os::Duration wa
     if (timeout && waited > std::max(*timeout, kLongWait))
       co_return encode_error(Cause::kUnavailable, "the server came to this request too late");
     Caller caller = gatekeeper_.identify(token, kind_of_call(name));
-    caller.waited = waited;
+    caller.arrived = loop_.now() - waited;
     if (timeout) caller.gives_up = loop_.now() + *timeout - waited;
     if (!rate_limit_.admit(caller.token_id, kPeople.has(caller.role) ? kCostForPeople : 1)) {
       fail(Cause::kUnavailable, "the token of '{}' has made too many calls; slow down",

@@ -37,7 +37,8 @@ void measure_rooms(http::Metrics& metrics, const GetStatus::Reply& status) {
 
 void measure(const gateway::Gateway& gateway, http::Metrics& metrics) {
   const GetStatus::Reply status = gateway.status();
-  metrics.gauge("ledger_confirmed", "Whether it hears a quorum of the ledger", gateway.hears_ledger() ? 1 : 0);
+  metrics.gauge("ledger_confirmed", "Whether it hears a quorum of the ledger",
+                gateway.hears_ledger() ? 1 : 0);
   metrics.gauge("gateway_caught_up", "Whether this gateway answers", gateway.caught_up() ? 1 : 0);
   metrics.gauge("gateways", "Gateways that are up", status.gateways_size());
   metrics.gauge("workers", "Workers that are up", status.workers_size());

@@ -19,6 +19,7 @@ std::map<std::string, std::string> in_order(
 ledger::Change change_for(const EditMark& request) {
   ledger::Change change;
   change.mutable_edit()->set_mark(MarkId().bytes());
+  change.mutable_edit()->set_nonce(request.nonce());
   for (const auto& [key, text] : in_order(request.facts())) {
     ledger::Edit::Value& value = *change.mutable_edit()->add_values();
     value.set_key(key);

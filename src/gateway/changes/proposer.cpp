@@ -9,8 +9,9 @@ namespace {
 
 using ledger::Answer;
 
-// No sender has given up by then, so whatever came meanwhile was at the same time as its request.
-constexpr auto kPromptly = 100ms;
+// The ledger's time at a receipt is known only to within the question that fetched it. No sender
+// has given up after this long, so whatever came meanwhile was at the same time as its request.
+constexpr os::Duration kMostDoubt = 100ms;
 constexpr size_t kRequestIdBytes = 16;
 
 Cause cause_of(Answer::Refusal refusal) {
@@ -34,24 +35,25 @@ Cause cause_of(Answer::Refusal refusal) {
 }  // namespace
 
 SeenVersion::SeenVersion(const os::Loop& clock, const LedgerFeed& feed, const Receipt& receipt,
-                         std::optional<uint64_t> named)
-    : version_(named.value_or(feed.version())) {
-  const os::Duration waited = clock.now() - receipt.time;
-  if (named || waited <= kPromptly) return;
-  version_ = std::min(version_, receipt.version);
+                         std::optional<uint64_t> named, uint64_t first_later)
+    : version_(named.value_or(feed.version_at(receipt.arrived))), first_later_(first_later) {
+  if (named) return;
   // Ledger time never runs fast, so what it calls older than the receipt is.
-  const uint64_t now_ms = feed.clock().time_ms();
-  received_after_ms_ = now_ms - std::min<uint64_t>(now_ms, (waited - kPromptly) / 1ms);
+  const os::Duration doubt = std::min(clock.now() - receipt.taken_up, kMostDoubt);
+  const uint64_t now_ms = feed.clock().time_ms() + 1;
+  received_by_ms_ =
+      now_ms - std::min<uint64_t>(now_ms, (clock.now() - receipt.arrived - doubt) / 1ms);
 }
 
 void SeenVersion::consider(uint64_t version, uint64_t time_ms) {
-  newest_ = std::max(newest_, version);
-  if (time_ms < received_after_ms_) version_ = std::max(version_, version);
+  if (version >= first_later_) return;
+  newest_in_doubt_ = std::max(newest_in_doubt_, version);
+  if (time_ms < received_by_ms_) version_ = std::max(version_, version);
 }
 
 Receipt Proposer::receive(const protocol::Caller& caller) const {
-  return {caller, host_.loop.now() - caller.waited,
-          caller.waited <= kPromptly ? feed_.version() : 0};
+  const os::Time now = host_.loop.now();
+  return {caller, std::min(caller.arrived, now), now};
 }
 
 void Proposer::sign(ledger::Change& change, const protocol::Caller& caller, uint64_t nonce) const {
@@ -72,6 +74,8 @@ os::Task<> Proposer::prepare() {
 
 os::Task<Answer> Proposer::propose(ledger::Change change, std::vector<Bytes> given_up) {
   ledger::check_form(change);
+  const os::Time sent = host_.loop.now();
+  const uint64_t version_then = feed_.version();
   os::Task<ledger::Client::Changed> changing = feed_.client().change(
       change.SerializeAsString(), ledger::Client::kTimeout, std::move(given_up));
   os::Outcome<ledger::Client::Changed> changed = co_await os::attempt(std::move(changing));
@@ -81,6 +85,9 @@ os::Task<Answer> Proposer::propose(ledger::Change change, std::vector<Bytes> giv
   }
   const auto answer = format::parse<Answer>(changed->answer, "the ledger's answer");
   if (answer.refusal() != Answer::NONE) throw Error(cause_of(answer.refusal()), answer.why());
+  // A repeat has the version of its first answer.
+  if (!change.request().empty() && answer.version() > version_then)
+    proposed_.add(sent, answer.version());
   co_await os::attempt(feed_.reach(changed->entry));
   co_return answer;
 }

@@ -10,28 +10,29 @@ namespace tickrec::gateway {
 // Who has asked for a change, and when this gateway got the request.
 struct Receipt {
   protocol::Caller caller;
-  os::Time time;
-  uint64_t version = 0;  // That the index had then, or an earlier one.
+  os::Time arrived;
+  os::Time taken_up;
 };
 
 // Works out the version that a request has seen (rule 27). One that names none has seen all that
 // was acknowledged before its receipt, and must undo nothing that came while it was held up.
 class SeenVersion {
  public:
-  // The feed should just have been confirmed.
+  // The feed should just have been confirmed. `first_later` is known to be from after the receipt.
   SeenVersion(const os::Loop& clock, const LedgerFeed& feed, const Receipt& receipt,
-              std::optional<uint64_t> named);
+              std::optional<uint64_t> named, uint64_t first_later);
 
   // A change that the request would replace, with its ledger time.
   void consider(uint64_t version, uint64_t time_ms);
   uint64_t version() const { return version_; }
   // Whether no change that was considered may be from before the receipt, and yet count as unseen.
-  bool is_exact() const { return newest_ <= version_; }
+  bool is_exact() const { return newest_in_doubt_ <= version_; }
 
  private:
   uint64_t version_;
-  uint64_t newest_ = 0;
-  uint64_t received_after_ms_ = 0;  // In ledger time.
+  uint64_t first_later_;
+  uint64_t newest_in_doubt_ = 0;
+  uint64_t received_by_ms_ = 0;  // In ledger time.
 };
 
 template <typename Request>
@@ -56,7 +57,7 @@ class Proposer {
   os::Task<ledger::Answer> propose(ledger::Change change, std::vector<Bytes> given_up = {});
 
   SeenVersion seen_by(const Receipt& receipt, std::optional<uint64_t> named) const {
-    return {host_.loop, feed_, receipt, named};
+    return {host_.loop, feed_, receipt, named, proposed_.least_after(receipt.arrived)};
   }
   LedgerFeed& feed() const { return feed_; }
 
@@ -64,6 +65,7 @@ class Proposer {
   os::Host& host_;
   const Index& index_;
   LedgerFeed& feed_;
+  RecentVersions proposed_;  // People's changes, by when they were sent from here.
 };
 
 }  // namespace tickrec::gateway

@@ -24,17 +24,6 @@ std::vector<Bytes> followed_rows() {
           Bytes(kTotalsKey)};
 }
 
-ledger::Follower::Owner owner_for(Index& index) {
-  const auto hear_row = [&index](BytesView key, std::optional<BytesView> value) {
-    try {
-      index.hear_row(key, value);
-    } catch (const Error& error) {
-      log::warning("a row of the ledger was passed over", "key", to_hex(key), "why", error.what());
-    }
-  };
-  return {hear_row, [&index] { index.begin_snapshot(); }, [&index] { index.end_snapshot(); }};
-}
-
 // Its row would have been changed by a purge, or by the withdrawal of a window.
 bool is_beyond_doubt(const Mark& mark) {
   const auto is_unknown_to_ledger = [](const KnownHold& hold) {
@@ -50,11 +39,31 @@ LedgerFeed::LedgerFeed(os::Host& host, Index& index)
     : host_(host),
       index_(index),
       client_(host, [this] { return seeds(); }),
-      follower_(host, client_, followed_rows(), owner_for(index)),
+      follower_(host, client_, followed_rows(), as_owner()),
       round_wanted_(host.loop),
       round_done_(host.loop),
       tasks_(host.loop) {
   tasks_.spawn(keep_settling_doubts());
+}
+
+ledger::Follower::Owner LedgerFeed::as_owner() {
+  const auto on_row = [this](BytesView key, std::optional<BytesView> value) {
+    try {
+      index_.hear_row(key, value);
+    } catch (const Error& error) {
+      log::warning("a row of the ledger was passed over", "key", to_hex(key), "why", error.what());
+    }
+    if (is_loaded()) versions_.add(host_.loop.now(), version());
+  };
+  const auto on_restart = [this] {
+    index_.begin_snapshot();
+    versions_ = {};
+  };
+  const auto on_loaded = [this] {
+    index_.end_snapshot();
+    versions_.add(host_.loop.now(), version());
+  };
+  return {on_row, on_restart, on_loaded};
 }
 
 std::vector<os::Address> LedgerFeed::seeds() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/index/index.hpp"
+#include "gateway/index/recent_versions.hpp"
 #include "ledger/follower.hpp"
 
 namespace tickrec::gateway {
@@ -25,6 +26,8 @@ class LedgerFeed {
   // Why the last confirm() failed.
   const std::string& trouble() const { return trouble_; }
   uint64_t version() const { return follower_.entry(); }
+  // One that the index had at that time.
+  uint64_t version_at(os::Time time) const { return versions_.last_by(time); }
   // Its calendar is this gateway's own while that agrees with the keepers', or they are unheard.
   protocol::LedgerClock clock() const;
   // By most of the keepers' calendars, or 0 if they have not lately been heard.
@@ -37,12 +40,14 @@ class LedgerFeed {
 
  private:
   std::vector<os::Address> seeds() const;
+  ledger::Follower::Owner as_owner();
   os::Task<> keep_settling_doubts();
   os::Task<> settle(std::vector<MarkId> doubted);
   os::Task<> wait_for_doubts(os::Time deadline);
 
   os::Host& host_;
   Index& index_;
+  RecentVersions versions_;
   ledger::Client client_;
   ledger::Follower follower_;
   std::string trouble_;

@@ -90,6 +90,8 @@ protocol::DescribeMark::Reply describe(const Mark& mark) {
                    [](const auto& a, const auto& b) { return a.purpose() < b.purpose(); });
   for (const KnownEdit& known : mark.edits) {
     format::Fact& edit = *reply.add_edits();
+    edit.set_id(known.row.fact_id());
+    if (edit.id().empty()) ByteWriter(*edit.mutable_id()).fixed(known.row.nonce());
     edit.set_mark(mark.id.bytes());
     edit.set_key(known.row.key());
     edit.set_value(known.row.value());

@@ -6,6 +6,7 @@
 #include "base/log.hpp"
 #include "protocol/gateway.pb.h"
 #include "protocol/hold_maker.hpp"
+#include "protocol/mark_maker.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -108,6 +109,8 @@ Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copie
     const protocol::HoldResult result =
         cluster.real.run(protocol::hold_or_withdraw(object_sender, order));
     if (result.held()) {
+      if (format::is_window(hold.purpose()))
+        cluster.real.run(protocol::note_saved(cluster.gateways, order.hold, result.holders));
       held.push_back(hold);
       imported.window = format::window_of(held).value().steps;
       continue;

@@ -35,7 +35,8 @@ ALLOWED = {
         "DescribeMark": READERS, "SearchSessions": READERS, "DescribeSession": READERS,
         "EditMark": READERS, "GetStatus": READERS, "ListWorkers": READERS,
         "ReleaseMarks": {"engineer", "operator"}, "Drain": {"operator"},
-        "ReleaseMatching": {"engineer", "operator"},
+        "ReleaseMatching": {"engineer", "operator"}, "RestoreMarks": {"engineer", "operator"},
+        "GetVersion": READERS, "NoteSaved": READERS, "Find": READERS,
         "RevokeToken": {"operator"}, "Inventory": {"server"}, "Roster": {"server"},
         "Enlist": {"server"}, "ListForgotten": {"server"}},
     "worker": {"Query": READERS},
@@ -247,8 +248,8 @@ def test_revoke_fails_while_most_machines_have_not_heard(make_cluster):
     token_id = issue(cluster, "engineer")["id"]
     for recorder in cluster.recorders[3:]:
         recorder.kill()
-    said = cluster.tickrec("revoke", token_id, code=COULD_NOT_RUN).stdout
-    assert "can still release" in said and cluster.recorders[5].listen in said
+    said = cluster.tickrec("revoke", token_id, code=COULD_NOT_RUN).stderr
+    assert "not confirmed" in said and cluster.recorders[5].listen in said
 
 
 def test_status_warns_before_a_servers_token_expires_and_names_it_afterwards(cluster):

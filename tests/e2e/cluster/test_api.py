@@ -59,7 +59,7 @@ def test_a_mark_is_found_edited_widened_and_released(cluster):
     made = api.json("POST", f"sessions/{room.session}/marks", {"step": 900}, status=201)
     assert api.json("GET", f"marks/{made['id']}")["tester"] == "an-engineer"
     api.json("POST", "releases", {"marks": [made["id"]], "dryrun": True}, status=400)
-    assert api.json("DELETE", f"marks/{made['id']}") == {"released": [made["id"]]}
+    assert api.json("DELETE", f"marks/{made['id']}") == {"released": [made["id"]], "changed": []}
     assert api.json("GET", f"marks/{made['id']}")["state"] == "released"
 
 
@@ -149,7 +149,6 @@ def test_an_edit_that_was_given_up_does_not_undo_a_later_one(make_cluster):
     assert other.json("GET", f"marks/{mark}")["facts"]["status"] == "reopened"
 
 
-@pytest.mark.xfail(strict=True, reason="a request does not say when it was sent")
 def test_an_edit_that_the_network_delays_does_not_undo_a_later_one(cluster):
     mark, = Recorded(cluster, 100, steps=200).marks
     late, other = Client(cluster), Client(cluster)

@@ -126,7 +126,6 @@ def test_a_slow_machine_has_one_vote_though_it_has_two_recorders(cluster):
     wait_until(lambda: "has expired" in connect(slow, token).call("Ping")[1], "it has asked", 30)
 
 
-@pytest.mark.xfail(strict=True, reason="a server that has heard no other has only its own clock")
 def test_a_slow_recorder_that_restarts_alone_refuses_an_expired_token(cluster):
     slow = cluster.recorders[-1]
     set_calendar(slow, "-1d")

@@ -47,7 +47,16 @@ def last_holder_with_three_machines_down(cluster, answer):
     kill_gateways(cluster)
     for recorder in [*others, bystander]:
         recorder.kill()
-    return last, bystander
+    return last
+
+
+def expect_exact_and_confirmed_only_by_a_quorum(cluster, room, mark):
+    expect_exact(cluster, room, mark)
+    if len(cluster.recorders) >= 9:
+        wait_until(lambda: cluster.json("rerun", mark)["ledger_confirmed"], "there is a leader")
+    else:
+        said = cluster.tickrec("rerun", mark).stderr
+        assert "may be incomplete" in said and "may have been released or widened" in said
 
 
 @pytest.mark.parametrize("gateways_restart", [False, True])
@@ -56,26 +65,20 @@ def test_a_mark_reruns_from_its_last_holder_with_three_machines_down(cluster, ga
     last_holder_with_three_machines_down(cluster, answer)
     for gateway in cluster.gateways if gateways_restart else []:
         gateway.start()
-    assert "may be incomplete" in cluster.tickrec("rerun", answer["mark"]).stderr
-    expect_exact(cluster, room, answer["mark"])
+    expect_exact_and_confirmed_only_by_a_quorum(cluster, room, answer["mark"])
     assert "3 of the recorders cannot be heard" in refusal(cluster, "0" * 20)
 
 
 @pytest.mark.parametrize("gateways_restart", [False, True])
-def test_a_last_holder_that_has_restarted_opens_only_the_steps(cluster, gateways_restart):
+def test_a_last_holder_that_has_restarted_opens_the_mark(cluster, gateways_restart):
     room, answer = marked_room(cluster)
-    last, bystander = last_holder_with_three_machines_down(cluster, answer)
+    last = last_holder_with_three_machines_down(cluster, answer)
     last.kill()
     for server in [last, *(cluster.gateways if gateways_restart else [])]:
         server.start()
-    said = wait_until(lambda: "meanwhile" in (said := refusal(cluster, answer["mark"])) and said,
-                      "the last holder is up")
-    assert "may have been released: 3 of the recorders" in said
-    cluster.tickrec(*said.split("meanwhile: tickrec ")[1].split()[:6])
-    bystander.start()
     wait_until(lambda: cluster.tickrec("rerun", answer["mark"], code=None).returncode == 0,
-               "too few are silent to hide a release")
-    expect_exact(cluster, room, answer["mark"])
+               "the last holder is up")
+    expect_exact_and_confirmed_only_by_a_quorum(cluster, room, answer["mark"])
 
 
 def test_a_release_is_told_though_every_holder_missed_it(cluster):

@@ -17,8 +17,11 @@ def restart_all(cluster, meanwhile):
     cluster.wait_ready()
 
 
+def has_enrolled(keeper, mark):
+    return any(bytes.fromhex(mark) in file.read_bytes() for file in keeper.data.glob("*.keeper"))
+
+
 @pytest.mark.skipif(not FAKETIME, reason="libfaketime is not installed")
-@pytest.mark.xfail(strict=True, reason="no right time was stored with the mark")
 def test_a_mark_is_not_old_for_having_been_saved_while_all_clocks_were_slow(tmp_path, request):
     cluster = Cluster(tmp_path / "cluster", recorders=3, gateways=1)
     request.addfinalizer(cluster.close)
@@ -32,12 +35,16 @@ def test_a_mark_is_not_old_for_having_been_saved_while_all_clocks_were_slow(tmp_
     assert cluster.json("release", "--older-than", "30d", "--yes")["released"] == []
 
 
-@pytest.mark.xfail(strict=True, reason="nothing names a mark once all its disks are gone")
 def test_a_mark_that_lost_every_disk_is_listed_as_lost_by_a_new_gateway(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
-    Recorded(cluster, 100, steps=200)
-    restart_all(cluster, lambda server: shutil.rmtree(server.data, ignore_errors=True))
-    assert cluster.json("marks", "--state", "lost")["total"] == 1
+    [mark] = Recorded(cluster, 100, steps=200).marks
+    holders = list(cluster.recorders)
+    cluster.recorders += [cluster.add("recorder").start() for _ in range(6)]
+    wait_until(lambda: len(cluster.json("status")["ledger"]["keepers"]) == 9, "all are keepers")
+    wait_until(lambda: all(has_enrolled(keeper, mark) for keeper in cluster.recorders), "it is in")
+    restart_all(cluster, lambda server: server in holders and shutil.rmtree(server.data))
+    lost = wait_until(lambda: cluster.json("marks", "--state", "lost")["marks"], "it is listed")
+    assert [one["id"] for one in lost] == [mark]
 
 
 def test_a_mark_that_a_gateway_saw_lose_every_disk_is_listed_by_the_next(make_cluster):
@@ -48,10 +55,7 @@ def test_a_mark_that_a_gateway_saw_lose_every_disk_is_listed_by_the_next(make_cl
         shutil.rmtree(recorder.data)
     for recorder in cluster.recorders:
         recorder.start()
-
-    def is_noted(recorder):
-        return any(b"worth remembering" in f.read_bytes() for f in recorder.data.glob("*.ledger"))
-    wait_until(lambda: all(map(is_noted, cluster.recorders)), "the loss is stored")
+    wait_until(lambda: all(has_enrolled(keeper, mark) for keeper in cluster.recorders), "it is in")
     restart_all(cluster, lambda server: None)
     lost = wait_until(lambda: cluster.json("marks", "--state", "lost")["marks"], "it is listed")
     assert [(m["id"], m["note"]) for m in lost] == [(mark, "worth remembering")]

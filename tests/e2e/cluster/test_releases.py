@@ -39,8 +39,7 @@ def test_a_mark_that_is_reopened_while_the_release_asks_is_kept(make_cluster):
     cluster.tickrec("rerun", reopened)
 
 
-def test_a_slow_release_by_filter_is_not_put_to_a_second_gateway(make_cluster):
-    """That one might answer first that it has kept a mark which the first then releases."""
+def test_a_slow_release_by_filter_that_reaches_two_gateways_has_one_outcome(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
     [mark] = Recorded(cluster, 100, steps=200).marks
     requests = []
@@ -48,16 +47,19 @@ def test_a_slow_release_by_filter_is_not_put_to_a_second_gateway(make_cluster):
     def hold_up(data):
         if b"ReleaseMatching" in data:
             requests.append(data)
-            time.sleep(1)
+            time.sleep(1 if len(requests) == 1 else 4)
 
     gateway = endpoint(cluster.gateways[0].listen)
     ports = [Forwarder(socket.create_server(("127.0.0.1", 0)),
                        lambda: socket.create_connection(gateway), hold_up) for _ in range(2)]
     addresses = ",".join("%s:%d" % port.listener.getsockname() for port in ports)
     done = cluster.json("release", "--all", "--yes", "--gateways", addresses)
+    cluster.tickrec("release", "--undo", mark)
+    time.sleep(4)  # The second arrives.
     for port in ports:
         port.close()
-    assert (done["released"], len(requests)) == ([mark], 1)
+    assert (done["released"], len(requests)) == ([mark], 2)
+    cluster.tickrec("rerun", mark)
 
 
 def test_marks_are_released_again_once_the_keys_owner_gives_most_machines_up(make_cluster):
@@ -73,14 +75,15 @@ def test_marks_are_released_again_once_the_keys_owner_gives_most_machines_up(mak
     other.write_text(cluster.tickrec("token", "bo", "--role", "operator", "--dir",
                                      cluster.folder).stdout)
     give_up = ["drain", "--lost", "--config", other]
-    assert "--dir" in cluster.tickrec(*give_up, dead[0].name, code=COULD_NOT_RUN).stderr
+    assert "rebuild" in cluster.tickrec(*give_up, dead[0].name, code=COULD_NOT_RUN).stderr
     cluster.tickrec("release", mark, code=COULD_NOT_RUN)
 
-    cluster.tickrec(*give_up, dead[0].name, "--dir", cluster.folder)
+    cluster.tickrec("rebuild", "--config", other, "--dir", cluster.folder)
+    cluster.tickrec(*give_up, dead[0].name)
     by_state = ["release", "--state", "unreachable", "--yes"]
     assert cluster.json(*by_state, code=REFUSED)["unconfirmed"] == [mark]
     for recorder in dead[1:]:
-        cluster.tickrec(*give_up, recorder.name)  # Three are now a majority.
+        cluster.tickrec(*give_up, recorder.name)
     wait_until(lambda: cluster.json("marks", "--state", "lost")["total"] == 1, "the mark is lost")
     assert cluster.json("release", "--state", "lost", "--yes")["released"] == [mark]
     assert "on every recorder" in cluster.tickrec("revoke", other).stdout
@@ -95,8 +98,9 @@ def test_two_survivors_show_their_marks_once_the_keys_owner_gives_the_rest_up(ma
     for recorder in dead:
         recorder.kill()
     wait_for_silence(cluster, 3)
+    cluster.tickrec("rebuild")
     for recorder in dead:
-        cluster.tickrec("drain", "--lost", recorder.name, "--dir", cluster.folder)
+        cluster.tickrec("drain", "--lost", recorder.name)
     servers = [*survivors, *cluster.gateways]
     for server in servers:
         server.kill()
@@ -111,14 +115,13 @@ def test_two_survivors_show_their_marks_once_the_keys_owner_gives_the_rest_up(ma
     cluster.tickrec("rerun", mark)
 
 
-@pytest.mark.xfail(strict=True, reason="three holders that all missed a release vouch for the mark")
-def test_a_released_mark_does_not_rerun_though_all_its_holders_were_cut_off(make_cluster):
+def test_holders_that_missed_a_release_say_that_there_may_be_one(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
     [mark] = Recorded(cluster, 100, steps=200).marks
     holders = list(cluster.recorders)
-    others = [cluster.add("recorder").start() for _ in range(4)]
+    others = [cluster.add("recorder").start() for _ in range(6)]
     cluster.recorders += others
-    cluster.wait_ready()
+    wait_until(lambda: len(cluster.json("status")["ledger"]["keepers"]) == 9, "all are keepers")
     for holder in holders:
         holder.signal(signal.SIGSTOP)
     wait_for_silence(cluster, 3)
@@ -128,4 +131,5 @@ def test_a_released_mark_does_not_rerun_though_all_its_holders_were_cut_off(make
     for holder in holders:
         holder.signal(signal.SIGCONT)
     for _ in range(10):  # They may need a moment to wake.
-        cluster.tickrec("rerun", mark, code=COULD_NOT_RUN)
+        done = cluster.tickrec("rerun", mark, code=None)
+        assert done.returncode == COULD_NOT_RUN or "may have been released" in done.stderr

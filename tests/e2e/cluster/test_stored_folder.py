@@ -11,11 +11,20 @@ SESSION_OF_RELEASED = "3933a0db67c3700fae5f079530f6ebd8"
 HASH_OF_STEP_200 = "136593cbe8926904"
 
 
+def start_and_move(cluster):
+    """The folders were made at other addresses."""
+    cluster.start(wait=False)
+    move = "move", *(recorder.listen for recorder in cluster.recorders)
+    wait_until(lambda: cluster.tickrec(*move, code=None).returncode == 0, "they have moved")
+    cluster.wait_ready()
+    wait_until(lambda: cluster.json("status")["ledger"]["confirmed"], "all is in the ledger")
+
+
 def test_a_folder_of_format_2_opens_whole(tmp_path):
     cluster = Cluster(tmp_path / "cluster", recorders=3, gateways=1, budget="10MB")
     shutil.copytree(SOURCE / "tests/fixtures/data-folder-v2", cluster.recorders[0].data)
     try:
-        cluster.start()
+        start_and_move(cluster)
         marks = wait_until(lambda: {m["id"]: m for m in cluster.json("marks")["marks"]}, "listed")
         assert {id: (m["first_step"], m["last_step"]) for id, m in marks.items()} == {
             EDITED: (100, 200), WIDENED: (50, 200), BY_COMMAND: (30, 60)}
@@ -43,7 +52,7 @@ def test_a_cluster_of_ff0cc037_opens_whole(tmp_path):
         return {mark["id"]: [mark[key] for key in keys] for mark in listing["marks"]}
 
     try:
-        cluster.start()
+        start_and_move(cluster)
         wait_until(lambda: as_told(cluster.json("marks")) == as_told(held), "all are as they were")
         assert [recorder["machine"] for recorder in cluster.json("status")["recorders"]
                 if recorder["draining"]] == ["recorder-5"]

@@ -142,7 +142,8 @@ class Cluster:
     def start(self):
         for server in self.init().servers.values():
             server.start()
-        self.wait_ready()
+        if wait:
+            self.wait_ready()
         return self
 
     def wait_ready(self):
