@@ -51,7 +51,7 @@ struct Operations : testing::SmallCluster {
       process.calendar_error += time;
       process.slept += time;
     }
-    universe.run_for(kSettle);
+    universe.run_for(ledger::Options().tick + kSettle);
   }
 };
 

@@ -13,7 +13,8 @@ HASH_OF_STEP_200 = "136593cbe8926904"
 
 def start_and_move(cluster):
     """The folders were made at other addresses."""
-    cluster.start(wait=False)
+    for server in cluster.init().servers.values():
+        server.start()
     move = "move", *(recorder.listen for recorder in cluster.recorders)
     wait_until(lambda: cluster.tickrec(*move, code=None).returncode == 0, "they have moved")
     cluster.wait_ready()

@@ -142,8 +142,7 @@ class Cluster:
     def start(self):
         for server in self.init().servers.values():
             server.start()
-        if wait:
-            self.wait_ready()
+        self.wait_ready()
         return self
 
     def wait_ready(self):
