@@ -20,6 +20,7 @@ constexpr os::Duration kLongestCatchUp = 500ms;
 // How often it asks others where the ledger is: while it hears no leader, and while it does.
 constexpr os::Duration kSearchPeriod = 2s;
 constexpr os::Duration kCalmSearchPeriod = 30s;
+constexpr int kMostFarAsked = 8;
 constexpr int64_t kCalendarNoteGapMs = 60'000;
 
 bool names(const google::protobuf::RepeatedPtrField<RecorderInfo>& list, const RecorderInfo& one) {
@@ -60,7 +61,13 @@ void Member::start() {
   if (stored.unix_ms() > host_.loop.unix_ms()) gatekeeper_.hear_agreed_time(stored.unix_ms());
   if (stored.has_row() && options_.copies > 1 && !standing_.is_fenced())
     may_have_missed_news_ = is_catching_up_ = true;
-  revocations_.emplace(host_, store_, gatekeeper_, self_, others_.near);
+  revocations_.emplace(host_, store_, gatekeeper_, self_, [this] {
+    std::vector<os::Address> asked = others_.near();
+    // Those may all be down, and no mark is taken until someone answers.
+    if (!revocations_->has_heard_another())
+      std::ranges::sample(others_.all(), std::back_inserter(asked), kMostFarAsked, host_.random);
+    return asked;
+  });
   watch_.emplace(host_, store_, self_, standing_, client_,
                  LedgerWatch::Owner{std::bind_front(&Member::take_cluster_row, this),
                                     std::bind_front(&Member::note_clock, this)});
