@@ -12,7 +12,7 @@ class Keeper {
   // All of these must outlive it.
   Keeper(os::Host& host, const Options& options, unsigned copies,
          const protocol::RecorderInfo& self, const os::Path& folder, Space& space, Client& client);
-  // Reads the folder. Call it once, first.
+  // Reads the folder. Call it first, and again if it throws.
   os::Task<> open();
   // From now on it may lead, and be given the calls below. A fenced recorder's is stopped.
   void start();

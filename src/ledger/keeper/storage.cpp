@@ -32,20 +32,22 @@ Storage::Storage(os::Host& host, os::Path folder, Space& space)
 os::Task<> Storage::open() {
   for (const std::string& name : host_.disk.list(folder_)) {
     const std::optional<uint64_t> number = file_number(name);
-    if (!number || *number == 0) continue;
-    const FileContent content = co_await read(*number);
-    File& file = files_[*number];
-    file.bytes = host_.disk.open_to_read(folder_ / name)->size();
-    file.used_bytes = content.bytes;
-    all_bytes_ += file.bytes;
-    space_.take(file.bytes);
+    if (!number || *number == 0 || files_.contains(*number)) continue;
+    const uint64_t bytes = host_.disk.open_to_read(folder_ / name)->size();
+    files_[*number].bytes = bytes;
+    all_bytes_ += bytes;
+    space_.take(bytes);
+  }
+  for (auto file = files_.upper_bound(current_); file != files_.end(); ++file) {
+    const FileContent content = co_await read(file->first);
     if (content.bytes == 0) continue;
     // A power loss may bring back only some of the files that were removed together.
-    if (!files_.contains(*number - 1)) {
-      rows_ = {};
+    if (!files_.contains(file->first - 1)) {
+      clear_rows();
       damaged_ = current_;
     }
-    current_ = *number;
+    current_ = file->first;
+    file->second.used_bytes = content.bytes;
     for (const Stored& record : content.records) apply(record, current_);
   }
   // A killed process may have left the last of that unsynced. A power loss may have left records
@@ -85,7 +87,7 @@ void Storage::write(const Stored& record) {
 }
 
 void Storage::apply(const Stored& record, uint64_t file) {
-  if (record.clear()) rows_ = {};
+  if (record.clear()) clear_rows();
   for (const protocol::LedgerRow& row : record.rows()) rows_.write(row.key(), value_of(row), file);
   if (record.vote_chosen() && state_.has_vote()) {
     const Entry& entry = state_.vote().entry();
@@ -96,6 +98,13 @@ void Storage::apply(const Stored& record, uint64_t file) {
   if (record.has_promise()) *state_.mutable_promise() = record.promise();
   if (record.has_vote()) *state_.mutable_vote() = record.vote();
   if (state_.vote().entry().head().previous() != head().hash()) state_.clear_vote();
+}
+
+// To free a million would hold up a press.
+void Storage::clear_rows() {
+  if (rows_.cells().empty()) return;
+  const auto old = std::make_shared<Rows>(std::exchange(rows_, {}));
+  host_.loop.run_elsewhere([old] { *old = {}; }, [] {});
 }
 
 void Storage::append(const Stored& record) {

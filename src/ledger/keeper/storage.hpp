@@ -30,7 +30,7 @@ class Storage {
  public:
   // `space` must outlive it.
   Storage(os::Host& host, os::Path folder, Space& space);
-  // Reads the folder. Call it once, first.
+  // Reads the folder. Call it first, and again if it throws.
   os::Task<> open();
 
   // It takes effect in memory at once. If it throws, nothing has changed.
@@ -57,6 +57,7 @@ class Storage {
 
   os::Task<FileContent> read(uint64_t number);
   void apply(const Stored& record, uint64_t file);
+  void clear_rows();
   void append(const Stored& record);
   void allocate(uint64_t number, uint64_t bytes);
   void start_next_file(uint64_t record_bytes);

@@ -259,6 +259,8 @@ os::Task<> Directory::forget_departed() {
     protocol::ListForgotten question;
     for (const auto& [distance, link] : overlay_.links()) {
       if (!link.silent) break;
+      // A backup's gateway knows nothing of the folders that were not copied.
+      if (owner_.draining() && is_disowned(link.address)) continue;
       *question.add_recorders() = roster_.ring().at(distance).recorder();
     }
     pause = question.recorders().empty() ? kFirstForgetPause

@@ -134,7 +134,9 @@ void Roster::forget_disowned_that_are_met() {
   const auto is_met = [this](const Member& disowned) {
     return std::ranges::any_of(ring_, [&](const auto& entry) {
       const protocol::RecorderInfo& other = entry.second.recorder();
-      return other.id() == disowned.recorder().id() && !is_disowned(other.address());
+      const Bytes& id = disowned.recorder().id();
+      return !is_disowned(other.address()) &&
+             (other.id() == id || other.id() == fenced_id(id, other.address()));
     });
   };
   std::erase_if(ring_, [&](const auto& entry) {

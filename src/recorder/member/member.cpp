@@ -17,6 +17,7 @@ using protocol::RecorderInfo;
 
 // Keepers that are frozen or cut off must not keep presses from a recorder for longer.
 constexpr os::Duration kLongestCatchUp = 500ms;
+constexpr os::Duration kOpenPatience = 100ms;
 // How often it asks others where the ledger is: while it hears no leader, and while it does.
 constexpr os::Duration kSearchPeriod = 2s;
 constexpr os::Duration kCalmSearchPeriod = 30s;
@@ -48,16 +49,17 @@ Member::Member(os::Host& host, const RecorderOptions& options, protocol::Gatekee
 os::Task<> Member::open() {
   const StoredStanding& stored = standing_.stored();
   client_.learn(stored.keepers());
-  co_await keeper_.open();
   if (standing_.is_fenced() && !stored.has_keepers() && !stored.has_old_records() &&
-      store_.holds.size() == 0 && !keeper_.storage().head().has_keepers()) {
+      store_.holds.size() == 0) {
     standing_.become_new();  // It has never been in a cluster.
     co_await standing_.sync();
   }
 }
 
 void Member::start() {
+  started_ = host_.loop.now();
   const StoredStanding& stored = standing_.stored();
+  for (const Bytes& digest : stored.revoked_certificates()) host_.network.distrust(digest);
   if (stored.unix_ms() > host_.loop.unix_ms()) gatekeeper_.hear_agreed_time(stored.unix_ms());
   if (stored.has_row() && options_.copies > 1 && !standing_.is_fenced())
     may_have_missed_news_ = is_catching_up_ = true;
@@ -72,16 +74,30 @@ void Member::start() {
                  LedgerWatch::Owner{std::bind_front(&Member::take_cluster_row, this),
                                     std::bind_front(&Member::note_clock, this)});
   purger_.emplace(host_.loop, store_, client_, *watch_);
-  founder_.emplace(host_, self_, options_.copies, standing_, client_, keeper_,
-                   [this] { return with_seeds(others_.all()); });
-  if (standing_.is_fenced()) {
-    log::warning("the recorder is fenced", "why", standing_.why_fenced());
-  } else {
-    keeper_.start();
-  }
+  if (standing_.is_fenced()) log::warning("the recorder is fenced", "why", standing_.why_fenced());
+  tasks_.spawn(open_keeper());
   if (is_catching_up_) tasks_.spawn(catch_up());
   tasks_.spawn(keep_looking());
   tasks_.spawn(keep_joined());
+}
+
+// A large ledger takes seconds to read, for which no press or re-run waits (rule 24).
+os::Task<> Member::open_keeper() {
+  for (;;) {
+    const os::Outcome<> opened = co_await os::attempt(keeper_.open());
+    if (opened) break;
+    log::error("could not read the ledger's files", "why", opened.error().what());
+    co_await os::sleep(host_.loop, kSearchPeriod);
+  }
+  founder_.emplace(host_, self_, options_.copies, standing_, client_, keeper_,
+                   [this] { return with_seeds(others_.all()); });
+  if (!standing_.is_fenced()) keeper_.start();
+  keeper_opened_.notify();
+}
+
+os::Task<> Member::require_keeper() {
+  if (!founder_) co_await keeper_opened_.wait_until(started_ + kOpenPatience);
+  if (!founder_) fail(Cause::kUnavailable, "the recorder is reading the ledger; try again soon");
 }
 
 std::vector<os::Address> Member::with_seeds(std::vector<os::Address> addresses) const {
@@ -125,8 +141,11 @@ void Member::take_cluster_row(const protocol::LedgerRow& row, uint64_t entry) {
   if (!row.has_value()) return;
   if (key.starts_with(ledger::kTokenRows))
     revocations_->revoke(key.substr(ledger::kTokenRows.size()));
-  if (key.starts_with(ledger::kCertificateRows))
-    host_.network.distrust(key.substr(ledger::kCertificateRows.size()));
+  if (!key.starts_with(ledger::kCertificateRows)) return;
+  const Bytes digest = key.substr(ledger::kCertificateRows.size());
+  host_.network.distrust(digest);
+  if (std::ranges::count(standing_.stored().revoked_certificates(), digest) == 0)
+    standing_.change([&](StoredStanding& stored) { stored.add_revoked_certificates(digest); });
 }
 
 void Member::take_own_row(std::optional<BytesView> value, uint64_t entry) {
@@ -234,6 +253,20 @@ os::Task<> Member::propose(ledger::Change change) {
   co_await watch_->catch_up(changed.entry, host_.loop.now() + ledger::Client::kTimeout);
 }
 
+// A gateway would call the old addresses, where the cluster that this is a copy of may still run.
+bool Member::has_unrecorded_moves() const {
+  const ledger::Table table(keeper_.storage().rows());
+  return host_.loop.now() < moves_awaited_until_ &&
+         std::ranges::any_of(
+             moves_,
+             [&](const RecorderInfo& moved) {
+               const std::optional<Bytes> row =
+                   table.get(ledger::row_key(ledger::kMemberRows, moved.id()));
+               return row && ledger::parse_row<ledger::MemberRow>(*row).recorder().address() !=
+                                 moved.address();
+             });
+}
+
 void Member::require_unfenced() const {
   if (standing_.is_fenced())
     fail(Cause::kUnavailable, "the recorder is fenced: {}", standing_.why_fenced());
@@ -251,6 +284,7 @@ os::Task<ledger::FindLedger::Reply> Member::answer(Caller caller, ledger::FindLe
     *reply.mutable_fenced() = standing_.unfenced_self();
     reply.set_was_at(standing_.stored().home());
   }
+  if (!is_server) co_await require_keeper();
   reply.set_whole(keeper_.storage().is_whole());
   if (is_server) co_return reply;
   if (!keeper_.storage().rows().cells().empty()) *reply.mutable_head() = keeper_.newest_head();
@@ -259,27 +293,33 @@ os::Task<ledger::FindLedger::Reply> Member::answer(Caller caller, ledger::FindLe
 }
 
 os::Task<ledger::Canvass::Reply> Member::answer(Caller, ledger::Canvass request) {
+  co_await require_keeper();
   require_unfenced();
   const std::string& failure = store_.volume.health().failure();
   if (!failure.empty()) fail(Cause::kUnavailable, "the recorder casts no vote: {}", failure);
-  return keeper_.answer(std::move(request));
+  co_return co_await keeper_.answer(std::move(request));
 }
 
 os::Task<ledger::Submit::Reply> Member::answer(Caller caller, ledger::Submit request) {
+  co_await require_keeper();
   require_unfenced();
-  return keeper_.answer(std::move(caller), std::move(request));
+  co_return co_await keeper_.answer(std::move(caller), std::move(request));
 }
 
 // A fenced recorder serves its copy too, so that a backup shows its edits.
 os::Task<ledger::Pull::Reply> Member::answer(Caller, ledger::Pull request) {
+  co_await require_keeper();
+  if (!request.prefixes().empty() && has_unrecorded_moves())
+    fail(Cause::kUnavailable, "the ledger has yet to record that its recorders have moved");
   ledger::Pull::Reply reply = co_await keeper_.answer(std::move(request));
   if (standing_.is_fenced()) reply.clear_known();
   co_return reply;
 }
 
 os::Task<ledger::Watch::Reply> Member::answer(Caller, ledger::Watch request) {
+  co_await require_keeper();
   require_unfenced();
-  return keeper_.answer(std::move(request));
+  co_return co_await keeper_.answer(std::move(request));
 }
 
 os::Task<ledger::ConfirmMove::Reply> Member::answer(Caller caller, ledger::ConfirmMove request) {
@@ -295,9 +335,11 @@ os::Task<ledger::ConfirmMove::Reply> Member::answer(Caller caller, ledger::Confi
     });
   }
   for (const RecorderInfo& moved : order.moved()) client_.learn(moved);
+  moves_.assign(order.moved().begin(), order.moved().end());
+  moves_awaited_until_ = host_.loop.now() + ledger::Client::kTimeout;
   if (was_fenced && !standing_.is_fenced()) {
     log::info("the recorder has moved", "by", caller.name, "id", RecorderId(self_.id()));
-    keeper_.start();
+    if (founder_) keeper_.start();
     client_.moved().notify();
     row_changed_.notify();
     store_.changes.hurry();
@@ -307,6 +349,7 @@ os::Task<ledger::ConfirmMove::Reply> Member::answer(Caller caller, ledger::Confi
 }
 
 os::Task<ledger::Rebuild::Reply> Member::answer(Caller caller, ledger::Rebuild request) {
+  co_await require_keeper();
   ledger::require_consent(request, caller.token_id, gatekeeper_.authority());
   require_unfenced();
   const auto order = format::parse<ledger::Rebuild::Order>(request.order(), "the order");

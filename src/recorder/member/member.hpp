@@ -23,7 +23,7 @@ class Member {
   // `store` must be open. All of these must outlive it. It may give `self` another id at any time.
   Member(os::Host& host, const RecorderOptions& options, protocol::Gatekeeper& gatekeeper,
          Identity& identity, protocol::RecorderInfo& self, Store& store, Others others);
-  // Reads its files. Call it first, and then start().
+  // Call it first, and then start().
   os::Task<> open();
   void start();
 
@@ -55,11 +55,14 @@ class Member {
   void take_own_row(std::optional<BytesView> value, uint64_t entry);
   void note_keepers();
   void note_clock(const protocol::LedgerClock& clock);
+  os::Task<> open_keeper();
+  os::Task<> require_keeper();
   os::Task<> catch_up();
   os::Task<> keep_looking();
   os::Task<> keep_joined();
   os::Task<> join();
   os::Task<> propose(ledger::Change change);
+  bool has_unrecorded_moves() const;
   void require_unfenced() const;
 
   os::Host& host_;
@@ -72,6 +75,10 @@ class Member {
   LedgerSpace space_{store_};
   ledger::Client client_;
   ledger::Keeper keeper_;
+  os::Time started_;
+  os::Signal keeper_opened_{host_.loop};
+  std::vector<protocol::RecorderInfo> moves_;  // That an operator has last confirmed.
+  os::Time moves_awaited_until_ = os::Time::min();
   bool may_have_missed_news_ = false;  // It was a member before it started.
   bool is_catching_up_ = false;
   os::Signal caught_up_{host_.loop};
@@ -80,7 +87,7 @@ class Member {
   std::optional<Revocations> revocations_;
   std::optional<LedgerWatch> watch_;
   std::optional<BinPurger> purger_;
-  std::optional<Founder> founder_;
+  std::optional<Founder> founder_;  // Once the keeper is open.
   os::Scope tasks_;
 };
 

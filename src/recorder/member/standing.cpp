@@ -53,9 +53,7 @@ void Standing::change(const std::function<void(StoredStanding&)>& edit) {
   edit(stored_);
   store_.neighbours.save_standing(stored_.SerializeAsString());
   const Bytes id = identity_.id().bytes();
-  self_.set_id(is_fenced()
-                   ? format::object_id(id + self_.address()).bytes().substr(0, RecorderId::kSize)
-                   : id);
+  self_.set_id(is_fenced() ? fenced_id(id, self_.address()) : id);
 }
 
 void Standing::become_new() {

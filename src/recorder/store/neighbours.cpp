@@ -24,6 +24,10 @@ void disown(RecorderInfo& recorder) {
 
 bool is_disowned(const os::Address& address) { return address.starts_with(kDisowned); }
 
+Bytes fenced_id(BytesView own_id, const os::Address& address) {
+  return format::object_id(Bytes(own_id) + address).bytes().substr(0, RecorderId::kSize);
+}
+
 void Neighbours::take_over(const RecorderInfo& self, const std::vector<os::Address>& gateways,
                            const std::vector<os::Address>& seeds) {
   const bool same_settings =

@@ -9,6 +9,9 @@ namespace tickrec::recorder {
 // Whether it stands for a recorder whose address has been disowned: see Neighbours::take_over().
 bool is_disowned(const os::Address& address);
 
+// The id under which a folder is known while it is fenced at `address`.
+Bytes fenced_id(BytesView own_id, const os::Address& address);
+
 // The other recorders that this one remembers over a restart. A gateway names a few, so that one
 // which starts from nothing can tell when it has not yet heard from all. The rest are its roster.
 class Neighbours {

@@ -28,8 +28,8 @@ ALLOWED = {
         "ListRevocations": {"server"}, "WhichHolds": {"server"}, "CatchUp": {"server"},
         "ReadLedger": READERS, "GetStanding": READERS, "ledger.FindLedger": READERS,
         "ledger.Canvass": {"server"}, "ledger.Submit": {"server"}, "ledger.Pull": {"server"},
-        "ledger.Watch": {"server"}, "ledger.ConfirmMove": {"operator"},
-        "ledger.Rebuild": {"operator"}},
+        "ledger.Watch": {"server"},
+        "ledger.ConfirmMove": set(), "ledger.Rebuild": set()},  # Not without the cluster's key.
     "gateway": {
         "Place": ROLES, "LocateMark": READERS, "LocateSteps": READERS, "SearchMarks": READERS,
         "DescribeMark": READERS, "SearchSessions": READERS, "DescribeSession": READERS,
