@@ -71,6 +71,8 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 
 ## Recorders and gateways
 
+- [Agreeing on the ledger](ledger-agreement.md)
+- [What a recorder does about the ledger](bin-and-fence.md)
 - [How a recorder stores things](recorder-store.md)
 - [The size of a recorder's index](recorder-index.md)
 - [Tombstones on disk alone](old-tombstones.md)

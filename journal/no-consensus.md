@@ -1,5 +1,7 @@
 # Why there is no leader and no consensus
 
+This still holds for recordings and F8. Edits, releases, drains and revocations later got [a ledger](ledger-agreement.md).
+
 ## The problem
 
 A mark must survive two lost machines, must never be evicted, and should be acknowledged in tens of

@@ -4,10 +4,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Lost data
 
-- [Backups that are tried with the unchanged live settings join the cluster, and take marks with them](drill-with-live-settings-joins.md): **open**
+- [Backups that are tried with the unchanged live settings join the cluster, and take marks with them](drill-with-live-settings-joins.md)
 - [A release by age takes a young mark whose readings are all slow or fast](fast-note-does-not-keep-a-mark.md): **open**
 - [Recorders of e554561 let two gateways change one mark at once](old-recorders-grant-every-claim.md): **open**
-- [A backup that was tried beside its cluster still joined it, in four ways](drill-joins-live-cluster.md): **partly fixed**
+- [A backup that was tried beside its cluster still joined it, in four ways](drill-joins-live-cluster.md)
 - [A release by age takes a young mark if every clock that dated it was slow](every-calendar-slow.md): **partly fixed**
 - [With full shares and no gateway, marks were never repaired](full-shares-stop-gatewayless-repair.md)
 - [`--newer-than` took an old mark that was dated in the future](future-mark-is-always-new.md): **partly fixed**

@@ -1,5 +1,5 @@
 # A backup that was tried beside its cluster still joined it, in four ways
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
 
 **Found by** a model tester of the operator's tools.
 
@@ -11,4 +11,4 @@ Kind: loss. State: partly fixed.
 
 **Cost.** None.
 
-**Test.** `Drill.StopsIfAnEmptyRecorderJoinsItToTheLiveCluster`, seen to fail without the fix. `tests/e2e/cluster/test_open_bugs.py` expects that release to take a live mark.
+**Test.** [Fencing and the bin](../bin-and-fence.md) have since replaced that code: `Drill.TakesNoMarkThoughAnEmptyRecorderJoinsItToTheLiveCluster` and `Fencing.ADrillsGatewayWithTheLiveSettingsDestroysNoLiveMark`.

@@ -1,5 +1,5 @@
 # Backups that are tried with the unchanged live settings join the cluster, and take marks with them
-Kind: loss. State: open.
+Kind: loss. State: fixed.
 
 **Found by** a model tester of the operator's tools.
 
@@ -7,8 +7,8 @@ Kind: loss. State: open.
 
 **Cause.** [Only a copy with all-new gateways stops](restore-drill-takes-marks.md). Any other takes a new id, and is a live recorder.
 
-**Fix.** None. Such a copy has the same disk, settings and credentials as a machine that was cloned to grow the cluster, or a restored recorder whose old machine has come back, and both of those must serve. Only the operator knows which it is. The manual now says what happens.
+**Fix.** A folder that wakes at another address is [fenced](../bin-and-fence.md) until an operator says that it has moved.
 
-**Cost.** None.
+**Cost.** A recorder that really moves, or is cloned, needs `tickrec move`.
 
-**Test.** Expected to fail: `Membership.DISABLED_ADrillsRecorderWithTheLiveSettingsTakesNoLiveMark`.
+**Test.** `Fencing.ADrillsRecorderWithTheLiveSettingsTakesNoLiveMark`.

@@ -12,4 +12,4 @@ exempt.
 
 **Cost.** A recorder of 10 GB refuses edits past 300 MB.
 
-**Test.** `Edits.StopShortOfTheRoomForReleasesAndMarks` in `src/recorder/capacity_test.cpp`.
+**Test.** `Bin.ALedgerThatIsFullOfRowsLeavesRoomForReleasesAndMarks`.

@@ -11,4 +11,4 @@ Kind: promise. State: fixed.
 
 **Cost.** None.
 
-**Test.** `RepairerTest.EditsThatNobodyHasRoomForDoNotKeepTheirMarkShort` and `Edits.AFewForEachOfVeryManyMarksAreTakenBeyondThat`, seen to fail without the fix.
+**Test.** `RepairerTest.EditsThatNobodyHasRoomForDoNotKeepTheirMarkShort` and `Edits.AFewForEachOfVeryManyMarksAreTakenBeyondThat`, seen to fail without the fix. Edits have since moved to the ledger: `Bin.ALedgerThatIsFullOfRowsLeavesRoomForReleasesAndMarks`.

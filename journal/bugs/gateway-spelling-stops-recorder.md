@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** A backup that meets its cluster in its first 5 s stops only once it has heard its own gateway, or at the end of them.
 
-**Test.** `Drill.IsNotARestoredRecorderWhoseOldMachineSpellsTheNewGatewayOtherwise`, seen to fail without the fix.
+**Test.** [Fencing](../bin-and-fence.md) has since replaced that code: `Fencing.ARecorderThatHasMovedCountsThoughItsOldMachineStartsAgain`.

@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** None.
 
-**Test.** `Drill.IsNotARecorderThatHasMovedThoughItsOldMachineStartsAgain`, seen to fail without the fix.
+**Test.** [Fencing](../bin-and-fence.md) has since replaced that code: `Fencing.ARecorderThatHasMovedCountsThoughItsOldMachineStartsAgain`.

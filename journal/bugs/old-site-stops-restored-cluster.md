@@ -11,4 +11,4 @@ Kind: hang. State: fixed.
 
 **Cost.** A backup that is tried with the live credentials beside recorders of e554561 no longer stops by itself. An old machine that spelt every gateway otherwise needed [another fix](gateway-spelling-stops-recorder.md).
 
-**Test.** `Drill.IsNotARestoredRecorderWhoseOldMachineIsGivenTheNewGateway`, seen to fail without the fix.
+**Test.** [Fencing](../bin-and-fence.md) has since replaced that code: `Fencing.ARecorderThatHasMovedCountsThoughItsOldMachineStartsAgain`.
