@@ -98,13 +98,13 @@ std::vector<RecorderInfo> choose_keepers(std::span<const Candidate> candidates) 
   const size_t wanted =
       std::max(useful_count(machines_of(candidates, Standing::kNew)),
                std::min(kKeptDespiteSilence,
-                        useful_count(machines_of(candidates, Standing::kSeatedButSilent))));
+                        useful_count(machines_of(candidates, Standing::kSeatedButUnfit))));
 
   std::vector<RecorderInfo> chosen;
   std::set<std::string_view> machines;
   std::map<std::string_view, size_t> in_zone;
   const auto rank = [&](const Candidate& candidate) {
-    return std::tuple(candidate.standing == Standing::kSeatedButSilent,
+    return std::tuple(candidate.standing == Standing::kSeatedButUnfit,
                       in_zone[candidate.recorder.zone()], candidate.standing,
                       std::string_view(candidate.recorder.id()));
   };

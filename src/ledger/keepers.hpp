@@ -56,7 +56,7 @@ class Tally {
 };
 
 struct Candidate {
-  enum class Standing : uint8_t { kSeated, kNew, kSeatedButSilent };  // The best is first.
+  enum class Standing : uint8_t { kSeated, kNew, kSeatedButUnfit };  // The best is first.
 
   protocol::RecorderInfo recorder;
   Standing standing = Standing::kNew;

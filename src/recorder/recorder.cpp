@@ -160,6 +160,7 @@ class Recorder::Service {
   os::Task<> open() {
     member_.reset();
     co_await identity_.save();
+    const os::Address saved_home = identity_.home();
     store_.emplace(data_host_, options_.data, options_.budget_bytes, options_.mark_share,
                    options_.tombstone_recency);
     co_await store_->open();
@@ -168,6 +169,7 @@ class Recorder::Service {
     member_.emplace(data_host_, options_, gatekeeper_, identity_, info_, *store_,
                     std::move(others));
     co_await member_->open();
+    if (identity_.home() != saved_home) co_await identity_.save();
   }
 
   void add_routes() {

@@ -128,6 +128,18 @@ int64_t Canvasser::agreed_unix_ms(int64_t expected) const {
   return std::clamp(expected, readings[(readings.size() - 1) / 2], readings[readings.size() / 2]);
 }
 
+bool Canvasser::is_too_small(uint64_t room_bytes) const {
+  const size_t larger = std::ranges::count_if(contacts_, [&](const auto& contact) {
+    return contact.second.room_bytes / 3 * 2 > room_bytes;
+  });
+  return replica_.rows().bytes() > room_bytes / 2 && 2 * larger > contacts_.size();
+}
+
+bool Canvasser::is_too_small(const protocol::RecorderInfo& keeper) const {
+  const auto contact = contacts_.find(keeper.id());
+  return contact != contacts_.end() && is_too_small(contact->second.room_bytes);
+}
+
 uint64_t Canvasser::room_bytes() const {
   uint64_t least = UINT64_MAX;
   for (const auto& [id, contact] : contacts_) least = std::min(least, contact.room_bytes);

@@ -35,6 +35,9 @@ class Canvasser {
   int64_t agreed_unix_ms(int64_t expected) const;
   // The least of the keepers'.
   uint64_t room_bytes() const;
+  // With so little room, a keeper would soon make the ledger full, though most have far more.
+  bool is_too_small(uint64_t room_bytes) const;
+  bool is_too_small(const protocol::RecorderInfo& keeper) const;
 
  private:
   struct Round;

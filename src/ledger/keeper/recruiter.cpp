@@ -82,7 +82,9 @@ std::vector<Candidate> Recruiter::list_candidates() const {
     if (is_seated(recorder)) {
       const os::Time heard = std::max(started_, canvasser_.last_agreed(recorder.id()));
       const bool is_silent = heard + options_.keeper_patience < host_.loop.now();
-      candidates.push_back({recorder, is_silent ? Standing::kSeatedButSilent : Standing::kSeated});
+      candidates.push_back({recorder, is_silent || canvasser_.is_too_small(recorder)
+                                          ? Standing::kSeatedButUnfit
+                                          : Standing::kSeated});
     } else if (!unfit_until_.contains(recorder.id())) {
       candidates.push_back({recorder, Standing::kNew});
     }
@@ -122,6 +124,10 @@ os::Task<bool> Recruiter::recruit(RecorderInfo recorder) {
     *request.mutable_head() = replica_.head();
     const Canvass::Reply reply =
         co_await protocol::call(host_, recorder.address(), request, kSyncTime);
+    if (canvasser_.is_too_small(reply.room_bytes()) &&
+        replica_.head().keepers().seats_size() >= fewest_keepers(copies_) &&
+        seat_of(replica_.head().keepers(), recorder) < 0)
+      co_return false;
     if (reply.agreed() || !reply.catching_up()) co_return reply.agreed();
   }
   co_return false;

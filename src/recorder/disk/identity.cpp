@@ -24,6 +24,13 @@ struct Stamp {
 };
 static_assert(sizeof(Stamp) == 24);
 
+struct Home {
+  std::array<char, 264> address{};  // The longest name of a host fits, with a port.
+  uint64_t checksum = 0;
+
+  uint64_t expected_checksum() const { return XXH3_64bits(address.data(), address.size()); }
+};
+
 // Nothing, from a bad sector.
 Bytes read_all(os::File& file) {
   return read_unless_damaged(file, 0, kCopies * kSectorBytes).value_or("");
@@ -38,13 +45,28 @@ std::optional<Stamp> read_stamp(os::File& file) {
   return std::nullopt;
 }
 
-Bytes file_content(const RecorderId& id) {
+os::Address read_home(os::File& file) {
+  const Bytes bytes = read_all(file);
+  for (size_t offset = sizeof(Stamp); offset + sizeof(Home) <= bytes.size();
+       offset += kSectorBytes) {
+    const auto home = ByteReader(BytesView(bytes).substr(offset)).fixed<Home>();
+    if (home.checksum == home.expected_checksum())
+      return {home.address.begin(), std::ranges::find(home.address, '\0')};
+  }
+  return {};
+}
+
+Bytes file_content(const RecorderId& id, const os::Address& address) {
+  Home home;
+  address.copy(home.address.data(), home.address.size());
+  home.checksum = home.expected_checksum();
   Stamp stamp{.id = id};
   stamp.checksum = stamp.expected_checksum();
   Bytes content;
   for (size_t copy = 0; copy < kCopies; ++copy) {
     content.resize(copy * kSectorBytes);
     ByteWriter(content).fixed(stamp);
+    ByteWriter(content).fixed(home);
   }
   return content;
 }
@@ -65,6 +87,7 @@ Identity::Identity(os::Host& host, const os::Path& folder)
          folder.string(), stamp->version, kFormatVersion);
   }
   id_ = stamp ? stamp->id : host.random.id<RecorderId>();
+  home_ = read_home(*file_);
 }
 
 // Any other file of that name can be locked.
@@ -79,7 +102,7 @@ void Identity::require_in_place() const {
 }
 
 os::Task<> Identity::save() {
-  const Bytes content = file_content(id_);
+  const Bytes content = file_content(id_, home_);
   file_->forget_cached(0, kCopies * kSectorBytes);
   const Bytes found = read_all(*file_);
   if (found.empty())

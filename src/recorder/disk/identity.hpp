@@ -23,12 +23,16 @@ class Identity {
   // From now on the folder is another recorder's. Call save() next.
   void renew(os::Random& random) { id_ = random.id<RecorderId>(); }
   const RecorderId& id() const { return id_; }
+  // The address at which the folder counts, in case its standing is lost. Empty if none was saved.
+  const os::Address& home() const { return home_; }
+  void set_home(os::Address home) { home_ = std::move(home); }
 
  private:
   os::Disk& disk_;
   os::Path path_;
   std::shared_ptr<os::File> file_;
   RecorderId id_;
+  os::Address home_;
 };
 
 }  // namespace tickrec::recorder

@@ -48,6 +48,19 @@ TEST_F(Fencing, AFolderThatWakesElsewhereServesReadsAndCountsForNothing) {
   EXPECT_EQ(refusal(machines()[0], new_keep()), Cause::kUnavailable);
 }
 
+TEST_F(Fencing, ACopyIsFencedThoughItHasLostItsStanding) {
+  Machine& copy = add_stopped();
+  copy.storage = machines()[0].storage.copy();
+  universe.run_for(1s);
+  const Bytes id = machines()[0].info().id();
+  const auto identity = copy.storage.names.extract(copy.options.data / "identity");
+  for (int places = 0; copy.rot(id) > 0; ++places) ASSERT_LT(places, 1000);
+  copy.storage.names[identity.key()] = identity.mapped();
+  universe.wires.isolate(copy.options.machine);
+  copy.start();
+  EXPECT_THAT(copy.usage().trouble(), ::testing::HasSubstr("belongs at m0:7410"));
+}
+
 TEST_F(Fencing, ACopyWhoseOriginalRunsBecomesANewRecorder) {
   const Machine& copy = start_copy_of(machines()[0]);
   EXPECT_EQ(confirm_moves({copy.address()}).at(0).kind, Kind::kCopied);

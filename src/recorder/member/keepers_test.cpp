@@ -76,6 +76,19 @@ TEST_F(Keepers, OneThatIsDrainedGivesUpItsSeatAndThenItsRows) {
   expect_all_rows();
 }
 
+TEST_F(Keepers, OneWithASmallBudgetMakesWayBeforeTheLedgerOutgrowsIt) {
+  add_stopped().options.budget_bytes = kMB;
+  machines()[0].start();
+  for (int i = 0; i < 2; ++i) add_stopped().start();
+  ASSERT_TRUE(has_keepers(3));
+  add_stopped().start();
+  for (int i = 0; i < 200; ++i) {
+    ASSERT_TRUE(write_row(2000)) << i;
+    universe.run_for(500ms);
+  }
+  EXPECT_FALSE(is_keeper(machines()[0]));
+}
+
 TEST_F(Keepers, ThreeTakeNoChangeWhileOneIsDownAndSayWhich) {
   start(3);
   machines()[1].crash();

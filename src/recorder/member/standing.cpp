@@ -21,6 +21,7 @@ Standing::Standing(os::Host& host, Store& store, Identity& identity, protocol::R
   const Neighbours& known = store.neighbours;
   stored_ = format::parse<StoredStanding>(known.standing(), "the recorder's standing");
   change([&](StoredStanding& stored) {
+    if (stored.home().empty()) stored.set_home(identity.home());
     if (stored.home().empty()) {
       stored.set_home(known.last_address().value_or(self.address()));
       stored.set_has_old_records(known.last_address() || !store.ledger.published().empty());
@@ -52,6 +53,7 @@ bool Standing::is_draining() const {
 void Standing::change(const std::function<void(StoredStanding&)>& edit) {
   edit(stored_);
   store_.neighbours.save_standing(stored_.SerializeAsString());
+  identity_.set_home(stored_.home());
   const Bytes id = identity_.id().bytes();
   self_.set_id(is_fenced() ? fenced_id(id, self_.address()) : id);
 }

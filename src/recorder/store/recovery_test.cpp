@@ -1,6 +1,8 @@
 #include <xxhash.h>
 
 #include "base/files.hpp"
+#include "ledger/agreement.pb.h"
+#include "ledger/rows.hpp"
 #include "recorder/disk/identity.hpp"
 #include "recorder/testing.hpp"
 
@@ -10,11 +12,11 @@ namespace {
 // The folder has entries of every kind, in segments with and without tables. It is never made
 // again: every later version must open it as it is.
 struct FirstFormat : OneRecorder {
-  FirstFormat() {
+  explicit FirstFormat(const std::string& fixture = "data-folder-v1") {
     machine.crash();
     machine.storage = {};
     for (const auto& file :
-         std::filesystem::directory_iterator(TICKREC_SOURCE_DIR "/tests/fixtures/data-folder-v1")) {
+         std::filesystem::directory_iterator(TICKREC_SOURCE_DIR "/tests/fixtures/" + fixture)) {
       auto& inode = machine.storage.names[machine.options.data / file.path().filename()];
       inode = std::make_shared<sim::Inode>();
       inode->cached.write(0, read_file(file.path()));
@@ -62,6 +64,21 @@ TEST_F(FirstFormat, ItsFactsGoWithTheirMark) {
   machine.lose_power();
   universe.run_for(5s);
   EXPECT_TRUE(view_of(machine).facts.empty());
+}
+
+struct ThirdFormat : FirstFormat {
+  ThirdFormat() : FirstFormat("data-folder-v3") {}
+};
+
+TEST_F(ThirdFormat, StillHasItsHomeAndItsLedger) {
+  machine.start();
+  EXPECT_EQ(ask(machine, ledger::FindLedger()).was_at(), "127.0.0.1:23410");
+  ledger::Pull pull;
+  pull.add_prefixes(Bytes(ledger::kMarkRows));
+  const ledger::Pull::Reply pulled = ask(machine, pull);
+  ASSERT_EQ(pulled.rows_size(), 40);
+  EXPECT_EQ(format::parse<ledger::MarkRow>(pulled.rows(0).value(), "a row").session().game(),
+            "ashfall");
 }
 
 TEST_F(FirstFormat, ANewerOneIsRefused) {
