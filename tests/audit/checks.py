@@ -6,11 +6,11 @@ from collections.abc import Callable
 from checking import (COULD_NOT_RUN, DIFFERS, OK, REFUSED, Cases, about_time, check, covers,
                       met_only_in, reran_all, unless)
 from evidence import EARLY_S, FULL, Evidence
-from plan import COPIES, REPAIR_S, TICK_LIMIT_US
+from plan import COPIES, NO_ROOM, REPAIR_S, TICK_LIMIT_US
 from record import UNHASHED, Event, short_id, unpack_hashes
 
 # A flooder may be refused once no three machines are under 65%, so with two of four empty.
-LEAST_FILL = {"share_full": FULL, "flooding": 0.65 / 2}
+LEAST_FILL = {**dict.fromkeys(NO_ROOM, FULL), "flooding": 0.65 / 2}
 BURST = 10
 
 
@@ -163,7 +163,7 @@ def answers_fall_short_only_for_stated_reasons(evidence: Evidence) -> Cases:
     """No window here is long enough to be evicted, and recorders out of reach are no reason."""
     for answer in evidence["answer"]:
         if reason := answer.get("refused") or answer["shortened"]:
-            yield answer, unless(reason in ("gap", "unhashed", "share_full", "flooding")
+            yield answer, unless(reason in ("gap", "unhashed", *NO_ROOM, "flooding")
                                  and answer["text"], "not a reason that applies")
 
 

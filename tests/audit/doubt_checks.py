@@ -4,7 +4,7 @@ import math
 from checking import (DIFFERS, INCONCLUSIVE, OK, SKIPPED, Cases, about_time, check, met_only_in,
                       unless)
 from evidence import Evidence
-from plan import TICK_LIMIT_US
+from plan import NO_ROOM, TICK_LIMIT_US
 from record import UNHASHED, Event
 
 # For each edit of doubts.py: its true verdict, exit code and first difference.
@@ -103,7 +103,7 @@ def playtests_presses_are_saved_in_full(evidence: Evidence) -> Cases:
     for answer in evidence["answer"]:
         if evidence.fates.get(answer["session"]) == "playtest":
             yield answer, unless("mark" in answer and not answer["shortened"]
-                                 or answer.get("refused") == "share_full", "it was not")
+                                 or answer.get("refused") in NO_ROOM, "it was not")
 
 
 def added_by_shape(evidence: Evidence) -> dict[tuple[str, str], list[int]]:

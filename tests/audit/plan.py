@@ -7,6 +7,7 @@ GATEWAY_PORT, WEB_PORT, RECORDER_PORT, TWIN_PORT, WORKER_PORT = 7400, 7401, 7410
 CLONE_PORT = 7418
 COPIES, ZONES = 3, 3
 REPAIR_S = 60
+NO_ROOM = ("share_full", "shares_uneven")  # Why a press is refused.
 NEWS_S = 4  # For news to reach a gateway, or for it to find that a recorder is silent.
 TICK_LIMIT_US = 2000
 RECOVERY_S = 30  # After an overload ends, commands must be as quick as before it.

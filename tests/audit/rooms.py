@@ -15,7 +15,7 @@ from threading import Thread
 
 from desk import Desk
 from machine import PATIENCE_S, Machine
-from plan import TICK_LIMIT_US, Fault
+from plan import NO_ROOM, TICK_LIMIT_US, Fault
 from record import Event, pack_hashes
 
 FATES = ("lose_log", "kill_uplink", "kill_room", "flood", "pause_uplink", "plain", "kill_both")
@@ -288,7 +288,7 @@ def hoard(machine: Machine, desk: Desk, fault: Fault) -> None:
     for _ in range(4 * size.budget_mb // size.filler_mb):  # All six budgets, at three copies.
         answers = run_filler(machine, desk, dice, "--mark", 8).answers.values()
         marks += [answer["mark"] for answer in answers if "mark" in answer]
-        if any(answer.get("refused") == "share_full" for answer in answers):
+        if any(answer.get("refused") in NO_ROOM for answer in answers):
             break
     time.sleep(fault.for_s)
     for mark in marks:

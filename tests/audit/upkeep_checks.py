@@ -1,7 +1,7 @@
 """Checks of a mark's later life, of upgrades and drains, and of faults that stop short of death."""
 from checking import DIFFERS, OK, Cases, about_time, check, covers, met_only_in, unless
 from evidence import FIRST_BASE_S, Evidence
-from plan import COPIES, NEWS_S, ZONES
+from plan import COPIES, NEWS_S, NO_ROOM, ZONES
 from record import Event, short_id
 
 STOPS = {"crash": "crashed", "hang": "hung"}
@@ -159,7 +159,7 @@ def may_have_been_refused(evidence: Evidence, made_s: float) -> bool:
     made, or when the recorders that it waited for came back."""
     back_s = max([made_s] + [fault.at_s + fault.for_s for fault in evidence.faults
                              if len(fault.machines) >= COPIES and fault.at_s < made_s])
-    return any(answer.get("refused") == "share_full" and -2 <= answer["t"] - back_s <= 5
+    return any(answer.get("refused") in NO_ROOM and -2 <= answer["t"] - back_s <= 5
                for answer in evidence["answer"])
 
 
@@ -184,7 +184,7 @@ def a_mark_on_the_last_step_is_saved(evidence: Evidence) -> Cases:
     saved = evidence.first_by("saved", "session", "step")
     listed = evidence.first_by("listed", "session", "step")
     refused = {answer["session"] for answer in evidence["answer"]
-               if answer.get("refused") == "share_full"}
+               if answer.get("refused") in NO_ROOM}
     for fate in evidence["fate"]:
         if fate["fate"] == "last_step" and fate["session"] not in refused:
             key = (fate["session"], fate["step"])

@@ -66,6 +66,8 @@ void Audit::check_marks() {
   for (const auto& [mark, promise] : std::map(referee_.promises)) {
     check_without_gateways(mark, promise);
     if (promise.is_binned || referee_.may_be_purged(mark)) continue;
+    referee_.require(referee_.enrolled.contains(mark) || referee_.ledger_was_full,
+                     "rule 25: saved mark {} was never enrolled", mark);
     for (const StepRange steps : promise.windows) {
       const auto outcome = engineer_.rerun_now(mark, steps);
       referee_.require(bool(outcome), "acknowledged mark {} cannot be re-run: {}", mark,

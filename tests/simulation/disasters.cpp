@@ -122,7 +122,11 @@ void Disasters::lose_most_disks() {
         with_its_first.insert(mark);
     }
   }
-  const std::map<MarkId, Promise> promises = referee_.promises;
+  std::map<MarkId, Promise> promises = referee_.promises;
+  std::erase_if(promises, [&](const auto& entry) {
+    return referee_.ledger_was_full && !referee_.enrolled.contains(entry.first) &&
+           !with_a_window.contains(entry.first);
+  });
   for (const std::string& machine : studio_.recorder_machines) {
     if (!spared.contains(machine)) universe_.storage(machine) = {};
   }

@@ -150,6 +150,7 @@ void LedgerTap::check_purge(const Proposal& proposal, const MarkId& mark) {
 void LedgerTap::check_enrolment(const MarkId& mark, const Bytes& row) {
   const auto parsed = format::parse<ledger::MarkRow>(row, "it");
   for (const ledger::MarkRow::Window& window : parsed.windows()) {
+    referee_.enrolled.insert(mark);
     referee_.require(referee_.spread_enough(referee_.ever_held[HoldId(window.hold().id())], 0),
                      "rule 25: a window of mark {} is enrolled, though it never had three copies",
                      mark);

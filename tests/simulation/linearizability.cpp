@@ -46,7 +46,8 @@ class Search {
     const Operation& stuck = first_to_end(longest);
     const std::chrono::duration<double> time = stuck.ended.time_since_epoch();
     return fmt::format("\"{}\" at {:.3f} s cannot follow{}{}", stuck.text, time.count(),
-                       state.empty() ? " the start" : state, waiting_.empty() ? "" : ", in the orders that there was time for");
+                       state.empty() ? " the start" : state,
+                       waiting_.empty() ? "" : ", in the orders that there was time for");
   }
 
  private:
@@ -89,7 +90,8 @@ class Search {
       const Operation& operation = answered_[index];
       if (prefix.answered[index]) {
         last_begun[operation.kind] = std::max(last_begun[operation.kind], operation.began);
-      } else if (add(operation, index) && operation.only_reads && longer.back().state == prefix.state) {
+      } else if (add(operation, index) && operation.only_reads &&
+                 longer.back().state == prefix.state) {
         return {longer.back()};  // Nothing is gained by putting it off.
       }
     }

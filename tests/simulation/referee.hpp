@@ -85,6 +85,8 @@ class Referee {
   std::map<MarkId, Promise> promises;
   std::map<HoldId, SeenHold> holds;
   std::map<HoldId, std::set<os::Address>> ever_held;
+  std::set<MarkId> enrolled;
+  bool ledger_was_full = false;
   os::Time repair_refused = os::Time::min();  // When a recorder last had no room for one.
   uint64_t refusals = 0;                      // Of presses.
   os::Address leader;                         // The keeper that last proposed an entry.

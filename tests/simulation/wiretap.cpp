@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ledger/state.pb.h"
 #include "protocol/rpc.hpp"
 
 namespace tickrec::simulation {
@@ -37,7 +38,8 @@ void Wiretap::on_reply(const Call& call, const Bytes& frame) {
   fingerprint = XXH3_64bits_withSeed(frame.data(), hashed, fingerprint ^ time);
   if (frame.front() != 0) return;
   if (request_in<LocateSteps>(call.payload)) referee_.reach("steps were located");
-  dispatch<Keep, Append, ledger::Canvass, DropSpares, Inventory, SearchMarks>(call, frame);
+  dispatch<Keep, Append, ledger::Canvass, ledger::Submit, DropSpares, Inventory, SearchMarks>(
+      call, frame);
 }
 
 sim::Storage& Wiretap::disk_of(const os::Address& recorder) {
@@ -126,6 +128,12 @@ void Wiretap::check_tombstone(const Call& call, const format::Tombstone& tombsto
   referee_.require(!seen->second.acknowledged,
                    "rule 11: {} withdrew an acknowledged hold of mark {}", call.from, mark);
   seen->second.withdrawn = true;
+}
+
+void Wiretap::on(const Call& /*call*/, const ledger::Submit& /*request*/,
+                 const ledger::Submit::Reply& reply) {
+  if (format::parse<ledger::Answer>(reply.answer(), "it").refusal() == ledger::Answer::FULL)
+    referee_.ledger_was_full = true;
 }
 
 void Wiretap::on(const Call& call, const DropSpares& drop, const DropSpares::Reply& /*reply*/) {

@@ -24,6 +24,7 @@ class Wiretap {
   void on(const Call& call, const ledger::Canvass& request, const ledger::Canvass::Reply& reply) {
     ledger_tap_.on_reply(call, request, reply);
   }
+  void on(const Call& call, const ledger::Submit& request, const ledger::Submit::Reply& reply);
   void on(const Call& call, const protocol::DropSpares& drop, const protocol::DropSpares::Reply&);
   void on(const Call& call, const protocol::Inventory& inventory,
           const protocol::Inventory::Reply& reply);
