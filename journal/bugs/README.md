@@ -5,22 +5,22 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 ## Lost data
 
 - [Backups that are tried with the unchanged live settings join the cluster, and take marks with them](drill-with-live-settings-joins.md)
-- [A release by age takes a young mark whose readings are all slow or fast](fast-note-does-not-keep-a-mark.md): **open**
-- [Recorders of e554561 let two gateways change one mark at once](old-recorders-grant-every-claim.md): **open**
 - [A backup that was tried beside its cluster still joined it, in four ways](drill-joins-live-cluster.md)
-- [A release by age takes a young mark if every clock that dated it was slow](every-calendar-slow.md): **partly fixed**
+- [A release by age takes a young mark whose readings are all slow or fast](fast-note-does-not-keep-a-mark.md)
+- [Recorders of e554561 let two gateways change one mark at once](old-recorders-grant-every-claim.md)
+- [A release by age takes a young mark if every clock that dated it was slow](every-calendar-slow.md)
 - [With full shares and no gateway, marks were never repaired](full-shares-stop-gatewayless-repair.md)
-- [`--newer-than` took an old mark that was dated in the future](future-mark-is-always-new.md): **partly fixed**
-- [A gateway carried out an HTTP request that had been given up, over later edits](given-up-request-carried-out.md): **partly fixed**
+- [`--newer-than` took an old mark that was dated in the future](future-mark-is-always-new.md)
+- [A gateway carried out an HTTP request that had been given up, over later edits](given-up-request-carried-out.md)
 - [A hang's mark was dropped on a full share](hang-mark-dropped-on-full-share.md): **partly fixed**
-- [A release by filter that broke off could take a mark that was reopened afterwards](interrupted-release-takes-reopened.md): **partly fixed**
+- [A release by filter that broke off could take a mark that was reopened afterwards](interrupted-release-takes-reopened.md)
 - [A mark held no screenshot if its room and uplink were killed in the 10 s after it](killed-pod-mark-keeps-no-screenshots.md): **partly fixed**
-- [A recorder that could not call out was "safe to stop", and went on taking marks](mute-drained-recorder-takes-marks.md): **partly fixed**
+- [A recorder that could not call out was "safe to stop", and went on taking marks](mute-drained-recorder-takes-marks.md)
 - [Nothing was repaired while every gateway was down, and rot could stay unseen for 35 hours](no-repair-without-a-gateway.md): **partly fixed**
-- [A restored disk let a release by filter take a reopened mark](restored-disk-hides-an-edit.md): **partly fixed**
+- [A restored disk let a release by filter take a reopened mark](restored-disk-hides-an-edit.md)
 - [Pending presses and the crash mark went when a room was killed with its uplink](room-and-uplink-killed.md): **partly fixed**
 - [A take-over of a taken-over session lost what the first had written](second-take-over-loses-files.md): **partly fixed**
-- [A release by age took a young mark whose room and holders still had slow clocks](slow-holders-age-a-mark.md): **partly fixed**
+- [A release by age took a young mark whose room and holders still had slow clocks](slow-holders-age-a-mark.md)
 - [A take-over's query made the live room's writes fail](take-over-locks-live-database.md)
 - [A release by filter took a mark whose last disk was only not mounted](absent-disk-lets-filter-release.md)
 - [A descriptor that appends had the wrong position, and could overwrite its file](append-offsets.md)
@@ -186,9 +186,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A patch that tests a new field of a dead value for one number can be proved](made-up-field-of-a-dead-value.md): **open**
 - [A pointer to `fire<5>` passes for one to `fire<3>`](pointer-to-another-instance.md): **open**
 - [In a check, a pointer to a wide text is unequal to that text](pointer-to-wide-text-in-a-check.md)
-- [A gateway on the smaller side of a split shows what has since changed](smaller-side-shows-old-facts.md): **open**
+- [A gateway on the smaller side of a split shows what has since changed](smaller-side-shows-old-facts.md)
 - [What a union's other member left behind is a difference](union-stale-bytes.md): **open**
-- [A widening that was never acknowledged shows as its mark's window](unsaved-widening-is-shown.md): **open**
+- [A widening that was never acknowledged shows as its mark's window](unsaved-widening-is-shown.md)
 - [A change in a block that only an offset leads to could be missed](block-behind-an-offset.md): **partly fixed**
 - [A patch that only puts a bug off, or makes it far rarer, is proved](bug-put-off.md): **partly fixed**
 - [State that a callback writes was taken for a constant](callback-writes-missed.md): **partly fixed**
@@ -202,10 +202,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A changed event in a queue was inconclusive if events have a pointer](event-queue-doubted.md): **partly fixed**
 - [A kept Lua function was not seen to be stale if its code lived on elsewhere](kept-function-from-a-changed-slot.md): **partly fixed**
 - [What a library keeps for the game is not all compared](library-settings-not-compared.md): **partly fixed**
-- [A mark whose copies were all destroyed was no longer listed once the gateways restarted](lists-that-mislead.md): **partly fixed**
+- [A mark whose copies were all destroyed was no longer listed once the gateways restarted](lists-that-mislead.md)
 - [Following a script's writes missed a moving variable, and took reads for writes](lua-writes-followed-too-far.md): **partly fixed**
 - [A pointer to a new constant was taken for the end of the one before it](new-constant-taken-for-an-end.md): **partly fixed**
-- [A look-up opened a widened mark with an earlier window](new-registrar-hides-a-widening.md): **partly fixed**
+- [A look-up opened a widened mark with an earlier window](new-registrar-hides-a-widening.md)
 - [A pointer to the member after an array was taken for that array's end](next-member-taken-for-an-end.md): **partly fixed**
 - [A game that orders by address made a scratch allocation a difference](ordered-by-address.md): **partly fixed**
 - [A patch may use the result of a call that the original throws away](patch-uses-originals-call.md): **partly fixed**
@@ -399,11 +399,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Access
 
-- [A holder that is restored from a backup opens a released mark](restored-holder-opens-a-released-mark.md): **open**
+- [A holder that is restored from a backup opens a released mark](restored-holder-opens-a-released-mark.md)
 - [Rooms whose tokens have one name can write each other's sessions, and fill the share](rooms-share-a-token.md): **open**
-- [An expired token released a mark through a slow clock, and a fast clock locked a good token out](expired-token.md): **partly fixed**
-- [A replaced disk let a revoked token release marks](new-disk-hides-a-revocation.md): **partly fixed**
-- [A released mark re-ran from a holder that had missed its release, and a held one was refused](released-reruns.md): **partly fixed**
+- [An expired token released a mark through a slow clock, and a fast clock locked a good token out](expired-token.md)
+- [A replaced disk let a revoked token release marks](new-disk-hides-a-revocation.md)
+- [A released mark re-ran from a holder that had missed its release, and a held one was refused](released-reruns.md)
 - [`--serve` ran a stranger's build outside the sandbox without asking](serve-trusts-released-import.md)
 - [A check took gigabytes, past its limit](check-passes-memory-limit.md)
 - [A worker that heard no gateway re-ran marks for a revoked token, and `revoke` did not name it](cut-off-worker-takes-revoked-token.md)
@@ -424,11 +424,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Hangs and crashes
 
-- [A disk that was replaced long ago makes a restart count as a new disk](old-replacement-stops-releases.md): **open**
+- [A disk that was replaced long ago makes a restart count as a new disk](old-replacement-stops-releases.md)
 - [F8 waits for a minute in a room that logs thousands of runs a second](press-waits-behind-an-unpaced-log.md): **open**
 - [Some stalls in fleet runs were never explained](unexplained-stalls.md): **open**
 - [A press waits for slow recorders while others are idle](slow-holders-stall-f8.md): **partly fixed**
-- [`drain --undo` is refused when it alone would let F8 go on](undo-refused-keeps-f8-down.md): **partly fixed**
+- [`drain --undo` is refused when it alone would let F8 go on](undo-refused-keeps-f8-down.md)
 - [The API gave a re-run up after two minutes, and said to try again](api-gives-up-at-two-minutes.md)
 - [One bad sector keeps a recorder down](bad-sector-stops-recorder.md)
 - [`batch` aborted when its output failed](batch-aborts-on-output.md)

@@ -1,5 +1,5 @@
 # A release by age takes a young mark if every clock that dated it was slow
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
 
 **Found by** reading the journal.
 
@@ -13,4 +13,6 @@ No fix is possible if every holder restarted before its clock was put right. Tak
 
 **Cost.** A fact for each such mark, on each holder. Marks can no longer be aged by setting every running server's calendar forward.
 
-**Test.** `Changes.AMarkIsNotOldOnceTheCalendarsThatDatedItArePutRight`, seen to fail without the fix. Expected to fail: `tests/e2e/cluster/test_lists.py::test_a_mark_is_not_old_for_having_been_saved_while_all_clocks_were_slow`.
+**Test.** `Changes.AMarkIsNotOldOnceTheCalendarsThatDatedItArePutRight`, seen to fail without the fix. Then expected to fail: `tests/e2e/cluster/test_lists.py::test_a_mark_is_not_old_for_having_been_saved_while_all_clocks_were_slow`.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: a release goes by ledger time. The test is now `test_a_mark_is_not_old_for_having_been_saved_while_all_clocks_were_slow`.

@@ -1,5 +1,5 @@
 # An expired token released a mark through a slow clock, and a fast clock locked a good token out
-Kind: access. State: partly fixed.
+Kind: access. State: fixed.
 
 **Found by** the audit, once. A model tester made both repeat.
 
@@ -11,4 +11,6 @@ Kind: access. State: partly fixed.
 
 **Cost.** None. Gateways must be upgraded before it takes effect.
 
-**Test.** `tests/e2e/cluster/test_clocks.py`, whose first three tests were seen to fail without the fix. The last is expected to fail.
+**Test.** `tests/e2e/cluster/test_clocks.py`, whose first three tests were seen to fail without the fix. The last was then expected to fail.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: it judges each change's token by the keepers' clocks, and recorders remember its time. The test is now `test_a_slow_recorder_that_restarts_alone_refuses_an_expired_token`.

@@ -1,5 +1,5 @@
 # A release by age takes a young mark whose readings are all slow or fast
-Kind: loss. State: open.
+Kind: loss. State: fixed.
 
 **Found by** a model tester's record check.
 
@@ -11,4 +11,6 @@ Kind: loss. State: open.
 
 **Cost.** None.
 
-**Test.** Expected to fail: `Operations.DISABLED_AMarkIsNotOldIfItsOnlyReadingThatIsNotSlowIsFast`.
+**Test.** Then expected to fail: `Operations.DISABLED_AMarkIsNotOldIfItsOnlyReadingThatIsNotSlowIsFast`.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: ages come from ledger time. The test is now `Operations.AMarkIsNotOldIfItsOnlyReadingThatIsNotSlowIsFast`.

@@ -1,5 +1,5 @@
 # `--newer-than` took an old mark that was dated in the future
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
 
 **Found by** a model tester's record check, once. Its data was not kept, so the cause is that of a case built to match, with the real servers in simulated time.
 
@@ -11,4 +11,6 @@ Kind: loss. State: partly fixed.
 
 **Cost.** A new mark does not match `--newer-than` if its room and all its holders have fast clocks.
 
-**Test.** `FastCalendars.DoNotKeepAMarkNew`, `Operations.AMarkOfARightRoomIsNewThoughTwoOfItsHoldersWereFast` and `Operations.OldMarksAreNotNewOnceEveryCalendarIsPutBack`, seen to fail without the fix. Expected to fail: `FastCalendars.DISABLED_DoNotMakeItNewOnceTheirReadingHasComeTrue`.
+**Test.** `FastCalendars.DoNotKeepAMarkNew`, `Operations.AMarkOfARightRoomIsNewThoughTwoOfItsHoldersWereFast` and `Operations.OldMarksAreNotNewOnceEveryCalendarIsPutBack`, seen to fail without the fix. Then expected to fail: `FastCalendars.DISABLED_DoNotMakeItNewOnceTheirReadingHasComeTrue`.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: a date that was in the future when its mark was enrolled never counts. The test is now `FastCalendars.DoNotMakeItNewOnceTheirReadingHasComeTrue`.

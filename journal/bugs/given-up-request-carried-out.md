@@ -1,5 +1,5 @@
 # A gateway carried out an HTTP request that had been given up, over later edits
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
 
 **Found by** a model tester.
 
@@ -11,4 +11,6 @@ Kind: loss. State: partly fixed.
 
 **Cost.** A client that half closes before the answer, or does not wait for it, may get 503 with nothing done.
 
-**Test.** `test_an_edit_that_was_given_up_does_not_undo_a_later_one` in `tests/e2e/cluster/test_api.py`, seen to fail without the fix. The next is expected to fail.
+**Test.** `test_an_edit_that_was_given_up_does_not_undo_a_later_one` in `tests/e2e/cluster/test_api.py`, seen to fail without the fix. The next was then expected to fail.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: a change undoes nothing that came after its version, or after its first bytes arrived. The test is now `test_an_edit_that_the_network_delays_does_not_undo_a_later_one`.

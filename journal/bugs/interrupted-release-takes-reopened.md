@@ -1,5 +1,5 @@
 # A release by filter that broke off could take a mark that was reopened afterwards
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
 
 **Found by** a model tester of the core, by reading the code. It was then shown with the real servers in simulated time.
 
@@ -11,4 +11,6 @@ Kind: loss. State: partly fixed.
 
 **Cost.** After such a release, its marks cannot be edited while a recorder is silent and has not been given up. Recorders of e554561 take part in neither check.
 
-**Test.** `src/gateway/interrupted_release_test.cpp`. Both were seen to fail without the fix. The last there is expected to fail.
+**Test.** `src/gateway/interrupted_release_test.cpp`. Both were seen to fail without the fix. The last there was then expected to fail.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: a release is one entry, which is made or not. The test is now `LateChanges.NorDoesOneThatOnlyACutOffKeeperHasStored`.

@@ -1,5 +1,5 @@
 # A mark whose copies were all destroyed was no longer listed once the gateways restarted
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** reading the manual.
 
@@ -13,4 +13,6 @@ Two cases have no fix. If every disk that names a mark is destroyed while no gat
 
 **Cost.** A new field of `Fact`. A gateway of e554561 shows such a fact as an empty edit, if the mark turns up again.
 
-**Test.** `LostCopies.LeaveAMarkThatLaterGatewaysListAsLostUntilItIsReleased`, and `tests/e2e/cluster/test_lists.py::test_a_mark_that_a_gateway_saw_lose_every_disk_is_listed_by_the_next`. Expected to fail, in that file: `test_a_mark_that_lost_every_disk_is_listed_as_lost_by_a_new_gateway`.
+**Test.** `LostCopies.LeaveAMarkThatLaterGatewaysListAsLostUntilItIsReleased`, and `tests/e2e/cluster/test_lists.py::test_a_mark_that_a_gateway_saw_lose_every_disk_is_listed_by_the_next`. Then expected to fail, in that file: `test_a_mark_that_lost_every_disk_is_listed_as_lost_by_a_new_gateway`.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: saved marks are enrolled, and only those are listed as lost. The test is now `test_a_mark_that_lost_every_disk_is_listed_as_lost_by_a_new_gateway`.

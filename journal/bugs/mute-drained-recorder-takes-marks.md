@@ -1,5 +1,5 @@
 # A recorder that could not call out was "safe to stop", and went on taking marks
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
 
 **Found by** a model tester of the operator's tools.
 
@@ -11,4 +11,6 @@ Kind: loss. State: partly fixed.
 
 **Cost.** `drain` of a machine that drops packets takes 2 s longer.
 
-**Test.** `Membership.ARecorderThatCannotCallOutIsToldOfItsDrain`, seen to fail without the fix. Expected to fail: `Membership.DISABLED_SoIsOneThatWasOffUntilItsDrainWasOver`.
+**Test.** `Membership.ARecorderThatCannotCallOutIsToldOfItsDrain`, seen to fail without the fix. Then expected to fail: `Membership.DISABLED_SoIsOneThatWasOffUntilItsDrainWasOver`.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: a recorder takes no mark after a start until it has heard from others. The test is now `Membership.SoIsOneThatWasOffUntilItsDrainWasOver`.

@@ -1,5 +1,5 @@
 # A replaced disk let a revoked token release marks
-Kind: access. State: partly fixed.
+Kind: access. State: fixed.
 
 **Found by** a model tester of the core.
 
@@ -13,4 +13,6 @@ The first attempt doubted every restart, which also covers a restored disk. Four
 
 **Cost.** After a disk is replaced while others are silent, a release or `drain --lost` needs one machine more than a bare majority, in clusters of five or more.
 
-**Test.** `OldDisks.AnEmptyOneLetsNoRevokedTokenRelease`, seen to fail without the fix. Expected to fail: `OldDisks.DISABLED_NorDoesOneFromBeforeTheRevocation`.
+**Test.** `OldDisks.AnEmptyOneLetsNoRevokedTokenRelease`, seen to fail without the fix. Then expected to fail: `OldDisks.DISABLED_NorDoesOneFromBeforeTheRevocation`.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: it judges each change's token. The test is now `OldDisks.LetNoRevokedTokenRelease`.

@@ -1,5 +1,5 @@
 # A look-up opened a widened mark with an earlier window
-Kind: verdict. State: partly fixed.
+Kind: verdict. State: fixed.
 
 **Found by** the simulation, at seed 1647 of 10,000.
 
@@ -11,4 +11,6 @@ Kind: verdict. State: partly fixed.
 
 **Cost.** One survey more in such a look-up.
 
-**Test.** `PartialRegistrar.HidesNoWideningIfAWindowLacksAHolder`, seen to fail without the fix, as the seed does. The next test is expected to fail.
+**Test.** `PartialRegistrar.HidesNoWideningIfAWindowLacksAHolder`, seen to fail without the fix, as the seed does. The next test was then expected to fail.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: a look-up asks it which windows are saved. The test is now `PartialRegistrar.NorIfItNamesJustTheFirstWindowsHolders`.

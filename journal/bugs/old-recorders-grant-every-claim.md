@@ -1,5 +1,5 @@
 # Recorders of e554561 let two gateways change one mark at once
-Kind: loss. State: open.
+Kind: loss. State: fixed.
 
 **Found by** a model tester, with four of seven recorders on e554561, under faults.
 
@@ -11,4 +11,6 @@ Kind: loss. State: open.
 
 **Cost.** None.
 
-**Test.** `Changes.DISABLED_SoDoesOneOnRecordersThatAreTooOldToKnowOfClaims` is expected to fail.
+**Test.** `Changes.DISABLED_SoDoesOneOnRecordersThatAreTooOldToKnowOfClaims` was then expected to fail.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: there are no claims, and changes wait until every recorder is upgraded. The test is now `Judge.ChangesNoMarkUntilEveryOldFolderIsImportedOrGivenUp`.

@@ -1,5 +1,5 @@
 # A disk that was replaced long ago makes a restart count as a new disk
-Kind: hang. State: open.
+Kind: hang. State: fixed.
 
 **Found by** a model tester of [the fix](new-disk-hides-a-revocation.md) that caused it.
 
@@ -11,4 +11,6 @@ Kind: hang. State: open.
 
 **Cost.** None.
 
-**Test.** Expected to fail: `OldDisks.DISABLED_NorIsOneThatWasReplacedLongBefore`.
+**Test.** Then expected to fail: `OldDisks.DISABLED_NorIsOneThatWasReplacedLongBefore`.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: no disk is suspected any more, though a change needs a larger quorum. The test is now `OldDisks.LetNoFilterOrEditOverlookAReopening`.

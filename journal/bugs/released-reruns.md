@@ -1,5 +1,5 @@
 # A released mark re-ran from a holder that had missed its release, and a held one was refused
-Kind: access. State: partly fixed.
+Kind: access. State: fixed.
 
 **Found by** a model tester.
 
@@ -11,4 +11,6 @@ Kind: access. State: partly fixed.
 
 **Cost.** With no gateway that knows the mark, one that lacks a holder is refused while six machines are silent, or most of a smaller cluster.
 
-**Test.** `GatewayTest.AReleaseIsNotUndoneByNewGateways…` and `AMarkOpensFromItsRestartedHolders…`. Expected to fail: `tests/e2e/cluster/test_releases.py::test_a_released_mark_does_not_rerun_though_all_its_holders_were_cut_off`.
+**Test.** `GatewayTest.AReleaseIsNotUndoneByNewGateways…` and `AMarkOpensFromItsRestartedHolders…`. Then expected to fail: `tests/e2e/cluster/test_releases.py::test_a_released_mark_does_not_rerun_though_all_its_holders_were_cut_off`.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: a re-run asks it, or goes on and says that it could not. The test is now `test_holders_that_missed_a_release_say_that_there_may_be_one`.

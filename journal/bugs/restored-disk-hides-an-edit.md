@@ -1,5 +1,5 @@
 # A restored disk let a release by filter take a reopened mark
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
 
 **Found by** a model tester of the core.
 
@@ -13,4 +13,6 @@ So `was` can still be fooled by two old disks, with the third machine silent. Th
 
 **Cost.** With one machine silent and two restarted since, a release by status, owner or text keeps every mark until it is back, given up or forgotten. With two silent and one restarted, `was` is refused too. A recorder that joins counts as restarted, since it may stand in for a wiped one. To a gateway that has never heard the silent ones, a recorder of e554561 is always in doubt.
 
-**Test.** `OldDisks.OneLetsNoFilterOrEditOverlookAReopening`, `NorDoesOneWhoseGatewayWasCutOffAndNeverRestarted` and `TwoLetNoFilterOverlookIt`, seen to fail without the fix. Expected to fail: `OldDisks.DISABLED_TwoLetNoEditOverlookIt`.
+**Test.** `OldDisks.OneLetsNoFilterOrEditOverlookAReopening`, `NorDoesOneWhoseGatewayWasCutOffAndNeverRestarted` and `TwoLetNoFilterOverlookIt`, seen to fail without the fix. Then expected to fail: `OldDisks.DISABLED_TwoLetNoEditOverlookIt`.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: any two quorums share three machines. The test is now `OldDisks.LetNoFilterOrEditOverlookAReopening`.

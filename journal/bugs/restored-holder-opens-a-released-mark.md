@@ -1,5 +1,5 @@
 # A holder that is restored from a backup opens a released mark
-Kind: access. State: open.
+Kind: access. State: fixed.
 
 **Found by** a model tester's record check.
 
@@ -11,4 +11,6 @@ Kind: access. State: open.
 
 **Cost.** None.
 
-**Test.** `OldDisks.DISABLED_OneDoesNotOpenAReleasedMark` is expected to fail.
+**Test.** `OldDisks.DISABLED_OneDoesNotOpenAReleasedMark` was then expected to fail.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: a re-run asks it, or says that it could not. The test is now `OldDisks.DoNotOpenAReleasedMark`.

@@ -1,5 +1,5 @@
 # A release by age took a young mark whose room and holders still had slow clocks
-Kind: loss. State: partly fixed.
+Kind: loss. State: fixed.
 
 **Found by** a model tester of the core, who saw `--newer-than` fooled once and reasoned to the mirror case. It was then shown with the real servers in simulated time.
 
@@ -12,3 +12,5 @@ Kind: loss. State: partly fixed.
 **Cost.** An old mark on two slow machines is not released by age until they are put right.
 
 **Test.** `Operations.AMarkIsNotOldIfItsRoomAndTheHoldersThatAreLeftHaveSlowCalendars`, seen to fail without the fix.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: ages come from ledger time. The test is now `Operations.AMarkIsNotOldOnceItsSlowHoldersHaveBeenReplaced`.

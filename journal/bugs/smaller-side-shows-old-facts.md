@@ -1,5 +1,5 @@
 # A gateway on the smaller side of a split shows what has since changed
-Kind: verdict. State: open.
+Kind: verdict. State: fixed.
 
 **Found by** a model tester's record check.
 
@@ -11,4 +11,6 @@ Kind: verdict. State: open.
 
 **Cost.** None.
 
-**Test.** `Changes.DISABLED_InASplitAGatewayShowsNoOwnerThatHasBeenReplaced` is expected to fail.
+**Test.** `Changes.DISABLED_InASplitAGatewayShowsNoOwnerThatHasBeenReplaced` was then expected to fail.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: such an answer says how old it may be. The test is now `Changes.InASplitAGatewaySaysHowOldItsAnswerMayBe`.

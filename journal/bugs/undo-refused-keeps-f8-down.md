@@ -1,5 +1,5 @@
 # `drain --undo` is refused when it alone would let F8 go on
-Kind: hang. State: partly fixed.
+Kind: hang. State: fixed.
 
 **Found by** a model tester of [the fix](larger-side-says-safe.md), which caused it.
 
@@ -11,4 +11,6 @@ Kind: hang. State: partly fixed.
 
 **Cost.** A gateway that hears exactly half the machines, and misses three or more, does not call a silent recorder safe to stop.
 
-**Test.** `Membership.ADrainIsUndoneWhenOnlyThatLeavesThreeMachines` and `TheHalfOfASplitThatCannotHearAnUndoCallsNothingSafeToStop`, seen to fail without the fix. `DISABLED_ADrainIsUndoneThoughMostMachinesAreDead` is expected to fail.
+**Test.** `Membership.ADrainIsUndoneWhenOnlyThatLeavesThreeMachines` and `TheHalfOfASplitThatCannotHearAnUndoCallsNothingSafeToStop`, seen to fail without the fix. `DISABLED_ADrainIsUndoneThoughMostMachinesAreDead` was then expected to fail.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: with most machines dead an undo is still refused, by design, but one `tickrec rebuild` lets it through. The test is now `Membership.WithMostMachinesDeadADrainIsUndoneOnceTheLedgerIsRebuilt`.

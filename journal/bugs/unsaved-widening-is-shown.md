@@ -1,5 +1,5 @@
 # A widening that was never acknowledged shows as its mark's window
-Kind: verdict. State: open.
+Kind: verdict. State: fixed.
 
 **Found by** a model's reading of the code.
 
@@ -11,4 +11,6 @@ Kind: verdict. State: open.
 
 **Cost.** None.
 
-**Test.** `Changes.DISABLED_AWideningIsNotShownBeforeItIsSaved`, expected to fail.
+**Test.** `Changes.DISABLED_AWideningIsNotShownBeforeItIsSaved`, then expected to fail.
+
+**Later.** [The ledger](../changes-in-the-ledger.md) settled the rest: a widening is shown once it is saved. The test is now `Changes.AWideningIsNotShownBeforeItIsSaved`.
