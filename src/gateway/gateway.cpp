@@ -211,9 +211,16 @@ os::Task<DescribeSession::Reply> Gateway::ask(Caller caller, DescribeSession req
   co_return reply;
 }
 
-os::Task<GetVersion::Reply> Gateway::ask(Caller caller, GetVersion /*request*/) {
+os::Task<GetVersion::Reply> Gateway::ask(Caller caller, GetVersion request) {
   GetVersion::Reply reply;
-  *reply.mutable_as_of() = co_await admit_reader(caller, "read or change marks");
+  if (request.for_marks()) {
+    co_await admit(caller, kReaders, "change marks");
+    co_await proposer_.prepare_for_marks();
+    reply.mutable_as_of()->set_version(feed_.version());
+    reply.mutable_as_of()->set_confirmed(true);
+  } else {
+    *reply.mutable_as_of() = co_await admit_reader(caller, "read the ledger");
+  }
   co_return reply;
 }
 

@@ -12,15 +12,20 @@ constexpr int kTries = 12;
 template <typename Request>
 os::Task<typename Request::Reply> ChangeRequests::send_once(Request request) {
   request.set_nonce(host_.random());
-  if (!request.has_version()) {
-    const GetVersion question;
-    os::Outcome<GetVersion::Reply> current = co_await os::attempt(gateways_.call(question));
-    // It would release marks for good, with no bin.
-    if (!current && current.error().cause() == Cause::kInvalid)
-      fail(Cause::kUnavailable, "nothing was changed: a gateway has yet to be upgraded");
-    request.set_version(current->as_of().version());
-  }
-  co_return co_await gateways_.call(request);
+  GetVersion question;
+  question.set_for_marks(!std::is_same_v<Request, Drain>);
+  os::Outcome<GetVersion::Reply> current = co_await os::attempt(gateways_.call(question));
+  // It would release marks for good, with no bin.
+  if (!current && current.error().cause() == Cause::kInvalid)
+    fail(Cause::kUnavailable, "nothing was changed: a gateway has yet to be upgraded");
+  const uint64_t version = current->as_of().version();
+  if (!request.has_version()) request.set_version(version);
+  os::Outcome<typename Request::Reply> reply = co_await os::attempt(gateways_.call(request));
+  // Each gateway speaks only for itself, and one that did not answer may have made the change.
+  if (!reply && reply.error().cause() == Cause::kUnavailable)
+    fail(Cause::kUnavailable, "it may or may not have taken effect, since {}",
+         reply.error().what());
+  co_return std::move(*reply);
 }
 
 template <typename Request>

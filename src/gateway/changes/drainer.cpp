@@ -87,10 +87,7 @@ os::Task<Drain::Reply> Drainer::drain(Receipt receipt, Drain request) {
 os::Task<bool> Drainer::change_state(Receipt receipt, RecorderId id, Drain request) {
   // A silent keeper may be what the quorum lacks, so that is not waited for.
   const bool gives_up = request.change() != Drain::STOP && !is_up(index_, id);
-  if (!gives_up) {
-    const os::Outcome<> confirmed = co_await os::attempt(proposer_.feed().confirm());
-    if (!confirmed) fail(Cause::kUnavailable, "nothing was changed: {}", confirmed.error().what());
-  }
+  if (!gives_up) co_await proposer_.prepare();
   const std::optional<MemberRow::State> state = state_after(id, request.change());
   if (!state) co_return false;
   ledger::Change change;

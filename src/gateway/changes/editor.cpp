@@ -38,7 +38,7 @@ ledger::Change change_for(const EditMark& request) {
 
 os::Task<EditMark::Reply> Editor::edit(Receipt receipt, EditMark request) {
   ledger::Change change = change_for(request);
-  co_await proposer_.prepare();
+  co_await proposer_.prepare_for_marks();
   SeenVersion seen = proposer_.seen_by(receipt, version_in(request));
   const MarkRef mark = co_await locator_.find_mark(request.mark());
   for (const KnownEdit& edit : mark->edits) {

@@ -67,9 +67,17 @@ void Proposer::sign(ledger::Change& change, const protocol::Caller& caller, uint
 
 os::Task<> Proposer::prepare() {
   const os::Outcome<> confirmed = co_await os::attempt(feed_.confirm());
-  if (const protocol::RecorderInfo* old = index_.yet_to_be_upgraded())
-    fail(Cause::kUnavailable, "nothing was changed: {}", ledger::why_awaited(*old));
   if (!confirmed) fail(Cause::kUnavailable, "nothing was changed: {}", confirmed.error().what());
+}
+
+os::Task<> Proposer::prepare_for_marks() {
+  const auto require_upgraded = [this] {
+    if (const protocol::RecorderInfo* old = index_.yet_to_be_upgraded())
+      fail(Cause::kUnavailable, "nothing was changed: {}", ledger::why_awaited(*old));
+  };
+  require_upgraded();
+  co_await prepare();
+  require_upgraded();
 }
 
 os::Task<Answer> Proposer::propose(ledger::Change change, std::vector<Bytes> given_up) {

@@ -50,8 +50,10 @@ class Proposer {
   // Gives a change its maker and its request id. The id covers all that the change has so far, so
   // add afterwards whatever two gateways may judge differently.
   void sign(ledger::Change& change, const protocol::Caller& caller, uint64_t nonce) const;
-  // Confirms the feed, before a change to marks. Throws kUnavailable.
+  // Confirms the feed, so that no change is begun without a quorum. Throws kUnavailable.
   os::Task<> prepare();
+  // The same, and the ledger must have all that was stored before it.
+  os::Task<> prepare_for_marks();
   // Returns once the index shows the change, if that is soon. A refusal is thrown, with its cause.
   // After kUnavailable the change may still take effect. `given_up` is as in ledger::Client.
   os::Task<ledger::Answer> propose(ledger::Change change, std::vector<Bytes> given_up = {});

@@ -60,7 +60,7 @@ os::Task<std::vector<MarkRef>> Releaser::find(const Names& names) {
 
 template <typename Request>
 os::Task<Releaser::Order> Releaser::order_for(Receipt receipt, const Request& request) {
-  co_await proposer_.prepare();
+  co_await proposer_.prepare_for_marks();
   SeenVersion seen = proposer_.seen_by(receipt, version_in(request));
   Order order{.caller = receipt.caller, .nonce = request.nonce()};
   order.marks = co_await find(request.marks());

@@ -9,6 +9,7 @@ namespace tickrec::gateway {
 os::Task<protocol::RevokeToken::Reply> revoke(os::Host& host, const Index& index,
                                               Proposer& proposer, protocol::Caller caller,
                                               ledger::Revoke credentials) {
+  co_await proposer.prepare();
   ledger::Change change;
   *change.mutable_revoke() = credentials;
   proposer.sign(change, caller, 0);

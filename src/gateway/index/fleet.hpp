@@ -99,6 +99,7 @@ class Fleet {
   unsigned unheard() const;
   // What each has said so far may be old, and so may a report that was waiting meanwhile.
   void note_pause();
+  os::Time paused_at() const { return paused_at_; }
   // Whether every recorder is up, and has not restarted since `time`. None can then have been wiped
   // or given an old disk since.
   bool all_running_since(os::Time time) const;

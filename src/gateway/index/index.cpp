@@ -90,6 +90,10 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
   recorder.sequence = inventory.sequence();
   recorder.started = time_before(loop_.now(), inventory.uptime_ms());
   recorder.follows_ledger = inventory.has_ledger_entry();
+  if (inventory.ledger_entry() > newest_entry_told_) {
+    newest_entry_told_ = inventory.ledger_entry();
+    advanced_at_ = loop_.now();
+  }
   recorder.slowed_by = protocol::heartbeat_of(inventory) - kHeartbeat;
   fleet_.describe(recorder, inventory.recorder(), inventory.usage());
   if (inventory.first()) {
@@ -280,7 +284,7 @@ void Index::set_presence(Recorder& recorder, Presence presence) {
   marks_.reassess(recorder);
   const auto& address = recorder.info.address();
   if (presence == Presence::kUp) {
-    recorder.up_since = loop_.now();
+    advanced_at_ = recorder.up_since = loop_.now();
     log::info("recorder up", "recorder", recorder.id, "address", address);
   } else if (presence == Presence::kSilent) {
     log::warning("recorder silent", "recorder", recorder.id, "address", address);

@@ -38,6 +38,8 @@ class Index {
   // Notices silence. Call it at least once a second. Time in which this gateway was `behind` counts
   // as nobody's silence.
   void check_presence(bool behind = false);
+  // When a recorder last came up, or first told of some entry of the ledger.
+  os::Time recorders_advanced_at() const { return advanced_at_; }
   os::Time presence_checked_at() const { return last_check_; }
 
   // A row of the ledger. No value erases it. The rest are as in Marks.
@@ -100,6 +102,8 @@ class Index {
   std::map<RecorderId, ledger::MemberRow> members_;
   ledger::TotalsRow totals_;
   uint64_t losses_ = 0;  // Recorders that were forgotten without having been drained.
+  uint64_t newest_entry_told_ = 0;
+  os::Time advanced_at_ = os::Time::min();
   os::Time last_check_;
   os::Signal changed_;
 };

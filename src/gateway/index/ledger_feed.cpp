@@ -13,9 +13,8 @@ namespace {
 
 constexpr size_t kDoubtsInRead = 1000;
 constexpr auto kDoubtPause = 100ms;
-// A read waits this long for a quorum. It is less if none came last time, nor has since.
-constexpr auto kRefreshTime = 2s;
-constexpr auto kHopelessRefreshTime = 100ms;
+constexpr auto kRefreshTime = 2s;  // A read waits this long for a quorum.
+constexpr os::Duration kHopelessTime = 200ms;
 constexpr auto kPurgesTime = 500ms;
 
 std::vector<Bytes> followed_rows() {
@@ -90,21 +89,26 @@ protocol::LedgerClock LedgerFeed::clock() const {
   return clock;
 }
 
+// An election would be over by now, and nothing has happened that may bring a quorum back.
+bool LedgerFeed::is_hopeless() const {
+  const os::Time lately = host_.loop.now() - kSilence;
+  return follower_.confirmed_at() < lately && index_.fleet().paused_at() < lately &&
+         index_.recorders_advanced_at() < lately;
+}
+
 os::Task<> LedgerFeed::confirm(os::Duration timeout) {
+  if (is_hopeless()) timeout = std::min(timeout, kHopelessTime);
   const os::Time deadline = host_.loop.now() + timeout;
   const os::Outcome<> confirmed = co_await os::attempt(follower_.confirm(timeout));
   if (!confirmed) {
     trouble_ = confirmed.error().what();
-    failed_at_ = host_.loop.now();
     throw Error(confirmed.error());
   }
   co_await wait_for_doubts(deadline);
 }
 
 os::Task<protocol::AsOf> LedgerFeed::refresh() {
-  const os::Duration time =
-      failed_at_ > follower_.confirmed_at() ? kHopelessRefreshTime : os::Duration(kRefreshTime);
-  const os::Outcome<> confirmed = co_await os::attempt(confirm(time));
+  const os::Outcome<> confirmed = co_await os::attempt(confirm(kRefreshTime));
   protocol::AsOf as_of;
   as_of.set_version(version());
   if (index_.yet_to_be_upgraded() != nullptr) co_return as_of;

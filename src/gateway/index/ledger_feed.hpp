@@ -41,6 +41,7 @@ class LedgerFeed {
  private:
   std::vector<os::Address> seeds() const;
   ledger::Follower::Owner as_owner();
+  bool is_hopeless() const;
   os::Task<> keep_settling_doubts();
   os::Task<> settle(std::vector<MarkId> doubted);
   os::Task<> wait_for_doubts(os::Time deadline);
@@ -51,7 +52,6 @@ class LedgerFeed {
   ledger::Client client_;
   ledger::Follower follower_;
   std::string trouble_;
-  os::Time failed_at_ = os::Time::min();
   // Each round settles all the doubts that there were when it began.
   uint64_t rounds_begun_ = 0;
   uint64_t last_round_done_ = 0;
