@@ -88,7 +88,9 @@ os::Task<Submit::Reply> Client::submit(Submit request, os::Duration timeout) {
   }
   if (keepers_.seats().empty()) fail(Cause::kUnavailable, "{}", kNoLedger);
   if (!why_not.empty()) fail(Cause::kUnavailable, "{}", why_not);
-  fail(Cause::kUnavailable, "the ledger's keepers did not answer in time{}{}; see 'tickrec status'",
+  fail(Cause::kUnavailable,
+       "the ledger's keepers did not answer in time{}{}; see 'tickrec status', and if most are "
+       "gone for good, 'tickrec rebuild --help'",
        last_failure.empty() ? "" : ": ", last_failure);
 }
 

@@ -23,6 +23,7 @@ constexpr os::Duration kOtherHoldsTime = 250ms;
 constexpr os::Duration kCrowdedTime = 1s;
 // It is less than an election, since a re-run needs no quorum (rule 24).
 constexpr os::Duration kLedgerTime = 400ms;
+constexpr os::Duration kLedgerTimeIfBinned = 3s;  // By a holder's word.
 
 bool is_window(const format::Hold& hold) { return format::is_window(hold.purpose()); }
 
@@ -48,15 +49,17 @@ class MarkLookup {
       require_unreleased();
       ask_holders();
       const os::Time now = host_.loop.now();
-      const bool awaits_ledger = !standing_ && now < start + kLedgerTime;
+      const bool seems_binned = std::ranges::any_of(answers_, &ListHolds::Reply::binned);
+      const os::Time ledger_deadline = start + (seems_binned ? kLedgerTimeIfBinned : kLedgerTime);
+      const bool awaits_ledger = !standing_ && now < ledger_deadline;
       LocateMark::Reply reply = gather();
       os::Time wake = os::kNever;
       if (!reply.holds().empty() && (silent_ || !is_survey_due(reply))) {
         const os::Time enough = pending_ == 0 ? now : first_answer_ + time_for_stragglers(reply);
-        wake = std::max(enough, awaits_ledger ? start + kLedgerTime : now);
+        wake = std::max(enough, awaits_ledger ? ledger_deadline : now);
         if (now >= wake) co_return reply;
       } else if (awaits_ledger) {
-        wake = start + kLedgerTime;
+        wake = ledger_deadline;
       } else if (silent_) {
         if (pending_ == 0) fail_without_holds();
       } else if (!surveying_) {

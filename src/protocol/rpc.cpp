@@ -75,6 +75,13 @@ BytesView detail::open_reply(BytesView frame) {
 Gateways::Gateways(os::Host& host, std::vector<os::Address> addresses)
     : host_(host), addresses_(std::move(addresses)), preferred_(host.random()) {}
 
+std::vector<os::Address> Gateways::in_turn() const {
+  std::vector<os::Address> addresses = addresses_;
+  if (!addresses.empty())
+    std::ranges::rotate(addresses, addresses.begin() + preferred_ % addresses.size());
+  return addresses;
+}
+
 os::Task<Bytes> Gateways::ask(Bytes request, os::Duration timeout, os::Duration patience) {
   if (addresses_.empty()) {
     fail(Cause::kUnavailable,

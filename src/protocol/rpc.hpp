@@ -75,6 +75,8 @@ class Gateways {
         ask(detail::encode_request(request, timeout), timeout, patience));
   }
   const std::vector<os::Address>& addresses() const { return addresses_; }
+  // Starting with the one that answered last.
+  std::vector<os::Address> in_turn() const;
   void set_addresses(std::vector<os::Address> addresses) { addresses_ = std::move(addresses); }
 
  private:

@@ -28,6 +28,13 @@ void keep_existing(Findings& findings) {
   matches.erase(std::remove_if(matches.begin(), matches.end(), std::not_fn(exists)), matches.end());
 }
 
+os::Task<bool> confirm_standing(os::Task<GetStanding::Reply> asking, GetStanding::Reply& best) {
+  const GetStanding::Reply standing = co_await asking;
+  if (!best.confirmed()) best = standing;
+  if (!standing.confirmed()) fail(Cause::kUnavailable, "it is not confirmed");
+  co_return true;
+}
+
 }  // namespace
 
 template <typename Request>
@@ -82,10 +89,20 @@ os::Task<Findings> Seeds::survey(Subject subject, std::chrono::milliseconds time
   return ask(std::move(request), time + kFindPatience);
 }
 
-os::Task<GetStanding::Reply> Seeds::standing_of(BytesView mark) {
+// One that has just started, or is cut off, answers at once and unconfirmed. Another may do better.
+os::Task<GetStanding::Reply> Seeds::standing_of(Bytes mark) {
+  constexpr size_t kMostAsked = 4;
   GetStanding request;
-  request.set_mark(Bytes(mark));
-  return any_.call(request, kTimeForOtherSeeds, kFindPatience);
+  request.set_mark(std::move(mark));
+  GetStanding::Reply best;
+  if (empty()) co_return best;
+  const std::vector<os::Address> seeds = any_.in_turn();
+  const std::function<os::Task<bool>(size_t)> ask_one = [&](size_t turn) {
+    return confirm_standing(call(host_, seeds[turn], request, kTimeForOtherSeeds), best);
+  };
+  RetryBudget budget;
+  co_await ask_any(host_.loop, std::min(seeds.size(), kMostAsked), ask_one, kFindPatience, budget);
+  co_return best;
 }
 
 const Match& only_match(const Findings& findings, const Subject& subject, unsigned silent) {

@@ -80,7 +80,8 @@ class Holds {
   Copy& reserve(const format::Hold& hold, const Bytes& payload);
   void set_state(Copy& copy, Copy::State state);
   void set_leaving(Copy& copy, std::optional<uint64_t> nonce);
-  // It is held as before, but for five minutes, or until a restart, counts only in all_held_bytes().
+  // It is held as before, but for five minutes, or until a restart, counts only in
+  // all_held_bytes().
   void set_outside_share(Copy& copy, bool outside);
   // The same for all the copies of a mark, later ones too (rule 28). `version` is the release's.
   void put_in_bin(const MarkId& mark, uint64_t version);
@@ -125,6 +126,7 @@ class Holds {
   uint64_t all_held_bytes() const { return objects_.held_bytes() + record_bytes_; }
   // The most that held_bytes() has been at a release, or what all_held_bytes() has since fallen to.
   uint64_t held_at_release_bytes() const { return held_at_release_bytes_; }
+  bool is_binned(const MarkId& mark) const { return bin_.contains(mark); }
   size_t binned() const { return bin_.size(); }
   // The marks that were released first, as far as it takes to free `bytes`. It leaves out those at
   // the end that would free no object.

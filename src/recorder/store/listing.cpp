@@ -77,6 +77,7 @@ protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id,
 protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now) {
   protocol::ListHolds::Reply reply;
   reply.set_settled(true);
+  reply.set_binned(store.holds.is_binned(mark));
   for (const HoldId& id : store.holds.of_mark(mark)) {
     const Copy& copy = *store.holds.find(id);
     if (copy.reserved()) {

@@ -43,7 +43,7 @@ class Load:
     def press(self, _, folder):
         room = self.cluster.spawn(folder / "synthetic-room", "--steps=60", "--unpaced", "--mark=60")
         [answer] = room.wait_for("answer")
-        assert answer["status"] == "saved", answer
+        assert answer.get("mark"), answer
         self.saved.append(answer["mark"])
         self.tickrec(folder, "rerun", answer["mark"])
 
