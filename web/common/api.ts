@@ -117,6 +117,20 @@ export async function send<T>(
   return (await (await request(path, params, { method, body })).json().catch(noAnswer)) as T;
 }
 
+/** One whose answer is lost is sent again with the same id, and so gets its first outcome. */
+export async function change<T>(method: string, path: string, fields: object): Promise<T> {
+  const id = crypto.getRandomValues(new Uint32Array(4)).join("-");
+  const body = JSON.stringify({ ...fields, request_id: id });
+  for (let attempt = 1; ; attempt++) {
+    try {
+      return await send<T>(method, path, {}, body);
+    } catch (error) {
+      if (!mayPass(error) || attempt === MOST_ATTEMPTS) throw error;
+    }
+    await sleep(1000);
+  }
+}
+
 /** As `get`, but long integers arrive as BigInteger. */
 export async function getExact<T>(path: string, params: Params, signal: AbortSignal): Promise<T> {
   const text = await (await request(path, params, { signal })).text().catch(noAnswer);

@@ -1,5 +1,6 @@
 import { type Child, h, userText } from "./dom";
-import type { Mark } from "./types";
+import { duration } from "./format";
+import type { LedgerPlace, Mark } from "./types";
 
 export type Tone = "good" | "warn" | "bad" | "plain";
 
@@ -14,7 +15,7 @@ const STATES: Partial<Record<Mark["state"], [Tone, string]>> = {
   short: ["warn", "It has too few copies, and is being repaired"],
   unreachable: ["bad", "All of its holders are silent"],
   lost: ["bad", "No recorder has a whole copy"],
-  released: ["plain", "It was released, and can be evicted"],
+  released: ["plain", "It is in the bin, or has been purged"],
 };
 
 export function badge(tone: Tone, title: string, ...children: Child[]): HTMLElement {
@@ -31,6 +32,12 @@ export function badgesOf(mark: Mark): Child[] {
     died && badge("bad", "The room made this mark as it died", mark.origin),
     mark.shortened && badge("warn", mark.shortened, "shortened"),
   ];
+}
+
+export function stalenessOf(ledger: LedgerPlace | undefined): Child {
+  if (!ledger || ledger.confirmed) return undefined;
+  const age = ledger.stale_ms === null ? "out of date" : `${duration(ledger.stale_ms)} old`;
+  return badge("warn", "The gateway cannot reach the ledger", `edits and releases may be ${age}`);
 }
 
 export function tagsOf(mark: Mark): HTMLElement[] {

@@ -1,5 +1,5 @@
 // A mark's owner, status and ticket, edited in place.
-import { ApiError, get, mayPass, send } from "./api";
+import { change, get, mayPass } from "./api";
 import type { Watched } from "./async";
 import { h, messageOf, toast } from "./dom";
 import type { Binding } from "./keys";
@@ -17,31 +17,6 @@ addEventListener("beforeunload", (event) => {
   if (unsavedInPage > 0) event.preventDefault();
 });
 
-/** Whether the user has agreed, since the page was loaded, to edits that cannot be checked. */
-let mayEditUnchecked = false;
-
-/** The gateway knows of no other edit, but silent machines may have one. */
-function isUnchecked(error: unknown): boolean {
-  return error instanceof ApiError && error.message.includes("may have a newer edit");
-}
-
-async function patch(path: string, key: Key, value: string, was: string): Promise<Mark> {
-  const edit = { [key]: value };
-  try {
-    return await send<Mark>("PATCH", path, {}, JSON.stringify({ ...edit, was: { [key]: was } }));
-  } catch (error) {
-    if (!isUnchecked(error)) throw error;
-    if (mayEditUnchecked) return send<Mark>("PATCH", path, {}, JSON.stringify(edit));
-    mayEditUnchecked = confirm(
-      "Several machines cannot be heard. An edit may replace one that only they have, or one " +
-        "that is made at the same moment. Go on editing?",
-    );
-    if (!mayEditUnchecked) throw error;
-    // Someone may have edited while the question was open.
-    return patch(path, key, value, was);
-  }
-}
-
 export class FactsEditor {
   readonly element: HTMLElement;
   private readonly inputs = {
@@ -56,6 +31,7 @@ export class FactsEditor {
   );
   /** What each box held before the user changed it. */
   private readonly seen = { owner: "", status: "", ticket: "" };
+  private readonly seenVersion = { owner: 0, status: 0, ticket: 0 };
   private saving = Promise.resolve();
   private unsaved = 0;
 
@@ -84,14 +60,15 @@ export class FactsEditor {
     unsavedInPage++;
     this.saving = this.saving.then(async () => {
       try {
-        this.mark.set(await patch(path, key, value, was));
+        const edit = { [key]: value, was: { [key]: was }, version: this.seenVersion[key] };
+        this.mark.set(await change<Mark>("PATCH", path, edit));
+        this.seenVersion[key] = this.mark.value.version;
         this.inputs[key].animate({ borderColor: ["var(--good)", "transparent"] }, 900);
       } catch (error) {
         // With no answer, only the mark itself can tell.
         const fresh = await get<Mark>(path, {}).catch(() => undefined);
         if (fresh) this.mark.set(fresh);
-        const outcome =
-          mayPass(error) && !isUnchecked(error) ? "may not be saved" : "was not saved";
+        const outcome = mayPass(error) ? "may not be saved" : "was not saved";
         if (!mayPass(error) || !fresh || (fresh.facts[key] ?? "") !== value)
           toast(`The ${key} ${outcome}. ${messageOf(error)}`, "bad");
         this.takeBack(key, value);
@@ -106,6 +83,7 @@ export class FactsEditor {
   private takeBack(key: Key, value: string): void {
     if (this.seen[key] !== value) return;
     this.seen[key] = this.mark.value.facts[key] ?? "";
+    this.seenVersion[key] = this.mark.value.version;
     if (this.inputs[key].value === value) this.inputs[key].value = this.seen[key];
   }
 
@@ -123,12 +101,13 @@ export class FactsEditor {
 
   private show(): void {
     if (this.unsaved > 0) return;
-    const { facts } = this.mark.value;
+    const { facts, version } = this.mark.value;
     for (const key of KEYS) {
       this.inputs[key].classList.remove("unsaved");
       this.inputs[key].title = "";
       if (document.activeElement === this.inputs[key]) continue;
       this.inputs[key].value = this.seen[key] = facts[key] ?? "";
+      this.seenVersion[key] = version;
     }
     this.inputs.status.dataset["status"] = facts["status"] ?? "";
     // A ticket such as "javascript:..." stays text.

@@ -13,10 +13,20 @@ export interface Me {
 export interface Release {
   by: string;
   unix_ms: number;
+  /** Null once it is purged. */
+  until_unix_ms: number | null;
+}
+
+/** Unless it is confirmed, an answer may lack the changes of `stale_ms`, or of any time if null. */
+export interface LedgerPlace {
+  confirmed: boolean;
+  stale_ms: number | null;
 }
 
 export interface Mark {
   released?: Release;
+  ledger?: LedgerPlace;
+  version: number;
   id: string;
   session: string;
   step: number;
@@ -47,6 +57,7 @@ export interface MarkList {
   marks: Mark[];
   total: number;
   next: string;
+  ledger: LedgerPlace;
   silent_recorders: number;
 }
 
@@ -137,6 +148,7 @@ export interface Recorder {
   up: boolean;
   silent_ms: number;
   draining: boolean;
+  fenced: boolean;
   trouble: string;
   live_sessions: number;
   budget_bytes: number;
@@ -148,6 +160,7 @@ export interface Recorder {
 
 export interface Status {
   warnings: string[];
+  ledger: LedgerPlace & { keepers: string[] };
   copies: number;
   marks: Partial<Record<Mark["state"], number>>;
   sessions: number;

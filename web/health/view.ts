@@ -75,6 +75,7 @@ function clusterCard(status: Status): HTMLElement {
     count(recorders.length - silent),
     `of ${count(recorders.length)} up`,
     `${count(gateways.length, "gateway")} and ${count(workers.length, "worker")} up`,
+    `The ledger has ${count(status.ledger.keepers.length, "keeper")}`,
     `${count(status.live_sessions)} live of ${count(status.sessions, "session")}`,
   );
 }
@@ -119,8 +120,9 @@ function ticksCard({ ticks }: Status): HTMLElement {
   );
 }
 
-function condition({ up, silent_ms, trouble, draining }: Recorder): [Tone, string] {
+function condition({ up, silent_ms, trouble, fenced, draining }: Recorder): [Tone, string] {
   if (!up) return ["bad", `silent for ${duration(silent_ms)}`];
+  if (fenced) return ["bad", "a copy, or moved: it does not count"];
   if (trouble) return ["bad", trouble];
   return draining ? ["warn", "draining"] : ["good", "up"];
 }

@@ -1,9 +1,9 @@
 import type { Watched } from "../common/async";
-import { badgesOf, noteOf, tagsOf } from "../common/badges";
+import { badgesOf, noteOf, stalenessOf, tagsOf } from "../common/badges";
 import { type Child, fill, h, link, userText } from "../common/dom";
 import { dateTime, shortId } from "../common/format";
 import { address } from "../common/router";
-import type { Mark, Release } from "../common/types";
+import type { Mark } from "../common/types";
 
 export const OUTLIVED =
   "The re-run passes the point at which the live room died or hung, so the cause was outside the game.";
@@ -24,8 +24,10 @@ export function heading(mark: Watched<Mark>, ...controls: HTMLElement[]): HTMLEl
   const { tester, room, map, made_unix_ms, id, revision, build } = mark.value;
   const badges = h("div", "badges");
   const banners = h("div", "cautions");
+  const staleness = h("span", "");
   let shown = "";
   mark.watch((now) => {
+    fill(staleness, stalenessOf(now.ledger));
     const condition = [now.state, now.proof, now.facts["proof_detail"]].join();
     if (condition === shown) return;
     shown = condition;
@@ -43,20 +45,6 @@ export function heading(mark: Watched<Mark>, ...controls: HTMLElement[]): HTMLEl
     h("code", { title: `Build ${build}` }, `@${revision || shortId(build)}`),
     ...tagsOf(mark.value),
   );
-  const title = h("div", "row", h("h1", "note", noteOf(mark.value)), badges);
+  const title = h("div", "row", h("h1", "note", noteOf(mark.value)), badges, staleness);
   return h("header", "mark-head", h("div", "summary", title, byline), ...controls, banners);
-}
-
-/** A gateway that started after the release knows only the mark's id. */
-export function releasedNotice(mark: Mark, { by, unix_ms }: Release): HTMLElement {
-  const { session, step, note } = mark;
-  return h(
-    "div",
-    "notice",
-    h("h1", "", "This mark was released"),
-    note && h("p", "", userText(note)),
-    h("p", "dim", "By ", userText(by), `, ${dateTime(unix_ms)}.`),
-    session && h("p", "", "Until its steps are evicted, they can be marked again:"),
-    session && h("pre", "", `tickrec mark ${session} --step ${step}`),
-  );
 }

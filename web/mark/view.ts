@@ -6,10 +6,11 @@ import { type Binding, bindKeys } from "../common/keys";
 import type { Visit } from "../common/router";
 import type { Mark, Me } from "../common/types";
 import { actionsPanel } from "./actions";
+import { releaseButton, releasedNotice } from "./bin";
 import { Camera } from "./camera";
 import { commandsPanel, rerunCommand } from "./commands";
 import { awaitedBanner, differencePanel, patchChooser } from "./compare";
-import { heading, OUTLIVED, releasedNotice } from "./heading";
+import { heading, OUTLIVED } from "./heading";
 import { Inspector } from "./inspector";
 import { openMark } from "./open";
 import type { Scene } from "./scene";
@@ -133,6 +134,7 @@ export async function markView(id: string, me: Me, visit: Visit): Promise<HTMLEl
     editor.element,
     button("", copyLink, "Copy link"),
     patchChooser(scene),
+    releaseButton(mark),
   );
   if (missedStep) head.append(missedStepBanner(scene, missedStep));
   if (scene.awaited) head.append(awaitedBanner(scene, scene.awaited));

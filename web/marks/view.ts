@@ -1,7 +1,7 @@
 // The list of marks. The gateway searches, and the page holds one page of the answer at a time.
 import { request } from "../common/api";
 import { poll } from "../common/async";
-import { badge } from "../common/badges";
+import { badge, stalenessOf } from "../common/badges";
 import { button, fill, h, link, problem, setTitle } from "../common/dom";
 import { factKeys, statusChoices } from "../common/facts";
 import { clamp, count, time } from "../common/format";
@@ -93,12 +93,13 @@ class Results {
     return list;
   }
 
-  private showCounts({ total, silent_recorders }: MarkList): void {
+  private showCounts({ total, silent_recorders, ledger }: MarkList): void {
     const silent = `${count(silent_recorders, "recorder")} silent`;
     fill(this.total, count(total, "mark"));
     fill(
       this.silence,
       silent_recorders > 0 && badge("warn", "Marks that only they hold may be missing", silent),
+      stalenessOf(ledger),
     );
   }
 

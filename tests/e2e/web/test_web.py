@@ -437,7 +437,10 @@ def test_a_link_outlives_its_patched_build_and_its_mark(cluster, browser):
     shows_step(browser, 100)
     cluster.tickrec("release", room.marks[0], "--gateways", cluster.gateways[0].listen)
     browser.driver.get(link)
-    browser.expect(".notice pre", f"tickrec mark {room.session} --step 100")
+    browser.expect(".notice", "It can be restored until")
+    cluster.tickrec("release", room.marks[0], "--now", "--yes")
+    browser.driver.get(link)
+    browser.expect(".notice", "It has been purged")
 
 
 def test_the_page_asks_for_a_token_and_shows_a_recorder_that_stops(make_cluster, browser):

@@ -184,23 +184,18 @@ def test_an_edit_looks_unsaved_until_it_is_saved(make_cluster, browser):
     assert cluster.json("show", mark)["facts"] == {"owner": "ana", "status": "fixing"}
 
 
-def test_with_three_machines_silent_the_page_asks_once_and_then_edits(make_cluster, browser):
-    cluster = make_cluster(recorders=4, gateways=1)
+def test_with_three_machines_silent_the_page_edits(make_cluster, browser):
+    cluster = make_cluster(recorders=6, gateways=1)
     [mark] = Recorded(cluster, 100, steps=200).marks
     strangers = [cluster.add("recorder").start() for _ in range(3)]
     cluster.recorders += strangers
     cluster.wait_ready()
+    wait_until(lambda: len(cluster.json("status")["ledger"]["keepers"]) == 9, "all are keepers")
     for recorder in strangers:
         recorder.kill()
     wait_until(lambda: cluster.json("status")["silent_recorders"] == 3, "they are missed")
     browser.driver.get(sign_in(browser, cluster))
     browser.find(".mark-row.selected")
-    browser.driver.execute_script(
-        "window.answers = [false, true]; window.confirm = () => answers.shift()")
-
-    browser.press("a")
-    browser.expect(".toast", "The owner was not saved")
-    assert "owner" not in cluster.json("show", mark)["facts"]
     browser.press("a", "2")
     wait_until(lambda: cluster.json("show", mark)["facts"] == {"owner": "ana", "status": "fixing"},
                "both are saved")
@@ -211,32 +206,36 @@ def test_with_three_machines_silent_the_page_asks_once_and_then_edits(make_clust
     browser.expect(".toast", "has set the status to 'duplicate'")
 
 
-def test_with_half_the_machines_silent_the_page_asks_and_keeps_an_edit_made_meanwhile(
-        make_cluster, browser):
+def test_with_half_the_machines_silent_the_page_says_what_it_cannot_know(make_cluster, browser):
     cluster = make_cluster(recorders=6, gateways=1)
     [mark] = Recorded(cluster, 100, steps=200).marks
-    holders = {holder["address"] for holder in cluster.json("show", mark)["holders"]}
-    strangers, keepers = ([recorder for recorder in cluster.recorders
-                           if (recorder.listen in holders) == holds] for holds in (False, True))
-    for recorder in strangers[:2] + keepers[:1]:
-        recorder.kill()
-    wait_until(lambda: cluster.json("status")["silent_recorders"] == 3, "they are missed")
+    wait_until(lambda: len(cluster.json("status")["ledger"]["keepers"]) >= 5, "it has keepers")
     browser.driver.get(sign_in(browser, cluster))
     browser.find(".mark-row.selected")
-    browser.driver.execute_script("""
-        window.confirm = () => {
-          const other = new XMLHttpRequest();
-          other.open("PATCH", arguments[0], false);
-          other.setRequestHeader("Authorization", `Bearer ${localStorage["tickrec.token"]}`);
-          other.send('{"owner": "bo"}');
-          return true;
-        }""", f"/api/v1/marks/{mark}")
-
+    for recorder in cluster.recorders[:3]:
+        recorder.kill()
+    browser.expect(".list-summary .badge", "edits and releases may be")
     browser.press("a")
-    browser.expect(".toast", "has set the owner to 'bo'")
+    browser.expect(".toast", "The owner may not be saved")
+    assert browser.value(".facts .owner") == ""
+
+    for recorder in cluster.recorders[:3]:
+        recorder.start()
+    wait_until(lambda: not browser.all(".list-summary .badge"), "the list is confirmed")
     browser.press("2")
-    wait_until(lambda: cluster.json("show", mark)["facts"] == {"owner": "bo", "status": "fixing"},
-               "the next edit is saved")
+    wait_until(lambda: cluster.json("show", mark)["facts"].get("status") == "fixing", "it is saved")
+
+
+def test_a_released_mark_comes_back_whole(cluster, browser):
+    [mark] = Recorded(cluster, 100, steps=200, note="keep me").marks
+    cluster.tickrec("edit", mark, "--owner", "bo")
+    open_mark(cluster, browser, mark)
+    browser.click("button.release")
+    browser.expect(".notice", "It can be restored until")
+    assert cluster.json("marks", "--state", "released", "--owner", "bo")["marks"][0]["id"] == mark
+    browser.click("button.restore")
+    shows_step(browser, 100)
+    assert (browser.texts("h1"), browser.value(".facts .owner")) == (["keep me"], "bo")
 
 
 def test_keys_act_on_the_row_that_has_the_focus_and_on_no_earlier_search(cluster, browser):

@@ -1,0 +1,56 @@
+// Releasing a mark, and bringing it back from the bin.
+import { change, mayPass } from "../common/api";
+import type { Watched } from "../common/async";
+import { button, h, messageOf, toast, userText } from "../common/dom";
+import { dateTime } from "../common/format";
+import { navigate } from "../common/router";
+import type { Mark, Release } from "../common/types";
+
+/** Shows the mark afresh, whatever the outcome, unless the user has left it. */
+function changeButton(label: string, done: string, send: () => Promise<unknown>): HTMLElement {
+  const run = async () => {
+    element.disabled = true;
+    await send().catch((error: unknown) =>
+      toast(`It ${mayPass(error) ? "may not be" : "was not"} ${done}. ${messageOf(error)}`, "bad"),
+    );
+    if (element.isConnected) navigate(location.href, "replace");
+  };
+  const element = button(label.toLowerCase(), () => void run(), label);
+  return element;
+}
+
+export function releaseButton(mark: Watched<Mark>): HTMLElement {
+  return changeButton("Release", "released", () =>
+    change("DELETE", `marks/${mark.value.id}`, { version: mark.value.version }),
+  );
+}
+
+/** Of a purged mark, only the id may be known. */
+export function releasedNotice(mark: Mark, { by, unix_ms, until_unix_ms }: Release): HTMLElement {
+  const { id, version, session, step, note } = mark;
+  const ways =
+    until_unix_ms === null
+      ? [
+          h("p", "", "It has been purged."),
+          session && h("p", "", "Until its steps are evicted, they can be marked again:"),
+          session && h("pre", "", `tickrec mark ${session} --step ${step}`),
+        ]
+      : [
+          h(
+            "p",
+            "",
+            `It can be restored until ${dateTime(until_unix_ms)}, unless the bin fills up.`,
+          ),
+          changeButton("Restore", "restored", () =>
+            change("POST", `marks/${id}/restore`, { version }),
+          ),
+        ];
+  return h(
+    "div",
+    "notice",
+    h("h1", "", "This mark was released"),
+    note && h("p", "", userText(note)),
+    h("p", "dim", "By ", userText(by), `, ${dateTime(unix_ms)}.`),
+    ...ways,
+  );
+}
