@@ -154,7 +154,7 @@ void Disasters::lose_most_disks() {
     if (with_its_first.contains(mark)) {
       triager_.change_now(mark, 1s);
       require_rerun(mark, "rule 28: after a rebuild");
-    } else if (!with_a_window.contains(mark)) {
+    } else if (!with_a_window.contains(mark) && !referee_.promises.at(mark).is_binned) {
       protocol::DescribeMark question;
       question.set_mark(mark.hex());
       const os::Address gateway = engineer_.any_gateway();

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <boost/dynamic_bitset.hpp>
-#include <ranges>
 
 #include "base/fmt.hpp"
 
@@ -20,8 +19,9 @@ struct Prefix {
   Registers state;
 };
 
-// Depth first, trying answers in the order in which they came. A prefix that needs more unanswered
-// operations than another to reach the same place can explain nothing more.
+// Goes on from the prefix that explains the most answers in a row, by as few operations as will do.
+// One that needs more unanswered operations than another to reach the same place can explain no
+// more.
 class Search {
  public:
   explicit Search(std::vector<Operation> history) {
@@ -32,14 +32,13 @@ class Search {
 
   std::optional<std::string> run() {
     Prefix longest{Set(answered_.size()), Set(unanswered_.size())};
-    waiting_.push_back(longest);
+    queue(longest);
     for (size_t tried = 0; !waiting_.empty() && tried < kMostPrefixes; ++tried) {
-      const Prefix prefix = std::move(waiting_.back());
-      waiting_.pop_back();
+      const Prefix prefix = std::move(waiting_.extract(waiting_.begin()).mapped());
       if (prefix.answered.all()) return std::nullopt;
       if (!is_new(prefix)) continue;
-      if (prefix.answered.count() > longest.answered.count()) longest = prefix;
-      std::ranges::move(extend(prefix) | std::views::reverse, std::back_inserter(waiting_));
+      if (explained(prefix) > explained(longest)) longest = prefix;
+      for (Prefix& longer : extend(prefix)) queue(std::move(longer));
     }
     std::string state;
     for (const auto& [key, value] : longest.state) state += fmt::format(" {}={}", key, value);
@@ -51,8 +50,15 @@ class Search {
   }
 
  private:
-  const Operation& first_to_end(const Prefix& prefix) const {
-    return answered_[(~prefix.answered).find_first()];
+  size_t explained(const Prefix& prefix) const {
+    return std::min((~prefix.answered).find_first(), answered_.size());
+  }
+  const Operation& first_to_end(const Prefix& prefix) const { return answered_[explained(prefix)]; }
+
+  void queue(Prefix prefix) {
+    const std::pair turn(answered_.size() - explained(prefix),
+                         prefix.answered.count() + prefix.unanswered.count());
+    waiting_.emplace(turn, std::move(prefix));
   }
 
   bool is_new(const Prefix& prefix) {
@@ -106,7 +112,7 @@ class Search {
 
   std::vector<Operation> answered_;  // Both in the order of their ends.
   std::vector<Operation> unanswered_;
-  std::vector<Prefix> waiting_;
+  std::multimap<std::pair<size_t, size_t>, Prefix> waiting_;
   std::map<std::pair<Set, Registers>, std::vector<Set>> seen_;
 };
 

@@ -135,11 +135,22 @@ class Scenario {
     referee_.require(administrator_->is_done(), "with no fault, an operator's change still waits");
     for (const auto& [mark, promise] : std::map(referee_.promises)) {
       for (const os::Address& gateway : studio_.gateway_addresses) triager.read_now(mark, gateway);
-      const bool is_restored = referee_.promises.at(mark).is_binned && random_.chance(0.5);
-      if (is_restored) referee_.reach("a mark was restored for the audit");
-      if (!is_restored && mark != busy_mark_) continue;
+    }
+  }
+
+  void restore_some() {
+    Triager& triager = triagers_.back();
+    for (const auto& [mark, promise] : std::map(referee_.promises)) {
+      if (mark != busy_mark_ && !(promise.is_binned && random_.chance(0.5))) continue;
+      if (promise.is_binned) referee_.reach("a mark was restored for the audit");
       triager.change_now(mark, 1s);
       triager.read_now(mark, studio_.any_gateway(random_));
+      for (const StepRange steps : promise.windows) {
+        const auto outcome = engineer_.rerun_now(mark, steps);
+        referee_.require(outcome || referee_.may_be_purged(mark),
+                         "rule 28: restored mark {} cannot be re-run: {}", mark,
+                         outcome ? "" : outcome.error().what());
+      }
     }
   }
 
@@ -150,7 +161,7 @@ class Scenario {
     Disasters disasters(studio_, referee_, engineer_, triagers_.back());
     const uint64_t draw = random_.below(4);
     if (draw == 0) return disasters.lose_most_disks();
-    if (draw == 2) return disasters.lose_the_leader(*mark);
+    if (draw == 2 && studio_.shape.recorder_machines >= 5) return disasters.lose_the_leader(*mark);
     if (draw == 3) return disasters.lose_the_quorum(*live_.front());
     disasters.move_the_cluster();
     calm_down();
@@ -247,6 +258,7 @@ class Scenario {
     audit.check_history(round == 0 && !studio_.shape.full_disks);
     // After a move, a room gives the old addresses the time that a restart would take.
     audit.check_a_press(*live_.front(), round < pace_.rounds ? 1s : 4s);
+    restore_some();
     referee_.check_budgets();
     referee_.check_histories();
   }
@@ -312,7 +324,7 @@ Verdict run_old_tombstones(uint64_t seed) {
 Verdict run_changes(uint64_t seed) {
   const auto shape = [seed](sim::SeededRandom& random) {
     Shape drawn = small_shape(random);
-    drawn.recorder_machines = 5 + static_cast<unsigned>(random.below(8));
+    drawn.recorder_machines = 3 + static_cast<unsigned>(random.below(10));
     if (random.chance(0.5)) drawn.ledger.bin_time = 10s + 1s * random.below(80);
     if (random.chance(0.5)) drawn.ledger.keeper_patience = 2s;
     if (random.chance(0.5)) drawn.ledger.recent_bytes = drawn.ledger.page_bytes = 2'000;

@@ -119,7 +119,13 @@ os::Task<Triager::Seen> Triager::read(MarkId mark, os::Address gateway) {
     promise.purged_by = std::min(promise.purged_by, studio_.universe.now());
   } else if (as_of.confirmed() && summary.state() == protocol::MarkSummary::HELD) {
     const StepRange window = format::to_range(summary.window());
-    referee_.require(window.spanning(least) == window,
+    // Its maker may never have heard that it had all its copies.
+    const auto was_saved_and_withdrawn = [&](const auto& entry) {
+      return entry.second.withdrawn && entry.second.hold.mark().id() == mark.view() &&
+             referee_.spread_enough(referee_.ever_held[entry.first], 0);
+    };
+    referee_.require(window.spanning(least) == window ||
+                         std::ranges::any_of(referee_.holds, was_saved_and_withdrawn),
                      "rule 25: the window of mark {} shrank from {} to {}", mark, least, window);
     promise.shown = window.spanning(promise.shown.value_or(window));
   }
