@@ -1,5 +1,6 @@
 #include "ledger/reads.hpp"
 
+#include "base/prefix.hpp"
 #include "format/window.hpp"
 #include "ledger/rows.hpp"
 
@@ -54,6 +55,20 @@ os::Task<protocol::GetStanding::Reply> read_standing(Client& client, MarkId mark
     }
   }
   co_return standing;
+}
+
+os::Task<protocol::GetStanding::Reply> read_ids(Client& client, std::string hex_prefix) {
+  const Prefix<MarkId> prefix(hex_prefix);
+  ReadLedger request;
+  request.set_stale_will_do(true);
+  request.set_limit(2);
+  for (const auto key_of : {mark_key, purge_key})
+    ask_for(request, key_of(prefix.lowest()), end_of(key_of(prefix.highest())));
+  const ReadLedger::Reply read = co_await client.read(request, std::chrono::seconds(1));
+  protocol::GetStanding::Reply found;
+  found.set_confirmed(read.confirmed());
+  for (const protocol::LedgerRow& row : read.rows()) found.add_marks(mark_in(row.key()).bytes());
+  co_return found;
 }
 
 os::Task<std::vector<format::Tombstone>> read_purges(Client& client, MarkId first, MarkId last,

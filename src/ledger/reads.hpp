@@ -11,6 +11,8 @@ namespace tickrec::ledger {
 
 // With no quorum, it gives what any keeper has.
 os::Task<protocol::GetStanding::Reply> read_standing(Client& client, MarkId mark);
+// The same, but the reply has only `marks`, purged or not.
+os::Task<protocol::GetStanding::Reply> read_ids(Client& client, std::string hex_prefix);
 
 // The purges of marks from `first` to `last`, in order, and up to `limit`. A purge is never undone,
 // so any keeper's word will do.

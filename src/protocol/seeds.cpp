@@ -65,8 +65,12 @@ os::Task<Findings> Seeds::find(Subject subject, os::Task<Findings> catalogue) {
     *found.mutable_matches() = known->matches();
     co_return found;
   }
+  if (!known) {
+    const std::optional<Findings> surveyed = all_heard ? std::optional(found) : std::nullopt;
+    co_return co_await survey_and_ask_ledger(subject, surveyed);
+  }
   if (all_heard) co_return found;
-  if (!known || !found.matches().empty()) {
+  if (!found.matches().empty()) {
     found = co_await survey(subject, kSurveyAfterMiss);
   } else if (is_survey(found) || known->answered() + known->silent() <= kFewRecorders ||
              subject.prefix().size() >= 2 * MarkId::kSize) {
@@ -90,10 +94,8 @@ os::Task<Findings> Seeds::survey(Subject subject, std::chrono::milliseconds time
 }
 
 // One that has just started, or is cut off, answers at once and unconfirmed. Another may do better.
-os::Task<GetStanding::Reply> Seeds::standing_of(Bytes mark) {
+os::Task<GetStanding::Reply> Seeds::ask_ledger(GetStanding request) {
   constexpr size_t kMostAsked = 4;
-  GetStanding request;
-  request.set_mark(std::move(mark));
   GetStanding::Reply best;
   if (empty()) co_return best;
   const std::vector<os::Address> seeds = any_.in_turn();
@@ -103,6 +105,29 @@ os::Task<GetStanding::Reply> Seeds::standing_of(Bytes mark) {
   RetryBudget budget;
   co_await ask_any(host_.loop, std::min(seeds.size(), kMostAsked), ask_one, kFindPatience, budget);
   co_return best;
+}
+
+os::Task<GetStanding::Reply> Seeds::standing_of(Bytes mark) {
+  GetStanding request;
+  request.set_mark(std::move(mark));
+  return ask_ledger(std::move(request));
+}
+
+os::Task<Findings> Seeds::survey_and_ask_ledger(Subject subject, std::optional<Findings> surveyed) {
+  os::Group<bool, GetStanding::Reply> ledger(host_.loop);
+  GetStanding request;
+  request.set_prefix(subject.prefix());
+  if (subject.kind() != Subject::SESSION && subject.prefix().size() <= 2 * MarkId::kSize)
+    ledger.add(true, ask_ledger(request));
+  const os::Time deadline = host_.loop.now() + kQuickSurvey;
+  if (!surveyed) surveyed = co_await survey(subject, kSurveyAfterMiss);
+  keep_existing(*surveyed);
+  if (!surveyed->matches().empty()) co_return *surveyed;
+  // It may be lost, or purged.
+  if (auto known = co_await ledger.next(deadline)) {
+    for (const Bytes& id : known->outcome->marks()) surveyed->add_matches()->set_id(id);
+  }
+  co_return *surveyed;
 }
 
 const Match& only_match(const Findings& findings, const Subject& subject, unsigned silent) {

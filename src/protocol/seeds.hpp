@@ -40,6 +40,8 @@ class Seeds {
  private:
   template <typename Request>
   os::Task<Findings> ask(Request request, os::Duration patience);
+  os::Task<GetStanding::Reply> ask_ledger(GetStanding request);
+  os::Task<Findings> survey_and_ask_ledger(Subject subject, std::optional<Findings> surveyed);
   os::Task<Findings> ask_registrars(Subject subject);
 
   os::Host& host_;

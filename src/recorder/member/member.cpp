@@ -367,6 +367,7 @@ os::Task<protocol::ReadLedger::Reply> Member::answer(Caller caller, protocol::Re
 
 os::Task<protocol::GetStanding::Reply> Member::answer(Caller, protocol::GetStanding request) {
   require_unfenced();
+  if (!request.prefix().empty()) return ledger::read_ids(client_, request.prefix());
   return ledger::read_standing(client_, MarkId(request.mark()));
 }
 

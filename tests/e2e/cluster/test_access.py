@@ -249,7 +249,7 @@ def test_revoke_fails_while_most_machines_have_not_heard(make_cluster):
     for recorder in cluster.recorders[3:]:
         recorder.kill()
     said = cluster.tickrec("revoke", token_id, code=COULD_NOT_RUN).stderr
-    assert "not confirmed" in said and cluster.recorders[5].listen in said
+    assert "nothing was changed" in said and cluster.recorders[5].listen in said
 
 
 def test_status_warns_before_a_servers_token_expires_and_names_it_afterwards(cluster):

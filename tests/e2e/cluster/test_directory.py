@@ -87,7 +87,7 @@ def test_a_release_is_told_though_every_holder_missed_it(cluster):
     holders = [recorder for recorder in cluster.recorders if recorder.listen in listed]
     for holder in holders:
         holder.kill()
-    if len(cluster.recorders) == 6:  # A release needs more than half of the machines.
+    while len(cluster.recorders) == 6 and len(holders) > 1:  # Or the ledger has no quorum.
         holders.pop().start()
     wait_until(lambda: cluster.tickrec("release", mark, code=None).returncode == 0, "released")
     kill_gateways(cluster)
