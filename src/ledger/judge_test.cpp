@@ -38,8 +38,8 @@ Change setting(const std::string& key, const std::string& text) {
   return change;
 }
 
-Change blindly(Change edit) {
-  edit.mutable_edit()->set_blind(true);
+Change blindly(Change edit, uint64_t received_ms = 0) {
+  edit.mutable_edit()->set_blind_since_ms(received_ms);
   return edit;
 }
 
@@ -173,6 +173,12 @@ TEST_F(Judge, NeverPutsOneBeforeAnEditThatRestedOnWhatItSaw) {
   const uint64_t seen = context.entry;
   make(setting("owner", "ana"));
   EXPECT_EQ(refusal_of(blindly(setting("owner", "bo")), seen), Answer::CHANGED);
+}
+
+TEST_F(Judge, NorBeforeAnOlderOneThatItsSenderMayHaveGivenUp) {
+  const uint64_t seen = context.entry;
+  make(blindly(setting("status", "fixed")));
+  EXPECT_EQ(refusal_of(blindly(setting("status", "open"), 1000), seen), Answer::CHANGED);
 }
 
 TEST_F(Judge, GivesARepeatTheFirstAnswerForAnHour) {

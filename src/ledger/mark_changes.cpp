@@ -16,6 +16,7 @@ constexpr BytesView kEndsToForget = "j/e/";  // It goes by TotalsRow.ends, in pl
 constexpr uint64_t kEndsKept = 1'000'000;    // Rule 19: keepers have the table in memory.
 constexpr uint64_t kEndsKeptWhenFull = 1000;
 constexpr size_t kEditsOnMark = 1000;
+constexpr uint64_t kAtOnceMs = 250;  // No sender gives up, and is followed by another, so quickly.
 
 // An edit's rank is this byte, which puts it after imported ones, and then two numbers: its place,
 // and its turn among those that were put at that place. The one that made the place is last.
@@ -119,7 +120,9 @@ std::optional<Bytes> place_before_overtaker(const EditRows& edits, const Edit& e
         std::ranges::count(edit.values(), row.key(), &Edit::Value::key) == 0)
       continue;
     if (!place) place = key.substr(0, place_bytes);
-    if (row.blind() && key.starts_with(*place + big_endian(kLastTurn))) covered.insert(row.key());
+    const bool is_no_older =
+        row.has_blind_since_ms() && row.blind_since_ms() + kAtOnceMs >= edit.blind_since_ms();
+    if (is_no_older && key.starts_with(*place + big_endian(kLastTurn))) covered.insert(row.key());
   }
   return std::ssize(covered) == edit.values_size() ? place : std::nullopt;
 }
@@ -216,7 +219,7 @@ void apply(Judging& judging, const Edit& edit) {
   if (edits.size() + edit.values_size() > kEditsOnMark)
     return judging.refuse(Answer::TOO_MANY_EDITS, "a mark takes up to {} edits", kEditsOnMark);
   std::optional<Bytes> place;
-  if (edit.blind()) place = place_before_overtaker(edits, edit, judging.change.seen());
+  if (edit.has_blind_since_ms()) place = place_before_overtaker(edits, edit, judging.change.seen());
   if (!place && !require_unchanged(judging, edits, edit)) return;
 
   const Bytes rank = place ? *place + big_endian(edits.size()) : next_rank(id, edits.size());
@@ -226,7 +229,7 @@ void apply(Judging& judging, const Edit& edit) {
     row.set_value(value.value());
     *row.mutable_stamp() = judging.stamp();
     row.set_nonce(edit.nonce());
-    row.set_blind(edit.blind());
+    if (edit.has_blind_since_ms()) row.set_blind_since_ms(edit.blind_since_ms());
     add_edit(judging, id, rank, row);
   }
 }

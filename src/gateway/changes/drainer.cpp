@@ -67,20 +67,21 @@ os::Task<Drain::Reply> Drainer::drain(Receipt receipt, Drain request) {
   LedgerFeed& feed = proposer_.feed();
   const protocol::AsOf as_of = co_await feed.refresh();
   const RecorderId id = find_recorder(index_, request.recorder());
-  // Only "not yet" needs no quorum.
-  if (request.change() == Drain::NONE && !as_of.confirmed() && !feed.is_in_touch() &&
-      progress_of(id).draining()) {
-    Drain::Reply cached = progress_of(id);
-    cached.set_safe_to_stop(false);
-    co_return cached;
-  }
   bool is_confirmed = as_of.confirmed();
   if (request.change() != Drain::NONE) is_confirmed = co_await change_state(receipt, id, request);
-  if (!is_confirmed) co_await feed.confirm();
   // The ledger refuses this if the drain has been undone meanwhile, through any gateway.
-  if (progress_of(id).safe_to_stop()) co_await finish(id);
+  if (progress_of(id).safe_to_stop() && index_.member(id).state() != MemberRow::DRAINED)
+    is_confirmed = co_await finish(id);
+  if (!is_confirmed) {
+    const os::Outcome<> confirmed = co_await os::attempt(feed.confirm());
+    // Only "not yet" needs no quorum.
+    const bool is_watching = request.change() == Drain::NONE && progress_of(id).draining();
+    if (!confirmed && !is_watching) throw Error(confirmed.error());
+    is_confirmed = static_cast<bool>(confirmed);
+  }
   Drain::Reply progress = progress_of(id);
-  if (index_.member(id).state() != MemberRow::DRAINED) progress.set_safe_to_stop(false);
+  if (!is_confirmed || index_.member(id).state() != MemberRow::DRAINED)
+    progress.set_safe_to_stop(false);
   co_return progress;
 }
 
@@ -158,14 +159,15 @@ Drain::Reply Drainer::progress_of(const RecorderId& id) const {
   return reply;
 }
 
-os::Task<> Drainer::finish(RecorderId id) {
-  if (index_.member(id).state() == MemberRow::DRAINED) co_return;
+os::Task<bool> Drainer::finish(RecorderId id) {
   ledger::Change change;
   change.mutable_set_drain()->set_recorder(id.bytes());
   change.mutable_set_drain()->set_state(MemberRow::DRAINED);
   change.set_seen(index_.member(id).version());
-  const os::Outcome<ledger::Answer> answer = co_await os::attempt(proposer_.propose(change));
-  if (!answer) co_await proposer_.feed().confirm();
+  const std::vector<Bytes> given_up(is_up(index_, id) ? 0 : 1, id.bytes());
+  const os::Outcome<ledger::Answer> answer =
+      co_await os::attempt(proposer_.propose(change, given_up));
+  co_return static_cast<bool>(answer);
 }
 
 ledger::NoteSilence Drainer::unnoted_silence() const {

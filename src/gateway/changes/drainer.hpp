@@ -23,7 +23,8 @@ class Drainer {
                                                       protocol::Drain::Change change) const;
   os::Task<> tell_of_its_state(RecorderId id);
   protocol::Drain::Reply progress_of(const RecorderId& id) const;
-  os::Task<> finish(RecorderId id);
+  // False if the ledger did not take it.
+  os::Task<bool> finish(RecorderId id);
   ledger::NoteSilence unnoted_silence() const;
   os::Task<> keep_noting();
 

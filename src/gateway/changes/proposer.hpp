@@ -25,6 +25,7 @@ class SeenVersion {
   // A change that the request would replace, with its ledger time.
   void consider(uint64_t version, uint64_t time_ms);
   uint64_t version() const { return version_; }
+  uint64_t received_by_ms() const { return received_by_ms_; }
   // Whether no change that was considered may be from before the receipt, and yet count as unseen.
   bool is_exact() const { return newest_in_doubt_ <= version_; }
 

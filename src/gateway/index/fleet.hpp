@@ -32,6 +32,7 @@ struct Recorder : protocol::RecorderCondition {
   bool follows_ledger = false;  // If not, it has yet to report, or to be upgraded.
   bool fenced = false;          // It is a copy of another's folder (rule 30), and is not up.
   os::Time drain_heard_of;
+  uint64_t drain_version = 0;  // The ledger has had it draining ever since.
   os::Time last_up;
   os::Time last_heard;
   os::Duration slowed_by{};  // How much longer than kHeartbeat it takes between reports.

@@ -112,7 +112,7 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
   }
 
   if (recorder.draining && recorder.follows_ledger &&
-      inventory.ledger_entry() < member(recorder.id).version())
+      inventory.ledger_entry() < recorder.drain_version)
     recorder.closed_at = recorder.reports + kReportsToClose;
   if (!inventory.more()) {
     ++recorder.reports;
@@ -223,6 +223,7 @@ void Index::hear_member(const RecorderId& id, ledger::MemberRow row) {
 }
 
 void Index::end_snapshot() {
+  for (auto& [id, recorder] : fleet_.all()) recorder.drain_version = member(id).version();
   marks_.end_snapshot();
   settle();
 }
@@ -365,6 +366,7 @@ void Index::apply_drain_state(Recorder& recorder) {
   fleet_.update(recorder, [&] { recorder.draining = draining; });
   recorder.closed_at = recorder.reports + kReportsToClose;
   recorder.drain_heard_of = loop_.now();
+  recorder.drain_version = member(recorder.id).version();
   for (const MarkId& mark : recorder.marks) watchers.mark_changed(*marks_.find(mark));
   if (draining) write_off(recorder, Loss::Worth::kEveryCopy);
 }

@@ -57,6 +57,7 @@ class Index {
   // An empty row, if the ledger has none.
   const ledger::MemberRow& member(const RecorderId& id) const;
   const std::map<RecorderId, ledger::MemberRow>& members() const { return members_; }
+  bool has_purges() const { return totals_.purged_marks() > 0; }
   // How many marks the ledger has purged that are not among marks().
   uint64_t forgotten_purges() const;
   int64_t upgraded_unix_ms() const { return totals_.upgraded_unix_ms(); }

@@ -103,7 +103,7 @@ os::Task<Findings> Locator::find_in_catalogue(Subject subject) {
   if (may_be_mark) {
     const Subject mark = protocol::subject_of(subject.prefix(), Subject::MARK);
     const Prefix<MarkId> prefix(subject.prefix());
-    if (!from_index(mark) && index_.forgotten_purges() > 0) {
+    if (!from_index(mark) && index_.has_purges()) {
       const auto purges = co_await feed_.read_purges(prefix.lowest(), prefix.highest(), 2);
       index_.hear_ends({}, purges);
     }

@@ -55,7 +55,7 @@ os::Task<Bytes> search_with_purged(const Index& index, LedgerFeed& feed, SearchM
     request.clear_after();
     request.set_limit(0);
   }
-  if (index.forgotten_purges() == 0 || !wants_purged(request.filter()))
+  if (!index.has_purges() || !wants_purged(request.filter()))
     co_return search_serialised(index, request, now);
   SearchMarks::Reply reply = search(index, request, now);
   const uint64_t indexed = reply.marks_size();
