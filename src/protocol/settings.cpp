@@ -133,6 +133,8 @@ const std::array<Key, 19> kKeys{{
      [](Settings& s, Text t) { s.budget_bytes = parse_size(t); }},
     {{"mark_share", "Part of the budget that marks may fill (default: 0.5)", kServers},
      [](Settings& s, Text t) { s.mark_share = number(t, 0.0, 1.0); }},
+    {{"start_share", "Part of the unused share for marked sessions' starts (default: 1)", kServers},
+     [](Settings& s, Text t) { s.start_share = number(t, 0.0, 1.0); }},
     {{"log_level", "debug, info, warning, error or off (default: info)"},
      [](Settings& /*s*/, Text t) { set_log_level(t); }},
 }};

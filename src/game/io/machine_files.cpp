@@ -32,6 +32,11 @@ bool leads_to(const std::string& path, const Fd& file) {
          named.st_dev == opened.st_dev && named.st_ino == opened.st_ino;
 }
 
+std::string path_of(const Fd& file) {
+  std::error_code unknown;
+  return std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(file.get()), unknown);
+}
+
 bool is_plain_file(const std::string& path) {
   struct stat found{};
   return lstat(path.c_str(), &found) == 0 && S_ISREG(found.st_mode);
@@ -65,7 +70,10 @@ MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
       (file.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY
           ? before
           : former_.to_write(target.c_str(), starts_empty ? kNotNeeded : kNeeded);
-  if (place.empty() && !before.empty()) return close(file), Result{EBUSY};
+  if (place.empty() && !before.empty()) {
+    opened_.at(file.slot) = {};
+    return {EBUSY};
+  }
   const auto fd = static_cast<int>(
       TEMP_FAILURE_RETRY(::open(place.c_str(), file.flags | O_CLOEXEC, permissions)));
   Result result = outcome(fd);
@@ -171,15 +179,14 @@ MachineFiles::Result MachineFiles::sync(const char* path, const Handle& file) {
 
 void MachineFiles::follow(const char* path, const Handle& file) {
   if (Opened& opened = opened_.at(file.slot); opened.fd) opened.path = path;
+  identified_.erase(file.slot);
 }
 
 std::optional<std::string> MachineFiles::new_path_of(const char* path, const Handle& folder) {
   const Fd& fd = opened_.at(folder.slot).fd;
   if (!fd || leads_to(former_.to_read(path), fd)) return std::nullopt;
-  std::error_code unknown;
-  const auto found =
-      std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(fd.get()), unknown);
-  return leads_to(found, fd) ? std::optional(found.string()) : std::nullopt;
+  const std::string found = path_of(fd);
+  return leads_to(found, fd) ? std::optional(found) : std::nullopt;
 }
 
 MachineFiles::Result MachineFiles::change_mode(const char* path, const Handle* file,
@@ -210,8 +217,11 @@ MachineFiles::Result MachineFiles::rename(const char* path, const char* new_path
   // Any file that is open may lie below it, and so get a copy now.
   std::map<std::string, std::string> originals{{path, former_.to_read(path)}};
   for (const Opened& opened : opened_) {
-    if (opened.fd && former_.is_in_use())
-      originals.emplace(opened.path, former_.to_read(opened.path.c_str()));
+    if (!opened.fd || !former_.is_in_use()) continue;
+    originals.emplace(opened.path, former_.to_read(opened.path.c_str()));
+    // The working folder may have changed since it was opened.
+    const std::string whole = path_of(opened.fd);
+    originals.emplace(whole, former_.to_read(whole.c_str()));
   }
   const std::string from = former_.to_write(path, kAllBelow);
   for (const auto& [name, before] : originals) {
@@ -333,11 +343,26 @@ MachineFiles::Result MachineFiles::status(const char* path, const Handle* file,
                                                     follows_links ? 0 : AT_SYMLINK_NOFOLLOW));
   if (result.error != 0) return result;
   const auto [device, inode] = former_.identity_of({found.st_dev, found.st_ino});
+  if (file != nullptr && (file->flags & O_ACCMODE) == O_RDWR && *path == '/') {
+    ByteWriter identity((identified_[file->slot] = {path}).identity);
+    identity.fixed(device);
+    identity.fixed(inode);
+  }
   ByteWriter(result.bytes)
       .fixed(ingame::FileStatus{found.st_mode, static_cast<uint64_t>(found.st_size),
                                 found.st_mtim.tv_sec * kSecondNs + found.st_mtim.tv_nsec, device,
                                 inode, found.st_nlink});
   return result;
+}
+
+void MachineFiles::take_over_identity(const Reading& any) {
+  if (any.kind != ReadingKind::kFact || any.number != kIdentityFact ||
+      any.version >= Handle::kCount)
+    return;
+  const Identified& file =
+      identified_[static_cast<int32_t>(any.version)] = {std::string(any.path), Bytes(any.answer)};
+  ByteReader in(file.identity);
+  former_.give_identity(file.path.c_str(), {in.fixed<uint64_t>(), in.fixed<uint64_t>()});
 }
 
 MachineFiles::Result MachineFiles::status_of_open(const Handle& file) {

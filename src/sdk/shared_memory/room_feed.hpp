@@ -11,6 +11,8 @@
 
 namespace tickrec::shared_memory {
 
+struct Rescue;
+
 // A room, as its uplink sees it. SharedFeed is the real one; a simulation fakes it.
 // No call waits for the room. What is not confirmed or answered is offered to the next uplink too.
 class RoomFeed {
@@ -45,6 +47,10 @@ class RoomFeed {
   virtual std::optional<StepRecord> unfinished_step() = 0;
   // The records up to `step` are safe elsewhere, and their space can be used again.
   virtual void confirm(Step step) = 0;
+  // Null unless the room can keep a rescue log.
+  virtual Rescue* rescue() { return nullptr; }
+  // Where the confirmed records end, for Rescue::spooled_until.
+  virtual uint64_t confirmed_place() const { return 0; }
 
   // ---- Marks ----
 
@@ -67,6 +73,11 @@ class RoomFeed {
   virtual void confirm_base(Step step) = 0;
   // Asks for a checkpoint as soon as the room has idle time, such as after a gap.
   virtual void want_checkpoint() = 0;
+
+  // Is given each chunk of a world in turn, with its part of the world's hash.
+  using TakeChunk = std::function<void(BytesView bytes, uint64_t hash)>;
+  // On any thread. Returns false, perhaps after some chunks, if that world has left memory.
+  virtual bool read_first_world(const TakeChunk& /*take*/) { return false; }
 
   // Where pack() finds objects and leaves them. It holds only a few at a time, since fresh memory
   // for a whole checkpoint would cost more than hashing it.
@@ -98,6 +109,7 @@ class RoomFeed {
   virtual void set_intake_address(std::string_view address) = 0;
   // The key in the ticket that the room gave to `client`, if it gave one.
   virtual std::optional<ClientKey> client_key(uint32_t client) const = 0;
+  virtual bool has_given_tickets() const { return false; }
 };
 
 }  // namespace tickrec::shared_memory

@@ -6,9 +6,6 @@ from harness import BIN, run
 
 @pytest.mark.xfail(strict=True, reason="docs/known-issues.md describes it")
 @pytest.mark.parametrize("program, test", [
-    ("uplink_test",
-     "Streaming.DISABLED_AMarkKeepsRoutineScreenshotsThoughItsMachineIsLostBeforeTheAftermath"),
-    ("gateway_test", "MakingRoom.DISABLED_SavesTheFirstPressThatIsLargerThanAnyBefore"),
     ("uplink_test", "Unsent.DISABLED_ASenderReturnsThoughALiveRoomHasARefusedHang"),
     ("uplink_test", "Streaming.DISABLED_APressDoesNotWaitForAllTheLogThatARoomIsAhead"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
