@@ -95,7 +95,7 @@ struct Key {
 constexpr bool kServers = true;
 
 // clang-format off
-const std::array<Key, 19> kKeys{{
+const std::array<Key, 20> kKeys{{
     {{"gateways", "HOST:PORT of one or more gateways"},
      [](Settings& s, Text t) { s.gateways = addresses(t); }, Form::kList},
     {{"recorders", "HOST:PORT of a few recorders, through which marks and the rest are found"},

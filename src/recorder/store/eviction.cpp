@@ -83,7 +83,7 @@ std::optional<Step> last_marked_step(const StoredSession& session, const Holds& 
   const StepSet kept = session.coverage().restorable();
   std::optional<Step> last;
   for (const Copy* copy : copies) {
-    if (copy->follows_up()) continue;
+    if (copy->follows_up() || holds.is_binned(copy->mark)) continue;
     const Step marked(format::parse<format::Hold>(copy->summary, "a hold").mark().step());
     if (marked > last.value_or(first) && kept.covers({first, marked})) last = marked;
   }
