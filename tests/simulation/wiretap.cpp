@@ -33,9 +33,12 @@ void Wiretap::dispatch(const Call& call, const Bytes& frame) {
 void Wiretap::on_reply(const Call& call, const Bytes& frame) {
   uint64_t& fingerprint = referee_.verdict.fingerprint;
   const uint64_t time = studio_.universe.now().time_since_epoch().count();
-  // A status has maps, whose order in the bytes follows from addresses.
-  const size_t hashed = request_in<GetStatus>(call.payload) ? 0 : frame.size();
-  fingerprint = XXH3_64bits_withSeed(frame.data(), hashed, fingerprint ^ time);
+  // These replies have maps, whose order in the bytes follows from addresses.
+  const bool has_maps = request_in<GetStatus>(call.payload) ||
+                        request_in<DescribeMark>(call.payload) ||
+                        request_in<EditMark>(call.payload) || request_in<SearchMarks>(call.payload);
+  fingerprint = XXH3_64bits_withSeed(frame.data(), has_maps ? 0 : frame.size(),
+                                     (fingerprint ^ time) + frame.size());
   if (frame.front() != 0) return;
   if (request_in<LocateSteps>(call.payload)) referee_.reach("steps were located");
   dispatch<Keep, Append, ledger::Canvass, ledger::Submit, DropSpares, Inventory, SearchMarks>(
