@@ -23,7 +23,7 @@ def keepers(cluster: Cluster) -> list[Program]:
     """The leader is first."""
     found = load(cluster, "enrol", 0)
     return sorted((r for r in cluster.recorders if r.listen in found["keepers"]),
-                  key=lambda keeper: keeper.listen != found["leader"])
+                  key=lambda keeper: int(keeper.listen != found["leader"]))
 
 
 def times(result: Any) -> str:

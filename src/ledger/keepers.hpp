@@ -24,7 +24,9 @@ constexpr int fewest_keepers(unsigned copies) { return static_cast<int>(std::min
 
 // An absent one is the least.
 std::strong_ordering operator<=>(const Lineage& one, const Lineage& other);
-inline bool operator==(const Lineage& one, const Lineage& other) { return one <=> other == 0; }
+inline bool operator==(const Lineage& one, const Lineage& other) {
+  return std::is_eq(one <=> other);
+}
 std::strong_ordering operator<=>(const Ballot& one, const Ballot& other);
 // Of two lineages, the established one supersedes the other, or else the one that was rebuilt more
 // often, or else the one that has run for longer. A lineage's rank only grows, so all come to

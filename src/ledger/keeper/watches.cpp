@@ -53,7 +53,7 @@ std::shared_ptr<Watches::Watcher> Watches::renew(const Watch& request) {
     tell_all_under(added, kTokenRows);
     tell_all_under(added, kCertificateRows);
   }
-  const std::shared_ptr<Watcher> watcher = watchers_.at(recorder);
+  std::shared_ptr<Watcher> watcher = watchers_.at(recorder);
   // A late first call may have started a watch again that had ended.
   if (request.sequence() < watcher->sequence ||
       (request.heard() != 0 &&

@@ -255,6 +255,33 @@ TEST_F(Keepers, AnOrdinaryRecorderHearsNothingOfOthersMarks) {
   EXPECT_LE(calls_during(true), calls_during(false) + 1);
 }
 
+TEST_F(Keepers, ARecorderListsItsMarksAgainOnlyToAKeeperThatHasALeader) {
+  start(6);
+  Machine& machine = non_keeper();
+  std::vector<Keep> held(700);
+  for (Keep& request : held) request = held_on(machine, 100);
+  std::set<os::Address> watched;
+  universe.wires.on_reply = [&](const sim::Wires::Request& call, const Bytes&) {
+    if (call.from == machine.options.machine && protocol::request_in<ledger::Watch>(call.payload))
+      watched.insert(call.to);
+  };
+  const auto cut_from_keepers = [&](const Machine& one) {
+    for (int seat = 0; seat < 5; ++seat)
+      universe.wires.cut(keeper(seat).options.machine, one.options.machine);
+  };
+  for (int seat = 0; seat < 5; ++seat) cut_from_keepers(keeper(seat));
+  universe.run_for(1min);
+  ASSERT_EQ(watched.size(), 1U);
+
+  universe.wires.heal();
+  cut_from_keepers(at(*watched.begin()));
+  ledger::Change change;
+  for (const Keep& request : held) change.mutable_release()->add_marks(request.hold().mark().id());
+  make(change);
+  EXPECT_TRUE(eventually([&] { return machine.usage().held_bytes() == 0; }, 8s));
+  universe.wires.on_reply = nullptr;
+}
+
 class KeepersUnderFaults : public ::testing::TestWithParam<int>, public Cluster {
  protected:
   KeepersUnderFaults() : Cluster(GetParam()) {}

@@ -17,10 +17,11 @@ using ledger::Watch;
 
 constexpr std::chrono::milliseconds kNewsWait = 1s;
 constexpr os::Duration kFirstPause = 10ms;
-// A keeper that has no leader may be cut off. Another is tried, but seldom, since each has to be
-// told of all the marks here.
-constexpr os::Duration kLeaderlessPatience = 4s;
-constexpr size_t kMarksInCall = 2'000;
+// A keeper that has no leader may be cut off.
+constexpr os::Duration kLeaderlessPatience = 2s;
+// They hold a keeper up for a few milliseconds. The first call only shows whether it answers.
+constexpr size_t kMarksInCall = 500;
+constexpr size_t kMarksInFirstCall = 100;
 
 }  // namespace
 
@@ -62,7 +63,7 @@ os::Task<> LedgerWatch::catch_up(uint64_t entry, os::Time deadline) {
 
 os::Task<> LedgerWatch::run() {
   for (protocol::Backoff backoff(kFirstPause, kNewsWait);;) {
-    const os::Address keeper = preferred_keeper();
+    const os::Address keeper = keeper_after(keepers_passed_over_);
     if (keeper.empty() || standing_.is_fenced()) {
       keeper_.clear();
       co_await client_.moved().wait();
@@ -73,9 +74,11 @@ os::Task<> LedgerWatch::run() {
     const bool tells_all = changed_.empty();
     const uint64_t call = ++calls_;
     is_waiting_for_news_ = request.wait_ms() > 0;
-    auto reply = co_await os::attempt(
-        protocol::call(host_, keeper, request,
-                       std::chrono::milliseconds(request.wait_ms()) + ledger::kAnswerTime));
+    // A listing is not given up lightly, since a keeper may be taking hundreds at once (rule 18).
+    const bool is_listing = request.heard() != 0 && being_sent_.size() > kMarksInFirstCall;
+    const os::Duration timeout = std::chrono::milliseconds(request.wait_ms()) +
+                                 (is_listing ? ledger::kSyncTime : ledger::kAnswerTime);
+    auto reply = co_await os::attempt(protocol::call(host_, keeper, request, timeout));
     is_waiting_for_news_ = false;
     if (reply) client_.learn(reply->known());
     if (!reply || !reply->usable() || reply->known().keepers().lineage() != lineage_ ||
@@ -98,19 +101,28 @@ os::Task<> LedgerWatch::run() {
     entry_ = reply->clock().entry();
     last_whole_call_ = call;
     advanced_.notify();
-    if (host_.loop.now() > leader_heard_ + kLeaderlessPatience) ++keepers_passed_over_;
+    if (host_.loop.now() > leader_heard_ + kLeaderlessPatience) co_await seek_keeper_with_leader();
   }
 }
 
+// It stays if there is no leader at all, since each keeper would have to be told of all the marks.
+os::Task<> LedgerWatch::seek_keeper_with_leader() {
+  const size_t passed_over = host_.random.below(ledger::kMostKeepers);
+  const os::Address other = keeper_after(passed_over);
+  const ledger::FindLedger question;
+  auto reply = co_await os::attempt(protocol::call(host_, other, question, ledger::kAnswerTime));
+  if (reply && !reply->known().leader().empty()) keepers_passed_over_ = passed_over;
+}
+
 // Each recorder ranks the keepers in its own way, so few move when one keeper is replaced.
-os::Address LedgerWatch::preferred_keeper() const {
+os::Address LedgerWatch::keeper_after(size_t passed_over) const {
   std::vector<std::pair<Key, os::Address>> ranked;
   for (const protocol::RecorderInfo& seat : client_.keepers().seats())
     ranked.emplace_back(seat.id() == self_.id() ? 0 : key_of(seat.id() + self_.id()),
                         client_.address_of(seat));
   if (ranked.empty()) return {};
   std::ranges::sort(ranked);
-  return ranked[keepers_passed_over_ % ranked.size()].second;
+  return ranked[passed_over % ranked.size()].second;
 }
 
 void LedgerWatch::start_anew(const os::Address& keeper) {
@@ -129,7 +141,8 @@ void LedgerWatch::start_anew(const os::Address& keeper) {
 Watch LedgerWatch::next_request() {
   watch_.set_sequence(watch_.sequence() + 1);
   Watch request = watch_;
-  while (!changed_.empty() && being_sent_.size() < kMarksInCall)
+  while (!changed_.empty() &&
+         being_sent_.size() < (watch_.heard() == 0 ? kMarksInFirstCall : kMarksInCall))
     being_sent_.insert(changed_.extract(changed_.begin()));
   for (const MarkId& mark : being_sent_)
     *(store_.holds.by_mark().contains(mark) ? request.add_added() : request.add_dropped()) =

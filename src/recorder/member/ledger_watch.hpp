@@ -31,7 +31,8 @@ class LedgerWatch {
 
  private:
   os::Task<> run();
-  os::Address preferred_keeper() const;
+  os::Task<> seek_keeper_with_leader();
+  os::Address keeper_after(size_t passed_over) const;
   void start_anew(const os::Address& keeper);
   ledger::Watch next_request();
   os::Task<> take(const ledger::Watch::Reply& reply);
