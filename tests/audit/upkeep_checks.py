@@ -26,9 +26,13 @@ def no_gateway_lists_a_released_mark(evidence: Evidence) -> Cases:
 @check
 def a_released_mark_does_not_open(evidence: Evidence) -> Cases:
     """Unless something is failing, and the re-run says that the ledger did not answer (rule 31)."""
+    bin_s = max(map(evidence.plan.upgraded_s, evidence.plan.recorders))
     for attempt in evidence["reopen"]:
         if evidence.released[attempt["mark"]]["t"] + NEWS_S < attempt["began"]:
             is_excused = attempt.get("unconfirmed") and evidence.may_lack_the_ledger(attempt)
+            # The last release's command knows of no bin, which starts with the last recorder.
+            is_excused = is_excused or bin_s < evidence.released[attempt["mark"]]["t"] and (
+                attempt["began"] < evidence.plan.upgraded_s(attempt["machine"]) + CLOCKS_S)
             yield attempt, unless(attempt["code"] not in (OK, DIFFERS) or is_excused, "it re-ran")
 
 

@@ -101,7 +101,10 @@ os::Task<Triager::Seen> Triager::read(MarkId mark, os::Address gateway) {
   auto described = co_await os::attempt(protocol::call(host_, gateway, request, kTimeout));
   referee_.require(described || !gist_of(described), "rule 15: {} said of acknowledged mark {}: {}",
                    gateway, mark, gist_of(described).value_or(""));
-  if (!described) co_return Seen();
+  if (!described) {
+    log::info("READ FAILED", "mark", mark, "why", described.error().what());
+    co_return Seen();
+  }
   const protocol::AsOf& as_of = described->as_of();
   referee_.reach(as_of.confirmed() ? "a read was confirmed" : "a read said that it may be old");
   if (!as_of.confirmed() && !as_of.has_stale_ms()) co_return Seen();

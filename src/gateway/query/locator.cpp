@@ -153,6 +153,8 @@ os::Task<MarkRef> Locator::find_mark(std::string hex) {
     index_.hear_of(*protocol::release_of(match));
   } else if (!was_known) {
     co_await hear_from(match);
+    // A registrar may name holders that have since lost both the mark and its purge.
+    co_await find_in_catalogue(subject);
   }
   if (const Mark* mark = index_.marks().find(id); mark != nullptr && mark->state)
     co_return keep(*mark);
