@@ -10,6 +10,7 @@
 
 #include "base/json.hpp"
 #include "os/real_host.hpp"
+#include "protocol/change_requests.hpp"
 #include "protocol/directory.hpp"
 #include "protocol/rpc.hpp"
 #include "protocol/settings.hpp"
@@ -66,6 +67,8 @@ class Context {
 
   // If set, the exit code of any error that leaves the command.
   std::optional<Exit> exit_on_error;
+  // Of the last mark that was opened in a cluster (rule 31).
+  std::optional<bool> ledger_confirmed;
 
   // The settings given as flags, by key.
   const std::map<std::string, std::string>& flags() const { return flags_; }
@@ -87,6 +90,11 @@ class Context {
   template <typename Request>
   typename Request::Reply ask(const Request& request) {
     return run(gateways().call(request));
+  }
+  // The same for a change: see protocol::ChangeRequests.
+  template <typename Request>
+  typename Request::Reply change(const Request& request) {
+    return run(protocol::ChangeRequests(host(), gateways()).send(request));
   }
 
   bool json() const { return json_; }

@@ -23,7 +23,6 @@ struct Drain {
   bool undo = false;
   bool lost = false;
   bool no_wait = false;
-  std::string folder;
 
   void declare(Arguments& arguments) {
     arguments.required("RECORDER", recorder,
@@ -31,14 +30,10 @@ struct Drain {
     arguments.flag("--undo", undo, "Put it back to work");
     arguments.flag("--lost", lost, "It is gone for good: give up whatever only it holds");
     arguments.flag("--no-wait", no_wait, "Say how far the drain has come, and leave it going");
-    arguments.optional("--dir", folder,
-                       "With --lost, if half the machines or more are gone: the folder of "
-                       "'tickrec init', whose key then vouches for you");
   }
 
   Exit run(Context& context) const {
     if (undo && lost) fail(Cause::kInvalid, "give --undo or --lost, not both");
-    if (!folder.empty() && !lost) fail(Cause::kInvalid, "--dir is only for --lost");
     const Request::Reply reply = context.run(drain(context));
     const std::string name = printable(recorder);
     if (context.json()) {
@@ -66,9 +61,8 @@ struct Drain {
     Request request;
     request.set_recorder(recorder);
     request.set_change(undo ? Request::STOP : lost ? Request::LOST : Request::START);
-    request.set_nonce(context.host().random());
-    if (lost) request.set_consent(consent(context.settings()));
-    Request::Reply reply = co_await context.gateways().call(request);
+    protocol::ChangeRequests changes(context.host(), context.gateways());
+    Request::Reply reply = co_await changes.send(request);
     request.set_recorder(to_hex(reply.recorder().id()));
     request.set_change(Request::NONE);
     const os::Loop& clock = context.host().loop;
@@ -102,16 +96,6 @@ struct Drain {
       fmt::print(stderr, "Warning: {}\n", printable(warning));
   }
 
-  // Empty without the cluster's key. The first operator's settings lie beside it.
-  Bytes consent(const protocol::Settings& settings) const {
-    const std::filesystem::path beside = settings.file.parent_path();
-    const bool is_owner =
-        settings.file.filename() == "operator.toml" && protocol::Authority::exists_in(beside);
-    if (folder.empty() && !is_owner) return {};
-    const auto authority = protocol::Authority::open(folder.empty() ? beside.native() : folder);
-    return authority.consent_to_loss(protocol::read_token(settings.credentials.token), recorder);
-  }
-
   static bool is_under_way(const Request::Reply& reply) {
     return reply.draining() && !reply.safe_to_stop() && !reply.lost();
   }
@@ -130,10 +114,16 @@ struct Revoke {
   }
 
   Exit run(Context& context) const {
-    const std::string id = token_id();
+    std::map<std::string, std::string> file = settings_in_file();
+    const std::string id =
+        file.empty() ? token
+                     : protocol::printed_token_id(protocol::read_token(file["token"]).token_id,
+                                                  file["authority"]);
     const bool checked = protocol::has_check_digits(id);
     protocol::RevokeToken request;
     request.set_token_id(id);
+    if (file.contains("certificate"))
+      request.set_certificate(os::certificate_digest(file["certificate"]));
     const protocol::RevokeToken::Reply reply = context.ask(request);
     if (context.json()) {
       Context::print(api::to_json(reply, id));
@@ -145,21 +135,35 @@ struct Revoke {
             printable(fmt::to_string(fmt::join(reply.unconfirmed_gateways(), ", "))));
       }
     }
+    if (!request.certificate().empty()) pass_on(context.settings(), request.certificate());
     if (!checked) {
       fmt::print(stderr,
                  "That id has no check digits, so a wrong one cannot be noticed. To be sure, give "
                  "'tickrec revoke' the token's file.\n");
     }
-    return reply.may_still_release() ? Exit::kCouldNotRun : Exit::kOk;
+    return Exit::kOk;
   }
 
-  std::string token_id() const {
+  // None, if an id was given.
+  std::map<std::string, std::string> settings_in_file() const {
     std::error_code too_long;
-    if (!std::filesystem::is_regular_file(token, too_long)) return token;
-    std::map<std::string, std::string> file;
+    if (!std::filesystem::is_regular_file(token, too_long)) return {};
+    std::map<std::string, std::string> file{{"token", ""}};
     for (const auto& line : protocol::read_settings_file(token)) file[line.key] = line.value;
-    return protocol::printed_token_id(protocol::read_token(file["token"]).token_id,
-                                      file["authority"]);
+    return file;
+  }
+
+  // Rooms and commands must know of it before they call any server. The first operator's settings
+  // lie beside the cluster's key.
+  static void pass_on(const protocol::Settings& settings, BytesView certificate) {
+    const std::filesystem::path folder = settings.file.parent_path();
+    const bool has_key = protocol::Authority::exists_in(folder);
+    if (has_key) protocol::Authority::open(folder).note_revoked(certificate);
+    fmt::print(
+        stderr,
+        "Servers no longer trust its certificate. Rooms and commands do, until their setting "
+        "'revoked_certificates' has {}.{}\n",
+        to_hex(certificate), has_key ? " New files from 'tickrec token' have it." : "");
   }
 
   static std::string reach(const protocol::RevokeToken::Reply& reply) {
@@ -167,12 +171,9 @@ struct Revoke {
     std::vector<std::string> addresses;
     for (const auto& recorder : reply.unconfirmed()) addresses.push_back(recorder.address());
     return fmt::format(
-        " only in part. These recorders did not answer, and accept it until they hear, as do "
-        "gateways that reach no others: {}.\n{}",
-        printable(fmt::to_string(fmt::join(addresses, ", "))),
-        reply.may_still_release() ? "It can still release marks through them. Run this again when "
-                                    "they can be reached."
-                                  : "It can no longer release marks.");
+        ", and can change nothing. These recorders did not answer, and may let it read and record "
+        "until they hear: {}.",
+        printable(fmt::to_string(fmt::join(addresses, ", "))));
   }
 };
 

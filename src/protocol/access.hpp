@@ -50,6 +50,7 @@ struct Caller {
   Role role = Role::kRoom;
   int64_t expires_unix_ms = 0;
   os::Time gives_up = os::kNever;  // On the call that is being answered.
+  os::Time arrived = os::kNever;   // That call, on this machine.
 
   // Throws kDenied unless this caller has one of `roles`. `action` completes "may not ...".
   void require(Roles roles, std::string_view action) const;
@@ -83,12 +84,16 @@ Caller read_token(std::string_view token);
 // Time to take a new file to every machine, even over a holiday.
 constexpr std::chrono::days kExpiryNotice(30);
 
+// Calendars that are closer than this agree. It is more than a press takes, or than clocks drift.
+constexpr int64_t kCalendarToleranceMs = std::chrono::milliseconds(std::chrono::minutes(2)).count();
+
 // Turns tokens into callers.
 class Gatekeeper {
  public:
   // `verify` throws kDenied for a forgery, and is asked once for each token.
   using Verify = std::function<Caller(const std::string& token)>;
-  Gatekeeper(const os::Loop& clock, Verify verify) : clock_(clock), verify_(std::move(verify)) {}
+  Gatekeeper(const os::Loop& clock, Verify verify, std::string authority = "")
+      : clock_(clock), verify_(std::move(verify)), authority_(std::move(authority)) {}
   // Trusts tokens that were signed by the key of the cluster's certificate (PEM).
   Gatekeeper(const os::Loop& clock, const std::string& authority);
 

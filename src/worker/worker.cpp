@@ -117,14 +117,13 @@ os::Task<> Worker::stay_enlisted(os::Address gateway) {
     protocol::Enlist enlist;
     enlist.set_address(address_);
     enlist.set_slots(jobs_.slots());
-    enlist.set_rechecks(true);
-    enlist.set_reports_samples(true);
     enlist.mutable_sampled()->Add(prover_.sampled().begin(), prover_.sampled().end());
     enlist.set_wanted(prover_.wanted());
     auto reply = co_await os::attempt(protocol::call(host_, gateway, enlist, kEnlistTimeout));
     if (reply) {
       last_heard_ = host_.loop.now();
       for (const std::string& token : reply->revoked_tokens()) gatekeeper_.revoke(token);
+      for (const Bytes& digest : reply->revoked_certificates()) host_.network.distrust(digest);
       gatekeeper_.hear_agreed_time(reply->agreed_unix_ms());
       heard_.notify();
       note_answer(gateway, true);

@@ -1,4 +1,5 @@
 """Small honest records, and for each check at least one lie that it must catch."""
+from change_forgeries import CHANGE_LIES, HONEST_CHANGES
 from engine_forgeries import ENGINE_LIES, HONEST_ENGINES
 
 HASHES = "".join(f"{step:08x}" for step in range(61))
@@ -113,7 +114,10 @@ LIES = [
     ("recording_adds_at_most_2_ms", "steps", {"over_2ms": [2001]}),
     ("programs_end_only_when_told", "room_ended", {"code": -6}),
     ("no_gateway_lists_a_released_mark", "list", {"marks": "kept gone"}),
+    ("no_gateway_lists_a_released_mark", "list", {"marks": "kept gone", "stale_s": 1}),
     ("a_released_mark_does_not_open", "reopen", {"code": 0}),
+    ("a_released_mark_does_not_open", "reopen",
+     {"code": 0, "unconfirmed": True, "began": 300, "t": 301}),
     ("a_list_is_whole_or_says_who_is_silent", "list", {"marks": ""}),
 ]
 
@@ -334,7 +338,11 @@ OUTAGE_LIES = [
     ("recording_adds_at_most_2_ms_in_playtests", "playtest", {"added_us": [2001] * 10}),
 ]
 
+HONEST_WITH_CHANGES = {
+    **HONEST, **HONEST_CHANGES, "restored": {**RERUN, "why": "restored"},
+    "boot": {"plan": {"size_name": "changes", "machines": 12, "seed": 1}, "hosts": HOSTS}}
+
 RECORDS = [(HONEST, LIES), (HONEST_UPKEEP, UPKEEP_LIES), (HONEST_REVIEW, REVIEW_LIES),
            (HONEST_ACCESS, ACCESS_LIES), (HONEST_OUTAGE, OUTAGE_LIES),
-           (HONEST_ENGINES, ENGINE_LIES)]
+           (HONEST_ENGINES, ENGINE_LIES), (HONEST_WITH_CHANGES, CHANGE_LIES)]
 FORGERIES = [(honest, *lie) for honest, lies in RECORDS for lie in lies]

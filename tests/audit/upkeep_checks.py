@@ -1,28 +1,39 @@
 """Checks of a mark's later life, of upgrades and drains, and of faults that stop short of death."""
 from checking import DIFFERS, OK, Cases, about_time, check, covers, met_only_in, unless
 from evidence import FIRST_BASE_S, Evidence
-from plan import COPIES, NEWS_S, ZONES
+from plan import COPIES, NEWS_S, NO_ROOM, ZONES
 from record import Event, short_id
 
 STOPS = {"crash": "crashed", "hang": "hung"}
 SIGSEGV = 11
+CLOCKS_S = 0.5  # How far apart two machines' records may be.
 
 
 @check
 def no_gateway_lists_a_released_mark(evidence: Evidence) -> Cases:
-    """A gateway that hears none of a mark's holders calls it unreachable, and promises nothing."""
+    """Unless something is failing, and the list says that it may be that old (rule 31)."""
     released_s = {short_id(mark): release["t"] for mark, release in evidence.released.items()}
     for listing in evidence["list"] + evidence["pages"]:
-        back = [mark for mark in set(listing["marks"].split()) - set(listing["out_of_reach"])
-                if released_s.get(mark, listing["began"]) + NEWS_S < listing["began"]]
+        stale_s = listing.get("stale_s", 0) if evidence.may_lack_the_ledger(listing) else 0
+        # The last release's gateways confirm nothing, and its commands wait for no ledger.
+        is_todays = listing["began"] > evidence.plan.all_upgraded_s()
+        as_of_s = listing["began"] - stale_s - (CLOCKS_S if is_todays else NEWS_S)
+        marks = set(listing["marks"].split()) - set(() if is_todays else listing["out_of_reach"])
+        back = [mark for mark in marks if released_s.get(mark, listing["began"]) < as_of_s]
         yield {**listing, "marks": "..."}, unless(not back, f"{len(back)} are back: {back[:3]}")
 
 
 @check
 def a_released_mark_does_not_open(evidence: Evidence) -> Cases:
+    """Unless something is failing, and the re-run says that the ledger did not answer (rule 31)."""
+    bin_s = max(map(evidence.plan.upgraded_s, evidence.plan.recorders))
     for attempt in evidence["reopen"]:
         if evidence.released[attempt["mark"]]["t"] + NEWS_S < attempt["began"]:
-            yield attempt, unless(attempt["code"] not in (OK, DIFFERS), "it re-ran")
+            is_excused = attempt.get("unconfirmed") and evidence.may_lack_the_ledger(attempt)
+            # The last release's command knows of no bin, which starts with the last recorder.
+            is_excused = is_excused or bin_s < evidence.released[attempt["mark"]]["t"] and (
+                attempt["began"] < evidence.plan.upgraded_s(attempt["machine"]) + CLOCKS_S)
+            yield attempt, unless(attempt["code"] not in (OK, DIFFERS) or is_excused, "it re-ran")
 
 
 @about_time
@@ -152,7 +163,7 @@ def may_have_been_refused(evidence: Evidence, made_s: float) -> bool:
     made, or when the recorders that it waited for came back."""
     back_s = max([made_s] + [fault.at_s + fault.for_s for fault in evidence.faults
                              if len(fault.machines) >= COPIES and fault.at_s < made_s])
-    return any(answer.get("refused") == "share_full" and -2 <= answer["t"] - back_s <= 5
+    return any(answer.get("refused") in NO_ROOM and -2 <= answer["t"] - back_s <= 5
                for answer in evidence["answer"])
 
 
@@ -177,7 +188,7 @@ def a_mark_on_the_last_step_is_saved(evidence: Evidence) -> Cases:
     saved = evidence.first_by("saved", "session", "step")
     listed = evidence.first_by("listed", "session", "step")
     refused = {answer["session"] for answer in evidence["answer"]
-               if answer.get("refused") == "share_full"}
+               if answer.get("refused") in NO_ROOM}
     for fate in evidence["fate"]:
         if fate["fate"] == "last_step" and fate["session"] not in refused:
             key = (fate["session"], fate["step"])

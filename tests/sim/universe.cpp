@@ -8,13 +8,21 @@ using namespace std::chrono_literals;
 // Simulated tokens are "ROLE/NAME", since checking real signatures would take most of the time.
 protocol::Caller trust(const std::string& token) {
   const size_t slash = token.find('/');
-  return {token, token.substr(slash + 1), protocol::parse_role(token.substr(0, slash)), INT64_MAX};
+  const size_t hash = token.find('#');
+  return {hash == token.npos ? token : token.substr(hash + 1),
+          token.substr(0, hash).substr(slash + 1), protocol::parse_role(token.substr(0, slash)),
+          INT64_MAX};
 }
 
 os::Time latest_time;
 std::string latest_machine;
 
 }  // namespace
+
+const os::Identity& authority() {
+  static const os::Identity kAuthority = os::make_authority();
+  return kAuthority;
+}
 
 std::string running_now() {
   const std::chrono::duration<double> time = latest_time.time_since_epoch();
@@ -44,7 +52,7 @@ Process::Process(Universe& universe, const std::string& machine, protocol::Role 
                             std::bind_front(&Process::spend, this))),
       disk_(make_disk(universe.storage(machine), *this, random_)),
       host_{*this, random_, *network_, *disk_},
-      gatekeeper_(*this, trust) {}
+      gatekeeper_(*this, trust, authority().certificate) {}
 
 void Process::resume() {
   paused_ = false;

@@ -140,6 +140,8 @@ class Network : public os::Network {
 }  // namespace
 
 void Wires::send(Request request, Respond respond) {
+  request.sent = now();
+  if (on_request) on_request(request);
   const auto shared = std::make_shared<const Request>(std::move(request));
   const std::string to = os::split_address(shared->to).host;
   for (int copies = scheduler_.random.chance(repeats) ? 2 : 1; copies > 0; --copies) {
@@ -166,7 +168,9 @@ void Wires::carry(const std::string& from, const std::string& to, std::function<
   const bool blocked =
       isolated_.contains(from) || isolated_.contains(to) || cuts_.contains({from, to});
   if ((from != to && blocked) || random.chance(loss)) return;
-  const os::Duration delay = random.up_to(random.chance(lateness) ? longest_delay : usual_delay);
+  os::Duration delay = random.up_to(random.chance(lateness) ? longest_delay : usual_delay);
+  if (const auto stall = stalled_until.find(from); stall != stalled_until.end() && from != to)
+    delay += std::max(stall->second - now(), os::Duration());
   const uint64_t number = carried_++;
   in_flight_[number] = scheduler_.after(delay, [this, number, arrive = std::move(arrive)] {
     in_flight_.erase(number);

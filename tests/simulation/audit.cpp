@@ -7,7 +7,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using protocol::MarkSummary;
-using Release = Promise::Release;
 
 bool has_mark(const Remains& disk, const MarkId& mark) {
   return std::ranges::any_of(disk.holds, [&](const auto& hold) { return hold.second == mark; });
@@ -32,12 +31,16 @@ void Audit::check_rooms() {
   }
 }
 
-void Audit::check_a_press(Room& room) {
+void Audit::check_a_press(Room& room, os::Duration refusal_time) {
   const MarkId mark = room.game->press();
   Studio::wake_uplink(room);
   const auto answered = [&] { return !room.game->unanswered().contains(mark); };
-  referee_.require(studio_.universe.run_until(answered, 1s),
-                   "with no fault, the press of mark {} took over a second", mark);
+  const os::Time pressed = studio_.universe.now();
+  studio_.universe.run_until(answered, 10s);
+  const os::Duration time = studio_.universe.now() - pressed;
+  referee_.require(time <= (referee_.promises.contains(mark) ? 1s : refusal_time),
+                   "with no fault, the press of mark {} was {} after {} ms", mark,
+                   referee_.promises.contains(mark) ? "saved" : "not saved", time / 1ms);
   std::set<os::Address> with_room;
   for (const auto& [address, options] : studio_.recorder_options) with_room.insert(address);
   bool refused = false;
@@ -62,7 +65,9 @@ void Audit::check_marks() {
   check_usage();
   for (const auto& [mark, promise] : std::map(referee_.promises)) {
     check_without_gateways(mark, promise);
-    if (promise.release != Release::kNever) continue;
+    if (promise.is_binned || referee_.may_be_purged(mark)) continue;
+    referee_.require(referee_.enrolled.contains(mark) || referee_.ledger_was_full,
+                     "rule 25: saved mark {} was never enrolled", mark);
     for (const StepRange steps : promise.windows) {
       const auto outcome = engineer_.rerun_now(mark, steps);
       referee_.require(bool(outcome), "acknowledged mark {} cannot be re-run: {}", mark,
@@ -72,10 +77,9 @@ void Audit::check_marks() {
 }
 
 void Audit::check_without_gateways(const MarkId& mark, const Promise& promise) {
-  if (promise.release == Release::kAsked) return;
   const auto outcome = engineer_.rerun_without_gateways_now(mark);
   const std::string told = outcome ? "it re-runs" : outcome.error().what();
-  const bool is_true = promise.release == Release::kNever
+  const bool is_true = !promise.is_binned && promise.purged_by == os::kNever
                            ? bool(outcome)
                            : told.find("was released") != std::string::npos;
   referee_.require(is_true, "rule 17: the recorders say of mark {}: {}", mark, told);
@@ -111,7 +115,7 @@ bool Audit::repair_had_room() const {
 void Audit::check_copies() {
   for (const auto& [id, seen] : referee_.holds) {
     const MarkId mark(seen.hold.mark().id());
-    if (!seen.acknowledged || referee_.is_released(mark)) continue;
+    if (!seen.acknowledged || referee_.may_be_purged(mark)) continue;
     const auto holders =
         recorders_where([&id = id](const Remains& disk) { return disk.holds.contains(id); });
     referee_.require(!holders.empty(), "rule 11: no disk has hold {} of mark {}", id, mark);
@@ -124,14 +128,9 @@ void Audit::check_copies() {
 void Audit::check_releases() {
   for (const auto& [id, promise] : referee_.promises) {
     const MarkId& mark = id;
-    if (promise.release != Release::kAcknowledged) continue;
-    const auto tombstones =
-        recorders_where([&](const Remains& disk) { return disk.released.contains(mark); });
-    referee_.require(referee_.spread_enough(tombstones, 0),
-                     "rule 12: repair left the release of {} only on {}", mark,
-                     fmt::join(tombstones, ", "));
+    if (promise.purged_by > studio_.universe.now() - 5s) continue;
     const std::set<os::Address> holders = live_holders(mark);
-    referee_.require(holders.empty(), "rule 12: released mark {} is still held on {}", mark,
+    referee_.require(holders.empty(), "rule 12: purged mark {} is still held on {}", mark,
                      fmt::join(holders, ", "));
   }
 }
@@ -149,7 +148,9 @@ void Audit::check_list(const os::Address& gateway) {
   // A mark whose answer never arrived is listed too.
   for (const auto& [id, seen] : referee_.holds) {
     const MarkId mark(seen.hold.mark().id());
-    if (seen.hold.purpose() != format::Hold::WINDOW || referee_.is_released(mark)) continue;
+    if (seen.hold.purpose() != format::Hold::WINDOW || referee_.may_be_purged(mark) ||
+        (referee_.promises.contains(mark) && referee_.promises.at(mark).is_binned))
+      continue;
     referee_.require(found.contains(mark) || (!seen.acknowledged && live_holders(mark).empty()),
                      "rule 11: {} does not list mark {}", gateway, mark);
   }
@@ -159,24 +160,35 @@ void Audit::check_listed(const os::Address& gateway, const MarkSummary& summary)
   const MarkId mark(summary.mark().id());
   const auto promise = referee_.promises.find(mark);
   if (promise == referee_.promises.end()) return;
-  referee_.require(promise->second.release != Release::kAcknowledged,
+  referee_.require(!promise->second.is_binned && promise->second.purged_by == os::kNever,
                    "rule 12: {} lists released mark {}", gateway, mark);
-  if (promise->second.release != Release::kNever) return;
+  if (referee_.may_be_purged(mark)) return;
   std::set<os::Address> holders;
   for (const auto& holder : summary.holders()) {
     holders.insert(holder.address());
-    referee_.require(has_mark(disks_.at(holder.address()), mark),
-                     "rule 10: {} counts a copy of mark {} on {}, which has none", gateway, mark,
-                     holder.address());
+    referee_.require(
+        disks_.contains(holder.address()) && has_mark(disks_.at(holder.address()), mark),
+        "rule 10: {} counts a copy of mark {} on {}, which has none", gateway, mark,
+        holder.address());
   }
   referee_.require(!repair_had_room() || referee_.spread_enough(holders, kCopies),
                    "{} says that mark {} is only on {}", gateway, mark, fmt::join(holders, ", "));
 }
 
+void Audit::check_keepers(const std::set<os::Address>& keepers) {
+  const size_t machines = std::min<size_t>(studio_.recorder_machines.size(), 9);
+  referee_.require(keepers.size() + 1 >= machines && keepers.size() % 2 == 1 &&
+                       referee_.spread_enough(keepers, kCopies),
+                   "rule 25: with no fault, the keepers are only {}", fmt::join(keepers, ", "));
+}
+
 void Audit::check_usage() {
   auto status = engineer_.ask_now(engineer_.any_gateway(), protocol::GetStatus());
   if (!status) return referee_.require(false, "there is no status: {}", status.error().what());
+  check_keepers({status->keepers().begin(), status->keepers().end()});
   for (const protocol::RecorderStatus& recorder : status->recorders()) {
+    referee_.require(recorder.up(), "with no fault, a gateway waits for {}",
+                     recorder.recorder().address());
     const auto& counters = recorder.usage().counters();
     const auto counted = [&](const char* name) {
       return counters.contains(name) && counters.at(name) > 0;

@@ -13,8 +13,8 @@ class Audit {
       : studio_(studio), referee_(referee), engineer_(engineer) {}
 
   void check_rooms();
-  // It is answered within a second, and refused only if no three machines have room.
-  void check_a_press(Room& room);
+  // It is saved within a second, or refused within that time because no three machines have room.
+  void check_a_press(Room& room, os::Duration refusal_time);
   void check_marks();
   // All that is listed can be restored. If `complete`, all that was logged must be listed too.
   void check_history(bool complete);
@@ -25,6 +25,7 @@ class Audit {
   void check_releases();
   void check_list(const os::Address& gateway);
   void check_listed(const os::Address& gateway, const protocol::MarkSummary& summary);
+  void check_keepers(const std::set<os::Address>& keepers);
   void check_usage();
   void check_no_gap(const FakeRoom& room, const std::vector<StepRange>& kept);
   std::vector<StepRange> kept_steps(const FakeRoom& room);

@@ -16,7 +16,6 @@ class Engineer {
   // While faults last, these may fail to get an answer, but must never get a wrong one.
   void start_rerun(const MarkId& mark);
   void start_listing();
-  void start_release(const MarkId& mark);
   void start_widening(const MarkId& mark);
   // Marks any steps of the room, which may be gone or going.
   void start_marking(const FakeRoom& room);
@@ -30,7 +29,7 @@ class Engineer {
 
   // These run the universe until they have an answer.
   os::Outcome<> rerun_now(const MarkId& mark, StepRange steps);
-  os::Outcome<> rerun_without_gateways_now(const MarkId& mark);
+  os::Outcome<> rerun_without_gateways_now(const MarkId& mark, std::vector<os::Address> seeds = {});
   os::Outcome<> restore_now(const FakeRoom& room, StepRange steps);
   template <typename Request>
   os::Outcome<typename Request::Reply> ask_now(const os::Address& to, const Request& request) {
@@ -43,14 +42,14 @@ class Engineer {
   using Holders = google::protobuf::RepeatedPtrField<protocol::RecorderInfo>;
 
   os::Task<> rerun(MarkId mark, StepRange steps);
-  os::Task<> rerun_without_gateways(MarkId mark);
-  void check_opened_after_release(const MarkId& mark, const protocol::LocateMark::Reply& located);
+  os::Task<> rerun_without_gateways(MarkId mark, std::vector<os::Address> seeds = {});
+  void record_opening(const MarkId& mark, os::Time began,
+                      const protocol::LocateMark::Reply& located);
   os::Task<> replay_holds(MarkId mark, protocol::LocateMark::Reply located, StepRange steps);
   os::Task<> restore(const FakeRoom& room, StepRange steps);
   os::Task<> fetch_and_replay(const FakeRoom& room, format::WindowPlan plan, Holders holders);
   os::Task<> try_rerun(MarkId mark, os::Task<> rerunning);
   os::Task<> list();
-  os::Task<> release(MarkId mark);
   os::Task<> widen(MarkId mark);
   os::Task<> mark_old_history(const FakeRoom& room);
   // `held_by` is a mark that has all of `steps`, if one is known to.
@@ -62,7 +61,7 @@ class Engineer {
   sim::Process process_;
   os::Host& host_;
   protocol::Gateways gateways_;
-  gateway::MarkMaker marker_;
+  protocol::MarkMaker marker_;
   os::Scope tasks_;
 };
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/gateway.pb.h"
+#include "simulation/linearizability.hpp"
 #include "simulation/studio.hpp"
 
 namespace tickrec::simulation {
@@ -11,13 +12,21 @@ constexpr size_t kCopies = 3;
 struct Promise {
   const FakeRoom* room;
   std::vector<StepRange> windows;  // What it opens: at first, and after each widening.
-  enum class Release : uint8_t { kNever, kAsked, kAcknowledged } release = Release::kNever;
-  std::set<os::Address> confirmed_release;
+  std::optional<StepRange> shown;  // All that confirmed reads have said that it opens.
+  os::Time first_held;             // Its age counts from between these two.
+  os::Time acknowledged;
+  uint64_t releases_asked = 0;
+  uint64_t releases_refused = 0;
+  bool is_binned = false;           // By the last confirmed read.
+  bool purge_asked = false;         // By a person.
+  bool purge_proposed = false;      // In an entry that may have been chosen.
+  os::Time purged_by = os::kNever;  // Someone had been told so by then.
 };
 
 // What the network has shown of one hold.
 struct SeenHold {
   format::Hold hold;
+  os::Time first_asked;
   std::set<os::Address> asked;
   std::set<os::Address> confirmed;  // They said "held", other than to a repair.
   std::set<os::Address> full;
@@ -55,9 +64,17 @@ class Referee {
   bool recently_harmed(const os::Address& recorder) const;
   void check_budgets();
 
+  // Adds an operation that has just ended to the history of a mark, or of any other `subject`.
+  void record(const MarkId& mark, Operation operation);
+  void record(const std::string& subject, Operation operation);
+  // Call it while no change is in progress.
+  void check_histories();
+
   // Whether these are on `kCopies` machines, in as many of `zones` as the studio has.
   bool spread_enough(const std::set<os::Address>& recorders, unsigned zones = 2) const;
-  bool is_released(const MarkId& mark) const;
+  bool may_be_released(const MarkId& mark) const;
+  // If not, it must be whole, even in the bin.
+  bool may_be_purged(const MarkId& mark) const;
 
   template <typename... Args>
   void require(bool holds, fmt::format_string<Args...> text, Args&&... args) {
@@ -67,7 +84,12 @@ class Referee {
 
   std::map<MarkId, Promise> promises;
   std::map<HoldId, SeenHold> holds;
+  std::map<HoldId, std::set<os::Address>> ever_held;
+  std::set<MarkId> enrolled;
+  bool ledger_was_full = false;
   os::Time repair_refused = os::Time::min();  // When a recorder last had no room for one.
+  uint64_t refusals = 0;                      // Of presses.
+  os::Address leader;                         // The keeper that last proposed an entry.
   Verdict verdict;
 
  private:
@@ -76,6 +98,7 @@ class Referee {
                   const shared_memory::Answer& answer);
 
   Studio& studio_;
+  std::map<std::string, std::vector<Operation>> histories_;
   std::map<std::string, os::Time> harmed_;
   std::map<std::string, os::Time> rotted_;
 };

@@ -1,9 +1,12 @@
 #include "simulation/scenario.hpp"
 
 #include "base/log.hpp"
+#include "simulation/administrator.hpp"
 #include "simulation/audit.hpp"
+#include "simulation/disasters.hpp"
 #include "simulation/engineer.hpp"
 #include "simulation/saboteur.hpp"
+#include "simulation/triager.hpp"
 #include "simulation/wiretap.hpp"
 
 namespace tickrec::simulation {
@@ -13,11 +16,13 @@ using namespace std::chrono_literals;
 using Phase = shared_memory::RoomState::Phase;
 
 constexpr auto kRepairTime = 60s;
+constexpr size_t kTriagers = 3;
 
 struct Pace {
   int rounds;
   os::Duration between_events;
   bool races = false;
+  bool changes = false;
 };
 
 class Scenario {
@@ -33,6 +38,7 @@ class Scenario {
       }
     }
     while (live_.size() < studio_.shape.rooms) live_.push_back(&open_room());
+    hire_staff();
     for (int round = 0; round < pace_.rounds && referee_.verdict.violations.empty(); ++round) {
       saboteur_.unsettle_network();
       const os::Time end = universe_.now() + 20s + random_.up_to(40s);
@@ -47,6 +53,7 @@ class Scenario {
       // Among faults, a source or target is often down.
       for (int count = 0; pace_.races && count < 4; ++count) race_repair();
     }
+    if (pace_.changes && referee_.verdict.violations.empty()) end_in_disaster();
     return referee_.verdict;
   }
 
@@ -59,6 +66,7 @@ class Scenario {
   }
 
   void act() {
+    if (pace_.changes && random_.chance(0.86)) return change_something();
     if (pace_.races && random_.chance(0.4)) return race_eviction();
     if (pace_.races && random_.chance(0.2)) return race_repair();
     Room*& room = live_[random_.below(live_.size())];
@@ -87,15 +95,86 @@ class Scenario {
     const uint64_t draw = random_.below(100);
     if (draw < 15) return with_a_mark(&Engineer::start_rerun);
     if (draw < 20) return hide_a_release();
-    if (draw < 45) return with_a_mark(&Engineer::start_release);
+    if (draw < 45) return release_any();
     if (draw < 65) return with_a_mark(&Engineer::start_widening);
     if (draw < 75) return with_a_mark(&Engineer::start_marking_again);
     engineer_.start_marking(*studio_.rooms[random_.below(studio_.rooms.size())].game);
   }
 
+  void hire_staff() {
+    administrator_.emplace(studio_, referee_);
+    saboteur_.desks.emplace_back("operations");
+    while (triagers_.size() < kTriagers) hire_triager();
+  }
+
+  void hire_triager() {
+    triagers_.emplace_back(studio_, referee_, triagers_.size());
+    saboteur_.desks.push_back(triagers_.back().name());
+  }
+
+  void change_something() {
+    const uint64_t draw = random_.below(200);
+    if (draw < 7) return saboteur_.strike_at_agreement();
+    if (draw < 9) return administrator_->start_drain();
+    if (draw < 10) {
+      administrator_->start_revocation(triagers_[triagers_.size() - kTriagers].token_id());
+      return hire_triager();
+    }
+    if (draw < 16) return press(*live_[random_.below(live_.size())]);
+    // Nearly all work is on one mark at a time, so that requests meet.
+    if (!busy_mark_ || random_.chance(referee_.may_be_purged(*busy_mark_) ? 0.15 : 0.03))
+      busy_mark_ = any_mark();
+    // Whoever was revoked last keeps trying.
+    const size_t at_work = std::min(triagers_.size(), kTriagers + 1);
+    Triager& triager = triagers_[triagers_.size() - 1 - random_.below(at_work)];
+    if (busy_mark_) triager.start_work_on(*busy_mark_);
+  }
+
+  void audit_changes() {
+    Triager& triager = triagers_.back();
+    referee_.require(administrator_->is_done(), "with no fault, an operator's change still waits");
+    for (const auto& [mark, promise] : std::map(referee_.promises)) {
+      for (const os::Address& gateway : studio_.gateway_addresses) triager.read_now(mark, gateway);
+    }
+  }
+
+  void restore_some() {
+    Triager& triager = triagers_.back();
+    for (const auto& [mark, promise] : std::map(referee_.promises)) {
+      if (mark != busy_mark_ && !(promise.is_binned && random_.chance(0.5))) continue;
+      if (promise.is_binned) referee_.reach("a mark was restored for the audit");
+      triager.change_now(mark, 1s);
+      triager.read_now(mark, studio_.any_gateway(random_));
+      for (const StepRange steps : promise.windows) {
+        const auto outcome = engineer_.rerun_now(mark, steps);
+        referee_.require(outcome || referee_.may_be_purged(mark),
+                         "rule 28: restored mark {} cannot be re-run: {}", mark,
+                         outcome ? "" : outcome.error().what());
+      }
+    }
+  }
+
+  void end_in_disaster() {
+    const std::optional<MarkId> mark = any_mark();
+    if (!mark) return;
+    universe_.run_for(2s);  // For the audit's own mark to be enrolled.
+    Disasters disasters(studio_, referee_, engineer_, triagers_.back());
+    const uint64_t draw = random_.below(4);
+    if (draw == 0) return disasters.lose_most_disks();
+    if (draw == 2 && studio_.shape.recorder_machines >= 5) return disasters.lose_the_leader(*mark);
+    if (draw == 3) return disasters.lose_the_quorum(*live_.front());
+    disasters.move_the_cluster();
+    calm_down();
+    audit(pace_.rounds);
+  }
+
+  void release_any() {
+    if (const auto mark = any_mark()) triagers_.back().start_release(*mark);
+  }
+
   void hide_a_release() {
     if (const auto mark = any_mark()) {
-      saboteur_.hide_release(*mark, [&] { engineer_.start_release(*mark); });
+      saboteur_.hide_release(*mark, [&] { triagers_.back().start_release(*mark); });
       engineer_.start_rerun(*mark);
     }
   }
@@ -136,7 +215,7 @@ class Scenario {
       for (uint64_t count = 2 + random_.below(5); count > 0; --count)
         colleague_->start_filling(address, options.budget_bytes / 6);
     }
-    if (const auto mark = any_mark()) colleague_->start_release(*mark);
+    release_any();
     if (const auto mark = any_mark()) colleague_->start_rerun(*mark);
   }
 
@@ -173,11 +252,15 @@ class Scenario {
     referee_.on_scrubbed();
     Audit audit(studio_, referee_, engineer_);
     audit.check_rooms();
+    audit_changes();
     audit.check_marks();
     // Unmarked history that rots or is rolled back is not copied again, so it survives one round.
     audit.check_history(round == 0 && !studio_.shape.full_disks);
-    audit.check_a_press(*live_.front());
+    // After a move, a room gives the old addresses the time that a restart would take.
+    audit.check_a_press(*live_.front(), round < pace_.rounds ? 1s : 4s);
+    restore_some();
     referee_.check_budgets();
+    referee_.check_histories();
   }
 
   sim::Universe universe_;
@@ -188,6 +271,9 @@ class Scenario {
   Wiretap wiretap_{studio_, referee_};
   Engineer engineer_{studio_, referee_};
   std::optional<Engineer> colleague_;
+  std::optional<Administrator> administrator_;
+  std::deque<Triager> triagers_;  // The last `kTriagers` have good tokens.
+  std::optional<MarkId> busy_mark_;
   Saboteur saboteur_{studio_, referee_};
   std::vector<Room*> live_;
 };
@@ -233,6 +319,19 @@ Verdict run_old_tombstones(uint64_t seed) {
     return forgetful;
   };
   return Scenario(seed, shape, {.rounds = 2, .between_events = 1200ms}).run();
+}
+
+Verdict run_changes(uint64_t seed) {
+  const auto shape = [seed](sim::SeededRandom& random) {
+    Shape drawn = small_shape(random);
+    drawn.recorder_machines = 3 + static_cast<unsigned>(random.below(10));
+    if (random.chance(0.5)) drawn.ledger.bin_time = 10s + 1s * random.below(80);
+    if (random.chance(0.5)) drawn.ledger.keeper_patience = 2s;
+    if (random.chance(0.5)) drawn.ledger.recent_bytes = drawn.ledger.page_bytes = 2'000;
+    if (seed % 2 == 1) drawn.small_fleet = 0;
+    return drawn;
+  };
+  return Scenario(seed, shape, {.rounds = 2, .between_events = 300ms, .changes = true}).run();
 }
 
 Verdict run_large_studio(uint64_t seed) {

@@ -5,6 +5,7 @@
 
 #include "gateway/index/timing.hpp"
 #include "protocol/known_zones.hpp"
+#include "protocol/repair_planner.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -22,11 +23,6 @@ void Recorder::end_idle_streams(os::Time now) {
   const os::Time idle_since = now - kStreamIdle - slowed_by;
   for (auto stream = streams.begin(); stream != streams.end();)
     stream = stream->second.grew <= idle_since ? streams.erase(stream) : std::next(stream);
-}
-
-double Recorder::share_used() const {
-  if (usage.share_bytes() == 0) return 1;
-  return static_cast<double>(usage.held_bytes()) / static_cast<double>(usage.share_bytes());
 }
 
 Recorder& Fleet::expect(const protocol::RecorderInfo& info) {
@@ -73,9 +69,10 @@ void Fleet::describe(Recorder& recorder, const protocol::RecorderInfo& info,
 std::vector<const Recorder*> Fleet::neighbours_of(const Recorder& recorder, size_t machines) const {
   std::vector<const Recorder*> neighbours;
   auto next = recorders_.find(recorder.id);
-  for (Spread spread; spread.machines() < machines &&
-                      neighbours.size() < std::min(kMostInARow, recorders_.size() - 1);) {
+  for (Spread spread; spread.machines() < machines && neighbours.size() < kMostInARow;) {
     if (++next == recorders_.end()) next = recorders_.begin();
+    if (next->first == recorder.id) break;
+    if (next->second.fenced && !recorder.fenced) continue;  // A later gateway would wait for it.
     neighbours.push_back(&next->second);
     spread.add(next->second.info);
   }
@@ -86,21 +83,6 @@ std::vector<const Recorder*> Fleet::neighbours_of(const Recorder& recorder, size
     if (!named && zone != recorder.info.zone()) neighbours.push_back(find(*members.begin()));
   }
   return neighbours;
-}
-
-bool Fleet::has_unheard_stretch(size_t machines) const {
-  Spread stretch;
-  for (int lap = 0; lap < 2; ++lap) {  // A stretch may pass from the highest id to the lowest.
-    for (const auto& [id, recorder] : recorders_) {
-      if (recorder.reports > 0) {
-        stretch = {};
-        continue;
-      }
-      stretch.add(recorder.info);
-      if (stretch.machines() >= machines) return true;
-    }
-  }
-  return false;
 }
 
 bool Fleet::knows_all_zones(unsigned copies) const {
@@ -120,7 +102,7 @@ bool Fleet::knows_all_zones(unsigned copies) const {
 unsigned Fleet::unheard() const {
   if (clock_.now() > paused_at_ + kGrace) return silent();
   return std::ranges::count_if(recorders_ | std::views::values, [](const Recorder& recorder) {
-    return !recorder.up() || recorder.reports < recorder.current_at;
+    return !recorder.fenced && (!recorder.up() || recorder.reports < recorder.current_at);
   });
 }
 
@@ -145,9 +127,7 @@ std::chrono::milliseconds Fleet::news_gap() const {
   return std::chrono::milliseconds(1000 * all().size() / kNewsEachSecond);
 }
 
-size_t Fleet::position(const RecorderId& id) const {
-  return std::ranges::lower_bound(ring_, id, {}, &Recorder::id) - ring_.begin();
-}
+size_t Fleet::position(const RecorderId& id) const { return protocol::position_on(ring_, id); }
 
 void Fleet::count(const Recorder& recorder, bool in) {
   const auto count_in = [&](ByZone& by_zone) {
@@ -158,9 +138,10 @@ void Fleet::count(const Recorder& recorder, bool in) {
       by_zone.erase(recorder.info.zone());
     }
   };
-  if (recorder.up()) up_ += in ? 1 : -1;
+  if (recorder.fenced) fenced_ += in ? 1 : -1;
+  if (recorder.up() && !recorder.fenced) up_ += in ? 1 : -1;
   if (recorder.usable() && !recorder.info.zone().empty()) count_in(usable_by_zone_);
-  if (!recorder.draining) count_in(known_by_zone_);
+  if (!recorder.draining && !recorder.fenced) count_in(known_by_zone_);
 }
 
 }  // namespace tickrec::gateway

@@ -8,21 +8,16 @@
 
 #include "base/ids.hpp"
 #include "os/loop.hpp"
-#include "protocol/inventory.pb.h"
-#include "protocol/spread.hpp"
+#include "protocol/copies.hpp"
 
 namespace tickrec::gateway {
 
-enum class Presence : uint8_t {
-  kUp,      // It reports, has listed all that it has, and its disk works.
-  kSilent,  // It does not, but may well come back.
-  kGone,    // Its grace is over, and its copies are being replaced.
-};
-
-// Marks may be moved from shares that are fuller than the first to those emptier than the second.
-constexpr unsigned kCrowdedPercent = 90;
-constexpr unsigned kRoomyPercent = 80;
-constexpr unsigned kWindowsPercent = 95;  // Recorders keep up to the rest for shortcuts.
+using protocol::Goal;
+using protocol::kCrowdedPercent;
+using protocol::kRoomyPercent;
+using protocol::kWindowsPercent;
+using protocol::Presence;
+using protocol::Spread;
 
 // A session whose log is growing on a recorder.
 struct Stream {
@@ -31,23 +26,15 @@ struct Stream {
 };
 
 // What a gateway knows of one recorder.
-struct Recorder {
-  RecorderId id;
-  protocol::RecorderInfo info;
-  protocol::Usage usage;
-  Presence presence = Presence::kSilent;
-  bool long_gone = false;  // For kLongSilence.
-  bool failing = false;    // It reports, but says that its disk fails. It is not up.
-  bool draining = false;
-  bool retired = false;      // Its drain was finished, or an operator has given it up for lost.
-  bool in_touch = false;     // As in its inventories, while they keep coming.
-  bool has_met_all = false;  // As in its inventories.
-  os::Time started;  // Its process, by this gateway's clock. A late inventory makes it too late.
-  os::Duration uptime_lead{};  // Of its uptime over this gateway's clock, or a little less.
-  os::Time up_since;
+struct Recorder : protocol::RecorderCondition {
+  bool long_gone = false;       // For kLongSilence.
+  bool retired = false;         // Its drain was finished, or an operator has given it up for lost.
+  bool follows_ledger = false;  // If not, it has yet to report, or to be upgraded.
+  bool fenced = false;          // It is a copy of another's folder (rule 30), and is not up.
+  os::Time drain_heard_of;
+  uint64_t drain_version = 0;  // The ledger has had it draining ever since.
   os::Time last_up;
   os::Time last_heard;
-  os::Time known_until = os::Time::min();  // The index has all that it had stored by then.
   os::Duration slowed_by{};  // How much longer than kHeartbeat it takes between reports.
 
   // Our place in its inventories.
@@ -65,32 +52,17 @@ struct Recorder {
   size_t revocations_sent = 0;
   size_t revocations_known = 0;
 
-  std::set<MarkId> marks;    // Those of which it has a hold, a tombstone or a fact.
+  std::set<MarkId> marks;    // Those of which it has a hold.
   std::set<MarkId> unaware;  // Those of which it has a hold that a tombstone has ended.
-  // Marks that it had when a peer vouched for it, and the report that will be newer than that.
-  std::vector<MarkId> vouched_marks;
-  uint64_t vouched_at = 0;
   std::set<SessionId> sessions;
   boost::container::flat_map<SessionId, Stream> streams;  // All are read several times a second.
 
   void end_idle_streams(os::Time now);
 
-  os::Duration uptime_at(os::Time time) const { return time.time_since_epoch() + uptime_lead; }
-  bool up() const { return presence == Presence::kUp; }
   // It is silent, and an operator has said that it need not come back.
   bool is_given_up() const { return retired && !up(); }
   // It has been told to drain, takes nothing new, and has reported the last that it took.
   bool closed() const { return draining && reports >= closed_at; }
-  bool usable() const { return up() && !draining && usage.trouble().empty(); }
-  // From 0, and past 1 if repair has exceeded the share.
-  double share_used() const;
-  bool nearly_full() const { return 100 * share_used() > kCrowdedPercent; }
-  // Or it has no room for another mark like the largest that it has lately been asked for.
-  bool crowded() const {
-    return nearly_full() || 100 * (usage.held_bytes() + usage.largest_window_bytes()) >
-                                kWindowsPercent * usage.share_bytes();
-  }
-  bool roomy() const { return 100 * share_used() < kRoomyPercent; }
 };
 
 // The recorders. A pointer to one stays valid until the next wait, or while it has copies.
@@ -121,11 +93,14 @@ class Fleet {
 
   std::map<RecorderId, Recorder>& all() { return recorders_; }
   const std::map<RecorderId, Recorder>& all() const { return recorders_; }
-  unsigned silent() const { return recorders_.size() - up_; }
+  // These two leave out the fenced.
+  unsigned size() const { return recorders_.size() - fenced_; }
+  unsigned silent() const { return size() - up_; }
   // Those, and the ones that have not reported since this gateway was paused.
   unsigned unheard() const;
   // What each has said so far may be old, and so may a report that was waiting meanwhile.
   void note_pause();
+  os::Time paused_at() const { return paused_at_; }
   // Whether every recorder is up, and has not restarted since `time`. None can then have been wiped
   // or given an old disk since.
   bool all_running_since(os::Time time) const;
@@ -135,9 +110,6 @@ class Fleet {
   std::chrono::milliseconds news_gap() const;
   // The next by id until they span `machines`, and one from each other zone, whether up or not.
   std::vector<const Recorder*> neighbours_of(const Recorder& recorder, size_t machines) const;
-  // Whether recorders that have never reported span `machines` in a row. If each recorder names
-  // only so many, any number that nobody has named may come next.
-  bool has_unheard_stretch(size_t machines) const;
   // With their recorders, up or not, leaving out those that are draining.
   const ByZone& known_zones() const { return known_by_zone_; }
   // How many of those have a name.
@@ -161,26 +133,8 @@ class Fleet {
   ByZone usable_by_zone_;
   ByZone known_by_zone_;
   size_t up_ = 0;
+  size_t fenced_ = 0;
   os::Time paused_at_ = os::Time::min();
-};
-
-using protocol::Spread;
-
-// What rule 8 asks of copies, given the zones that can be reached now.
-struct Goal {
-  size_t machines;
-  size_t zones;
-
-  Goal in_any_zones() const { return {machines, 0}; }
-  // Enough to outlast the loss of one.
-  Goal in_two_zones() const { return {machines, std::min<size_t>(zones, 2)}; }
-  bool met_by(const Spread& spread) const {
-    return spread.machines() >= machines && spread.zones() >= zones;
-  }
-  // Whether one more copy, on `recorder`, is a step towards it.
-  bool helped_by(const protocol::RecorderInfo& recorder, const Spread& spread) const {
-    return !spread.has_machine(recorder) && (spread.zones() >= zones || !spread.has_zone(recorder));
-  }
 };
 
 }  // namespace tickrec::gateway

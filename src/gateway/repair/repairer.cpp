@@ -63,7 +63,8 @@ void Repairer::review_due() {
     due_.erase(mark);
     if (const auto order = plan(mark)) {
       queues_[order->actor->id].insert(
-          {order->kind, order->copies_left, order->batch * lot_factor_, mark});
+          {index_.marks().find(mark)->state == protocol::MarkSummary::RELEASED, order->kind,
+           order->copies_left, order->batch * lot_factor_, mark});
     }
   }
 }
@@ -132,7 +133,6 @@ os::Task<bool> Repairer::give(const MarkId& mark, const RepairOrder& order) {
     for (const HoldId& hold : order.holds) request.add_holds(hold.bytes());
     return request;
   };
-  if (order.kind == Kind::kCopyRecords) return dispatcher_.give(order, order.records);
   if (order.kind == Kind::kDropSpares) {
     auto request = about_holds(protocol::DropSpares());
     for (const Recorder* keeper : order.keepers) *request.add_keepers() = keeper->info;

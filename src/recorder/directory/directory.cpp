@@ -127,7 +127,7 @@ os::Task<std::vector<os::Address>> Directory::others_with(Subject subject) {
 
 bool Directory::has_every_holder(const Findings& findings) const {
   return std::ranges::any_of(findings.matches(), [&](const protocol::Match& match) {
-    return match.doubted() || std::cmp_greater_equal(match.holders_size(), copies_);
+    return std::cmp_greater_equal(match.holders_size(), copies_);
   });
 }
 
@@ -158,16 +158,7 @@ os::Task<Findings> Directory::find_here(Subject subject) {
   Findings found = co_await find_in(store_, IdRange(subject), roster_.self().recorder().address());
   if (found.matches_size() == 1 && has(store_, found.matches(0).id()))
     announcer_.repeat(found.matches(0).id());
-  if (found.answered() > 0) found.add_answered_machines(self_.machine());
   co_return found;
-}
-
-// A recorder that stands in for a holder is a sign that the holder has not heard.
-void Directory::note_releases(const protocol::Append& records) {
-  for (const format::Tombstone& tombstone : records.tombstones()) {
-    if (tombstone.hold().empty() && !has(store_, tombstone.mark()))
-      announcer_.announce_release(MarkId(tombstone.mark()));
-  }
 }
 
 std::vector<os::Address> Directory::others() const {
@@ -249,7 +240,6 @@ os::Task<> Directory::keep_roster() {
     // This folder was a copy, so what seemed to be its old addresses are other recorders'.
     const bool has_new_id = self_.id() != roster_.self().recorder().id();
     if (has_new_id) overlay_.meet(roster_.former_addresses());
-    std::ranges::for_each(roster_.former_addresses(), owner_.on_former_address);
     roster_.describe_self(self_, owner_.draining());
     if (roster_.changes() != before) overlay_.wake();
     if (std::exchange(saved, roster_.changes()) != roster_.changes())
@@ -269,6 +259,8 @@ os::Task<> Directory::forget_departed() {
     protocol::ListForgotten question;
     for (const auto& [distance, link] : overlay_.links()) {
       if (!link.silent) break;
+      // A backup's gateway knows nothing of the folders that were not copied.
+      if (owner_.draining() && is_disowned(link.address)) continue;
       *question.add_recorders() = roster_.ring().at(distance).recorder();
     }
     pause = question.recorders().empty() ? kFirstForgetPause
