@@ -53,7 +53,23 @@ change of keepers were not checked. Reads and liveness are left to the simulatio
 
 `bench/ledger/run.py`: nine keepers as processes on one shared disk, with a million marks.
 
-@TABLE@
+Other work kept the load of the 32 cores above 100 throughout, so these times are upper bounds.
+
+| What | Result |
+|---|---|
+| Edits by one client | p50 9.6 ms, p99 28 ms |
+| Edits by 64 clients with no pause | 2,200 a second, p99 64 ms |
+| The slowest edit when the leader is frozen, or killed | 1.1 s |
+| Enrolling the marks | 109 s |
+| A keeper | 512 MB of memory, 348 MB of files |
+| A dead keeper is replaced | After 20 s, of which 10 are patience |
+| Meanwhile: edits; other calls to the leader | p99 35 ms; p99 11 ms |
+
+A hold on three recorders that are all keepers, at 50 a second, took 4.0 ms at the median and 63 ms at
+p99. At ff0cc037 it took 3.8 and 50 ms. Runs varied far more than that: of 20 alternating pairs, the
+ledger's median was the slower in 12. It should be repeated on a quiet machine.
+
+Among 1,000 idle recorders, each used 0.16% of a core. An earlier run of ff0cc037 gave 0.11%.
 
 ## What failed
 

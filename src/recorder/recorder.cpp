@@ -383,10 +383,11 @@ class Recorder::Service {
   Answer<protocol::ListTombstones> tombstones(Caller, protocol::ListTombstones request) {
     if (std::max<size_t>(request.marks_size(), request.limit()) > protocol::kMostMarksAsked)
       fail(Cause::kInvalid, "ask about up to {} marks at a time", protocol::kMostMarksAsked);
-    const Ledger& ledger = store_->ledger;
-    if (!request.marks().empty()) co_return co_await ledger.find(to_ids<MarkId>(request.marks()));
-    co_return co_await ledger.list(MarkId(request.first()), MarkId(request.last()),
-                                   request.limit());
+    const Tombstones& tombstones = store_->tombstones;
+    if (!request.marks().empty())
+      co_return co_await tombstones.find(to_ids<MarkId>(request.marks()));
+    co_return co_await tombstones.list(MarkId(request.first()), MarkId(request.last()),
+                                       request.limit());
   }
 
   Answer<protocol::WeighMarks> weigh(Caller, protocol::WeighMarks request) {

@@ -85,7 +85,7 @@ void Reporter::start_over() {
   backlog_.sessions = backlog_.reports;
   for (const SessionId& id : store_.holds.sessions()) backlog_.sessions.insert(id);
   backlog_.sessions_due = true;
-  backlog_.ledger_sent = 0;
+  backlog_.tombstones_sent = 0;
 }
 
 os::Task<Inventory> Reporter::next_inventory() {
@@ -99,21 +99,21 @@ os::Task<Inventory> Reporter::next_inventory() {
   inventory.set_heartbeat_ms(std::max(period_, heartbeat_ - host_.loop.now()) / 1ms);
   inventory.set_first(std::exchange(first_, false));
   if (inventory.first()) *inventory.mutable_neighbours() = store_.neighbours.list();
-  const std::set<std::string>& revoked = store_.ledger.revoked_tokens();
+  const std::set<std::string>& revoked = store_.tombstones.revoked_tokens();
   if (std::exchange(revocations_sent_, revoked.size()) < revoked.size())
     inventory.mutable_revoked_tokens()->Add(revoked.begin(), revoked.end());
   if (std::exchange(backlog_.sessions_due, false)) co_await add_sessions(inventory);
   // A hold that was released is never listed as dropped ahead of its tombstone.
-  add_ledger(inventory);
-  if (!store_.ledger.has_published_after(backlog_.ledger_sent)) add_holds(inventory);
+  add_tombstones(inventory);
+  if (!store_.tombstones.has_published_after(backlog_.tombstones_sent)) add_holds(inventory);
   co_return inventory;
 }
 
-void Reporter::add_ledger(Inventory& inventory) {
-  const Ledger::Published& records = store_.ledger.published();
-  auto next = records.upper_bound(backlog_.ledger_sent);
+void Reporter::add_tombstones(Inventory& inventory) {
+  const Tombstones::Published& records = store_.tombstones.published();
+  auto next = records.upper_bound(backlog_.tombstones_sent);
   for (int added = 0; added < kEntriesOfAKind && next != records.end(); ++added, ++next) {
-    backlog_.ledger_sent = next->first;
+    backlog_.tombstones_sent = next->first;
     const Record& record = *next->second;
     if (record.kind == EntryKind::kFact) {
       inventory.add_facts()->ParseFromString(record.payload);
@@ -170,7 +170,7 @@ os::Task<> Reporter::add_sessions(Inventory& inventory) {
 bool Reporter::has_urgent_news() const {
   const bool has_news = !backlog_.holds.empty() || backlog_.sessions_due;
   return backlog_.wanted_now || backlog_.pressing || (has_news && period_ == kHeartbeat) ||
-         store_.ledger.has_published_after(backlog_.ledger_sent);
+         store_.tombstones.has_published_after(backlog_.tombstones_sent);
 }
 
 bool Reporter::is_backlog_stale() const {

@@ -29,7 +29,7 @@ class Reporter {
   os::Task<> run();
   void start_over();
   os::Task<protocol::Inventory> next_inventory();
-  void add_ledger(protocol::Inventory& inventory);
+  void add_tombstones(protocol::Inventory& inventory);
   void add_holds(protocol::Inventory& inventory);
   os::Task<> add_sessions(protocol::Inventory& inventory);
   bool has_urgent_news() const;

@@ -77,7 +77,7 @@ os::Task<Findings> find_in(Store& store, IdRange range, os::Address self) {
       match.set_id(moved->first.bytes());
       match.add_holders(self);
     }
-    const auto listed = co_await store.ledger.list(lowest, highest, kMostMatches);
+    const auto listed = co_await store.tombstones.list(lowest, highest, kMostMatches);
     if (listed.damaged()) found.set_silent(1);
     for (const format::Tombstone& tombstone : listed.tombstones()) {
       if (!tombstone.hold().empty() && lowest != highest) continue;

@@ -23,15 +23,15 @@ os::Task<uint64_t> send(ledger::Client& client, const Bytes& recorder_id, ledger
 os::Task<uint64_t> import_records(Store& store, ledger::Client& client, Bytes recorder_id) {
   for (Bytes next = MarkId().bytes(); !next.empty();) {
     const Archive::Found found =
-        co_await store.ledger.list(MarkId(next), last_mark_id(), kMarksInPage);
+        co_await store.tombstones.list(MarkId(next), last_mark_id(), kMarksInPage);
     next = found.next();
     ledger::Import page;
     *page.mutable_tombstones() = found.tombstones();
     if (!page.tombstones().empty()) co_await send(client, recorder_id, std::move(page));
   }
-  for (uint64_t sent = 0; store.ledger.has_published_after(sent);) {
+  for (uint64_t sent = 0; store.tombstones.has_published_after(sent);) {
     ledger::Import page;
-    const Ledger::Published& records = store.ledger.published();
+    const Tombstones::Published& records = store.tombstones.published();
     uint64_t bytes = 0;
     for (auto next = records.upper_bound(sent); next != records.end() && bytes < kPageBytes;
          ++next) {
@@ -43,7 +43,7 @@ os::Task<uint64_t> import_records(Store& store, ledger::Client& client, Bytes re
     if (!page.facts().empty()) co_await send(client, recorder_id, std::move(page));
   }
   ledger::Import last;
-  for (const std::string& token : store.ledger.revoked_tokens()) last.add_revoked_tokens(token);
+  for (const std::string& token : store.tombstones.revoked_tokens()) last.add_revoked_tokens(token);
   last.set_last(true);
   co_return co_await send(client, recorder_id, std::move(last));
 }

@@ -42,7 +42,7 @@ Revocations::Revocations(os::Host& host, Store& store, protocol::Gatekeeper& gat
       catching_up_until_(host.loop.now() + kLongestCatchUp),
       caught_up_(host.loop),
       tasks_(host.loop) {
-  for (const std::string& token : store.ledger.revoked_tokens()) gatekeeper_.revoke(token);
+  for (const std::string& token : store.tombstones.revoked_tokens()) gatekeeper_.revoke(token);
   tasks_.spawn(keep_asking());
 }
 
@@ -68,13 +68,14 @@ os::Task<ListRevocations::Reply> Revocations::answer(ListRevocations request) {
   if (!request.revoked_tokens().empty()) co_await store_.volume.sync_all();
   ListRevocations::Reply reply;
   reply.set_unix_ms(host_.loop.unix_ms());
-  for (const std::string& token : store_.ledger.revoked_tokens()) reply.add_revoked_tokens(token);
+  for (const std::string& token : store_.tombstones.revoked_tokens())
+    reply.add_revoked_tokens(token);
   co_return reply;
 }
 
 void Revocations::revoke(const std::string& token_id) {
   gatekeeper_.revoke(token_id);
-  store_.ledger.note_revocation(token_id);
+  store_.tombstones.note_revocation(token_id);
 }
 
 os::Task<> Revocations::keep_asking() {

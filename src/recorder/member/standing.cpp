@@ -8,7 +8,7 @@ namespace {
 // By the facts that it stored before there was a ledger.
 bool was_draining(const Store& store, const RecorderId& id) {
   format::Fact newest;
-  for (const format::Fact& fact : store.ledger.facts_of(MarkId())) {
+  for (const format::Fact& fact : store.tombstones.facts_of(MarkId())) {
     if (fact.key() == "draining/" + id.hex() && fact.counter() >= newest.counter()) newest = fact;
   }
   return !newest.value().empty();
@@ -24,7 +24,7 @@ Standing::Standing(os::Host& host, Store& store, Identity& identity, protocol::R
     if (stored.home().empty()) stored.set_home(identity.home());
     if (stored.home().empty()) {
       stored.set_home(known.last_address().value_or(self.address()));
-      stored.set_has_old_records(known.last_address() || !store.ledger.published().empty());
+      stored.set_has_old_records(known.last_address() || !store.tombstones.published().empty());
     }
     // It has lost its identity file, and with that its place.
     if (stored.has_row() && stored.row().recorder().id() != identity.id().view())

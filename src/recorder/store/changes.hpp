@@ -15,8 +15,8 @@ struct Backlog {
 
   std::set<HoldId> holds;
   std::set<SessionId> sessions;
-  std::set<SessionId> reports;  // Sessions that have a new REPORT.
-  uint64_t ledger_sent = 0;     // A position in Ledger::published().
+  std::set<SessionId> reports;   // Sessions that have a new REPORT.
+  uint64_t tombstones_sent = 0;  // A position in Tombstones::published().
   bool sessions_due = false;
   bool pressing = false;    // It should not wait even for a heartbeat that the gateway has slowed.
   bool wanted_now = false;  // Nor for the gap that the gateway has asked for between reports.
@@ -39,7 +39,7 @@ class Changes {
       backlog.grew.notify();
     }
   }
-  void ledger_grew() {
+  void tombstones_grew() {
     for (Backlog& backlog : backlogs_) backlog.grew.notify();
   }
   void mark_changed(const MarkId& id) const {

@@ -157,8 +157,8 @@ protocol::Usage describe_usage(const Store& store) {
   usage.set_tight(store.reclaimer.is_tight());
   usage.set_oldest_unix_ms(store.history.oldest_log_unix_ms());
   usage.set_spare_bytes(store.reclaimer.spare_bytes());
-  usage.mutable_archive()->set_bytes(store.ledger.old_bytes());
-  usage.mutable_archive()->set_lost_pages(store.ledger.archive.lost_pages());
+  usage.mutable_archive()->set_bytes(store.tombstones.old_bytes());
+  usage.mutable_archive()->set_lost_pages(store.tombstones.archive.lost_pages());
   usage.set_trouble(store.reclaimer.trouble());
 
   auto& counters = *usage.mutable_counters();

@@ -33,10 +33,10 @@ void adopt_history(History& history, Records& records) {
             [&](FoundRecord& record) { history.adopt_piece(record.place, record.payload); });
 }
 
-void adopt_marks(Ledger& ledger, Holds& holds, Records& records) {
+void adopt_marks(Tombstones& tombstones, Holds& holds, Records& records) {
   for (const EntryKind kind : {EntryKind::kTombstone, EntryKind::kFact}) {
     take_each(records, kind,
-              [&](FoundRecord& record) { ledger.adopt(kind, record.place, record.payload); });
+              [&](FoundRecord& record) { tombstones.adopt(kind, record.place, record.payload); });
   }
   take_each(records, EntryKind::kErasure,
             [&](FoundRecord& record) { holds.adopt_erasure(record.place, record.payload); });
@@ -45,20 +45,20 @@ void adopt_marks(Ledger& ledger, Holds& holds, Records& records) {
             [&](FoundRecord& record) { receipts.emplace(record.payload, record.place); });
   take_each(records, EntryKind::kHold, [&](FoundRecord& record) {
     const auto hold = format::parse<format::Hold>(record.payload, "a hold");
-    if (ledger.ends(MarkId(hold.mark().id()), HoldId(hold.id()))) return;
+    if (tombstones.ends(MarkId(hold.mark().id()), HoldId(hold.id()))) return;
     const auto receipt = receipts.find(hold.id());
     holds.adopt(hold, record.place, receipt == receipts.end() ? nullptr : &receipt->second);
   });
 }
 
 // The records of an ended hold, and a released mark's facts, lie on disk until they are compacted.
-os::Task<> apply_archive(Ledger& ledger, Holds& holds) {
-  std::vector<MarkId> marks = ledger.marks_with_facts();
+os::Task<> apply_archive(Tombstones& tombstones, Holds& holds) {
+  std::vector<MarkId> marks = tombstones.marks_with_facts();
   for (const HoldId& id : holds.ids()) marks.push_back(holds.find(id)->mark);
-  const Archive::Found found = co_await ledger.archive.find(std::move(marks));
+  const Archive::Found found = co_await tombstones.archive.find(std::move(marks));
   for (const format::Tombstone& tombstone : found.tombstones()) {
     const MarkId mark(tombstone.mark());
-    if (tombstone.hold().empty()) ledger.forget_facts(mark);
+    if (tombstone.hold().empty()) tombstones.forget_facts(mark);
     for (const HoldId& id : holds.of_mark(mark)) {
       if (tombstone.hold().empty() || tombstone.hold() == id.view()) holds.end(*holds.find(id));
     }
@@ -89,13 +89,13 @@ os::Task<> recover(Store& store) {
     }
   };
   co_await store.volume.load(visit);
-  store.ledger.archive.open();
+  store.tombstones.archive.open();
 
   adopt_history(store.history, records);
-  adopt_marks(store.ledger, store.holds, records);
+  adopt_marks(store.tombstones, store.holds, records);
   take_each(records, EntryKind::kNeighbours,
             [&](FoundRecord& record) { store.neighbours.adopt(record.place, record.payload); });
-  co_await apply_archive(store.ledger, store.holds);
+  co_await apply_archive(store.tombstones, store.holds);
   store.objects.forget_unpinned();
   co_await prefer_sound_copies(store, std::move(duplicates));
 }

@@ -86,7 +86,7 @@ os::Task<> Scrubber::make_pass() {
     history_bytes_due_ -= std::min(history_bytes_due_, bytes);
   }
   for (;;) {
-    const uint64_t bytes = co_await store_.ledger.archive.scrub();
+    const uint64_t bytes = co_await store_.tombstones.archive.scrub();
     if (bytes == 0) break;
     co_await rest_after(bytes);
   }

@@ -66,7 +66,7 @@ Store::Store(os::Host& host, const os::Path& folder, uint64_t budget_bytes, doub
     : volume(host, folder, budget_bytes),
       objects(volume),
       history(host.loop, volume, objects, changes),
-      ledger(host, folder, volume, changes),
+      tombstones(host, folder, volume, changes),
       holds(host.loop, volume, objects, changes),
       neighbours(host.loop, volume),
       reclaimer(host.loop, volume, history, holds, changes, [this] { return share_bytes(); }),
@@ -215,9 +215,9 @@ bool Store::is_settling(bool gateways_are_down) const {
 // what is true at that instant.
 Store::Progress Store::advance(Attempt& attempt) {
   const format::Hold& hold = attempt.hold;
-  if (ledger.ends(MarkId(hold.mark().id()), HoldId(hold.id()))) return Keep::Reply::ENDED;
+  if (tombstones.ends(MarkId(hold.mark().id()), HoldId(hold.id()))) return Keep::Reply::ENDED;
   // A copy that is here would have been ended when its tombstone was recent.
-  if (attempt.archive_generation != ledger.archive.generation() &&
+  if (attempt.archive_generation != tombstones.archive.generation() &&
       holds.find(HoldId(hold.id())) == nullptr)
     return consult_archive(attempt);
   Copy& copy = holds.reserve(hold, attempt.payload);
@@ -264,9 +264,9 @@ os::Task<> Store::seek_room(Attempt& attempt, uint64_t bytes) {
 
 // A tombstone that ends the hold becomes recent again, and so reaches whoever still has a copy.
 os::Task<> Store::consult_archive(Attempt& attempt) {
-  attempt.archive_generation = ledger.archive.generation();
+  attempt.archive_generation = tombstones.archive.generation();
   std::vector<MarkId> marks(1, MarkId(attempt.hold.mark().id()));
-  const Archive::Found found = co_await ledger.archive.find(std::move(marks));
+  const Archive::Found found = co_await tombstones.archive.find(std::move(marks));
   protocol::Append ending;
   for (const format::Tombstone& tombstone : found.tombstones()) {
     if (tombstone.hold().empty() || tombstone.hold() == attempt.hold.id())
@@ -310,25 +310,25 @@ Store::Progress Store::refuse_or_purge(Copy& copy, Attempt& attempt, uint64_t la
 }
 
 os::Task<> Store::append(protocol::Append request) {
-  std::vector<Ledger::Key> records;
+  std::vector<Tombstones::Key> records;
   for (const auto& tombstone : request.tombstones())
-    records.push_back(ledger.add(tombstone, request.old()));
-  co_await ledger.sync(std::move(records));
-  publish_ledger();
+    records.push_back(tombstones.add(tombstone, request.old()));
+  co_await tombstones.sync(std::move(records));
+  publish_tombstones();
   if (request.old()) old_tombstones_ += request.tombstones_size();
   if (old_tombstones_ >= kMostOldTombstones) archive_due_.notify();
 }
 
 os::Task<> Store::publish_releases() {
-  co_await ledger.sync(ledger.pending_tombstones());
-  publish_ledger();
+  co_await tombstones.sync(tombstones.pending_tombstones());
+  publish_tombstones();
 }
 
 // A copy ends at the instant its tombstone is published, so no gateway takes a release for a loss.
-void Store::publish_ledger() {
-  for (const MarkId& mark : ledger.publish()) {
+void Store::publish_tombstones() {
+  for (const MarkId& mark : tombstones.publish()) {
     for (const HoldId& id : holds.of_mark(mark)) {
-      if (ledger.ends(mark, id)) holds.end(*holds.find(id));
+      if (tombstones.ends(mark, id)) holds.end(*holds.find(id));
     }
   }
 }
@@ -365,7 +365,7 @@ os::Task<> Store::look_after() {
     volume.start_sync();
     history.expire();
     holds.expire();
-    publish_ledger();  // What a failed sync held back has by now been written again.
+    publish_tombstones();  // What a failed sync held back has by now been written again.
     if (std::exchange(losses_reviewed, volume.lost_objects()) != volume.lost_objects()) {
       co_await review();
     }
@@ -378,9 +378,9 @@ os::Task<> Store::archive_tombstones() {
     co_await archive_due_.wait_for(tombstone_recency_ / kBatchesInRecency);
     old_tombstones_ = 0;
     os::Outcome<> done =
-        co_await os::attempt(ledger.archive_before(loop_.now() - tombstone_recency_));
+        co_await os::attempt(tombstones.archive_before(loop_.now() - tombstone_recency_));
     if (!done) log::warning("could not archive tombstones", "why", done.error().what());
-    done = co_await os::attempt(ledger.archive.tidy());
+    done = co_await os::attempt(tombstones.archive.tidy());
     if (!done) log::warning("could not merge files of tombstones", "why", done.error().what());
   }
 }

@@ -7,10 +7,10 @@
 #include "protocol/recorder.pb.h"
 #include "recorder/store/history.hpp"
 #include "recorder/store/holds.hpp"
-#include "recorder/store/ledger.hpp"
 #include "recorder/store/neighbours.hpp"
 #include "recorder/store/recent_peak.hpp"
 #include "recorder/store/reclaimer.hpp"
+#include "recorder/store/tombstones.hpp"
 
 namespace tickrec::recorder {
 
@@ -56,7 +56,7 @@ class Store {
   Volume volume;
   ObjectTable objects;
   History history;
-  Ledger ledger;
+  Tombstones tombstones;
   Holds holds;
   Neighbours neighbours;
   Reclaimer reclaimer;
@@ -77,7 +77,7 @@ class Store {
   // Nothing, if the copy fits.
   std::optional<Progress> admit(Copy& copy, Attempt& attempt);
   Progress refuse_or_purge(Copy& copy, Attempt& attempt, uint64_t lacking_bytes);
-  void publish_ledger();
+  void publish_tombstones();
   os::Task<> look_after();
   os::Task<> archive_tombstones();
 

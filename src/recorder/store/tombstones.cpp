@@ -1,4 +1,4 @@
-#include "recorder/store/ledger.hpp"
+#include "recorder/store/tombstones.hpp"
 
 #include <algorithm>
 
@@ -29,15 +29,15 @@ format::Tombstone tombstone_in(const Record& record) {
 
 }  // namespace
 
-Ledger::Key Ledger::add(const format::Tombstone& tombstone, bool old) {
+Tombstones::Key Tombstones::add(const format::Tombstone& tombstone, bool old) {
   return write_once(key_of(tombstone), EntryKind::kTombstone, tombstone.SerializeAsString(), old);
 }
 
-Ledger::Key Ledger::add(const format::Fact& fact) {
+Tombstones::Key Tombstones::add(const format::Fact& fact) {
   return write_once(key_of(fact), EntryKind::kFact, fact.SerializeAsString());
 }
 
-void Ledger::note_revocation(const std::string& token_id) {
+void Tombstones::note_revocation(const std::string& token_id) {
   if (!revoked_tokens_.insert(token_id).second) return;
   format::Fact fact;
   fact.set_mark(MarkId().bytes());
@@ -53,7 +53,7 @@ void Ledger::note_revocation(const std::string& token_id) {
 }
 
 // Compaction may move a record while its first place is being synced.
-os::Task<> Ledger::sync(std::vector<Key> keys) {
+os::Task<> Tombstones::sync(std::vector<Key> keys) {
   for (;;) {
     std::vector<Place> places;
     for (const Key& key : keys) {
@@ -66,7 +66,7 @@ os::Task<> Ledger::sync(std::vector<Key> keys) {
   }
 }
 
-std::vector<Ledger::Key> Ledger::pending_tombstones() const {
+std::vector<Tombstones::Key> Tombstones::pending_tombstones() const {
   std::vector<Key> keys;
   for (const Noted* record : unpublished_) {
     if (record->kind == EntryKind::kTombstone) keys.push_back(key_of(tombstone_in(*record)));
@@ -74,10 +74,10 @@ std::vector<Ledger::Key> Ledger::pending_tombstones() const {
   return keys;
 }
 
-std::vector<MarkId> Ledger::publish() {
+std::vector<MarkId> Tombstones::publish() {
   std::vector<MarkId> marks;
   const auto synced = std::ranges::stable_partition(unpublished_, std::not_fn(&Record::synced));
-  if (!synced.empty()) changes_.ledger_grew();
+  if (!synced.empty()) changes_.tombstones_grew();
   for (Noted* record : synced) {
     add_to_published(*record);
     if (record->kind == EntryKind::kTombstone) marks.emplace_back(tombstone_in(*record).mark());
@@ -86,7 +86,7 @@ std::vector<MarkId> Ledger::publish() {
   return marks;
 }
 
-void Ledger::add_to_published(Noted& record) {
+void Tombstones::add_to_published(Noted& record) {
   record.published_at = record.old ? os::Time::min() : loop_.now();
   if (record.old) {
     unarchived_bytes_ += record.payload.size();
@@ -96,7 +96,7 @@ void Ledger::add_to_published(Noted& record) {
   published_.emplace_hint(published_.end(), record.position, &record);
 }
 
-os::Task<> Ledger::archive_before(os::Time time) {
+os::Task<> Tombstones::archive_before(os::Time time) {
   for (Key from = tombstone_key({}, {});;) {
     std::vector<Key> keys;
     std::vector<TombstoneRow> rows;
@@ -121,7 +121,7 @@ os::Task<> Ledger::archive_before(os::Time time) {
   }
 }
 
-std::vector<MarkId> Ledger::marks_with_facts() const {
+std::vector<MarkId> Tombstones::marks_with_facts() const {
   std::vector<MarkId> marks;
   for (const auto& [key, record] : records_) {
     if (record.kind == EntryKind::kFact) marks.push_back(mark_in(key));
@@ -129,7 +129,7 @@ std::vector<MarkId> Ledger::marks_with_facts() const {
   return marks;
 }
 
-void Ledger::forget_facts(const MarkId& released) {
+void Tombstones::forget_facts(const MarkId& released) {
   const Key prefix = fact_key(released.view(), {});
   for (auto entry = records_.lower_bound(prefix);
        entry != records_.end() && entry->first.starts_with(prefix);) {
@@ -138,7 +138,7 @@ void Ledger::forget_facts(const MarkId& released) {
   }
 }
 
-void Ledger::adopt(EntryKind kind, const Place& place, BytesView payload) {
+void Tombstones::adopt(EntryKind kind, const Place& place, BytesView payload) {
   const bool is_fact = kind == EntryKind::kFact;
   const auto fact = is_fact ? format::parse<format::Fact>(payload, "a fact") : format::Fact();
   const Bytes key =
@@ -153,7 +153,7 @@ void Ledger::adopt(EntryKind kind, const Place& place, BytesView payload) {
   }
 }
 
-std::vector<format::Fact> Ledger::facts_of(const MarkId& mark) const {
+std::vector<format::Fact> Tombstones::facts_of(const MarkId& mark) const {
   std::vector<format::Fact> facts;
   const Key prefix = fact_key(mark.view(), {});
   for (auto entry = records_.lower_bound(prefix);
@@ -164,12 +164,12 @@ std::vector<format::Fact> Ledger::facts_of(const MarkId& mark) const {
   return facts;
 }
 
-bool Ledger::ends(const MarkId& mark, const HoldId& hold) const {
+bool Tombstones::ends(const MarkId& mark, const HoldId& hold) const {
   return records_.contains(tombstone_key(mark.view(), {})) ||
          records_.contains(tombstone_key(mark.view(), hold.view()));
 }
 
-os::Task<Archive::Found> Ledger::find(std::vector<MarkId> marks) const {
+os::Task<Archive::Found> Tombstones::find(std::vector<MarkId> marks) const {
   Archive::Found recent;
   for (const MarkId& mark : marks) {
     for (const TombstoneRow& row : recent_rows(mark, mark, 1))
@@ -181,13 +181,13 @@ os::Task<Archive::Found> Ledger::find(std::vector<MarkId> marks) const {
 }
 
 // One mark more than the limit tells the archive where the next page starts.
-os::Task<Archive::Found> Ledger::list(MarkId first, MarkId last, size_t limit) const {
+os::Task<Archive::Found> Tombstones::list(MarkId first, MarkId last, size_t limit) const {
   co_return co_await archive.list(first, last, limit, recent_rows(first, last, limit + 1));
 }
 
 // Of up to `limit` marks. The keys of tombstones sort after all others.
-std::vector<TombstoneRow> Ledger::recent_rows(const MarkId& first, const MarkId& last,
-                                              size_t limit) const {
+std::vector<TombstoneRow> Tombstones::recent_rows(const MarkId& first, const MarkId& last,
+                                                  size_t limit) const {
   std::vector<TombstoneRow> rows;
   for (auto entry = records_.lower_bound(tombstone_key(first.view(), {}));
        entry != records_.end() && mark_in(entry->first) <= last; ++entry) {
@@ -198,7 +198,7 @@ std::vector<TombstoneRow> Ledger::recent_rows(const MarkId& first, const MarkId&
   return rows;
 }
 
-Ledger::Key Ledger::write_once(Key key, EntryKind kind, Bytes payload, bool old) {
+Tombstones::Key Tombstones::write_once(Key key, EntryKind kind, Bytes payload, bool old) {
   if (records_.contains(key)) return key;
   const Place place = volume_.append(Lane::kLedger, kind, {payload}, "other");
   Noted& record = records_.try_emplace(key, kind, std::move(payload)).first->second;

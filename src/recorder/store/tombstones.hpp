@@ -10,22 +10,21 @@
 
 namespace tickrec::recorder {
 
-// Tombstones and facts, even of marks that are not here. A tombstone is permanent (rule 12): it is
-// in memory while it is recent, and then only in the archive. A fact lasts until its mark's release
-// is archived.
-class Ledger {
+// A recorder's tombstones. One is permanent (rule 12): it is in memory while it is recent, and then
+// only in the archive. Revoked tokens are kept with them, and so are the facts of a folder from
+// before the ledger, each until its mark's tombstone is archived.
+class Tombstones {
  public:
   using Key = Bytes;
   // By the order in which they were published, from 1.
   using Published = std::map<uint64_t, const Record*>;
 
-  Ledger(os::Host& host, const os::Path& folder, Volume& volume, Changes& changes)
+  Tombstones(os::Host& host, const os::Path& folder, Volume& volume, Changes& changes)
       : archive(host, folder, volume), loop_(host.loop), volume_(volume), changes_(changes) {}
 
-  // These must be valid. Adding one twice writes it once.
+  // It must be valid. Adding one twice writes it once.
   // An `old` tombstone is never in published(), and is archived with the next batch.
   Key add(const format::Tombstone& tombstone, bool old = false);
-  Key add(const format::Fact& fact);
   // Keeps it over a restart, as a fact that is never published, since every recorder has one. A
   // failure is only logged.
   void note_revocation(const std::string& token_id);
@@ -71,6 +70,7 @@ class Ledger {
     os::Time published_at = os::kNever;
   };
 
+  Key add(const format::Fact& fact);
   Key write_once(Key key, EntryKind kind, Bytes payload, bool old = false);
   void add_to_published(Noted& record);
   std::vector<TombstoneRow> recent_rows(const MarkId& first, const MarkId& last,
