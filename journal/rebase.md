@@ -25,6 +25,9 @@ scripted game. And a stale pointer in a deque's spare slot was refused, as a mod
 That tester also showed that a tuned first value stayed as recorded with no word, under "the live room's messages and values". It is true, but surprising.
 Both builds' new rooms are now compared, and the report names such values.
 
+A script's tuned table was refused unless the game had a `reload` hook, and two of the everyday patches that I tried stopped there. A number that the two new
+rooms start differently, and that still has its old first value, now gets the new one. That is a guess, as it is for a global of C++, and so is never used for a verdict.
+
 `--renamed` renames the field in the recorded build's types, before anything reads them. The conversion, the comparer and the check then need to know nothing of it.
 
 The origin goes in the mark's note, and not in a new field. Every list, page and older server then shows it, and no format changes.

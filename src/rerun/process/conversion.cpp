@@ -32,6 +32,8 @@ void update_assets(const types::Program& original, const types::Program& later, 
       if (game.grows()) world = {world.data(), game::Game::world_bytes_now()};
     } else if (swap.obstacles.front().reason == scripts::Obstacle::Reason::kNotAScript) {
       answer.add_notes(fmt::format("the world keeps what it made of the old {}", printable(name)));
+    } else if (scripts::swap_scripts(world, later, so_far, loaded, true, true).obstacles.empty()) {
+      answer.set_needs_retuning(true);
     } else {
       fail(Cause::kRefused, "{}, and the game does not reload it", swap.obstacles.front().clause);
     }

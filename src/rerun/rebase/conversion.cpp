@@ -2,8 +2,10 @@
 
 #include "base/readings.hpp"
 #include "base/text.hpp"
+#include "rerun/trial/graft_method.hpp"
 #include "sdk/capture/hasher.hpp"
 #include "state/hand_over/births.hpp"
+#include "state/scripts/retuning.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -59,6 +61,17 @@ types::FirstValues learn_first_values(const Snapshot& recorded, const Occasion& 
   return births.first_values();
 }
 
+size_t retune(std::span<char> converted, const Snapshot& recorded, const Occasion& occasion) {
+  auto opening = open_room(recorded.library, occasion.recording, occasion.trial.player);
+  const auto after =
+      open_room(*occasion.trial.patched, occasion.recording, occasion.patch_player).get();
+  const auto before = opening.get();
+  if (!before || !after)
+    fail(Cause::kRefused, "a script's numbers are tuned, and no new room opens to show them");
+  scripts::WorldEditor world(*occasion.patched, converted);
+  return scripts::retune(world, before->view(), after->view());
+}
+
 }  // namespace
 
 Snapshot convert_world(const Snapshot& recorded, const std::vector<std::string>& renames,
@@ -90,6 +103,13 @@ Snapshot convert_world(const Snapshot& recorded, const std::vector<std::string>&
 
   file.follow_size();
   const BytesView converted = file.view().substr(0, answer.world_bytes());
+  if (answer.needs_retuning()) {
+    const size_t count = retune(file.bytes().first(converted.size()), recorded, occasion);
+    notes.push_back(
+        fmt::format("a script is tuned, and its numbers that still had their first values have the "
+                    "new ones ({})",
+                    count));
+  }
   Snapshot snapshot{.step = recorded.step,
                     .hash = capture::hash_from_scratch(converted),
                     .world = std::make_shared<WorldFile>(),

@@ -23,13 +23,17 @@ Functions made_by_actions(const Script& script) {
 
 }  // namespace
 
-Revision::Revision(const Script& before, const Script& after) : before_(before), after_(after) {
+Revision::Revision(const Script& before, const Script& after, bool ignores_numerals)
+    : before_(before), after_(after), ignores_numerals_(ignores_numerals) {
   if (!first_changed_action()) pair_top_levels();
 }
 
 std::optional<int> Revision::first_changed_action() const {
   const auto &old = before_.outline().actions, &edited = after_.outline().actions;
-  const auto [in_old, in_edited] = std::ranges::mismatch(old, edited);
+  const auto [in_old, in_edited] =
+      std::ranges::mismatch(old, edited, [&](std::string_view one, std::string_view other) {
+        return one == other || (ignores_numerals_ && is_numeral(one) && is_numeral(other));
+      });
   if (in_edited != edited.end()) return line_of(*in_edited, after_.source());
   if (in_old != old.end()) return line_of(*in_old, before_.source());
   return std::nullopt;

@@ -7,8 +7,9 @@ namespace tickrec::scripts {
 // What a patch makes of each function of one script. It goes by the two texts, and needs no world.
 class Revision {
  public:
-  // Both must outlive it.
-  Revision(const Script& before, const Script& after);
+  // Both must outlive it. With `ignores_numerals`, actions that differ only in those count as the
+  // same.
+  Revision(const Script& before, const Script& after, bool ignores_numerals = false);
 
   const Script& before() const { return before_; }
   const Script& after() const { return after_; }
@@ -28,6 +29,7 @@ class Revision {
 
   const Script& before_;
   const Script& after_;
+  bool ignores_numerals_;
   std::map<const Function*, const Function*> successors_;
 };
 

@@ -38,8 +38,9 @@ void drop_repeats(std::vector<T>& values) {
 // The original's scripts, and what a patch makes of those that it changes.
 class ScriptPatch {
  public:
-  ScriptPatch(const Assets& original, const Assets& patched, std::vector<Obstacle>& obstacles)
-      : obstacles_(obstacles) {
+  ScriptPatch(const Assets& original, const Assets& patched, bool ignores_numerals,
+              std::vector<Obstacle>& obstacles)
+      : ignores_numerals_(ignores_numerals), obstacles_(obstacles) {
     for (const auto& [name, file] : original) {
       const Script* const script = try_to_compile(name, file, nullptr);
       if (script != nullptr) originals_.push_back(script);
@@ -84,7 +85,7 @@ class ScriptPatch {
     if (after == nullptr)
       return refuse(Reason::kDoesNotCompile, name,
                     "the patch's script does not compile: " + why_not);
-    const Revision& revision = revisions_.emplace_back(*before, *after);
+    const Revision& revision = revisions_.emplace_back(*before, *after, ignores_numerals_);
     if (const std::optional<int> line = revision.first_changed_action()) {
       refuse(Reason::kTopLevel, name,
              fmt::format("the patch changes the top level of {}, at line {}", name, *line));
@@ -115,6 +116,7 @@ class ScriptPatch {
     }
   }
 
+  bool ignores_numerals_;
   std::vector<Obstacle>& obstacles_;
   std::deque<Script> scripts_;
   std::vector<const Script*> originals_;
@@ -148,11 +150,12 @@ Swap swap_scripts(std::span<char> world, const types::Program& original,
 }
 
 Swap swap_scripts(std::span<char> world, const types::Program& program, const Assets& original,
-                  const Assets& patched, bool afresh) {
+                  const Assets& patched, bool afresh, bool ignores_numerals) {
   Swap result;
   WorldEditor editor(program, world);
   try {
-    ScriptPatch(original, patched, result.obstacles).apply(editor, afresh, result);
+    ScriptPatch(original, patched, ignores_numerals, result.obstacles)
+        .apply(editor, afresh, result);
   } catch (const Error& error) {
     editor.undo_all();
     if (error.cause() != Cause::kRefused) throw;

@@ -55,8 +55,9 @@ bool changes_assets(const types::Program& original, const types::Program& patche
 // depends on nothing else. Throws kDamaged if a Lua state in it is.
 Swap swap_scripts(std::span<char> world, const types::Program& original,
                   const types::Program& patched, bool afresh);
-// The same, for scripts that come from elsewhere than a build.
+// The same, for scripts that come from elsewhere than a build. With `ignores_numerals`, a top level
+// may have other numbers, which is for retune() to carry out.
 Swap swap_scripts(std::span<char> world, const types::Program& program, const Assets& original,
-                  const Assets& patched, bool afresh);
+                  const Assets& patched, bool afresh, bool ignores_numerals = false);
 
 }  // namespace tickrec::scripts

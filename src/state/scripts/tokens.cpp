@@ -83,6 +83,8 @@ bool is_literal(std::string_view token) {
                             token == "false" || token == "nil");
 }
 
+bool is_numeral(std::string_view token) { return !token.empty() && starts_numeral(token); }
+
 bool is_binary_operator(std::string_view token) {
   constexpr auto kOperators = std::to_array<std::string_view>(
       {"+",  "-",  "*", "/",  "//", "%",  "^",  "&",  "|",   "~", "<<",

@@ -14,6 +14,7 @@ std::vector<std::string_view> tokens_of(std::string_view source);
 bool is_name(std::string_view token);
 // A numeral, a quoted text, `true`, `false` or `nil`.
 bool is_literal(std::string_view token);
+bool is_numeral(std::string_view token);
 bool is_binary_operator(std::string_view token);
 // Of a token of that source. The first is 1.
 int line_of(std::string_view token, std::string_view source);

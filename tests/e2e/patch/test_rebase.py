@@ -186,6 +186,21 @@ def test_a_script_comes_along_and_can_then_be_patched(shop, edit, note):
     assert (tried["method"], tried["first_difference"]["step"]) == ("script_swap", 800)
 
 
+def test_a_scripts_tuned_numbers_come_along_without_a_hook(shop):
+    script = """local state, MOBS = { hp = 100, debt = 0 }, { { bite = 2 }, { bite = 5 } }
+        function on_step(n)
+          state.hp = state.hp - MOBS[2].bite
+          if n == 800 then state.debt = 1 end
+          hp, debt = state.hp, state.debt
+        end"""
+    host = edited(LUA_HOST, "bool reload(", "bool unused(")
+    later = shop.build(host, edited(script, "bite = 5", "bite = 4.5", "100", "200"))
+    report = rebase(shop, shop.play(shop.build(host, script), 900), later,
+                    *shop.check("expect(w.lua.debt == 0)"))
+    assert report["converted"]
+    assert shop.json("inspect", report["file"], "lua.hp", "--step", 602)["value"] == -2900 - 9
+
+
 def test_a_clusters_mark_becomes_a_new_one_that_says_where_it_came_from(shop, builds, cluster):
     mark = mark_in(cluster, builds["first"], 900, casts(900))
     report = cluster.json("rebase", mark, "--build", builds["later"], *shop.check(NO_DEBT),
