@@ -355,6 +355,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A refused hang whose room was later killed with its uplink had no aftermath, and was said to have died there](refused-hang-has-no-aftermath.md)
 - [`release` said that it had kept a mark which it had released](release-says-kept.md)
 - [An edited Lua function went on running if another had its old code](reload-keeps-twin-closure.md)
+- [Two Lua functions with the same code were taken for one](twin-functions-taken-for-one.md)
 - [A reload that reset a script's state was put down to the patch](reload-resets-script-state.md)
 - [A script's state still passed for a constant that the patch edits](reload-state-passes-for-constant.md)
 - [A patch that only renamed a class got no verdict](renamed-class-no-verdict.md)

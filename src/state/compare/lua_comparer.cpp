@@ -315,7 +315,7 @@ void LuaComparer::compare_code(Both<Value> functions) {
     if (walk_.is_first) scripts_[side].merge(readers_[side].code_hashes_within(functions[side]));
     return readers_[side].code_hash(functions[side]);
   });
-  if (hashes[kOriginal] == hashes[kPatched]) return;
+  if (hashes[kOriginal] == hashes[kPatched]) return compare_twins(functions);
   if (walk_.is_first && !walk_.is_strict) {
     versions_.insert(hashes);
     return walk_.is_redefined(texts);
@@ -328,6 +328,27 @@ void LuaComparer::compare_code(Both<Value> functions) {
   };
   if (scripts_[kPatched].contains(hashes[kOriginal]) || std::ranges::any_of(versions_, is_another))
     walk_.is_unsettled("it is another function, or another version of the same", texts);
+}
+
+// Two functions with the same code, such as the empty states of a machine, are still two.
+void LuaComparer::compare_twins(Both<Value> functions) {
+  const auto texts = [&] { return texts_of(functions); };
+  const auto prototypes =
+      for_both([&](Side side) { return readers_[side].prototype(functions[side]); });
+  if (walk_.is_strict || had_scripts_swapped_) {
+    // The other is no copy that was loaded since, if the original has that very closure too.
+    if (prototypes[kOriginal] != prototypes[kPatched] && unwatched_.is_live(functions[kPatched]) &&
+        unwatched_.prototype(functions[kPatched]) == prototypes[kPatched])
+      walk_.differs(functions[kOriginal].bits, texts);
+    return;
+  }
+  std::set<Both<uint64_t>>& pairs = twins_[unwatched_.code_hash(functions[kOriginal])];
+  if (walk_.is_first) pairs.insert(prototypes);
+  const auto has_ours = [&](const Both<uint64_t>& pair) {
+    return pair[kOriginal] == prototypes[kOriginal];
+  };
+  if (!pairs.contains(prototypes) && std::ranges::any_of(pairs, has_ours))
+    walk_.is_unsettled("it is another function with the same code", texts);
 }
 
 void LuaComparer::compare_function(Both<Value> functions) {

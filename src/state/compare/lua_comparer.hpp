@@ -52,6 +52,7 @@ class LuaComparer {
   void compare_entry(Both<lua::Value> tables, uint64_t print, const Both<lua::Entry>& pair);
   void compare_function(Both<lua::Value> functions);
   void compare_code(Both<lua::Value> functions);
+  void compare_twins(Both<lua::Value> functions);
   bool is_librarys_seed(Both<uint64_t> at, Both<uint64_t> sizes);
   void compare_userdata(Both<lua::Value> userdata);
   // `assigned` is given for a Lua function's upvalues: the names of those that it assigns to.
@@ -76,6 +77,8 @@ class LuaComparer {
   const bool had_scripts_swapped_;
   Both<std::set<uint64_t>> scripts_;   // The code of all functions, at the start.
   std::set<Both<uint64_t>> versions_;  // Of the functions that the patch edits.
+  std::map<uint64_t, std::set<Both<uint64_t>>>
+      twins_;  // Paired prototypes, by the hash of their code.
   std::map<Both<uint64_t>, Both<Bytes>> seeds_;
   std::map<uint64_t, std::set<std::string>> assigned_upvalues_;  // By the hash of the code.
   std::set<uint64_t> globals_;

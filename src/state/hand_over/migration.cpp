@@ -7,6 +7,7 @@
 #include "state/hand_over/refusal.hpp"
 #include "state/hand_over/repacking.hpp"
 #include "state/types/elements.hpp"
+#include "state/types/number.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -33,6 +34,14 @@ uint64_t trailer_bytes(const Region& region) {
 }
 
 bool is_root(const Region& region) { return region.from == nullptr; }
+
+bool keeps_key(const WorldView& world, const Match& key, uint64_t address) {
+  if (key.same_bytes || key.must_move || key.original().kind != Kind::kEnum ||
+      key.patched().kind != Kind::kEnum)
+    return key.same_bytes;
+  const int64_t number = integer_of(key.original(), world.bytes(address, key.size(kOriginal)));
+  return renumber(key.original(), number, key.patched()) == number;
+}
 
 }  // namespace
 
@@ -64,7 +73,7 @@ void Migration::plan(const Region& region) {
   if (region.holder != nullptr && region.holder->original().is_table()) {
     const bool is_of_pairs =
         &region.holder->original().key() != &match.original() && !match.members.empty();
-    if (!(is_of_pairs ? *match.members.front().match : match).same_bytes)
+    if (!keeps_key(original_, is_of_pairs ? *match.members.front().match : match, region.address))
       refuse(region, "the patch changes the keys of its table");
     if (region.holder->original().ordering != region.holder->patched().ordering)
       refuse(region, "the patch changes the order of its table");

@@ -145,6 +145,13 @@ def test_each_value_that_a_new_room_would_not_have_is_named(shop):
             in report["carried_over"])
 
 
+def test_a_map_keeps_the_keys_whose_numbers_a_new_enumerator_leaves_alone(shop):
+    source = world("std::map<Spell, int> costs{{kHeal, 2}, {kBlink, 3}};", "++costs[kBlink];",
+                   "enum Spell { kHeal, kBlink, kCount };", ["map"])
+    first, later = shop.build_all(source, edited(source, "kCount", "kMidas, kCount"))
+    assert rebase(shop, shop.play(first, 900), later)["converted"]
+
+
 def test_a_recording_is_not_overwritten(shop, builds, old_mark):
     shop.tickrec("rebase", old_mark, "--build", builds["first"], "-o", old_mark, code=REFUSED)
 

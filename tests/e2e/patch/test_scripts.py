@@ -529,6 +529,15 @@ def test_one_edited_function_in_place_of_another_is_a_difference(shop):
     assert outcome_of(report) == ("script_swap", 700)
 
 
+@pytest.mark.parametrize("top_edit, result", [((), ("script_swap", 700)),
+                                              (("state or ", ""), ("from_step_0", "inconclusive"))])
+def test_so_is_a_function_in_place_of_one_with_the_same_code(shop, top_edit, result):
+    script = RULES % ("function idle() end\nfunction dead() end",
+                      "if n == 700 then state.mood = idle end")
+    report = try_edit(shop, script, "= idle", "= dead", *top_edit, steps=900)
+    assert outcome_of(report) == result
+
+
 BARD = BUILD / "tests/rerun/bard"
 VOICE_FIX = {"< -9 then": "<  0 then"}
 
