@@ -8,6 +8,9 @@ namespace {
 
 // For a room that pauses or runs slowly. One that keeps time fills its runs sooner.
 constexpr os::Duration kMaxRunAge = std::chrono::milliseconds(1500);
+// Much of an uplink's work walks its resident pieces. A room that plays thousands of seconds in one
+// would make too many, and F8 would wait for all those walks. So past this many, runs are longer.
+constexpr size_t kManyPieces = 2048;
 
 }  // namespace
 
@@ -53,7 +56,9 @@ void LogWriter::append(StepRecord record) {
       format::store_readings(record.readings, format::kReadingBytesInRun, run_objects_);
   run_bytes_ += record.actions.size() + record.readings.size();
   run_.push_back(std::move(record));
-  const uint64_t full_steps = std::min(format::kMaxRunSteps, session_.steps_in(1));
+  const uint64_t full_steps = history_.resident().size() >= kManyPieces
+                                  ? format::kMaxRunSteps
+                                  : std::min(format::kMaxRunSteps, session_.steps_in(1));
   if (run_.size() >= full_steps || run_bytes_ >= format::kRunActionBytes || !run_objects_.empty())
     write_run();
 }
