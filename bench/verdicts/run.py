@@ -8,6 +8,7 @@ import random
 import shutil
 import subprocess
 import sys
+import tempfile
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
@@ -20,6 +21,7 @@ from truth import NEVER, SESSIONS, WINDOW_STEPS, Effect, Truth
 
 UNRELATED_PAIRS = 500
 NO_ANSWER = {"inconclusive", "refused", "error", "diverged", "already_broken", "never_exercised"}
+OWN_PAST = {"from_step_0", "cached_world"}  # Methods by which a patch plays the whole session.
 GAMES = [Patch(game, game) for game in sorted({game for game, _ in SESSIONS})]
 Report = dict[str, Any]
 
@@ -140,29 +142,30 @@ def agrees(report: Report, true: Effect, recorded_crash: int | None) -> str:
     if said == expected:
         return "right"
     earlier = true["earlier"].values()
-    at_hand_over = said == report["first_step"] and said + 1 in earlier
-    return "right (debatable state)" if at_hand_over or said in earlier else "wrong"
+    at_start = said == report["first_step"] and said + 1 in earlier
+    return "right (debatable state)" if at_start or said in earlier else "wrong"
 
 
 def judge_rerun(case: Case, report: Report, true: Truth) -> str:
     window, last = true["window"], SESSIONS[case.patch.game, case.bug].last_step
     effects = [window]
-    if report["first_step"] == 0 or (case.patch.kind == "set-up" and window["step"] is None):
+    has_own_past = report["method"] in OWN_PAST
+    if has_own_past or (case.patch.kind == "set-up" and window["step"] is None):
         effects = [true["zero"]]
-    if report["first_step"] != 0 and true["reloaded"] and true["reloaded"]["step"] is not None:
+    if not has_own_past and true["reloaded"] and true["reloaded"]["step"] is not None:
         effects.append(true["reloaded"])
     return min(agrees(report, effect, last if case.bug == "crash" else None) for effect in effects)
 
 
-def try_case(work: Path, case: Case, true: Truth, takes_over: bool, afresh: bool) -> Report:
+def try_case(work: Path, case: Case, true: Truth, afresh: bool) -> Report:
     patch = case.patch
     arguments = [f"{patch.game}.{case.bug}.tickrec", "--build", f"./{patch.name}.so"]
     if case.group != "rerun" and case.bug != "crash":
         arguments += ["--check", str(HERE / "games" / patch.game / f"{case.bug}.check.lua")]
-    if takes_over:
-        arguments += ["--from", str(SESSIONS[patch.game, case.bug].last_step - WINDOW_STEPS)]
     arguments += ["--afresh"] * afresh
-    report = tickrec(work, "rerun" if case.group == "rerun" else "prove", *arguments)
+    with tempfile.TemporaryDirectory(dir=work) as cache:  # So that no case gets another's world.
+        report = tickrec(work, "rerun" if case.group == "rerun" else "prove", *arguments,
+                         "--cache", cache)
     fixed = case.bug not in true["bugs_left"]
     if report["verdict"] in NO_ANSWER:
         outcome = "no answer"
@@ -187,11 +190,11 @@ def cases_of(patches: list[Patch], truths: dict[str, Truth], pairs: int) -> list
 
 
 def print_ways(rows: list[Report]) -> None:
-    """Only a hand-over answers for a room whose start is out of reach."""
+    """Only a graft or a swap answers for a room whose start is out of reach."""
     def way(row: Report) -> str:
         if row["outcome"] == "no answer":
             return "no answer"
-        return "from step 0" if row["report"]["first_step"] == 0 else "handed over"
+        return str(row["report"]["method"])
     for kind in ["all", *sorted({row["kind"] for row in rows})]:
         ways = Counter(way(row) for row in rows if kind in ("all", row["kind"]))
         print(f"  {kind}:", dict(sorted(ways.items())))
@@ -205,8 +208,6 @@ def main() -> int:
                         help="where tickrec is installed; without it, only the truth is made")
     parser.add_argument("--only", default="", help="patches whose names contain this")
     parser.add_argument("--unrelated", type=int, default=UNRELATED_PAIRS, help="pairs to prove")
-    parser.add_argument("--late", action="store_true",
-                        help="hand over whenever that can be done, as in a room that is old")
     parser.add_argument("--afresh", action="store_true", help="give every command that flag")
     parser.add_argument("--seed", type=int, help="record other sessions, found from this seed")
     parser.add_argument("--jobs", type=int, default=min(10, len(os.sched_getaffinity(0))))
@@ -224,7 +225,7 @@ def main() -> int:
     build_with_tickrec(prefix, work, patches, options.jobs)
     list(pool.map(lambda session: record(work, *session), SESSIONS))
     rows = list(pool.map(
-        lambda case: try_case(work, case, truths[case.patch.name], options.late, options.afresh),
+        lambda case: try_case(work, case, truths[case.patch.name], options.afresh),
         cases_of(patches, truths, options.unrelated)))
     (work / "results.json").write_text(json.dumps(rows, indent=1))
     wrong = [row for row in rows if row["outcome"] == "wrong"]

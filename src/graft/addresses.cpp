@@ -48,6 +48,11 @@ Addresses::Addresses(const Placement& placement) : placement_(placement) {
     require_room(side_end_ + patch.file().bytes().size() < kRuntimeAddress);
     addresses_.push_back(address != 0 ? address : shifted(piece.address));
   }
+  const uint64_t most_frames =
+      patch.frame_rows().size() + placement.recorded().file().symbols().size();
+  free_address_ = round_up(
+      frame_index_address() + Build::kFrameRowsOffset + most_frames * sizeof(Build::FrameRow),
+      kPageBytes);
 }
 
 uint64_t Addresses::shifted(uint64_t address) const {

@@ -22,13 +22,14 @@ class Addresses {
 
   uint64_t side_address() const { return side_address_; }
   uint64_t side_bytes() const { return side_end_ - side_address_; }
+  uint64_t frame_index_address() const { return ingame::round_up(side_end_, ingame::kPageBytes); }
   // The first page after all that.
-  uint64_t free_address() const { return ingame::round_up(side_end_, ingame::kPageBytes); }
+  uint64_t free_address() const { return free_address_; }
 
  private:
   const Placement& placement_;
   uint64_t shift_ = 0, outside_shift_ = 0;
-  uint64_t side_address_ = 0, side_end_ = 0;
+  uint64_t side_address_ = 0, side_end_ = 0, free_address_ = 0;
   std::vector<uint64_t> addresses_;
 };
 

@@ -46,9 +46,13 @@ void find_changed_coroutines(const Placement& placement, Findings& findings) {
   }
 }
 
+bool has_known_fibres(const Build& build) {
+  return build.file().symbol_named("__wrap_makecontext") != nullptr;
+}
+
 std::vector<Obstacle> parked_fibres(const Placement& placement, BytesView world) {
   const Build& recorded = placement.recorded();
-  if (recorded.file().symbol_named("__wrap_makecontext") == nullptr) return {};
+  if (!has_known_fibres(recorded)) return {};
   const auto word = [&](uint64_t offset) {
     uint64_t value = 0;
     std::memcpy(&value, &world[offset], sizeof value);

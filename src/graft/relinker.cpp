@@ -6,6 +6,7 @@
 #include "game/loader/marks_header.hpp"
 #include "game/runtime/instructions.hpp"
 #include "graft/dynamic_tables.hpp"
+#include "graft/frame_index.hpp"
 #include "graft/write_marks.hpp"
 
 namespace tickrec::graft {
@@ -34,7 +35,7 @@ class Relinker {
         write_piece(id, addresses_.shifted(patch_.piece(id).address));
     }
     write_entries();
-    write_frame_index();
+    add_frame_index(placement_, addresses_, image_);
     sort_places_of_instructions();
     add_sections(add_dynamic_tables(placement_, addresses_, image_));
     return std::move(image_).file();
@@ -106,28 +107,6 @@ class Relinker {
       image_.write_value(entry + 1, addresses_.moved(function) - entry - elf::Entry::kBytes,
                          sizeof(int32_t));
     }
-  }
-
-  // It takes the place of the recorded build's, if it fits.
-  void write_frame_index() {
-    std::vector<Build::FrameRow> rows = patch_.frame_rows();
-    if (rows.empty())
-      fail(Cause::kRefused, "the patch's tables for exceptions have an unusual form");
-    const Elf64_Phdr patched = patch_.segment(PT_GNU_EH_FRAME);
-    Elf64_Phdr index = patched;
-    index.p_vaddr = index.p_paddr = rows.size() <= recorded_.frame_rows().size()
-                                        ? recorded_.segment(PT_GNU_EH_FRAME).p_vaddr
-                                        : addresses_.shifted(patched.p_vaddr);
-    for (Build::FrameRow& row : rows) {
-      for (int32_t* distance : {&row.function, &row.frame})
-        *distance =
-            static_cast<int32_t>(addresses_.moved(patched.p_vaddr + *distance) - index.p_vaddr);
-    }
-    std::ranges::stable_sort(rows, {}, &Build::FrameRow::function);
-    const uint64_t first_row = index.p_vaddr + Build::kFrameRowsOffset;
-    image_.write_value(first_row - sizeof(uint32_t), static_cast<uint32_t>(rows.size()));
-    image_.write(first_row, elf::bytes_of(rows), elf::bytes_of(rows).size());
-    image_.describe(index);
   }
 
   void sort_places_of_instructions() {

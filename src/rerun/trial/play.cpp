@@ -67,6 +67,10 @@ Ending play_steps(Replay& replay, const Contender& build, const Play& play, Chec
     return {kCutShort,          ending.step + 1,     unrecorded.what_it_does(),
             ending.last_tested, ending.steps_passed, call != nullptr ? call->import() : ""};
   } catch (const Stopped& stopped) {
+    if (stopped.stop().trap != 0) {
+      return {kCutShort, stopped.stop().step, "returns to code that the patch replaces",
+              ending.last_tested, ending.steps_passed};
+    }
     return {kStopped, stopped.stop().step, fmt::format("{} {}", stopped.stop().how, play.where)};
   }
 }

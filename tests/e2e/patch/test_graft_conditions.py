@@ -221,6 +221,22 @@ def test_replaced_code_traps(grafter):
     assert (report["obstacles"], report["trap"]) == ([], ["retired_symbol", "idle(int)"])
 
 
+def test_so_it_does_if_a_fibre_of_the_games_own_kind_throws_through_it(grafter):
+    source = game("""
+        if (n == 2) g_stack[8000] = (void*)patrol, g_other = &g_stack[8000 - 6];
+        if (n >= 2) g_is_hurt = n == 40, change_stacks(&g_other);""", r'''
+        extern "C" void change_stacks(void** other);
+        asm(".pushsection .text.change; .type change_stacks, @function; change_stacks:"
+            ".irp r, rbx, rbp, r12, r13, r14, r15; push %\\r; .endr; xchg (%rdi), %rsp;"
+            ".irp r, r15, r14, r13, r12, rbp, rbx; pop %\\r; .endr; ret; .popsection");
+        alignas(16) void* g_stack[8192]; void* g_other; bool g_is_hurt; int g_wounds;
+        [[gnu::noipa]] void rest() { change_stacks(&g_other); if (g_is_hurt) throw 1; }
+        void patrol() { for (;;) try { rest(); } catch (int) { g_wounds += 5; } }''')
+    assert grafter.graft_edit(source, "+= 5", "+= 6")["trap"] == ["parked_code", "patrol()"]
+    hurt_at_once = edited(source, "n == 40", "n == 21")
+    assert grafter.graft_edit(hurt_at_once, "+= 5", "+= 6")["trap"] == ["parked_code", "patrol()"]
+
+
 def test_builds_that_cannot_be_compared_are_refused(grafter):
     whole = grafter.build(GLOBAL)
     patch = grafter.build(edited(GLOBAL, "sum +=", "sum -="))
