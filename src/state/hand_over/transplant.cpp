@@ -141,6 +141,8 @@ std::optional<uint64_t> Transplant::corrected(uint64_t address, uint64_t pointer
       !original_.blocks().target_of(address))
     return std::nullopt;
   if (moved) return moved;
+  // It is most likely stale, as in a deque's spare slot.
+  if (use.kind == Use::kUnknown) return migration_.translate(pointer, &Census::kVoid);
   refuse(address, pointer, "points to", "and nothing says where that is in the patch's type");
 }
 
@@ -156,7 +158,7 @@ std::optional<uint64_t> Transplant::relocated(uint64_t address, uint64_t pointer
           builds_.translate(pointer, use.target != &Census::kVoid ? use.target : nullptr)) {
     if (symbol == nullptr || !checked_targets_.emplace(symbol, use.knows_what_is_behind).second)
       return found;
-    if (builds_.lambdas().may_be_renumbered(*symbol))
+    if (lambdas_.may_be_renumbered(*symbol))
       refuse(address, pointer, "points to",
              "and the patch adds, removes or reorders lambdas beside that one, which have only "
              "their numbers for names");
