@@ -550,6 +550,27 @@ void play_last_round(Recording& recording, Plays& plays, Step first, OtherPlays&
   if (failed != results.end()) found.failure = {failed->patched, std::move(failed->play), first};
 }
 
+bool is_early(Recording& recording, Step step) {
+  return step <= Step(kLongestSessionSeconds * recording.session().steps_per_second());
+}
+
+// No snapshot has side memory, so a new global can be read and set only in a world from step 0.
+// Nothing unless the patch passes the window there too.
+std::optional<PatchRun> run_without_side_memory(Recording& recording, Trial trial) try {
+  if (!is_early(recording, trial.steps.last)) return std::nullopt;
+  trial.player = trial.player.silent();
+  trial.player.afresh = false;
+  StageTimes unreported;
+  PatchRun run = run_patch(recording, trial, unreported);
+  const Report& report = run.report;
+  if (!run.start || report.is_void() || report.cut_short || report.patched->first_failure())
+    return std::nullopt;
+  return run;
+} catch (const Error& error) {
+  if (error.cause() != Cause::kInvalid) throw;  // The check may read what a young world lacks.
+  return std::nullopt;
+}
+
 }  // namespace
 
 bool OtherPlays::are_enough() const { return finished >= kFewestPlays; }
@@ -574,20 +595,26 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Pa
   const Step first = can_start_later ? std::max(report.steps.first, lead) : report.steps.first;
   Plays plays(recording, trial, run, failure, first);
   if (search != Search::kForFailures) plays.add_other_rooms(recording);
-  const bool tries_step_0 =
-      report.untried && !trial.first_step_is_chosen && report.started_afresh.empty() &&
-      report.steps.last <= Step(kLongestSessionSeconds * recording.session().steps_per_second());
+  const bool tries_step_0 = report.untried && !trial.first_step_is_chosen &&
+                            report.started_afresh.empty() && is_early(recording, report.steps.last);
   std::future<Ending> whole;
   if (auto log = tries_step_0 ? read_first_steps(recording, report.steps.last) : std::nullopt)
     whole = std::async(std::launch::async, &Plays::play_from_step_0, &plays, *std::move(log));
   OtherPlays found = play_rounds(plays, first, search);
   if (!found.failure) play_last_round(recording, plays, first, found);
-  if (!found.failure && found.bug_recurs() && !new_state.empty() && failure > first &&
-      can_start_later) {
-    Result result =
-        Plays(recording, trial, run, failure, failure - 1).try_with_counters_run_out(new_state);
-    if (result.patched.is_failure() && plays.never_turns_back(result.play.run_out.front()))
-      found.failure = {result.patched, std::move(result.play), failure - 1};
+  if (!found.failure && found.bug_recurs() && !new_state.empty() && failure > first) {
+    const auto run_counters_out = [&](const PatchRun& counted, Plays& long_plays) {
+      Result result = Plays(recording, trial, counted, failure, failure - 1)
+                          .try_with_counters_run_out(new_state);
+      if (result.patched.is_failure() && long_plays.never_turns_back(result.play.run_out.front()))
+        found.failure = {result.patched, std::move(result.play), failure - 1};
+    };
+    if (can_start_later) {
+      run_counters_out(run, plays);
+    } else if (const std::optional<PatchRun> own = run_without_side_memory(recording, trial)) {
+      Plays own_plays(recording, trial, *own, failure, first);
+      run_counters_out(*own, own_plays);
+    }
   }
   Ending ending = whole.valid() ? whole.get() : Ending();
   const auto misses_the_bug = [&] { return ending.kind == kCutShort && ending.step <= failure; };

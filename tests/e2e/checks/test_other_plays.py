@@ -556,6 +556,15 @@ def test_a_patch_that_counts_its_cures_must_have_no_limit(shop, state, cure, ver
     assert ("cures has counted far enough" in proof["explanation"]) == (verdict != "proved")
 
 
+@pytest.mark.parametrize("limit, verdict", [("< 1000", "inconclusive"), ("", "proved")])
+def test_so_must_one_whose_count_starts_afresh(shop, limit, verdict):
+    patch = ("? -5 :", f"? (++cures {limit} ? 0 : -5) :",
+             "int shield", "static inline int cures; int shield")
+    proof = proof_of(shop, SHIELD, patch, 900, SHIELD_BUG, *shop.check(NO_HEALING), "--afresh")
+    assert (proof["verdict"], proof["method"]) == (verdict, "graft"), proof
+    assert ("cures has counted far enough" in proof["explanation"]) == (verdict != "proved")
+
+
 def assert_claims_only_its_plays(proof):
     """Some wrong patch passes any finite set of plays: journal/verdicts-by-graft.md."""
     failure = proof["original"]["check"]["first_failure"]

@@ -72,7 +72,8 @@ def test_a_patch_may_log_more_and_read_in_another_way(desk, recorded, variant, f
 
 
 def test_a_new_log_may_be_a_link_unless_the_user_says_otherwise(desk, recorded):
-    report = desk.json("rerun", recorded.file, "--build", archivist("new_logs"), "--from", 0, code=INCONCLUSIVE)
+    report = desk.json("rerun", recorded.file, "--build", archivist("new_logs"), "--from", 0,
+                       code=INCONCLUSIVE)
     assert "new.log, which is new and may be a link" in report["reason"]
     assert "--afresh" in report["advice"]
 
