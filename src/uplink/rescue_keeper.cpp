@@ -135,7 +135,8 @@ void RescueKeeper::copy_change(BytesView key, std::optional<BytesView> value) {
   if (has_given_up_) return;
   const uint64_t bytes = value ? value->size() : 0;
   post({[this, bytes, key = Bytes(key), value = std::optional<Bytes>(value)] {
-          if ((unchecked_bytes_ += bytes) >= kBytesBetweenChecks) require_room();
+          unchecked_bytes_ += bytes;
+          if (unchecked_bytes_ >= kBytesBetweenChecks) require_room();
           copy_->change(key, value);
         },
         bytes});

@@ -70,6 +70,15 @@ def test_a_mark_outlives_many_budgets_of_history(make_cluster):
         rerun_from(cluster, server, answer["mark"])
 
 
+def test_disks_that_are_too_small_for_the_rooms_save_presses_and_status_says_so(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1, budget="15MB")
+    cluster.room("--world-mb", 40)
+    wait_until(lambda: "too small for their rooms" in str(cluster.json("status", code=None)),
+               "status warns")
+    assert "takes no new data" not in str(cluster.json("status", code=None))
+    assert cluster.json("rerun", Recorded(cluster, 50, steps=60).marks[0])["verdict"] == "identical"
+
+
 def test_a_late_mark_and_its_export_keep_the_log_from_step_0(make_cluster, tmp_path):
     cluster = make_cluster(recorders=3, gateways=1, budget="30MB")
     room = Recorded(cluster, 39_000, steps=39_000)
