@@ -94,6 +94,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 ## Re-runs and verdicts
 
 - [Verdicts from exact evidence](verdicts-by-graft.md)
+- [A second reading of the verdicts](second-reading-of-verdicts.md)
 - [A graft is the patch, linked again](graft-by-linking-again.md)
 - [The re-run's hot path](re-run-pipeline.md)
 - [Starting a re-run before its world is whole](restoring-on-demand.md)
