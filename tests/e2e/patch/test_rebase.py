@@ -145,6 +145,13 @@ def test_each_value_that_a_new_room_would_not_have_is_named(shop):
             in report["carried_over"])
 
 
+def test_a_map_keeps_the_keys_whose_numbers_a_new_enumerator_leaves_alone(shop):
+    source = world("std::map<Spell, int> costs{{kHeal, 2}, {kBlink, 3}};", "++costs[kBlink];",
+                   "enum Spell { kHeal, kBlink, kCount };", ["map"])
+    first, later = shop.build_all(source, edited(source, "kCount", "kMidas, kCount"))
+    assert rebase(shop, shop.play(first, 900), later)["converted"]
+
+
 def test_a_recording_is_not_overwritten(shop, builds, old_mark):
     shop.tickrec("rebase", old_mark, "--build", builds["first"], "-o", old_mark, code=REFUSED)
 
@@ -184,6 +191,21 @@ def test_a_script_comes_along_and_can_then_be_patched(shop, edit, note):
     fixed = shop.build(host, edited(tuned, "debt = 1", "debt = 0"))
     tried = shop.json("rerun", report["file"], "--build", fixed, code=DIFFERS)
     assert (tried["method"], tried["first_difference"]["step"]) == ("script_swap", 800)
+
+
+def test_a_scripts_tuned_numbers_come_along_without_a_hook(shop):
+    script = """local state, MOBS = { hp = 100, debt = 0 }, { { bite = 2 }, { bite = 5 } }
+        function on_step(n)
+          state.hp = state.hp - MOBS[2].bite
+          if n == 800 then state.debt = 1 end
+          hp, debt = state.hp, state.debt
+        end"""
+    host = edited(LUA_HOST, "bool reload(", "bool unused(")
+    later = shop.build(host, edited(script, "bite = 5", "bite = 4.5", "100", "200"))
+    report = rebase(shop, shop.play(shop.build(host, script), 900), later,
+                    *shop.check("expect(w.lua.debt == 0)"))
+    assert report["converted"]
+    assert shop.json("inspect", report["file"], "lua.hp", "--step", 602)["value"] == -2900 - 9
 
 
 def test_a_clusters_mark_becomes_a_new_one_that_says_where_it_came_from(shop, builds, cluster):
