@@ -221,7 +221,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A reshaped struct differs if its bytes are kept in a string or in wider numbers](struct-copied-into-text.md)
 - [A hash table keyed by a union, a variant, an optional or a container was paired by its order](table-keys-paired-by-order.md)
 - [A tag in a typed pointer to zeros was not seen](tag-in-typed-pointer.md)
-- [A wide literal was known by its first letter](wide-literal-known-by-first-letter.md): **partly fixed**
+- [A wide literal was known by its first letter](wide-literal-known-by-first-letter.md)
 - [A hang's fix was no longer proved once its mark was widened](widened-hang-not-reproduced.md): **partly fixed**
 - [An aliasing shared_ptr undid --ignore](alias-undoes-ignore.md)
 - [A re-run's view ignored the parameters of the other views](api-ignores-parameters.md)

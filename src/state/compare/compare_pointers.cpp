@@ -175,6 +175,8 @@ void compare_constant_pointers(Walk& walk, const Match* pointer, uint64_t addres
     if (!may_mean_the_same(walk, target, symbols, values)) return walk.differs(address, texts);
     return walk.is_unsettled("that may be the same thing, renamed, moved or copied", texts);
   }
+  if (builds.relocation().differ_after_a_zero(values[kOriginal], values[kPatched]))
+    return walk.is_unsettled("other bytes follow its first zero, and may belong to it", texts);
   if (target != nullptr && target->is_character && !are_more_than_texts(builds, symbols, values)) {
     const auto text = for_both([&](Side side) { return walk.worlds[side].text_at(values[side]); });
     for (const Side side : kSides)

@@ -218,6 +218,7 @@ std::optional<uint64_t> Relocation::translate(uint64_t address) {
 
 bool Relocation::are_alike(uint64_t original, uint64_t patched, const WorldView& patched_world) {
   if (!original_.holds(original)) return original == patched;
+  if (differ_after_a_zero(original, patched)) return false;
   // Narrow texts of one letter may read as a wide one too. Only a pointer's type can clear those.
   if (!original_.literal_at(original).value_or("").empty() &&
       !patched_.file().from(patched).empty()) {
@@ -240,6 +241,16 @@ bool Relocation::are_alike(uint64_t original, uint64_t patched, const WorldView&
   } catch (const Error&) {
     return false;
   }
+}
+
+bool Relocation::differ_after_a_zero(uint64_t original, uint64_t patched) {
+  const std::optional<std::string_view> text = original_.literal_at(original);
+  if (!text || text != patched_.literal_at(patched)) return false;
+  if (!literal_ends_) literal_ends_.emplace(original_, patched_);
+  return !patched_.file().from(patched).starts_with(
+             literal_ends_->first.with_inner_zero(original)) ||
+         !original_.file().from(original).starts_with(
+             literal_ends_->second.with_inner_zero(patched));
 }
 
 bool Relocation::is_one_letter_in_both(uint64_t original, uint64_t patched) const {

@@ -4,6 +4,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "state/compare/literal_ends.hpp"
 #include "state/types/world_view.hpp"
 
 namespace tickrec::types {
@@ -31,6 +32,8 @@ class Relocation {
   // Whether a word of the original world and one of `patched_world` are equal, or point to the same
   // thing in their libraries.
   bool are_alike(uint64_t original, uint64_t patched, const WorldView& patched_world);
+  // Whether these are literals, of which one goes on after a zero as the other does not.
+  bool differ_after_a_zero(uint64_t original, uint64_t patched);
   // For two that are not alike: whether only their reading as 16-bit texts tells them apart. Narrow
   // texts of one letter that lie side by side have the very same bytes.
   bool is_one_letter_in_both(uint64_t original, uint64_t patched) const;
@@ -47,6 +50,7 @@ class Relocation {
 
   const Program& original_;
   const Program& patched_;
+  std::optional<std::pair<LiteralEnds, LiteralEnds>> literal_ends_;
   ByStem original_symbols_;
   ByStem patched_symbols_;
   std::unordered_map<const elf::Symbol*, const elf::Symbol*> rescoped_;

@@ -192,7 +192,6 @@ def test_a_patch_with_new_state_gets_a_verdict_on_a_late_mark(shop):
     assert report["verdict"] == "differs"
 
 
-OPEN = pytest.mark.xfail(strict=True, reason="a literal is taken to end at its first zero")
 ARMS = """struct Arm { int parts[8]; };
           alignas(256) const Arm kFirst[2]{{1}}; /*NEW*/ alignas(256) const int kLast{2};"""
 
@@ -202,7 +201,7 @@ ARMS = """struct Arm { int parts[8]; };
      "long (*kept)(long) = nullptr;", "fire<3>", ("fire<3>", "fire<5>")),
     ("struct Node { Node* parent; };", "alignas(16) char arena[256] = {}; Node* kept = nullptr;",
      "(Node*)(arena + 32)", ("+ 32", "+ (64 | 1)")),
-    pytest.param("", "const char* kept = nullptr;", r'"a\0hunt"', ("hunt", "hide"), marks=OPEN),
+    ("", "const char* kept = nullptr;", r'"a\0hunt"', ("hunt", "hide")),
     (ARMS, "const Arm* kept = nullptr; const void* used[2] = {&kFirst, &kLast};",
      "kFirst + 2", ("kFirst + 2", "&kNew", "/*NEW*/", "const Arm kNew{7};"))],
     ids=["instance", "tag", "literal", "end"])
