@@ -38,7 +38,7 @@ The graft itself takes 60 to 90 ms for Ashfall and for Brawl, with the reading o
 
 ## How many patches it takes
 
-Of 212 everyday C and C++ patches to five games, which models wrote, 154 are grafted (73%). None is wrong against the ground truth: 144 first change a byte or a message
+Of 212 everyday C and C++ patches to five games, which models wrote, 154 are grafted (73%). None is wrong against the window's ground truth: 144 first change a byte or a message
 in the true step or never, and 10 change other bytes earlier, as by allocating.
 
 | Refused for | Patches |
@@ -50,6 +50,25 @@ in the true step or never, and 10 change other bytes earlier, as by allocating.
 
 The aim was 85%, and 49 of the refusals are of patches that need another world, so 77% is the most that a graft could take here. Most of the nine grow a table or a vtable
 that the world points into. Leaving the old copy in place would serve reads, but not `row - table`. Growing it in place would push out its neighbours, which the world often points to as well.
+
+## The benchmarks
+
+`bench/verdicts`, set 1, has 200 patches, with those to scripts. It was run once, with 60 of its 500 unrelated pairs.
+
+| | Right | Wrong | No answer |
+|---|--:|--:|--:|
+| `rerun` | 198, of which 7 name debatable state | 2 | 0 |
+| Real fixes | 26 | 0 | 1 |
+| Near misses | 7 | 0 | 3 |
+| Unrelated pairs | 53 | 0 | 7 |
+
+155 were answered from the window (78%): 111 by a graft, and 44 by swapping Lua functions. The other 45 were played from step 0, among them 19 that change set-up and 14 that change fields.
+
+The two that count as wrong were right before. Each changes the cash that a player gets on joining, and all joined before the window. The set calls that set-up, and holds it to the run from step 0.
+But step 0 is the same, and so is the window. The report says that it did not play the earlier steps, and `--from 0` names the true ones, 3 and 1. The set's rule was left as it is, so it exits with 1.
+
+In `bench/cube2`, the fix that adds a field is proved from step 0. It can no longer start afresh, so it is also proved by a graft, after a `rebase`. A harmless patch that moves
+most of the server's lines is grafted and `identical` in 0.8 s, though the game names its commands' functions by `__LINE__`.
 
 ## Initialisers that have run
 
