@@ -14,8 +14,10 @@ def grafter(tmp_path):
     return Grafter(tmp_path)
 
 
+# The first is no game. The others wait for a debugger, and for a second core.
+UNPLAYABLE = {"libmisfit_helper", "crew_waiting", "gang"}
 GAMES = sorted(path.relative_to(BUILD) for folder in ("games", "tests")
-               for path in (BUILD / folder).rglob("*.so") if not path.name.startswith("libmisfit"))
+               for path in (BUILD / folder).rglob("*.so") if path.stem not in UNPLAYABLE)
 PARTS = 12
 
 
