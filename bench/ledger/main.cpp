@@ -97,7 +97,7 @@ class Load {
       change.set_request(host_.random.bytes(16));
       ledger::Edit& edit = *change.mutable_edit();
       edit.set_mark(mark_id(host_.random.below(marks)));
-      edit.set_blind(true);
+      edit.set_blind_since_ms(0);
       edit.add_values()->set_key("owner");
       edit.mutable_values(0)->set_value(to_hex(host_.random.bytes(4)));
       co_await make(std::move(change));

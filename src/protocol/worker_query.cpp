@@ -62,7 +62,6 @@ class Inquiry {
     }
   }
 
-  // An older worker has no such call, and its saying so will do.
   os::Task<bool> responds(os::Address worker) {
     auto pinging = host_.network.call(worker, detail::encode_request(waiting_), kPingTimeout,
                                       os::Lane::kUrgent);
