@@ -84,11 +84,13 @@ std::string Tally::why_no_quorum() const {
   for (int seat = 0; seat < keepers_.seats_size(); ++seat) {
     if (seats_[seat] != Seat::kAgreed) missing.push_back(printable(keepers_.seats(seat).address()));
   }
-  return fmt::format(
-      "the ledger needs {} of its {} keepers, and does not hear {}; start {}, or see 'tickrec "
-      "rebuild --help'",
-      quorum_of(seats_.size()), seats_.size(), fmt::join(missing, ", "),
-      missing.size() == 1 ? "that recorder" : "those recorders");
+  Tally drained = *this;
+  std::ranges::replace(drained.seats_, Seat::kSilent, Seat::kGivenUp);
+  return fmt::format("the ledger needs {} of its {} keepers, and does not hear {}; start {}, or {}",
+                     quorum_of(seats_.size()), seats_.size(), fmt::join(missing, ", "),
+                     missing.size() == 1 ? "that recorder" : "those recorders",
+                     drained.is_quorum() ? "give up one that is gone with 'tickrec drain'"
+                                         : "see 'tickrec rebuild --help'");
 }
 
 std::vector<RecorderInfo> choose_keepers(std::span<const Candidate> candidates) {

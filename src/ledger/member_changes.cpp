@@ -38,7 +38,7 @@ void await_others(TypedTable& rows, const Join& join) {
 size_t machines_left_by(const TypedTable& rows, const SetDrain& drain) {
   std::set<BytesView> away(drain.silent().begin(), drain.silent().end());
   away.insert(drain.recorder());
-  std::set<std::string> machines;
+  std::set<std::string> machines(drain.joining_machines().begin(), drain.joining_machines().end());
   for (const auto& [key, member] : rows.under<MemberRow>(kMemberRows)) {
     if (is_at_work(member) && !away.contains(member.recorder().id()))
       machines.insert(member.recorder().machine());

@@ -102,6 +102,8 @@ os::Task<bool> Drainer::change_state(Receipt receipt, RecorderId id, Drain reque
   for (const auto& [other, recorder] : index_.fleet().all()) {
     if (other == id) *drain.mutable_info() = recorder.info;
     if (!recorder.usable()) drain.add_silent(other.bytes());
+    if (recorder.usable() && other != id && !ledger::is_at_work(index_.member(other)))
+      drain.add_joining_machines(recorder.info.machine());
   }
   const std::vector<Bytes> given_up(gives_up ? 1 : 0, id.bytes());
   const ledger::Answer answer = co_await proposer_.propose(std::move(change), given_up);

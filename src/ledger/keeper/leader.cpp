@@ -197,6 +197,15 @@ void Leader::seat_keepers(Head& head, const Table& table, const Batch& batch,
       unseated += std::erase_if(seats, [&](const RecorderInfo& seat) { return seat.id() == id; });
   }
   if (unseated == 0 && !recruiter.better_seats()) return;
+  // The drain could not end if those that are left had no quorum either.
+  const auto is_silent = [&](const RecorderInfo& seat) {
+    return seat_of(keepers, seat) >= 0 &&
+           canvasser_.last_agreed(seat.id()) + kSyncTime < host_.loop.now();
+  };
+  const size_t heard = seats.size() - std::ranges::count_if(seats, is_silent);
+  if (unseated > 0 && heard < quorum_of(seats.size()) &&
+      std::cmp_greater_equal(heard, fewest_keepers(copies_)))
+    std::erase_if(seats, is_silent);
   keepers.mutable_seats()->Assign(seats.begin(), seats.end());
   keepers.set_since(head.clock().entry());
   if (keepers.seats_size() >= fewest_keepers(copies_)) keepers.set_established(true);

@@ -2,6 +2,8 @@
 import shutil
 import signal
 
+import pytest
+
 from harness import BIN, COULD_NOT_RUN, REFUSED, Cluster, clean_environment, run, wait_until
 from recordings import Recorded
 
@@ -57,6 +59,25 @@ def test_a_dead_keeper_is_replaced_so_that_another_may_die(make_cluster):
     cluster.tickrec("edit", mark, "--owner", "bo")
 
 
+@pytest.mark.parametrize("size, dead", [(3, 1), (5, 2)])
+def test_machines_that_took_the_quorum_with_them_are_replaced_and_drained(make_cluster, size, dead):
+    cluster = make_cluster(recorders=size, gateways=1)
+    mark = owned_mark(cluster)
+    lost = wait_for_keepers(cluster, size)[:dead]
+    for keeper in lost:
+        keeper.kill()
+    wait_until(lambda: cluster.json("status", code=None).get("silent_recorders") == dead,
+               "they are missed")
+    cluster.recorders = [cluster.add("recorder").start() if recorder in lost else recorder
+                         for recorder in cluster.recorders]
+    cluster.wait_ready()
+    for keeper in lost:
+        cluster.tickrec("drain", keeper.name)
+    wait_for_keepers(cluster, size)
+    cluster.tickrec("edit", mark, "--status", "fixed")
+    assert owner(cluster, mark) == "ana"
+
+
 def test_a_lost_quorum_is_rebuilt_with_every_mark(make_cluster, tmp_path):
     cluster = make_cluster(recorders=5, gateways=1)
     kept, released = owned_mark(cluster), owned_mark(cluster)
@@ -66,7 +87,7 @@ def test_a_lost_quorum_is_rebuilt_with_every_mark(make_cluster, tmp_path):
     for keeper in lost:
         keeper.kill()
     refused = cluster.tickrec("edit", kept, "--status", "fixed", code=COULD_NOT_RUN).stderr
-    assert "tickrec rebuild" in refused and all(keeper.listen in refused for keeper in lost)
+    assert "tickrec drain" in refused and all(keeper.listen in refused for keeper in lost)
     cluster.tickrec("rerun", Recorded(cluster, 100, steps=200).marks[0])
 
     run(BIN / "tickrec", "init", tmp_path / "other", "--gateways", "127.0.0.1:9",
