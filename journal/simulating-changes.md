@@ -33,7 +33,8 @@ held to the age that it gives.
 | Search | Result |
 |---|---|
 | Fewest unanswered requests first, dropping an order that needs more of them to reach the same place | Gave up in 7 of 40 seeds. When a fault ends, twenty edits are answered at once, and every subset of them was tried |
-| **Depth first. A read is taken as soon as it fits, and no order may replace a value that a later answer needs** | Gave up in none of the next 120. Each edit writes a value that no other does |
+| Depth first. A read is taken as soon as it fits, and no order may replace a value that a later answer needs, since each edit writes a value of its own | Gave up in 2 of 419, where it chained dozens of unanswered edits before it tried the right one |
+| **The same, but each answer is explained by as few other requests as will do** | Has not given up since |
 
 A test compares it with trying every order, on 1,000 random histories. The audit has a second checker, in Python, since it shares no code with tickrec.
 
@@ -46,7 +47,31 @@ A test compares it with trying every order, on 1,000 random histories. The audit
 | A hold with two copies was enrolled | A fenced backup's copy counted as the third |
 | Marks that were lost stayed `unreachable`, and gateways waited for ever | Deleted backups lived on in recorders' lists of neighbours |
 | A full ledger refused the releases that would have made room | A release first enrolled its marks |
+| An edit that had been given up won over two later ones, which were acknowledged | All three waited out an outage. The first was judged first, and the others were put before it |
+| With no quorum, a restarted recorder took no mark | It waited to hear any other server, and asked only its five neighbours, which were down |
+| A purged mark was unknown, or out of reach for good | Its holders had lost their disks, and the look-up did not ask the ledger |
+| A damaged backup stood for leader | The one record that said where it belongs was unreadable |
 | An edit was refused for the value that its maker had just been shown | The answer's version was taken before its content |
 
 The checks were wrong about as often. An autopsy's recorder acted on its own copy of the ledger, and so found purges that were not on the disk. A second
 release of a binned mark was taken to start its time anew. And the audit read "nothing was changed" as true of a command, where only one of two gateways had said it.
+
+## Mutants
+
+Rules 24 to 31 have 17 mutants. Each was caught by a violation of its own rule, 15 of them within six seeds and the other two at seed 21.
+
+## On real servers
+
+[The audit's changes run](../tests/audit/README.md#the-changes-run) upgrades six recorders and two gateways from ff0cc037 under load, and then breaks them.
+It ran at 8ef6e442 with seed 3, on 32 cores that others kept at a load of about 100.
+
+| | |
+|---|--:|
+| Changes to three contested marks: made; refused; unanswered | 3,801; 3,410; 942 |
+| Reads, all explained by one order | 4,696 |
+| Marks saved; lost | 1,500; 0 |
+| An edit by HTTP with no fault: median; p99 | 49 ms; 163 ms |
+| The slowest edit while one recorder froze or crashed | 1.07 s |
+
+The aim of 50 ms at p99 needs an idle computer to judge. The other runs showed what the design costs. With two of six machines gone, both of them keepers,
+no release went through. And a mark in the bin re-runs while a leader is being elected, saying that the ledger did not answer.

@@ -5,7 +5,7 @@ from typing import Any
 
 import yard
 from plan import COPIES, RECORDERS, Fault, Plan
-from record import Event, unpack_hashes
+from record import UNHASHED, Event, unpack_hashes
 
 FULL = 0.8  # Of all shares together. From here on, a mark may be refused.
 EARLY_S = 3  # The owner's faults may be this early, and clocks this far apart.
@@ -39,12 +39,22 @@ class Evidence:
         for event in self["steps"]:
             self.live[event["session"]].update(
                 enumerate(unpack_hashes(event["hashes"]), event["first_step"]))
+        for played in self["rerun"] + self["window"]:
+            self.accept_if_nothing_was_hashed(played)
         self.diaries = collections.defaultdict(list)
         for diary in self["diary"]:
             self.diaries[diary["session"]] += [yard.Row(*row) for row in diary["rows"]]
 
     def __getitem__(self, kind: str) -> list[Event]:
         return self.events[kind]
+
+    def accept_if_nothing_was_hashed(self, played: Event) -> None:
+        """Such a re-run is rightly inconclusive, and is then judged as an identical one."""
+        got, mark = played["got"], self.saved.get(played.get("mark"))
+        if mark and got.get("verdict") == "inconclusive" and got.get("first_step") is not None:
+            steps = range(got["first_step"], got["last_step"] + 1)
+            if all(self.live[mark["session"]].get(step) == UNHASHED for step in steps):
+                played.update(code=0, got={**got, "verdict": "identical"})
 
     def first_by(self, kind: str, *keys: str) -> dict[Any, Event]:
         return {key: events[0] for key, events in self.all_by(kind, *keys).items()}

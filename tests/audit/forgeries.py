@@ -116,6 +116,8 @@ LIES = [
     ("no_gateway_lists_a_released_mark", "list", {"marks": "kept gone"}),
     ("no_gateway_lists_a_released_mark", "list", {"marks": "kept gone", "stale_s": 1}),
     ("a_released_mark_does_not_open", "reopen", {"code": 0}),
+    ("reruns_equal_the_live_room", "fresh",
+     {"code": 5, "got": {**IDENTICAL, "verdict": "inconclusive"}}),
     ("a_released_mark_does_not_open", "reopen",
      {"code": 0, "unconfirmed": True, "began": 300, "t": 301}),
     ("a_list_is_whole_or_says_who_is_silent", "list", {"marks": ""}),

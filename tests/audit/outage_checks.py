@@ -83,7 +83,7 @@ def a_released_mark_is_called_that_with_no_gateway(evidence: Evidence) -> Cases:
     for attempt in without_gateways(evidence, evidence["reopen"]):
         down = sum(map(evidence.plan.recorders_struck,
                        evidence.faults_between(attempt["began"], attempt["t"])))
-        is_excused = attempt.get("unconfirmed") and down >= COPIES
+        is_excused = attempt.get("unconfirmed") and down > 1  # Five keepers need four.
         yield attempt, unless("was released by" in attempt.get("error", "") or is_excused,
                               "it is not")
 
