@@ -72,6 +72,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 ## Recorders and gateways
 
 - [Agreeing on the ledger](ledger-agreement.md)
+- [What the ledger holds, and how a change is judged](changes-in-the-ledger.md)
 - [What a recorder does about the ledger](bin-and-fence.md)
 - [How a recorder stores things](recorder-store.md)
 - [The size of a recorder's index](recorder-index.md)
