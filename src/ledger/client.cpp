@@ -114,15 +114,29 @@ os::Address Client::address_of(const protocol::RecorderInfo& seat) const {
 }
 
 void Client::learn(const Whereabouts& known) {
+  note_emptied_seat(known);
   learn(known.keepers());
   learn(known.recorder());
   if (!known.leader().empty() && !is_newer(keepers_, known.keepers())) leader_ = known.leader();
+}
+
+// A lineage is forgotten once all its seats have new recorders, which have never heard of it.
+void Client::note_emptied_seat(const Whereabouts& known) {
+  const int seat = known.has_recorder() ? seat_of(keepers_, known.recorder()) : -1;
+  if (seat < 0) return;
+  emptied_seats_.erase(seat);
+  if (keepers_.seats(seat).id() == known.recorder().id() || !known.keepers().established() ||
+      known.keepers().lineage() == keepers_.lineage())
+    return;
+  emptied_seats_.insert(seat);
+  if (std::cmp_equal(emptied_seats_.size(), keepers_.seats_size())) keepers_.Clear();
 }
 
 void Client::learn(const Keepers& keepers) {
   if (keepers.seats().empty() || !is_newer(keepers, keepers_)) return;
   if (keepers.lineage() != keepers_.lineage()) leader_.clear();
   keepers_ = keepers;
+  emptied_seats_.clear();
   for (const auto& [id, recorder] : std::exchange(moved_keepers_, {})) learn(recorder);
   moved_.notify();
 }
@@ -143,7 +157,8 @@ os::Task<> Client::search() {
   std::ranges::shuffle(seeds, host_.random);
   seeds.resize(std::min(seeds.size(), kSeedsAtOnce));
   FindLedger question;
-  if (keepers_.has_lineage()) *question.mutable_known()->mutable_keepers() = keepers_;
+  // Word of a ledger that is gone would keep empty recorders from founding one.
+  if (!leader_.empty()) *question.mutable_known()->mutable_keepers() = keepers_;
   os::Group<os::Address, FindLedger::Reply> calls(host_.loop);
   for (const os::Address& seed : seeds)
     calls.add(seed, protocol::call(host_, seed, question, kAnswerTime));

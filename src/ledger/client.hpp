@@ -61,11 +61,13 @@ class Client {
 
  private:
   os::Task<Submit::Reply> submit(Submit request, os::Duration timeout);
+  void note_emptied_seat(const Whereabouts& known);
   os::Address next_to_ask(const std::set<os::Address>& asking, uint64_t& turn) const;
 
   os::Host& host_;
   Seeds seeds_;
   Keepers keepers_;
+  std::set<int> emptied_seats_;
   os::Address leader_;
   os::Address relay_;
   os::Address fenced_copy_;

@@ -168,7 +168,8 @@ void Member::take_own_row(std::optional<BytesView> value, uint64_t entry) {
 }
 
 void Member::note_keepers() {
-  if (!ledger::is_newer(client_.keepers(), standing_.stored().keepers())) return;
+  if (client_.keepers().SerializeAsString() == standing_.stored().keepers().SerializeAsString())
+    return;
   standing_.change([this](StoredStanding& stored) {
     if (stored.keepers().lineage() != client_.keepers().lineage()) {
       stored.set_entry(0);
