@@ -74,6 +74,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Agreeing on the ledger](ledger-agreement.md)
 - [What the ledger holds, and how a change is judged](changes-in-the-ledger.md)
 - [What a recorder does about the ledger](bin-and-fence.md)
+- [A second reading of the ledger](second-reading-of-the-ledger.md)
 - [How a recorder stores things](recorder-store.md)
 - [The size of a recorder's index](recorder-index.md)
 - [Tombstones on disk alone](old-tombstones.md)
