@@ -22,18 +22,18 @@ constexpr size_t kMarksInRequest = 2000;
 
 std::string count_of(int marks) { return fmt::format("{} mark{}", marks, marks == 1 ? "" : "s"); }
 
-std::string forecast(const ReleaseMarks::Reply& weighed) {
+std::string forecast(const ReleaseMarks::Reply& weighed, bool purges) {
   return fmt::format(
-      "Releasing {} would free {}{}, counting all copies.", count_of(weighed.marks_size()),
-      weighed.silent_recorders() > 0 ? "at least " : "", format_size(weighed.freed_bytes()));
+      "Releasing {} would free {}{}, counting all copies.{}", count_of(weighed.marks_size()),
+      weighed.silent_recorders() > 0 ? "at least " : "", format_size(weighed.freed_bytes()),
+      purges ? " It purges them, which cannot be undone." : "");
 }
 
 void confirm(const ReleaseMarks::Reply& weighed, bool purges) {
   if (::isatty(STDIN_FILENO) != 1) {
-    fail(Cause::kRefused, "{} Add --yes to do it.", forecast(weighed));
+    fail(Cause::kRefused, "{} Add --yes to do it.", forecast(weighed, purges));
   }
-  fmt::print(stderr, "{}{} Go on? [y/N] ", forecast(weighed),
-             purges ? " It cannot be undone." : "");
+  fmt::print(stderr, "{} Go on? [y/N] ", forecast(weighed, purges));
   std::string answer;
   std::getline(std::cin, answer);
   if (answer != "y" && answer != "Y" && answer != "yes")
@@ -101,7 +101,8 @@ struct Release {
     std::vector<std::string> marks = named;
     for (const protocol::MarkSummary& summary : found.marks()) {
       const bool is_binned = summary.restorable_until_unix_ms() != 0;
-      if (is_binned ? undo || now : !summary.has_release())
+      const bool was_just_purged = summary.has_release() && !summary.mark().session().empty();
+      if (is_binned ? undo || now : undo ? was_just_purged : !summary.has_release())
         marks.push_back(to_hex(summary.mark().id()));
     }
     return undo ? restore(context, marks) : release(context, marks, found);
@@ -136,7 +137,7 @@ struct Release {
         is_bulk() || dry_run ? std::optional(weigh(context, marks)) : std::nullopt;
     if (weighed && dry_run) {
       context.json() ? Context::print(api::to_json(*weighed, true))
-                     : fmt::print("{}\n", forecast(*weighed));
+                     : fmt::print("{}\n", forecast(*weighed, now));
       return Exit::kOk;
     }
     if (weighed && !yes && !marks.empty()) confirm(*weighed, now);
@@ -187,7 +188,8 @@ struct Release {
     }
     if (!done.unconfirmed().empty()) {
       fmt::print(
-          "Kept {} of which silent recorders may have copies. Release by id, or first start the "
+          "Kept {} of which silent recorders or absent disks may have copies. Release by id, or "
+          "first start the "
           "silent recorders or give them up with 'tickrec drain --lost'.\n",
           count_of(done.unconfirmed_size()));
     }

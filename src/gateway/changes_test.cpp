@@ -224,9 +224,14 @@ TEST_F(Changes, AnEditThatRacesAReleaseByFilterIsRefusedOrSavesItsMark) {
 
 TEST_F(Changes, ADiskThatHangsReleasesNoMarkAsShortOrUnreachable) {
   grow_to_nine();
+  start_recorder("j");
   const std::string mark = settled_mark();
-  cut({"b", "c"}, {"d", "e", "f", "g", "h", "i"});  // So that it is not repaired.
-  universe.storage("a").syncs_hang = true;
+  for (auto& [address, receiver] : universe.wires.receivers) {  // So that it is not repaired.
+    receiver = [deliver = receiver](const auto& request, const auto& respond) {
+      if (!request_in<Keep>(request.payload)) deliver(request, respond);
+    };
+  }
+  for (const char* name : {"a", "d", "e"}) universe.storage(name).syncs_hang = true;
   universe.run_for(1min);
   EXPECT_EQ(release_if(mark, in_state(MarkSummary::SHORT)).unconfirmed_size(), 1);
   for (const char* name : {"a", "b", "c"}) universe.storage(name).reads_fail = true;
@@ -433,7 +438,7 @@ TEST_F(Changes, NorDoReplacedDisksThatAreAnotherMarksLastHope) {
   universe.run_for(kGrace);
   const std::string mark = save_mark({"d", "e", "f"});
   universe.run_for(kSettle);
-  stop_one_by_one({"d", "e"});
+  for (const char* name : {"d", "e"}) running.erase(name);
   universe.run_for(1min);
   protocol::MarkFilter filter;
   filter.set_mark(mark);

@@ -234,7 +234,7 @@ TEST_F(LostCopies, OfWhichOneIsOnlySilentAreNotReleasedByAFilterAndComeBackWhole
   EXPECT_EQ(ask(about<protocol::DescribeMark>(mark))->summary().mark().backtrace(), "in step()");
 }
 
-TEST_F(LostCopies, OfWhichOneIsOnADiskThatWasNotMountedComeBackThoughAFilterTookThem) {
+TEST_F(LostCopies, OfWhichOneIsOnADiskThatWasNotMountedAreNotReleasedByAFilter) {
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(1s);
   stop({"c"});
@@ -244,15 +244,15 @@ TEST_F(LostCopies, OfWhichOneIsOnADiskThatWasNotMountedComeBackThoughAFilterTook
   start_gateways();
   protocol::ReleaseMatching request;
   request.add_marks(mark);
-  EXPECT_THAT(ask(request)->released(), SizeIs(1));
+  for (const bool purge : {false, true}) {
+    request.set_purge(purge);
+    EXPECT_THAT(ask(request)->released(), IsEmpty());
+  }
 
   stop({"c"});
   universe.storage("c") = std::move(unmounted);
   start_recorder("c");
   universe.run_for(1min);
-  protocol::RestoreMarks undo;
-  undo.add_marks(mark);
-  ASSERT_TRUE(ask(undo));
   EXPECT_TRUE(ask(about<protocol::LocateMark>(mark)));
   EXPECT_THAT(recorders_with(mark), SizeIs(3));
 }

@@ -9,12 +9,6 @@ Bytes timetable_key(BytesView timetable, uint64_t time_ms, BytesView what) {
 
 }  // namespace
 
-Bytes big_endian(uint64_t number) {
-  Bytes bytes;
-  ByteWriter(bytes).fixed(__builtin_bswap64(number));
-  return bytes;
-}
-
 void TypedTable::schedule(BytesView timetable, uint64_t time_ms, BytesView what) {
   table_.put(timetable_key(timetable, time_ms, what), "");
 }

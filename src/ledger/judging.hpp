@@ -49,9 +49,6 @@ class TypedTable {
   Table& table_;
 };
 
-// Keys that hold numbers in this form are in the numbers' order.
-Bytes big_endian(uint64_t number);
-
 // One change, at its place in the ledger.
 struct Judging {
   TypedTable rows;

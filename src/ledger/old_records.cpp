@@ -13,9 +13,6 @@ constexpr std::string_view kRevokedKey = "revoked/";
 constexpr std::string_view kDrainingKey = "draining/";
 constexpr std::string_view kForgottenKey = "forgotten/";
 
-// An imported edit's rank is this byte, its counter and its id.
-constexpr char kImported = 0;
-
 // A request could reach two gateways, and each made a fact of it whose id starts with its nonce.
 // Only the first counts, since the other may have been numbered after later edits.
 bool repeats(const EditRow& edit, const EditRow& first) {
@@ -27,15 +24,9 @@ bool repeats(const EditRow& edit, const EditRow& first) {
 
 // Keeps the fact among others under `prefix`, in the order in which they win, without repeats.
 void put_in_order(TypedTable& rows, const Bytes& prefix, const format::Fact& fact) {
-  const Bytes key = prefix + kImported + big_endian(fact.counter()) + fact.id();
+  const Bytes key = prefix + rank_of(fact);
   if (rows.has(key)) return;
-  EditRow edit;
-  edit.set_key(fact.key());
-  edit.set_value(fact.value());
-  edit.mutable_stamp()->set_by(fact.by());
-  edit.mutable_stamp()->set_unix_ms(fact.unix_ms());
-  edit.set_fact_id(fact.id());
-  edit.set_fact_counter(fact.counter());
+  const EditRow edit = edit_in(fact);
   for (const auto& [other_key, other] : rows.under<EditRow>(prefix + kImported)) {
     if (repeats(edit, other)) return;
     if (repeats(other, edit)) rows.erase(other_key);

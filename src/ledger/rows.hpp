@@ -41,6 +41,30 @@ inline Bytes end_of(BytesView prefix) {
   return end;
 }
 
+// Keys that hold numbers in this form are in the numbers' order.
+inline Bytes big_endian(uint64_t number) {
+  Bytes bytes;
+  ByteWriter(bytes).fixed(__builtin_bswap64(number));
+  return bytes;
+}
+
+// The rank of an edit from before the ledger starts with this byte, so all later ones win over it.
+constexpr char kImported = 0;
+inline Bytes rank_of(const format::Fact& fact) {
+  return kImported + big_endian(fact.counter()) + fact.id();
+}
+
+inline EditRow edit_in(const format::Fact& fact) {
+  EditRow edit;
+  edit.set_key(fact.key());
+  edit.set_value(fact.value());
+  edit.mutable_stamp()->set_by(fact.by());
+  edit.mutable_stamp()->set_unix_ms(fact.unix_ms());
+  edit.set_fact_id(fact.id());
+  edit.set_fact_counter(fact.counter());
+  return edit;
+}
+
 // Throws kDamaged.
 template <typename Row>
 Row parse_row(BytesView value) {

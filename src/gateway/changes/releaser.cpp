@@ -118,8 +118,8 @@ os::Task<ReleaseMatching::Reply> Releaser::release(Receipt receipt, ReleaseMatch
   MarkFilter& filter = *request.mutable_filter();
   filter.set_sure_of_age(!request.by_date());
   Order order = co_await order_for(receipt, request);
-  bool is_sure = true;
-  if (asks_for_missing_copies(filter)) is_sure = co_await count_all_copies();
+  bool has_all_copies = true;
+  if (asks_for_missing_copies(filter)) has_all_copies = co_await count_all_copies();
 
   // The filter is judged as of one version, and the ledger keeps any mark that has changed since.
   const LedgerFeed& feed = proposer_.feed();
@@ -130,6 +130,8 @@ os::Task<ReleaseMatching::Reply> Releaser::release(Receipt receipt, ReleaseMatch
   for (const MarkRef& mark : order.marks) {
     const bool was_restored = mark->standing && mark->standing->restored_version > order.seen;
     const bool is_chosen = !was_restored && matches(*mark);
+    // The ledger does not say who had it, so a disk that this gateway never met may.
+    const bool is_sure = has_all_copies && (!mark->is_abridged || mark->is_binned());
     if (!is_chosen || !is_sure) order.ruled_out.insert(mark->id);
     if (is_chosen && !is_sure) unconfirmed.insert(mark->id);
   }

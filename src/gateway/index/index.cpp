@@ -24,6 +24,7 @@ void check_ids(const protocol::Inventory& inventory) {
   }
   for (const Bytes& id : inventory.dropped_holds()) std::ignore = HoldId(id);
   for (const auto& entry : inventory.sessions()) std::ignore = SessionId(entry.id());
+  for (const format::Fact& fact : inventory.facts()) std::ignore = MarkId(fact.mark());
   for (const Bytes& id : inventory.dropped_sessions()) std::ignore = SessionId(id);
   for (const format::Tombstone& tombstone : inventory.tombstones()) {
     std::ignore = MarkId(tombstone.mark());
@@ -105,6 +106,9 @@ void Index::apply(Recorder& recorder, const protocol::Inventory& inventory) {
   for (const Bytes& id : inventory.dropped_holds()) marks_.drop(recorder, HoldId(id));
   for (const protocol::HoldEntry& entry : inventory.holds()) marks_.put(recorder, entry);
   for (const format::Tombstone& tombstone : inventory.tombstones()) marks_.put(tombstone, false);
+  if (!totals_.open()) {
+    for (const format::Fact& fact : inventory.facts()) marks_.put(fact);
+  }
   for (const Bytes& id : inventory.dropped_sessions()) sessions_.drop(recorder, SessionId(id));
   for (const auto& entry : inventory.sessions()) {
     const Loss loss{sessions_.put(recorder, entry, loop_.now()), Loss::Worth::kEveryCopy};
@@ -205,7 +209,9 @@ void Index::hear_row(BytesView key, std::optional<BytesView> value) {
     const Bytes digest(key.substr(ledger::kCertificateRows.size()));
     if (revoked_certificates_.insert(digest).second) watchers.certificate_revoked(digest);
   } else if (key == ledger::kTotalsKey) {
+    const bool was_open = totals_.open();
     totals_ = ledger::parse_row<ledger::TotalsRow>(value.value_or(""));
+    if (totals_.open() && !was_open) marks_.drop_unimported();
   } else if (!key.starts_with(ledger::kClusterRows)) {
     marks_.put_row(key, value);
   }

@@ -54,6 +54,7 @@ struct KnownEdit {
   Bytes key;  // In the ledger.
   ledger::EditRow row;
   uint32_t snapshot = 0;  // The last of the ledger's that has named it.
+  bool is_unimported = false;
 };
 
 // What the ledger says of a mark, beside its windows and edits.

@@ -252,6 +252,23 @@ void Marks::put_edit(Mark& mark, BytesView key, std::optional<BytesView> value) 
   mark.words = words_of(mark);
 }
 
+void Marks::put(const format::Fact& fact) {
+  const MarkId id(fact.mark());
+  if (id == MarkId() || fact.has_lost()) return;
+  Mark& mark = change(id, nullptr);
+  const Bytes key = ledger::edits_prefix(id) + ledger::rank_of(fact);
+  if (std::ranges::count(mark.edits, key, &KnownEdit::key) > 0) return;
+  put_edit(mark, key, ledger::edit_in(fact).SerializeAsString());
+  for (KnownEdit& edit : mark.edits) edit.is_unimported = edit.is_unimported || edit.key == key;
+}
+
+void Marks::drop_unimported() {
+  for (Mark* mark : unordered_) {
+    if (std::erase_if(mark->edits, std::mem_fn(&KnownEdit::is_unimported)) > 0)
+      change(mark->id, nullptr).words = words_of(*mark);
+  }
+}
+
 void Marks::put_row(BytesView key, std::optional<BytesView> value) {
   Mark& mark = change(ledger::mark_in(key), nullptr);
   if (key.starts_with(ledger::kEditRows)) {
@@ -278,8 +295,9 @@ void Marks::begin_snapshot() {
 void Marks::end_snapshot() {
   is_loading_ = false;
   const auto is_old = [this](const auto& row) { return row.snapshot != snapshot_; };
+  const auto is_gone = [&](const KnownEdit& edit) { return is_old(edit) && !edit.is_unimported; };
   for (Mark* mark : unordered_) {
-    if (std::erase_if(mark->edits, is_old) > 0) change(mark->id, nullptr).words = words_of(*mark);
+    if (std::erase_if(mark->edits, is_gone) > 0) change(mark->id, nullptr).words = words_of(*mark);
     if (mark->binning && is_old(*mark->binning)) change(mark->id, nullptr).binning.reset();
     if (mark->standing && is_old(*mark->standing)) drop_standing(change(mark->id, nullptr));
     if (!mark->standing) doubt(mark->id);

@@ -26,6 +26,9 @@ class Marks {
   void drop(Recorder& recorder, const HoldId& hold);
   // A purge that is not known to be `in_ledger` is doubted, and is passed on to no recorder.
   void put(const format::Tombstone& tombstone, bool in_ledger);
+  // An edit on a recorder that has yet to be upgraded. It is shown until the ledger has them all.
+  void put(const format::Fact& fact);
+  void drop_unimported();
   // Drops what the recorder's newest listing has not named.
   void drop_unlisted(Recorder& recorder);
   // Its copies now count for more or less than they did.

@@ -46,6 +46,7 @@ def test_a_filter_undoes_a_release_and_empties_the_bin(cluster):
     emptied = cluster.json("release", "--now", "--state=released", "--room", room.name, "--yes")
     assert emptied["released"] == [purged]
     assert cluster.json("release", "--undo", purged, code=REFUSED)["purged"] == [purged]
+    assert cluster.json("release", "--undo", "--room", room.name, code=REFUSED)["purged"]
     released = cluster.json("show", purged)["released"]
     assert (released["by"], released["until_unix_ms"]) == ("operator", None)
     cluster.tickrec("rerun", kept)

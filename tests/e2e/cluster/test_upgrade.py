@@ -96,6 +96,9 @@ def test_every_change_arrives_in_the_ledger_and_presses_and_reruns_go_on(tmp_pat
             server.start()
             cluster.wait_ready()
             load.wait_for_a_press()
+            for gateway in cluster.gateways:
+                owned = "marks", "--owner=bo", "--gateways", gateway.listen
+                wait_until(lambda: cluster.json(*owned)["total"] == 1, "the edit is shown")
         wait_until(lambda: cluster.json("status")["ledger"]["confirmed"], "the ledger has it all")
     finally:
         load.end()
