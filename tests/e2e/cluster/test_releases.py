@@ -7,8 +7,6 @@ import socket
 import subprocess
 import time
 
-import pytest
-
 from forwarding import Forwarder
 from harness import BIN, COULD_NOT_RUN, PATIENCE_S, REFUSED, wait_until
 from recordings import Recorded
