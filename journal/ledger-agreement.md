@@ -84,6 +84,9 @@ Among 1,000 idle recorders, each used 0.16% of a core. An earlier run of ff0cc03
 - **A recorder read the ledger before it served anything.** With a million marks on a crowded machine,
   that kept presses and re-runs from it for 12 s. It is now read meanwhile.
 - **A gateway that was cut off from the leader alone could do nothing.** Keepers now pass requests on.
+- **A dead third machine could not be drained,** since its successor could not join without a quorum.
+- **After all keepers were restored from backups, a gateway went on confirming the lost entries.** It was
+  ahead of the ledger, which counted as having caught up. It now takes a snapshot.
 
 ## Limits
 

@@ -95,7 +95,10 @@ struct Rebuild {
   void describe(const ledger::RebuildResult& result) const {
     const char* is = dry_run ? "would be" : "is";
     if (result.as_of.entry() == 0) {
-      fmt::print("No recorder that answers has a copy of the ledger, so it {} started anew.\n", is);
+      fmt::print(
+          "No recorder that answers has a copy of the ledger, so it {} started anew, with no "
+          "owners, statuses or other edits. Those come back only if a keeper's folder does.\n",
+          is);
     } else {
       fmt::print("The ledger {} rebuilt from the copy at {}, as of entry {}.\n", is,
                  printable(result.source.address()), result.as_of.entry());

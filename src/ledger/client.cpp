@@ -42,6 +42,7 @@ os::Task<protocol::ReadLedger::Reply> Client::read(protocol::ReadLedger request,
 os::Task<Submit::Reply> Client::submit(Submit request, os::Duration timeout) {
   const os::Time deadline = host_.loop.now() + timeout;
   protocol::Backoff backoff(kFirstPause, kPatience);
+  const uint64_t known_since = keepers_.since();
   std::set<os::Address> asking;
   os::Group<os::Address, Submit::Reply> calls(host_.loop);
   os::Scope searches(host_.loop);
@@ -70,6 +71,10 @@ os::Task<Submit::Reply> Client::submit(Submit request, os::Duration timeout) {
     if (finished && finished->key == leader_) leader_.clear();
     if (finished && finished->outcome) {
       Submit::Reply& reply = *finished->outcome;
+      // Backups of the keepers have been restored, from before the seats that it knew of.
+      if (reply.read().confirmed() && reply.read().clock().entry() < known_since &&
+          reply.known().keepers().lineage() == keepers_.lineage())
+        keepers_.Clear();
       learn(reply.known());
       if (reply.has_read()) {
         relay_ = leader_.empty() || finished->key == leader_ ? "" : finished->key;
@@ -117,7 +122,9 @@ void Client::learn(const Whereabouts& known) {
   note_emptied_seat(known);
   learn(known.keepers());
   learn(known.recorder());
-  if (!known.leader().empty() && !is_newer(keepers_, known.keepers())) leader_ = known.leader();
+  if (!known.leader().empty() && known.keepers().lineage() == keepers_.lineage() &&
+      known.keepers().since() >= keepers_.since())
+    leader_ = known.leader();
 }
 
 // A lineage is forgotten once all its seats have new recorders, which have never heard of it.

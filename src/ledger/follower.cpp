@@ -141,7 +141,15 @@ os::Task<> Follower::keep_confirming() {
 }
 
 os::Task<> Follower::ask_leader() {
+  const uint64_t before = position_.lineage() == client_.keepers().lineage() ? entry() : 0;
   const protocol::ReadLedger::Reply newest = co_await client_.read(protocol::ReadLedger(), kPeriod);
+  // Too many keepers have been restored from backups.
+  if (newest.clock().entry() < before) {
+    position_.clear_lineage();
+    position_.clear_hash();
+    pulling_.cancel();
+    pulling_.spawn(keep_pulling());
+  }
   co_await reach(newest.clock().entry(), kPeriod);
   if (newest.clock().time_ms() > clock_.time_ms()) clock_ = newest.clock();
 }

@@ -27,6 +27,7 @@ using namespace std::chrono_literals;
 using protocol::Caller;
 
 constexpr os::Duration kOpenPatience = 250ms;  // How long a call waits for the folder to be read.
+constexpr os::Duration kOwnAddressPeriod = 10s;
 constexpr os::Duration kOpenRetryDelay = 1s;
 // A large disk takes minutes to read. By then the gateways would be copying all that it holds.
 constexpr os::Duration kFirstCheckTime = 3s;
@@ -126,7 +127,27 @@ class Recorder::Service {
     co_await store_->volume.sync_all();
   }
 
+  // Rule 30, for a copy that gives out its original's address, and so seems to be at home.
+  os::Task<> stop_if_its_original_answers(os::Duration timeout) {
+    protocol::Ping question;
+    question.set_own_boot(boot_);
+    auto reply = co_await os::attempt(protocol::call(host_, info_.address(), question, timeout));
+    if (!reply || reply->recorder().id() != identity_.id().view()) co_return;
+    fail(Cause::kRefused,
+         "this folder is a copy of the recorder that answers at {}; give it an address of its own "
+         "with 'advertise'",
+         info_.address());
+  }
+  os::Task<> watch_own_address() {
+    for (;;) {
+      co_await stop_if_its_original_answers(kOwnAddressPeriod);
+      co_await os::sleep(host_.loop, kOwnAddressPeriod);
+    }
+  }
+
   os::Task<> start() {
+    tasks_.spawn(watch_own_address());
+    co_await stop_if_its_original_answers(kOpenPatience);
     for (;;) {
       const os::Outcome<> opened = co_await os::attempt(open());
       if (opened) break;
@@ -178,7 +199,11 @@ class Recorder::Service {
     using protocol::kAnyone;
     using protocol::kReaders;
     using protocol::kServers;
-    route(kAnyone, &Service::ping);
+    server_.on<protocol::Ping>(
+        kAnyone, [this](const Caller& caller, const protocol::Ping& request) {
+          return request.own_boot() == boot_ ? answer_itself()
+                                             : when_ready(caller, ping(caller, request));
+        });
     route(kAnyone, &Service::store);
     route(kAnyone, &Service::keep);
     route(kAnyone, &Service::append);
@@ -244,6 +269,8 @@ class Recorder::Service {
     if constexpr (requires { reply.boot(); }) reply.set_boot(boot_ + store_->volume.lost_objects());
     co_return reply;
   }
+
+  static Answer<protocol::Ping> answer_itself() { co_return protocol::Ping::Reply(); }
 
   Answer<protocol::Ping> ping(Caller, protocol::Ping) {
     protocol::Ping::Reply reply;

@@ -61,6 +61,18 @@ TEST_F(Fencing, ACopyIsFencedThoughItHasLostItsStanding) {
   EXPECT_THAT(copy.usage().trouble(), ::testing::HasSubstr("belongs at m0:7410"));
 }
 
+TEST_F(Fencing, ACopyThatGivesOutItsOriginalsAddressStopsBeforeItCallsAnyoneElse) {
+  Machine& copy = add_stopped();
+  copy.storage = machines()[0].storage.copy();
+  copy.options.advertise = [](const os::Address&) { return "m0:7410"; };
+  sim::Process process(universe, copy.options.machine);
+  process.start<Recorder>(process.host(), copy.options, process.gatekeeper());
+  universe.run_for(5s);
+  EXPECT_TRUE(process.failure().has_value());
+  EXPECT_FALSE(gateway.views.contains(copy.options.machine));
+  held_on(machines()[0]);
+}
+
 TEST_F(Fencing, ACopyWhoseOriginalRunsBecomesANewRecorder) {
   const Machine& copy = start_copy_of(machines()[0]);
   EXPECT_EQ(confirm_moves({copy.address()}).at(0).kind, Kind::kCopied);

@@ -146,6 +146,29 @@ TEST_F(Keepers, TwoOldDisksAndOneThatLagsLoseNothing) {
   }
 }
 
+TEST_F(Keepers, IfAllAreRestoredFromBackupsThoseWhoFollowThemGoBackToo) {
+  start(4);
+  Machine& holder = non_keeper();
+  const Keep request = held_on(holder);
+  std::set<Bytes> keys;
+  ledger::Follower follower(
+      client.host(), ledger, {Bytes(ledger::kMarkRows)},
+      {[&](BytesView key, auto) { keys.emplace(key); }, [&] { keys.clear(); }, [] {}});
+  universe.run_for(5s);
+  const std::array backups{keeper(0).storage.copy(), keeper(1).storage.copy(),
+                           keeper(2).storage.copy()};
+  for (int i = 0; i < 100; ++i) ASSERT_TRUE(write_row());
+  universe.run_for(1min);
+  for (int seat = 0; seat < 3; ++seat) keeper(seat).crash();
+  for (int seat = 0; seat < 3; ++seat) keeper(seat).storage = backups.at(seat).copy();
+  for (int seat = 0; seat < 3; ++seat) keeper(seat).start();
+  client.run(follower.confirm(10s));
+  EXPECT_TRUE(keys.empty());
+  ASSERT_TRUE(write_row());
+  release(request);
+  EXPECT_TRUE(eventually([&] { return holder.usage().held_bytes() == 0; }, 10s));
+}
+
 TEST_F(Keepers, AnOperatorCanGiveUpOneOfThreeButNotTwo) {
   start(4);
   ASSERT_TRUE(write_row());

@@ -61,6 +61,12 @@ os::Task<> LedgerWatch::catch_up(uint64_t entry, os::Time deadline) {
   }
 }
 
+void LedgerWatch::start_over() {
+  lineage_.Clear();
+  tasks_.cancel();
+  tasks_.spawn(run());
+}
+
 os::Task<> LedgerWatch::run() {
   for (protocol::Backoff backoff(kFirstPause, kNewsWait);;) {
     const os::Address keeper = keeper_after(keepers_passed_over_);

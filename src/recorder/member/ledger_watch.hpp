@@ -28,6 +28,8 @@ class LedgerWatch {
   // Returns once it has done so up to `entry`, for all the marks that it has now. Throws
   // kUnavailable.
   os::Task<> catch_up(uint64_t entry, os::Time deadline);
+  // For a ledger that has gone back to an earlier entry.
+  void start_over();
 
  private:
   os::Task<> run();

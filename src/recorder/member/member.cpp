@@ -198,7 +198,26 @@ os::Task<> Member::keep_looking() {
     if (standing_.is_fenced() || (is_calm && now < searched + kCalmSearchPeriod)) continue;
     searched = now;
     co_await client_.search();
+    if (!is_calm || standing_.stored().entry() > watch_->entry())
+      co_await os::attempt(check_for_rollback());
   }
+}
+
+// That takes more restored keepers than rule 26 allows, but all must go on afterwards.
+os::Task<> Member::check_for_rollback() {
+  const uint64_t seen = std::max(standing_.stored().entry(), watch_->entry());
+  if (seen == 0) co_return;
+  protocol::ReadLedger question;
+  question.set_stale_will_do(true);
+  const protocol::ReadLedger::Reply newest = co_await client_.read(question, kLongestCatchUp);
+  if (!newest.confirmed() || newest.clock().entry() >= seen) co_return;
+  log::warning("the ledger has gone back", "from", seen, "to", newest.clock().entry());
+  standing_.change([](StoredStanding& stored) {
+    stored.set_entry(0);
+    stored.set_owes_records(true);
+    if (stored.row().recorder().address() == stored.home()) stored.set_moved(true);
+  });
+  watch_->start_over();
 }
 
 os::Task<> Member::keep_joined() {

@@ -59,6 +59,7 @@ class Member {
   os::Task<> require_keeper();
   os::Task<> catch_up();
   os::Task<> keep_looking();
+  os::Task<> check_for_rollback();
   os::Task<> keep_joined();
   os::Task<> join();
   os::Task<> propose(ledger::Change change);
