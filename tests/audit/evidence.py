@@ -11,6 +11,7 @@ FULL = 0.8  # Of all shares together. From here on, a mark may be refused.
 EARLY_S = 3  # The owner's faults may be this early, and clocks this far apart.
 LATE_S = 10  # After an outage, for a late owner and for servers to start and find each other.
 FIRST_BASE_S = 6
+ELECTION_S = 5  # Two, and a fault may come late.
 CUT_OFF = ("partition", "power_loss", "deaf", "mute")
 
 
@@ -99,7 +100,15 @@ class Evidence:
                 if fault.at_s - EARLY_S < last_s and first_s < fault.at_s + fault.for_s + LATE_S]
 
     def may_lack_the_ledger(self, event: Event) -> bool:
-        return bool(self.faults_between(event["began"], event["t"]))
+        """One recorder that stops costs only an election. One that is half alive may cost more."""
+        def is_a_cause(fault: Fault) -> bool:
+            struck = self.plan.recorders_struck(fault)
+            if struck == 1 and fault.kind in ("crash", "pause", "power_loss", "restart", "wipe"):
+                return event["began"] < fault.at_s + ELECTION_S
+            return struck > 0 or event["machine"] in fault.machines and (
+                fault.kind in CUT_OFF or event["machine"] in self.plan.gateways)
+        return event["began"] < self.plan.all_upgraded_s() or any(
+            map(is_a_cause, self.faults_between(event["began"], event["t"])))
 
     def own_gateway_was_away(self, event: Event) -> bool:
         """For a request that only the gateway of its own machine could answer."""
