@@ -50,6 +50,7 @@ A test compares it with trying every order, on 1,000 random histories. The audit
 | An edit that had been given up won over two later ones, which were acknowledged | All three waited out an outage. The first was judged first, and the others were put before it |
 | With no quorum, a restarted recorder took no mark | It waited to hear any other server, and asked only its five neighbours, which were down |
 | A purged mark was unknown, or out of reach for good | Its holders had lost their disks, and the look-up did not ask the ledger |
+| A purged mark was shown as held and unedited, in an answer that claimed to be 0.3 s old | The gateway had just taken a snapshot, which names no purges |
 | A damaged backup stood for leader | The one record that said where it belongs was unreadable |
 | An edit was refused for the value that its maker had just been shown | The answer's version was taken before its content |
 

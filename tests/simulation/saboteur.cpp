@@ -345,7 +345,9 @@ void Saboteur::clone() {
   for (const std::string& machine : studio_.recorder_machines) {
     if (!studio_.universe.random().chance(0.3)) continue;
     later([this, machine, backup = studio_.universe.storage(machine).durable_copy()] {
-      if (!backup.names.contains("/recorder7410/identity")) return;
+      // A folder with no id yet is an empty one, which may join.
+      const auto identity = backup.names.find("/recorder7410/identity");
+      if (identity == backup.names.end() || identity->second->durable.size == 0) return;
       Node& clone = studio_.start_clone(machine + ":7410", backup);
       log::info("CLONED", "machine", machine, "as", clone.machine);
       later([&clone] { clone.process.reset(); });

@@ -105,6 +105,7 @@ os::Task<> LedgerFeed::confirm(os::Duration timeout) {
     throw Error(confirmed.error());
   }
   co_await wait_for_doubts(deadline);
+  settled_snapshot_ = index_.marks().snapshot();
 }
 
 os::Task<protocol::AsOf> LedgerFeed::refresh() {
@@ -113,7 +114,10 @@ os::Task<protocol::AsOf> LedgerFeed::refresh() {
   as_of.set_version(version());
   if (index_.yet_to_be_upgraded() != nullptr) co_return as_of;
   as_of.set_confirmed(static_cast<bool>(confirmed));
-  if (!confirmed && is_loaded() && follower_.confirmed_at() != os::Time::min())
+  // A snapshot does not name purges, so until its doubts are settled a purged mark looks new.
+  const bool is_settled = settled_snapshot_ == index_.marks().snapshot() ||
+                          (index_.marks().doubts().empty() && last_round_done_ == rounds_begun_);
+  if (!confirmed && is_loaded() && is_settled && follower_.confirmed_at() != os::Time::min())
     as_of.set_stale_ms((host_.loop.now() - follower_.confirmed_at()) / 1ms + 1);
   co_return as_of;
 }

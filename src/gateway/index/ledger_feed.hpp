@@ -52,6 +52,7 @@ class LedgerFeed {
   ledger::Client client_;
   ledger::Follower follower_;
   std::string trouble_;
+  uint64_t settled_snapshot_ = 0;
   // Each round settles all the doubts that there were when it began.
   uint64_t rounds_begun_ = 0;
   uint64_t last_round_done_ = 0;

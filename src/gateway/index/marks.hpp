@@ -41,6 +41,7 @@ class Marks {
   // Rows that are not put between these two no longer exist.
   void begin_snapshot();
   void end_snapshot();
+  uint64_t snapshot() const { return snapshot_; }  // How many have begun.
 
   // The ledger's purges and withdrawals are too many to follow. These marks may have some.
   const std::set<MarkId>& doubts() const { return doubts_; }
