@@ -175,6 +175,7 @@ os::Task<Keep::Reply> Store::keep(Keep request) {
     reply.set_held_bytes(holds.held_bytes());
     reply.set_share_bytes(share_bytes());
     if (attempt.bin_is_in_the_way) {
+      reply.set_held_bytes(holds.all_held_bytes());  // Or its maker would wait for marks to move.
       reply.set_why_full(
           "released marks fill the recorder, and the ledger has not purged them; see 'tickrec "
           "status'");
