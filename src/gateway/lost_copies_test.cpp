@@ -32,7 +32,7 @@ struct LostCopies : SmallCluster {
     auto question = about<protocol::ListHolds>(from_hex(mark));
     question.set_even_if_unsure(true);
     std::vector<std::string> names;
-    for (const char* name : {"a", "b", "c", "d", "e", "f"}) {
+    for (const char* name : {"a", "b", "c", "d", "e", "f", "g"}) {
       auto listed = ask(question, name);
       if (listed && !listed->holds().empty()) names.push_back(name);
     }
@@ -95,6 +95,7 @@ TEST_F(LostCopies, OfAReleaseAreReplacedWithNoGateway) {
 }
 
 TEST_F(LostCopies, OfAnEditAreHandedToHoldersThatHaveComeBackWithoutIt) {
+  start_recorder("g");  // Six machines may take no edit while two are down.
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(kSettle);
   stop({"a", "b"});

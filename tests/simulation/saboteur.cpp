@@ -344,8 +344,11 @@ void Saboteur::set_clocks_wrong() {
 void Saboteur::clone() {
   for (const std::string& machine : studio_.recorder_machines) {
     if (!studio_.universe.random().chance(0.3)) continue;
+    // It may never have been in the cluster, and its copy may then join as an empty folder does.
+    if (referee_.recently_harmed(machine + ":7410") &&
+        studio_.booted.at(machine + ":7410") > studio_.universe.now() - 2s)
+      continue;
     later([this, machine, backup = studio_.universe.storage(machine).durable_copy()] {
-      // A folder with no id yet is an empty one, which may join.
       const auto identity = backup.names.find("/recorder7410/identity");
       if (identity == backup.names.end() || identity->second->durable.size == 0) return;
       Node& clone = studio_.start_clone(machine + ":7410", backup);
