@@ -13,17 +13,17 @@ These went as the manual says, on one to nine recorders:
 - F8 and re-runs with no quorum and no gateway, and then a rebuild. Revocations, also of the servers' own file.
 - An upgrade with a recorder that was dead, drained or wiped.
 
-With 20 of 1,000 recorders dead, every everyday command worked, and none took over 0.46 s. These did not go well:
+With 20 of 1,000 recorders dead, every everyday command worked, and none took over 0.46 s. These did not go well, and each was tried again after its fix:
 
 | Find | Since |
 |---|---|
-| A purge by filter destroyed a mark whose disks were only not mounted. ff0cc037 [kept it](bugs/absent-disk-lets-filter-release.md) | Reported |
-| Until the last recorder was upgraded, a new gateway showed no edits, and exports lacked them. ff0cc037's command gave no warning | Reported |
-| Once every keeper was restored from a backup, a running gateway called its lost rows confirmed, and edits were refused or not shown | Reported |
-| With one of three machines dead and another added, its drain was refused, in 2 runs of 6 | Reported |
-| An undo by filter exited 0, and left out that 7 of its 12 marks had been purged | Reported |
-| A backup that advertises the live address was not fenced. Lists called a sound mark `lost` every other second, as ff0cc037's do. No release by state took it | Reported |
-| With a full bin and no quorum, a press was refused only after 10 s | Reported |
+| A purge by filter destroyed a mark whose disks were only not mounted. ff0cc037 [kept it](bugs/absent-disk-lets-filter-release.md) | Fixed in 568b4c8b |
+| Until the last recorder was upgraded, a new gateway showed no edits, and exports lacked them. ff0cc037's command gave no warning | Fixed in 568b4c8b |
+| Once every keeper was restored from a backup, a running gateway called its lost rows confirmed, and edits were refused or not shown | Fixed in c7bc3d3e |
+| With one of three machines dead and another added, its drain was refused, in 2 runs of 6 | Fixed in 0e16497e: 0 of 6 |
+| An undo by filter exited 0, and left out that 7 of its 12 marks had been purged | Fixed in 568b4c8b |
+| A backup that advertises the live address was not fenced. Lists called a sound mark `lost` every other second, as ff0cc037's do. No release by state took it | Fixed in c7bc3d3e |
+| With a full bin and no quorum, a press was refused only after 10 s | Still 9 to 10 s when it was tried again |
 
 ## The changed tests
 
@@ -33,9 +33,9 @@ No seed was changed, and no fault was taken out of the simulation's or the audit
 |---|---|
 | Many clusters have nine machines for seven, or lose them one at a time, or get more of them back. An undo of a drain with half dead now needs a rebuild | Yes. It is the quorum's price, which the changelog states. Small clusters are less available for changes than they were |
 | "Must not open" became "must say that it is not confirmed" | Yes, by rule 31 |
-| A filter may take a mark whose last disk is not mounted, if an undo then works | **No.** A fixed loss's test was turned round. It is the first find above |
-| The audit excuses an unconfirmed re-run of a released mark during any fault | **No.** Only a fault that can hide the quorum should |
-| `ADiskThatHangs…` hangs one disk, where it hung four | **No.** Nine keepers allow three |
+| A filter may take a mark whose last disk is not mounted, if an undo then works | **No.** A fixed loss's test was turned round. It is the first find above. The test is back, and now tries a purge too |
+| The audit excuses an unconfirmed re-run of a released mark during any fault | **No.** Only a fault that can hide the quorum should. eb4eddfc narrowed it to those |
+| `ADiskThatHangs…` hangs one disk, where it hung four | **No.** Nine keepers allow three, which it now hangs |
 | `TwoGatewaysDoNotBothGet…` cuts one gateway off from every first recorder | Weak. The two may never race |
 | After a move, the simulation gives a refusal 4 s in place of 1 | Yes. The scenario is new, and a saved press still has 1 s |
 | The first press that is larger than any before is refused as `shares_uneven`, where a failing test wanted it saved | Yes for the wrong answer. The press is still refused |
