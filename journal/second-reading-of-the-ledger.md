@@ -13,7 +13,7 @@ These went as the manual says, on one to nine recorders:
 - F8 and re-runs with no quorum and no gateway, and then a rebuild. Revocations, also of the servers' own file.
 - An upgrade with a recorder that was dead, drained or wiped.
 
-With 20 of 1,000 recorders dead, every everyday command worked, and none took over 0.46 s. These did not go well, and each was tried again after its fix:
+With 20 of 1,000 recorders dead, every everyday command worked, and none took over 0.46 s. These did not go well, and all but the last were tried again after their fixes:
 
 | Find | Since |
 |---|---|
@@ -23,7 +23,7 @@ With 20 of 1,000 recorders dead, every everyday command worked, and none took ov
 | With one of three machines dead and another added, its drain was refused, in 2 runs of 6 | Fixed in 0e16497e: 0 of 6 |
 | An undo by filter exited 0, and left out that 7 of its 12 marks had been purged | Fixed in 568b4c8b |
 | A backup that advertises the live address was not fenced. Lists called a sound mark `lost` every other second, as ff0cc037's do. No release by state took it | Fixed in c7bc3d3e |
-| With a full bin and no quorum, a press was refused only after 10 s | Still 9 to 10 s when it was tried again |
+| With a full bin and no quorum, a press was refused only after 10 s | 2217df22 mends a likely cause, and was not tried |
 
 ## The changed tests
 
