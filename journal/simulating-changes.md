@@ -57,6 +57,11 @@ A test compares it with trying every order, on 1,000 random histories. The audit
 The checks were wrong about as often. An autopsy's recorder acted on its own copy of the ledger, and so found purges that were not on the disk. A second
 release of a binned mark was taken to start its time anew. And the audit read "nothing was changed" as true of a command, where only one of two gateways had said it.
 
+## What it does not try
+
+Every backup wakes at an address of its own, so one that still advertises the live address is not covered. Nor are a founding among faults, tokens that expire,
+or revoked certificates. An edit with no version is judged only from its last arrival: in one seed the network repeated one 3 s late, and it undid a later edit.
+
 ## Mutants
 
 Rules 24 to 31 have 17 mutants. Each was caught by a violation of its own rule, 15 of them within six seeds and the other two at seed 21.

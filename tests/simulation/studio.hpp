@@ -68,8 +68,9 @@ class Studio {
   }
   // When all that the machine has sent so far will have arrived, if it ever does.
   os::Time last_arrival_from(const std::string& machine) const {
-    return std::max(universe.now(),
-                    universe.wires.stalled_until[machine] + universe.wires.longest_delay);
+    const sim::Wires& wires = universe.wires;
+    return std::max(universe.now(), universe.wires.stalled_until[machine]) +
+           (wires.lateness > 0 ? wires.longest_delay : wires.usual_delay);
   }
   os::Address any_gateway(os::Random& random) const {
     return gateway_addresses[random.below(gateway_addresses.size())];
