@@ -32,7 +32,7 @@ struct LostCopies : SmallCluster {
     auto question = about<protocol::ListHolds>(from_hex(mark));
     question.set_even_if_unsure(true);
     std::vector<std::string> names;
-    for (const char* name : {"a", "b", "c", "d", "e", "f"}) {
+    for (const char* name : {"a", "b", "c", "d", "e", "f", "g"}) {
       auto listed = ask(question, name);
       if (listed && !listed->holds().empty()) names.push_back(name);
     }
@@ -95,6 +95,7 @@ TEST_F(LostCopies, OfAReleaseAreReplacedWithNoGateway) {
 }
 
 TEST_F(LostCopies, OfAnEditAreHandedToHoldersThatHaveComeBackWithoutIt) {
+  start_recorder("g");  // Six machines may take no edit while two are down.
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(kSettle);
   stop({"a", "b"});
@@ -234,7 +235,7 @@ TEST_F(LostCopies, OfWhichOneIsOnlySilentAreNotReleasedByAFilterAndComeBackWhole
   EXPECT_EQ(ask(about<protocol::DescribeMark>(mark))->summary().mark().backtrace(), "in step()");
 }
 
-TEST_F(LostCopies, OfWhichOneIsOnADiskThatWasNotMountedComeBackThoughAFilterTookThem) {
+TEST_F(LostCopies, OfWhichOneIsOnADiskThatWasNotMountedAreNotReleasedByAFilter) {
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(1s);
   stop({"c"});
@@ -244,15 +245,15 @@ TEST_F(LostCopies, OfWhichOneIsOnADiskThatWasNotMountedComeBackThoughAFilterTook
   start_gateways();
   protocol::ReleaseMatching request;
   request.add_marks(mark);
-  EXPECT_THAT(ask(request)->released(), SizeIs(1));
+  for (const bool purge : {false, true}) {
+    request.set_purge(purge);
+    EXPECT_THAT(ask(request)->released(), IsEmpty());
+  }
 
   stop({"c"});
   universe.storage("c") = std::move(unmounted);
   start_recorder("c");
   universe.run_for(1min);
-  protocol::RestoreMarks undo;
-  undo.add_marks(mark);
-  ASSERT_TRUE(ask(undo));
   EXPECT_TRUE(ask(about<protocol::LocateMark>(mark)));
   EXPECT_THAT(recorders_with(mark), SizeIs(3));
 }

@@ -42,6 +42,7 @@ os::Task<protocol::ReadLedger::Reply> Client::read(protocol::ReadLedger request,
 os::Task<Submit::Reply> Client::submit(Submit request, os::Duration timeout) {
   const os::Time deadline = host_.loop.now() + timeout;
   protocol::Backoff backoff(kFirstPause, kPatience);
+  const uint64_t known_since = keepers_.since();
   std::set<os::Address> asking;
   os::Group<os::Address, Submit::Reply> calls(host_.loop);
   os::Scope searches(host_.loop);
@@ -70,6 +71,10 @@ os::Task<Submit::Reply> Client::submit(Submit request, os::Duration timeout) {
     if (finished && finished->key == leader_) leader_.clear();
     if (finished && finished->outcome) {
       Submit::Reply& reply = *finished->outcome;
+      // Backups of the keepers have been restored, from before the seats that it knew of.
+      if (reply.read().confirmed() && reply.read().clock().entry() < known_since &&
+          reply.known().keepers().lineage() == keepers_.lineage())
+        keepers_.Clear();
       learn(reply.known());
       if (reply.has_read()) {
         relay_ = leader_.empty() || finished->key == leader_ ? "" : finished->key;
@@ -114,15 +119,31 @@ os::Address Client::address_of(const protocol::RecorderInfo& seat) const {
 }
 
 void Client::learn(const Whereabouts& known) {
+  note_emptied_seat(known);
   learn(known.keepers());
   learn(known.recorder());
-  if (!known.leader().empty() && !is_newer(keepers_, known.keepers())) leader_ = known.leader();
+  if (!known.leader().empty() && known.keepers().lineage() == keepers_.lineage() &&
+      known.keepers().since() >= keepers_.since())
+    leader_ = known.leader();
+}
+
+// A lineage is forgotten once all its seats have new recorders, which have never heard of it.
+void Client::note_emptied_seat(const Whereabouts& known) {
+  const int seat = known.has_recorder() ? seat_of(keepers_, known.recorder()) : -1;
+  if (seat < 0) return;
+  emptied_seats_.erase(seat);
+  if (keepers_.seats(seat).id() == known.recorder().id() || !known.keepers().established() ||
+      known.keepers().lineage() == keepers_.lineage())
+    return;
+  emptied_seats_.insert(seat);
+  if (std::cmp_equal(emptied_seats_.size(), keepers_.seats_size())) keepers_.Clear();
 }
 
 void Client::learn(const Keepers& keepers) {
   if (keepers.seats().empty() || !is_newer(keepers, keepers_)) return;
   if (keepers.lineage() != keepers_.lineage()) leader_.clear();
   keepers_ = keepers;
+  emptied_seats_.clear();
   for (const auto& [id, recorder] : std::exchange(moved_keepers_, {})) learn(recorder);
   moved_.notify();
 }
@@ -143,7 +164,8 @@ os::Task<> Client::search() {
   std::ranges::shuffle(seeds, host_.random);
   seeds.resize(std::min(seeds.size(), kSeedsAtOnce));
   FindLedger question;
-  if (keepers_.has_lineage()) *question.mutable_known()->mutable_keepers() = keepers_;
+  // Word of a ledger that is gone would keep empty recorders from founding one.
+  if (!leader_.empty()) *question.mutable_known()->mutable_keepers() = keepers_;
   os::Group<os::Address, FindLedger::Reply> calls(host_.loop);
   for (const os::Address& seed : seeds)
     calls.add(seed, protocol::call(host_, seed, question, kAnswerTime));

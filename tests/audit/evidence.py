@@ -5,12 +5,13 @@ from typing import Any
 
 import yard
 from plan import COPIES, RECORDERS, Fault, Plan
-from record import Event, unpack_hashes
+from record import UNHASHED, Event, unpack_hashes
 
 FULL = 0.8  # Of all shares together. From here on, a mark may be refused.
 EARLY_S = 3  # The owner's faults may be this early, and clocks this far apart.
 LATE_S = 10  # After an outage, for a late owner and for servers to start and find each other.
 FIRST_BASE_S = 6
+ELECTION_S = 5  # Two, and a fault may come late.
 CUT_OFF = ("partition", "power_loss", "deaf", "mute")
 
 
@@ -39,12 +40,22 @@ class Evidence:
         for event in self["steps"]:
             self.live[event["session"]].update(
                 enumerate(unpack_hashes(event["hashes"]), event["first_step"]))
+        for played in self["rerun"] + self["window"]:
+            self.accept_if_nothing_was_hashed(played)
         self.diaries = collections.defaultdict(list)
         for diary in self["diary"]:
             self.diaries[diary["session"]] += [yard.Row(*row) for row in diary["rows"]]
 
     def __getitem__(self, kind: str) -> list[Event]:
         return self.events[kind]
+
+    def accept_if_nothing_was_hashed(self, played: Event) -> None:
+        """Such a re-run is rightly inconclusive, and is then judged as an identical one."""
+        got, mark = played["got"], self.saved.get(played.get("mark"))
+        if mark and got.get("verdict") == "inconclusive" and got.get("first_step") is not None:
+            steps = range(got["first_step"], got["last_step"] + 1)
+            if all(self.live[mark["session"]].get(step) == UNHASHED for step in steps):
+                played.update(code=0, got={**got, "verdict": "identical"})
 
     def first_by(self, kind: str, *keys: str) -> dict[Any, Event]:
         return {key: events[0] for key, events in self.all_by(kind, *keys).items()}
@@ -89,7 +100,15 @@ class Evidence:
                 if fault.at_s - EARLY_S < last_s and first_s < fault.at_s + fault.for_s + LATE_S]
 
     def may_lack_the_ledger(self, event: Event) -> bool:
-        return bool(self.faults_between(event["began"], event["t"]))
+        """One recorder that stops costs only an election. One that is half alive may cost more."""
+        def is_a_cause(fault: Fault) -> bool:
+            struck = self.plan.recorders_struck(fault)
+            if struck == 1 and fault.kind in ("crash", "pause", "power_loss", "restart", "wipe"):
+                return event["began"] < fault.at_s + ELECTION_S
+            return struck > 0 or event["machine"] in fault.machines and (
+                fault.kind in CUT_OFF or event["machine"] in self.plan.gateways)
+        return event["began"] < self.plan.all_upgraded_s() or any(
+            map(is_a_cause, self.faults_between(event["began"], event["t"])))
 
     def own_gateway_was_away(self, event: Event) -> bool:
         """For a request that only the gateway of its own machine could answer."""
