@@ -3,9 +3,9 @@ from harness import BIN, DIFFERS, wait_until
 from workshop import Workshop, edited, world
 
 
-def expect_only_the_window(report):
+def expect_only_the_window(report, sessions_first_step=0):
     assert (report["verdict"], report["question"]) == ("identical", "window")
-    assert report["untried_steps"] == [[1, report["first_step"]]]
+    assert report["untried_steps"] == [[sessions_first_step + 1, report["first_step"]]]
 
 
 def test_an_import_and_another_mark_of_its_session(make_cluster, tmp_path):
@@ -35,4 +35,4 @@ def test_a_rooms_own_file(make_cluster, tmp_path):
 
     later = shop.new_folder()  # Its file starts where it takes over.
     shop.tickrec("rerun", file, "--take-over", "--trust", "--", BIN / "duel-server", "", "", later)
-    expect_only_the_window(shop.json("rerun", shop.marked_file_in(later), "--build", patch))
+    expect_only_the_window(shop.json("rerun", shop.marked_file_in(later), "--build", patch), 37000)

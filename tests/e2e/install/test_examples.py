@@ -51,11 +51,11 @@ def test_every_example_reruns_exactly_and_through_patches(studio):
     studio.build("moved", "-O0", "orchard")
     report = studio.rerun(sessions["orchard"], "--build", "moved/orchard.so", "--afresh",
                           code=DIFFERS)
-    assert report["first_difference"]["step"] == 151
+    assert (report["method"], report["first_difference"]["step"]) == ("from_step_0", 1)
     assert "players[0].second.score" in json.dumps(report["first_difference"])
 
 
-def test_a_patch_to_a_lua_game_starts_from_step_0_only_if_a_table_has_addresses_for_keys(studio):
+def test_a_patch_to_a_lua_game_is_grafted_even_if_a_table_has_addresses_for_keys(studio):
     scripted = studio.source / "scripted/scripted.cpp"
     plain = scripted.read_text()
     keyed = plain.replace("lua_settop(lua, 0);", """for (const char& key : kKeys) {
@@ -74,7 +74,7 @@ def test_a_patch_to_a_lua_game_starts_from_step_0_only_if_a_table_has_addresses_
         scripted.write_text(source.replace("1.0 / kStepsPerSecond", "2.0 / kStepsPerSecond"))
         studio.build("moved", "-O0", "scripted")
         report = studio.rerun(session, "--build", "moved/scripted.so", code=DIFFERS)
-        assert bool(report["from_step_0"]) == (source is keyed), report
+        assert report["method"] == "graft" and report["patched"]["stop"] is None, report
     scripted.write_text(plain)
 
 

@@ -55,7 +55,8 @@ def crash_in_an_outage(cluster):
         recorder.kill()
     server.go_on()
     assert server.program.wait() == -signal.SIGSEGV
-    wait_until(lambda: unsent(cluster), "the session is on the disk")
+    wait_until(lambda: unsent(cluster) and not unsent(cluster, f".*{server.session}*.rescue"),
+               "the session is on the disk, in one file")
     return server
 
 

@@ -68,13 +68,10 @@ def test_a_harmless_patch_takes_over_and_shows_no_difference(desk, recorded, var
 
 def test_a_new_field_shows_no_difference(desk, recorded):
     case = [recorded.file, "--build", sprawler("new_field")]
-    report = desk.json("rerun", *case)
-    assert (report["first_step"], report["verdict"]) == (0, "identical") and report["from_step_0"]
-    report = desk.json("rerun", *case, "--afresh", "--to", 120)  # Then its arenas part.
-    assert (report["first_step"], report["verdict"]) == (100, "identical")
-    assert any(note.endswith(" is new") for note in report["carried_over"])
-    report = desk.json("rerun", *case, "--afresh")
-    assert (report["last_step"], report["verdict"]) == (200, "identical")
+    for flags in [], ["--afresh"]:
+        report = desk.json("rerun", *case, *flags)
+        assert (report["last_step"], report["verdict"]) == (200, "equivalent")
+        assert report["method"] == "from_step_0"
 
 
 def test_a_patch_with_a_constructor_grows_at_the_same_addresses(desk):

@@ -41,7 +41,7 @@ def test_a_patch_that_hides_a_member_leaves_it_its_value(shop):
     game = world("Door door;", "if (n == 35) door.Entity::timer = 9;",
                  "struct Entity { int timer = 1; }; struct Door : Entity { int open = 0; };")
     report = shop.try_patch(game, "int open = 0;", "int open = 0, timer = 5;")
-    assert report["verdict"] == "identical", report
+    assert report["verdict"] == "equivalent", report
 
 
 def test_statics_of_one_name_go_by_their_files(shop, file):
