@@ -107,4 +107,12 @@ MarkRef keep(const Mark& mark) {
   return {readers, &mark};
 }
 
+uint64_t bytes_of(const Mark& mark) {
+  uint64_t bytes = 0;
+  for (const KnownHold& hold : mark.holds) {
+    if (!hold.ended) bytes = std::max(bytes, hold.bytes);
+  }
+  return bytes;
+}
+
 }  // namespace tickrec::gateway

@@ -122,4 +122,7 @@ struct Mark {
 using MarkRef = std::shared_ptr<const Mark>;
 MarkRef keep(const Mark& mark);
 
+// Of one copy of the mark's largest hold.
+uint64_t bytes_of(const Mark& mark);
+
 }  // namespace tickrec::gateway

@@ -34,14 +34,6 @@ void add_report(GetStatus::Ticks& ticks, const format::Report& report) {
 
 }  // namespace
 
-uint64_t bytes_of(const Mark& mark) {
-  uint64_t bytes = 0;
-  for (const KnownHold& hold : mark.holds) {
-    if (!hold.ended) bytes = std::max(bytes, hold.bytes);
-  }
-  return bytes;
-}
-
 MarkSummary summarize(const Mark& mark) {
   MarkSummary summary;
   *summary.mutable_mark() = mark.info;

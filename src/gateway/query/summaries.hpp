@@ -11,7 +11,4 @@ protocol::SessionSummary summarize(const KnownSession& session);
 // All but the repair progress and the workers.
 protocol::GetStatus::Reply summarize(const Index& index, os::Time now);
 
-// Of one copy of the mark's largest hold.
-uint64_t bytes_of(const Mark& mark);
-
 }  // namespace tickrec::gateway

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "gateway/index/timing.hpp"
-#include "gateway/query/summaries.hpp"
 
 namespace tickrec::gateway {
 namespace {

@@ -1,9 +1,10 @@
 #pragma once
 
+#include "protocol/access.hpp"
 #include "recorder/directory/announcer.hpp"
 #include "recorder/directory/placer.hpp"
 #include "recorder/directory/surveyor.hpp"
-#include "recorder/recorder.hpp"
+#include "recorder/store/options.hpp"
 
 namespace tickrec::recorder {
 

@@ -1,11 +1,12 @@
 #pragma once
 
+#include "protocol/access.hpp"
 #include "protocol/gateway.pb.h"
 #include "recorder/member/bin_purger.hpp"
 #include "recorder/member/founder.hpp"
 #include "recorder/member/ledger_space.hpp"
 #include "recorder/member/revocations.hpp"
-#include "recorder/recorder.hpp"
+#include "recorder/store/options.hpp"
 
 namespace tickrec::recorder {
 
