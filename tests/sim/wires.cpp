@@ -171,6 +171,7 @@ void Wires::carry(const std::string& from, const std::string& to, std::function<
   os::Duration delay = random.up_to(random.chance(lateness) ? longest_delay : usual_delay);
   if (const auto stall = stalled_until.find(from); stall != stalled_until.end() && from != to)
     delay += std::max(stall->second - now(), os::Duration());
+  if (delay > usual_delay) last_arrivals[from] = std::max(last_arrivals[from], now() + delay);
   const uint64_t number = carried_++;
   in_flight_[number] = scheduler_.after(delay, [this, number, arrive = std::move(arrive)] {
     in_flight_.erase(number);

@@ -62,6 +62,8 @@ class Wires {
 
   // What these machines send arrives only at that time, as over a link that breaks and mends.
   std::map<std::string, os::Time> stalled_until;
+  // When the last message that is on its way from each machine will arrive, if that is late.
+  std::map<std::string, os::Time> last_arrivals;
 
   // Sees each request as it is sent.
   std::function<void(const Request&)> on_request;

@@ -68,9 +68,7 @@ class Studio {
   }
   // When all that the machine has sent so far will have arrived, if it ever does.
   os::Time last_arrival_from(const std::string& machine) const {
-    const sim::Wires& wires = universe.wires;
-    return std::max(universe.now(), universe.wires.stalled_until[machine]) +
-           (wires.lateness > 0 ? wires.longest_delay : wires.usual_delay);
+    return std::max(universe.now(), universe.wires.last_arrivals[machine]);
   }
   os::Address any_gateway(os::Random& random) const {
     return gateway_addresses[random.below(gateway_addresses.size())];
