@@ -1,6 +1,7 @@
 #include "cli/mark_choice.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 #include "gateway/api/mark_filter.hpp"
 
@@ -34,6 +35,18 @@ protocol::SearchMarks::Reply search_marks(Context& context, const protocol::Mark
 
 bool names_session(Context& context, const std::string& id) {
   return context.run(context.directory().names_session(id));
+}
+
+void look_up_typed_ids(Context& context, const std::vector<std::string>& marks) {
+  constexpr int kMostTyped = 10;  // More come from a script, and each costs a round trip.
+  for (const std::string& mark : marks | std::views::take(kMostTyped)) {
+    protocol::DescribeMark request;
+    request.set_mark(mark);
+    auto found = context.run(os::attempt(context.gateways().call(request)));
+    if (!found && found.error().cause() == Cause::kUnavailable)
+      fail(Cause::kUnavailable, "nothing was changed, since {}", found.error().what());
+    if (!found || !found->as_of().confirmed()) return;  // The change says what is wrong.
+  }
 }
 
 }  // namespace tickrec::cli

@@ -54,4 +54,8 @@ protocol::SearchMarks::Reply search_marks(Context& context, const protocol::Mark
 // both.
 bool names_session(Context& context, const std::string& id);
 
+// For before a change, after which an answer of kUnavailable leaves its effect in doubt. Throws
+// that if one of the first few ids can be neither found nor ruled out.
+void look_up_typed_ids(Context& context, const std::vector<std::string>& marks);
+
 }  // namespace tickrec::cli

@@ -81,6 +81,7 @@ struct Edit {
       (*request.mutable_facts())[key] = *value;
     }
     if (request.facts().empty()) fail(Cause::kInvalid, "give --owner, --status or --ticket");
+    look_up_typed_ids(context, {mark});
     const protocol::MarkSummary edited = context.change(request).summary();
     if (context.json()) {
       Context::print(api::to_json(edited));

@@ -97,6 +97,7 @@ struct Release {
     if (is_bulk() == !named.empty())
       fail(Cause::kInvalid, "give either marks' ids, or flags such as --older-than 30d");
     if (undo && (now || dry_run)) fail(Cause::kInvalid, "--undo takes neither --now nor --dry-run");
+    look_up_typed_ids(context, named);
     const SearchMarks::Reply found = is_bulk() ? search(context) : SearchMarks::Reply();
     std::vector<std::string> marks = named;
     for (const protocol::MarkSummary& summary : found.marks()) {

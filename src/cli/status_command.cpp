@@ -71,9 +71,10 @@ void print_summary(const GetStatus::Reply& status, int64_t now_unix_ms) {
   }
   const GetStatus::Repair& repair = status.repair();
   const GetStatus::Ticks& ticks = status.ticks();
+  const auto fenced = std::ranges::count_if(status.recorders(), &RecorderStatus::fenced);
   Table lines;
   lines.add_field("Servers", fmt::format("{} of {} recorders up; gateways: {}; workers: {}", up,
-                                         status.recorders_size(), status.gateways_size(),
+                                         status.recorders_size() - fenced, status.gateways_size(),
                                          status.workers_size()));
   lines.add_field("Ledger",
                   fmt::format("{} keepers; {}", status.keepers_size(),

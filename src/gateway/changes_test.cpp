@@ -60,13 +60,14 @@ struct Changes : testing::SmallCluster {
     return edit;
   }
   // Each gateway is asked to give the mark its first owner.
-  int winners_of_race(const std::string& mark) {
+  int winners_of_race(const std::string& mark, const std::function<void()>& meanwhile = [] {}) {
     os::Group<std::string, EditMark::Reply> calls(user.host().loop);
     for (const auto& [gateway, owner] : {std::pair("east:1", "ana"), {"west:1", "bo"}}) {
       EditMark edit = setting(mark, "owner", owner);
       (*edit.mutable_was())["owner"] = "";
       calls.add(owner, call(user.host(), gateway, edit, 10s));
     }
+    meanwhile();
     int winners = 0;
     while (auto finished = user.run(calls.next())) winners += finished->outcome ? 1 : 0;
     return winners;
@@ -415,6 +416,21 @@ TEST_F(Changes, TwoGatewaysDoNotBothGetMachinesThatHaveTwoRecorders) {
   cut_from("west");
   universe.run_for(kGrace);
   EXPECT_EQ(winners_of_race(mark), 1);
+
+  // Only one could reach a quorum. Now each finds no owner, and proposes, before either is judged.
+  universe.wires.heal();
+  universe.run_for(kGrace);
+  std::set<std::string> proposers;
+  hold_back([&](const std::string& from, const ledger::Change& change) {
+    if (change.has_edit()) proposers.insert(from);
+    return change.has_edit();
+  });
+  const auto deliver_both = [&] {
+    universe.run_for(200ms);
+    EXPECT_THAT(proposers, ElementsAre("east", "west"));
+    deliver_held_back();
+  };
+  EXPECT_EQ(winners_of_race(settled_mark(), deliver_both), 1);
 }
 
 TEST_F(Changes, ADeadRecorderOnEachOfHalfOfThemStopsNoRelease) {

@@ -31,12 +31,13 @@ struct Fencing : SmallCluster {
     process.start<recorder::Recorder>(process.host(), options, process.gatekeeper());
   }
   void confirm_move(const std::string& recorder) {
-    const ledger::KeyHolder key{"operator/desk", [](BytesView order) {
-                                  return os::sign(order, sim::authority().private_key);
-                                }};
     user.run(ledger::confirm_moves(user.host(), key, {recorder + ":1"}));
   }
   protocol::GetStatus::Reply status() { return *ask(protocol::GetStatus()); }
+
+  const ledger::KeyHolder key{"operator/desk", [](BytesView order) {
+                                return os::sign(order, sim::authority().private_key);
+                              }};
 };
 
 TEST_F(Fencing, ARecorderThatHasMovedIsPlacedForARoomThatTriedItsOldAddress) {
@@ -99,6 +100,43 @@ TEST_F(Fencing, ADrillsRecorderWithTheLiveSettingsTakesNoLiveMark) {
   start_recorder("drill");
   universe.run_for(30s);
   EXPECT_FALSE(takes_marks("drill"));
+}
+
+TEST_F(Fencing, DISABLED_ADrillsEmptyRecordersWithTheLiveSettingsTakeNoLiveMark) {
+  const std::array drill{"drill-a", "drill-b", "drill-c"};
+  for (const char* name : drill) start_recorder(name);
+  universe.run_for(30s);
+  for (const char* name : drill) EXPECT_FALSE(takes_marks(name));
+}
+
+TEST_F(Fencing, DISABLED_ARebuildWithNoKeepersCopyKeepsTheEditsThatGatewaysHave) {
+  const std::string mark = save_mark({"a", "b", "c", "d", "e", "f"});
+  auto edit = about<protocol::EditMark>(mark);
+  (*edit.mutable_facts())["owner"] = "ana";
+  ASSERT_TRUE(ask(edit));
+  const protocol::GetStatus::Reply before = status();
+  for (const os::Address& address : before.keepers()) {
+    const std::string keeper = address.substr(0, address.find(':'));
+    running.erase(keeper);
+    universe.storage(keeper) = {};
+    start_recorder(keeper);
+  }
+  universe.run_for(kGrace);
+  user.run(ledger::rebuild_ledger(user.host(), key, {"a:1", "b:1", "c:1", "d:1", "e:1", "f:1"}));
+  universe.run_for(kGrace);
+  ASSERT_TRUE(status().as_of().confirmed());
+  EXPECT_TRUE(ask(about<protocol::DescribeMark>(mark))->summary().facts().contains("owner"));
+}
+
+TEST_F(Fencing, ARecorderThatHasJustMovedIsListedOnce) {
+  stop({"f"});
+  universe.storage("moved") = universe.storage("f").copy();
+  start_recorder("moved");
+  universe.run_for(kGrace);
+  confirm_move("moved");
+  universe.run_for(kSilence / 2);
+  EXPECT_EQ(status().recorders_size(), 6);
+  EXPECT_THAT(status().warnings(), IsEmpty());
 }
 
 TEST_F(Fencing, ARecorderThatHasMovedCountsThoughItsOldMachineStartsAgain) {

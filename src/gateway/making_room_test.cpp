@@ -88,6 +88,11 @@ TEST_F(MakingRoom, TellsTheFirstSuchPressThatTheSharesAreOnlyUneven) {
   EXPECT_THAT(result.problem, ::testing::Not(::testing::HasSubstr("full")));
 }
 
+TEST_F(MakingRoom, DISABLED_SavesTheFirstSuchPress) {
+  fill_four_machines_to(7);
+  EXPECT_EQ(press(3), Answer::kHeld);
+}
+
 TEST_F(MakingRoom, RefusesAtOnceIfNothingCanMove) {
   running.clear();
   for (const char* name : {"a", "b", "c"}) universe.storage(name) = {};

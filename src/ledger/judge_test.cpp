@@ -279,6 +279,21 @@ TEST_F(Judge, TakesReleasesWhenItIsFull) {
   EXPECT_EQ(refusal_of(releasing(true)), Answer::NONE);
 }
 
+// A full ledger forgets after a thousand what another forgets after a million.
+TEST_F(Judge, DISABLED_NeverEnrolsAMarkThatWasPurgedLongAgo) {
+  make(releasing(true));
+  for (int i = 0; i < 1100; ++i) {
+    Change other = releasing(true);
+    other.mutable_release()->set_marks(0, fmt::format("{:010}", i));
+    ASSERT_EQ(refusal_of(other), Answer::NONE);
+  }
+  context.is_full = true;
+  pass(1);
+  context.is_full = false;
+  make(enrolling());
+  EXPECT_FALSE(rows.has(mark_key(kMark)));
+}
+
 TEST_F(Judge, NeverEnrolsAWithdrawnHoldAgain) {
   Change change;
   format::Tombstone& withdrawal = *change.mutable_enrol()->add_withdrawals();

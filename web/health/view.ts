@@ -73,7 +73,7 @@ function clusterCard(status: Status): HTMLElement {
     "Recorders",
     silent > 0 ? "bad" : "plain",
     count(recorders.length - silent),
-    `of ${count(recorders.length)} up`,
+    `of ${count(recorders.filter(({ fenced }) => !fenced).length)} up`,
     `${count(gateways.length, "gateway")} and ${count(workers.length, "worker")} up`,
     `The ledger has ${count(status.ledger.keepers.length, "keeper")}`,
     `${count(status.live_sessions)} live of ${count(status.sessions, "session")}`,

@@ -321,7 +321,11 @@ void Index::forget_departed() {
   std::vector<RecorderId> departed;
   for (const auto& [id, recorder] : fleet_.all()) {
     const os::Duration silence = loop_.now() - recorder.last_heard;
-    if (recorder.up() || silence < kSilence) continue;
+    // A fenced folder goes by another id once it is said to have moved.
+    const auto successor = answering.find(recorder.info.address());
+    const bool has_moved = recorder.fenced && successor != answering.end() &&
+                           fleet_.find(successor->second)->last_heard > recorder.last_heard;
+    if (recorder.up() || (silence < kSilence && !has_moved)) continue;
     // Without it, marks would be acknowledged in one zone.
     const bool is_of_second_zone = !recorder.draining && zones_up.size() < 2 &&
                                    fleet_.named_zones() > 1 && !recorder.info.zone().empty() &&

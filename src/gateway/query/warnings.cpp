@@ -101,7 +101,7 @@ void warn_of_silence(GetStatus::Reply& status, const Index& index) {
       [](const Recorder& recorder) { return recorder.failing && !recorder.fenced; });
   if (const unsigned silent = index.fleet().silent() - failing) {
     status.add_warnings(
-        fmt::format("{} of {} recorders cannot be heard", silent, index.fleet().all().size()));
+        fmt::format("{} of {} recorders cannot be heard", silent, index.fleet().size()));
   }
 }
 
@@ -144,6 +144,24 @@ void warn_of_unnamed_zones(GetStatus::Reply& status, const Fleet& fleet) {
       "set 'zone' on all or on none",
       std::ranges::count_if(fleet.ring(), names_none), fleet.ring().size(),
       (*first)->info.address()));
+}
+
+// For while the ledger takes no changes, since no recorder purges by itself (rule 28).
+void warn_of_full_bins(GetStatus::Reply& status, const Fleet& fleet) {
+  const auto full = std::ranges::count_if(fleet.ring(), [](const Recorder* recorder) {
+    const protocol::Usage& usage = recorder->usage;
+    const auto counter = [&](const char* name) {
+      return usage.counters().contains(name) ? usage.counters().at(name) : 0;
+    };
+    return counter("binned_marks") > 0 && usage.held_bytes() + counter("outside_share_bytes") >=
+                                              kWarningShare * usage.share_bytes();
+  });
+  if (full == 0) return;
+  status.add_warnings(
+      fmt::format("released marks take up room on {} of {} recorders, and are not purged while "
+                  "changes wait, so "
+                  "F8 may be refused before the share is full",
+                  full, fleet.ring().size()));
 }
 
 void warn_of_marks(GetStatus::Reply& status, const Marks& marks) {
@@ -200,6 +218,7 @@ void warn_of_ledger(GetStatus::Reply& status, const Index& index, const LedgerFe
     status.add_warnings("edits and releases wait, since " + ledger::why_awaited(*old));
   } else if (!feed.is_in_touch() && !feed.trouble().empty()) {
     status.add_warnings("edits, releases, drains and revocations wait: " + feed.trouble());
+    warn_of_full_bins(status, index.fleet());
   }
 }
 

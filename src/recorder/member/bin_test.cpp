@@ -37,6 +37,17 @@ TEST_F(Bin, AReleaseFreesTheShareAndAnUndoBringsEveryMarkBackWhole) {
   for (const Keep& request : held) EXPECT_TRUE(has(machine, request));
 }
 
+TEST_F(Bin, DISABLED_StaysOutsideTheShareAfterARestartWithNoKeeperUp) {
+  start(4);
+  Machine& machine = non_keeper();
+  release(held_on(machine, kMarkBytes));
+  ASSERT_EQ(machine.usage().held_bytes(), 0U);
+  for (Machine& each : machines()) each.crash();
+  machine.start();
+  universe.run_for(5s);
+  EXPECT_EQ(machine.usage().held_bytes(), 0U);
+}
+
 TEST_F(Bin, NewMarksPushOutTheOldestOnlyAsFarAsTheyMust) {
   start(3);
   Machine& machine = machines()[0];

@@ -268,7 +268,8 @@ def test_a_renewed_token_lasts_as_long_as_the_first(cluster):
         assert round((issue(cluster, role)["expires_unix_ms"] / 1000 - time.time()) / 86400) == days
 
 
-def test_nobody_shows_a_token_to_a_server_whose_certificate_is_revoked(lan):
+def start_gateway_with_revoked_file(lan):
+    """Returns the sound server and the desk, once a command with a new file has refused it."""
     server, thief, desk = (lan.add(name) for name in ("server", "thief", "desk"))
     desk.shell("tickrec init studio --gateways server:7400 --copies 1\n"
                "tickrec token server --role server --dir studio > leaked.toml")
@@ -285,6 +286,18 @@ def test_nobody_shows_a_token_to_a_server_whose_certificate_is_revoked(lan):
     asking = "tickrec marks --config ana.toml --gateways thief:7400"
     wait_until(lambda: "certificate was revoked" in desk.shell(asking, code=COULD_NOT_RUN).stderr,
                "the command turns it down")
+    return server, desk
+
+
+@pytest.mark.xfail(strict=True, reason="a command knows only the revocations in its settings file")
+def test_a_command_with_an_older_file_refuses_a_revoked_certificate(lan):
+    _, desk = start_gateway_with_revoked_file(lan)
+    said = desk.shell("tickrec marks --gateways thief:7400", code=None).stderr
+    assert "certificate was revoked" in said
+
+
+def test_nobody_shows_a_token_to_a_server_whose_certificate_is_revoked(lan):
+    server, _ = start_gateway_with_revoked_file(lan)
     lured = server.start("tickrec recorder --listen 0.0.0.0:7412 --data /srv/lured "
                          "--gateways server:7400,thief:7400")
     wait_until(lambda: "certificate was revoked" in lured.log.read_text(), "a recorder does too")

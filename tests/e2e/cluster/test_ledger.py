@@ -102,6 +102,33 @@ def test_a_lost_quorum_is_rebuilt_with_every_mark(make_cluster, tmp_path):
     assert owner(cluster, kept) == owner(cluster, released) == "ana"
 
 
+def test_a_mistyped_id_is_known_to_change_nothing_while_a_recorder_is_silent(make_cluster):
+    cluster = make_cluster(recorders=5, gateways=2)
+    mark = owned_mark(cluster)
+    wait_for_keepers(cluster, 5)[0].kill()
+    wait_until(lambda: cluster.json("status")["silent_recorders"] == 1, "it is missed")
+    typo = "0123456789"
+    for command in (["edit", typo, "--owner", "bo"], ["release", mark, typo],
+                    ["release", "--undo", typo]):
+        said = cluster.tickrec(*command, code=COULD_NOT_RUN).stderr
+        assert f"no mark {typo}" in said and "taken effect" not in said
+    assert "released" not in cluster.json("show", mark)
+
+
+def test_status_warns_that_a_full_bin_is_not_purged_with_no_quorum(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1, budget="40MB")
+    for seed in range(12):
+        room = cluster.spawn(BIN / "synthetic-room", "--steps=10", "--unpaced", "--players=2",
+                             "--mark=10", "--world-mb=3", "--unique-percent=100", f"--seed={seed}",
+                             f"--map={seed}")
+        wait_until(lambda: room.events("answer"), "F8 is answered")
+    wait_until(lambda: "of their share" in cluster.tickrec("status").stdout, "the share fills")
+    cluster.tickrec("release", "--all", "--yes")
+    assert "F8 may be refused" not in cluster.tickrec("status").stdout
+    cluster.recorders[0].kill()
+    wait_until(lambda: "F8 may be refused" in cluster.tickrec("status").stdout, "status warns")
+
+
 def test_a_folder_at_another_address_counts_only_once_it_is_said_to_have_moved(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
     mark = owned_mark(cluster)
@@ -110,6 +137,7 @@ def test_a_folder_at_another_address_counts_only_once_it_is_said_to_have_moved(m
     copy = start_copy(cluster, original)
     wait_until(lambda: f"tickrec move {copy.listen}" in cluster.tickrec("status", code=None).stdout,
                "status says what to do")
+    assert " of 3 recorders up" in cluster.tickrec("status").stdout
     cluster.tickrec("edit", mark, "--status", "fixed", code=COULD_NOT_RUN)
     assert "tickrec move" in cluster.tickrec("rebuild", code=REFUSED).stderr
 
