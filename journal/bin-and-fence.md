@@ -43,10 +43,21 @@ and the old check that compared uptimes and gateways' spellings is gone, with it
 ## What no design ends
 
 **A gateway that is started with the live settings is a live gateway.** It has no folder, and is the same in
-every byte as one that is added for capacity. A release through it is a real release. That now destroys
+every byte as one that is added for capacity. A release through it is a real release. Unless it is a purge, that now destroys
 nothing: the mark is in the bin, with the name of whoever released it.
 
 **A recorder cannot tell "I was drained or moved" from "the keepers are down",** and F8 must go on in the
 second case. After a restart it refuses marks if it reaches nobody at all. If it reaches only servers that
 are cut off from every keeper, it takes them, and they move off it once it hears. To delete its folder
 before then is one lost disk.
+
+## A second reading
+
+A model that built neither joining nor the fence read these arguments.
+
+**Joining: it agrees with the choice, and not with all of the reason.** Today's steps for adding a recorder must keep working, and a drill's empty recorder
+takes just those steps, so nothing can tell them apart. But the model did fail, and the plan was to require admission if it did. Admission would end the accident,
+since nobody admits a drill's recorder. "Three lost disks" also understates it: three empty recorders of one drill can get all of a new mark's copies, and are
+deleted together. So this is an open fault, with the failing test `Fencing.DISABLED_ADrillsEmptyRecordersWithTheLiveSettingsTakeNoLiveMark`.
+
+**The gateway: it agrees** that only admitting gateways by hand could tell. But "destroys nothing" is too strong: `release --now` through it purges, and so does a release that nobody notices for a week.

@@ -13,7 +13,7 @@ These went as the manual says, on one to nine recorders:
 - F8 and re-runs with no quorum and no gateway, and then a rebuild. Revocations, also of the servers' own file.
 - An upgrade with a recorder that was dead, drained or wiped.
 
-With 20 of 1,000 recorders dead, every everyday command worked, and none took over 0.46 s. These did not go well, and all but the last were tried again after their fixes:
+With 20 of 1,000 recorders dead, every everyday command worked, and none took over 0.46 s. These did not go well, and all were tried again after their fixes:
 
 | Find | Since |
 |---|---|
@@ -23,7 +23,7 @@ With 20 of 1,000 recorders dead, every everyday command worked, and none took ov
 | With one of three machines dead and another added, its drain was refused, in 2 runs of 6 | Fixed in 0e16497e: 0 of 6 |
 | An undo by filter exited 0, and left out that 7 of its 12 marks had been purged | Fixed in 568b4c8b |
 | A backup that advertises the live address was not fenced. Lists called a sound mark `lost` every other second, as ff0cc037's do. No release by state took it | Fixed in c7bc3d3e |
-| With a full bin and no quorum, a press was refused only after 10 s | 2217df22 mends a likely cause, and was not tried |
+| With a full bin and no quorum, a press was refused only after 10 s | Fixed in 2217df22: two refusals took 0.8 and 0.4 s, with the room's start |
 
 ## The changed tests
 
@@ -36,7 +36,7 @@ No seed was changed, and no fault was taken out of the simulation's or the audit
 | A filter may take a mark whose last disk is not mounted, if an undo then works | **No.** A fixed loss's test was turned round. It is the first find above. The test is back, and now tries a purge too |
 | The audit excuses an unconfirmed re-run of a released mark during any fault | **No.** Only a fault that can hide the quorum should. eb4eddfc narrowed it to those |
 | `ADiskThatHangs…` hangs one disk, where it hung four | **No.** Nine keepers allow three, which it now hangs |
-| `TwoGatewaysDoNotBothGet…` cuts one gateway off from every first recorder | Weak. The two may never race |
+| `TwoGatewaysDoNotBothGet…` cuts one gateway off from every first recorder | Weak. The two may never race. It now also holds both proposals back until each has been made |
 | After a move, the simulation gives a refusal 4 s in place of 1 | Yes. The scenario is new, and a saved press still has 1 s |
 | The first press that is larger than any before is refused as `shares_uneven`, where a failing test wanted it saved | Yes for the wrong answer. The press is still refused |
 | The failing test of screenshots on a lost machine is gone | Yes. They were never promised, and a kill has a test of its own |

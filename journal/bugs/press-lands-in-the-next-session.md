@@ -1,5 +1,5 @@
 # A press from the playable client was saved in the room's next session
-Kind: verdict. State: fixed.
+Kind: verdict. State: partly fixed.
 
 **Found by** a model tester, in Chromium.
 
@@ -14,3 +14,6 @@ Kind: verdict. State: fixed.
 **Test.** `tests/e2e/web/test_web_truth.py::test_a_press_is_not_saved_in_the_rooms_next_session`, seen to fail without the fix.
 
 **Later.** The SDK refuses a press of a step from before its client joined, unless a player who was there has left or fallen silent (`src/sdk/room/visits_test.cpp`). No SDK can do the rest without the game. A client that joins the new room at step 5 and then presses for the old room's step 100 gives it the very same calls as one that saw the new step 100.
+
+**A second reading.** A model that did not write this agrees, for today's `mark`, which is given a client and a step. Any test that wanted the stale press refused would contradict one that wants the true press saved, so there is none.
+A delay after each join only moves the edge, and refuses true presses. Steps that start at random would tell, but games and files count from 0. A `mark` that required the session would end it, at the price of a change to every game's protocol.
