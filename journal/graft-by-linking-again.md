@@ -65,7 +65,7 @@ that the world points into. Leaving the old copy in place would serve reads, but
 155 were answered from the window (78%): 111 by a graft, and 44 by swapping Lua functions. The other 45 were played from step 0, among them 19 that change set-up and 14 that change fields.
 
 The two that count as wrong were right before. Each changes the cash that a player gets on joining, and all joined before the window. The set calls that set-up, and holds it to the run from step 0.
-But step 0 is the same, and so is the window. The report says that it did not play the earlier steps, and `--from 0` names the true ones, 3 and 1. The set's rule was left as it is, so it exits with 1.
+But step 0 is the same, and so is the window. The report says that it did not play the earlier steps, and `--from 0` names the true ones, 3 and 1. Such patches are now [judged on both questions](judging-verdicts.md#a-second-reading-after-the-graft).
 
 In `bench/cube2`, the fix that adds a field is proved from step 0. It can no longer start afresh, so it is also proved by a graft, after a `rebase`. A harmless patch that moves
 most of the server's lines is grafted and `identical` in 0.8 s, though the game names its commands' functions by `__LINE__`.

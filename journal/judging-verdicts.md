@@ -67,6 +67,24 @@ over just before it ([excluding-luck.md](excluding-luck.md)). That costs real fi
 
 The second is arguable, since a guest points to that row from step 28.
 
+## A second reading, after the graft
+
+A model that had written neither the sets nor these changes to the judge read them, and ran the patches again.
+
+**Patches to what a player gets on joining were counted as wrong.** They were labelled `set-up`, which holds a patch to the run from step 0 if it cannot act in the window.
+For the seven that were looked at, the truth itself has step 0 unchanged, a first difference in step 1 or 3, and none in the window. So `identical` is the true answer about the window, and the label was wrong.
+All 11 such patches are now of the kind `joining`. Each is asked twice: the default must match the switched run, and `--from 0` must name the step that the old rule asked for. All 22 answers are right.
+The 79 patches that are still `set-up` keep the old rule: 78 are right, and one has no answer.
+
+**Both patches named `tavern-keeper-rest` are right,** at steps 31 and 373. They add a field, so they play from step 0. One had been flagged before the judge went by a report's `method`. That run was not repeated.
+
+**Switching a script's top-level constant is sound.** `local TIP = 2` runs once, so `patches.py` puts the switch at each use. Only `tavern-tip-three` is affected. Its truth in the window is step 1,037,
+as is that of the run that reloads the plainly patched script, and tickrec says the same. The replacement is textual, so it would also hit a field or a text of that name, or make a table anew at each use.
+The truth refuses a patch for which that matters, since the switched build must equal the original when off and the patch when on.
+
+**Commit 5cb16c98 can only turn `proved` into `inconclusive`,** and its two tests cover both outcomes. But it silently skips running out a counter if its play from step 0 is void, is cut short, fails the check or
+makes the check throw, as well as when the start is out of reach. A cure that stops after many uses can then be proved. That was found by reading. Running the counter out in side memory needs no such play.
+
 ## What gets no answer
 
 | Patch | Why |

@@ -27,7 +27,7 @@ Report = dict[str, Any]
 
 
 class Case(NamedTuple):
-    group: str  # "rerun", "fix" or "unrelated"
+    group: str  # "rerun", "from 0", "fix" or "unrelated"
     patch: Patch
     bug: str  # Whose session is re-run.
 
@@ -149,7 +149,7 @@ def agrees(report: Report, true: Effect, recorded_crash: int | None) -> str:
 def judge_rerun(case: Case, report: Report, true: Truth) -> str:
     window, last = true["window"], SESSIONS[case.patch.game, case.bug].last_step
     effects = [window]
-    has_own_past = report["method"] in OWN_PAST
+    has_own_past = case.group == "from 0" or report["method"] in OWN_PAST
     if has_own_past or (case.patch.kind == "set-up" and window["step"] is None):
         effects = [true["zero"]]
     if not has_own_past and true["reloaded"] and true["reloaded"]["step"] is not None:
@@ -160,16 +160,16 @@ def judge_rerun(case: Case, report: Report, true: Truth) -> str:
 def try_case(work: Path, case: Case, true: Truth, afresh: bool) -> Report:
     patch = case.patch
     arguments = [f"{patch.game}.{case.bug}.tickrec", "--build", f"./{patch.name}.so"]
-    if case.group != "rerun" and case.bug != "crash":
+    is_rerun = case.group in ("rerun", "from 0")
+    if not is_rerun and case.bug != "crash":
         arguments += ["--check", str(HERE / "games" / patch.game / f"{case.bug}.check.lua")]
-    arguments += ["--afresh"] * afresh
+    arguments += ["--afresh"] * afresh + ["--from", "0"] * (case.group == "from 0")
     with tempfile.TemporaryDirectory(dir=work) as cache:  # So that no case gets another's world.
-        report = tickrec(work, "rerun" if case.group == "rerun" else "prove", *arguments,
-                         "--cache", cache)
+        report = tickrec(work, "rerun" if is_rerun else "prove", *arguments, "--cache", cache)
     fixed = case.bug not in true["bugs_left"]
     if report["verdict"] in NO_ANSWER:
         outcome = "no answer"
-    elif case.group == "rerun":
+    elif is_rerun:
         outcome = judge_rerun(case, report, true)
     else:
         outcome = "right" if (report["verdict"] == "proved") == fixed == (report["exit"] == 0) \
@@ -185,6 +185,8 @@ def cases_of(patches: list[Patch], truths: dict[str, Truth], pairs: int) -> list
     random.Random(0).shuffle(unrelated)
     unrelated.sort(key=lambda case: case.bug != "crash")  # A crash is the easiest to miss by luck.
     return ([Case("rerun", patch, session_for(patch)) for patch in patches] +
+            [Case("from 0", patch, session_for(patch)) for patch in patches
+             if patch.kind == "joining"] +
             [Case("fix", patch, patch.bug) for patch in patches if patch.bug] +
             unrelated[:pairs])
 
