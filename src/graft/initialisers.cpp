@@ -13,6 +13,7 @@ using Functions = std::set<const elf::Symbol*>;
 // A compiler may put other work between a test and its branch.
 constexpr int kMostInstructionsInBlock = 24;
 constexpr size_t kMostSearchedFunctions = 64;
+constexpr int kMostFollowedCalls = 3;
 
 // The variable that says whether an initialiser has run, in one build.
 struct Flag {
@@ -58,11 +59,10 @@ const Instruction* branch_on(Disassembly& code, const Flag& flag, const Instruct
   return has_test && std::ranges::count(kBranches, branch.id) > 0 ? &branch : nullptr;
 }
 
+bool acquires(const Instruction& one) { return one.callee.ends_with("__cxa_guard_acquire"); }
+
 // If that way acquires a guard at once, what lies between that and its release.
 Passage guarded_by_way_of(Disassembly& code, uint64_t way) {
-  const auto acquires = [](const Instruction& one) {
-    return one.callee.ends_with("__cxa_guard_acquire");
-  };
   const Instruction& call = end_of_block(code, way);
   if (!acquires(call)) return {};
   const Instruction& branch = end_of_block(code, call.end);
@@ -120,6 +120,89 @@ std::vector<Passage> initialisers_in(Disassembly& code, const Functions& functio
   return found;
 }
 
+// The register or the place on the stack that an operand names.
+using Holder = std::pair<x86_reg, std::optional<int64_t>>;
+
+Holder holder_of(const cs_x86_op& operand) {
+  if (operand.type == X86_OP_REG) return {widest_name(operand.reg), std::nullopt};
+  if (operand.type == X86_OP_MEM &&
+      (operand.mem.base == X86_REG_RSP || operand.mem.base == X86_REG_RBP))
+    return {operand.mem.base, operand.mem.disp};
+  return {};
+}
+
+bool outlasts_calls(const Holder& holder) {
+  constexpr std::array kSaved{X86_REG_RBX, X86_REG_RBP, X86_REG_R12,
+                              X86_REG_R13, X86_REG_R14, X86_REG_R15};
+  return holder.second || std::ranges::count(kSaved, holder.first) > 0;
+}
+
+bool reads_any(const std::set<Holder>& holders, const Instruction& one) {
+  const auto has_register = [&](x86_reg name) { return holders.contains({name, std::nullopt}); };
+  const auto has = [&](const cs_x86_op& operand) { return holders.contains(holder_of(operand)); };
+  return std::ranges::any_of(one.inputs(), has_register) ||
+         std::ranges::any_of(one.read_operands(), has);
+}
+
+// Whether the code from there on, or the first function that it calls, may use what `name` has.
+bool may_read(Disassembly& code, uint64_t address, x86_reg name, int depth = 0) {
+  bool reads = depth > kMostFollowedCalls;
+  code.from(address, [&](const Instruction& one) {
+    const bool calls =
+        one.id == X86_INS_CALL || (one.id == X86_INS_JMP && one.flow == Flow::kLeave);
+    reads = reads || one.flow == Flow::kUnknown || std::ranges::count(one.inputs(), name) > 0 ||
+            (calls && may_read(code, one.target, name, depth + 1));
+    return !reads && !calls && one.result() != name;
+  });
+  return reads;
+}
+
+// Where that code leaves values that outlast a call, other than addresses of globals or the stack.
+std::set<Holder> values_left_by(const Passage& passage) {
+  std::set<Holder> holders;
+  for (const Instruction* one : passage) {
+    if (!one->writes_first_operand() || one->id == X86_INS_POP) continue;
+    const Holder to = holder_of(one->operands.front()), from = holder_of(one->operands.back());
+    const bool is_address = one->id == X86_INS_LEA ? one->target != 0 || from.first == X86_REG_RSP
+                                                   : from == Holder(X86_REG_RSP, std::nullopt);
+    if (!is_address && outlasts_calls(to)) holders.insert(to);
+  }
+  return holders;
+}
+
+// Whether it seems to use an argument or a local variable of the function that starts at `entry`.
+bool takes_values(Disassembly& code, uint64_t entry, const Flag& flag, const Passage& initialiser) {
+  const Passage whole = code.from(entry, [](const Instruction&) { return true; });
+  if (std::ranges::count(whole, initialiser.front()) == 0) return false;
+  const auto block_at = [&](uint64_t start) {
+    return code.from(start, [](const Instruction& one) { return one.flow == Flow::kNext; });
+  };
+  std::set<Holder> given = values_left_by(code.from(
+      entry, [&](const Instruction& one) { return branch_on(code, flag, one) == nullptr; }));
+  // A compiler may save a value just before the guard is acquired, and load it just after.
+  for (const Instruction* load : whole) {
+    const Instruction* const branch = branch_on(code, flag, *load);
+    if (branch == nullptr) continue;
+    given.merge(values_left_by(block_at(load->address)));
+    for (const uint64_t way : {branch->end, branch->target}) {
+      const Instruction& call = end_of_block(code, way);
+      if (!acquires(call)) continue;
+      given.merge(values_left_by(block_at(way)));
+      for (const Instruction* one : block_at(call.end)) {
+        const Holder loaded(one->result(), std::nullopt);
+        if (loaded.first == X86_REG_INVALID || !reads_any(given, *one)) continue;
+        if (may_read(code, initialiser.front()->address, loaded.first)) return true;
+        if (outlasts_calls(loaded)) given.insert(loaded);
+      }
+    }
+  }
+  for (const Instruction* one : initialiser) {
+    if (reads_any(given, *one)) return true;
+    if (one->writes_first_operand()) given.erase(holder_of(one->operands.front()));
+  }
+  return false;
+}
+
 class Initialisers {
  public:
   Initialisers(const Placement& placement, const Changes& changes)
@@ -141,7 +224,9 @@ class Initialisers {
                   const std::vector<PieceId>& users) {
     const bool is_affected =
         std::ranges::any_of(users, [&](PieceId user) { return changes_.affect(user); });
-    if (!is_affected && !changes_.affect_indirect_calls()) return false;
+    const bool may_get_other_values =
+        types::is_guard(flag) && (is_affected || are_called_otherwise(users));
+    if (!is_affected && !may_get_other_values && !changes_.affect_indirect_calls()) return false;
     const bool is_compilers = types::is_guard(flag) || flag.kind == elf::Symbol::Kind::kThreadLocal;
     Functions functions, old_functions;
     for (const PieceId user : users) {
@@ -157,6 +242,14 @@ class Initialisers {
       return is_compilers && is_affected;  // It has an initialiser, which was not found.
     if (!is_compilers && is_written_elsewhere(functions, {flag}, copies)) return false;
 
+    for (const elf::Symbol* function : functions) {
+      for (const Passage& copy : copies) {
+        if (may_get_other_values && takes_values(code_, function->address, {flag}, copy))
+          return true;
+      }
+    }
+    if (!is_affected && !changes_.affect_indirect_calls()) return false;
+
     // The patch may have it in another function, if it is inlined in only one build.
     old_functions.insert(replaced_.begin(), replaced_.end());
     const std::vector<Passage> old_copies = initialisers_in(old_code_, old_functions, {old});
@@ -171,6 +264,24 @@ class Initialisers {
   }
 
  private:
+  // Whether a caller of theirs uses anything changed, or any function above that is changed itself.
+  bool are_called_otherwise(const std::vector<PieceId>& functions) const {
+    std::vector<PieceId> callers;
+    const auto add_callers_of = [&](PieceId id) {
+      std::ranges::copy_if(patch_.users_of(id), std::back_inserter(callers),
+                           [&](PieceId user) { return patch_.region(user) == Region::kCode; });
+    };
+    std::ranges::for_each(functions, add_callers_of);
+    if (std::ranges::any_of(callers, [&](PieceId id) { return changes_.affect(id); })) return true;
+    for (std::set<PieceId> seen; !callers.empty();) {
+      const PieceId id = callers.back();
+      callers.pop_back();
+      if (placement_.is_changed(id) && changes_.affect(id)) return true;
+      if (seen.insert(id).second) add_callers_of(id);
+    }
+    return false;
+  }
+
   // Itself, or in the game's own functions that it calls.
   bool calls_through_pointer(Passage passage) {
     constexpr std::array kLibraries{"__",  "_ZSt",    "_ZNSt",    "_ZNKSt",     "_Zn",

@@ -47,6 +47,8 @@ SORTED = game("add(n * 7 % 31); sum += *ranks.begin();",
               ["set"])
 ROLL = "[[gnu::noinline]] int roll(int n) { return n * n / 3; }"
 STATIC = game("static const int kOdds = roll(g_seen + 4); sum += kOdds;", ROLL + "int g_seen;")
+ARGUMENT = game("sum += odds(g_seen + 4);", ROLL + """int g_seen;
+    [[gnu::noinline]] int odds(int base) { static const int kOdds = roll(base); return kOdds; }""")
 LAZY = game("""static int odds[4]; static bool is_filled;
     if (!is_filled) { for (int i = 0; i < 4; ++i) odds[i] = roll(n + i + 4); is_filled = true; }
     sum += odds[n % 4];""", ROLL)
@@ -111,6 +113,23 @@ REFUSED = {
     "create": ("set_up", "", GLOBAL, "sum = 0", "sum = 1"),
     "initialiser": ("static_set_up", "kOdds", STATIC, "n + 4", "n + 5"),
     "initialiser's callee": ("static_set_up", "kOdds", STATIC, "/ 3", "/ 2"),
+    "initialiser's argument": ("static_set_up", "kOdds", ARGUMENT, "n + 4", "n + 5"),
+    "constant argument": ("static_set_up", "kOdds", edited(ARGUMENT, "g_seen + 4", "4"),
+                          "odds(4)", "odds(5)"),
+    "inlined argument": ("static_set_up", "kOdds",
+                         edited(ARGUMENT, "[[gnu::noinline]] int odds", "int odds"),
+                         "n + 4", "n + 5"),
+    "argument used again": ("static_set_up", "kOdds",
+                            edited(ARGUMENT, "n kOdds", "n kOdds + base / 9"), "n + 4", "n + 5"),
+    "real argument": ("static_set_up", "kOdds", edited(ARGUMENT, "int base", "double base"),
+                      "n + 4", "n + 5"),
+    "table's argument": ("static_set_up", "kOdds", "#include <vector>\n" + edited(
+        ARGUMENT, "int kOdds = roll(base)", "std::vector<int> kOdds(9, base)", "n kOdds",
+        "n kOdds[1]"), "n + 4", "n + 5"),
+    "argument from afar": ("static_set_up", "kOdds", edited(
+        ARGUMENT, "+= odds", "+= luck", "return kOdds; }",
+        "return kOdds; } [[gnu::noinline]] int luck(int base) { return odds(base) + 1; }"),
+        "n + 4", "n + 5"),
     "thread_local's initialiser": ("static_set_up", "kOdds",
                                    edited(STATIC, "static", "thread_local"), "n + 4", "n + 5"),
     "filled once": ("static_set_up", "is_filled", LAZY, "i + 4", "i + 5"),
@@ -166,6 +185,8 @@ GRAFTED = {
     "one of two statics": (21, game("".join(TIMERS)), "== 11", "== 10"),
     "beside an order": (40, SORTED, "sum +=", LATE),
     "beside an initialiser": (40, STATIC, "sum +=", LATE),
+    "above an initialiser": (40, edited(ARGUMENT, "roll(base)", "roll(g_seen)", "n kOdds",
+                                        "n kOdds + base"), "sum +=", LATE),
     "beside a static map": (40, game('sum += cost(n % 2 ? "axe" : "bow", n);', """
         int cost(const std::string& tool, int n) {
           static const std::map<std::string, int> kCosts{{"axe", 3}, {"bow", 7}};

@@ -156,3 +156,32 @@ def test_a_static_whose_initialiser_is_as_it_was_does_not_stop_a_proof(shop, bod
     original, patch = shop.build_all(game, edited(game, bug, fix))
     file = shop.play(original, LATE, SHOTS, lead=50)
     assert shop.prove(file, patch, *shop.check("expect(w.damage > 0)"))["verdict"] == "proved"
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError,
+                           reason="journal/bugs/lazy-set-up-unseen.md")
+APART = "[[gnu::noipa]] int"
+FROM_ARGUMENT = f"{APART} odds(int base) {{ static const int kOdds = base; return kOdds; }}"
+
+
+@pytest.mark.parametrize("call, code", [
+    pytest.param("odds(41)", FROM_ARGUMENT, id="argument"),
+    pytest.param("luck(base())", f"""{FROM_ARGUMENT} {APART} base() {{ return 41; }}
+        {APART} luck(int base) {{ return odds(base); }}""", id="result_from_afar", marks=UNSEEN),
+    pytest.param("odds(41)", APART + """ odds(int base) { static int kept; static bool is_set;
+        if (!is_set) kept = base, is_set = true;
+        return kept; }""", id="argument_under_a_flag", marks=UNSEEN),
+    pytest.param("odds()", """int odds() { static std::vector<int> table;
+        if (table.empty()) table.push_back(41);
+        return table[0]; }""", id="filled_if_empty", marks=UNSEEN),
+    pytest.param("odds()", """int odds() { static std::unique_ptr<int> made;
+        if (!made) made = std::make_unique<int>(41);
+        return *made; }""", id="lazy_unique_ptr", marks=UNSEEN)])
+def test_a_static_that_would_be_set_up_otherwise_is_not_identical(shop, call, code):
+    game = world("long sum = 0;", f"sum += {call};", code, ["memory", "vector"])
+    original, patch = shop.build_all(game, edited(game, "41", "42"), options=["-O0"])
+    command = "rerun", shop.play(original, LATE, SHOTS, lead=50), "--build", patch
+    if shop.json(*command, "--from", "0", code=None)["verdict"] != "differs":
+        pytest.fail("--from 0 misses it too")
+    report = shop.json(*command, code=None)
+    assert report["verdict"] == "differs", report
