@@ -21,7 +21,7 @@ from truth import NEVER, SESSIONS, WINDOW_STEPS, Effect, Truth
 
 UNRELATED_PAIRS = 500
 NO_ANSWER = {"inconclusive", "refused", "error", "diverged", "already_broken", "never_exercised"}
-OWN_PAST = {"from_step_0", "cached_world"}  # Methods by which a patch plays the whole session.
+OWN_PAST = {"from_step_0"}  # Methods by which a patch plays the whole session.
 GAMES = [Patch(game, game) for game in sorted({game for game, _ in SESSIONS})]
 Report = dict[str, Any]
 

@@ -1,6 +1,9 @@
 #include "rerun/trial/own_world_methods.hpp"
 
+#include <fmt/ranges.h>
+
 #include "rerun/trial/graft_method.hpp"
+#include "rerun/trial/patched_pair.hpp"
 #include "rerun/trial/side_by_side.hpp"
 #include "rerun/trial/world_cache.hpp"
 
@@ -14,7 +17,8 @@ std::optional<WorldCache> cache_for(const Occasion& occasion) {
   const Trial& trial = occasion.trial;
   if (trial.cache.empty() || trial.steps.first == Step(0)) return std::nullopt;
   return WorldCache(trial.cache, occasion.recording.session(), occasion.recorded,
-                    trial.ignored_paths);
+                    fmt::format("{} {} {}", trial.ignored_paths, trial.player.afresh,
+                                *occasion.patch_player.allowed_imports));
 }
 
 ReplayOptions watching(const PlayerOptions& player) {
@@ -47,49 +51,39 @@ std::optional<Snapshot> reach(const Snapshot& recorded, const PatchedStart& from
   return std::nullopt;
 }
 
-// The recording has no values for the state that both attempts add. So the earlier attempt's past
-// stands in for the patch's only if they have the same hashes, for as long as the report finds no
-// difference.
-bool play_alike(const Snapshot& cached, const Snapshot& patched, const Report& report,
-                const Occasion& occasion) {
-  const std::optional<Step> departure = report.first_departure();
-  const StepRange steps{cached.step,
-                        std::max(cached.step, departure ? *departure - 1 : report.steps.last)};
-  const ReplayOptions options = watching(occasion.patch_player);
-  try {
-    Replay earlier(occasion.recording.session(), cached, steps, options);
-    Replay later(occasion.recording.session(), patched, steps, options);
-    while (earlier.answer().hash() == later.answer().hash()) {
-      if (later.at_end()) return true;
-      earlier.advance();
-      later.advance();
-    }
-  } catch (const Stopped&) {
-    return false;
-  } catch (const Unrecorded&) {
-    return false;
-  }
-  return false;
+// Completes "the patch ...". Nothing if the play shows too little to be worth telling.
+std::optional<std::string> outcome_of(const Report& report) {
+  if (report.is_void() || report.cut_short || report.verdict() == Verdict::kDiverged ||
+      (report.patched->stop && report.patched->stop->trap != 0))
+    return std::nullopt;
+  if (const std::optional<Step> failure = report.patched->first_failure())
+    return fmt::format("fails in step {}", *failure);
+  if (!report.first_difference) return "makes no difference";
+  return fmt::format("differs from step {}, and does not fail", report.first_difference->step);
 }
 
-// The patch may write its new state in an earlier step, where the cached build did not. Without
-// that past it could do nothing, fail or crash, so only a world of its own may show those.
-std::optional<Obstacle> doubt_cached_past(const Snapshot& cached, const Snapshot& patched,
-                                          const Report& report, const Occasion& occasion) {
-  if (report.verdict() == Verdict::kDiverged) return std::nullopt;
-  if (report.verdict() == Verdict::kDiffers && !report.patched->first_failure()) {
-    if (play_alike(cached, patched, report, occasion)) return std::nullopt;
-  } else if (occasion.trial.announce &&
-             occasion.recording.time_to_play(cached.step.number()) >= kLongWait) {
-    const std::optional<Step> failure = report.patched->first_failure();
-    occasion.trial.announce(
-        fmt::format("From the world that an earlier attempt made, the patch {}. That is now tested "
-                    "in a world of its own.",
-                    failure ? fmt::format("fails in step {}", *failure)
-                            : fmt::format("is {}", name_of(report.verdict()))));
+// An earlier attempt's world has that attempt's past, which the patch's own code may not give. So a
+// play from it is told to whoever waits, and is never a verdict (rule 20).
+void announce_preview(Occasion& occasion) {
+  const auto cache = cache_for(occasion);
+  if (!cache || occasion.trial.shown) return;
+  for (const std::filesystem::path& file : cache->recent_files()) {
+    const std::optional<Snapshot> cached = cache->read(file);
+    if (!cached) continue;
+    // What stands between two attempts is of no interest to the user.
+    std::vector<Obstacle> obstacles = occasion.obstacles;
+    const std::optional<PatchedStart> start = graft_onto(*cached, occasion);
+    occasion.obstacles = std::move(obstacles);
+    if (!start) continue;
+    if (const auto outcome = outcome_of(play_pair(occasion.recording, occasion.trial, *start,
+                                                  occasion.patch_player.silent()))) {
+      occasion.trial.announce(
+          fmt::format("Preview: in the world that an earlier attempt made, the patch {}. The "
+                      "verdict follows, from a world of its own.",
+                      *outcome));
+    }
+    return;
   }
-  return Obstacle{"cached_world", "",
-                  "the patch may keep its new state otherwise than the earlier attempt did"};
 }
 
 }  // namespace
@@ -111,6 +105,7 @@ std::optional<PatchedStart> start_from_step_0(Occasion& occasion) {
       recording.time_to_play(trial.steps.first.number()) >= kLongWait) {
     trial.announce(fmt::format("The patch must play from step 0, because {}.",
                                occasion.obstacles.front().what));
+    announce_preview(occasion);
   }
   // Such a build may have state that a snapshot would lose.
   const bool needs_one_process =
@@ -127,29 +122,11 @@ std::optional<PatchedStart> start_from_step_0(Occasion& occasion) {
 std::optional<PatchedStart> start_in_cached_world(Occasion& occasion) {
   const auto cache = cache_for(occasion);
   if (!cache) return std::nullopt;
-  for (const std::filesystem::path& file : cache->files_for(*occasion.trial.patched)) {
-    const std::optional<Snapshot> cached = cache->read(file);
-    if (!cached) continue;
-    // What stands between two attempts is of no interest to the user.
-    std::vector<Obstacle> obstacles = occasion.obstacles;
-    std::optional<PatchedStart> start = graft_onto(*cached, occasion);
-    occasion.obstacles = std::move(obstacles);
-    if (!start) continue;
-    WorldCache::note_use(file);
-    if (cached->library == *occasion.trial.patched) {
-      start->method = Method::kFromStep0;
-      return start;
-    }
-    start->method = Method::kCachedWorld;
-    start->notes.emplace_back("the new state has the past that the earlier attempt gave it");
-    start->obstacle_behind = [&occasion, cached, patched = start->patched,
-                              grafts = start->obstacle_behind](const Report& report) {
-      std::optional<Obstacle> found = grafts ? grafts(report) : std::nullopt;
-      return found ? found : doubt_cached_past(*cached, patched, report, occasion);
-    };
-    return start;
-  }
-  return std::nullopt;
+  const std::filesystem::path file = cache->file_of(*occasion.trial.patched);
+  std::optional<Snapshot> cached = cache->read(file);
+  if (!cached || cached->library != *occasion.trial.patched) return std::nullopt;
+  WorldCache::note_use(file);
+  return occasion.start(Method::kFromStep0, occasion.recorded, *std::move(cached));
 }
 
 }  // namespace tickrec::rerun

@@ -10,7 +10,7 @@ namespace tickrec::rerun {
 // both builds start at step 0, to find where they part. Nothing if the session's start is gone.
 std::optional<PatchedStart> start_from_step_0(Occasion& occasion);
 
-// It is grafted onto a world that an earlier attempt has cached.
+// The same start, if this very build has cached it.
 std::optional<PatchedStart> start_in_cached_world(Occasion& occasion);
 
 }  // namespace tickrec::rerun

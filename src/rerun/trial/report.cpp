@@ -87,13 +87,11 @@ std::string question_of(const Report& report) {
   if (first == Step(0)) return "from the session's start";
   if (report.method == Method::kFromStep0)
     return fmt::format("which had the recorded values at step {}", first);
-  if (report.method == Method::kCachedWorld)
-    return fmt::format("from the world of step {} that an earlier attempt made", first);
   return fmt::format("from the recorded world of step {}", first);
 }
 
 std::string method_line(const Report& report) {
-  constexpr std::string_view kWays[] = {"by a graft", "by swapping Lua functions", "by a graft",
+  constexpr std::string_view kWays[] = {"by a graft", "by swapping Lua functions",
                                         "in a room of its own"};
   return fmt::format("Tried {}, {}, against the live room's {}.\n",
                      kWays[static_cast<int>(report.method.value())], question_of(report),

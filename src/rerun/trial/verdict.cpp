@@ -18,7 +18,7 @@ std::string_view name_of(Doubt::Kind kind) {
 }
 
 std::string_view name_of(Method method) {
-  constexpr std::string_view kNames[] = {"graft", "script_swap", "cached_world", "from_step_0"};
+  constexpr std::string_view kNames[] = {"graft", "script_swap", "from_step_0"};
   static_assert(std::size(kNames) == static_cast<size_t>(Method::kFromStep0) + 1);
   return kNames[static_cast<int>(method)];
 }

@@ -42,10 +42,9 @@ struct Doubt {
 
 // How a patch comes by the world from which it plays.
 enum class Method : uint8_t {
-  kGraft,        // Its code is linked at the recorded build's addresses.
-  kScriptSwap,   // That, and its Lua functions take the places of the recorded ones.
-  kCachedWorld,  // Either, onto the world that an earlier attempt made from step 0.
-  kFromStep0,    // It makes its own.
+  kGraft,       // Its code is linked at the recorded build's addresses.
+  kScriptSwap,  // That, and its Lua functions take the places of the recorded ones.
+  kFromStep0,   // It makes its own.
 };
 
 // Why a method cannot be used (rule 22). The texts are safe for a terminal.

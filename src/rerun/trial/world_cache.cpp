@@ -1,7 +1,5 @@
 #include "rerun/trial/world_cache.hpp"
 
-#include <fmt/ranges.h>
-
 #include <map>
 
 #include "base/files.hpp"
@@ -28,25 +26,23 @@ std::string name_for(BytesView bytes) {
 }  // namespace
 
 WorldCache::WorldCache(const fs::path& cache_folder, const format::SessionInfo& session,
-                       const Snapshot& recorded, const std::vector<std::string>& ignored_paths)
+                       const Snapshot& recorded, std::string_view terms)
     : folder_(cache_folder / "worlds"),
       recorded_(recorded),
       prefix_(name_for(fmt::format("{} {} {} {} {} {}", kVersion, to_hex(session.id()),
                                    to_hex(session.build()), recorded.step,
-                                   static_cast<uint64_t>(recorded.hash), ignored_paths))) {}
+                                   static_cast<uint64_t>(recorded.hash), terms))) {}
 
 fs::path WorldCache::file_of(BytesView library) const {
   return folder_ / (prefix_ + "-" + name_for(library));
 }
 
-std::vector<fs::path> WorldCache::files_for(BytesView library) const {
-  const fs::path own = file_of(library);
+std::vector<fs::path> WorldCache::recent_files() const {
   std::error_code gone;
   std::multimap<fs::file_time_type, fs::path, std::greater<>> best_first;
   for (const fs::directory_entry& file : fs::directory_iterator(folder_, gone)) {
     if (!file.path().filename().native().starts_with(prefix_)) continue;
-    best_first.emplace(file.path() == own ? fs::file_time_type::max() : file.last_write_time(gone),
-                       file.path());
+    best_first.emplace(file.last_write_time(gone), file.path());
   }
   std::vector<fs::path> files;
   for (const auto& [time, file] : best_first) {

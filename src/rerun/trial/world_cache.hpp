@@ -10,21 +10,20 @@ namespace tickrec::rerun {
 // Any number of processes may share or delete its files, and nothing about it can fail a re-run.
 class WorldCache {
  public:
-  // `recorded` is the live room's world of that step, and must outlive this. Each cached one had
-  // its values, but for those at `ignored_paths`.
+  // `recorded` is the live room's world of that step, and must outlive this. `terms` has all else
+  // that decides whether a build reaches that step with its values.
   WorldCache(const std::filesystem::path& cache_folder, const format::SessionInfo& session,
-             const Snapshot& recorded, const std::vector<std::string>& ignored_paths);
+             const Snapshot& recorded, std::string_view terms);
 
-  // A few, the likeliest to suit `library` first: its own, and then the most recently used.
-  std::vector<std::filesystem::path> files_for(BytesView library) const;
+  std::filesystem::path file_of(BytesView library) const;
+  // A few, of any builds, the most recently used first.
+  std::vector<std::filesystem::path> recent_files() const;
   // Nothing if it is gone or damaged.
   std::optional<Snapshot> read(const std::filesystem::path& file) const;
   static void note_use(const std::filesystem::path& file);
   void keep(const Snapshot& reached) const;
 
  private:
-  std::filesystem::path file_of(BytesView library) const;
-
   const std::filesystem::path folder_;
   const Snapshot& recorded_;
   const std::string prefix_;  // Of the names of this step's files.

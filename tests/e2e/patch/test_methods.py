@@ -61,13 +61,31 @@ def test_a_message_differs_whatever_is_ignored(shop, file):
         "outgoing message 0"]
 
 
-def test_another_layout_plays_from_step_0_once_and_is_then_grafted(shop, file):
+def test_another_layout_plays_from_step_0(shop, file):
     first = rerun(shop, file, *COUNTS)
     assert (first["verdict"], first["method"], first["first_step"]) == (
         "equivalent", "from_step_0", 50)
     assert "layout" in [obstacle["kind"] for obstacle in first["obstacles"]]
     second = rerun(shop, file, *COUNTS, *USES_THE_COUNT)
-    assert (second["method"], hp_in(second)) == ("cached_world", 20)
+    assert (second["method"], hp_in(second)) == ("from_step_0", 20)
+
+
+def test_a_warm_cache_passes_no_patch_that_its_own_past_would_fail(shop, file):
+    spends_early = ("/* count */", "turns += n == 20;", "n == 80", "n == 80 && turns > 0")
+    assert rerun(shop, file, *COUNTS[:2])["verdict"] == "equivalent"
+    assert list(shop.folder.glob(".cache/tickrec/worlds/*"))
+    shop.tickrec("rerun", file, "--build", shop.build(edited(GAME, *COUNTS[:2], *spends_early)),
+                 *shop.check("expect(w.hp > 0)"), code=CHECK_FAILED)
+
+
+def test_a_build_waits_for_step_0_once_and_the_next_has_a_preview(shop):
+    late = edited(GAME, "n == 80", "n == 36'900")
+    game, counts, fix = shop.build_all(late, edited(late, *COUNTS),
+                                       edited(late, *COUNTS, *USES_THE_COUNT))
+    case = ["rerun", shop.play(game, 37_000), "--build"]
+    assert "must play from step 0" in shop.tickrec(*case, counts).stderr
+    assert "must play from step 0" not in shop.tickrec(*case, counts).stderr
+    assert "differs from step 36900" in shop.tickrec(*case, fix, code=DIFFERS).stderr
 
 
 def test_an_attempt_that_keeps_its_new_state_otherwise_does_not_inherit_it(shop, file):
