@@ -93,6 +93,10 @@ class Child {
       case Order::READINGS:
         readings_.append(order.readings());
         return false;
+      case Order::WRITE:
+        for (const auto& [address, bytes] : order.memory())
+          bytes.copy(reinterpret_cast<char*>(address), bytes.size());
+        return false;
       case Order::MEASURE:
         begin_readings(order);
         answer_.set_world_bytes(game_->world_bytes(order.config()));
@@ -237,6 +241,8 @@ class Child {
       answer_.add_pages(page);
       answer_.add_lines(lines);
     }
+    for (const auto& [address, size] : order.with_memory())
+      (*answer_.mutable_memory())[address].assign(reinterpret_cast<const char*>(address), size);
     if (order.with_shapes()) draw();
   }
 

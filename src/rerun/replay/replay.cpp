@@ -72,7 +72,7 @@ void Replay::create(uint64_t seed) {
   order.set_kind(Order::CREATE);
   player_->send(order);
   run_ahead();
-  answer_ = player_->receive(kOccasion);
+  take(player_->receive(kOccasion));
   was_played_ = true;
 }
 
@@ -87,7 +87,22 @@ void Replay::resume() {
   }
   player_->send(resume);
   run_ahead();
-  answer_ = player_->receive("while loading");
+  take(player_->receive("while loading"));
+}
+
+void Replay::take(Answer answer) {
+  answer_ = std::move(answer);
+  for (auto& [address, bytes] : *answer_.mutable_memory()) {
+    if (options_.side_globals.contains(address)) side_memory_[address] = std::move(bytes);
+  }
+}
+
+void Replay::write(uint64_t address, BytesView bytes) {
+  TICKREC_ASSERT(ordered_ == step_);
+  Order order;
+  order.set_kind(Order::WRITE);
+  (*order.mutable_memory())[address] = bytes;
+  player_->send(order);
 }
 
 // Late, so that little is fetched again for the game, but while it still has steps to play.
@@ -117,6 +132,7 @@ Order Replay::order_for(Order::Kind kind, Step step) const {
   if (step >= steps_.first) {
     order.set_with_hash(options_.verify || options_.watch);
     order.set_with_world(options_.watch);
+    order.mutable_with_memory()->insert(options_.side_globals.begin(), options_.side_globals.end());
     order.set_with_shapes(options_.drawn && options_.drawn->contains(step));
   }
   return order;
@@ -151,7 +167,7 @@ void Replay::catch_up() {
 void Replay::advance() {
   TICKREC_ASSERT(!at_end());
   try {
-    answer_ = receive_next_step();
+    take(receive_next_step());
   } catch (const Unrecorded& unrecorded) {
     if (!options_.verify) throw;
     if (!next_record().messages) throw PastLiveRoomsDeath(unrecorded);
@@ -199,7 +215,8 @@ void Replay::verify() {
 
 types::WorldView Replay::world() const {
   TICKREC_ASSERT(options_.watch && !answer_.withholds_world());
-  return types::WorldView::following(program(), player_->world().followed_view());
+  return types::WorldView::following(program(), player_->world().followed_view())
+      .with(side_memory_);
 }
 
 Sight Replay::sight() {

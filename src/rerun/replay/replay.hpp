@@ -15,6 +15,8 @@ struct ReplayOptions {
   bool watch = false;  // Keeps world() and the messages up to date.
   // With that, only from the first step that lacks the live room's hash or messages. It is quicker.
   bool watch_once_it_departs = false;
+  // The size, by address, of each global outside the world that world() is to show as well.
+  std::map<uint64_t, uint64_t> side_globals;
   std::optional<StepRange> drawn;  // The steps whose shapes are wanted.
   // Starts a step early if it can, so as to have that one's messages.
   bool play_first_step = false;
@@ -60,6 +62,8 @@ class Replay {
   ~Replay();
 
   void go_on() { options_.wait_at_first_step = false; }
+  // Changes the game's memory while it waits. world() may not show that until it writes there too.
+  void write(uint64_t address, BytesView bytes);
   // Goes on to the first of the steps. Those before it are not hashed, and cannot be looked at.
   // This and advance() throw Stopped, which ends the replay.
   void catch_up();
@@ -99,6 +103,7 @@ class Replay {
   void run_ahead();
   void order_steps();
   Answer receive_next_step();
+  void take(Answer answer);
   void verify();
   void check_the_rest_in_time();
 
@@ -111,6 +116,7 @@ class Replay {
   Step step_;
   Step ordered_;  // The last step that the game was told to run.
   Answer answer_;
+  types::SideMemory side_memory_;
   bool was_played_ = false;
   std::unique_ptr<LaterSegments> later_;
 };

@@ -119,6 +119,8 @@ class Plays {
     window_ = {log.take({first, last}), last - first + kTailSeconds * second};
     player_.usual_readings = std::make_shared<Bytes>(usual_readings(window_.records, recording));
     player_.allowed_imports = run.patch_player.allowed_imports;
+    builds_.patched.side_globals =
+        side_globals_of(*run.start->patched.program, run.report.started_afresh);
     const uint64_t fitting =
         std::max<uint64_t>(kMemoryForPlays / builds_.patched.start.world->view().size(), 1);
     lanes_.resize(std::min<uint64_t>({trial.jobs, kPlaysInRound, fitting}), builds_);
@@ -203,11 +205,12 @@ class Plays {
     });
   }
 
-  // For plays that start just before the failure. Those of the patch's new integers that count by
-  // one in that step are run out, and the step is played again.
+  // Those of the patch's new integers that count by one in the failing step are run out just before
+  // it, and it is played again.
   Result try_with_counters_run_out(const std::vector<std::string>& new_state) {
     Contenders& lane = lanes_.front();
-    Play play{delay(window_.records, 1, 0)};
+    Play play{.records = delay(window_.records, failure_ - window_.records.front().step, 0),
+              .first_checked = failure_ - 1};
     std::optional<std::vector<Counter>> counters;
     std::vector<Counter> counting;
     watch_patch(play, [&](const types::WorldView& world) {
@@ -554,23 +557,6 @@ bool is_early(Recording& recording, Step step) {
   return step <= Step(kLongestSessionSeconds * recording.session().steps_per_second());
 }
 
-// No snapshot has side memory, so a new global can be read and set only in a world from step 0.
-// Nothing unless the patch passes the window there too.
-std::optional<PatchRun> run_without_side_memory(Recording& recording, Trial trial) try {
-  if (!is_early(recording, trial.steps.last)) return std::nullopt;
-  trial.player = trial.player.silent();
-  trial.player.afresh = false;
-  StageTimes unreported;
-  PatchRun run = run_patch(recording, trial, unreported);
-  const Report& report = run.report;
-  if (!run.start || report.is_void() || report.cut_short || report.patched->first_failure())
-    return std::nullopt;
-  return run;
-} catch (const Error& error) {
-  if (error.cause() != Cause::kInvalid) throw;  // The check may read what a young world lacks.
-  return std::nullopt;
-}
-
 }  // namespace
 
 bool OtherPlays::are_enough() const { return finished >= kFewestPlays; }
@@ -603,18 +589,9 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Pa
   OtherPlays found = play_rounds(plays, first, search);
   if (!found.failure) play_last_round(recording, plays, first, found);
   if (!found.failure && found.bug_recurs() && !new_state.empty() && failure > first) {
-    const auto run_counters_out = [&](const PatchRun& counted, Plays& long_plays) {
-      Result result = Plays(recording, trial, counted, failure, failure - 1)
-                          .try_with_counters_run_out(new_state);
-      if (result.patched.is_failure() && long_plays.never_turns_back(result.play.run_out.front()))
-        found.failure = {result.patched, std::move(result.play), failure - 1};
-    };
-    if (can_start_later) {
-      run_counters_out(run, plays);
-    } else if (const std::optional<PatchRun> own = run_without_side_memory(recording, trial)) {
-      Plays own_plays(recording, trial, *own, failure, first);
-      run_counters_out(*own, own_plays);
-    }
+    Result result = plays.try_with_counters_run_out(new_state);
+    if (result.patched.is_failure() && plays.never_turns_back(result.play.run_out.front()))
+      found.failure = {result.patched, std::move(result.play), first};
   }
   Ending ending = whole.valid() ? whole.get() : Ending();
   const auto misses_the_bug = [&] { return ending.kind == kCutShort && ending.step <= failure; };

@@ -12,6 +12,7 @@ using types::Value;
 
 // About a tenth of a second's work.
 constexpr size_t kMostValuesSearched = 100'000;
+constexpr uint64_t kMostBytesOfGlobal = 256 << 10;  // Each watched step sends them.
 // So that the few cures of one step do not wrap it round.
 constexpr int64_t kRoomLeft = 16;
 
@@ -43,19 +44,33 @@ std::optional<int64_t> Counter::value_in(const types::WorldView& world) const {
   return place ? integer_of(*place) : std::nullopt;
 }
 
-void Counter::run_out(const types::WorldView& world, std::span<char> bytes) const {
+std::optional<std::pair<uint64_t, Bytes>> Counter::run_out_in(const types::WorldView& world) const {
   const std::optional<Value> place = place_of(*this, world);
-  if (!place || !world.has(place->address(), place->type().size)) return;
+  if (!place) return std::nullopt;
   const types::Type& type = place->type();
   const uint64_t bits = 8 * type.size - (type.kind == types::Kind::kInt ? 1 : 0);
   const uint64_t last = counts_down ? 0 : (UINT64_MAX >> (64 - bits)) - kRoomLeft;
-  std::memcpy(&bytes[place->address() - ingame::kWorldAddress], &last, type.size);
+  return std::pair(place->address(), Bytes(reinterpret_cast<const char*>(&last), type.size));
+}
+
+std::map<uint64_t, uint64_t> side_globals_of(const types::Program& patched,
+                                             const std::vector<std::string>& new_state) {
+  std::map<uint64_t, uint64_t> sizes;
+  for (const auto& [name, global] : patched.named_globals()) {
+    if (global->address < ingame::kWorldAddress && std::ranges::count(new_state, name) > 0)
+      sizes[global->address] = std::min(global->size, kMostBytesOfGlobal);
+  }
+  return sizes;
 }
 
 std::vector<Counter> find_counters(const types::WorldView& world,
                                    const std::vector<std::string>& new_state) {
   std::vector<Counter> found;
   std::deque<std::pair<Value, Counter>> pending{{Value::root(world), {}}};
+  for (const std::string& name : new_state) {  // The root lists only the globals in the world.
+    if (const auto global = Value::root(world).field(name); global && !world.has(global->address()))
+      pending.emplace_back(*global, Counter{{name}, name});
+  }
   size_t searched = 0;
   const auto search = [&](const Value& holder, const Counter& at) {
     const auto follow = [&](const Value& value, auto part) {

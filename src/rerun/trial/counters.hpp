@@ -16,11 +16,14 @@ struct Counter {
 
   // Nothing if that world has no such integer.
   std::optional<int64_t> value_in(const types::WorldView& world) const;
-  // Sets it to where it will be after very long: near the end of its type, or at 0 if it counts
-  // down. `bytes` are those of `world`.
-  void run_out(const types::WorldView& world, std::span<char> bytes) const;
+  // Its address, and what will be there after very long: a number near the end of its type, or 0 if
+  // it counts down.
+  std::optional<std::pair<uint64_t, Bytes>> run_out_in(const types::WorldView& world) const;
 };
 
+// The size, by address, of as much as find_counters() needs of each new global outside the world.
+std::map<uint64_t, uint64_t> side_globals_of(const types::Program& patched,
+                                             const std::vector<std::string>& new_state);
 // `new_state` has names as a hand-over gives them. Only what lies near the root is searched.
 std::vector<Counter> find_counters(const types::WorldView& world,
                                    const std::vector<std::string>& new_state);

@@ -16,14 +16,16 @@ Snapshot start_of(const Play& play, Snapshot start) {
   if (play.seed) {
     start.world = nullptr;
     start.seed = *play.seed;
-  } else if (!play.run_out.empty()) {
-    const std::shared_ptr<WorldFile> before =
-        std::exchange(start.world, std::make_shared<WorldFile>());
-    start.world->clear(before->view().size());
-    start.world->write(0, before->view());
-    for (const Counter& counter : play.run_out) counter.run_out(start.view(), start.world->bytes());
   }
   return start;
+}
+
+void run_counters_out(Replay& replay, const Play& play) {
+  for (const Counter& counter : play.run_out) {
+    if (const auto last = counter.run_out_in(replay.world()))
+      replay.write(last->first, last->second);
+  }
+  replay.go_on();
 }
 
 // Nothing if it passes. A failure stands even if the check errs afterwards, as in its message.
@@ -51,7 +53,8 @@ Ending play_steps(Replay& replay, const Contender& build, const Play& play, Chec
     for (;; replay.advance()) {
       ending.step = replay.step();
       if (ending.step.number() % kStepsBetweenReports == 0) keep_going();
-      if (build.watch) build.watch(replay.world());
+      if (ending.step == replay.steps().first) run_counters_out(replay, play);
+      if (build.watch && ending.step >= play.first_checked) build.watch(replay.world());
       if (check == nullptr) {
         ending.last_tested = ending.step;
       } else if (ending.step >= play.first_checked) {
@@ -82,15 +85,20 @@ Ending play_out(const format::SessionInfo& session, const PlayerOptions& player,
                 const std::function<void()>& keep_going) {
   std::optional<Check> check;
   if (source != nullptr) check.emplace(*source);
-  const bool watches = check || build.watch;
-  if ((watches || !play.run_out.empty()) && !build.start.program)
+  const bool counts = build.watch || !play.run_out.empty(), watches = check || counts;
+  if (watches && !build.start.program)
     build.start.program = std::make_shared<types::Program>(build.start.library);
   const Step first = play.records.front().step;
   std::unique_ptr<Replay> replay;
   try {
     replay = std::make_unique<Replay>(
-        session, start_of(play, build.start), StepRange{first, play.records.back().step},
-        ReplayOptions{.player = player.silent(), .watch = watches, .verify = false});
+        session, start_of(play, build.start),
+        StepRange{std::max(first, play.first_checked), play.records.back().step},
+        ReplayOptions{.player = player.silent(),
+                      .watch = watches,
+                      .side_globals = counts ? build.side_globals : decltype(build.side_globals)(),
+                      .wait_at_first_step = !play.run_out.empty(),
+                      .verify = false});
   } catch (const Unrecorded& unrecorded) {
     return {kCutShort, first, unrecorded.what_it_does()};
   } catch (const GameDidNotStart& error) {

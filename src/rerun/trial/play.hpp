@@ -11,13 +11,14 @@ struct Play {
   std::string where;               // Completes "the patch fails ...".
   std::optional<uint64_t> seed;    // If the build opens a room of its own.
   Step first_checked;
-  std::vector<Counter> run_out;  // In the world from which it starts.
+  std::vector<Counter> run_out;  // In the world of that step.
 };
 
 // A build, ready to play on one thread.
 struct Contender {
   Snapshot start;  // The plays that open no room begin with its world.
-  std::function<void(const types::WorldView&)> watch;  // If set, it is shown every step.
+  std::function<void(const types::WorldView&)> watch;  // If set, it is shown each checked step.
+  std::map<uint64_t, uint64_t> side_globals;           // As a Replay's, for that and for counters.
 };
 
 struct Ending {

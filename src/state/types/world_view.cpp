@@ -22,6 +22,11 @@ std::optional<std::string_view> WorldView::text_at(uint64_t address) const {
 }
 
 BytesView WorldView::constant_bytes(uint64_t address, uint64_t size) const {
+  if (side_ != nullptr && side_->upper_bound(address) != side_->begin()) {
+    const auto& [start, bytes] = *std::prev(side_->upper_bound(address));
+    if (address - start < bytes.size() && size <= bytes.size() - (address - start))
+      return BytesView(bytes).substr(address - start, size);
+  }
   const BytesView rest = has(address) ? BytesView() : program_->file().from(address);
   if (size > rest.size()) {
     fail(Cause::kDamaged, "the world points to {} bytes at {:#x}, which is outside it", size,

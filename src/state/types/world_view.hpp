@@ -1,11 +1,15 @@
 #pragma once
 
 #include <cstring>
+#include <map>
 
 #include "game/runtime/layout.hpp"
 #include "state/types/program.hpp"
 
 namespace tickrec::types {
+
+// What a patch's new globals hold, by address, if they lie outside its world.
+using SideMemory = std::map<uint64_t, Bytes>;
 
 // One build's world, wherever its bytes are: in place, in a copy, or mapped from another process.
 // Every read is checked, so that a damaged world throws kDamaged instead of crashing its reader.
@@ -17,6 +21,13 @@ class WorldView {
   static WorldView following(const Program& program, const BytesView& world) {
     WorldView view(program, {});
     view.followed_ = &world;
+    return view;
+  }
+
+  // `side` must outlive the result. Without it, those globals cannot be read as they are now.
+  WorldView with(const SideMemory& side) const {
+    WorldView view = *this;
+    view.side_ = &side;
     return view;
   }
 
@@ -49,6 +60,7 @@ class WorldView {
   const Program* program_;
   BytesView world_;
   const BytesView* followed_ = nullptr;
+  const SideMemory* side_ = nullptr;
 };
 
 }  // namespace tickrec::types

@@ -1,7 +1,7 @@
 """A proof's other plays pass, fail or say nothing, and each is one that a room could have had."""
 import pytest
 
-from workshop import BACKEND, CUSTOM, INPUT, JOIN, LEAVE, Workshop, edited, world
+from workshop import BACKEND, CUSTOM, INPUT, JOIN, LEAVE, Workshop, edited, engine, world
 
 SHIELD = world("int shield = 0, hits = 0; float damage = 0; volatile int* guild = nullptr;", """
     if (shield > 0) --shield;
@@ -561,6 +561,32 @@ def test_so_must_one_whose_count_starts_afresh(shop, limit, verdict):
     patch = ("? -5 :", f"? (++cures {limit} ? 0 : -5) :",
              "int shield", "static inline int cures; int shield")
     proof = proof_of(shop, SHIELD, patch, 900, SHIELD_BUG, *shop.check(NO_HEALING), "--afresh")
+    assert (proof["verdict"], proof["method"]) == (verdict, "graft"), proof
+    assert ("cures has counted far enough" in proof["explanation"]) == (verdict != "proved")
+
+
+@pytest.mark.parametrize("declaration, count, verdict", [
+    ("int cures", "++cures < 1000", "inconclusive"),
+    ("int cures = 1000", "cures-- > 0", "inconclusive"),
+    ("short cures[4]", "++cures[hits % 4] < 1000", "inconclusive"),
+    ("int cures", "++cures", "proved")], ids=["up", "down", "array", "no_limit"])
+def test_even_if_the_sessions_start_is_gone(shop, declaration, count, verdict):
+    game, patch = shop.build_all(SHIELD, edited(
+        SHIELD, "? -5 :", f"? ({count} ? 0 : -5) :",
+        "int shield", f"static inline {declaration}; int shield"))
+    late = shop.play(game, 36_900, [(step + 36_000, *rest) for step, *rest in SHIELD_BUG])
+    proof = shop.prove(shop.without_start(late), patch, *shop.check(NO_HEALING), "--afresh")
+    assert (proof["verdict"], proof["method"]) == (verdict, "graft"), proof
+    assert ("cures has counted far enough" in proof["explanation"]) == (verdict != "proved")
+
+
+@pytest.mark.parametrize("limit, verdict", [("< 100000", "inconclusive"), ("", "proved")])
+def test_or_the_count_is_of_an_engine_that_owns_its_memory(shop, limit, verdict):
+    game = engine("/* new */", "drops = {1}; if (!actions.empty()) __builtin_trap();")
+    patch = ("/* new */", "static inline int cures;", "empty())", f"empty() && !(++cures {limit}))")
+    builds = shop.build_all(game, edited(game, *patch), options=["--tickrec-own-memory"])
+    file = shop.play(builds[0], 900, [(800, INPUT, 1, "fire")], crashes=True)
+    proof = shop.prove(file, builds[1], "--afresh")
     assert (proof["verdict"], proof["method"]) == (verdict, "graft"), proof
     assert ("cures has counted far enough" in proof["explanation"]) == (verdict != "proved")
 
