@@ -119,7 +119,7 @@ export interface Report {
   reason: string | null;
   advice: string | null;
   question: "window" | "session";
-  method: "graft" | "script_swap" | "cached_world" | "from_step_0" | null;
+  method: "graft" | "script_swap" | "from_step_0" | null;
   evidence: string[];
   /** What ruled out a quicker method. */
   obstacles: { reason: string; advice: string }[];

@@ -111,7 +111,6 @@ function earlierSteps({ mark, build, afresh, signal }: Scene): HTMLElement {
 const METHODS = {
   graft: "Grafted onto the recorded world",
   script_swap: "Its Lua functions were swapped into the recorded world",
-  cached_world: "Grafted onto the world that an earlier attempt reached from step 0",
   from_step_0: "The patch was played from step 0",
 };
 
