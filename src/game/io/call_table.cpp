@@ -87,6 +87,8 @@ constexpr CallRule kRules[] = {
     {.request = Request::kWriteShared, .subject = kPath, .ask = calls::write,
      .model = simulated::model_write},
     {.request = Request::kRestoreSetting, .ask = calls::restore_setting},
+    {.request = Request::kRecallDraw, .ask = calls::recall_draw},
+    {.request = Request::kKeepDraw, .ask = calls::keep_draw},
 };
 // clang-format on
 static_assert(std::ranges::is_sorted(kRules, {}, &CallRule::request));

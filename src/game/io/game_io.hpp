@@ -50,6 +50,10 @@ class GameIo {
   // For steps that no room has played. What a step's own readings lack is taken from these, or from
   // what the game has done to the FirstFiles among them.
   void simulate_other_play(Bytes usual_readings);
+  // After those, and only once. What a step's readings lack is then taken from these FirstAnswers.
+  void offer_first_answers(Bytes packed);
+  // Those that it has taken since the last time, as that step's log would have had them.
+  Bytes take_asked_again();
   // These vary what rdtsc and its kin give a re-run: see ingame::ResultsStart.
   void invent_other_results();
   void stand_still_in(uint64_t step);

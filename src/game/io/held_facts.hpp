@@ -20,6 +20,8 @@ class HeldFacts {
     bytes_ += cost;
   }
 
+  bool has(const std::string& subject) const { return facts_.contains(subject); }
+
   // The game has changed it.
   void forget(const char* subject) {
     if (const auto gone = facts_.extract(subject)) bytes_ -= gone.mapped().cost;

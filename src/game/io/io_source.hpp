@@ -48,6 +48,9 @@ class IoSource {
   void keep(const Reading& reading);
   // From here on the log says that a tickrec which knows only its version 2 must not re-run it.
   void note_newer_feature();
+  // Puts the room's first answers about the call's path among `state.answers`, for a restored
+  // engine. False if that adds none.
+  virtual bool recall_first_answers(const IoCall& /*call*/) { return false; }
   // The step has met a path that is a link.
   virtual void note_link() {}
   virtual void begin_results(ingame::ResultsStart& start) const = 0;

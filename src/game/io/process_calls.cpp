@@ -98,6 +98,34 @@ int64_t recall_state(IoSource& io, const IoCall& call) {
   return logged != io.state.answers.end() ? call.give(logged->second.bytes) : 0;
 }
 
+// A draw's version is its step. A static that the room built in this step draws as it did there.
+int64_t recall_draw(IoSource& io, const IoCall& call) {
+  io.recall_first_answers(call);
+  const ingame::Exchange& now = ingame::exchange();
+  const uint64_t step = now.call == ingame::Call::kResume ? UINT64_MAX : now.step;
+  const auto& answers = io.state.answers;
+  IoQuestion wanted{ReadingKind::kDevice, call.path, step, 0};
+  const auto end = answers.lower_bound(wanted);
+  for (wanted.version = 0; wanted.version < step; ++wanted.version) {
+    wanted.number = 0;
+    const auto next = answers.lower_bound(wanted);
+    if (next == end) break;
+    wanted.version = next->first.version;
+    wanted.number = call.number;
+    const auto drawn = answers.find(wanted);
+    if (drawn != answers.end() && drawn->second.bytes.size() == call.size)
+      return call.give(drawn->second.bytes);
+  }
+  return 0;
+}
+
+int64_t keep_draw(IoSource& io, const IoCall& call) {
+  if (!io.is_live()) return 0;
+  io.state.first_answers.add(
+      {ReadingKind::kDevice, call.path, call.number, ingame::exchange().step, 0, call.bytes()});
+  return 0;
+}
+
 int64_t begin_results(IoSource& io, const IoCall& call) {
   io.begin_results(*static_cast<ingame::ResultsStart*>(call.data));
   return 0;

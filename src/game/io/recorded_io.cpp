@@ -26,6 +26,7 @@ std::string describe(const IoQuestion& question, bool was_changed) {
 void RecordedIo::begin_step(Bytes readings) {
   forget_step();
   live_changes_.clear();
+  recalled_.clear();
   passed_breakpoints_.reset();
   recorded_ = std::move(readings);
   const std::vector<Reading> unpacked = unpack_readings(recorded_);
@@ -114,8 +115,37 @@ int64_t RecordedIo::answer(const CallRule& rule, const IoCall& call) {
   if (result == ingame::kUnrecorded && rule.if_unlogged == CallRule::IfUnlogged::kTryOtherTurns)
     result = answer_in_other_turns(rule, call);
   if (result == ingame::kUnrecorded) result = answer_unlogged(rule, call).value_or(result);
+  if (result == ingame::kUnrecorded && recall_first_answers(call)) {
+    if (call.request == ingame::Request::kReadDevice) --state.progress.device_reads[call.path];
+    state.cursor = {};
+    result = IoSource::answer(rule, call);
+  }
   if (earlier || result != ingame::kUnrecorded) state.unrecorded = std::move(earlier);
   return result;
+}
+
+void RecordedIo::offer_first_answers(Bytes packed) {
+  TICKREC_ASSERT(first_by_path_.empty());
+  first_answers_ = std::move(packed);
+  for (const Reading& reading : unpack_readings(first_answers_))
+    first_by_path_[reading.path].push_back(reading);
+}
+
+bool RecordedIo::recall_first_answers(const IoCall& call) {
+  const auto found = call.path != nullptr ? first_by_path_.find(call.path) : first_by_path_.end();
+  if (found == first_by_path_.end() || state.changes.own_version_of(call.path) != 0) return false;
+  // The runs of a file that the engine has got back go by its slot.
+  const uint64_t version = calls::version_of(state, call.path, call.file);
+  if (!recalled_.emplace(found->first, version).second) return false;
+  const size_t before = asked_again_.size();
+  for (const Reading& first : found->second) {
+    Reading reading = first;
+    if (reading.kind == ReadingKind::kBytes) reading.version = version;
+    if (state.answers.try_emplace(question_of(reading), IoAnswer{-first.error, first.answer})
+            .second)
+      append_reading(asked_again_, reading);
+  }
+  return asked_again_.size() > before;
 }
 
 std::optional<int64_t> RecordedIo::answer_unlogged(const CallRule& rule, const IoCall& call) {

@@ -16,12 +16,15 @@ class RecordedIo : public IoSource {
   void begin_step(Bytes readings);
   int64_t answer(const CallRule& rule, const IoCall& call) override;
   void end_step() override;
-  // As GameIo's.
+  // These three are as GameIo's.
+  void offer_first_answers(Bytes packed);
+  Bytes take_asked_again() { return std::exchange(asked_again_, {}); }
   const std::map<std::string, uint64_t>& other_settings() const { return other_settings_; }
 
   void log(const Reading& reading) override;
   bool is_live() const override { return false; }
   bool is_as_in_room(const char* path) const override;
+  bool recall_first_answers(const IoCall& call) override;
   void begin_results(ingame::ResultsStart& start) const override;
 
  protected:
@@ -46,6 +49,9 @@ class RecordedIo : public IoSource {
   Bytes console_before_, console_after_;  // As this step would have logged them.
   std::set<std::string> made_unlogged_;
   Bytes recorded_;
+  Bytes first_answers_, asked_again_;
+  std::map<BytesView, std::vector<Reading>> first_by_path_;
+  std::set<std::pair<BytesView, uint64_t>> recalled_;  // In this step, with the runs' version.
   FileChanges::Digests live_changes_;
   std::optional<PassedBreakpoints> passed_breakpoints_;
 };

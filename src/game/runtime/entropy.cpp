@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "game/runtime/open_files.hpp"
+#include "game/runtime/static_draws.hpp"
 
 REAL(getrandom);
 
@@ -13,11 +14,15 @@ namespace tickrec::ingame {
 extern "C" {
 
 ssize_t __wrap_getrandom(void* to, size_t size, unsigned flags) {
+  const StaticsDraw statics;
+  if (statics.recall(to, size)) return static_cast<ssize_t>(size);
   // No room has logged an engine's load(), and nothing that it saves may depend on this.
   if (!must_be_reproducible() || exchange().call == Call::kResume)
     return __real_getrandom(to, size, flags);
   if (!process.may_change_world) return or_errno(-EAGAIN);
-  return or_errno(ask_loader(Request::kReadDevice, "/dev/urandom", 0, to, size));
+  const int64_t count = ask_loader(Request::kReadDevice, "/dev/urandom", 0, to, size);
+  if (count > 0) statics.keep(to, count);
+  return or_errno(count);
 }
 
 void __wrap_arc4random_buf(void* to, size_t size) {

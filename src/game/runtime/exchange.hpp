@@ -73,6 +73,9 @@ enum class Request : uint32_t {
   // A room that takes a world over does kChangeFolder, or with a `size` of 1 kSetVariable. A re-run
   // does nothing, and none is logged.
   kRestoreSetting,
+  // These two are in static_draws.hpp. `number` names the draw, and `data` is its result.
+  kRecallDraw,
+  kKeepDraw,
 };
 
 // What else a game can ask about its machine. The values are stored, so they never change.
@@ -92,6 +95,9 @@ enum class Fact : uint8_t {
 // For kLogState: the standard streams' formats before a step, and after one that changed them.
 constexpr const char* kConsoleSubject = "its console";
 constexpr const char* kChangedConsoleSubject = "its changed console";
+
+// For kRecallDraw and kKeepDraw.
+constexpr const char* kStaticsSubject = "its statics";
 
 // The answer if a re-run asks for what the live room did not. No errno is that large.
 constexpr int64_t kUnrecorded = -4096;

@@ -8,6 +8,7 @@
 #include "game/runtime/console.hpp"
 #include "game/runtime/job_heaps.hpp"
 #include "game/runtime/process.hpp"
+#include "game/runtime/static_draws.hpp"
 #include "game/runtime/thread_locals.hpp"
 
 namespace tickrec::ingame {
@@ -114,6 +115,7 @@ void tickrec_parallel_for(size_t count, void (*job)(void*, size_t, size_t), void
 // So that a function's static is always made by the first job that needs it.
 int __wrap___cxa_guard_acquire(Guard* guard) {
   take_turn();
+  note_static(guard);
   return guard->state == Guard::kMadeInLoop ? 0 : __real___cxa_guard_acquire(guard);
 }
 

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "game/runtime/process.hpp"
+#include "game/runtime/static_draws.hpp"
 
 // A global like the game's own, so that a patch which draws one number more is seen to differ.
 IN_WORLD(rand) tickrec::ingame::RandState libc_rand;
@@ -46,13 +47,18 @@ void seed(RandState& rand, unsigned number) {
 
 extern "C" {
 
-[[gnu::weak]] void srandom(unsigned number) noexcept { seed(state(), number); }
-[[gnu::weak]] void srand(unsigned number) noexcept { seed(state(), number); }
+static void seed_once(unsigned number) {
+  drawn_once([&] { return seed(state(), number), true; });
+}
+[[gnu::weak]] void srandom(unsigned number) noexcept { seed_once(number); }
+[[gnu::weak]] void srand(unsigned number) noexcept { seed_once(number); }
 
 static int draw() {
-  RandState& rand = state();
-  if (!rand.is_seeded) seed(rand, 1);
-  return next_number(rand);
+  return drawn_once([] {
+    RandState& rand = state();
+    if (!rand.is_seeded) seed(rand, 1);
+    return next_number(rand);
+  });
 }
 [[gnu::weak]] long random() noexcept { return draw(); }
 [[gnu::weak]] int rand() noexcept { return draw(); }
@@ -61,11 +67,17 @@ static int draw() {
   constexpr uint16_t kLowest = 0x330e;  // As POSIX has it.
   const uint16_t parts[] = {kLowest, static_cast<uint16_t>(number),
                             static_cast<uint16_t>(number >> 16)};
-  std::memcpy(state().rand48, parts, sizeof parts);
+  drawn_once([&] { return std::memcpy(state().rand48, parts, sizeof parts), true; });
 }
-[[gnu::weak]] double drand48() noexcept { return erand48(state().rand48); }
-[[gnu::weak]] long lrand48() noexcept { return nrand48(state().rand48); }
-[[gnu::weak]] long mrand48() noexcept { return jrand48(state().rand48); }
+[[gnu::weak]] double drand48() noexcept {
+  return drawn_once([] { return erand48(state().rand48); });
+}
+[[gnu::weak]] long lrand48() noexcept {
+  return drawn_once([] { return nrand48(state().rand48); });
+}
+[[gnu::weak]] long mrand48() noexcept {
+  return drawn_once([] { return jrand48(state().rand48); });
+}
 
 }  // extern "C"
 }  // namespace tickrec::ingame

@@ -168,6 +168,7 @@ class Child {
       absent_.emplace(world_->bytes(), std::span(absent.data(), absent.size()),
                       [this](uint32_t chunk) { return await(chunk); });
     }
+    if (!order.first_answers().empty()) game_->io().offer_first_answers(order.first_answers());
     game_->resume();
   }
 
@@ -223,6 +224,7 @@ class Child {
   void note(const Order& order, const game::Outgoing& outgoing) {
     answer_.set_digest(static_cast<uint64_t>(outgoing.digest));
     answer_.set_readings(std::exchange(readings_, {}));
+    answer_.set_asked_again(game_->io().take_asked_again());
     if (order.with_world()) answer_.set_messages(outgoing.packed.data(), outgoing.packed.size());
   }
 

@@ -1,5 +1,6 @@
 #include "rerun/replay/replay.hpp"
 
+#include "rerun/replay/first_answers.hpp"
 #include "rerun/replay/later_segments.hpp"
 
 namespace tickrec::rerun {
@@ -27,6 +28,7 @@ Replay::Replay(Recording& recording, StepRange steps, const ReplayOptions& optio
       step_(opening_.step),
       ordered_(step_) {
   if (library != nullptr) opening_.library = *library;
+  if (!at_end()) first_answers_ = find_first_answers(recording, next_record(), steps.last);
   resume();
   if (record().hash && *record().hash != StateHash{answer_.hash()}) {
     fail(Cause::kDamaged, "the checkpoint of step {} does not have that step's hash", step_);
@@ -52,6 +54,7 @@ Replay::Replay(const format::SessionInfo& session, Snapshot snapshot, StepRange 
     return;
   }
   player_->world().leave_file();
+  first_answers_ = std::move(snapshot.first_answers);
   resume();
   was_played_ = snapshot.messages.has_value();
   if (snapshot.messages) answer_.set_messages(*snapshot.messages);
@@ -80,6 +83,7 @@ void Replay::resume() {
   player_->load(opening_.library);
   Order resume = order_for(Order::RESUME, step_);
   resume.set_file_hash(static_cast<uint64_t>(opening_.hash));
+  if (first_answers_ && !options_.player.is_patch) resume.set_first_answers(*first_answers_);
   if (Pager* const pager = opening_.pager.get()) {
     TICKREC_ASSERT(!options_.watch);
     for (const size_t chunk : pager->absent()) resume.add_absent_chunks(chunk);
@@ -92,6 +96,7 @@ void Replay::resume() {
 
 void Replay::take(Answer answer) {
   answer_ = std::move(answer);
+  has_asked_again_ |= !answer_.asked_again().empty();
   for (auto& [address, bytes] : *answer_.mutable_memory()) {
     if (options_.side_globals.contains(address)) side_memory_[address] = std::move(bytes);
   }
@@ -122,7 +127,8 @@ Snapshot Replay::snapshot() {
           .library = opening_.library,
           .log_cursor = opening_.log_cursor,
           .program = program_,
-          .messages = was_played_ ? std::optional(answer_.messages()) : std::nullopt};
+          .messages = was_played_ ? std::optional(answer_.messages()) : std::nullopt,
+          .first_answers = first_answers_};
 }
 
 Order Replay::order_for(Order::Kind kind, Step step) const {
@@ -202,8 +208,10 @@ void Replay::stop_watching() {
 void Replay::verify() {
   const StepRecord& live = record();
   const auto diverge = [&](std::string_view what) {
-    throw Stopped({Stop::Kind::kDiverged, step_,
-                   fmt::format("{} in step {} than it did in the live room", what, step_)});
+    throw Stopped({.kind = Stop::Kind::kDiverged,
+                   .step = step_,
+                   .how = fmt::format("{} in step {} than it did in the live room", what, step_),
+                   .lacks_reading = has_asked_again_});
   };
   if (step_ >= steps_.first && live.hash && *live.hash != StateHash{answer_.hash()}) {
     diverge("reached another state");

@@ -40,6 +40,7 @@ struct Snapshot {
   std::shared_ptr<const types::Program> program;  // Of the library, if it has been read already.
   std::optional<Bytes> messages;                  // Of that step, if it was played.
   uint64_t seed = 0;
+  std::shared_ptr<const Bytes> first_answers;  // If it has any. A patch's player is given none.
 
   // It must have a world and a program.
   types::WorldView view() const { return {*program, world->view()}; }
@@ -117,6 +118,8 @@ class Replay {
   Step ordered_;  // The last step that the game was told to run.
   Answer answer_;
   types::SideMemory side_memory_;
+  std::shared_ptr<const Bytes> first_answers_;
+  bool has_asked_again_ = false;
   bool was_played_ = false;
   std::unique_ptr<LaterSegments> later_;
 };

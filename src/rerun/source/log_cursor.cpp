@@ -72,6 +72,11 @@ const Bytes& LogCursor::set_up_readings() {
   return records_.front().step == Step(0) ? records_.front().readings : none;
 }
 
+void LogCursor::add_readings(Step step, BytesView readings) {
+  at(step);
+  records_[step - records_.front().step].readings.insert(0, readings);
+}
+
 void LogCursor::forget_before(Step step) {
   while (!records_.empty() && records_.front().step < step) records_.pop_front();
 }

@@ -28,6 +28,8 @@ class LogCursor {
   const StepRecord& at(Step step);
   // They are fetched only if they are asked for, so at() leaves them out of step 0.
   const Bytes& set_up_readings();
+  // For this cursor and its later copies. The step's own answers win.
+  void add_readings(Step step, BytesView readings);
   void forget_before(Step step);
   // Forgets all but the last of them.
   std::deque<StepRecord> take(StepRange steps);

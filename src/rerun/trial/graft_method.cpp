@@ -4,6 +4,7 @@
 
 #include "base/text.hpp"
 #include "graft/graft.hpp"
+#include "rerun/replay/first_answers.hpp"
 #include "rerun/trial/script_method.hpp"
 #include "rerun/trial/side_by_side.hpp"
 #include "state/compare/renumbered_names.hpp"
@@ -11,6 +12,9 @@
 
 namespace tickrec::rerun {
 namespace {
+
+// For so long an engine is first played alone, to see what its statics ask again.
+constexpr uint64_t kSecondsOfAskingAgain = 120;
 
 Obstacle obstacle_of(const graft::Obstacle& found) {
   return {std::string(name_of(found.reason)), printable(found.subject), printable(found.what),
@@ -87,6 +91,11 @@ std::optional<PatchedStart> start_by_graft(Occasion& occasion) {
 std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion) {
   PatchedStart start = occasion.start(Method::kGraft, occasion.recorded, base);
   start.comparing.had_same_bytes = start.has_recorded_world();
+  const format::SessionInfo& session = occasion.recording.session();
+  log_what_is_asked_again(start.patched, session,
+                          std::min(occasion.trial.steps.last,
+                                   base.step + kSecondsOfAskingAgain * session.steps_per_second()),
+                          occasion.trial.player);
   if (base.library == *occasion.trial.patched) return start;
 
   const auto graft = std::make_shared<const graft::Graft>(

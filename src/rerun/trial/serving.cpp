@@ -6,6 +6,7 @@
 #include "base/files.hpp"
 #include "base/process.hpp"
 #include "base/readings.hpp"
+#include "rerun/replay/first_answers.hpp"
 #include "sdk/room/resume.hpp"
 
 namespace tickrec::rerun {
@@ -74,6 +75,11 @@ std::string prepare_resume(Recording& recording, const Trial& trial, const Patch
                           .map_name = session.map(),
                           .take_over = serving == Serving::kTakeOver};
   LogCursor log_cursor = restored.log_cursor();
+  if (!point.take_over && patch == nullptr && restored.program().definition().owns_its_memory) {
+    Snapshot served = replay->snapshot();
+    log_what_is_asked_again(served, session, trial.steps.last, trial.player);
+    log_cursor = std::move(served.log_cursor);
+  }
   if (point.take_over) {
     point.age_us = age_us_in(log_cursor.at(point.step).readings);
     point.readings = log_cursor.at(point.step).readings;

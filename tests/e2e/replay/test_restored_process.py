@@ -2,13 +2,12 @@
 import pytest
 
 from harness import BIN, OK, run
-from workshop import Workshop, edited, engine, world
+from workshop import INPUT, Workshop, edited, engine, world
 
 OWN_MEMORY = ["--tickrec-own-memory"]
 NOW = "std::chrono::steady_clock::now().time_since_epoch().count()"
 HEADERS = ["chrono", "cstdio", "cstdlib", "fcntl.h", "sys/random.h", "thread", "unistd.h"]
 INCLUDES = "".join(f"#include <{name}>\n" for name in HEADERS)
-ASKS_AGAIN = pytest.mark.xfail(strict=True, reason="journal/bugs/own-memory-lazy-static.md")
 
 
 @pytest.fixture
@@ -77,9 +76,52 @@ def test_such_an_engine_can_be_patched(shop):
     assert (report["verdict"], report["first_difference"]["step"]) == ("differs", 70)
 
 
-@ASKS_AGAIN
 def test_and_inspected(shop):
     shop.tickrec("inspect", shop.play(shop.build(LAZY, options=OWN_MEMORY), 300, lead=50))
+
+
+ASKERS = INCLUDES + """#include <string>
+    int sum_of(FILE* file, bool closes) {
+      int sum = 0;
+      for (int byte; (byte = getc(file)) != EOF;) sum += byte;
+      if (closes) fclose(file);
+      return sum;
+    }
+    int variables() {
+      int unset = 0;
+      for (int i = 0; i < 900; ++i) unset += !getenv(("SWITCH" + std::to_string(i)).c_str());
+      return unset;
+    }"""
+
+
+@pytest.mark.parametrize("question", [
+    'sum_of(fopen("rules", "r"), true)', 'sum_of(fopen("level", "r"), false)', "variables()",
+    "arc4random()", "(srand(7), rand() + lrand48() % 2)"],
+    ids=["closed_file", "large_open_file", "many_variables", "entropy", "rand"])
+def test_a_mark_with_no_start_has_what_a_static_asks_again(shop, question):
+    (shop.folder / "rules").write_text("abc")
+    (shop.folder / "level").write_text("abcde" * 20_000)
+    source = engine("", f"""
+        static const int answer = [] [[gnu::noipa]] () {{ return {question}; }}();
+        drops = {{answer, rand(), int(arc4random())}};
+        if (!actions.empty()) __builtin_trap();""", ASKERS)
+    game, fix = shop.build_all(source, edited(source, "__builtin_trap()", ""), options=OWN_MEMORY)
+    file = shop.without_start(shop.play(game, 3000, [(2900, INPUT, 1, "hit")], crashes=True))
+    (shop.folder / "rules").unlink()
+    (shop.folder / "level").unlink()
+    report = shop.json("rerun", file, "--to", 2899)
+    assert report["verdict"] == "identical" and report["checkpoint_step"] > 0
+    shop.tickrec("inspect", file)
+    proof = shop.prove(file, fix)
+    assert (proof["verdict"], proof["method"]) == ("proved", "graft"), proof
+    shop.tickrec("rerun", file, "--serve", "--trust", "--", BIN / "duel-server", game, "",
+                 shop.new_folder(), 20)
+
+
+def test_a_patch_that_reads_a_file_anew_gets_no_old_answer(shop):
+    report = shop.try_patch(LAZY, "{answer}", '{n == 70 ? access("rules", F_OK) : answer}',
+                            options=OWN_MEMORY)
+    assert (report["verdict"], report["doubt"]) == ("inconclusive", "unrecorded")
 
 
 def test_an_engine_that_asks_in_each_step_has_that_steps_answer(shop):

@@ -1,0 +1,48 @@
+#include "game/runtime/static_draws.hpp"
+
+#include <array>
+
+#include "game/runtime/process.hpp"
+
+namespace tickrec::ingame {
+namespace {
+
+struct Initialiser {
+  const uint8_t* guard;
+  uint32_t draws;
+};
+std::array<Initialiser, 32> nested;  // The draws of any deeper ones count for the last.
+size_t depth = 0;
+
+// libstdc++ sets a guard's second byte for as long as its initialiser runs.
+void forget_finished() {
+  while (depth > 0 && nested[depth - 1].guard[1] == 0) --depth;
+}
+
+}  // namespace
+
+void note_static(const void* guard) {
+  if (!owns_its_memory() || !is_in_call()) return;
+  forget_finished();
+  if (depth < nested.size()) nested[depth++] = {static_cast<const uint8_t*>(guard), 0};
+}
+
+StaticsDraw::StaticsDraw() {
+  if (!owns_its_memory() || !is_in_call() || !must_be_reproducible() || !process.may_change_world)
+    return;
+  take_turn();
+  forget_finished();
+  if (depth == 0) return;
+  Initialiser& running = nested[depth - 1];
+  name_ = (reinterpret_cast<uint64_t>(running.guard) - kLibraryAddress) << 32 | running.draws++;
+}
+
+bool StaticsDraw::recall(void* result, size_t size) const {
+  return name_ != 0 && ask_loader(Request::kRecallDraw, kStaticsSubject, name_, result, size) > 0;
+}
+
+void StaticsDraw::keep(void* result, size_t size) const {
+  if (name_ != 0) ask_loader(Request::kKeepDraw, kStaticsSubject, name_, result, size);
+}
+
+}  // namespace tickrec::ingame

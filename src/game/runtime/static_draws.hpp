@@ -1,0 +1,34 @@
+// A restored engine that owns its memory builds its statics again. Their initialisers must get the
+// random numbers that they had in the room, and take none of the step's.
+#pragma once
+
+#include <cstddef>
+
+namespace tickrec::ingame {
+
+// The initialiser of the static with this guard is about to run.
+void note_static(const void* guard);
+
+// One draw. Outside such an initialiser it does nothing.
+class StaticsDraw {
+ public:
+  StaticsDraw();
+  // Whether the room had drawn it before this step. It is then filled in.
+  bool recall(void* result, size_t size) const;
+  void keep(void* result, size_t size) const;
+
+ private:
+  size_t name_ = 0;
+};
+
+template <typename Draw>
+auto drawn_once(const Draw& draw) {
+  const StaticsDraw statics;
+  decltype(draw()) result{};
+  if (statics.recall(&result, sizeof result)) return result;
+  result = draw();
+  statics.keep(&result, sizeof result);
+  return result;
+}
+
+}  // namespace tickrec::ingame
