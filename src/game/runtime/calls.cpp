@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "game/runtime/carried_state.hpp"
+#include "game/runtime/clocks.hpp"
 #include "game/runtime/console.hpp"
 #include "game/runtime/open_files.hpp"
 #include "game/runtime/process.hpp"
@@ -150,6 +151,7 @@ void save() {
                 world.saved_bytes - process.saved_bytes);
   }
   world.saved_bytes = process.saved_bytes;
+  keep_engines_time();
 }
 
 void create(const Exchange& call) {

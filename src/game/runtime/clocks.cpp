@@ -1,9 +1,12 @@
 // The clocks. A room reads the machine's once for each step and logs that, so time stands still
 // within a step, and a patch may look at it more or less often. Local time is UTC.
+#include "game/runtime/clocks.hpp"
+
 #include <sys/time.h>
 
 #include <ctime>
 
+#include "game/runtime/instructions.hpp"
 #include "game/runtime/shared_pages.hpp"
 
 REAL(clock_gettime);
@@ -22,6 +25,9 @@ constexpr int64_t kSteadyStartNs = 1000 * kSecondNs;
 // A step that looks this often is waiting for time to pass, so each further look lets some.
 constexpr uint64_t kMostStillReadings = 100'000;
 constexpr int64_t kWaitNs = 10'000;
+constexpr const char* kLookSubject = "its steady clock";
+
+bool has_looked = false;  // At that clock, since keep_engines_time().
 
 // The constructors of a game that owns its memory run in each process, before it plays.
 bool has_rooms_clock() {
@@ -61,12 +67,13 @@ int64_t read_ns(int64_t ClockReading::* which) {
 int64_t steady_ns() {
   const int64_t age = kSteadyStartNs + read_ns(&ClockReading::age_us);
   if (!process.may_change_world) return age;
+  has_looked = true;
   WorldHeader& world = world_header();
   if (age + world.clock_lead_ns < world.clock_latest_ns)
     world.clock_lead_ns = world.clock_latest_ns - age;
   const uint64_t now = age + world.clock_lead_ns;
-  // A restored engine that owns its memory may look where the room did not, as for a static. The
-  // room's age never goes back, so only a wait has to leave a trace.
+  // A restored engine that owns its memory may look where the room did not, as for a static. So
+  // only a wait leaves a trace here.
   if (!owns_its_memory() || process.clock_readings > kMostStillReadings)
     world.clock_latest_ns = now;
   return static_cast<int64_t>(now);
@@ -79,7 +86,22 @@ int64_t ns_by(clockid_t clock) {
   return counts_work ? work_ns() : steady_ns();
 }
 
+bool is_live_room() {
+  ResultsStart start{ResultsStart::Source::kLog, 0};
+  ask_loader(Request::kBeginResults, kResultsSubject, 0, &start, sizeof start);
+  return start.source == ResultsStart::Source::kProcessor;
+}
+
 }  // namespace
+
+// A re-run goes by the log, and not by its own looks.
+void keep_engines_time() {
+  uint8_t room_has_looked = has_looked && is_live_room() ? 1 : 0;
+  ask_loader(room_has_looked != 0 ? Request::kLogState : Request::kRecallState, kLookSubject, 0,
+             &room_has_looked, sizeof room_has_looked);
+  if (room_has_looked != 0) world_header().clock_latest_ns = steady_ns();
+  has_looked = false;
+}
 
 TimeResults& time_results() {
   static TimeResults outside_world;

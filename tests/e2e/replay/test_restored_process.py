@@ -144,7 +144,6 @@ def test_an_engines_clock_does_not_go_back_after_a_wait_or_a_take_over(shop):
     assert "played on" in take_over(shop, game, file, 305).stdout
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/engine-clock-goes-back.md")
 def test_nor_in_a_room_that_is_opened_from_a_world_file(shop):
     game = shop.build(engine("", f"""
         if (tickrec::OutsideWorld outside; n == 20 && getenv("LIVE")) {{
