@@ -89,6 +89,7 @@ constexpr CallRule kRules[] = {
     {.request = Request::kRestoreSetting, .ask = calls::restore_setting},
     {.request = Request::kRecallDraw, .ask = calls::recall_draw},
     {.request = Request::kKeepDraw, .ask = calls::keep_draw},
+    {.request = Request::kInherit, .ask = calls::inherit},
 };
 // clang-format on
 static_assert(std::ranges::is_sorted(kRules, {}, &CallRule::request));

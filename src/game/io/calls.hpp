@@ -9,7 +9,7 @@ using Ask = int64_t(IoSource& io, const IoCall& call);
 using Note = void(IoSource& io, const IoCall& call);
 
 // descriptor_calls.cpp
-Ask open, make_file, close, duplicate, follow, status, write, copy, resize, sync, lock;
+Ask open, make_file, close, duplicate, follow, inherit, status, write, copy, resize, sync, lock;
 Note note_open;
 // Under which the answers about a path, or about that open file of it, are filed.
 uint64_t version_of(const IoState& state, const char* path, const ingame::FileHandle* file);

@@ -67,6 +67,11 @@ int64_t open(IoSource& io, const IoCall& call) {
   return take_slot(io, call, io.state.changes.version_of(call.path), IoSource::Asked::kLook);
 }
 
+int64_t inherit(IoSource& io, const IoCall& call) {
+  if (MachineFiles* const machine = io.machine()) machine->inherit(call.path, *call.file);
+  return 0;
+}
+
 int64_t make_file(IoSource& io, const IoCall& call) {
   if ((call.file->flags & O_EXCL) != 0) {
     log_names_beside(io, call.path);

@@ -17,7 +17,8 @@ namespace {
 namespace fs = std::filesystem;
 using Path = fs::path;
 
-constexpr int kMostLinks = 40;  // As for the kernel.
+constexpr int kMostLinks = 40;                  // As for the kernel.
+constexpr size_t kMostNamesSearched = 100'000;  // For a file's hard links.
 constexpr const char* kElsewhere = "tickrec-elsewhere";
 // In that folder, for a room that takes over from this one. A zero ends each path, which is
 // relative to where the server started.
@@ -149,6 +150,14 @@ void FormerFolders::add_value(const Path& value) {
     stand_ins_[whole] = here() / whole.filename();
 }
 
+bool FormerFolders::shares_a_name_with_start(const Path& folder) const {
+  Entries entries;
+  add_entries(folder, entries);
+  return start_ && std::ranges::any_of(entries, [&](const auto& entry) {
+           return type_of(start_->former / entry.first) != 0;
+         });
+}
+
 std::string FormerFolders::to_return_to(const Path& folder) {
   const Path whole = real(folder);
   // Two servers that start side by side get to the same folder by "..".
@@ -158,8 +167,11 @@ std::string FormerFolders::to_return_to(const Path& folder) {
   };
   if (folder.is_relative() && std::ranges::none_of(starts_, leads_there_too))
     return to_enter(folder.c_str());
-  if (whole.has_relative_path() && !stand_in_of(whole)) stand_ins_[whole] = here();
-  std::string own = to_enter(whole.c_str());
+  const bool needs_stand_in = whole.has_relative_path() && !stand_in_of(whole);
+  const bool stays_apart = needs_stand_in && shares_a_name_with_start(whole);
+  if (needs_stand_in && !stays_apart) stand_ins_[whole] = here();
+  std::string own =
+      stays_apart ? to_write((whole / ".").c_str(), Content::kNeeded) : to_enter(whole.c_str());
   if (own != whole)
     log::info("this room writes in a folder of its own", "in", own, "not_in", whole.string());
   return own;
@@ -263,12 +275,30 @@ std::optional<FormerFolders::Places> FormerFolders::places_of_plain(Path whole,
                            type_of(places->former.parent_path()) != 0 &&
                            (type_of(places->former) != 0 || type_of(whole.parent_path()) == 0);
     places = {is_beside ? places->former : whole, elsewhere_ / whole.relative_path()};
+    places->own = own_place_of(*places);
   }
   if (!places) return names_stand_in ? std::optional(Places{whole, whole}) : std::nullopt;
   // A device, a pipe or a socket has nothing to lose.
   const unsigned type = type_of(places->former, stat);
   if (type != 0 && type != S_IFREG && type != S_IFDIR) places->own = places->former;
   return places;
+}
+
+Path FormerFolders::own_place_of(const Places& places) const {
+  if (!is_untouched(places.own)) return places.own;
+  std::vector<Path> names{places.former};
+  for (const std::optional<Places>& base : {entered_, start_}) {
+    if (!base) continue;
+    const Path climbed = tidy(base->own / places.former.lexically_relative(base->former));
+    // Only then does places_of_plain() take it for the former file.
+    if (type_of(climbed) == 0 && type_of(places.former) != 0) names.push_back(climbed);
+    break;
+  }
+  for (const Path& name : names) {
+    const Path own = elsewhere_ / name.relative_path();
+    if (!is_untouched(own) && type_of(own) != S_IFDIR) return own;
+  }
+  return places.own;
 }
 
 void FormerFolders::note_gone(const char* path) {
@@ -332,6 +362,32 @@ bool FormerFolders::is_untouched(const Path& own) const {
   return type_of(own) == 0 && !gone_.contains(own);
 }
 
+void FormerFolders::link_other_names(const Path& former, const Path& own) {
+  std::error_code unknown;
+  const uintmax_t names = fs::hard_link_count(former, unknown);
+  if (unknown || names == 1) return;
+  const std::optional<Identity> identity = identity_at(former);
+  std::vector<Path> folders{former.parent_path()};
+  for (const auto& [folder, stand_in] : stand_ins_) folders.push_back(folder);
+  uintmax_t linked = 1;
+  size_t searched = 0;
+  for (const Path& folder : folders) {
+    for (fs::recursive_directory_iterator
+             entry(folder, fs::directory_options::skip_permission_denied, unknown),
+         end;
+         entry != end && linked < names && ++searched <= kMostNamesSearched;
+         entry.increment(unknown)) {
+      const Path& name = entry->path();
+      if (entry->is_symlink(unknown) || identity_at(name) != identity) continue;
+      const std::optional<Places> places = places_of(name);
+      if (!places || places->own == name || visible(*places) != name) continue;
+      fs::create_directories(places->own.parent_path(), unknown);
+      fs::create_hard_link(own, places->own, unknown);
+      ++linked;
+    }
+  }
+}
+
 bool FormerFolders::copy(const Places& places, Content content) {
   const std::vector<Path> formers = formers_of(places);
   if (formers.empty() || formers.front() == here_) return true;
@@ -346,6 +402,7 @@ bool FormerFolders::copy(const Places& places, Content content) {
   } else if (is_database(former) ? copy_database(former, own, is_untouched(log_of(own)))
                                  : fs::copy_file(former, own, left_to_the_call)) {
     fs::last_write_time(own, fs::last_write_time(former, left_to_the_call), left_to_the_call);
+    link_other_names(former, own);
   } else if (is_database(former)) {
     return false;
   }

@@ -68,6 +68,9 @@ class FormerFolders {
   std::optional<Places> places_of(const Path& path) const;
   // As that, of a path whose folders are no links.
   std::optional<Places> places_of_plain(Path whole, bool was_absolute) const;
+  // A file above the former folder has one place by its whole path and another by "..". Whichever
+  // this room used first holds for both.
+  Path own_place_of(const Places& places) const;
   // Follows the links among its folders, as the game sees them.
   Path in_plain_folder(const Path& path, bool& was_absolute) const;
   std::set<Path> read_gone(const Path& folder) const;
@@ -79,6 +82,9 @@ class FormerFolders {
   bool is_untouched(const Path& own) const;
   // False if it is, or has, a database that cannot be copied whole now.
   bool copy(const Places& places, Content content);
+  // Gives the new copy each name that its original has, in the former folders or beside it.
+  void link_other_names(const Path& former, const Path& own);
+  bool shares_a_name_with_start(const Path& folder) const;
 
   Path here_;
   Path elsewhere_;  // The root's stand-in.

@@ -65,7 +65,8 @@ MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
   const std::string target = follows_links ? former_.followed(path) : path;
   const std::string before = former_.to_read(target.c_str());
   const bool starts_empty = (file.flags & (O_CREAT | O_TRUNC | O_EXCL)) == (O_CREAT | O_TRUNC) &&
-                            former_.is_in_use() && is_plain_file(before);
+                            former_.is_in_use() && is_plain_file(before) &&
+                            !is_link(target.c_str());
   const std::string place =
       (file.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY
           ? before
@@ -80,6 +81,21 @@ MachineFiles::Result MachineFiles::open(const char* path, const Handle& file,
   opened_.at(file.slot) = {path, file.flags, Fd(fd), ++opened_count_};
   if (fd >= 0) move_readers(before, place);
   return result;
+}
+
+void MachineFiles::inherit(const char* path, const Handle& file) {
+  if (Opened& opened = opened_.at(file.slot); !opened.fd)
+    opened = {.flags = file.flags, .inherited_path = path};
+}
+
+void MachineFiles::open_inherited_at(const char* path) {
+  for (int32_t slot = 0; slot < Handle::kCount; ++slot) {
+    const std::string inherited = opened_.at(slot).inherited_path;
+    if (std::error_code missing;
+        !inherited.empty() && std::filesystem::equivalent(former_.to_read(inherited.c_str()),
+                                                          former_.to_read(path), missing))
+      descriptor(inherited.c_str(), {slot, opened_.at(slot).flags});
+  }
 }
 
 void MachineFiles::move_readers(const std::string& original, const std::string& copy) {
@@ -207,6 +223,7 @@ MachineFiles::Result MachineFiles::make_folder(const char* path, unsigned permis
 
 MachineFiles::Result MachineFiles::remove(const char* path, int flags) {
   if ((flags & AT_REMOVEDIR) != 0 && !former_.former_entries(path).empty()) return {ENOTEMPTY};
+  open_inherited_at(path);
   Result result = outcome(unlinkat(AT_FDCWD, former_.to_write(path, kNeeded).c_str(), flags));
   if (result.error == 0) former_.note_gone(path);
   return result;
@@ -214,6 +231,8 @@ MachineFiles::Result MachineFiles::remove(const char* path, int flags) {
 
 MachineFiles::Result MachineFiles::rename(const char* path, const char* new_path) {
   if (!former_.former_entries(new_path).empty()) return {ENOTEMPTY};
+  open_inherited_at(path);
+  open_inherited_at(new_path);
   // Any file that is open may lie below it, and so get a copy now.
   std::map<std::string, std::string> originals{{path, former_.to_read(path)}};
   for (const Opened& opened : opened_) {

@@ -25,6 +25,8 @@ class MachineFiles {
   FormerFolders& former_folders() { return former_; }
 
   Result open(const char* path, const Handle& file, unsigned permissions);
+  // The world that this room starts from has it open. It is opened here once that is needed.
+  void inherit(const char* path, const Handle& file);
   void duplicate(const char* path, const Handle& file, int32_t original_slot);
   void close(const Handle& file) {
     opened_.at(file.slot) = {};
@@ -85,7 +87,8 @@ class MachineFiles {
     Fd fd;
     uint64_t number = 0;  // A duplicate has its original's.
     int write_error = 0;
-    bool is_own = false;  // It is known not to be of a former room's file.
+    bool is_own = false;         // It is known not to be of a former room's file.
+    std::string inherited_path;  // Until it is opened.
   };
 
   struct Identified {
@@ -97,6 +100,8 @@ class MachineFiles {
   // A room that took a world over has files open that this process has not.
   int descriptor(const char* path, const Handle& file);
   int own_descriptor(const char* path, const Handle& file);
+  // The file is about to lose this name, by which they could no longer be opened.
+  void open_inherited_at(const char* path);
   void move_readers(const std::string& original, const std::string& copy);
 
   FormerFolders former_;

@@ -76,6 +76,7 @@ enum class Request : uint32_t {
   // These two are in static_draws.hpp. `number` names the draw, and `data` is its result.
   kRecallDraw,
   kKeepDraw,
+  kInherit,  // A restored world has this file open. A re-run does nothing.
 };
 
 // What else a game can ask about its machine. The values are stored, so they never change.

@@ -5,7 +5,7 @@
 #include <ranges>
 #include <string_view>
 
-#include "game/runtime/process.hpp"
+#include "game/runtime/open_files.hpp"
 
 namespace tickrec::ingame {
 namespace {
@@ -70,6 +70,10 @@ void restore_process_settings() {
   for (char* next = world.set_variables; *next != '\0'; next = end_of(next)) {
     ask_loader(Request::kRestoreSetting, next + 1, *next != kUnlessSet ? 1 : 0,
                *next != kRemove ? value_of(next) : nullptr, 1);
+  }
+  for (int slot = 0; slot < FileHandle::kCount; ++slot) {
+    if (const OpenFile& file = file_in(slot); file.kind == OpenFile::Kind::kFile)
+      ask_loader(Request::kInherit, file.path, 0, nullptr, 0, &file.handle);
   }
 }
 

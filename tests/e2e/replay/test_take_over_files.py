@@ -26,6 +26,7 @@ HELPERS = """
     void say(const auto&... parts) { ((std::cout << "found ") << ... << parts) << std::endl; }"""
 HEADERS = ["dirent.h", "fcntl.h", "filesystem", "fstream", "iostream", "sqlite3.h", "sys/file.h",
            "sys/stat.h", "unistd.h"]
+TWO_FOLDERS = pytest.mark.xfail(strict=True, reason="journal/bugs/second-take-over-loses-files.md")
 
 
 @pytest.fixture
@@ -399,17 +400,30 @@ def test_a_take_over_may_return_to_an_earlier_ones_folder(shop, monkeypatch, fir
     assert f"found {wanted}\n" in done.stdout
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/second-take-over-loses-files.md")
 @pytest.mark.parametrize("first, later", [
     ('put("a"), fs::create_hard_link("a", "b")', 'std::fstream("a") << "b"; say(all("b"))'),
+    ('put("d/a"), fs::create_hard_link("d/a", "b")',
+     'std::ofstream("d/a") << "bold"; say(fs::hard_link_count("b") == 2 ? all("b") : "apart")'),
+    ('file = fopen("a", "w")',
+     'unlink("a"), std::ofstream("a") << "bold"; fputs("x", file), fflush(file), say(all("a"))'),
     ('file = fopen("a", "w"), std::ofstream("new") << "bold"',
      'rename("new", "a"), fputs("stale", file), fflush(file), say(all("a"))'),
     (f'put("a"), put({ELSEWHERE} / "a"), home = fs::current_path(), fs::current_path({ELSEWHERE})',
      'std::fstream("a") << "b"; std::fstream(home + "/a") << "t"; say(all("a"))'),
     ('home = fs::current_path().parent_path(), put("../a")',
      'std::fstream("../a") << "b"; say(all(home + "/a"))'),
-    ('put("../a")', 'std::error_code bad; fs::canonical("../a", bad); say(bad ? "no" : "bold")')],
-    ids=["hard_link", "replaced", "namesakes", "above", "canonical"])
+    ('home = fs::current_path().parent_path(), put("../a")',
+     'std::fstream(home + "/a") << "b"; say(all("../a"))'),
+    pytest.param(
+        'put("../a")', 'std::error_code bad; fs::canonical("../a", bad); say(bad ? "no" : "bold")',
+        marks=TWO_FOLDERS),
+    pytest.param('home = fs::current_path().parent_path()',
+                 'std::ofstream("../a") << "bold"; say(all(home + "/a"))', marks=TWO_FOLDERS),
+    pytest.param(f'put({ELSEWHERE} / "b"), home = fs::current_path(), chdir(({ELSEWHERE}).c_str())',
+                 'std::ofstream("a") << "bold"; put(home + "/a"), say(all("a"))',
+                 marks=TWO_FOLDERS)],
+    ids=["hard_link", "truncated_link", "removed", "replaced", "namesakes", "above", "above_whole",
+         "canonical", "new_above", "new_namesakes"])
 def test_a_copy_is_the_same_file_by_every_name(shop, monkeypatch, first, later):
     assert found_after_taking_over(shop, monkeypatch, '""', first, later) == "bold"
 
