@@ -415,6 +415,19 @@ std::optional<uint64_t> BuildPair::translate(uint64_t address, const Type* targe
   return place ? std::optional(base + place->patched_offset) : std::nullopt;
 }
 
+bool BuildPair::may_differ_after_zero(Both<uint64_t> pointers) {
+  if (has_same_addresses_ || program(kOriginal).literal_at(pointers[kOriginal]) !=
+                                 program(kPatched).literal_at(pointers[kPatched]))
+    return false;
+  const auto is_lacking_in = [&](Side side, Side other) {
+    return !program(other)
+                .file()
+                .from(pointers[other])
+                .starts_with(literal_tails_[side].with_tail(pointers[side]));
+  };
+  return is_lacking_in(kOriginal, kPatched) || is_lacking_in(kPatched, kOriginal);
+}
+
 bool BuildPair::are_alike(uint64_t original, uint64_t patched, const WorldView& patched_world,
                           const Type* target) {
   if (has_same_addresses_ || !program(kOriginal).holds(original)) return original == patched;

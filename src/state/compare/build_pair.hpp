@@ -1,6 +1,7 @@
 #pragma once
 
 #include "state/compare/lambdas.hpp"
+#include "state/compare/literal_tails.hpp"
 #include "state/compare/relocation.hpp"
 #include "state/compare/renumbered_names.hpp"
 #include "state/compare/retyped_pointers.hpp"
@@ -71,6 +72,8 @@ class BuildPair {
   // thing in their libraries.
   bool are_alike(uint64_t original, uint64_t patched, const WorldView& patched_world,
                  const Type* target = nullptr);
+  // Whether they point to equal texts, of literals that may differ after their first zeros.
+  bool may_differ_after_zero(Both<uint64_t> pointers);
 
   // Any integer may hold an enumerator or the index of a row, and nothing shows that it does. If
   // the patch changes what such numbers mean, this says how, as a clause.
@@ -105,6 +108,8 @@ class BuildPair {
   Both<const Program*> programs_;
   Both<const Catalogue*> types_;
   Relocation relocation_;
+  Both<LiteralTails> literal_tails_{LiteralTails(program(kOriginal)),
+                                    LiteralTails(program(kPatched))};
   Lambdas lambdas_;
   RetypedPointers retyped_pointers_{*this};
   std::vector<Both<const Type*>> renumbered_enums_;

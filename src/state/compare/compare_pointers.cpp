@@ -167,6 +167,10 @@ void compare_constant_pointers(Walk& walk, const Match* pointer, uint64_t addres
                                Both<uint64_t> values) {
   BuildPair& builds = walk.builds;
   const Type* target = target_type(pointer, kOriginal);
+  if (builds.may_differ_after_zero(values)) {
+    return walk.is_unsettled("its literal may go on after a zero, and has other bytes there",
+                             texts_of(walk, pointer, values));
+  }
   if (builds.are_alike(values[kOriginal], values[kPatched], walk.worlds[kPatched], target)) return;
   const Walk::Texts texts = texts_of(walk, pointer, values);
   const auto symbols =

@@ -210,3 +210,16 @@ def test_another_target_is_not_equivalent_beside_a_new_field(shop, before, membe
     report = shop.try_patch(game, "/* field */", "long added = 0;", *edits,
                             options=["-fno-toplevel-reorder"])
     assert report["verdict"] in ("differs", "inconclusive"), report
+
+
+@pytest.mark.parametrize("compiler, level", [("g++", "-O0"), ("g++", "-O2"), ("clang++-19", "-O2")])
+def test_a_literal_goes_on_after_a_zero_but_not_into_the_next(shop, compiler, level):
+    game = world("const char* kept = nullptr; /* field */",
+                 r'''if (n == 80) kept = "a\0hunt"; if (n == 999) puts("next");''',
+                 headers=["cstdio"])
+    original, *patches = shop.build_all(
+        game, *(edited(game, "/* field */", "long added = 0;", word, "hide")
+                for word in ("hunt", "next")), compiler=compiler, options=[level])
+    file = shop.play(original, 100, lead=50)
+    assert [shop.json("rerun", file, "--build", patch, code=None)["verdict"]
+            for patch in patches] == ["inconclusive", "equivalent"]
