@@ -28,6 +28,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [One table of calls, and plays that guess nothing](declared-calls.md)
 - [Games that are built against a newer glibc](newer-toolchains.md)
 - [Telling a press what is verified](telling-what-is-verified.md)
+- [Keeping an engine's first answers](first-answers.md)
 - [Checkpoints in a room with no idle time](starved-checkpoints.md)
 - [A world that grows](growing-worlds.md)
 - [The hash of a step that grows the world](growing-steps.md)
@@ -100,6 +101,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 
 - [Verdicts from exact evidence](verdicts-by-graft.md)
 - [A second reading of the verdicts](second-reading-of-verdicts.md)
+- [What a cached world may answer](cached-worlds.md)
 - [A graft is the patch, linked again](graft-by-linking-again.md)
 - [The re-run's hot path](re-run-pipeline.md)
 - [Starting a re-run before its world is whole](restoring-on-demand.md)

@@ -4,7 +4,7 @@
 
 [The new verdicts](verdicts-by-graft.md) changed many tests, and turned some expected failures into assertions of the present answer.
 Their authors could have been too kind to either. So a model that wrote neither the code nor the tests used the product, and then read both.
-It wrote one fix and three changes to tests, which are named below and have had no second reader.
+It wrote a few fixes and three changes to tests, which are named below and have had no second reader.
 
 ## Using it
 
@@ -24,10 +24,10 @@ A cluster also ran batches on a worker, exports, rebases, `--serve` and `--take-
 
 | Found | Now |
 |---|---|
-| A patch that set its new field at a join was `equivalent` with a warm cache, and differed with a cold one | Only "Differs" is taken from a cached world |
+| A patch that set its new field at a join was `equivalent` with a warm cache, and differed with a cold one | [A cached world gives only a preview](cached-worlds.md) |
 | `identical` for an edit to `call_once`, to a lazy `unique_ptr`, or to a virtual function that a static's initialiser calls | Played from step 0 |
 | `identical` or `equivalent` for an engine's new state that `save` leaves out | Differs in the right step |
-| `proved` with `--afresh` for a patch that cures a bug 300 times, which ff0cc037 caught | The counter is run out in a world from step 0. This is the reader's fix |
+| `proved` with `--afresh` for a patch that cures a bug 300 times, which ff0cc037 caught | The counter is read and run out in the game's process. The reader's first fix used a world from step 0, which a late mark lacks |
 | "Differs" in the window's first step, for a field that went from milliseconds to microseconds | Played from step 0 |
 | A wrong first step, in a fibre's saved registers | The right step |
 | A Lua coroutine went on from another `wait()`, or kept its old loop's bounds | Played from step 0 |
@@ -65,7 +65,7 @@ The expected failures that were kept, and most of their replacements, were run.
 | A patch that relies on a capacity from its own past | Agreed, by rule 21. But that is now the default answer on every mark, and not only after 20 minutes |
 | A far limit, and a far rarer bug | Agreed that no finite test decides them. The sentence is true, but a script still sees `proved` and exit code 0 |
 | A patch that uses an unrecorded call's result | Disagreed at first. The tests had no room that allowed the call, though any such room must, and that patch was "Fixed" in silence. Nothing can decide it, and the report now names the call and the condition |
-| A literal that differs after a zero | Right after a graft. **Still wrong** from step 0, and it keeps its test and row |
+| A literal that differs after a zero | Right after a graft. It was still wrong from step 0, where the reader has made it `inconclusive`: a literal ends at the next place that the build refers to |
 
 | Mark that does not re-run | Finding |
 |---|---|
@@ -73,14 +73,11 @@ The expected failures that were kept, and most of their replacements, were run.
 | `rdtsc` in untyped assembly, or on an engine's thread | F8 now says that it cannot be re-run. Agreed |
 | Outside state and racing jobs | Agreed that a room cannot know: the same game's other marks re-run. F8 now claims only what is known. The marks still do not re-run |
 | An `rdtsc` that a profiler shares | Agreed that the log cannot tell those readings apart, but not that nothing could mend it. [A counter that stands still would](bugs/rdtsc-saved-but-diverges.md). It is a trade-off, and rightly stays open |
-| An engine that asks again, in two rows | Mended only while step 0 is kept. Rightly open |
-| A write from outside the game | Not worked on. Open |
+| An engine that asks again, in two rows | Mended only while step 0 was kept. The reader then [mended it up to a limit](first-answers.md) |
+| A write from outside the game | Agreed that [no fix is possible](bugs/missed-write-goes-unnoticed.md): the write is in no log, so no re-run can repeat it |
 
 ## What still misleads
 
-- With a warm cache, `rerun --check` can pass a patch that fixes nothing, if it would have set its new field before the window. The report says that the past is borrowed.
-  `prove` and `batch` both failed such a patch.
-- A counter that starts `--afresh` is not run out if the session's start is gone, or the mark is after two hours.
 - An edit to a table that is filled under `if (table.empty())`, or by `t = t or {...}`, makes no difference in the window. Nor does a new Lua key have a past. `--from 0` asks about both.
 - With Clang, a renumbered list of `constexpr` numbers is grafted and differs at once. With g++ it is `inconclusive`.
 - So does a field that goes from one struct to another of the same shape, such as degrees to radians, if each build uses only one of them. That looks like a new name.

@@ -42,7 +42,7 @@ The old tests were run against the new code before they were changed, and they f
   Those are now unexplained. The price: a game that leaks in every step is `inconclusive` under a patch that allocates differently, until the leak is ignored.
 - **Allowing an old session all of its build's imports** passed a patch that called `pipe`. Only named imports are allowed now.
 - **Equal hashes in the window did not vouch for a cached past.** A model tester's second attempt set its new field at a join, before the window, and was
-  `equivalent` with a warm cache but differed with a cold one. A cached world now gives only "Differs" with no failure. Even that rests on the borrowed past, and says so.
+  `equivalent` with a warm cache but differed with a cold one. [It now gives only a preview](cached-worlds.md).
 - **Intervals forgot files.** A patch that saved other bytes, and loaded them an interval later, was `identical`. Such a write now ends the parallel part.
 - **A proof on a late mark skipped step 0,** and passed a patch that worked only without its own past. It now plays up to two hours.
 

@@ -492,7 +492,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 ## Other promises
 
 - [A check's count by a byte is an error if the table has a one-letter field](check-byte-taken-for-a-letter.md)
-- [An engine's steady clock can go back in a room that is opened from a `world_file`](engine-clock-goes-back.md): **open**
+- [An engine's steady clock can go back in a room that is opened from a `world_file`](engine-clock-goes-back.md)
 - [A heavy step goes unhashed if the room has no idle time after it](heavy-steps-go-unhashed.md): **open**
 - [A step that reads over 48 MiB cannot be marked, and a room's later crashes get no mark](large-read-is-a-gap.md): **open**
 - [Many patches get no verdict on a mark after 20 minutes](no-verdict-on-late-marks.md)

@@ -9,13 +9,15 @@ Kind: loss. State: partly fixed.
 
 **Fix.** The folder of each earlier room that took over is a layer, and the latest that has a file shows it. A room lists what it removes in `tickrec-elsewhere/.tickrec-removed`, for the next. Each link in a path is followed through the layers. A folder is listed by its path, a copy keeps its time, and a file is copied before it is locked, or given to `fchmod`. A room that returns to an earlier one's folder gets a new folder inside it. A file's readers move to its copy before it or its folder is renamed. Only a plain file's copy may start empty, or truncating a folder would hide it. A rename of a folder over a recorded file, or the other way round, succeeded and hid it, as a model tester found. The target is now copied first, so the kernel refuses.
 
-Still open. Cures for the first and fourth were tried and undone. The others were only reasoned about:
+Four more were mended later:
 
-- Two hard links get a copy each. A third link to the copy, named by the original's inode, cured a change in place. But a write that truncates, and a second take-over, still missed the other name, and the count of links went wrong where it is right today.
-- A file that was open at the marked step is opened again by its path, when it is first used. By then that may lead to another file, or to none. For the runtime to use each open file before a rename would add readings that older marks lack, and their patches would get no verdict.
-- `..` may mean what lies beside the new server's folder, or beside the old one's, so its copy goes by the new one's path. To go by the old one's cured a file that was there, but not a new one, and `absolute("../a")` then no longer found the game's own change. `canonical` joins such a path to the new folder's, and then finds nothing there.
-- The start folder and one that the game entered have one stand-in, as the manual says, so namesakes in the two share a copy.
+- Two hard links got a copy each. A third link to the copy, named by the original's inode, was tried and undone: a write that truncates missed it, and the count of links went wrong. A copy now gets every name that its original has in the former folders, by a search of up to 100,000 names.
+- A file that was open at the marked step was opened again by its path at its first use, which by then could lead to another file. A restored world now names its open files, with no reading, and each is opened before it loses its name. That needs a rebuilt game.
+- `..` may mean what lies beside the new server's folder, or beside the old one's. To go by the old one's path was undone, as `absolute("../a")` then missed the game's own change. An old file now keeps whichever of the two places it got first.
+- The start folder and one that the game entered have one stand-in. They now stay apart if they have a name in common.
+
+The last two are still open for files that are made after the take-over, and `canonical` joins a path with `..` to the new folder's, where it finds nothing.
 
 **Cost.** A take-over needs the folders of the rooms before it. Each part of a path takes a few system calls.
 
-**Test.** `test_a_second_take_over_finds_the_files_as_the_first_left_them` and the cases from `listing` to `moved`, `rotated`, `over_folder`, `renamed_folder` and `other_kind` of `test_its_copies_are_whole`, in `tests/e2e/replay/test_take_over_files.py`. Each was seen to fail without the fix, for at least one kind of path. `test_a_copy_is_the_same_file_by_every_name` is expected to fail.
+**Test.** `test_a_second_take_over_finds_the_files_as_the_first_left_them` and the cases from `listing` to `moved`, `rotated`, `over_folder`, `renamed_folder` and `other_kind` of `test_its_copies_are_whole`, in `tests/e2e/replay/test_take_over_files.py`. Each was seen to fail without the fix, for at least one kind of path. The last three cases of `test_a_copy_is_the_same_file_by_every_name` are expected to fail.

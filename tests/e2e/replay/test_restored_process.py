@@ -8,6 +8,7 @@ OWN_MEMORY = ["--tickrec-own-memory"]
 NOW = "std::chrono::steady_clock::now().time_since_epoch().count()"
 HEADERS = ["chrono", "cstdio", "cstdlib", "fcntl.h", "sys/random.h", "thread", "unistd.h"]
 INCLUDES = "".join(f"#include <{name}>\n" for name in HEADERS)
+ASKS_TOO_MUCH = pytest.mark.xfail(strict=True, reason="journal/first-answers.md")
 
 
 @pytest.fixture
@@ -96,11 +97,15 @@ ASKERS = INCLUDES + """#include <string>
 
 @pytest.mark.parametrize("question", [
     'sum_of(fopen("rules", "r"), true)', 'sum_of(fopen("level", "r"), false)', "variables()",
-    "arc4random()", "(srand(7), rand() + lrand48() % 2)"],
-    ids=["closed_file", "large_open_file", "many_variables", "entropy", "rand"])
+    "arc4random()", "(srand(7), rand() + lrand48() % 2)",
+    pytest.param('sum_of(fopen("world", "r"), true)', marks=ASKS_TOO_MUCH),
+    pytest.param("1; }(); static int salt; if (!salt) salt = [] { return rand()",
+                 marks=ASKS_TOO_MUCH)],
+    ids=["closed_file", "open_file", "many_variables", "entropy", "rand", "huge_file", "no_guard"])
 def test_a_mark_with_no_start_has_what_a_static_asks_again(shop, question):
     (shop.folder / "rules").write_text("abc")
     (shop.folder / "level").write_text("abcde" * 20_000)
+    (shop.folder / "world").write_text("abcde" * 200_000)
     source = engine("", f"""
         static const int answer = [] [[gnu::noipa]] () {{ return {question}; }}();
         drops = {{answer, rand(), int(arc4random())}};
