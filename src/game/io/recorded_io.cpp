@@ -136,11 +136,14 @@ bool RecordedIo::recall_first_answers(const IoCall& call) {
   if (found == first_by_path_.end() || state.changes.own_version_of(call.path) != 0) return false;
   // The runs of a file that the engine has got back go by its slot.
   const uint64_t version = calls::version_of(state, call.path, call.file);
-  if (!recalled_.emplace(found->first, version).second) return false;
+  const bool wants_runs = rule_for(call)->subject == CallRule::Subject::kBytes;
+  if (!recalled_.emplace(found->first, wants_runs ? std::optional(version) : std::nullopt).second)
+    return false;
   const size_t before = asked_again_.size();
   for (const Reading& first : found->second) {
+    if ((first.kind == ReadingKind::kBytes) != wants_runs) continue;
     Reading reading = first;
-    if (reading.kind == ReadingKind::kBytes) reading.version = version;
+    if (wants_runs) reading.version = version;
     if (state.answers.try_emplace(question_of(reading), IoAnswer{-first.error, first.answer})
             .second)
       append_reading(asked_again_, reading);

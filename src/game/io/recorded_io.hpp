@@ -51,7 +51,8 @@ class RecordedIo : public IoSource {
   Bytes recorded_;
   Bytes first_answers_, asked_again_;
   std::map<BytesView, std::vector<Reading>> first_by_path_;
-  std::set<std::pair<BytesView, uint64_t>> recalled_;  // In this step, with the runs' version.
+  // This step's paths, each with the version of its runs, or with none for its other answers.
+  std::set<std::pair<BytesView, std::optional<uint64_t>>> recalled_;
   FileChanges::Digests live_changes_;
   std::optional<PassedBreakpoints> passed_breakpoints_;
 };

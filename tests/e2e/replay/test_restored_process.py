@@ -119,8 +119,8 @@ def test_a_mark_with_no_start_has_what_a_static_asks_again(shop, question):
     shop.tickrec("inspect", file)
     proof = shop.prove(file, fix)
     assert (proof["verdict"], proof["method"]) == ("proved", "graft"), proof
-    shop.tickrec("rerun", file, "--serve", "--trust", "--", BIN / "duel-server", game, "",
-                 shop.new_folder(), 20)
+    shop.tickrec("rerun", file, "--to", 2899, "--serve", "--trust", "--", BIN / "duel-server", game,
+                 "", shop.new_folder(), 20)
 
 
 def test_a_patch_that_reads_a_file_anew_gets_no_old_answer(shop):
