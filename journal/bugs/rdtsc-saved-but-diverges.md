@@ -15,6 +15,8 @@ To let the counter always stand still, as clocks do, would have cured all of thi
 
 What remains is one place that reads for both, more often in one process than in another. The re-run has nothing to tell those readings apart by. Clang made such a place in the first version of the test, by hoisting the first `rdtsc` of two branches. Giving such a place the value of its neighbour was worked through, and fails when a third reading lies between them.
 
+Nor can F8 say `cannot_rerun`. The room's log of such a step is the same as that of a game which takes one reading there for its world alone, and re-runs. Which reading the world keeps depends on the profiler's state outside it, so this is a case of [that rule](known-2-state-outside.md).
+
 **Cost.** Games must be rebuilt, and `tickrec-mark` needs libdw. A reading takes 130 to 180 cycles longer, measured on a busy machine. A step with 100 zones logs 700 bytes where it logged 490, and one with 8,000 logs 1,900 where it logged 8,000. For that, the counter moves in strides after about 250 zones. Exact values cannot be had for less, as a room cannot know which of them the world keeps. A patch that strays is played once or twice more.
 
 **Test.** `tests/e2e/replay/test_profilers.py`, seen to fail without the fix, and `tests/e2e/replay/test_instructions.py::test_a_profiler_may_take_its_epoch_once_in_each_process`, which was expected to fail before. `test_one_place_may_read_for_both` is expected to fail.

@@ -13,11 +13,11 @@ Four more were mended later:
 
 - Two hard links got a copy each. A third link to the copy, named by the original's inode, was tried and undone: a write that truncates missed it, and the count of links went wrong. A copy now gets every name that its original has in the former folders, by a search of up to 100,000 names.
 - A file that was open at the marked step was opened again by its path at its first use, which by then could lead to another file. A restored world now names its open files, with no reading, and each is opened before it loses its name. That needs a rebuilt game.
-- `..` may mean what lies beside the new server's folder, or beside the old one's. To go by the old one's path was undone, as `absolute("../a")` then missed the game's own change. An old file now keeps whichever of the two places it got first.
+- `..` may mean what lies beside the new server's folder, or beside the old one's. To go by the old one's path was undone, as `absolute("../a")` then missed the game's own change. A file now keeps whichever of the two places it got first.
 - The start folder and one that the game entered have one stand-in. They now stay apart if they have a name in common.
 
-The last two are still open for files that are made after the take-over, and `canonical` joins a path with `..` to the new folder's, where it finds nothing.
+Namesakes that are made after the take-over still share a copy. A folder above the start still has two places, each with its own new files. `canonical` joins a path with `..` to the new folder's, where it finds nothing.
 
 **Cost.** A take-over needs the folders of the rooms before it. Each part of a path takes a few system calls.
 
-**Test.** `test_a_second_take_over_finds_the_files_as_the_first_left_them` and the cases from `listing` to `moved`, `rotated`, `over_folder`, `renamed_folder` and `other_kind` of `test_its_copies_are_whole`, in `tests/e2e/replay/test_take_over_files.py`. Each was seen to fail without the fix, for at least one kind of path. The last three cases of `test_a_copy_is_the_same_file_by_every_name` are expected to fail.
+**Test.** `test_a_second_take_over_finds_the_files_as_the_first_left_them` and the cases from `listing` to `moved`, `rotated`, `over_folder`, `renamed_folder` and `other_kind` of `test_its_copies_are_whole`, in `tests/e2e/replay/test_take_over_files.py`. Each was seen to fail without the fix, for at least one kind of path. The last two cases of `test_a_copy_is_the_same_file_by_every_name` are expected to fail.

@@ -274,8 +274,7 @@ std::optional<FormerFolders::Places> FormerFolders::places_of_plain(Path whole,
     const bool is_beside = places && type_of(whole) == 0 &&
                            type_of(places->former.parent_path()) != 0 &&
                            (type_of(places->former) != 0 || type_of(whole.parent_path()) == 0);
-    places = {is_beside ? places->former : whole, elsewhere_ / whole.relative_path()};
-    places->own = own_place_of(*places);
+    places = {is_beside ? places->former : whole, own_place_of(whole, places)};
   }
   if (!places) return names_stand_in ? std::optional(Places{whole, whole}) : std::nullopt;
   // A device, a pipe or a socket has nothing to lose.
@@ -284,21 +283,15 @@ std::optional<FormerFolders::Places> FormerFolders::places_of_plain(Path whole,
   return places;
 }
 
-Path FormerFolders::own_place_of(const Places& places) const {
-  if (!is_untouched(places.own)) return places.own;
-  std::vector<Path> names{places.former};
-  for (const std::optional<Places>& base : {entered_, start_}) {
-    if (!base) continue;
-    const Path climbed = tidy(base->own / places.former.lexically_relative(base->former));
-    // Only then does places_of_plain() take it for the former file.
-    if (type_of(climbed) == 0 && type_of(places.former) != 0) names.push_back(climbed);
-    break;
-  }
-  for (const Path& name : names) {
-    const Path own = elsewhere_ / name.relative_path();
-    if (!is_untouched(own) && type_of(own) != S_IFDIR) return own;
-  }
-  return places.own;
+Path FormerFolders::own_place_of(const Path& whole, const std::optional<Places>& beside) const {
+  Path own = elsewhere_ / whole.relative_path();
+  const std::optional<Places>& base = entered_ ? entered_ : start_;
+  if (!base || !is_untouched(own)) return own;
+  const Path other_name =
+      beside ? beside->former : tidy(base->own / whole.lexically_relative(base->former));
+  Path other = elsewhere_ / other_name.relative_path();
+  const bool is_used = (beside || climbed_to_.contains(other)) && !is_untouched(other);
+  return is_used && type_of(other) != S_IFDIR ? other : own;
 }
 
 void FormerFolders::note_gone(const char* path) {
@@ -445,6 +438,7 @@ std::string FormerFolders::to_write(const char* path, Content content) {
   const auto places = places_of(path);
   if (!places) return path;
   const auto& [former, own] = *places;
+  if (*path != '/' && !elsewhere_.empty() && is_within(own, elsewhere_)) climbed_to_.insert(own);
   if (!elsewhere_.empty() && is_within(own, elsewhere_) &&
       !std::exchange(has_written_elsewhere_, true))
     log::info("this room writes files from outside its folder", "in", elsewhere_.string());

@@ -70,7 +70,7 @@ class FormerFolders {
   std::optional<Places> places_of_plain(Path whole, bool was_absolute) const;
   // A file above the former folder has one place by its whole path and another by "..". Whichever
   // this room used first holds for both.
-  Path own_place_of(const Places& places) const;
+  Path own_place_of(const Path& whole, const std::optional<Places>& beside) const;
   // Follows the links among its folders, as the game sees them.
   Path in_plain_folder(const Path& path, bool& was_absolute) const;
   std::set<Path> read_gone(const Path& folder) const;
@@ -95,6 +95,7 @@ class FormerFolders {
   std::optional<Places> entered_, start_;
   std::vector<Layer> layers_;  // The latest first.
   std::set<Path> gone_;
+  std::set<Path> climbed_to_;  // The places in `elsewhere_` that relative paths have written.
   std::map<Identity, Identity> originals_;
 };
 

@@ -414,16 +414,18 @@ def test_a_take_over_may_return_to_an_earlier_ones_folder(shop, monkeypatch, fir
      'std::fstream("../a") << "b"; say(all(home + "/a"))'),
     ('home = fs::current_path().parent_path(), put("../a")',
      'std::fstream(home + "/a") << "b"; say(all("../a"))'),
+    ('home = fs::current_path().parent_path()',
+     'std::ofstream("../a") << "bold"; say(all(home + "/a"))'),
+    ('home = fs::current_path().parent_path()',
+     'std::ofstream(home + "/a") << "bold"; say(all("../a"))'),
     pytest.param(
         'put("../a")', 'std::error_code bad; fs::canonical("../a", bad); say(bad ? "no" : "bold")',
         marks=TWO_FOLDERS),
-    pytest.param('home = fs::current_path().parent_path()',
-                 'std::ofstream("../a") << "bold"; say(all(home + "/a"))', marks=TWO_FOLDERS),
     pytest.param(f'put({ELSEWHERE} / "b"), home = fs::current_path(), chdir(({ELSEWHERE}).c_str())',
                  'std::ofstream("a") << "bold"; put(home + "/a"), say(all("a"))',
                  marks=TWO_FOLDERS)],
     ids=["hard_link", "truncated_link", "removed", "replaced", "namesakes", "above", "above_whole",
-         "canonical", "new_above", "new_namesakes"])
+         "new_above", "new_whole", "canonical", "new_namesakes"])
 def test_a_copy_is_the_same_file_by_every_name(shop, monkeypatch, first, later):
     assert found_after_taking_over(shop, monkeypatch, '""', first, later) == "bold"
 
