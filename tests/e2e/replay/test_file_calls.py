@@ -112,9 +112,9 @@ def test_an_engine_that_owns_its_memory_may_keep_files_open(desk, habit):
     expect_exact_rerun(desk, desk.record(habit, game("hermit")))
 
 
-def test_one_that_reads_much_of_them_again_is_played_from_step_0(desk):
+def test_one_that_reads_much_of_them_again_is_restored_too(desk):
     report = desk.json("rerun", desk.record("whole", game("hermit")).file)
-    assert (report["verdict"], report["checkpoint_step"]) == ("identical", 0)
+    assert report["verdict"] == "identical" and report["checkpoint_step"] > 0
 
 
 @pytest.mark.parametrize("folder", ["logs/", "logs/new/"])

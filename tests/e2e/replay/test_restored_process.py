@@ -123,6 +123,14 @@ def test_a_mark_with_no_start_has_what_a_static_asks_again(shop, question):
                  "", shop.new_folder(), 20)
 
 
+def test_one_that_asks_for_too_much_is_played_from_step_0(shop):
+    (shop.folder / "world").write_text("abcde" * 200_000)
+    source = engine("", 'static int sum = sum_of(fopen("world", "r"), false); drops = {sum};',
+                    ASKERS)
+    report = shop.json("rerun", shop.play(shop.build(source, options=OWN_MEMORY), 300, lead=50))
+    assert (report["verdict"], report["checkpoint_step"]) == ("identical", 0)
+
+
 def test_a_patch_that_reads_a_file_anew_gets_no_old_answer(shop):
     report = shop.try_patch(LAZY, "{answer}", '{n == 70 ? access("rules", F_OK) : answer}',
                             options=OWN_MEMORY)
