@@ -513,7 +513,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A fault from which the server recovered made a crash mark of its clean end](recovered-fault-makes-crash-mark.md)
 - [A press is refused as "share full" while the shares are under 80% full in all](share-full-with-room-elsewhere.md)
 - [A room that took over found its files cut short, missing or read-only](take-over-copies-are-not-whole.md)
-- [A room that took over from a read-only folder could write nothing](take-over-from-read-only-folder.md): **partly fixed**
+- [A room that took over from a read-only folder could write nothing](take-over-from-read-only-folder.md)
 - [A root with spare room in its block could not be handed over once any struct changed](zeros-after-the-root.md)
 - [A room that restarted on its forwarded port never got a frame or a screenshot](advertised-port-taken-for-good.md)
 - [The manual's alerts on the share stayed quiet while every F8 was refused](alerts-quiet-while-f8-refused.md)

@@ -112,7 +112,7 @@ const Path& FormerFolders::take_over_from(const std::vector<std::string>& starts
   } else if (probe) {
     fs::remove(*probe, none);
   } else if (const auto spare = new_folder_in(fs::temp_directory_path(none))) {
-    here_ = real(*spare);
+    unfit_ = std::exchange(here_, real(*spare));
     log::info("this room cannot keep its files where it started", "in", here_.string());
   }
   elsewhere_ = here_ / kElsewhere;
@@ -253,13 +253,14 @@ Path FormerFolders::in_plain_folder(const Path& path, bool& was_absolute) const 
 std::optional<FormerFolders::Places> FormerFolders::places_of(const Path& path) const {
   if (!is_in_use() || path.empty()) return std::nullopt;
   bool was_absolute = false;
-  const Path whole = in_plain_folder(path, was_absolute);
+  const Path whole = past_unfit_folder(in_plain_folder(path, was_absolute));
   if (is_kernels(whole)) return std::nullopt;
   return places_of_plain(whole, was_absolute).value_or(Places{whole, whole});
 }
 
 std::optional<FormerFolders::Places> FormerFolders::places_of_plain(Path whole,
                                                                     bool was_absolute) const {
+  whole = past_unfit_folder(whole);
   // The game may have been told such a path, as by getcwd().
   for (const Layer& layer : layers_) {
     if (is_within(whole, layer.folder / kElsewhere))
@@ -281,6 +282,12 @@ std::optional<FormerFolders::Places> FormerFolders::places_of_plain(Path whole,
   const unsigned type = type_of(places->former, stat);
   if (type != 0 && type != S_IFREG && type != S_IFDIR) places->own = places->former;
   return places;
+}
+
+Path FormerFolders::past_unfit_folder(const Path& whole) const {
+  if (unfit_.empty() || !is_within(whole, unfit_) || stand_in_of(whole)) return whole;
+  const Path below = whole.lexically_relative(unfit_);
+  return type_of(unfit_ / *below.begin()) == 0 ? here_ / below : whole;
 }
 
 Path FormerFolders::own_place_of(const Path& whole, const std::optional<Places>& beside) const {
@@ -420,7 +427,8 @@ bool FormerFolders::copy(const Places& places, Content content) {
 std::string FormerFolders::followed(const char* path) const {
   if (!is_in_use()) return path;
   Path next = path;
-  for (int links = 0; links < kMostLinks && !is_kernels(in_real_folder(next)); ++links) {
+  for (int links = 0; links < kMostLinks && !is_kernels(past_unfit_folder(in_real_folder(next)));
+       ++links) {
     std::error_code is_no_link;
     const Path target = fs::read_symlink(to_read(next.c_str()), is_no_link);
     if (is_no_link) break;
@@ -469,11 +477,13 @@ FormerFolders::Entries FormerFolders::former_entries(const char* folder) const {
 }
 
 std::optional<FormerFolders::Entries> FormerFolders::all_entries(const char* folder) const {
-  const auto places = places_of(Path(folder) / ".");
-  if (!places || formers_of(*places).empty()) return std::nullopt;
+  const bool is_unfit = !unfit_.empty() && real(folder) == unfit_ && !stand_in_of(unfit_);
+  const auto places = places_of((is_unfit ? here_ : Path(folder)) / ".");
+  if (!places || (!is_unfit && formers_of(*places).empty())) return std::nullopt;
   Entries entries = former_entries(*places);
   add_entries(places->own, entries);
   if (places->own == here_) entries.erase(kElsewhere);
+  if (is_unfit) add_entries(unfit_, entries);
   entries["."] = entries[".."] = DT_DIR;
   return entries;
 }

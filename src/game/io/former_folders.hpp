@@ -66,6 +66,8 @@ class FormerFolders {
   // These two give nothing if it is only itself. The first leaves out `elsewhere_`.
   std::optional<Places> known_places_of(const Path& whole, bool was_absolute) const;
   std::optional<Places> places_of(const Path& path) const;
+  // A name that `unfit_` lacks is one of this room's own folder.
+  Path past_unfit_folder(const Path& whole) const;
   // As that, of a path whose folders are no links.
   std::optional<Places> places_of_plain(Path whole, bool was_absolute) const;
   // A file above the former folder has one place by its whole path and another by "..". Whichever
@@ -87,6 +89,7 @@ class FormerFolders {
   bool shares_a_name_with_start(const Path& folder) const;
 
   Path here_;
+  Path unfit_;      // Where the server started, if it cannot keep its files there.
   Path elsewhere_;  // The root's stand-in.
   bool has_written_elsewhere_ = false;
   std::set<Path> starts_;

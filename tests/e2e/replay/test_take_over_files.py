@@ -191,16 +191,17 @@ def test_a_server_may_start_where_it_cannot_keep_files(shop, monkeypatch, start)
     assert "found bold1" in done.stdout and save.read_text() == "gold"
 
 
-@pytest.mark.xfail(strict=True, reason="journal/bugs/take-over-from-read-only-folder.md")
 @pytest.mark.parametrize("start, own", [("/proc", "self"), ("/", "proc")],
                          ids=["read_only", "root"])
 def test_it_then_finds_the_recorded_files_by_relative_paths_too(shop, monkeypatch, start, own):
     game = shop.build(world("std::string home = fs::current_path();", f"""
         if (n == 1) put("save"), put("maps/one");
         if (n == 60) std::ofstream("save", std::ios::app) << "!", put("maps/two");
-        if (n == 61 && fs::exists("{own}") && chdir("maps") == 0)
+        if (n == 61 && fs::exists("{own}") && all(fs::absolute("save")) == "gold!" &&
+            std::ranges::count(fs::directory_iterator("."), fs::directory_entry("./save")) &&
+            chdir("maps") == 0)
           say(all(home + "/save"), all("../save"), all("one"), all("two"));
-        """, HELPERS, HEADERS))
+        """, HELPERS, [*HEADERS, "algorithm"]))
     monkeypatch.chdir(live := shop.new_folder())
     file = shop.play(game, 50, lead=20)
     before = files_in(live)
