@@ -21,7 +21,7 @@ These figures are computed, not measured.
 ## What needed care
 
 - **A patch must not get a stale file.** So the original is played first, and what it asks again is put into those steps of the patch's log. Any other read has no answer, as before.
-  A patch that reads the same file anew, in that very step, does get the old bytes.
+  A patch that reads the same file anew, in that very step, does get the old bytes. So its difference counts only if no later read lacks an answer. One that reads in no other step is still misled.
 - **Random numbers go by their order,** so a static would take the step's own, and `rand()` changes the world. A draw under a static's guard is therefore filed under the guard's address, and given back without drawing.
   A draw under a flag of the engine's own cannot be told from the step's, and stays open.
 - **A copy may be later than the restored step.** A draw keeps its step, and is given back only in later ones.

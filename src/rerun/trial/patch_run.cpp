@@ -105,6 +105,9 @@ std::optional<Obstacle> obstacle_behind(const PatchedStart& start, const Report&
   if (report.doubt && start.patched.world && start.patched.step == Step(0) &&
       report.doubt->kind == Doubt::Kind::kUnrecorded)
     return Obstacle{"unrecorded", "", "the patch wants what the recorded steps alone cannot give"};
+  // Its first such read may have had an old answer that was meant for a static, and differ by that.
+  if (report.cut_short && start.patched.first_answers)
+    return Obstacle{"unrecorded", "", "the patch may read anew what the engine read long before"};
   return start.obstacle_behind ? start.obstacle_behind(report) : std::nullopt;
 }
 

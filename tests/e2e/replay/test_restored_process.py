@@ -137,6 +137,15 @@ def test_a_patch_that_reads_a_file_anew_gets_no_old_answer(shop):
     assert (report["verdict"], report["doubt"]) == ("inconclusive", "unrecorded")
 
 
+@pytest.mark.parametrize("when", ["n > 50", pytest.param("n == 51", marks=ASKS_TOO_MUCH)])
+def test_nor_does_it_differ_by_the_one_that_a_static_gets(shop, when):
+    source = edited(LAZY, "drops = {answer};", """drops = {answer};
+        if (tickrec::OutsideWorld outside; n == 20) creat("rules", 0600);""")
+    report = shop.try_patch(source, "{answer}", f'{{answer + ({when} && access("rules", F_OK))}}',
+                            options=OWN_MEMORY)
+    assert report["verdict"] == "inconclusive", report
+
+
 def test_an_engine_that_asks_in_each_step_has_that_steps_answer(shop):
     source = engine("", """
         if (tickrec::OutsideWorld outside; true) setenv("LEVEL", std::to_string(n).c_str(), 1);
