@@ -2,9 +2,18 @@
 import pytest
 
 from ashfall import BUILDS, CHECKS, start_bots, start_room
-from harness import CHECK_FAILED, DIFFERS, OK
+from harness import CHECK_FAILED, DIFFERS, OK, wait_until
 
 STORM_STEP = 20 * 30
+
+
+def first_answer_after(step, room, bots):
+    """Stops both. A bot can be mistaken, and complain before there is a bug."""
+    answers = wait_until(lambda: [one for one in bots.events("answered") if one["step"] > step],
+                         "a bot has pressed F8")
+    bots.stop()
+    assert room.stop() == 0
+    return answers[0]
 
 
 @pytest.fixture(scope="module")
@@ -12,9 +21,8 @@ def report(shared_cluster):
     """The answer to a bot's F8, with the session and the live hash of each step."""
     room = start_room(shared_cluster, "--fast", "--first-storm-s", STORM_STEP // 30,
                       "--messages-per-s", 5)
-    bots = start_bots(shared_cluster, room, "--players", 64, "--lead-s", 15, "--until-marked")
-    answer = bots.wait_for("answered")[0]
-    assert bots.wait() == 0 and room.stop() == 0
+    bots = start_bots(shared_cluster, room, "--players", 64, "--lead-s", 15)
+    answer = first_answer_after(STORM_STEP + 60, room, bots)
     return {**answer, "session": room.session, "hashes": hashes_of(room)}
 
 
