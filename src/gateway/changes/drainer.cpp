@@ -35,6 +35,18 @@ RecorderId find_recorder(const Index& index, const std::string& name) {
        printable(name), found.size());
 }
 
+// Of those that have not been given up.
+bool hears_most_machines(const Fleet& fleet) {
+  std::set<std::string_view> machines;
+  std::set<std::string_view> heard;
+  for (const auto& [id, recorder] : fleet.all()) {
+    if (recorder.fenced || recorder.is_given_up()) continue;
+    machines.insert(recorder.info.machine());
+    if (recorder.up()) heard.insert(recorder.info.machine());
+  }
+  return 2 * heard.size() > machines.size();
+}
+
 bool is_up(const Index& index, const RecorderId& id) {
   const Recorder* recorder = index.fleet().find(id);
   return recorder != nullptr && recorder->up();
@@ -86,9 +98,18 @@ os::Task<Drain::Reply> Drainer::drain(Receipt receipt, Drain request) {
 }
 
 os::Task<bool> Drainer::change_state(Receipt receipt, RecorderId id, Drain request) {
-  // A silent keeper may be what the quorum lacks, so that is not waited for.
+  // A silent keeper may be what the quorum lacks, so that is not waited for. But half the machines
+  // may have most of the seats, and must not vote the other half out.
   const bool gives_up = request.change() != Drain::STOP && !is_up(index_, id);
   if (!gives_up) co_await proposer_.prepare();
+  if (gives_up && !hears_most_machines(index_.fleet())) {
+    const os::Outcome<> prepared = co_await os::attempt(proposer_.prepare());
+    if (!prepared) {
+      fail(Cause::kUnavailable,
+           "nothing was changed: half the machines or more cannot be heard, and the ledger has no "
+           "quorum; start them, or see 'tickrec rebuild --help'");
+    }
+  }
   const std::optional<MemberRow::State> state = state_after(id, request.change());
   if (!state) co_return false;
   ledger::Change change;
