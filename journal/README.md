@@ -100,6 +100,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 ## Re-runs and verdicts
 
 - [Verdicts from exact evidence](verdicts-by-graft.md)
+- [Timing the graft and the ledger](timing-the-graft-and-the-ledger.md)
 - [Checking verdicts on generated games](generated-verdicts.md)
 - [A second reading of the verdicts](second-reading-of-verdicts.md)
 - [What a cached world may answer](cached-worlds.md)
