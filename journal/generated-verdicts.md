@@ -11,15 +11,15 @@ In the first 1,600 cases, one kind was the product's. Two stored lambdas were sw
 Two kinds were the oracle's own. It showed a global that Clang had folded into a constant, and it did not show a static's first value. Both parts were rewritten so that their truth is plain.
 Reports that name a sure step and an earlier possible one were first counted as wrong, and are now counted apart.
 
-Seeds 1000 to 1249 then gave these, at 7408c4a6:
+Seeds 1000 to 1500 then gave these 10,008, at 7408c4a6:
 
 | Verdict | By a graft | From step 0 |
 |---|--:|--:|
-| Differs, at the true step | 2,317 | 1,387 |
-| Differs, with the true step within its range | 21 | 7 |
-| Identical | 844 | |
-| Equivalent | 47 | 284 |
-| Inconclusive | 34 | 47 |
+| Differs, at the true step | 4,561 | 2,812 |
+| Differs, with the true step within its range | 31 | 16 |
+| Identical | 1,678 | |
+| Equivalent | 97 | 608 |
+| Inconclusive | 87 | 118 |
 | Wrong | 0 | 0 |
 
 It has no standard containers, scripts, fibres, files or `OWN_MEMORY`, and each game is one source file.
