@@ -1,0 +1,46 @@
+// A server's threads are fibres that take turns on the room's one thread, on virtual time. All
+// their state is in the world. docs/internals/threads.md has the design.
+#pragma once
+
+#include <cstdint>
+
+namespace tickrec::ingame {
+
+// The virtual CLOCK_MONOTONIC. It moves only while every thread waits, or works in the background.
+int64_t now_ns();
+// What the virtual CLOCK_REALTIME is ahead of that.
+int64_t unix_offset_ns();
+constexpr int64_t kNever = INT64_MAX;
+
+// ---- For the step itself ----
+
+void start_main_thread(void (*run)());
+// Runs the threads through one step's time. In step 0 none passes: it ends once they all wait.
+// Fails the call if some are deadlocked.
+void run_threads();
+
+// ---- For the calls that threads make ----
+
+// False in an OutsideWorld scope, a job, a callback from libc, and on a real thread.
+bool is_in_thread();
+
+// Whether something other than a thread may end a wait. Such a wait is never a deadlock.
+enum class Waker : uint8_t { kOutside, kThread };
+
+// Waits until `key` is woken (true), or until the deadline (false). Callers look again at what they
+// wait for, whichever it was. `call` is a literal such as "select". A cancelled thread unwinds from
+// here. Fails the call if it would have to wait, and is not in a thread.
+bool park(const void* key, int64_t deadline_ns, const char* call, Waker waker = Waker::kOutside);
+// It never switches threads, so the step itself may call it too.
+void wake_all(const void* key);
+// A key for whatever the step's actions bring.
+extern const char outside_events;
+
+// For a call that found nothing and did not wait. A thread that makes many is made to sleep, so
+// that the others run and time passes. It keeps errno.
+void note_fruitless_poll();
+
+// No thread ever runs again. Call it in a thread.
+[[noreturn]] void stop_threads();
+
+}  // namespace tickrec::ingame
