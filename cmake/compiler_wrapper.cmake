@@ -7,16 +7,20 @@ set(TICKREC_GAME_OPTIONS -g3 -gno-split-dwarf
   -ffunction-sections -fdata-sections -ftls-model=global-dynamic -mtls-dialect=gnu)
 set(TICKREC_GAME_CLANG_OPTIONS -fstandalone-debug -fdebug-macro)
 
-function(tickrec_write_wrapper file headers linker_scripts runtime marker)
+function(tickrec_write_wrapper file headers linker_scripts runtime marker server unrecorded)
   list(JOIN TICKREC_GAME_OPTIONS " " compile_options)
   list(JOIN TICKREC_GAME_CLANG_OPTIONS " " clang_options)
   configure_file(cmake/tickrec-cc.in ${file} @ONLY)
 endfunction()
 
 tickrec_write_wrapper(bin/tickrec-cc ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/cmake
-  $here/../src/game/runtime/libtickrec_ingame.a $here/tickrec-mark)
+  $here/../src/game/runtime/libtickrec_ingame.a $here/tickrec-mark
+  $here/../src/game/server/libtickrec_server.a
+  $here/../src/game/unrecorded/libtickrec_unrecorded.a)
 tickrec_write_wrapper(installable/tickrec-cc $here/../include $here/../lib/cmake/tickrec
-  $here/../lib/libtickrec_ingame.a $here/../libexec/tickrec/tickrec-mark)
+  $here/../lib/libtickrec_ingame.a $here/../libexec/tickrec/tickrec-mark
+  $here/../lib/libtickrec_server.a $here/../lib/libtickrec_unrecorded.a)
+configure_file(cmake/tickrec-link bin/tickrec-link COPYONLY)
 
 add_executable(tickrec::cc IMPORTED GLOBAL)
 set_target_properties(tickrec::cc PROPERTIES IMPORTED_LOCATION ${PROJECT_BINARY_DIR}/bin/tickrec-cc)

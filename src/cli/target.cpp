@@ -8,6 +8,7 @@
 #include "base/limits.hpp"
 #include "base/text.hpp"
 #include "cli/mark_choice.hpp"
+#include "cli/server_library.hpp"
 #include "cli/table.hpp"
 #include "game/loader/definition.hpp"
 #include "rerun/source/file_recording.hpp"
@@ -121,7 +122,8 @@ rerun::Cluster cluster_of(Context& context) {
   return cluster;
 }
 
-Bytes read_build(const std::string& path) {
+Bytes read_build(const std::string& given) {
+  const std::string path = library_of(given);
   if (!std::filesystem::is_regular_file(path)) {
     fail(Cause::kNotFound, "there is no file {}", printable(path));
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "game/io/calls.hpp"
+#include "game/io/server_calls.hpp"
 #include "game/io/simulated_calls.hpp"
 
 namespace tickrec::game {
@@ -90,6 +91,11 @@ constexpr CallRule kRules[] = {
     {.request = Request::kRecallDraw, .ask = calls::recall_draw},
     {.request = Request::kKeepDraw, .ask = calls::keep_draw},
     {.request = Request::kInherit, .ask = calls::inherit},
+    {.request = Request::kSocket, .ask = calls::socket},
+    {.request = Request::kLookUpHost, .ask = calls::look_up_host},
+    {.request = Request::kSyncOutside, .ask = calls::sync_outside},
+    {.request = Request::kPutInput, .ask = calls::put_input},
+    {.request = Request::kTakeInput, .ask = calls::take_input},
 };
 // clang-format on
 static_assert(std::ranges::is_sorted(kRules, {}, &CallRule::request));

@@ -190,7 +190,8 @@ int64_t resize(IoSource& io, const IoCall& call) {
 int64_t sync(IoSource& io, const IoCall& call) {
   const IoQuestion question{ReadingKind::kSync, call.path, 0, io.state.progress.syncs[call.path]++};
   MachineFiles* const machine = io.machine();
-  if (const int error = machine != nullptr ? machine->sync(call.path, *call.file).error : 0) {
+  if (const int error =
+          machine != nullptr ? machine->prepare_sync(call.path, *call.file)().error : 0) {
     io.note_newer_feature();
     io.keep({question.kind, call.path, question.number, 0, error});
   }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <set>
@@ -12,6 +13,7 @@
 #include "game/io/held_facts.hpp"
 #include "game/io/held_files.hpp"
 #include "game/io/machine_files.hpp"
+#include "game/io/outside_calls.hpp"
 #include "game/io/reading_log.hpp"
 
 namespace tickrec::game {
@@ -74,6 +76,8 @@ struct IoState {
     std::map<std::string, uint64_t> device_reads;
     std::map<std::string, uint64_t> syncs;
     std::map<std::pair<std::string, uint64_t>, uint64_t> shared_looks;
+    std::map<std::string, uint64_t> server_calls;  // By subject.
+    uint64_t next_input = 0;  // The version after that of the last decoded input.
     uint64_t masks_set = 0;
     uint64_t folders_named = 0;
     std::map<int, Listing> listings;          // By slot.
@@ -84,6 +88,8 @@ struct IoState {
   };
 
   MachineFiles machine;
+  OutsideCalls outside_calls;
+  std::deque<Bytes> decoded_inputs;  // Those that a live server has yet to take.
   ReadingLog log;
   FileChanges changes;
   std::optional<HeldFiles> held_files;  // These three are for an engine that owns its memory.

@@ -10,6 +10,8 @@
 #include <cstdlib>
 #include <cstring>
 
+#include "game/io/machine_names.hpp"
+
 namespace tickrec::game {
 namespace {
 
@@ -50,6 +52,15 @@ Result ask_machine(Fact fact, const char* subject) {
     case Fact::kProcessIds:
       return bytes_of(ingame::ProcessIds{getpid(), getppid(), getuid(), geteuid(), getgid(),
                                          getegid(), gettid()});
+    case Fact::kHost:
+      return look_up_host(subject);
+    case Fact::kAccount:
+      return look_up_account(subject);
+    case Fact::kInterfaces:
+      return list_interfaces();
+    case Fact::kSocket:
+    case Fact::kUnfinished:
+    case Fact::kInput:
     case Fact::kState:
     case Fact::kNames:
     case Fact::kIdentity:

@@ -187,10 +187,13 @@ void MachineFiles::resize(const char* path, const Handle& file, uint64_t size) {
     opened_.at(file.slot).write_error = errno;
 }
 
-MachineFiles::Result MachineFiles::sync(const char* path, const Handle& file) {
-  const Result synced = outcome(TEMP_FAILURE_RETRY(fsync(descriptor(path, file))));
-  const int write_error = std::exchange(opened_.at(file.slot).write_error, 0);
-  return write_error != 0 ? Result{write_error} : synced;
+std::function<MachineFiles::Result()> MachineFiles::prepare_sync(const char* path,
+                                                                 const Handle& file) {
+  const int fd = descriptor(path, file);
+  return [fd, write_error = std::exchange(opened_.at(file.slot).write_error, 0)] {
+    const Result synced = outcome(TEMP_FAILURE_RETRY(fsync(fd)));
+    return write_error != 0 ? Result{write_error} : synced;
+  };
 }
 
 void MachineFiles::follow(const char* path, const Handle& file) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -39,7 +40,8 @@ class MachineFiles {
             uint64_t size);
   void resize(const char* path, const Handle& file, uint64_t size);
   // Gives the first error of any write since the last time, if there was one.
-  Result sync(const char* path, const Handle& file);
+  // Any thread may run the result, while the file is open.
+  std::function<Result()> prepare_sync(const char* path, const Handle& file);
   // The game has renamed it.
   void follow(const char* path, const Handle& file);
   // Where an open folder is, if its path no longer leads to it.

@@ -35,7 +35,7 @@ constexpr std::string_view kReaders =
     "fopen freopen fclose fflush fileno feof ferror clearerr fseek fseeko64 ftell ftello64 rewind "
     "flockfile funlockfile fputc putc putchar fputs puts fwrite perror putwc fgetc getc getchar "
     "getwc ungetc ungetwc uflow overflow write writev close lseek lseek64 isatty fopencookie "
-    "alphasort alphasort64 versionsort versionsort64 "
+    "inet_addr sigismember basename alphasort alphasort64 versionsort versionsort64 "
     "IO_un_link fpurge fpending fseeko ftello fsetpos fsetpos64 fputc_unlocked putc_unlocked "
     "fputs_unlocked "
     "fwrite_unlocked fflush_unlocked fgetc_unlocked getc_unlocked feof_unlocked ferror_unlocked ";
@@ -180,7 +180,7 @@ constexpr std::array kRules = std::to_array<Rule>({
     {" strncat strncat_chk ", appended_text<true>},
     {" strtok_r ", token},
     {" timegm mktime fegetenv feholdexcept rand_r erand48 nrand48 jrand48 "
-     " wctomb mbtowc frexp frexpf frexpl "
+     "sigemptyset sigfillset sigaddset sigdelset wctomb mbtowc frexp frexpf frexpl "
      "modf modff modfl remquo remquof remquol pthread_once pthread_mutex_init pthread_mutex_lock "
      "pthread_mutex_trylock pthread_mutex_unlock pthread_mutex_destroy pthread_mutexattr_init "
      "pthread_mutexattr_settype pthread_mutexattr_destroy pthread_rwlock_rdlock "
@@ -188,9 +188,9 @@ constexpr std::array kRules = std::to_array<Rule>({
      structures<0>},
     {" strtod strtof strtold strtod_l strtof_l strtold_l strtol strtoll strtoul strtoull "
      "isoc23_strtol isoc23_strtoll isoc23_strtoul isoc23_strtoull gmtime_r localtime_r "
-     "asctime_r fgetpos fgetpos64 clock_gettime fstat fstat64 dl_find_object ",
+     "inet_aton asctime_r fgetpos fgetpos64 clock_gettime fstat fstat64 dl_find_object ",
      structures<1>},
-    {" fstatat ", structures<2>},
+    {" fstatat inet_ntop inet_pton ", structures<2>},
     {" glob ", structures<3>},
     {" gettimeofday ", structures<0, 1>},
     {" wcrtomb ", structures<0, 2>},

@@ -28,6 +28,8 @@ extern void (*const tickrec_constructors_end[])();
 [[gnu::weak]] void _ZNKSt5ctypeIcE14_M_narrow_initEv(const void* facet);
 // __gnu_cxx::__freeres(), which frees what the C++ runtime allocated as it was loaded.
 void _ZN9__gnu_cxx9__freeresEv();
+// Only in a server, which runs its constructors in its main thread.
+[[gnu::weak, gnu::visibility("hidden")]] extern const char tickrec_server_name[];
 // The sign that lgamma() leaves behind, if the game uses it. It lies outside the world.
 [[gnu::weak, gnu::visibility("hidden")]] extern int __signgam;
 }
@@ -60,10 +62,6 @@ bool has_measured = false;  // And has not made its world since.
 
 void* state() {
   return owns_its_memory() ? process.own_state : reinterpret_cast<void*>(world_header().root);
-}
-
-void run_constructors() {
-  for (auto* next = tickrec_constructors_begin; next != tickrec_constructors_end; ++next) (*next)();
 }
 
 // A stream would fill them at its first use, which is a later step in a restored process.
@@ -134,7 +132,7 @@ void start_world() {
   // They have run on a scratch world, for heap_bytes(), and must not act on the disk again.
   const bool repeats = std::exchange(has_measured, false) && exchange().call == Call::kCreate;
   if (repeats) ask_loader(Request::kRepeat, "its constructors", 1);
-  run_constructors();
+  if (tickrec_server_name == nullptr) run_constructors();
   if (game.heap_bytes != nullptr) flush_files();  // As part of what is repeated.
   if (repeats) ask_loader(Request::kRepeat, "its constructors", 0);
   world.constructor_bytes = used_bytes() - used_before;
@@ -237,6 +235,10 @@ void carry_out(Exchange& call) {
 }  // namespace
 
 const char* load_failure = nullptr;
+
+void run_constructors() {
+  for (auto* next = tickrec_constructors_begin; next != tickrec_constructors_end; ++next) (*next)();
+}
 
 void fail_call(const char* format, ...) {
   take_turn();  // So that of several jobs that fail, the first gives the reason.

@@ -77,6 +77,13 @@ enum class Request : uint32_t {
   kRecallDraw,
   kKeepDraw,
   kInherit,  // A restored world has this file open. A re-run does nothing.
+  // The rest are a server's. `data` is a server_wire::SocketRequest, and gets the socket's address.
+  kSocket,
+  // These two finish on another thread, and give -EINPROGRESS until then. `number` names the call.
+  kLookUpHost,  // As kFact, for Fact::kHost.
+  kSyncOutside,
+  kPutInput,   // `data` is a player's number and a decoded input.
+  kTakeInput,  // Gives the next such. `number` is 1 for those that the step has left.
 };
 
 // What else a game can ask about its machine. The values are stored, so they never change.
@@ -91,6 +98,13 @@ enum class Fact : uint8_t {
   kState = 8,      // Only as Request::kLogState logs it.
   kNames = 9,      // Not asked: see game/io/folder_names.hpp.
   kIdentity = 10,  // Not asked: the device and the inode of an open file.
+  // The rest are a server's: see docs/formats/server.md.
+  kSocket = 11,
+  kHost = 12,
+  kUnfinished = 13,
+  kInput = 14,
+  kAccount = 15,
+  kInterfaces = 16,
 };
 
 // For kLogState: the standard streams' formats before a step, and after one that changed them.

@@ -11,6 +11,8 @@
 #define IN_WORLD(name) __attribute__((section(".gnu.linkonce.b." #name)))
 // Declares libc's own version of a function that the runtime stands in front of.
 #define REAL(name) extern "C" decltype(name) __real_##name
+// In src/game/server: declares the runtime's version of a function that both stand in front of.
+#define RUNTIME(name) extern "C" decltype(name) __runtime_##name
 // Stands in front of `name` with what stands in front of `target`.
 #define ALIAS(name, target) \
   [[gnu::alias("__wrap_" #target)]] decltype(__wrap_##target) __wrap_##name
@@ -46,6 +48,9 @@ inline bool is_in_world(const void* pointer) {
   const auto address = reinterpret_cast<uint64_t>(pointer);
   return address >= kWorldAddress && address < kWorldLimitAddress;
 }
+
+// Those of the game's globals.
+void run_constructors();
 
 // Adds at least that many zeros to the world's end. False if it cannot grow, or not that far.
 bool grow_world(uint64_t bytes);

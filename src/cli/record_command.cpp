@@ -1,0 +1,108 @@
+#include <boost/algorithm/string/case_conv.hpp>
+#include <nlohmann/json.hpp>
+
+#include "base/files.hpp"
+#include "base/process.hpp"
+#include "base/text.hpp"
+#include "cli/command.hpp"
+#include "cli/server_library.hpp"
+#include "game/elf/file.hpp"
+#include "sdk/server/host.hpp"
+
+namespace tickrec::cli {
+namespace {
+
+constexpr uint64_t kMostStepsPerSecond = 1000;
+
+struct Record {
+  static constexpr bool kRunsServers = true;
+
+  std::vector<std::string> server;
+  std::vector<std::string> modules;
+  uint64_t rate = server_wire::kUsualStepsPerSecond;
+  std::string room;
+  std::string map;
+  std::string folder;
+  std::string stats;
+  uint64_t watch = 0;
+  bool off = false;
+
+  void declare(Arguments& arguments) {
+    arguments.optional("--module", modules, "A library that it opens with dlopen; may repeat");
+    arguments.optional("--rate", rate, "Steps a second (default: 30)");
+    arguments.optional("--room", room, "The room's name");
+    arguments.optional("--map", map, "The map's name. Rooms on one map share stored bytes");
+    arguments.optional("--folder", folder, "Record to this folder instead of a cluster");
+    arguments.optional("--stats", stats, "Write the room's statistics to this file as it ends");
+    arguments.optional("--watch", watch, "With rerun --serve, the client whose packets are sent");
+    arguments.flag("--off", off, "Run it in the same way, but record nothing, to compare costs");
+    arguments.optional("SERVER", server, "After --, the server and its arguments");
+  }
+
+  static bool is_servers_library(const std::string& path) {
+    try {
+      return elf::File(read_file(path)).symbol_named(server_wire::kServerSymbol) != nullptr;
+    } catch (const Error& error) {
+      if (error.cause() != Cause::kInvalid) throw;
+      return false;
+    }
+  }
+
+  std::string library() const {
+    if (server.empty()) fail(Cause::kInvalid, "name the server: tickrec record -- build/server");
+    const std::string path = library_of(server[0], modules);
+    if (!is_servers_library(path)) {
+      fail(Cause::kInvalid,
+           "{} was not built for recording. Build it with CC=\"tickrec-cc --server "
+           "gcc\" and CXX=\"tickrec-cc --server g++\"",
+           printable(server[0]));
+    }
+    return std::filesystem::canonical(path);
+  }
+
+  void report(const tickrec_room* ended) const {
+    tickrec_room_stats counts{};
+    tickrec_room_read_stats(ended, &counts);
+    const Json all{
+        {"session", tickrec_room_session(ended)},  {"steps", tickrec_room_step_number(ended)},
+        {"unhashed_steps", counts.unhashed_steps}, {"unlogged_steps", counts.unlogged_steps},
+        {"added_p50_us", counts.added_p50_us},     {"added_p99_us", counts.added_p99_us},
+        {"added_p999_us", counts.added_p999_us},   {"added_max_us", counts.added_max_us},
+        {"steps_over_2ms", counts.steps_over_2ms}};
+    if (!stats.empty()) write_file(stats, to_line(all) + "\n");
+  }
+
+  Exit run(Context& context) const {
+    if (rate == 0 || rate > kMostStepsPerSecond)
+      fail(Cause::kInvalid, "--rate must be from 1 to {}", kMostStepsPerSecond);
+    // The uplink reads its settings by itself.
+    for (const auto& [key, value] : context.flags()) {
+      const std::string given = key == "config" ? std::filesystem::absolute(value).string() : value;
+      setenv(("TICKREC_" + boost::to_upper_copy(key)).c_str(), given.c_str(), 1);
+    }
+    allow_many_files();
+    // A mark that is served has its own build and arguments.
+    const std::string game = std::getenv(room::kResumeVariable) != nullptr ? "" : library();
+    server::Host host({.room = {.game = game.c_str(),
+                                .room_name = room.c_str(),
+                                .map_name = map.c_str(),
+                                .steps_per_second = static_cast<uint32_t>(rate),
+                                .recording = off ? TICKREC_OFF : TICKREC_RECORD,
+                                .folder = folder.c_str()},
+                       .program = std::filesystem::path(game).replace_extension(),
+                       .arguments = server,
+                       .watched_client = static_cast<uint32_t>(watch)});
+    if (const std::string_view session = tickrec_room_session(host.room()); !session.empty())
+      fmt::print(stderr, "tickrec: recording session {}\n", session);
+    const int code = host.run();
+    report(host.room());
+    return static_cast<Exit>(code);
+  }
+};
+
+const Registered<Record> kRecord(Topic::kServices, "record",
+                                 "Run a dedicated server, and record it",
+                                 "tickrec record -- build/server --port 27960");
+
+}  // namespace
+}  // namespace tickrec::cli

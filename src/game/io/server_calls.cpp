@@ -1,0 +1,111 @@
+#include "game/io/server_calls.hpp"
+
+#include "game/io/machine_names.hpp"
+
+namespace tickrec::game {
+namespace {
+
+using namespace std::chrono_literals;
+using ingame::Fact;
+using Result = MachineFiles::Result;
+
+// A call that is not done by then costs its thread a whole step. Many are quicker.
+constexpr auto kPatience = 500us;
+// A server that never takes them loses the oldest.
+constexpr size_t kMostUntakenInputs = 1 << 16;
+constexpr const char* kSyncsSubject = "its syncs";
+
+SocketOwner& socket_owner() {
+  static SocketOwner owner;
+  return owner;
+}
+
+IoQuestion question_for(Fact fact, const char* subject, uint64_t version) {
+  return {ReadingKind::kFact, subject, version, static_cast<uint64_t>(fact)};
+}
+
+void keep(IoSource& io, const IoQuestion& question, int error, BytesView answer = {}) {
+  io.keep({question.kind, question.path, question.number, question.version, error, answer});
+}
+
+// In a live room: begins the work that `prepare` gives, or looks at it again. Set-up waits for it.
+std::optional<Result> work_outside(IoSource& io, const IoCall& call, const auto& prepare) {
+  if (ingame::exchange().call == ingame::Call::kCreate) return prepare()();
+  OutsideCalls& outside = io.state.outside_calls;
+  if (outside.has_begun(call.number)) return outside.finish(call.number, 0us);
+  outside.begin(call.number, prepare());
+  return outside.finish(call.number, kPatience);
+}
+
+}  // namespace
+
+void set_socket_owner(SocketOwner owner) { socket_owner() = std::move(owner); }
+
+namespace calls {
+
+int64_t socket(IoSource& io, const IoCall& call) {
+  const uint64_t version = io.state.progress.server_calls[call.path]++;
+  const IoAnswer& answer = io.ask(question_for(Fact::kSocket, call.path, version), [&] {
+    return socket_owner() ? socket_owner()(call.bytes()) : Result();
+  });
+  return answer.error < 0 ? answer.error : call.give(answer.bytes);
+}
+
+int64_t look_up_host(IoSource& io, const IoCall& call) {
+  const uint64_t version = io.state.progress.server_calls[call.path]++;
+  const IoQuestion question = question_for(Fact::kHost, call.path, version);
+  const IoQuestion unfinished = question_for(Fact::kUnfinished, call.path, version);
+  std::optional<Result> result;
+  if (io.is_live()) {
+    result = work_outside(io, call, [&]() -> OutsideCalls::Work {
+      return [subject = std::string(call.path)] { return game::look_up_host(subject); };
+    });
+    if (!result) keep(io, unfinished, EINPROGRESS);
+  }
+  // Another play may be given both, from different steps.
+  if (io.state.answers.contains(unfinished) && !io.state.answers.contains(question))
+    return -EINPROGRESS;
+  const IoAnswer& answer = io.ask(question, [&] { return result.value(); });
+  return answer.error < 0 ? answer.error : call.give(answer.bytes);
+}
+
+// Only a wait or a failure is logged, so a patch may sync where the room did not.
+int64_t sync_outside(IoSource& io, const IoCall& call) {
+  const IoQuestion question = question_for(Fact::kUnfinished, kSyncsSubject,
+                                           io.state.progress.server_calls[kSyncsSubject]++);
+  if (MachineFiles* const machine = io.machine()) {
+    const auto prepare = [&] { return machine->prepare_sync(call.path, *call.file); };
+    if (const int error = work_outside(io, call, prepare).value_or(Result{EINPROGRESS}).error)
+      keep(io, question, error);
+  }
+  const auto logged = io.state.answers.find(question);
+  return logged != io.state.answers.end() ? logged->second.error : 0;
+}
+
+// Rule 36: a re-run is given the inputs that the live room decoded, whatever it decodes itself.
+int64_t put_input(IoSource& io, const IoCall& call) {
+  std::deque<Bytes>& inputs = io.state.decoded_inputs;
+  if (io.is_live()) inputs.emplace_back(call.bytes());
+  if (inputs.size() > kMostUntakenInputs) inputs.pop_front();
+  return 0;
+}
+
+int64_t take_input(IoSource& io, const IoCall& call) {
+  IoState& state = io.state;
+  const bool is_after_step = call.number != 0;
+  const IoQuestion now =
+      question_for(Fact::kInput, kInputsSubject,
+                   is_after_step ? UINT64_MAX : state.progress.server_calls[kInputsSubject]++);
+  if (io.is_live() && !is_after_step && !state.decoded_inputs.empty()) {
+    keep(io, now, 0, state.decoded_inputs.front());
+    state.decoded_inputs.pop_front();
+  }
+  const auto next = state.answers.lower_bound(
+      question_for(Fact::kInput, kInputsSubject, state.progress.next_input));
+  if (next == state.answers.end() || next->first > now) return 0;
+  state.progress.next_input = next->first.version + 1;
+  return call.give(next->second.bytes);
+}
+
+}  // namespace calls
+}  // namespace tickrec::game

@@ -1,0 +1,45 @@
+#include "game/server/console.hpp"
+
+#include "game/server/byte_queue.hpp"
+#include "game/server/events.hpp"
+#include "game/server/lasting.hpp"
+
+namespace tickrec::ingame {
+namespace {
+
+class ConsoleInput final : public Description {
+ public:
+  uint32_t events() const override {
+    return (bytes_.size() > 0 ? POLLIN : 0) | (bytes_.has_ended ? POLLHUP : 0);
+  }
+  int64_t unread_bytes() const override { return static_cast<int64_t>(bytes_.size()); }
+  int64_t write(Transfer& /*transfer*/) override { return -EBADF; }
+
+  int64_t read(Transfer& transfer) override {
+    const int64_t count = bytes_.read(transfer);
+    bytes_.pace_host(0);
+    return count;
+  }
+
+  void receive(std::string_view data) {
+    bytes_.append(data);
+    bytes_.has_ended = data.empty();
+    bytes_.pace_host(0);
+    note_change();
+  }
+
+ private:
+  IncomingBytes bytes_;
+};
+
+Lasting<ConsoleInput> standard_input;
+
+}  // namespace
+
+SharedDescription console_input() {
+  return {&*standard_input, [](Description*) {}};
+}
+
+void take_console_input(std::string_view data) { standard_input->receive(data); }
+
+}  // namespace tickrec::ingame

@@ -1,0 +1,134 @@
+// UDP. Each address that sends to a socket is a client, until the host says that it has left.
+#include <netinet/in.h>
+
+#include "game/server/socket.hpp"
+
+namespace tickrec::ingame {
+namespace {
+
+// A whole step's datagrams arrive at once, so it holds more than the kernel would.
+constexpr size_t kMostUnreadBytes = 4 << 20;
+constexpr size_t kLargestOverIpv4 = 65'507;
+constexpr size_t kLargestOverIpv6 = 65'527;
+
+class DatagramSocket final : public Socket {
+ public:
+  explicit DatagramSocket(int family) : Socket(family, SOCK_DGRAM) {}
+  ~DatagramSocket() override {
+    for (const auto& [client, address] : addresses_) route_client(client, 0);
+  }
+
+  uint32_t events() const override {
+    return (!unread_.empty() || has_ended_ ? POLLIN : 0) | (can_send() ? POLLOUT : 0) |
+           (error_ != 0 ? POLLERR : 0);
+  }
+
+  int64_t unread_bytes() const override {
+    return unread_.empty() ? 0 : static_cast<int64_t>(unread_.front().bytes.size());
+  }
+
+  int64_t read(Transfer& transfer) override {
+    if (error_ != 0) return take_error();
+    if (unread_.empty()) return has_ended_ && is_blocking ? 0 : -EAGAIN;
+    const Datagram& next = unread_.front();
+    const size_t size = next.bytes.size(), count = transfer.fill(next.bytes);
+    transfer.peer = next.sender;
+    transfer.was_cut = count < size;
+    if ((transfer.flags & MSG_PEEK) == 0) {
+      held_bytes_ -= sizeof next + size;
+      unread_.pop_front();
+    }
+    return static_cast<int64_t>((transfer.flags & MSG_TRUNC) != 0 ? size : count);
+  }
+
+  int64_t write(Transfer& transfer) override {
+    const wire::Address& to = transfer.peer.size > 0 ? transfer.peer : remote_;
+    if (to.size == 0) return -EDESTADDRREQ;
+    if (reinterpret_cast<const sockaddr_in*>(to.get())->sin_port == 0) return -EINVAL;
+    if (transfer.left() > (family() == AF_INET ? kLargestOverIpv4 : kLargestOverIpv6))
+      return -EMSGSIZE;
+    if (error_ != 0) return take_error();
+    if (!can_send()) return -EAGAIN;
+    if (!is_on_host()) {
+      const int bound = ask_host(wire::SocketRequest::Kind::kBind, any_address(family()));
+      if (bound < 0) return bound;
+    }
+    const std::string bytes = transfer.gather(SIZE_MAX);
+    if (const auto client = clients_.find(to); client != clients_.end()) {
+      tickrec_send(client->second, bytes.data(), bytes.size());
+    } else {
+      order_host(wire::Order::Kind::kSendTo, id(), {wire::bytes_of(to), bytes});
+    }
+    note_sent(bytes.size());
+    return static_cast<int64_t>(bytes.size());
+  }
+
+  int connect(const wire::Address& address) override {
+    const int result = ask_host(wire::SocketRequest::Kind::kConnect, address);
+    if (result == 0) remote_ = address;
+    return result;
+  }
+
+  // As in the kernel, it wakes readers even when it fails.
+  int shut_down(bool input, bool /*output*/) override {
+    has_ended_ = has_ended_ || input;
+    note_change();
+    return remote_.size > 0 ? 0 : -ENOTCONN;
+  }
+
+  void begin_step() override {
+    if (!can_send()) note_change();
+  }
+
+  void take_peer(uint32_t client, const wire::Peer& peer) override {
+    // A host that takes the world over knows none of its clients.
+    if (const auto old = clients_.find(peer.remote); old != clients_.end()) forget(old->second);
+    clients_[peer.remote] = client;
+    addresses_[client] = peer.remote;
+    route_client(client, id());
+  }
+
+  void take_event(wire::Event event, uint32_t client, std::string_view data) override {
+    if (client == id() && event == wire::Event::kLeave) {
+      error_ = wire::take<int32_t>(data);
+      return note_change();
+    }
+    // The new host has opened only its ports. Any other socket is made again as it next sends.
+    if (event == wire::Event::kNewHost && !is_port()) set_up_.local = {};
+    const auto sender = addresses_.find(client);
+    if (sender == addresses_.end()) return;
+    if (event == wire::Event::kLeave) return forget(client);
+    if (event != wire::Event::kPacket || held_bytes_ > kMostUnreadBytes) return;
+    unread_.push_back({sender->second, std::string(data)});
+    held_bytes_ += sizeof(Datagram) + data.size();
+    note_change();
+  }
+
+ private:
+  struct Datagram {
+    wire::Address sender;
+    std::string bytes;
+  };
+
+  static bool can_send() { return room_to_send() >= kLargestOverIpv6; }
+
+  void forget(uint32_t client) {
+    clients_.erase(addresses_.at(client));
+    addresses_.erase(client);
+    route_client(client, 0);
+  }
+
+  std::list<Datagram> unread_;
+  size_t held_bytes_ = 0;
+  std::map<wire::Address, uint32_t> clients_;
+  std::map<uint32_t, wire::Address> addresses_;
+  bool has_ended_ = false;
+};
+
+}  // namespace
+
+std::shared_ptr<Socket> make_datagram_socket(int family) {
+  return std::make_shared<DatagramSocket>(family);
+}
+
+}  // namespace tickrec::ingame

@@ -1,0 +1,96 @@
+// Makes a game of a program. Its config is the step rate, the program's path and its arguments,
+// each ended by a zero.
+#include <cstdlib>
+#include <vector>
+
+#include "game/runtime/process.hpp"
+#include "game/server/events.hpp"
+#include "game/server/lasting.hpp"
+#include "game/server/scheduler.hpp"
+#include "game/server/settings.hpp"
+#include "game/server/signals.hpp"
+
+extern "C" {
+extern const char tickrec_server_name[];  // From tickrec-link.
+int tickrec_servers_main(int count, char** arguments, char** variables) asm("main");
+
+// Variables are recorded one by one, as getenv() is asked for them, so this list is empty.
+char* tickrec_no_variables[1];
+char** __wrap_environ = tickrec_no_variables;
+char* __wrap_program_invocation_name;
+char* __wrap_program_invocation_short_name;
+}
+
+namespace tickrec::ingame {
+
+uint32_t steps_per_second = wire::kUsualStepsPerSecond;
+const char* program_path = tickrec_server_name;
+constinit wire::Ports ports;
+
+namespace {
+
+Lasting<std::vector<char*>> program_arguments;
+
+void read_config(std::string_view config) {
+  const auto next = [&] {
+    char* const word = strndup(config.data(), config.size());
+    config.remove_prefix(std::min(config.size(), std::strlen(word) + 1));
+    return word;
+  };
+  if (!config.empty()) steps_per_second = std::max(1UL, std::strtoul(next(), nullptr, 10));
+  if (!config.empty()) program_path = next();
+  while (!config.empty()) program_arguments->push_back(next());
+  if (program_arguments->empty()) program_arguments->push_back(strdup(program_path));
+  program_arguments->push_back(nullptr);
+}
+
+void run_program() {
+  __wrap_program_invocation_name = program_arguments->front();
+  __wrap_program_invocation_short_name = basename(program_arguments->front());
+  note_main_thread();
+  run_constructors();
+  std::exit(tickrec_servers_main(static_cast<int>(program_arguments->size() - 1),
+                                 program_arguments->data(), __wrap_environ));
+}
+
+void* create(uint64_t /*seed*/, const char* config, size_t config_size) {
+  read_config({config, config_size});
+  ports.steps_per_second = steps_per_second;
+  start_main_thread(run_program);
+  run_threads();
+  return &ports;
+}
+
+void take_action(const tickrec_action& action) {
+  std::string_view data(static_cast<const char*>(action.data), action.size);
+  switch (const auto event = static_cast<wire::Event>(action.kind)) {
+    case wire::Event::kConsole:
+      return take_console_input(data);
+    case wire::Event::kSignal:
+      return take_signal(wire::take<int32_t>(data));
+    case wire::Event::kAnswer: {
+      const auto player = wire::take<uint32_t>(data);
+      return take_answer(player, data);
+    }
+    default:
+      return take_network_event(event, action.client, data);
+  }
+}
+
+void step(void* /*state*/, uint64_t /*number*/, const tickrec_action* actions, size_t count) {
+  begin_network_step();
+  wake_all(&outside_events);
+  std::for_each_n(actions, count, take_action);
+  run_threads();
+  keep_untaken_inputs();
+}
+
+}  // namespace
+}  // namespace tickrec::ingame
+
+const tickrec_game tickrec_game_definition{
+    .interface_version = TICKREC_GAME_INTERFACE,
+    .name = tickrec_server_name,
+    .steps_per_second = tickrec::server_wire::kUsualStepsPerSecond,
+    .create = tickrec::ingame::create,
+    .step = tickrec::ingame::step};

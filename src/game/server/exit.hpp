@@ -1,0 +1,8 @@
+#pragma once
+
+namespace tickrec::ingame {
+
+// Runs what a module has registered to run as it is closed, last first. Null means everyone's.
+void run_exit_handlers(const void* module);
+
+}  // namespace tickrec::ingame

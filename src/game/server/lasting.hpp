@@ -1,0 +1,17 @@
+#pragma once
+
+namespace tickrec::ingame {
+
+// A global that is made at its first use and never destroyed. The server's own constructors and
+// destructors may use it, whenever they run.
+template <typename T>
+class Lasting {
+ public:
+  T& operator*() { return *(value_ != nullptr ? value_ : value_ = new T()); }
+  T* operator->() { return &**this; }
+
+ private:
+  T* value_ = nullptr;
+};
+
+}  // namespace tickrec::ingame

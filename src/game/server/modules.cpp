@@ -1,0 +1,143 @@
+// dlopen() and its kin. tickrec-link has linked each module into the server, so opening one only
+// gives its globals their first values, and runs its constructors.
+#include <dlfcn.h>
+#include <unistd.h>
+
+#include <map>
+#include <span>
+#include <string>
+#include <utility>
+
+#include "game/server/exit.hpp"
+#include "game/server/host_orders.hpp"
+#include "game/server/lasting.hpp"
+
+namespace tickrec::ingame {
+
+// As tickrec-link writes them. Each list ends with zeros.
+struct ModuleExport {
+  const char* name;
+  void* address;
+};
+struct Module {
+  using Call = void (*)();
+
+  const char* file_name;
+  const ModuleExport* exports;
+  const Call* calls;   // Two lists: its constructors, and its destructors.
+  const void* handle;  // What it gives to __cxa_atexit().
+  char *data_begin, *data_end, *zeros_begin, *zeros_end;
+};
+extern "C" const Module tickrec_modules[];
+
+namespace {
+
+struct ModuleUse {
+  int opens = 0;
+  bool is_global = false;
+  std::string first_data;  // Empty until it is first opened.
+};
+
+Lasting<std::map<const Module*, ModuleUse>> module_uses;
+Lasting<std::string> loading_error;
+bool has_loading_error = false;
+// Its address is the handle of the program itself.
+const char whole_program = 0;
+
+std::nullptr_t fail_with(std::string text) {
+  *loading_error = std::move(text);
+  has_loading_error = true;
+  return nullptr;
+}
+
+std::span<const Module::Call> list_at(const Module::Call* first) {
+  const Module::Call* end = first;
+  while (*end != nullptr) ++end;
+  return {first, end};
+}
+
+const Module* module_named(std::string_view file_name) {
+  for (const Module* module = tickrec_modules; module->file_name != nullptr; ++module) {
+    if (module->file_name == file_name) return module;
+  }
+  return nullptr;
+}
+
+// Null unless it is open.
+ModuleUse* use_of(const void* handle) {
+  const auto found = module_uses->find(static_cast<const Module*>(handle));
+  return found != module_uses->end() && found->second.opens > 0 ? &found->second : nullptr;
+}
+
+void* export_of(const Module& module, std::string_view name) {
+  const ModuleExport* next = module.exports;
+  while (next->name != nullptr && next->name != name) ++next;
+  return next->address;
+}
+
+void start(const Module& module, ModuleUse& use) {
+  if (use.first_data.empty()) {
+    use.first_data.assign(module.data_begin, module.data_end);
+  } else {
+    std::ranges::copy(use.first_data, module.data_begin);
+    std::fill(module.zeros_begin, module.zeros_end, '\0');
+  }
+  for (const Module::Call construct : list_at(module.calls)) construct();
+}
+
+}  // namespace
+
+extern "C" {
+
+// A module is known by its file's name. A server may look for it in several folders, so the file
+// must be there too.
+const void* __wrap_dlopen(const char* path, int flags) {
+  if (path == nullptr) return &whole_program;
+  if (std::strchr(path, '/') != nullptr && access(path, F_OK) != 0) {
+    return fail_with(std::string(path) +
+                     ": cannot open shared object file: No such file or directory");
+  }
+  const Module* const module = module_named(basename(path));
+  if (module == nullptr) {
+    refuse(std::string("dlopen of ") + path + ", which was not named with --module", 0);
+    return fail_with(std::string(path) + ": not among the modules that tickrec has linked in");
+  }
+  ModuleUse& use = (*module_uses)[module];
+  if (use.opens == 0 && (flags & RTLD_NOLOAD) != 0) return nullptr;
+  use.is_global = (use.is_global && use.opens > 0) || (flags & RTLD_GLOBAL) != 0;
+  if (std::exchange(use.opens, use.opens + ((flags & RTLD_NODELETE) != 0 ? 2 : 1)) == 0)
+    start(*module, use);
+  return module;
+}
+
+int __wrap_dlclose(const void* handle) {
+  if (handle == &whole_program) return 0;
+  ModuleUse* const use = use_of(handle);
+  if (use == nullptr) return fail_with("shared object not open"), -1;
+  if (--use->opens > 0) return 0;
+  const Module& module = *static_cast<const Module*>(handle);
+  const auto destructors = list_at(module.calls + list_at(module.calls).size() + 1);
+  std::for_each(destructors.rbegin(), destructors.rend(), [](Module::Call destroy) { destroy(); });
+  run_exit_handlers(module.handle);
+  return 0;
+}
+
+// The program's own names, and libc's, are not found.
+void* __wrap_dlsym(const void* handle, const char* name) {
+  const bool is_any = handle == RTLD_DEFAULT || handle == RTLD_NEXT || handle == &whole_program;
+  for (const auto& [module, use] : *module_uses) {
+    if (use.opens == 0 || (is_any ? !use.is_global : module != handle)) continue;
+    if (void* const address = export_of(*module, name)) return address;
+  }
+  if (is_any) refuse(std::string("dlsym of ") + name + " outside its modules", 0);
+  return fail_with(std::string("undefined symbol: ") + name);
+}
+
+const char* __wrap_dlerror() {
+  return std::exchange(has_loading_error, false) ? loading_error->c_str() : nullptr;
+}
+
+int __wrap_dladdr(const void* /*address*/, Dl_info* /*found*/) { return 0; }
+
+}  // extern "C"
+}  // namespace tickrec::ingame

@@ -1,0 +1,6 @@
+# What tickrec/server.h does in a server that runs by itself. Programs in C link it too, so it uses
+# nothing of libstdc++.
+file(GLOB sources CONFIGURE_DEPENDS *.cpp *.S)
+add_library(tickrec_unrecorded STATIC ${sources})
+target_include_directories(tickrec_unrecorded PRIVATE ${tickrec_SOURCE_DIR}/include)
+target_compile_options(tickrec_unrecorded PRIVATE -O2 -Wall -Wextra -fno-exceptions)

@@ -1,0 +1,1 @@
+tickrec_library(server_host LINKS tickrec_room)

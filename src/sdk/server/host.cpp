@@ -1,0 +1,172 @@
+#include "sdk/server/host.hpp"
+
+#include <csignal>
+#include <thread>
+
+#include "base/log.hpp"
+#include "base/text.hpp"
+#include "game/io/server_calls.hpp"
+#include "sdk/server/config.hpp"
+#include "sdk/server/watchers.hpp"
+
+namespace tickrec::server {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A server that has been told this often to stop, and goes on, is stopped.
+constexpr int kMostStopRequests = 3;
+// A server that is further behind gives that time up.
+constexpr auto kMostCatchingUp = 250ms;
+// Only a server that is behind waits for a hash, and only after a heavy step.
+constexpr uint32_t kHashPatienceMs = 1000;
+constexpr auto kLastBytesPatience = 2s;
+constexpr auto kUplinkPatience = 10s;
+constexpr size_t kMostRefusalsLogged = 100;
+
+const wire::Ports& recorded_ports() {
+  const ingame::WorldHeader& world = ingame::world_header();
+  const auto* const ports = reinterpret_cast<const wire::Ports*>(world.root);
+  if (world.root < game::kWorldAddress || world.root + sizeof *ports > world.heap_end ||
+      ports->version != wire::kVersion || ports->steps_per_second == 0) {
+    fail(Cause::kInvalid, "the game is not a server that this version of `tickrec record` runs");
+  }
+  return *ports;
+}
+
+BytesView messages_so_far() { return {ingame::exchange().output, ingame::exchange().output_bytes}; }
+
+Bytes answer_for(uint32_t player, std::string_view text) {
+  log::info("F8", "player", player, "answer", text);
+  return Bytes(wire::bytes_of(player)).append(text);
+}
+
+}  // namespace
+
+Host::Host(const HostOptions& options) : watched_client_(options.watched_client) {
+  // A port that the step has closed must be free before it is asked for again.
+  game::set_socket_owner([this](BytesView request) {
+    deliver(messages_so_far());
+    return network_.answer(wire::take<wire::SocketRequest>(request));
+  });
+  tickrec_room_options room = options.room;
+  if (const auto resume = room::Resume::from_environment(room)) {
+    const tickrec_room_options& recorded = resume->options();
+    room.steps_per_second =
+        steps_per_second_in({static_cast<const char*>(recorded.config), recorded.config_size});
+  }
+  const Bytes config = make_config(room.steps_per_second, options.program, options.arguments);
+  room.config = config.data();
+  room.config_size = config.size();
+  room_ = std::make_unique<tickrec_room>(room);
+  period_ = capture::Duration(1s) / recorded_ports().steps_per_second;
+}
+
+Host::~Host() { game::set_socket_owner(nullptr); }
+
+int Host::run() {
+  due_ = capture::Clock::now();
+  if (room_->replay() != nullptr) return replay(), 0;
+  if (std::getenv(room::kResumeVariable) != nullptr) {
+    network_.take_over(recorded_ports());
+    room_->add({.kind = static_cast<uint16_t>(wire::Event::kNewHost)});
+  }
+  for (;;) {
+    deliver(messages_so_far());
+    for (const auto& [player, texts] : std::exchange(presses_, {})) mark(player, texts);
+    if (exit_code_ || terminal_.stop_requests() >= kMostStopRequests) break;
+    await_next_step();
+    play_step();
+  }
+  finish();
+  return exit_code_.value_or(128 + SIGINT);
+}
+
+void Host::play_step() {
+  StepInput input([this](const Action& action) { room_->add(action); });
+  terminal_.receive(input);
+  take_answers(input);
+  network_.receive(input);
+  delivered_bytes_ = 0;
+  room_->step();
+}
+
+void Host::replay() {
+  Watchers watchers(recorded_ports(), watched_client_);
+  const auto is_stopped = [&] {
+    StepInput dropped([](const Action&) {});
+    terminal_.receive(dropped);
+    return terminal_.stop_requests() > 0;
+  };
+  log::info("waiting for a client to watch");
+  while (!watchers.admit() && !is_stopped()) await_next_step();
+  while (room_->replay()->steps_left() > 0 && !is_stopped()) {
+    room_->step();
+    for (const game::Message& message : game::unpack_messages(messages_so_far()))
+      watchers.send(message.client, message.data);
+    await_next_step();
+    watchers.admit();
+  }
+}
+
+void Host::await_next_step() {
+  due_ = std::max(due_ + period_, capture::Clock::now() - kMostCatchingUp);
+  std::this_thread::sleep_until(due_);
+  tickrec_room_await_hash(room_.get(), kHashPatienceMs);
+}
+
+void Host::take_answers(StepInput& input) {
+  for (tickrec_answer answer; tickrec_room_next_answer(room_.get(), &answer);)
+    answers_.push_back(answer_for(answer.client, answer.text));
+  for (; !answers_.empty() && input.has_room(); answers_.pop_front())
+    input.add(wire::Event::kAnswer, 0, answers_.front());
+}
+
+void Host::deliver(BytesView messages) {
+  const size_t before = std::exchange(delivered_bytes_, messages.size());
+  for (const game::Message& message : game::unpack_messages(messages.substr(before)))
+    message.client == 0 ? carry_out(message.data) : network_.send(message.client, message.data);
+}
+
+void Host::carry_out(BytesView order) {
+  using enum wire::Order::Kind;
+  const auto head = wire::take<wire::Order>(order);
+  if (head.kind == kMark) {
+    presses_.emplace_back(head.number, order);
+  } else if (head.kind == kExit) {
+    exit_code_ = head.number;
+  } else if (head.kind == kRefusal) {
+    if (refusals_.size() < kMostRefusalsLogged && refusals_.emplace(order).second)
+      log::warning("a recorded server cannot do this, so the call failed", "call", order);
+  } else if (head.number == 0) {
+    terminal_.set_paused(head.kind == kPause);
+  } else {
+    network_.carry_out(head, order);
+  }
+}
+
+void Host::mark(uint32_t player, BytesView texts) {
+  const std::string tester(texts.substr(0, texts.find('\0')));
+  const std::string note(texts.substr(std::min(texts.size(), tester.size() + 1)));
+  const tickrec_press press{.client = player,
+                            .number = ++press_count_,
+                            .step = room_->step_number().number(),
+                            .note = note.c_str(),
+                            .tester = tester.c_str()};
+  if (!tickrec_room_mark(room_.get(), &press))
+    answers_.push_back(answer_for(player, fmt::format("Not saved: {}.", tickrec_room_error())));
+}
+
+void Host::finish() {
+  const auto deadline = capture::Clock::now() + kLastBytesPatience;
+  while (network_.has_unsent() && capture::Clock::now() < deadline) {
+    std::this_thread::sleep_for(1ms);
+    StepInput dropped([](const Action&) {});
+    network_.receive(dropped);
+  }
+  room_->finish(kUplinkPatience);
+  StepInput dropped([](const Action&) {});
+  take_answers(dropped);
+}
+
+}  // namespace tickrec::server

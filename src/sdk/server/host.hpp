@@ -1,0 +1,55 @@
+#pragma once
+
+#include <set>
+
+#include "sdk/room/live_room.hpp"
+#include "sdk/server/network.hpp"
+#include "sdk/server/terminal.hpp"
+
+namespace tickrec::server {
+
+struct HostOptions {
+  tickrec_room_options room{};  // Its game is what tickrec-link made, and its config is not used.
+  std::string program;          // The whole path of the ordinary program.
+  std::vector<std::string> arguments;  // From argv[0].
+  uint32_t watched_client = 0;         // See Watchers.
+};
+
+// Runs a server as a room: it paces the steps, and is the server's network and terminal.
+class Host {
+ public:
+  // Plays the server until each of its threads has waited once.
+  explicit Host(const HostOptions& options);
+  Host(const Host&) = delete;
+  ~Host();
+
+  const tickrec_room* room() const { return room_.get(); }
+  // Gives the server's exit code. It throws if the server fails.
+  int run();
+
+ private:
+  void play_step();
+  void replay();
+  void await_next_step();
+  void take_answers(StepInput& input);
+  // `messages` are the step's so far, packed. Those that an earlier call had are passed over.
+  void deliver(BytesView messages);
+  void carry_out(BytesView order);
+  void mark(uint32_t player, BytesView texts);
+  void finish();
+
+  Network network_;
+  Terminal terminal_;
+  std::unique_ptr<tickrec_room> room_;
+  const uint32_t watched_client_;
+  capture::Duration period_{};
+  capture::Clock::time_point due_;
+  size_t delivered_bytes_ = 0;
+  std::optional<int> exit_code_;
+  std::vector<std::pair<uint32_t, Bytes>> presses_;  // Of this step, by player.
+  uint64_t press_count_ = 0;
+  std::deque<Bytes> answers_;  // For the server, each as Event::kAnswer has it.
+  std::set<std::string, std::less<>> refusals_;
+};
+
+}  // namespace tickrec::server

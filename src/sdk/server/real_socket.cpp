@@ -1,0 +1,79 @@
+#include "sdk/server/real_socket.hpp"
+
+#include <netdb.h>
+
+#include "base/log.hpp"
+
+namespace tickrec::server {
+namespace {
+
+// A step's datagrams wait in the kernel, which gives as much of this as it is allowed to.
+constexpr int kDatagramBufferBytes = 4 << 20;
+
+int64_t or_negative_errno(int64_t result) { return result < 0 ? -errno : result; }
+
+}  // namespace
+
+Fd open_socket(const wire::SocketSetUp& set_up) {
+  Fd fd(socket(set_up.family, set_up.type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!fd) return fd;
+  for (const wire::SocketOption& option : set_up.options) {
+    if (option.size > 0) set_option(fd.get(), option);
+  }
+  for (const int buffer : {SO_RCVBUF, SO_SNDBUF}) {
+    if (set_up.type == SOCK_DGRAM)
+      setsockopt(fd.get(), SOL_SOCKET, buffer, &kDatagramBufferBytes, sizeof(int));
+  }
+  return fd;
+}
+
+Fd open_port(const wire::SocketSetUp& set_up) {
+  Fd fd = open_socket(set_up);
+  if (!fd || bind(fd.get(), set_up.local.get(), set_up.local.view().size()) != 0 ||
+      (set_up.backlog > 0 && listen(fd.get(), set_up.backlog) != 0)) {
+    const int error = errno;
+    const std::string doing =
+        fmt::format("open {}, as the recorded server had", to_text(set_up.local));
+    errno = error;
+    fail_errno(doing);
+  }
+  return fd;
+}
+
+void set_option(int fd, const wire::SocketOption& option) {
+  const auto size = std::min<socklen_t>(option.size, option.value.size());
+  if (setsockopt(fd, option.level, option.name, option.value.data(), size) != 0) {
+    log::warning("a socket option was not set", "level", option.level, "option", option.name, "why",
+                 std::strerror(errno));
+  }
+}
+
+wire::Address local_address(int fd) {
+  wire::Address address{.size = sizeof address.bytes};
+  return getsockname(fd, address.get(), &address.size) == 0 ? address : wire::Address{};
+}
+
+std::string to_text(const wire::Address& address) {
+  std::array<char, NI_MAXHOST> host{}, port{};
+  getnameinfo(address.get(), address.view().size(), host.data(), host.size(), port.data(),
+              port.size(), NI_NUMERICHOST | NI_NUMERICSERV);
+  return fmt::format("port {} of {}", port.data(), host.data());
+}
+
+int64_t receive_from(int fd, std::span<char> to, wire::Address& sender) {
+  sender = {.size = sizeof sender.bytes};
+  return or_negative_errno(recvfrom(fd, to.data(), to.size(), 0, sender.get(), &sender.size));
+}
+
+int64_t send_to(int fd, BytesView bytes, const wire::Address& address) {
+  return or_negative_errno(sendto(fd, bytes.data(), bytes.size(), MSG_NOSIGNAL,
+                                  address.size > 0 ? address.get() : nullptr,
+                                  address.view().size()));
+}
+
+Fd accept_from(int fd, wire::Address& peer) {
+  peer = {.size = sizeof peer.bytes};
+  return Fd(accept4(fd, peer.get(), &peer.size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+}
+
+}  // namespace tickrec::server

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <vector>
+
+#include "sdk/server/network.hpp"
+
+namespace tickrec::server {
+
+// For `tickrec rerun --serve`: whoever reaches one of the recorded server's ports is sent what one
+// recorded client was. What watchers send is dropped.
+class Watchers {
+ public:
+  // With a `client` of 0, it is the first that is sent anything.
+  Watchers(const wire::Ports& ports, uint32_t client);
+
+  // Takes in those who have come, and gives whether there are any.
+  bool admit();
+  void send(uint32_t client, BytesView packet);
+
+ private:
+  Network network_;
+  std::vector<uint32_t> watchers_;
+  uint32_t watched_;
+};
+
+}  // namespace tickrec::server
