@@ -8,6 +8,7 @@ import pytest
 from harness import Cluster
 from lan import Lan
 from obedient import Server
+from servers import ServerDesk
 
 # Under nohup, every program would inherit that it is ignored.
 signal.signal(signal.SIGHUP, signal.SIG_DFL)
@@ -69,6 +70,13 @@ def serve(tmp_path):
     """serve(...) starts an obedient.Server."""
     with contextlib.ExitStack() as servers:
         yield lambda **how: servers.enter_context(contextlib.closing(Server(tmp_path, **how)))
+
+
+@pytest.fixture
+def servers(tmp_path):
+    """Builds and records ordinary programs."""
+    with contextlib.closing(ServerDesk(tmp_path)) as desk:
+        yield desk
 
 
 @pytest.fixture
