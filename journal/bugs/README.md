@@ -446,6 +446,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A tiny room's core dump took 5.7 GB](core-dump-holds-five-gigabytes.md)
 - [A dead name server stops F8 unless DNS is the last source of names](dead-name-server-forgets.md)
 - [A debugger that attaches during a parallel loop could send a job thread astray](debugger-misleads-job-thread.md)
+- [A debugger that attached during a parallel loop lost its breakpoints when the step ended](debugger-loses-breakpoints.md)
 - [A debugger test failed now and then, and a debugger that attached in the timer's handler was noticed late](debugger-names-the-timers-signal.md)
 - [A drain never ends beside a full zone](drain-waits-for-full-zone.md)
 - [A drain that could not go on did not say why](drain-waits-in-silence.md)

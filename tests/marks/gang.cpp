@@ -24,7 +24,7 @@ struct alignas(4096) Plot {
 }
 
 // Returns whether its stores stopped leaving marks, in far less time than it gives them.
-bool outlast_marks(Plot& plot) {
+[[gnu::noinline]] bool outlast_marks(Plot& plot) {
   const auto cell = reinterpret_cast<uint64_t>(plot.cells.data());
   volatile uint8_t& card = tickrec::game::cards::byte_at(tickrec::game::cards::card_address(cell));
   for (int count = 0; count < 1'000'000'000; ++count) {

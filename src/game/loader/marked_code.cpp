@@ -280,7 +280,6 @@ bool MarkedCode::suspend() {
 }
 
 bool MarkedCode::resume() {
-  if (is_removal_due && has_debugger()) give_way_to_debugger(nullptr);
   if (is_removal_due) remove();
   if (state == State::kSuspended) {
     state = State::kMarking;
@@ -291,7 +290,15 @@ bool MarkedCode::resume() {
 
 bool MarkedCode::remove() {
   silence_job_alarm();
-  if (state == State::kAbsent || !job_threads_are_busy()) return drop_detours();
+  if (state == State::kAbsent) return false;
+  if (!job_threads_are_busy()) {
+    if (!has_debugger()) return drop_detours();
+    bool is_dropped = false;  // Its breakpoints would go with the pages.
+    with_breakpoints_lifted([](void* result) { *static_cast<bool*>(result) = drop_detours(); },
+                            &is_dropped);
+    if (const auto callback = removal_callback.load()) callback();  // The child had no timers.
+    return is_dropped;
+  }
   cards::mark_unseen_for_good();
   is_removal_due = true;
   if (const auto callback = removal_callback.load()) callback();

@@ -148,3 +148,17 @@ def test_a_room_that_is_stopped_in_a_loop_of_short_calls_goes_on(serve, tmp_path
                     *["continue"] * 20, "delete", "detach")
     assert printed.count("hit Breakpoint") == 20 and "received signal" not in printed
     assert [server.process.stdout.readline() for _ in range(3)] == [b"ok\n"] * 3
+
+
+def test_breakpoints_outlast_the_step_whose_parallel_loop_was_stopped(serve, tmp_path, stopper):
+    server = serve(game=BUILD / "tests/marks/gang.so",
+                   before=f"export LD_PRELOAD={stopper} TICKREC_JOB_THREADS=4")
+    server.begin_step("calls")
+    server.tell("act", "stores")
+    server.tell("play", 1)
+    server.process.stdin.close()  # So a room that misses its breakpoint ends.
+    wait_until_stopped(server)
+    printed = debug(server, tmp_path, "handle SIGCONT SIGSTOP nostop noprint nopass",
+                    f"shell kill -CONT {server.process.pid}", "break gang::outlast_marks",
+                    "continue", "delete", "detach")
+    assert "hit Breakpoint 1" in printed
