@@ -6,11 +6,14 @@
 
 #include "base/limits.hpp"
 #include "format/compression.hpp"
+#include "format/lines.hpp"
 
 namespace tickrec::format {
 namespace {
 
-constexpr uint8_t kVersion = 1;
+// The first is still written where it will do, so that older workers can read it.
+constexpr uint8_t kVersionWithOneDelta = 1;
+constexpr uint8_t kVersion = 2;
 
 void xor_into(std::span<char> bytes, std::span<const char> other) {
   size_t at = 0;
@@ -57,6 +60,12 @@ std::optional<ObjectRef> read_ref(ByteReader& in) {
 
 }  // namespace
 
+std::vector<ObjectRef> Chunk::objects() const {
+  std::vector<ObjectRef> all = deltas;
+  if (key) all.insert(all.begin(), *key);
+  return all;
+}
+
 StateHash Manifest::hash() const {
   uint64_t sum = 0;
   for (const Chunk& chunk : chunks) sum += chunk.hash;
@@ -66,20 +75,25 @@ StateHash Manifest::hash() const {
 Bytes encode_manifest(const Manifest& manifest) {
   Bytes content;
   ByteWriter out(content);
-  out.fixed(kVersion);
+  const bool fits_first = std::ranges::all_of(manifest.chunks, [](const Chunk& chunk) {
+    return chunk.deltas.size() <= (chunk.key ? 1 : 0);
+  });
+  out.fixed(fits_first ? kVersionWithOneDelta : kVersion);
   out.varint(manifest.step.number());
   out.varint(manifest.world_bytes);
   for (const Chunk& chunk : manifest.chunks) {
     out.fixed(chunk.hash);
     write_ref(out, chunk.key);
-    if (chunk.key) write_ref(out, chunk.delta);
+    for (const ObjectRef& delta : chunk.deltas) write_ref(out, delta);
+    if (!fits_first || (chunk.key && chunk.deltas.empty())) write_ref(out, std::nullopt);
   }
   return content;
 }
 
 Manifest decode_manifest(BytesView content) {
   ByteReader in(content);
-  if (const auto version = in.fixed<uint8_t>(); version != kVersion) {
+  const auto version = in.fixed<uint8_t>();
+  if (version != kVersionWithOneDelta && version != kVersion) {
     fail(Cause::kDamaged, "this checkpoint has format {}, and this tickrec reads {}; upgrade it",
          version, kVersion);
   }
@@ -91,23 +105,35 @@ Manifest decode_manifest(BytesView content) {
   for (Chunk& chunk : manifest.chunks) {
     chunk.hash = in.fixed<uint64_t>();
     chunk.key = read_ref(in);
-    if (chunk.key) chunk.delta = read_ref(in);
+    while (version == kVersion || (chunk.key && chunk.deltas.empty())) {
+      const std::optional<ObjectRef> delta = read_ref(in);
+      if (!delta) break;
+      if (chunk.deltas.size() == kMostDeltas)
+        fail(Cause::kDamaged, "a checkpoint has a chunk with too many deltas");
+      chunk.deltas.push_back(*delta);
+    }
   }
   if (!in.done()) fail(Cause::kDamaged, "a checkpoint lists more chunks than its world has");
   return manifest;
 }
 
-void restore_chunk(BytesView key, BytesView delta, std::span<char> out) {
-  if (key.empty()) {
+void restore_chunk(std::span<const BytesView> contents, std::span<char> out) {
+  if (contents.empty() || are_lines(contents.front())) {
     std::ranges::fill(out, '\0');
   } else {
-    decompress_into(key, out);
+    decompress_into(contents.front(), out);
+    contents = contents.subspan(1);
   }
-  if (delta.empty()) return;
-  thread_local Bytes difference;
-  difference.resize(out.size());
-  decompress_into(delta, difference);
-  xor_into(out, difference);
+  for (const BytesView delta : contents) {
+    if (are_lines(delta)) {
+      apply_lines(delta, out);
+    } else {
+      thread_local Bytes difference;
+      difference.resize(out.size());
+      decompress_into(delta, difference);
+      xor_into(out, difference);
+    }
+  }
 }
 
 bool CheckpointWriter::add(std::span<const char> bytes, uint64_t hash, const Key* key) {
@@ -119,11 +145,11 @@ bool CheckpointWriter::add(std::span<const char> bytes, uint64_t hash, const Key
   if (delta && 2 * delta->size() < whole.size() &&
       key->object.size + delta->size() <= 2 * whole.size()) {
     chunk.key = key->object;
-    chunk.delta = store(std::move(*delta));
+    chunk.deltas = {store(std::move(*delta))};
   } else {
     chunk.key = store(std::move(whole));
   }
-  return chunk.delta.has_value();
+  return !chunk.deltas.empty();
 }
 
 ObjectRef CheckpointWriter::store(Bytes content) {
@@ -138,10 +164,10 @@ Packed CheckpointWriter::finish(Piece::Kind kind) && {
 
   std::unordered_set<ObjectId> named;
   for (const Chunk& chunk : manifest_.chunks) {
-    for (const std::optional<ObjectRef>& object : {chunk.key, chunk.delta}) {
-      if (!object || !named.insert(object->id).second) continue;
-      packed.piece.add_objects(object->id.bytes());
-      packed.piece.set_bytes(packed.piece.bytes() + object->size);
+    for (const ObjectRef& object : chunk.objects()) {
+      if (!named.insert(object.id).second) continue;
+      packed.piece.add_objects(object.id.bytes());
+      packed.piece.set_bytes(packed.piece.bytes() + object.size);
     }
   }
   for (const Object& object : objects_) {

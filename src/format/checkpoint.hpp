@@ -30,11 +30,16 @@ struct ObjectRef {
   bool operator==(const ObjectRef&) const = default;
 };
 
-struct Chunk {
-  uint64_t hash = 0;               // Its pages' part of the state hash.
-  std::optional<ObjectRef> key;    // The chunk, compressed. Absent if it is all zeroes.
-  std::optional<ObjectRef> delta;  // What has changed since `key`. Never without one.
+constexpr size_t kMostDeltas = 16;
 
+// Its bytes are the XOR of its key, or else zeroes, and each of its deltas.
+struct Chunk {
+  uint64_t hash = 0;              // Its pages' part of the state hash.
+  std::optional<ObjectRef> key;   // This or an earlier version of the chunk, compressed.
+  std::vector<ObjectRef> deltas;  // What has changed since, the oldest first.
+
+  // The key, and then the deltas. A chunk of zeroes has none.
+  std::vector<ObjectRef> objects() const;
   bool operator==(const Chunk&) const = default;
 };
 
@@ -52,10 +57,10 @@ Bytes encode_manifest(const Manifest& manifest);
 // A checkpoint's manifest is the first object of its piece. Throws kDamaged.
 Manifest decode_manifest(BytesView content);
 
-// Fills `out`, which is chunk_of(world, index), from the contents of that chunk's key and delta;
-// pass nothing for one that it lacks. Chunks can be restored in any order and on any thread, as
-// their objects arrive. Several may name one object. Throws kDamaged.
-void restore_chunk(BytesView key, BytesView delta, std::span<char> out);
+// Fills `out`, which is chunk_of(world, index), from the contents of that chunk's objects(). Chunks
+// can be restored in any order and on any thread, as their objects arrive. Several may name one
+// object. Throws kDamaged.
+void restore_chunk(std::span<const BytesView> contents, std::span<char> out);
 
 // Builds one checkpoint, chunk by chunk, in order.
 class CheckpointWriter {

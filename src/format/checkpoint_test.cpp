@@ -41,11 +41,16 @@ class CheckpointTest : public testing::Test {
     return object ? objects_.at(object->id) : Bytes();
   }
 
+  std::vector<BytesView> contents(const Chunk& chunk) {
+    std::vector<BytesView> all;
+    for (const ObjectRef& object : chunk.objects()) all.emplace_back(objects_.at(object.id));
+    return all;
+  }
+
   Bytes restore(const Manifest& manifest) {
     Bytes world(manifest.world_bytes, 'x');
     for (size_t index = manifest.chunks.size(); index-- > 0;) {
-      const Chunk& chunk = manifest.chunks[index];
-      restore_chunk(content(chunk.key), content(chunk.delta), chunk_of(std::span(world), index));
+      restore_chunk(contents(manifest.chunks[index]), chunk_of(std::span(world), index));
     }
     return world;
   }
@@ -91,6 +96,18 @@ TEST_F(CheckpointTest, ARestoreNeverReadsMoreThanTwiceAFullCheckpoint) {
   }
 }
 
+TEST_F(CheckpointTest, AManifestKeepsSeveralDeltasWithOrWithoutAKey) {
+  randomise(0, kChunkBytes);
+  Manifest manifest = manifest_of(save());
+  EXPECT_EQ(encode_manifest(manifest)[0], 1);
+  const ObjectRef object = *manifest.chunks[0].key;
+  manifest.chunks[0].deltas.assign(kMostDeltas, object);
+  manifest.chunks[2].deltas = {object};
+  EXPECT_TRUE(decode_manifest(encode_manifest(manifest)) == manifest);
+  manifest.chunks[0].deltas.push_back(object);
+  EXPECT_THROW(decode_manifest(encode_manifest(manifest)), Error);
+}
+
 TEST_F(CheckpointTest, ACutOrPaddedManifestIsDamaged) {
   randomise(0, kChunkBytes);
   const Bytes whole = save().objects.at(0).content();
@@ -104,7 +121,7 @@ TEST_F(CheckpointTest, ACutOrPaddedManifestIsDamaged) {
 TEST_F(CheckpointTest, AnObjectOfTheWrongSizeIsDamaged) {
   world_.back() = 1;
   const Manifest manifest = manifest_of(save());
-  EXPECT_THROW(restore_chunk(content(manifest.chunks[3].key), {}, chunk_of(std::span(world_), 0)),
+  EXPECT_THROW(restore_chunk(contents(manifest.chunks[3]), chunk_of(std::span(world_), 0)),
                Error);
 }
 

@@ -21,7 +21,7 @@ Pager::Pager(Recording& recording, format::Manifest manifest, WorldFile& world,
   std::vector<size_t> chunks;
   for (size_t index = 0; index < manifest_.chunks.size(); ++index) {
     const format::Chunk& chunk = manifest_.chunks[index];
-    const auto& newest = chunk.delta ? chunk.delta : chunk.key;
+    const auto newest = chunk.deltas.empty() ? chunk.key : chunk.deltas.back();
     const bool has_header = index == 0;
     if (has_header || !newest || likely.contains(newest->id)) chunks.push_back(index);
   }

@@ -64,10 +64,9 @@ Restorer::Restorer(const format::Manifest& manifest, const std::vector<size_t>& 
               ? 0
               : std::min(kMostHelpers, capture::usable_processors() - 1))) {
   for (const size_t index : chunks) {
-    const format::Chunk& chunk = manifest.chunks[index];
-    if (chunk.key) needed_by_[chunk.key->id].insert(index);
-    if (chunk.delta) needed_by_[chunk.delta->id].insert(index);
-    if (!chunk.key) helpers_->run([this, index] { unpack(index, "", ""); });
+    const std::vector<format::ObjectRef> objects = manifest.chunks[index].objects();
+    for (const format::ObjectRef& object : objects) needed_by_[object.id].insert(index);
+    if (objects.empty()) helpers_->run([this, index] { unpack(index, {}); });
   }
 }
 
@@ -76,9 +75,9 @@ Restorer::~Restorer() = default;
 std::vector<protocol::Wanted> Restorer::wanted() const {
   std::vector<protocol::Wanted> wanted;
   for (const size_t index : chunks_) {
-    for (const auto& object : {manifest_.chunks[index].key, manifest_.chunks[index].delta}) {
-      if (object && needed_by_.contains(object->id) && !arrived_.contains(object->id))
-        wanted.push_back({object->id, object->size});
+    for (const format::ObjectRef& object : manifest_.chunks[index].objects()) {
+      if (needed_by_.contains(object.id) && !arrived_.contains(object.id))
+        wanted.push_back({object.id, object.size});
     }
   }
   return wanted;
@@ -92,39 +91,38 @@ void Restorer::take(const format::Object& object) {
 }
 
 void Restorer::restore_if_complete(size_t index) {
-  const format::Chunk& chunk = manifest_.chunks[index];
-  if (!arrived_.contains(chunk.key->id)) return;
-  if (chunk.delta && !arrived_.contains(chunk.delta->id)) return;
+  const std::vector<format::ObjectRef> named = manifest_.chunks[index].objects();
+  std::vector<format::Object> objects;
+  for (const format::ObjectRef& object : named) {
+    if (!arrived_.contains(object.id)) return;
+    objects.push_back(arrived_.at(object.id));
+  }
+  helpers_->run([=, this] { unpack(index, objects); });
 
-  const format::Object key = arrived_.at(chunk.key->id);
-  std::optional<format::Object> delta;
-  if (chunk.delta) delta = arrived_.at(chunk.delta->id);
-  helpers_->run([=, this] {
-    unpack(index, key.content(), delta ? BytesView(delta->content()) : BytesView());
-  });
-
-  for (const auto& object : {chunk.key, chunk.delta}) {
-    if (!object) continue;
-    std::set<size_t>& chunks = needed_by_[object->id];
+  for (const format::ObjectRef& object : named) {
+    std::set<size_t>& chunks = needed_by_[object.id];
     chunks.erase(index);
     if (!chunks.empty()) continue;
-    needed_by_.erase(object->id);
-    arrived_.erase(object->id);
+    needed_by_.erase(object.id);
+    arrived_.erase(object.id);
   }
 }
 
 // Any thread. The game's process starts from the sum of the chunks' hashes, and hashes only what
 // the game changes, so this is the one check of the rest.
-void Restorer::unpack(size_t index, BytesView key, BytesView delta) const {
+void Restorer::unpack(size_t index, const std::vector<format::Object>& objects) const {
   const uint64_t offset = index * format::kChunkBytes;
   thread_local Bytes chunk;
   chunk.resize(std::min(format::kChunkBytes, manifest_.world_bytes - offset));
-  format::restore_chunk(key, delta, chunk);
+  std::vector<BytesView> contents;
+  contents.reserve(objects.size());
+  for (const format::Object& object : objects) contents.emplace_back(object.content());
+  format::restore_chunk(contents, chunk);
   if (hash_chunk(index, chunk) != manifest_.chunks[index].hash) {
     fail(Cause::kDamaged, "the checkpoint of step {} does not have that step's hash",
          manifest_.step);
   }
-  if (world_ != nullptr && !key.empty()) world_->write(offset, chunk);
+  if (world_ != nullptr && !objects.empty()) world_->write(offset, chunk);
 }
 
 void Restorer::finish() {

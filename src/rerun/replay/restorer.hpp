@@ -32,7 +32,7 @@ class Restorer {
  private:
   class Helpers;
   void restore_if_complete(size_t index);
-  void unpack(size_t index, BytesView key, BytesView delta) const;
+  void unpack(size_t index, const std::vector<format::Object>& objects) const;
 
   const format::Manifest& manifest_;
   const std::vector<size_t> chunks_;

@@ -99,7 +99,7 @@ Checkpointer::Packing Checkpointer::pack(format::Piece::Kind kind, Step step,
       if (!chunk.key || chunk.hash == found->second.at(index)) continue;
       if (kind == format::Piece::SHORTCUT && has_outgrown(index, basis.step, step)) continue;
       basis.keys[index] = store.find(chunk.key->id);
-      if (chunk.delta) basis.deltas[index] = store.find(chunk.delta->id);
+      if (!chunk.deltas.empty()) basis.deltas[index] = store.find(chunk.deltas[0].id);
     }
   }
   lock.unlock();
@@ -222,9 +222,11 @@ void Checkpointer::encode_chunk(Step step, size_t index, const Earlier& earlier,
   if (const auto read = earlier.keys.find(index); read != earlier.keys.end())
     key = {earlier.chunks[index].key.value(), read->second()};
   if (!mirror_.has_whole_block(step, index)) {
-    const auto delta = earlier.deltas.find(index);
-    format::restore_chunk(key ? key->content : BytesView(),
-                          delta == earlier.deltas.end() ? Bytes() : delta->second(), bytes);
+    const Bytes delta = earlier.deltas.contains(index) ? earlier.deltas.at(index)() : Bytes();
+    std::vector<BytesView> contents;
+    if (key) contents.emplace_back(key->content);
+    if (!delta.empty()) contents.emplace_back(delta);
+    format::restore_chunk(contents, bytes);
   }
   if (!mirror_.read_block(step, index, bytes)) {
     lacks_pages_ = true;

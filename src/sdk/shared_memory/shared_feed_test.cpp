@@ -115,10 +115,11 @@ class SharedFeedTest : public testing::Test {
   StateHash hash_restored(const format::Piece& piece) {
     const format::Manifest manifest =
         format::decode_manifest(objects_.at(ObjectId(piece.objects(0))));
-    const auto content = [&](const auto& ref) { return ref ? objects_.at(ref->id) : Bytes(); };
     Bytes world(manifest.world_bytes, '\0');
     for (size_t index = 0; const format::Chunk& chunk : manifest.chunks) {
-      format::restore_chunk(content(chunk.key), content(chunk.delta),
+      std::vector<BytesView> contents;
+      for (const format::ObjectRef& ref : chunk.objects()) contents.emplace_back(objects_.at(ref.id));
+      format::restore_chunk(contents,
                             format::chunk_of(std::span(world), index++));
     }
     EXPECT_EQ(manifest.hash(), capture::hash_from_scratch(world));
