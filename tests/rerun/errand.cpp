@@ -58,6 +58,9 @@ struct Errand {
     return left;
   }
 
+  // The byte that obedient-server pokes. A world's second word is where its heap begins.
+  static char peek() { return reinterpret_cast<char* const*>(0x2a5e'8000'0000)[1][-1]; }
+
   // Computes for a few milliseconds, and writes so many pages.
   void toil(size_t pages) {
     uint64_t mixed = sum;
@@ -76,6 +79,7 @@ struct Errand {
     if (order == "exit") std::exit(3);
     while (order == "hang") asm volatile("");
     if (order == "exit-in-job") exit_in_job();
+    if (order == "peek") sum += peek();
     if (order == "dig") sum += swap_deep_in_stack(sum | 1);
     if (order.starts_with("read ")) read(rest);
     if (order.starts_with("wait ")) wait_at(rest);

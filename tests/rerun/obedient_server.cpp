@@ -30,6 +30,8 @@
 #include <thread>
 #include <tickrec/room.hpp>
 
+#include "game/runtime/layout.hpp"
+
 namespace {
 
 using Words = std::vector<std::string>;
@@ -123,6 +125,13 @@ void fault_on_lasting_thread() {
   survived.acquire();
 }
 
+// Flips the unused byte just below the world's heap, behind the game's back.
+void poke() {
+  const auto& header =
+      *reinterpret_cast<tickrec::ingame::WorldHeader*>(tickrec::ingame::kWorldAddress);
+  *reinterpret_cast<char*>(header.heap_begin - 1) ^= 1;
+}
+
 std::string obey(const Words& words) {
   const std::string& order = words[0];
   if (order == "play") play(number(words[1]), number(words[2]), number(words[3]), words[4]);
@@ -142,6 +151,7 @@ std::string obey(const Words& words) {
   if (order == "setuid" && setuid(number(words[1])) != 0) return "error";
   if (order == "dlopen" && dlopen(settings["game"].c_str(), RTLD_NOW | RTLD_NOLOAD) == nullptr)
     return "error";
+  if (order == "poke") poke();
   if (order == "fault") fault();
   if (order == "fault-elsewhere") fault_on_lasting_thread();
   return "ok";

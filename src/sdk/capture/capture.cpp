@@ -90,7 +90,7 @@ std::optional<StateHash> Capture::end_step(Duration added_by_marks) {
 
   const bool had_marks = needs_marks();
   marks_ ? collect_marks_or_working_set(added_by_marks, deadline) : collect_faults(deadline);
-  if (capture_feed_.has_missed_write()) on_missed_write("the world");
+  if (capture_feed_.has_missed_write()) take_in_missed_write("the world");
   hashes_.next_step();
 
   // A working set needs no help here unless the world has grown, since the next step always
@@ -152,16 +152,19 @@ std::optional<StateHash> Capture::refresh(Deadline deadline) {
 void Capture::audit(size_t pages) {
   for (size_t count = 0; count < kPagesAuditedPerStep; ++count) {
     const size_t page = next_audited_++ % pages;
-    if (!hashes_.audit(page)) return on_missed_write(fmt::format("page {} of the world", page));
+    if (!hashes_.audit(page))
+      return take_in_missed_write(fmt::format("page {} of the world", page));
   }
 }
 
-void Capture::on_missed_write(std::string_view where) {
+void Capture::take_in_missed_write(std::string_view where) {
   capture_feed_.clear_missed_write();
   hashes_.mark_stale(0, pages_);
+  on_missed_write_();
   if (!tracks_writes()) return;
   stop_tracking(
-      fmt::format("by step {}, {} had changed unseen, so recent hashes may not re-run; "
+      fmt::format("by step {}, {} had changed unseen, so that step is a gap, and marks just "
+                  "before it may not re-run; "
                   "find what writes the world from outside the game",
                   step_, where));
 }

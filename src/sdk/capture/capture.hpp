@@ -30,6 +30,10 @@ class Capture {
       const Memory& memory, Step step, CaptureFeed& capture_feed,
       Tracking tracking = Tracking::kAutomatic, std::function<void(Step)> on_scanned = [](Step) {});
 
+  // `callback` runs in end_step(), before that step's hash is posted, if the world turns out to
+  // have been written unseen. The hash then includes that write, which no log has.
+  void on_missed_write(std::function<void()> callback) { on_missed_write_ = std::move(callback); }
+
   // How long settle() should have before the next step.
   Deadline catch_up() const;
   // The hash of the last step, or nothing if it could not be finished by `deadline`.
@@ -58,7 +62,7 @@ class Capture {
   void collect_marks();
   void collect_faults(Deadline deadline);
   void audit(size_t pages);
-  void on_missed_write(std::string_view where);
+  void take_in_missed_write(std::string_view where);
   void give_up_marks();
   void stop_tracking(std::string_view why);
   std::optional<StateHash> refresh(Deadline deadline);
@@ -72,6 +76,7 @@ class Capture {
   std::optional<BoundedTracker> tracker_;
   std::optional<WorkingSet> working_set_;  // While there are both.
   std::string why_no_tracker_;
+  std::function<void()> on_missed_write_ = [] {};
 
   Duration allowance_{};
   Duration added_during_step_{};

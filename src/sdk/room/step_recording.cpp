@@ -34,6 +34,10 @@ StepRecording::StepRecording(Options options, const capture::Memory& memory, Mes
       step_(options_.start.first_step),
       chain_(first_chain(options_.start.seed, options_.start.config)) {
   shared_.counters.tracks_writes = capture_.tracks_writes();
+  // A re-run across that step is sure to diverge, so no mark may promise one (rule 9).
+  capture_.on_missed_write([this] {
+    if (writer_.drop_begun()) ++shared_.counters.unlogged_steps;
+  });
   // The counters span two pages at most, and the first step must find both there.
   capture::touch(&shared_.counters.steps_by_added.back());
   follow_tick_thread();

@@ -31,7 +31,7 @@ struct alignas(64) Entry {
   uint32_t action_bytes;
   std::atomic<Progress> progress;
   std::atomic<uint32_t> reading_bytes;
-  std::atomic<bool> lacks_readings;
+  std::atomic<bool> is_dropped;
   uint64_t readings_before;  // StepRing::written_readings, as it began.
 };
 
@@ -99,17 +99,22 @@ bool StepWriter::begin(Step step, BytesView actions, Chain before, Chain after) 
   return true;
 }
 
+bool StepWriter::drop_begun() {
+  if (!open_at_ || entry_at(ring_, *open_at_).is_dropped.exchange(true)) return false;
+  drop(entry_at(ring_, *open_at_).step);
+  return true;
+}
+
 bool StepWriter::add_readings(BytesView readings) {
   if (!open_at_) return true;
   Entry& entry = entry_at(ring_, *open_at_);
-  if (entry.lacks_readings) return true;
+  if (entry.is_dropped) return true;
   capture::bytes_processed += readings.size();
   const uint64_t offset = entry.action_bytes + entry.reading_bytes;
   const uint64_t total = entry.reading_bytes + readings.size();
   const uint64_t end = *open_at_ + entry_bytes(entry.action_bytes + total);
   if (total > limits::kStepReadingBytes || end > ring_.freed + StepRing::kBytes) {
-    entry.lacks_readings = true;
-    drop(entry.step);
+    drop_begun();
     return false;
   }
   for (const std::span<char> part : data_at(ring_, *open_at_, offset, readings.size())) {
@@ -123,7 +128,7 @@ bool StepWriter::add_readings(BytesView readings) {
 void StepWriter::take_back_readings(size_t bytes) {
   if (!open_at_) return;
   Entry& entry = entry_at(ring_, *open_at_);
-  if (entry.lacks_readings) return;
+  if (entry.is_dropped) return;
   TICKREC_ASSERT(bytes <= entry.reading_bytes);
   entry.reading_bytes -= static_cast<uint32_t>(bytes);
   ring_.written = *open_at_ + bytes_of(entry);
@@ -132,7 +137,7 @@ void StepWriter::take_back_readings(size_t bytes) {
 std::optional<Bytes> StepWriter::recall_readings(size_t distance, size_t size) const {
   if (!open_at_) return std::nullopt;
   const Entry& entry = entry_at(ring_, *open_at_);
-  if (entry.lacks_readings) return std::nullopt;
+  if (entry.is_dropped) return std::nullopt;
   TICKREC_ASSERT(size <= distance && distance <= entry.reading_bytes);
   const size_t offset = entry.action_bytes + entry.reading_bytes - distance;
   Bytes bytes;
@@ -145,7 +150,7 @@ void StepWriter::finish(MessageDigest messages) {
   if (!open_at_) return;
   Entry& entry = entry_at(ring_, *open_at_);
   // Until now, the mark of a hang could use them.
-  if (entry.lacks_readings) {
+  if (entry.is_dropped) {
     entry.reading_bytes = 0;
     ring_.written = *open_at_ + bytes_of(entry);
   }
@@ -198,7 +203,7 @@ std::optional<StepReader::Peeked> StepReader::peek() const {
   }
   if (progress != Progress::kBegun) record.messages = entry.messages;
   if (progress == Progress::kHashed) record.hash = entry.hash;
-  return Peeked{std::move(record), progress >= Progress::kHashed, entry.lacks_readings};
+  return Peeked{std::move(record), progress >= Progress::kHashed, entry.is_dropped};
 }
 
 void StepReader::advance() { next_at_ += bytes_of(entry_at(ring_, next_at_)); }

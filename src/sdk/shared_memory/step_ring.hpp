@@ -50,6 +50,8 @@ class StepWriter {
   bool begin(Step step, BytesView actions, Chain before, Chain after);
   // In its place.
   void drop(Step step) { ring_.after_dropped = step + 1; }
+  // For a record that is not settled yet. Returns false if it was dropped already.
+  bool drop_begun();
   // As the step runs. Returns false, once, if they do not fit: the record then counts as dropped.
   bool add_readings(BytesView readings);
   void take_back_readings(size_t bytes);  // Of the last that were added.
