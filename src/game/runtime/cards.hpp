@@ -19,8 +19,9 @@ constexpr uint64_t kCardBytes = 1 << kCardBits;
 constexpr uint64_t kTableAddress = 0x7000'0000;
 // Twice what the cards take: the marks of a string instruction do not wrap round, but run on.
 constexpr uint64_t kTableBytes = 2ULL << (32 - kCardBits);
-// A larger world's cards would wrap round.
-constexpr uint64_t kMostWorldBytes = (1ULL << 32) - static_cast<uint32_t>(ingame::kWorldAddress);
+// Those that have run on start here. They stand for the table's first cards, which are those of a
+// world's second 2 GiB.
+constexpr uint64_t kOverrunAddress = kTableAddress + kTableBytes / 2;
 
 // Writes to the stack are not marked. Instead, code that may have moved to another stack sets a
 // byte here, by the high 32 bits of (%rsp + kStackBias). That gives all of the world one byte.

@@ -31,7 +31,7 @@ Capture::Capture(const Memory& memory, Step step, CaptureFeed& capture_feed, Tra
       step_(step),
       capture_feed_(capture_feed),
       hashes_(memory.bytes(), capture_feed, std::move(on_scanned)) {
-  if (tracking == Tracking::kMarks && WriteMarks::can_cover(memory.bytes().size())) {
+  if (tracking == Tracking::kMarks) {
     if (marks_.emplace(memory.bytes()).are_useless()) marks_.reset();
     if (marks_) marks_->prepare_for(memory.bytes());
   }

@@ -22,7 +22,7 @@ void Hasher::change_tracking(Tracking tracking) {
   tracking_ = tracking;
   marks_.reset();
   tracker_.reset();
-  if (tracking == Tracking::kMarks && WriteMarks::can_cover(world_.size())) {
+  if (tracking == Tracking::kMarks) {
     marks_.emplace(world_);
     return;
   }

@@ -55,18 +55,23 @@ Quarters quarters_of(unsigned cards) {
   return quarters;
 }
 
-}  // namespace
+// An instruction's marks are in a row, so those that ran on have no gap before them.
+void wrap_overrun() {
+  for (uint64_t card = 0; card < kTableBytes / 2 && byte_at(kOverrunAddress + card) != 0; ++card)
+    byte_at(kTableAddress + card) = std::exchange(byte_at(kOverrunAddress + card), 0);
+}
 
-bool WriteMarks::can_cover(size_t world_bytes) { return world_bytes <= kMostWorldBytes; }
+}  // namespace
 
 WriteMarks::WriteMarks(std::span<const char> world)
     : address_(reinterpret_cast<uint64_t>(world.data())),
       pages_(world.size() / kPageBytes, kMostPages) {
-  TICKREC_ASSERT(map_table() && can_cover(world.size()) && address_ % kPageBytes == 0);
+  TICKREC_ASSERT(map_table() && address_ % kPageBytes == 0);
   forget();
 }
 
 void WriteMarks::forget() {
+  wrap_overrun();
   for (size_t page = 0; page < pages_.size(); ++page) {
     uint8_t* const cards = cards_of(address_, page);
     if (marked_cards(cards) != 0) std::memset(cards, 0, kCardsInPage);
@@ -82,11 +87,8 @@ void WriteMarks::prepare_for(std::span<const char> world) {
   }
 }
 
-void WriteMarks::grow(size_t pages) {
-  can_cover(pages * kPageBytes) ? pages_.grow(pages) : mark_unseen_for_good();
-}
-
 std::optional<std::span<const WrittenPage>> WriteMarks::take() {
+  wrap_overrun();
   const size_t pages = pages_.size();
   bytes_processed += pages * kCardsInPage;
   size_t count = 0;

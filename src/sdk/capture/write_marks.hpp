@@ -13,9 +13,6 @@ namespace tickrec::capture {
 // running.
 class WriteMarks {
  public:
-  // Whether the table can describe a world of this size.
-  static bool can_cover(size_t world_bytes);
-
   // Forgets the marks so far. One to a world.
   explicit WriteMarks(std::span<const char> world);
 
@@ -24,8 +21,7 @@ class WriteMarks {
 
   // Spares steps the page faults for the parts of `world` that are in use. It reads all of it.
   void prepare_for(std::span<const char> world);
-  // Past what the table can describe, marks are useless.
-  void grow(size_t pages);
+  void grow(size_t pages) { pages_.grow(pages); }
 
   // The pages that may have been written since the last call, in order, or nothing if the game has
   // done something that marks cannot follow. Valid until the next call.
