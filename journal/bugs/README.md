@@ -497,7 +497,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A check's count by a byte is an error if the table has a one-letter field](check-byte-taken-for-a-letter.md)
 - [An engine's steady clock can go back in a room that is opened from a `world_file`](engine-clock-goes-back.md)
 - [A heavy step goes unhashed if the room has no idle time after it](heavy-steps-go-unhashed.md): **open**
-- [A step that reads over 48 MiB cannot be marked, and a room's later crashes get no mark](large-read-is-a-gap.md): **open**
+- [A step that reads over 48 MiB cannot be marked, and a room's later crashes get no mark](large-read-is-a-gap.md)
 - [Many patches get no verdict on a mark after 20 minutes](no-verdict-on-late-marks.md)
 - [An import that a room of e554561 allowed ends a proof's plays](older-room-allowed-unseen-call.md): **open**
 - [A game's own way to join is still repeated if the failing step has one](own-join-in-the-failing-step.md): **open**

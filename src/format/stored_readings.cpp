@@ -10,34 +10,54 @@ namespace {
 // Well within an object's limit, and large enough that a gigabyte is a short list.
 constexpr size_t kStoredBytes = 4 * limits::kMiB;
 
-// They are cut anywhere, since they are joined again before they are read.
-void keep_or_store(BytesView readings, size_t kept_bytes, Bytes& out,
-                   std::vector<Object>& objects) {
-  if (readings.size() <= kept_bytes) {
-    out.append(readings);
-    return;
+// Cuts readings into objects as they come, so that a level is never copied whole. They are cut
+// anywhere, since they are joined again before they are read.
+class Cutter {
+ public:
+  void add(const Reading& reading) {
+    append_reading(rest_, reading);
+    for (; rest_.size() >= kStoredBytes; rest_.erase(0, kStoredBytes))
+      objects_.emplace_back(compress(BytesView(rest_).substr(0, kStoredBytes)));
   }
-  for (size_t at = 0; at < readings.size(); at += kStoredBytes) {
-    const Object& object = objects.emplace_back(compress(readings.substr(at, kStoredBytes)));
-    append_reading(out, {.kind = ReadingKind::kStored, .answer = object.id().view()});
+
+  // Appends them to `out` if there are at most `kept_bytes`, and otherwise their objects' names.
+  void finish(size_t kept_bytes, Bytes& out, std::vector<Object>& objects) && {
+    if (objects_.empty() && rest_.size() <= kept_bytes) {
+      out.append(rest_);
+      return;
+    }
+    if (!rest_.empty()) objects_.emplace_back(compress(rest_));
+    for (Object& object : objects_) {
+      append_reading(out, {.kind = ReadingKind::kStored, .answer = object.id().view()});
+      objects.push_back(std::move(object));
+    }
   }
-}
+
+ private:
+  Bytes rest_;
+  std::vector<Object> objects_;
+};
 
 }  // namespace
 
 // Contents go apart from the rest, whose times differ between machines.
 Bytes store_readings(BytesView readings, size_t kept_bytes, std::vector<Object>& objects) {
   if (readings.size() <= kept_bytes) return Bytes(readings);
-  Bytes kept, contents, others;
+  Bytes kept;
+  Cutter contents, others;
   for (const Reading& reading : unpack_readings(readings)) {
     const bool stays =
         reading.kind == ReadingKind::kClock || reading.kind == ReadingKind::kObstacle ||
         reading.kind == ReadingKind::kAllowedImports || reading.kind == ReadingKind::kStartFolder ||
         reading.kind == ReadingKind::kNewFeature;
-    append_reading(stays ? kept : reading.kind == ReadingKind::kBytes ? contents : others, reading);
+    if (stays) {
+      append_reading(kept, reading);
+    } else {
+      (reading.kind == ReadingKind::kBytes ? contents : others).add(reading);
+    }
   }
-  keep_or_store(contents, kept_bytes, kept, objects);
-  keep_or_store(others, kept_bytes, kept, objects);
+  std::move(contents).finish(kept_bytes, kept, objects);
+  std::move(others).finish(kept_bytes, kept, objects);
   return kept;
 }
 

@@ -34,7 +34,7 @@ void Retention::trim(const Wants& wants) {
   shed_log();
 }
 
-// The other half of the buffer has room for the most that one look at the room can bring.
+// The other half of the buffer has room for what one look at the room brings, but see shed_log().
 bool Retention::needs_time_for_log() {
   const uint64_t half = session_.options.log_buffer_bytes / 2;
   if (history_.resident_bytes(Piece::LOG) <= half) {
@@ -147,10 +147,18 @@ void Retention::shed_checkpoints(Step anchor) {
 }
 
 void Retention::shed_log() {
+  const uint64_t buffer_bytes = session_.options.log_buffer_bytes;
+  uint64_t level_bytes = 0;
   const auto over = [&] {
-    return history_.resident_bytes(Piece::LOG) > session_.options.log_buffer_bytes;
+    return history_.resident_bytes(Piece::LOG) > buffer_bytes + level_bytes;
   };
   if (!over()) return;
+  // One step may read more than the whole buffer, so one such run is kept on top until it is sent.
+  for (const auto& [number, entry] : history_.resident()) {
+    if (entry.kind() == Piece::LOG && entry.charged_bytes() > buffer_bytes / 2 &&
+        entry.piece.objects_size() > 1 && !is_on_recorders(entry))
+      level_bytes = std::max(level_bytes, entry.charged_bytes());
+  }
   const Entry* newest = history_.latest(Piece::LOG);
   const auto sheddable = [&](const Entry& entry) {
     return &entry != newest && entry.kind() == Piece::LOG;

@@ -23,7 +23,10 @@ class Channel {
     std::optional<OwnTime> peer;  // If given, only the time that it has had counts.
   };
 
-  explicit Channel(Fd socket) : socket_(std::move(socket)) {}
+  // Whether a message that it receives may have all that a step has read from files.
+  enum class Readings { kFew, kAll };
+
+  Channel(Fd socket, Readings readings) : socket_(std::move(socket)), readings_(readings) {}
 
   void queue(const google::protobuf::MessageLite& message);
   void queue(BytesView bytes) { unsent_.append(bytes); }
@@ -44,6 +47,7 @@ class Channel {
   void fill(Patience& patience);
 
   Fd socket_;
+  Readings readings_;
   Bytes unsent_;
   size_t sent_ = 0;
   bool peer_is_gone_ = false;

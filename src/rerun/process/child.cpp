@@ -265,7 +265,7 @@ class Child {
   }
 
   const game::Marks marks_;
-  Channel channel_{Fd(kChannelFd)};
+  Channel channel_{Fd(kChannelFd), Channel::Readings::kAll};
   Answer answer_;
   std::optional<game::Game> game_;
   const std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();

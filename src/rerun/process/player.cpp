@@ -58,7 +58,9 @@ void Player::start(int world_fd) {
   const int ahead_bytes = 4 << 20;  // The kernel grants what it allows.
   for (const int end : {own_end.get(), child_end.get()})
     setsockopt(end, SOL_SOCKET, SO_SNDBUF, &ahead_bytes, sizeof ahead_bytes);
-  channel_.emplace(std::move(own_end));
+  // A child in a sandbox reads no files.
+  channel_.emplace(std::move(own_end),
+                   options_.sandboxed ? Channel::Readings::kFew : Channel::Readings::kAll);
   auto [own_signals, child_signals] = socket_pair();
   signals_ = std::move(own_signals);
   auto [own_threads, child_threads] = socket_pair();

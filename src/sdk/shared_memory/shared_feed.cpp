@@ -24,7 +24,7 @@ constexpr capture::Duration kLongBacktracePatience = 3s;
 constexpr size_t kMostStepsAtOnce = 2048;
 constexpr uint64_t kMostBytesAtOnce = 4 * limits::kMiB;
 // Room for the steps that come until the uplink looks again.
-constexpr uint64_t kSpareRingBytes = 3 * limits::kStepReadingBytes;
+constexpr uint64_t kSpareRingBytes = StepRing::kBytes / 8;
 
 void check_version(int link_fd) {
   uint64_t version = 0;

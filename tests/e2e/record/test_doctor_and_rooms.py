@@ -1,6 +1,4 @@
 """The doctor calls no game safe whose moments a room could not save."""
-import random
-
 import pytest
 
 from harness import CHECK_FAILED, COULD_NOT_RUN, INCONCLUSIVE, OK
@@ -30,10 +28,11 @@ def test_a_raw_system_call_is_a_fault_until_it_is_allowed(shop, options, allowed
     assert report["verdict"] == "allowed"
 
 
-@pytest.mark.parametrize("mib, code", [(47, OK), (49, INCONCLUSIVE)])
+@pytest.mark.parametrize("mib, code", [(511, OK), (513, INCONCLUSIVE)])
 def test_a_step_that_reads_more_than_a_room_records_is_not_safe(shop, mib, code):
     level = shop.folder / "level"
-    level.write_bytes(random.Random(1).randbytes(mib << 20))
+    with level.open("wb") as file:
+        file.truncate(mib << 20)
     game = shop.build(world("char piece[1 << 20];", f"""
         if (n != 3) return;
         FILE* file = fopen("{level}", "r");

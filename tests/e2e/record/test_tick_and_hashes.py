@@ -13,13 +13,13 @@ def test_reading_a_large_file_adds_at_most_2_ms(serve, tmp_path):
     assert server.describe()["over_2ms"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="over 48 MiB in a step is a gap")
 def test_a_step_that_reads_a_very_large_file_can_be_marked(serve, tmp_path):
     (tmp_path / "level").write_bytes(os.urandom(4096) * 15_000)
     server = serve()
     server.step("read level")
     server.press()
     assert server.answer()[0] == "saved"
+    server.expect_identical()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a heavy step needs idle time")
