@@ -7,7 +7,7 @@
 
 #include "base/limits.hpp"
 #include "base/step_record.hpp"
-#include "sdk/capture/mapping.hpp"
+#include "sdk/capture/page_hash.hpp"
 
 namespace tickrec::capture {
 
@@ -31,6 +31,10 @@ constexpr PageSet pages_between(size_t block, size_t first, size_t end) {
 void for_each_page(size_t block, PageSet pages, auto&& visit) {
   for (; pages != 0; pages &= pages - 1) visit(block * kBlockPages + std::countr_zero(pages));
 }
+
+// For each quarter of a page, a set of a block's pages.
+using QuarterSets = std::array<PageSet, kPageQuarters>;
+constexpr PageSet in_any(const QuarterSets& sets) { return sets[0] | sets[1] | sets[2] | sets[3]; }
 
 // What a Capture tells a Mirror, which may be in another process. Neither ever waits for the other.
 // All zeroes is a valid start.
@@ -59,10 +63,19 @@ class CaptureFeed {
     return std::nullopt;
   }
 
-  // A step's changed pages are all posted before its hash.
-  void post_changed(size_t block, PageSet pages) { changed_[block] |= pages; }
-  PageSet take_changed(size_t block) {
-    return changed_[block] == 0 ? 0 : changed_[block].exchange(0);
+  // A step's changed pages are all posted before its hash, by the quarters that it may have
+  // written.
+  void post_changed(size_t block, const QuarterSets& sets) {
+    for (size_t quarter = 0; quarter < kPageQuarters; ++quarter) {
+      if ((sets[quarter] & ~changed_[block][quarter]) != 0)
+        changed_[block][quarter] |= sets[quarter];
+    }
+  }
+  // Adds them to `sets`.
+  void take_changed(size_t block, QuarterSets& sets) {
+    for (size_t quarter = 0; quarter < kPageQuarters; ++quarter) {
+      if (changed_[block][quarter] != 0) sets[quarter] |= changed_[block][quarter].exchange(0);
+    }
   }
 
   // A check of the whole world has found a change that was never posted.
@@ -81,7 +94,8 @@ class CaptureFeed {
   std::atomic<size_t> pages_;
   std::atomic<bool> has_missed_write_;
   std::array<Post, 2> posts_;
-  std::array<std::atomic<PageSet>, limits::kWorldBytes / kBlockBytes> changed_;
+  std::array<std::array<std::atomic<PageSet>, kPageQuarters>, limits::kWorldBytes / kBlockBytes>
+      changed_;
 };
 
 }  // namespace tickrec::capture

@@ -54,7 +54,7 @@ class MirrorTest : public testing::Test {
   std::unique_ptr<PageTransfer> transfer_ = std::make_unique<PageTransfer>();
   Mapping space_{MemoryFile("transfer", kPages* kPageBytes), Mapping::Access::kReadWrite};
   Bell filled_;
-  PageSender filler_{world_.bytes(), *capture_feed_, *transfer_, space_.bytes(), filled_};
+  PageSender filler_{world_.bytes(), *capture_feed_, *transfer_, space_.bytes(), filled_, 30};
   Bell scanned_;
   Capture capture_{world_.memory(), step_, *capture_feed_, Tracking::kAutomatic,
                    [this](Step) { scanned_.ring(); }};
@@ -160,7 +160,8 @@ TEST_F(MirrorTest, RecoversWhenItMissesAChange) {
   ASSERT_TRUE(
       scanned_.wait_until([&] { return capture_feed_->hash_of(step_).has_value(); }, 10min));
   hashes_[step_] = *capture_.settle();
-  capture_feed_->take_changed(0);
+  QuarterSets lost{};
+  capture_feed_->take_changed(0, lost);
   EXPECT_EQ(catch_up(mirror), std::nullopt);
   EXPECT_EQ(catch_up(mirror), Step(1));
   expect_exact_checkpoints(mirror);

@@ -77,7 +77,18 @@ const char* PageHashes::bytes_of(size_t page) const {
   return (blank >> page % kBlockPages & 1) != 0 ? kBlankPage.data() : &world_[page * kPageBytes];
 }
 
-void PageHashes::add_stale(size_t block, PageSet pages) {
+void PageHashes::post_changed(size_t block, PageSet pages) {
+  QuarterSets sets{};
+  for (size_t quarter = 0; quarter < kPageQuarters; ++quarter)
+    sets[quarter] = pages & blocks_[block].stale_quarters[quarter].load(kRelaxed);
+  capture_feed_.post_changed(block, sets);
+}
+
+void PageHashes::add_stale(size_t block, PageSet pages, Quarters quarters) {
+  for (std::atomic<PageSet>& set : blocks_[block].stale_quarters) {
+    set.store(set.load(kRelaxed) | (pages * (quarters & 1U)), kRelaxed);
+    quarters >>= 1;
+  }
   blocks_[block].blank.store(blocks_[block].blank.load(kRelaxed) & ~pages, kRelaxed);
   const PageSet before = blocks_[block].stale.load(kRelaxed);
   blocks_[block].stale.store(before | pages, kRelaxed);
@@ -87,7 +98,7 @@ void PageHashes::add_stale(size_t block, PageSet pages) {
 void PageHashes::mark_stale(std::span<const WrittenPage> written) {
   for (const WrittenPage page : written) {
     sums_.forget(page);
-    add_stale(page.page / kBlockPages, PageSet{1} << page.page % kBlockPages);
+    add_stale(page.page / kBlockPages, PageSet{1} << page.page % kBlockPages, page.quarters);
   }
   sums_pay_.store(QuarterSums::would_pay(written), kRelaxed);
   if (sums_pay_ && sums_.covered_pages() < hashes_.size()) covering_.ask();
@@ -139,7 +150,7 @@ void PageHashes::refresh_block(size_t block, size_t& ahead) {
     changed |= PageSet{1} << page % kBlockPages;
     accept(block, page, hash);
   });
-  if (changed != 0) capture_feed_.post_changed(block, changed);
+  if (changed != 0) post_changed(block, changed);
   mark_fresh(block);
 }
 
@@ -181,6 +192,7 @@ void PageHashes::accept(size_t block, size_t page, uint64_t hash) {
 void PageHashes::mark_fresh(size_t block) {
   stale_pages_ -= std::popcount(stale(block));
   blocks_[block].stale.store(0, kRelaxed);
+  for (std::atomic<PageSet>& set : blocks_[block].stale_quarters) set.store(0, kRelaxed);
 }
 
 // A scanning thread takes no lock and changes no mapping, so its being starved delays nobody.
@@ -229,7 +241,7 @@ void PageHashes::offer(size_t block, uint32_t scan) {
     changed |= PageSet{1} << page % kBlockPages;
     difference += hash - before;
   });
-  if (changed != 0) capture_feed_.post_changed(block, changed);
+  if (changed != 0) post_changed(block, changed);
   blocks_[block].offered_pages.store(changed, kRelaxed);
   blocks_[block].offered_difference.store(difference, kRelaxed);
   blocks_[block].offered_sums.store(uses_sums, kRelaxed);

@@ -58,6 +58,7 @@ class PageHashes {
  private:
   struct Block {
     std::atomic<PageSet> stale;
+    std::array<std::atomic<PageSet>, kPageQuarters> stale_quarters;
     std::atomic<PageSet> blank;  // Not written since the world grew by them.
     PageSet changed = 0;
     PageSet changed_before = 0;
@@ -75,7 +76,8 @@ class PageHashes {
   size_t next_stale(size_t first) const;
   // A blank page is not read, since that would cost a page fault.
   const char* bytes_of(size_t page) const;
-  void add_stale(size_t block, PageSet pages);
+  void add_stale(size_t block, PageSet pages, Quarters quarters = kAllQuarters);
+  void post_changed(size_t block, PageSet pages);
   void refresh_blocks(size_t first, size_t end, Duration& left);
   void refresh_block(size_t block, size_t& ahead);
   void accept(size_t block, size_t page, uint64_t hash);

@@ -17,22 +17,30 @@ class PageSender {
  public:
   // `space` is the transfer's. It rings `filled` whenever the transfer has become full.
   PageSender(std::span<const char> world, CaptureFeed& capture_feed, PageTransfer& transfer,
-             std::span<char> space, Bell& filled);
+             std::span<char> space, Bell& filled, uint32_t steps_per_second);
 
   // Puts the whole world on the transfer, on this thread, before any mirror asks. It must be
   // hashed.
   void fill_unasked();
-  // Call it on the tick thread before each step. If the transfer has been waiting for many steps,
-  // it copies for about `spare` of processor time. It never waits.
+  // Call it on the tick thread before each step, with the processor time that the step can spare.
+  // If the transfer has been waiting for seconds, it copies for a part of that. It never waits.
   void help(Duration spare);
 
  private:
+  // How much one attempt may do.
+  struct Effort {
+    Deadline deadline;
+    size_t most_slots = SIZE_MAX;
+    size_t least_bytes = 0;  // It copies these whatever the deadline.
+  };
+
   void work();
-  // Each returns whether it had copied everything before the next step began, `deadline` passed or
-  // it needed more than `most_slots`.
-  bool fill(Deadline deadline, size_t most_slots);
-  bool catch_up(Deadline deadline, size_t most_slots);
-  void copy(size_t block, PageSet pages);
+  bool is_overdue() const { return steps_waited_ > 2 * steps_before_help_; }
+  // Each returns whether it had copied everything before the next step began or `effort` ran out.
+  bool fill(Effort effort);
+  bool catch_up(Effort effort);
+  // Returns how many bytes that was.
+  size_t copy_suspects(size_t block);
   void prepare_slots();
   void free_spare_slots();
 
@@ -41,10 +49,11 @@ class PageSender {
   PageTransfer& transfer_;
   const std::span<char> space_;
   Bell& filled_;
+  const uint64_t steps_before_help_;
 
   std::atomic<uint64_t> steps_waited_ = 0;
-  std::mutex mutex_;              // For all below. The tick thread only tries it.
-  std::vector<PageSet> suspect_;  // May differ from the transfer, whatever the feed says.
+  std::mutex mutex_;                  // For all below. The tick thread only tries it.
+  std::vector<QuarterSets> suspect_;  // May differ from the transfer, whatever the feed says.
   WorldCheck check_;
   size_t next_block_ = 0;
   bool is_filling_ = false;

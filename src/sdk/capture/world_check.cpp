@@ -9,8 +9,8 @@ namespace tickrec::capture {
 namespace {
 
 // Every 10 s for up to 40 MB, and less often for more, so that checks take 0.03% of a core.
-constexpr uint64_t kLeastStepsBetween = 300;
-constexpr uint64_t kPagesPerStep = 34;
+constexpr uint64_t kLeastSecondsBetween = 10;
+constexpr uint64_t kPagesPerSecond = 1024;
 
 // This races with the game on purpose, as copy_live_page() in page_sender.cpp does.
 uint64_t hash_live_page(std::span<const char> world, size_t page) {
@@ -23,7 +23,8 @@ uint64_t hash_live_page(std::span<const char> world, size_t page) {
 
 void WorldCheck::begin_if_due(Step step, size_t pages) {
   if (!last_) last_ = step;  // The first world was hashed whole.
-  if (is_under_way_ || step - *last_ < std::max(kLeastStepsBetween, pages / kPagesPerStep)) return;
+  const uint64_t seconds = std::max(kLeastSecondsBetween, pages / kPagesPerSecond);
+  if (is_under_way_ || step - *last_ < seconds * steps_per_second_) return;
   is_under_way_ = true;
   unread_.assign(block_count(pages), ~PageSet{0});
 }
@@ -47,9 +48,13 @@ bool WorldCheck::finish(Step step, StateHash hash) {
     std::ranges::fill(unread_, ~PageSet{0});
     return false;
   }
+  put_off(step);
+  return true;
+}
+
+void WorldCheck::put_off(Step step) {
   is_under_way_ = false;
   last_ = step;
-  return true;
 }
 
 }  // namespace tickrec::capture

@@ -10,8 +10,12 @@ namespace tickrec::capture {
 // that no write was missed. It goes block by block, over as many steps as it takes.
 class WorldCheck {
  public:
+  explicit WorldCheck(uint32_t steps_per_second) : steps_per_second_(steps_per_second) {}
+
   // Starts a check of a world of `pages`, if the last one was long enough ago.
   void begin_if_due(Step step, size_t pages);
+  // Gives up any that is under way.
+  void put_off(Step step);
 
   bool has_unread(size_t block) const {
     return is_under_way_ && (block >= unread_.size() || unread_[block] != 0);
@@ -26,6 +30,7 @@ class WorldCheck {
   bool finish(Step step, StateHash hash);
 
  private:
+  const uint32_t steps_per_second_;
   std::optional<Step> last_;
   bool is_under_way_ = false;
   std::vector<PageSet> unread_;

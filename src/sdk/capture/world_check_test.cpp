@@ -44,7 +44,7 @@ class WorldCheckTest : public testing::Test {
   std::unique_ptr<PageTransfer> transfer_ = std::make_unique<PageTransfer>();
   Mapping space_{MemoryFile("transfer", kPages* kPageBytes), Mapping::Access::kReadWrite};
   Bell filled_;
-  PageSender sender_{world_.bytes(), *capture_feed_, *transfer_, space_.bytes(), filled_};
+  PageSender sender_{world_.bytes(), *capture_feed_, *transfer_, space_.bytes(), filled_, 30};
   Capture capture_{world_.memory(), Step(), *capture_feed_, Tracking::kMarks};
   Mirror mirror_{*transfer_, space_.bytes(), {.steps = 20, .undo_bytes = limits::kWorldBytes}};
   TestWriter writer_{world_.bytes(), 5};
@@ -91,6 +91,22 @@ TEST_F(WorldCheckTest, ARoomWithNoIdleTimeIsCheckedAndHasCheckpoints) {
     writer_.scatter(40);
     std::this_thread::sleep_for(100us);
     ASSERT_TRUE(capture_.tracks_writes());
+  }
+}
+
+TEST_F(WorldCheckTest, SoDoesOneThatWritesNearlyEveryPageAndCanSpareNoTime) {
+  const Clock::time_point end = Clock::now() + kPatience;
+  for (Step newest; newest < Step(700); newest = mirror_.catch_up().value_or(newest)) {
+    ASSERT_LT(Clock::now(), end) << "no checkpoint after step " << newest.number();
+    if (capture_feed_->begun() != Step()) {
+      capture_.end_step();
+      capture_.settle();
+    }
+    sender_.help({});
+    capture_.begin_step();
+    for (size_t page = 0; page < 2500; ++page)
+      game::cards::mark(reinterpret_cast<uint64_t>(&++world_.bytes()[page * kPageBytes]), 1);
+    std::this_thread::sleep_for(100us);
   }
 }
 

@@ -13,8 +13,8 @@ constexpr capture::Duration kUnpacedPatience = 5s;
 // And this long for one to take more of its log. An uplink may itself wait 10 s for its recorders.
 constexpr capture::Duration kUnpacedPatienceForLog = 15s;
 
-// What a step of a room with no idle time may spend on copying pages for a checkpoint.
-constexpr capture::Duration kMostHelp = 400us;
+// All that is added to a step that copies pages for a checkpoint, in a room with no idle time.
+constexpr capture::Duration kMostWithHelp = 1800us;
 
 // A smaller one is copied in less time than it takes to ask for the time.
 constexpr size_t kReadingWorthTiming = 4096;
@@ -74,8 +74,7 @@ void StepRecording::before_step(Step step, BytesView actions) {
   follow_tick_thread();
   if (crash_report_) crash_report_->between_steps();
   // The next step is taken to cost what the last one did, so that helping costs it no hash.
-  const capture::Duration spare = capture::Capture::kAllowance - caught_up_in_ - last_step_cost_;
-  link_.help_checkpoint(std::min(spare, kMostHelp));
+  link_.help_checkpoint(kMostWithHelp - caught_up_in_ - last_step_cost_);
   step_ = step;
   log(actions);
   shared_.rescue.wake_writer();

@@ -8,7 +8,7 @@ namespace tickrec::shared_memory {
 RoomEnd::RoomEnd(const SessionStart& start, std::span<const char> world, bool unpaced)
     : file_("tickrec-link", sizeof(Shared) + limits::kWorldBytes + limits::kSetUpReadingBytes),
       filler_(world, shared().capture_feed, shared().transfer, shared().transfer_space(),
-              shared().checkpoint_wanted) {
+              shared().checkpoint_wanted, start.steps_per_second) {
   std::array<int, 2> sockets{};
   if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0, sockets.data()) != 0) {
     fail_errno("make a socket for the uplink");

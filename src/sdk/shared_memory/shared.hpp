@@ -60,7 +60,7 @@ struct Rescue {
 // Whatever either side needs after a crash of the other is here.
 struct Shared {
   // Change it with any change to this layout, to those descriptors or to messages.hpp.
-  static constexpr uint64_t kVersion = 0x3630'6b6e'696c'7274;  // "trlink06"
+  static constexpr uint64_t kVersion = 0x3730'6b6e'696c'7274;  // "trlink07"
 
   uint64_t version;
 

@@ -1,6 +1,4 @@
 """A room that runs late has no time between its steps. Its marks still start near their windows."""
-import pytest
-
 from harness import wait_until
 
 
@@ -15,7 +13,7 @@ def test_a_room_with_no_idle_time_makes_checkpoints(serve):
     wait_until(lambda: checkpoint_after_more_steps(server, pages=4), "it has a later one")
 
 
-# Not strict, since a busy machine may hold the room up between two steps for long enough.
-@pytest.mark.xfail(raises=AssertionError, reason="a step has no time to copy so much")
 def test_so_does_one_that_writes_10_mb_a_step(serve):
-    assert checkpoint_after_more_steps(serve(hasty=1), pages=2500) > 0
+    server = serve(hasty=1)
+    wait_until(lambda: checkpoint_after_more_steps(server, pages=2500) % 600,
+               "it has one from between two presses")
