@@ -46,7 +46,8 @@ struct Export {
       if (std::ranges::count(other->holds(), hold.id(), &format::Hold::id) == 0) return false;
     }
     other->want_every_piece();
-    other->pieces_around({Step(0), other->window().last + rerun::kShownReachSteps});
+    other->pieces_around(
+        {Step(0), other->window().last + rerun::shown_reach_steps(other->session())});
     for (const format::Piece& piece : earlier.archive().pieces()) {
       // A shortcut only saves time.
       if (piece.kind() != format::Piece::SHORTCUT) protocol::want(wanted, piece);

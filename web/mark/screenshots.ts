@@ -8,7 +8,7 @@ import type { Screenshot } from "../common/types";
 import type { Scene } from "./scene";
 
 /** An older screenshot than this says nothing of the step. `tickrec clients` has the same limit. */
-const OLDEST_STEPS = 300;
+const OLDEST_SECONDS = 10;
 
 /** The chosen client's, among the steps that can be played, in order. */
 export function screenshotsOf({ surroundings, client, playhead }: Scene): Screenshot[] {
@@ -91,7 +91,8 @@ export class ScreenshotPanel {
     const { playhead } = this.scene;
     const step = playhead.step.value;
     const all = screenshotsOf(this.scene);
-    const shot = all.filter((it) => it.step <= step && it.step >= step - OLDEST_STEPS).at(-1);
+    const oldest = step - OLDEST_SECONDS * playhead.stepsPerSecond;
+    const shot = all.filter((it) => it.step <= step && it.step >= oldest).at(-1);
     this.element.classList.toggle("stale", shot?.step !== step && !playhead.playing.value);
     if (!shot) {
       const next = all.find((it) => it.step > step);

@@ -11,9 +11,6 @@ namespace {
 
 using format::Piece;
 
-// How far from a step its inputs, messages and screenshots are looked for.
-constexpr uint64_t kReachSteps = rerun::kShownReachSteps;
-
 // Each once, though several holds and recorders may list it.
 std::vector<Piece> pieces_of(rerun::Recording& recording, Piece::Kind kind, StepRange steps) {
   std::vector<Piece> pieces;
@@ -80,8 +77,9 @@ void sort_drops(std::vector<format::Drop>& drops) {
 }
 
 Moment moment_at(rerun::Recording& recording, Step step, const rerun::PlayerOptions& player) {
-  const StepRange near{step - kReachSteps, step + kReachSteps};
-  Matcher matcher;
+  const uint64_t reach = rerun::shown_reach_steps(recording.session());
+  const StepRange near{step - reach, step + reach};
+  Matcher matcher(recording.session().steps_per_second());
   read_each(recording, Piece::FRAMES, near, [&](BytesView object) {
     for (const format::FrameBatch& batch : format::decode_batches(object)) matcher.add(batch);
   });

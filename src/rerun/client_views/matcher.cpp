@@ -9,9 +9,6 @@ namespace {
 using format::Frame;
 using Frames = std::map<uint64_t, Frame>;
 
-// After a longer silence, the same input is taken for that of a client that has restarted.
-constexpr uint64_t kLongestWaitToResend = kLostAfterSteps;
-
 // An input as the client or the log has it. Those of one side are numbered in order.
 struct Sighting {
   Step step;
@@ -22,8 +19,9 @@ using Sightings = std::multimap<std::pair<InputKey, Step>, Sighting>;
 
 // A key that the room applies again and again is of that many inputs, as when a short sequence
 // number wraps round. Sendings of one of those lie much closer together than that.
-uint64_t silence_between_inputs(const Sightings& applied, InputKey key) {
-  uint64_t steps = kLongestWaitToResend;
+uint64_t silence_between_inputs(const Sightings& applied, InputKey key, Patience patience) {
+  // After a longer silence, the same input is taken for that of a client that has restarted.
+  uint64_t steps = patience.lost_after_steps;
   const auto first = applied.lower_bound({key, Step()});
   const auto end = applied.upper_bound({key, Step(UINT64_MAX)});
   for (auto one = first; one != end && std::next(one) != end; ++one)
@@ -32,7 +30,7 @@ uint64_t silence_between_inputs(const Sightings& applied, InputKey key) {
 }
 
 // A game may send an input again until it is answered. It is one input, which left the first time.
-Sightings first_sendings(const Frames& frames, const Sightings& applied,
+Sightings first_sendings(const Frames& frames, const Sightings& applied, Patience patience,
                          std::map<std::pair<InputKey, Step>, Step>& origins) {
   Sightings sightings;
   std::map<InputKey, std::pair<Step, Step>> spans;  // When it first and last left.
@@ -40,7 +38,7 @@ Sightings first_sendings(const Frames& frames, const Sightings& applied,
   for (const auto& [number, frame] : frames) {
     for (const format::SentInput& input : frame.sent) {
       const InputKey key(input.sequence, input.digest);
-      if (!silences.contains(key)) silences[key] = silence_between_inputs(applied, key);
+      if (!silences.contains(key)) silences[key] = silence_between_inputs(applied, key, patience);
       const auto [span, is_new] = spans.try_emplace(key, frame.shown, frame.shown);
       auto& [first, last] = span->second;
       if (is_new || frame.shown < last || frame.shown - last >= silences.at(key)) {
@@ -78,13 +76,15 @@ const Sighting* partner(InputKey key, const Sighting& own, const Sightings& own_
 // Follows one client's inputs from its frames to the log.
 class Journeys {
  public:
-  Journeys(const Frames& frames, const std::map<Step, std::vector<format::SentInput>>& applied) {
+  Journeys(const Frames& frames, const std::map<Step, std::vector<format::SentInput>>& applied,
+           Patience patience)
+      : late_after_steps_(patience.late_after_steps) {
     for (const auto& [step, inputs] : applied) {
       for (const format::SentInput& input : inputs)
         applied_.emplace(std::pair(InputKey(input.sequence, input.digest), step),
                          Sighting{step, applied_.size()});
     }
-    sent_ = first_sendings(frames, applied_, origins_);
+    sent_ = first_sendings(frames, applied_, patience, origins_);
     std::vector<uint64_t> delays;
     for (const auto& [place, sent] : sent_) {
       const Sighting* arrival = partner(place.first, sent, sent_, applied_);
@@ -118,7 +118,7 @@ class Journeys {
   }
 
   bool late(const Sighting& sent, const Sighting& applied) const {
-    return applied.step - sent.step > usual_delay_ + kLateAfterSteps ||
+    return applied.step - sent.step > usual_delay_ + late_after_steps_ ||
            std::ranges::any_of(completed_, [&](const auto& other) {
              return other.first.step >= sent.step && other.first.order > sent.order &&
                     other.second.order < applied.order;
@@ -130,6 +130,7 @@ class Journeys {
   Sightings applied_;
   std::vector<std::pair<Sighting, Sighting>> completed_;
   uint64_t usual_delay_ = 0;
+  uint64_t late_after_steps_;
 };
 
 // Whether some unbroken run of frames starts before `step` and reaches `until`.
@@ -154,7 +155,7 @@ void match_screen(const Frames& frames, Step step, ClientView& view) {
 }
 
 void match_messages(const Frames& frames, Step step, std::span<const SentMessage> messages,
-                    ClientView& view) {
+                    Patience patience, ClientView& view) {
   struct Arrival {
     Step on_screen;  // From the frame before.
     Step shown;      // By the frame in which it came.
@@ -166,7 +167,7 @@ void match_messages(const Frames& frames, Step step, std::span<const SentMessage
       if (message.step == step) received.emplace(message.digest, Arrival{on_screen, frame.shown});
     on_screen = frame.shown;
   }
-  const bool would_know = recorded_through(frames, step, step + kLostAfterSteps);
+  const bool would_know = recorded_through(frames, step, step + patience.lost_after_steps);
   std::set<format::Digest> genuine;
   for (const SentMessage& sent : messages) {
     if (sent.client != 0 && sent.client != view.client) continue;
@@ -212,20 +213,20 @@ std::vector<ClientView> Matcher::views(Step step,
     const bool took_part = view.frames > 0 || view.jumped || client.applied.contains(step);
     if (!took_part && !addressed && !client.is_included) continue;
     match_inputs(client, step, view);
-    if (messages) match_messages(client.frames, step, *messages, view);
+    if (messages) match_messages(client.frames, step, *messages, patience_, view);
     views.push_back(std::move(view));
   }
   return views;
 }
 
 bool Matcher::logged_after(Step step) const {
-  const auto logged =
-      std::distance(logged_.upper_bound(step), logged_.upper_bound(step + kLostAfterSteps));
-  return std::cmp_equal(logged, kLostAfterSteps);
+  const auto logged = std::distance(logged_.upper_bound(step),
+                                    logged_.upper_bound(step + patience_.lost_after_steps));
+  return std::cmp_equal(logged, patience_.lost_after_steps);
 }
 
 void Matcher::match_inputs(const Client& client, Step step, ClientView& view) const {
-  const Journeys journeys(client.frames, client.applied);
+  const Journeys journeys(client.frames, client.applied, patience_);
   for (const auto& [number, frame] : client.frames) {
     if (frame.shown != step) continue;
     for (const format::SentInput& sent : frame.sent) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -13,10 +14,18 @@
 // numbers and digests, and no clock comes into it.
 namespace tickrec::client_views {
 
-// Something is called lost only if the record goes on for this long without it.
-constexpr uint64_t kLostAfterSteps = 90;
-// An input is late if a newer one passed it, or it took this much longer than that client's median.
-constexpr uint64_t kLateAfterSteps = 3;
+// A network's delays are times, so these are more steps in a faster room.
+struct Patience {
+  explicit Patience(uint64_t steps_per_second)
+      : lost_after_steps(3 * steps_per_second),
+        late_after_steps(std::max<uint64_t>(steps_per_second / 10, 3)) {}
+
+  // Something is called lost only if the record goes on for this long without it.
+  uint64_t lost_after_steps;
+  // An input is late if a newer one passed it, or it took this much longer than that client's
+  // median.
+  uint64_t late_after_steps;
+};
 
 enum class Fate : uint8_t {
   kArrived,
@@ -61,6 +70,8 @@ struct ClientView {
 
 class Matcher {
  public:
+  explicit Matcher(uint32_t steps_per_second) : patience_(steps_per_second) {}
+
   // Both take things in any order, and more than once. They throw kDamaged.
   void add(const format::FrameBatch& batch);
   void add(const StepRecord& record);
@@ -84,6 +95,7 @@ class Matcher {
   bool logged_after(Step step) const;
   void match_inputs(const Client& client, Step step, ClientView& view) const;
 
+  Patience patience_;
   std::map<uint32_t, Client> clients_;
   std::set<Step> logged_;
 };

@@ -50,8 +50,8 @@ struct Play {
     return *this;
   }
 
-  ClientView view(uint64_t step) const {
-    Matcher matcher;
+  ClientView view(uint64_t step, uint32_t steps_per_second = 30) const {
+    Matcher matcher(steps_per_second);
     for (int repeat = 0; repeat < 2; ++repeat) {
       for (const format::Frame& frame : frames)
         matcher.add(format::FrameBatch{kClient, format::encode_frames({&frame, 1})});
@@ -112,6 +112,15 @@ TEST(Matcher, AnInputIsLostOnlyIfTheLogWouldShowIt) {
   EXPECT_EQ(play.view(100).sent.at(0).fate, Fate::kLost);
   play.log.erase(130);
   EXPECT_EQ(play.view(100).sent.at(0).fate, Fate::kUnknown);
+}
+
+TEST(Matcher, AFasterRoomWaitsAsManySeconds) {
+  const Play lossy = Play{.up = usually(1, 100, std::nullopt)}.run();
+  EXPECT_EQ(lossy.view(100, 60).sent.at(0).fate, Fate::kLost);
+  EXPECT_EQ(lossy.view(100, 128).sent.at(0).fate, Fate::kUnknown);
+  const Play slowing = Play{.up = [](uint64_t step) { return step < 300 ? 1 : 9; }}.run();
+  EXPECT_EQ(slowing.view(300, 60).sent.at(0).fate, Fate::kLate);
+  EXPECT_EQ(slowing.view(300, 128).sent.at(0).fate, Fate::kArrived);
 }
 
 TEST(Matcher, AMessageThatWasPassedIsLateAndItsStepWasNeverShown) {

@@ -11,7 +11,10 @@
 namespace tickrec::rerun {
 
 // What the clients saw at a step is told from their uploads this far around it.
-constexpr uint64_t kShownReachSteps = 300;
+inline uint64_t shown_reach_steps(const format::SessionInfo& session) {
+  constexpr uint64_t kSeconds = 10;
+  return kSeconds * session.steps_per_second();
+}
 
 // The steps that a user asked for.
 struct StepChoice {

@@ -46,7 +46,8 @@ std::vector<Piece> unheld(const Recording& recording, std::vector<Piece> pieces)
 
 StepRange shown_steps(const Recording& recording) {
   const StepRange window = recording.window();
-  return {window.first - kShownReachSteps, window.last + kShownReachSteps};
+  const uint64_t reach = shown_reach_steps(recording.session());
+  return {window.first - reach, window.last + reach};
 }
 
 // They are held only after the aftermath, and only if the share has room.
