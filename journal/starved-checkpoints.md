@@ -35,8 +35,14 @@ Only the last was built.
 A wrong guess: the synthetic room with steps longer than its tick was expected to starve. It had a checkpoint within 52 steps of its window, in both of two runs.
 So a late server need not starve, and the test uses one that calls `step()` in a bare loop.
 
-## What is left
+## Heavy rooms
 
-A room that has no idle time and writes more than 0.4 ms can copy still starves. Keeping changed lines in place of whole pages would raise that limit.
+A room that wrote more than 0.4 ms could copy still starved. Three changes ended that for one that writes 2,500 pages a step. They were not measured apart.
+
+- Of a page that is on the transfer already, only the quarters that were marked since are copied again.
+- After 4 s, one step in sixteen gives all that is left of 1.8 ms, and at least 3 MiB of copying, so that a slow machine has checkpoints too.
+- The check of the whole world is then put off, since it read each changed page again, and whole. The steps' own audit goes on.
+
+A step that leaves no time for its own hash can have no checkpoint either.
 
 Both tests that looped until they had enough checkpoints now pause at fixed steps, and wait for one within a bound. The world check's plays 8,000 steps, where it played at least 5,000.
