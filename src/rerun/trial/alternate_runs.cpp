@@ -8,8 +8,10 @@
 #include <set>
 
 #include "base/limits.hpp"
+#include "game/server/config.hpp"
 #include "rerun/trial/input_variations.hpp"
 #include "rerun/trial/later_readings.hpp"
+#include "rerun/trial/server_inputs.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -118,6 +120,7 @@ class Plays {
     }
     window_ = {log.take({first, last}), last - first + kTailSeconds * second};
     player_.usual_readings = std::make_shared<Bytes>(usual_readings(window_.records, recording));
+    window_.records = to_vary(std::move(window_.records));
     player_.allowed_imports = run.patch_player.allowed_imports;
     builds_.patched.side_globals =
         side_globals_of(*run.start->patched.program, run.report.started_afresh);
@@ -134,7 +137,7 @@ class Plays {
 
   void add_other_rooms(Recording& recording) {
     const Step end = std::min(steps_.last, Step(kNewRoomSeconds * session_.steps_per_second()));
-    if (auto log = read_first_steps(recording, end)) new_room_ = {*std::move(log), end.number()};
+    if (auto log = read_first_steps(recording, end)) new_room_ = {to_vary(*std::move(log)), end.number()};
   }
 
   // Whether the session's log, which may be long, has what could be the game's own joins or leaves.
@@ -269,6 +272,11 @@ class Plays {
   // What the original must do in a play, for the patch's stop to be put down to another bug. A play
   // that is one of many can be done without, so less will do there.
   enum class Excuse : uint8_t { kNone, kStopInThatStep, kStopByThen };
+
+  std::deque<StepRecord> to_vary(std::deque<StepRecord> records) const {
+    if (!server_wire::Config::is_a_servers(session_.config())) return records;
+    return with_inputs_as_actions(std::move(records));
+  }
 
   std::vector<Result> in_lanes(size_t count,
                                const std::function<Result(Contenders&, size_t)>& play_one) {

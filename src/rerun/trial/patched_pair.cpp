@@ -165,6 +165,10 @@ class PatchedPair {
     if (!patched_.replay) return;
     if (!has_original_started_) note_live_step(patched_.replay->record(), report_);
     patched_.look();
+    const auto& live_messages = patched_.replay->record().messages;
+    if (!report_.first_other_messages && step > start_.patched.step && live_messages &&
+        live_messages != MessageDigest{patched_.replay->answer().digest()})
+      report_.first_other_messages = step;
     // The first world is the original's work, so passing on it is no credit.
     if (patched_.check && step == start_.patched.step && step != Step(0))
       patched_.check->forget_passes();

@@ -1,6 +1,7 @@
 #include "rerun/trial/play.hpp"
 
 #include "base/text.hpp"
+#include "rerun/trial/server_inputs.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -12,7 +13,7 @@ constexpr uint64_t kStepsBetweenReports = 64;
 
 Snapshot start_of(const Play& play, Snapshot start) {
   start.step = play.records.front().step;
-  start.log_cursor = LogCursor(play.records);
+  start.log_cursor = LogCursor(with_packets_as_actions(play.records));
   if (play.seed) {
     start.world = nullptr;
     start.seed = *play.seed;

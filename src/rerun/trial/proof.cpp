@@ -1,7 +1,9 @@
 #include "rerun/trial/proof.hpp"
 
+#include "game/server/config.hpp"
 #include "rerun/trial/alternate_runs.hpp"
 #include "rerun/trial/cause.hpp"
+#include "rerun/trial/server_inputs.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -14,6 +16,7 @@ struct Attempt : PatchRun {
   bool patch_failed = false;  // On the recorded inputs or on others.
   bool fails_from_step_0 = false;
   std::optional<FailedPlay> failed_play;
+  bool lacks_decoded_inputs = false;  // Then no earlier start can help.
 
   Verdict verdict() const { return report.proof.value().verdict; }
 };
@@ -209,18 +212,51 @@ Attempt exclude_luck(Recording& recording, const Trial& trial, PatchRun run,
           plays.failure};
 }
 
+bool rests_on_raw_packets(Recording& recording, const PatchRun& run) {
+  return server_wire::Config::is_a_servers(recording.session().config()) && run.start &&
+         has_only_raw_packets(LogCursor(run.start->original.log_cursor).take(run.report.steps));
+}
+
+// Rule 36. Nothing if the proof has come to an end before any packet differs.
+std::optional<Proof> judge_raw_packets(const Report& report) {
+  constexpr const char* kAdvice =
+      "Pass each input through tickrec_put_input() and tickrec_take_input() once the server has "
+      "decoded it, and record the bug again.";
+  const std::optional<Step>& differs = report.first_other_messages;
+  if (report.proof && (!differs || report.patched->first_failure() <= differs ||
+                       (report.proof->verdict != kStillFails && report.proof->verdict != kCrashed)))
+    return std::nullopt;
+  if (!differs) {
+    return Proof{kInconclusive,
+                 "the patch passes on the recorded packets, but that may be luck: raw packets "
+                 "cannot be played in other ways.",
+                 kAdvice};
+  }
+  return Proof{kInconclusive,
+               fmt::format("the patch sends other packets from step {}. The recorded clients "
+                           "answered the original's, so their packets prove nothing after that.",
+                           *differs),
+               kAdvice};
+}
+
 Attempt attempt(Recording& recording, const Trial& trial, StageTimes& stage_times) {
   PatchRun run = run_patch(recording, trial, stage_times);
   Report& report = run.report;
   if (trial.on_window) trial.on_window(report);
   report.proof = judge_recorded_inputs(recording, report);
+  if (const auto doubt = judge_raw_packets(report); doubt && rests_on_raw_packets(recording, run)) {
+    report.proof = doubt;
+    Attempt raw{std::move(run)};
+    raw.lacks_decoded_inputs = true;
+    return raw;
+  }
   if (!report.proof) return exclude_luck(recording, trial, std::move(run), stage_times);
   const bool patch_failed = report.patched && report.patched->first_failure();
   return {std::move(run), patch_failed};
 }
 
 bool may_have_started_too_late(const Attempt& first) {
-  if (first.report.steps.first == Step(0) || first.report.is_void()) return false;
+  if (first.report.steps.first == Step(0) || first.report.is_void() || first.lacks_decoded_inputs) return false;
   return first.verdict() == kAlreadyBroken || first.verdict() == kStillFails ||
          first.verdict() == kCrashed || first.verdict() == kInconclusive;
 }

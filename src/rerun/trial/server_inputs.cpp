@@ -1,0 +1,77 @@
+#include "rerun/trial/server_inputs.hpp"
+
+#include "base/readings.hpp"
+#include "game/io/server_calls.hpp"
+#include "game/server/wire.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+constexpr auto kInputFact = static_cast<uint64_t>(ingame::Fact::kInput);
+constexpr std::string_view kPacketsSubject = "its packets";
+
+bool is_about(const Reading& reading, std::string_view subject) {
+  return reading.kind == ReadingKind::kFact && reading.number == kInputFact &&
+         reading.path == subject;
+}
+
+bool has_any(const StepRecord& record, std::string_view subject) {
+  return std::ranges::any_of(unpack_readings(record.readings),
+                             [&](const Reading& reading) { return is_about(reading, subject); });
+}
+
+bool has_packet(const StepRecord& record) {
+  return std::ranges::count(unpack_actions(record.actions), TICKREC_ACTION_INPUT, &Action::kind) > 0;
+}
+
+}  // namespace
+
+bool has_only_raw_packets(const std::deque<StepRecord>& records) {
+  const auto has_input = [](const StepRecord& one) { return has_any(one, game::kInputsSubject); };
+  return std::ranges::any_of(records, has_packet) && std::ranges::none_of(records, has_input);
+}
+
+// A player may be number 0, and a client may not.
+std::deque<StepRecord> with_inputs_as_actions(std::deque<StepRecord> records) {
+  for (StepRecord& record : records) {
+    Bytes inputs, readings;
+    for (Reading reading : unpack_readings(record.readings)) {
+      if (is_about(reading, game::kInputsSubject)) {
+        const auto player = server_wire::take<uint32_t>(reading.answer);
+        append_action(inputs, {TICKREC_ACTION_INPUT, player + 1, 0, reading.answer});
+      } else {
+        append_reading(readings, reading);
+      }
+    }
+    append_reading(readings, {ReadingKind::kFact, kPacketsSubject, kInputFact, 0, 0, record.actions});
+    record.actions = std::move(inputs);
+    record.readings = std::move(readings);
+  }
+  return records;
+}
+
+std::deque<StepRecord> with_packets_as_actions(std::deque<StepRecord> records) {
+  if (records.empty() || !has_any(records.front(), kPacketsSubject)) return records;
+  for (StepRecord& record : records) {
+    Bytes packets, readings;
+    for (const Reading& reading : unpack_readings(record.readings)) {
+      if (is_about(reading, kPacketsSubject)) {
+        packets = reading.answer;
+      } else {
+        append_reading(readings, reading);
+      }
+    }
+    uint64_t number = 0;
+    for (const Action& input : unpack_actions(record.actions)) {
+      TICKREC_ASSERT(input.kind == TICKREC_ACTION_INPUT);  // Rule 36: no packet was varied.
+      const Bytes entry = Bytes(server_wire::bytes_of(input.client - 1)).append(input.data);
+      append_reading(readings,
+                     {ReadingKind::kFact, game::kInputsSubject, kInputFact, number++, 0, entry});
+    }
+    record.actions = std::move(packets);
+    record.readings = std::move(readings);
+  }
+  return records;
+}
+
+}  // namespace tickrec::rerun

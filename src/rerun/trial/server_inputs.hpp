@@ -1,0 +1,20 @@
+// Rule 36: a recorded server's packets prove nothing once it sends other ones, and cannot be varied.
+// A proof varies the inputs that the server decoded from them, and leaves the packets in place.
+#pragma once
+
+#include <deque>
+
+#include "base/step_record.hpp"
+
+namespace tickrec::rerun {
+
+// Whether clients sent packets in these steps, and the server took no input that it had decoded.
+bool has_only_raw_packets(const std::deque<StepRecord>& records);
+
+// The same steps with their decoded inputs as their only actions, for input_variations.hpp. The
+// packets wait among the readings, which no variation moves.
+std::deque<StepRecord> with_inputs_as_actions(std::deque<StepRecord> records);
+// The reverse, for the server to play. Any other steps are given back as they are.
+std::deque<StepRecord> with_packets_as_actions(std::deque<StepRecord> records);
+
+}  // namespace tickrec::rerun
