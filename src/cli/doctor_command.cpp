@@ -1,11 +1,14 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.hpp"
+#include "cli/server_library.hpp"
 #include "cli/target.hpp"
 #include "format/build.hpp"
 #include "game/loader/marks_header.hpp"
+#include "game/server/config.hpp"
 #include "rerun/doctor/examination.hpp"
 #include "rerun/doctor/library_checks.hpp"
+#include "rerun/doctor/server_checks.hpp"
 #include "rerun/source/log_cursor.hpp"
 #include "sdk/capture/capture.hpp"
 
@@ -80,9 +83,14 @@ struct Doctor {
   std::optional<uint64_t> steps;
   Target like{.choice = {.from = 0, .to = 0}};  // Where a session is first looked for.
   std::vector<std::string> allowed;
+  std::vector<std::string> modules;
+  std::vector<std::string> servers_arguments;
 
   void declare(Arguments& arguments) {
-    arguments.required("GAME", game, "A library built by tickrec_add_game()");
+    arguments.required("GAME", game, "A library built by tickrec_add_game(), or a server");
+    arguments.optional("ARGUMENTS", servers_arguments, "After --, the arguments of a server");
+    arguments.optional("--module", modules,
+                       "A library that a server opens with dlopen; may repeat");
     arguments.optional("--steps", steps, "How many steps to play (default: 300, or all of --like)");
     arguments.optional("--seed", seed, "Of the room and of the made-up actions (default: 1)");
     arguments.optional("--game-config", game_config, "The config that the game is created with");
@@ -102,9 +110,18 @@ struct Doctor {
     return {Step(0), last};
   }
 
-  doctor::Exercise exercise_of(rerun::Recording* recording, BytesView library) const {
+  doctor::Exercise exercise_of(rerun::Recording* recording, const elf::File& library) const {
     doctor::Exercise exercise{.allowed = allowed, .step_timeout = like.player().step_timeout};
-    if (recording == nullptr) {
+    if (recording == nullptr && doctor::is_server(library)) {
+      server_wire::Config config{.program = program_of(library_of(game)), .arguments = {game}};
+      std::ranges::copy(servers_arguments, std::back_inserter(config.arguments));
+      exercise.config = config.pack();
+      exercise.last_step = Step(steps.value_or(300));
+      exercise.record = [](Step step) { return StepRecord{.step = step}; };
+    } else if (!servers_arguments.empty()) {
+      fail(Cause::kInvalid, "'{}' was not expected: only a server takes arguments, without --like",
+           printable(servers_arguments.front()));
+    } else if (recording == nullptr) {
       exercise.seed = seed.value_or(1);
       exercise.config = game_config.value_or("");
       exercise.last_step = Step(steps.value_or(300));
@@ -118,7 +135,7 @@ struct Doctor {
         exercise.rerun_step =
             Step(recording->plan(recording->steps({})).checkpoint().steps().first());
       exercise.is_recorded_build =
-          format::pack_build(library).id == BuildId(recording->session().build());
+          format::pack_build(library.bytes()).id == BuildId(recording->session().build());
       exercise.record =
           [log_cursor = rerun::LogCursor(*recording, recording->plan(played))](Step step) mutable {
             log_cursor.forget_before(step);
@@ -137,9 +154,9 @@ struct Doctor {
     if (!like.name.empty() && (seed || game_config))
       fail(Cause::kInvalid,
            "--like gives the seed and config, so leave out --seed and --game-config");
-    const types::Program program(read_build(game));
+    const types::Program program(read_build(library_of(game, modules)));
     const auto recording = like.name.empty() ? nullptr : like.open(context);
-    const doctor::Exercise exercise = exercise_of(recording.get(), program.file().bytes());
+    const doctor::Exercise exercise = exercise_of(recording.get(), program.file());
     std::vector<Finding> findings = doctor::check_library(program, allowed);
     std::ranges::move(doctor::examine(program, exercise), std::back_inserter(findings));
     Context::progress("");
@@ -170,7 +187,10 @@ struct Doctor {
           no_tracking ? "must scan the whole world after each step: " + *no_tracking
                       : "can track writes, so a step's hash reads only the pages that changed.");
       fmt::print(fmt::runtime(conclusion.sentence), printable(program.definition().name),
-                 exercise.last_step, like.name.empty() ? "made-up" : "recorded");
+                 exercise.last_step,
+                 !like.name.empty()                  ? "recorded"
+                 : doctor::is_server(program.file()) ? "no"
+                                                     : "made-up");
     }
     return conclusion.exit;
   }

@@ -86,11 +86,9 @@ struct Record {
     server::Host host({.room = {.game = game.c_str(),
                                 .room_name = room.c_str(),
                                 .map_name = map.c_str(),
-                                .steps_per_second = static_cast<uint32_t>(rate),
                                 .recording = off ? TICKREC_OFF : TICKREC_RECORD,
                                 .folder = folder.c_str()},
-                       .program = std::filesystem::path(game).replace_extension(),
-                       .arguments = server,
+                       .config = {static_cast<uint32_t>(rate), program_of(game), server},
                        .watched_client = static_cast<uint32_t>(watch)});
     if (const std::string_view session = tickrec_room_session(host.room()); !session.empty())
       fmt::print(stderr, "tickrec: recording session {}\n", session);

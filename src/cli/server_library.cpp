@@ -7,8 +7,10 @@
 #include "base/text.hpp"
 
 namespace tickrec::cli {
+namespace {
 
-// A program need not be position-independent, as an elf::File must, and is not read whole.
+// Whether `tickrec-cc --server` linked it. A program need not be position-independent, as an
+// elf::File must, and is not read whole.
 bool is_server_program(const std::string& path) {
   const Fd file(open(path.c_str(), O_RDONLY | O_CLOEXEC | O_NONBLOCK));
   Elf64_Ehdr header{};
@@ -23,6 +25,8 @@ bool is_server_program(const std::string& path) {
          texts.find(".tickrec.link") != std::string::npos;
 }
 
+}  // namespace
+
 std::string library_of(const std::string& path, const std::vector<std::string>& modules) {
   if (!is_server_program(path)) return path;
   const std::string program = std::filesystem::canonical(path);
@@ -33,6 +37,10 @@ std::string library_of(const std::string& path, const std::vector<std::string>& 
   if (!Process(link).wait().succeeded())
     fail(Cause::kInvalid, "{} could not be linked for recording", printable(path));
   return program + ".so";
+}
+
+std::string program_of(const std::string& library) {
+  return std::filesystem::weakly_canonical(library).replace_extension();
 }
 
 }  // namespace tickrec::cli

@@ -1,9 +1,9 @@
-// Makes a game of a program. Its config is the step rate, the program's path and its arguments,
-// each ended by a zero.
+// Makes a game of a program: its main() is the first of the threads that each step runs.
 #include <cstdlib>
 #include <vector>
 
 #include "game/runtime/process.hpp"
+#include "game/server/config.hpp"
 #include "game/server/events.hpp"
 #include "game/server/lasting.hpp"
 #include "game/server/scheduler.hpp"
@@ -31,15 +31,11 @@ namespace {
 
 Lasting<std::vector<char*>> program_arguments;
 
-void read_config(std::string_view config) {
-  const auto next = [&] {
-    char* const word = strndup(config.data(), config.size());
-    config.remove_prefix(std::min(config.size(), std::strlen(word) + 1));
-    return word;
-  };
-  if (!config.empty()) steps_per_second = std::max(1UL, std::strtoul(next(), nullptr, 10));
-  if (!config.empty()) program_path = next();
-  while (!config.empty()) program_arguments->push_back(next());
+void take_config(const wire::Config& config) {
+  ports.steps_per_second = steps_per_second = config.steps_per_second;
+  if (!config.program.empty()) program_path = strdup(config.program.c_str());
+  for (const std::string& word : config.arguments)
+    program_arguments->push_back(strdup(word.c_str()));
   if (program_arguments->empty()) program_arguments->push_back(strdup(program_path));
   program_arguments->push_back(nullptr);
 }
@@ -54,8 +50,7 @@ void run_program() {
 }
 
 void* create(uint64_t /*seed*/, const char* config, size_t config_size) {
-  read_config({config, config_size});
-  ports.steps_per_second = steps_per_second;
+  take_config(wire::Config::unpack({config, config_size}));
   start_main_thread(run_program);
   run_threads();
   return &ports;

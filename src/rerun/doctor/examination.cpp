@@ -7,6 +7,7 @@
 #include "rerun/doctor/game_process.hpp"
 #include "rerun/doctor/library_checks.hpp"
 #include "rerun/doctor/races.hpp"
+#include "rerun/doctor/server_checks.hpp"
 #include "rerun/doctor/stacks.hpp"
 #include "rerun/doctor/unrepeatable_instructions.hpp"
 #include "rerun/process/stop.hpp"
@@ -54,7 +55,7 @@ class Examination {
       const StepRecord record = exercise_.record(step_ + 1);  // Its failure is not the game's.
       is_alive = survives([&] { advance(record); });
     }
-    if (!is_alive && occasion_ == kInRoom) return findings_;
+    if (!is_alive && occasion_ == kInRoom) return server_orders_.add_findings(findings_), findings_;
     check_pointers();
     if (findings_.empty() && !pointers_to_actions_.empty()) {
       findings_.push_back(
@@ -70,6 +71,7 @@ class Examination {
     if (read_warning_) findings_.push_back(*read_warning_);
     check_obstacles();
     if (build_warning_) findings_.push_back(*build_warning_);
+    server_orders_.add_findings(findings_);
     return findings_;
   }
 
@@ -142,6 +144,7 @@ class Examination {
   }
 
   void check_step(const StepRecord& record) {
+    if (is_server_) server_orders_.note(step_, live_.messages());
     if (check_threads()) return;
     if (backwards_ && !shared_write_) shared_write_ = shared_write(*backwards_, step_);
     if (!twin_.agrees_with(live_)) {
@@ -315,6 +318,8 @@ class Examination {
 
   const types::Program& program_;
   const Exercise& exercise_;
+  const bool is_server_ = is_server(program_.file());
+  ServerOrders server_orders_;
   GameProcess live_;
   GameProcess twin_;
   std::optional<GameProcess> backwards_;

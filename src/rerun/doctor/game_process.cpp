@@ -49,6 +49,7 @@ void GameProcess::create(uint64_t seed, BytesView config, Readings readings) {
   player_.send(order);
   player_.file().clear(player_.receive("while sizing its world").world_bytes());
   order.set_kind(Order::CREATE);
+  order.set_with_world(true);
   start(order);
 }
 
@@ -74,6 +75,7 @@ void GameProcess::give(Readings readings, Order& order) {
 void GameProcess::take(const rerun::Answer& answer) {
   readings_.append(answer.readings());
   obstacle_ = printable(answer.obstacle());
+  messages_ = answer.messages();
   hash_ = answer.hash();
   digest_ = answer.digest();
 }

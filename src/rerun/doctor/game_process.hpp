@@ -29,6 +29,7 @@ class GameProcess {
   types::WorldView world() const { return {program_, player_.world().view()}; }
   // Those of its last step, or of its set-up.
   BytesView readings() const { return readings_; }
+  BytesView messages() const { return messages_; }
   // Why a room would answer F8 with `cannot_rerun` by now. Empty if it would not.
   const std::string& obstacle() const { return obstacle_; }
   bool agrees_with(const GameProcess& other) const;
@@ -53,6 +54,7 @@ class GameProcess {
   const types::Program& program_;
   rerun::Player player_;
   Bytes readings_;
+  Bytes messages_;
   std::string obstacle_;
   uint64_t hash_ = 0;
   uint64_t digest_ = 0;

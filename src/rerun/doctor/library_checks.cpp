@@ -8,6 +8,7 @@
 #include "game/loader/import_rules.hpp"
 #include "game/loader/obstacles.hpp"
 #include "rerun/doctor/call_graph.hpp"
+#include "rerun/doctor/server_checks.hpp"
 
 namespace tickrec::doctor {
 namespace {
@@ -44,7 +45,7 @@ void check_imports(const elf::File& file, const CallGraph& graph,
         .kind = hazard.kind,
         .what = fmt::format("It {}.", hazard.what),
         .remedy = fmt::format("{} If its result never reaches the world, name it with --allow.",
-                              hazard.remedy),
+                              is_server(file) ? game::hazards().back().remedy : hazard.remedy),
         .risk = Finding::Risk::kAllowed};
     const auto [first, last] = hazardous.equal_range(&hazard);
     for (const auto& [same, import] : std::ranges::subrange(first, last)) {
@@ -77,9 +78,13 @@ void check_replaced_clocks(const elf::File& file, const CallGraph& graph,
 }
 
 void check_needed_libraries(const elf::File& file, std::vector<Finding>& findings) {
-  Finding finding{.kind = "shared_library",
-                  .what = "It needs shared libraries, whose code and state are not recorded.",
-                  .remedy = "Give their static archives to LINKS in tickrec_add_game()."};
+  Finding finding{
+      .kind = "shared_library",
+      .what = "It needs shared libraries, whose code and state are not recorded.",
+      .remedy = is_server(file)
+                    ? "Build each with tickrec-cc --server, install a static archive of "
+                      "position-independent code, or configure the server without it."
+                    : "Give their static archives to LINKS in tickrec_add_game()."};
   for (const std::string_view library : game::foreign_libraries(file)) {
     finding.places.push_back(printable(library));
   }
@@ -108,6 +113,7 @@ std::vector<Finding> check_library(const types::Program& program,
   const CallGraph graph(program.file());
   check_imports(program.file(), graph, allowed, findings);
   check_replaced_clocks(program.file(), graph, findings);
+  if (is_server(program.file())) check_server(program.file(), graph, findings);
   check_needed_libraries(program.file(), findings);
   if (game::has_stray_thread_locals(program.file(), program.definition())) {
     findings.push_back({.kind = "thread_local",

@@ -137,7 +137,8 @@ class Plays {
 
   void add_other_rooms(Recording& recording) {
     const Step end = std::min(steps_.last, Step(kNewRoomSeconds * session_.steps_per_second()));
-    if (auto log = read_first_steps(recording, end)) new_room_ = {to_vary(*std::move(log)), end.number()};
+    if (auto log = read_first_steps(recording, end))
+      new_room_ = {to_vary(*std::move(log)), end.number()};
   }
 
   // Whether the session's log, which may be long, has what could be the game's own joins or leaves.

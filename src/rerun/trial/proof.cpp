@@ -256,7 +256,8 @@ Attempt attempt(Recording& recording, const Trial& trial, StageTimes& stage_time
 }
 
 bool may_have_started_too_late(const Attempt& first) {
-  if (first.report.steps.first == Step(0) || first.report.is_void() || first.lacks_decoded_inputs) return false;
+  if (first.report.steps.first == Step(0) || first.report.is_void() || first.lacks_decoded_inputs)
+    return false;
   return first.verdict() == kAlreadyBroken || first.verdict() == kStillFails ||
          first.verdict() == kCrashed || first.verdict() == kInconclusive;
 }

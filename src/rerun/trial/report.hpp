@@ -71,7 +71,7 @@ struct Report {
   std::optional<StepRange> unplayed;        // The same of later ones, long after a difference.
   std::optional<Doubt> doubt;  // It makes the verdict inconclusive, whatever the builds did.
   std::optional<Step> first_byte_difference;
-  std::optional<Step> first_other_messages;  // Than the live room sent.
+  std::optional<Step> first_other_messages;         // Than the live room sent.
   std::optional<DoubtfulStep> possible_difference;  // Before any that is certain.
   std::optional<StepDifference> first_difference;
   // After that, the patch wanted what the recording cannot give. Nothing is known from there on.

@@ -21,7 +21,8 @@ bool has_any(const StepRecord& record, std::string_view subject) {
 }
 
 bool has_packet(const StepRecord& record) {
-  return std::ranges::count(unpack_actions(record.actions), TICKREC_ACTION_INPUT, &Action::kind) > 0;
+  return std::ranges::count(unpack_actions(record.actions), TICKREC_ACTION_INPUT, &Action::kind) >
+         0;
 }
 
 }  // namespace
@@ -43,7 +44,8 @@ std::deque<StepRecord> with_inputs_as_actions(std::deque<StepRecord> records) {
         append_reading(readings, reading);
       }
     }
-    append_reading(readings, {ReadingKind::kFact, kPacketsSubject, kInputFact, 0, 0, record.actions});
+    append_reading(readings,
+                   {ReadingKind::kFact, kPacketsSubject, kInputFact, 0, 0, record.actions});
     record.actions = std::move(inputs);
     record.readings = std::move(readings);
   }

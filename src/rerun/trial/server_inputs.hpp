@@ -1,5 +1,6 @@
-// Rule 36: a recorded server's packets prove nothing once it sends other ones, and cannot be varied.
-// A proof varies the inputs that the server decoded from them, and leaves the packets in place.
+// Rule 36: a recorded server's packets prove nothing once it sends other ones, and cannot be
+// varied. A proof varies the inputs that the server decoded from them, and leaves the packets in
+// place.
 #pragma once
 
 #include <deque>

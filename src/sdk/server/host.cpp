@@ -6,7 +6,6 @@
 #include "base/log.hpp"
 #include "base/text.hpp"
 #include "game/io/server_calls.hpp"
-#include "sdk/server/config.hpp"
 #include "sdk/server/watchers.hpp"
 
 namespace tickrec::server {
@@ -50,12 +49,11 @@ Host::Host(const HostOptions& options) : watched_client_(options.watched_client)
     return network_.answer(wire::take<wire::SocketRequest>(request));
   });
   tickrec_room_options room = options.room;
-  if (const auto resume = room::Resume::from_environment(room)) {
-    const tickrec_room_options& recorded = resume->options();
-    room.steps_per_second =
-        steps_per_second_in({static_cast<const char*>(recorded.config), recorded.config_size});
-  }
-  const Bytes config = make_config(room.steps_per_second, options.program, options.arguments);
+  Bytes config = options.config.pack();
+  if (const auto resume = room::Resume::from_environment(room))
+    config.assign(static_cast<const char*>(resume->options().config),
+                  resume->options().config_size);
+  room.steps_per_second = wire::Config::unpack(config).steps_per_second;
   room.config = config.data();
   room.config_size = config.size();
   room_ = std::make_unique<tickrec_room>(room);

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "game/server/config.hpp"
 #include "sdk/room/live_room.hpp"
 #include "sdk/server/network.hpp"
 #include "sdk/server/terminal.hpp"
@@ -9,10 +10,9 @@
 namespace tickrec::server {
 
 struct HostOptions {
-  tickrec_room_options room{};  // Its game is what tickrec-link made, and its config is not used.
-  std::string program;          // The whole path of the ordinary program.
-  std::vector<std::string> arguments;  // From argv[0].
-  uint32_t watched_client = 0;         // See Watchers.
+  tickrec_room_options room{};  // Its game is what tickrec-link made.
+  wire::Config config;          // In place of that one's config and step rate.
+  uint32_t watched_client = 0;  // See Watchers.
 };
 
 // Runs a server as a room: it paces the steps, and is the server's network and terminal.

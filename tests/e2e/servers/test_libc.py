@@ -1,0 +1,48 @@
+"""Each program runs on the real libc and kernel, and then recorded. Both must print the same."""
+import socket
+
+import pytest
+
+from servers import ServerDesk
+
+
+@pytest.fixture(scope="module")
+def built(tmp_path_factory):
+    desk, programs = ServerDesk(tmp_path_factory.mktemp("programs")), {}
+    return lambda name: programs.get(name) or programs.setdefault(name, desk.build(f"{name}.cpp"))
+
+
+def has_ipv6():
+    try:
+        socket.create_server(("::1", 0), family=socket.AF_INET6).close()
+    except OSError:
+        return False
+    return True
+
+
+@pytest.mark.parametrize("part, address", [
+    ("udp", "127.0.0.1"), ("tcp", "127.0.0.1"), ("flood", "127.0.0.1"), ("udp", "::1"),
+    ("tcp", "::1")])
+def test_sockets(servers, built, part, address):
+    if ":" in address and not has_ipv6():
+        pytest.skip("this machine has no IPv6")
+    servers.expect_as_plain(built("sockets"), part, address)
+
+
+@pytest.mark.parametrize("part", ["pipes", "pairs", "counters", "select", "epoll", "console"])
+def test_other_descriptors(servers, built, part):
+    servers.expect_as_plain(built("descriptors"), part, typed="map canyon\nquit\n")
+
+
+@pytest.mark.parametrize("part", ["names", "accounts", "options", "encodings", "signals",
+                                  "process"])
+def test_the_rest_of_libc(servers, built, part):
+    servers.expect_as_plain(built("libc"), part)
+
+
+@pytest.mark.parametrize("compiler", ["g++", "clang++-19"])
+def test_a_module_starts_afresh_each_time_that_it_is_opened(servers, compiler):
+    modules = [servers.build("module.cpp", "-shared", f'-DNAME="{name}"', name=f"{name}.so",
+                             compiler=compiler) for name in ("rules", "bots")]
+    server = servers.build("module_user.cpp", "-rdynamic", compiler=compiler)
+    servers.expect_as_plain(server, *modules, flags=[f"--module={module}" for module in modules])
