@@ -53,6 +53,8 @@ struct Drain {
     } else {
       fmt::print("Recorder {} is not yet safe to stop. {}.\n", name, left(reply));
     }
+    if (!context.json() && reply.has_as_of() && !reply.as_of().confirmed())
+      fmt::print(stderr, "The ledger has not confirmed this, so the drain may have been undone.\n");
     if (!undo && !reply.draining()) return Exit::kRefused;
     return is_under_way(reply) && !no_wait ? Exit::kRefused : Exit::kOk;
   }

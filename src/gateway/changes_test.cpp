@@ -147,6 +147,29 @@ TEST_F(Changes, AnUndoWinsThroughAGatewayThatMissedTheDrain) {
   EXPECT_FALSE(drain("east", Drain::NONE).draining());
 }
 
+TEST_F(Changes, AGatewayThatMissedAnUndoSaysHowOldItsWordOfTheDrainIs) {
+  drain("west", Drain::START);
+  cut_from("west");
+  drain("east", Drain::STOP);
+  universe.run_for(kGrace);
+  const Drain::Reply stale = drain("west", Drain::NONE);
+  EXPECT_FALSE(stale.as_of().confirmed());
+  EXPECT_GE(stale.as_of().stale_ms(), kGrace / 1ms);
+  EXPECT_TRUE(drain("east", Drain::NONE).as_of().confirmed());
+}
+
+TEST_F(Changes, ANewGatewayThatCannotAskTheLedgerDeniesNoRecorder) {
+  Drain undo;
+  undo.set_recorder(to_hex(drain("east", Drain::START).recorder().id()));
+  undo.set_change(Drain::STOP);
+  cut_from("north");
+  start_gateway("north");
+  universe.run_for(kGrace);
+  EXPECT_EQ(ask(undo, "north").error().cause(), Cause::kUnavailable);
+  undo.set_recorder("nowhere:1");
+  EXPECT_EQ(ask(undo, "east").error().cause(), Cause::kNotFound);
+}
+
 TEST_F(Changes, ADrainThatIsRepeatedLateDoesNotOverruleItsUndo) {
   settled_mark();
   drain("east", Drain::START, 1);
@@ -570,6 +593,46 @@ TEST_F(Changes, AWideningIsNotShownBeforeItIsSaved) {
   hold.clear_window();
   ASSERT_TRUE(ask(keep, "a"));
   EXPECT_EQ(last_step(), saved);
+}
+
+struct Widening : Changes {
+  Widening() {
+    for (const char* holder : {"a", "b", "c"}) EXPECT_TRUE(ask(keep, holder));
+    universe.run_for(kSettle);
+    format::Hold& hold = *keep.mutable_hold();
+    narrow = hold.steps().last();
+    hold.set_id(user.host().random.id<HoldId>().bytes());
+    hold.set_purpose(format::Hold::WIDENED);
+    hold.mutable_steps()->set_last(narrow + 100);
+    hold.clear_window();
+  }
+  DescribeMark::Reply shown_by(const char* gateway) {
+    auto shown = ask(about<DescribeMark>(to_hex(keep.hold().mark().id())), gateway);
+    EXPECT_TRUE(shown->as_of().confirmed());
+    return *shown;
+  }
+
+  Keep keep = keep_of_new_mark();
+  uint64_t narrow = 0;
+};
+
+TEST_F(Widening, IsNotShownUnsavedByAGatewayThatStartsMeanwhile) {
+  ASSERT_TRUE(ask(keep, "a"));
+  cut({"a"}, {"b", "c", "d", "e", "f"});  // Or repair would save it.
+  start_gateway("west");
+  universe.run_for(kSettle);
+  EXPECT_EQ(shown_by("west").summary().steps().last(), narrow);
+}
+
+TEST_F(Widening, ThatOneGatewayHasShownIsKnownToEveryOther) {
+  grow_to_nine();
+  cut_from("west", {"g", "h", "i"});
+  universe.run_for(kSettle);
+  for (const char* holder : {"g", "h", "i"}) ASSERT_TRUE(ask(keep, holder));
+  universe.run_for(5ms);
+  ASSERT_EQ(shown_by("east").holds_size(), 2);
+  running.at("east").pause();
+  EXPECT_EQ(shown_by("west").holds_size(), 2);
 }
 
 TEST_F(Changes, OfTwoEditsThatWaitForStalledHoldersAtMostOneWins) {

@@ -166,23 +166,26 @@ os::Task<LocateSteps::Reply> Gateway::ask(Caller caller, LocateSteps request) {
 }
 
 os::Task<Bytes> Gateway::ask_serialised(Caller caller, SearchMarks request) {
-  SearchMarks::Reply dated;
-  *dated.mutable_as_of() = co_await admit_reader(caller, "read marks", kSearchCost);
+  const AsOf as_of = co_await admit_reader(caller, "read marks", kSearchCost);
   const Now now{host_.loop.now(), feed_.clock()};
   const SearchSize size = size_of(index_, request);
   Bytes found = co_await search_turns_.take(
       caller, size, search_with_purged(index_, feed_, std::move(request), now));
+  const AsOf dating = co_await enroller_.confirm_widenings(as_of);
+  SearchMarks::Reply dated;
+  *dated.mutable_as_of() = dating;
   dated.AppendToString(&found);
   co_return found;
 }
 
 os::Task<DescribeMark::Reply> Gateway::ask(Caller caller, DescribeMark request) {
-  const AsOf as_of = co_await admit_reader(caller, "read marks");
+  AsOf as_of = co_await admit_reader(caller, "read marks");
   const MarkRef mark = co_await locator_.find_mark(request.mark());
   DescribeMark::Reply reply = describe(*mark);
-  *reply.mutable_as_of() = as_of;
   // A change that names it must not be refused for an edit that is shown here.
-  if (feed_.is_loaded()) reply.mutable_as_of()->set_version(feed_.version());
+  if (feed_.is_loaded()) as_of.set_version(feed_.version());
+  as_of = co_await enroller_.confirm_widenings(as_of);
+  *reply.mutable_as_of() = as_of;
   co_return reply;
 }
 

@@ -83,6 +83,13 @@ os::Task<os::Outcome<Drain::Reply>> Administrator::ask_drain(std::string id, Dra
   if (!outcome && !request.has_version()) operation.ended = studio_.last_arrival_from("operations");
   if (!outcome && (change == Drain::NONE || outcome.error().cause() != Cause::kUnavailable))
     co_return outcome;
+  if (change == Drain::NONE && !outcome->as_of().confirmed()) {
+    referee_.require(outcome->draining() && !outcome->safe_to_stop(),
+                     "rule 31: the end of the drain of {} was told unconfirmed", id);
+    operation.began = outcome->as_of().has_stale_ms()
+                          ? operation.began - std::chrono::milliseconds(outcome->as_of().stale_ms())
+                          : os::Time();
+  }
   const bool draining = change == Drain::NONE ? outcome->draining() : change == Drain::START;
   operation.text = fmt::format("{}: draining is {}", Drain::Change_Name(change), draining);
   operation.apply = [change, value = std::string(draining ? "yes" : "")](Registers& state) {

@@ -301,7 +301,8 @@ Json to_json(const Drain::Reply& reply) {
                {"safe_to_stop", reply.safe_to_stop()},
                {"unheard", reply.unheard()},
                {"lost", reply.lost()},
-               {"version", reply.version()}});
+               {"version", reply.version()},
+               {"ledger", as_of_json(reply.as_of())}});
   return json;
 }
 

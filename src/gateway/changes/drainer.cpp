@@ -16,7 +16,7 @@ namespace {
 using ledger::MemberRow;
 using protocol::Drain;
 
-RecorderId find_recorder(const Index& index, const std::string& name) {
+RecorderId find_recorder(const Index& index, const std::string& name, const protocol::AsOf& as_of) {
   std::vector<RecorderId> found;
   for (const auto& [id, recorder] : index.fleet().all()) {
     if (!recorder.fenced && is_called(recorder.info, name)) found.push_back(id);
@@ -29,6 +29,12 @@ RecorderId find_recorder(const Index& index, const std::string& name) {
     }
   }
   if (found.size() == 1) return found.front();
+  if (found.empty() && !as_of.confirmed()) {  // Rule 15.
+    fail(Cause::kUnavailable,
+         "this gateway has not heard of recorder '{}', and cannot ask the ledger; try again, or "
+         "see 'tickrec status'",
+         printable(name));
+  }
   fail(found.empty() ? Cause::kNotFound : Cause::kInvalid,
        "'{}' names {} recorders that this gateway has heard of; give an id or an address from "
        "'tickrec status'",
@@ -78,7 +84,7 @@ Drainer::Drainer(os::Host& host, const Index& index, const Readiness& readiness,
 os::Task<Drain::Reply> Drainer::drain(Receipt receipt, Drain request) {
   LedgerFeed& feed = proposer_.feed();
   const protocol::AsOf as_of = co_await feed.refresh();
-  const RecorderId id = find_recorder(index_, request.recorder());
+  const RecorderId id = find_recorder(index_, request.recorder(), as_of);
   bool is_confirmed = as_of.confirmed();
   if (request.change() != Drain::NONE) is_confirmed = co_await change_state(receipt, id, request);
   // The ledger refuses this if the drain has been undone meanwhile, through any gateway.
@@ -94,6 +100,9 @@ os::Task<Drain::Reply> Drainer::drain(Receipt receipt, Drain request) {
   Drain::Reply progress = progress_of(id);
   if (!is_confirmed || index_.member(id).state() != MemberRow::DRAINED)
     progress.set_safe_to_stop(false);
+  if (!is_confirmed) *progress.mutable_as_of() = as_of;
+  progress.mutable_as_of()->set_confirmed(is_confirmed);
+  progress.mutable_as_of()->set_version(feed.version());
   co_return progress;
 }
 

@@ -71,6 +71,14 @@ void Enroller::review(const Mark& mark) {
   } else {
     waiting_.erase(mark.id);
   }
+  const auto is_new_widening = [](const KnownHold& hold) {
+    return hold.purpose == format::Hold::WIDENED && wants_enrolling(hold);
+  };
+  if (std::ranges::any_of(mark.holds, is_new_widening)) {
+    widened_.insert(mark.id);
+  } else {
+    widened_.erase(mark.id);
+  }
 }
 
 os::Task<> Enroller::keep_enrolling() {
@@ -81,8 +89,10 @@ os::Task<> Enroller::keep_enrolling() {
       const Mark* mark = index_.marks().find(id);
       return mark == nullptr || !has_news(*mark);
     });
+    std::erase_if(widened_, [&](const MarkId& id) { return !waiting_.contains(id); });
     const std::vector<MarkId> marks(waiting_.begin(), waiting_.end());
     const os::Outcome<> enrolled = co_await os::attempt(enrol(marks));
+    is_refused_ = !enrolled && enrolled.error().cause() == Cause::kRefused;
     if (enrolled) continue;
     log::warning("could not enrol marks", "why", enrolled.error().what());
     co_await os::sleep(host_.loop, kHeartbeat);
@@ -115,6 +125,15 @@ os::Task<> Enroller::introduce(std::vector<MarkRef> marks) {
   // A full ledger refuses them, and only releases can make room in it.
   const os::Outcome<> enrolled = co_await os::attempt(enrol(std::move(strangers)));
   if (!enrolled && enrolled.error().cause() != Cause::kRefused) throw Error(enrolled.error());
+}
+
+os::Task<protocol::AsOf> Enroller::confirm_widenings(protocol::AsOf as_of) {
+  // A full ledger must go on confirming lists, since a release by filter needs one.
+  if (!as_of.confirmed() || widened_.empty() || is_refused_) co_return as_of;
+  const std::vector<MarkId> marks(widened_.begin(), widened_.end());
+  const os::Outcome<> enrolled = co_await os::attempt(enrol(marks));
+  as_of.set_confirmed(enrolled || enrolled.error().cause() == Cause::kRefused);
+  co_return as_of;
 }
 
 os::Task<> Enroller::note_saved(protocol::NoteSaved request) {

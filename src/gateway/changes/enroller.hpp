@@ -16,6 +16,9 @@ class Enroller {
   // Gives each mark its row, even if it is not saved yet, so that every gateway follows its fate.
   os::Task<> introduce(std::vector<MarkRef> marks);
   os::Task<> note_saved(protocol::NoteSaved request);
+  // Call it between making an answer and giving it. The answer stays confirmed only once the ledger
+  // has the widenings that it may show, so that no gateway shows less afterwards (rule 31).
+  os::Task<protocol::AsOf> confirm_widenings(protocol::AsOf as_of);
 
  private:
   os::Task<> keep_enrolling();
@@ -25,6 +28,8 @@ class Enroller {
   Index& index_;
   Proposer& proposer_;
   std::set<MarkId> waiting_;
+  std::set<MarkId> widened_;  // Those of them whose news has a widening.
+  bool is_refused_ = false;   // The ledger is full.
   os::Scope tasks_;
 };
 

@@ -29,16 +29,19 @@ struct KnownHold : Replicated {
   // Its maker may still be looking for recorders, and nobody has been promised it. Or it is new in
   // the ledger, and its holders' reports are on their way.
   bool being_made = false;
-  // These three are of a window. It is saved once it has had all its copies, or its maker says so.
+  // These four are of a window. It is saved once it has had all its copies, or its maker says so.
   bool saved = false;
   bool enrolled = false;
   bool seen_being_made = false;
+  bool has_stand_in = false;  // Its mark has an enrolled window that is in reach.
 
   // Whether it can be re-run by itself.
   bool is_window() const { return format::is_window(purpose); }
-  // A widening may yet fail, and must not be shown before it is saved.
+  // A widening may yet fail, and must not be shown before it is saved. One that was made out
+  // of this gateway's sight may have been saved and lost copies, so it counts if nothing else does.
   bool is_shown_window() const {
-    return !ended && is_window() && (saved || !seen_being_made || purpose == format::Hold::WINDOW);
+    return !ended && is_window() &&
+           (saved || purpose == format::Hold::WINDOW || (!seen_being_made && !has_stand_in));
   }
 };
 

@@ -6,6 +6,7 @@
 #include <ranges>
 
 #include "format/window.hpp"
+#include "gateway/index/mark_window.hpp"
 #include "gateway/index/timing.hpp"
 #include "ledger/rows.hpp"
 
@@ -378,7 +379,13 @@ std::vector<Mark*> Marks::settle(bool all_heard) {
   for (Mark* changed : changed_) {
     Mark& mark = *changed;
     mark.changed = false;
-    for (KnownHold& hold : mark.holds) hold.being_made = hold.being_made && may_get_copies(hold);
+    const bool has_enrolled_window = std::ranges::any_of(mark.holds, [](const KnownHold& hold) {
+      return hold.enrolled && !hold.ended && reach_of(hold) == protocol::MarkSummary::HELD;
+    });
+    for (KnownHold& hold : mark.holds) {
+      hold.being_made = hold.being_made && may_get_copies(hold);
+      hold.has_stand_in = has_enrolled_window;
+    }
     // A saved window stays with no copy, so that its mark is reported as lost and never as unknown.
     std::erase_if(mark.holds, [&](const KnownHold& hold) {
       const bool over = hold.copies.empty() && !hold.enrolled && (hold.ended || !hold.saved);

@@ -132,6 +132,19 @@ TEST_F(Repairing, DropsASpareForGoodOnceThreeOthersConfirm) {
   EXPECT_TRUE(has(*m[0], request));
 }
 
+TEST_F(Repairing, ASpareThatIsDroppedOnAFullDiskIsErasedOnceThereIsRoom) {
+  const std::vector<Machine*> m = holders({"", "", "", ""});
+  Keep other = request;
+  other.mutable_hold()->set_id(Bytes(HoldId::kSize, 'x'));
+  ASSERT_EQ(keep(*m[0], other), Keep::Reply::HELD);
+  const uint64_t capacity = std::exchange(m[0]->storage.capacity_bytes, 0);
+  ask(*m[0], drop_order({m[1], m[2], m[3]}));
+  m[0]->storage.capacity_bytes = capacity;
+  universe.run_for(5s);
+  m[0]->restart();
+  EXPECT_FALSE(has(*m[0], request));
+}
+
 TEST_F(Repairing, KeepsACopyUnlessThreeMachinesHaveCompleteOnes) {
   const std::vector<Machine*> m = holders({"", "", "", ""});
   const Machine& empty = add_machine();

@@ -174,7 +174,7 @@ void Holds::drop(Copy& copy) {
     Bytes payload;
     ByteWriter(payload).fixed(place.segment->id());
     ByteWriter(payload).fixed(place.offset);
-    // If this is lost, a restart brings back a spare copy, and no more.
+    // Until this is written, a restart brings back a spare copy, and no more.
     volume_.try_write(add_erasure(payload), Lane::kHolds);
   }
   end(copy);
@@ -194,6 +194,9 @@ void Holds::expire() {
   std::erase_if(erasures_, [this](const auto& erasure) {
     return !volume_.segments().contains(erasure.first.first);
   });
+  for (auto& [erased, erasure] : erasures_) {
+    if (!erasure.placed() && !volume_.try_write(erasure, Lane::kHolds)) break;
+  }
 }
 
 void Holds::review(Copy& copy) {

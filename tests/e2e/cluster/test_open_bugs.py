@@ -17,10 +17,3 @@ from harness import BIN, run
 ])
 def test_in_cpp(program, test):
     run(BIN / program, "--gtest_also_run_disabled_tests", f"--gtest_filter={test}", env=None)
-
-
-# Not strict, since any change to a service gives a seed another history.
-@pytest.mark.xfail(reason="journal/bugs/failing-seeds-of-changes.md")
-@pytest.mark.parametrize("seed", [1632, 1956, 2117, 2440, 2554])
-def test_a_seed_of_changes(seed):
-    run(BIN / "tickrec-simulate", seed, "--changes", env=None)
