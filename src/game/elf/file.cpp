@@ -190,6 +190,12 @@ std::vector<std::string_view> File::needed_libraries() const {
   return names;
 }
 
+bool is_runtimes(const Symbol& function) {
+  return function.name.starts_with("tickrec_") || function.name.starts_with("__wrap_") ||
+         function.name.starts_with("__runtime_") ||
+         function.name.find("7tickrec6ingame") != std::string_view::npos;
+}
+
 std::string demangle(std::string_view name) {
   std::string mangled(name);
   if (!name.starts_with("_Z")) return mangled;

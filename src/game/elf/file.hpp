@@ -91,6 +91,8 @@ class File {
   std::vector<std::string_view> sources_;
 };
 
+// Whether it is a function of the code that tickrec links into a game.
+bool is_runtimes(const Symbol& function);
 // A symbol's name as it was written in the source.
 std::string demangle(std::string_view name);
 

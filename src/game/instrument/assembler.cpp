@@ -10,6 +10,9 @@
 namespace tickrec::marks {
 namespace {
 
+constexpr int64_t kRedZoneBytes = 128;  // A function may keep anything there.
+constexpr unsigned kPush = 0x50, kPop = 0x58, kPushByte = 0x6a, kCall = 0xe8;
+
 using namespace game::cards;
 
 constexpr unsigned kThreadPrefix = 0x64;      // %fs
@@ -79,8 +82,6 @@ void Assembler::copy(const Instruction& instruction) {
 
 Assembler::Call Assembler::call_with(uint64_t function, uint8_t number,
                                      const std::vector<Register>& registers) {
-  constexpr int64_t kRedZoneBytes = 128;  // A function may keep anything there.
-  constexpr unsigned kPush = 0x50, kPop = 0x58, kPushByte = 0x6a, kCall = 0xe8;
   const auto move_stack = [&](int64_t bytes) {
     load_address(kRsp, Width::k64, {.base = kRsp, .offset = bytes});
   };
@@ -97,6 +98,16 @@ Assembler::Call Assembler::call_with(uint64_t function, uint8_t number,
   for (const Register which : registers) put_with_register(kPop, which);
   move_stack(kRedZoneBytes);
   return call;
+}
+
+void Assembler::call_as_if_at(uint64_t function, uint64_t place) {
+  load_address(kRsp, Width::k64, {.base = kRsp, .offset = -kRedZoneBytes});
+  put({kPush, 0x48, 0x8d, 0x05});  // lea OFFSET(%rip), %rax
+  aim(put_distance(), place);
+  put({kCall});
+  aim(put_distance(), function);
+  put({kPop});
+  load_address(kRsp, Width::k64, {.base = kRsp, .offset = kRedZoneBytes});
 }
 
 size_t Assembler::branch_unless_carry() {

@@ -34,6 +34,8 @@ class Assembler {
     int32_t pushed_bytes;  // By how much the stack pointer is lower there.
   };
   Call call_with(uint64_t function, uint8_t number, const std::vector<Register>& registers);
+  // Calls it with `place` in %rax, whose own value is on the stack, below the red zone.
+  void call_as_if_at(uint64_t function, uint64_t place);
   // These three return a place to give to aim().
   size_t jump();
   size_t branch_unless_carry();

@@ -9,6 +9,7 @@
 #include "game/instrument/assembler.hpp"
 #include "game/instrument/call_places.hpp"
 #include "game/instrument/entries.hpp"
+#include "game/instrument/spin_loops.hpp"
 #include "game/runtime/instructions.hpp"
 
 namespace tickrec::marks {
@@ -64,13 +65,37 @@ void write_recorded(const Instruction& instruction, uint64_t recorder, Assembler
   }
 }
 
+bool is_tickrecs(const elf::File& library, uint64_t address) {
+  const elf::Symbol* const function = library.symbol_at(address);
+  return function == nullptr || elf::is_runtimes(*function);
+}
+
+// The loop's backward jump, with a call if it is taken.
+void write_spin(const Instruction& jump, uint64_t counter, Assembler& out) {
+  std::optional<size_t> not_taken;
+  if (jump.flow == Flow::kBranch) {
+    const size_t taken = out.branch_like(jump);
+    not_taken = out.jump();
+    out.aim(taken, out.here());
+  }
+  out.call_as_if_at(counter, jump.target);
+  out.aim(out.jump(), jump.target);
+  if (not_taken) out.aim(*not_taken, out.here());
+}
+
 }  // namespace
+
+bool InstructionStubs::needs_stub(const Instruction& instruction) const {
+  return instruction.asks != Asks::kNothing || spins_.contains(instruction.address);
+}
 
 InstructionStubs::InstructionStubs(const elf::File& library)
     : library_(library), code_(library, Code::Extent::kFunctions) {
+  const bool is_server = library.symbol_named(ingame::kSpinCounterSymbol) != nullptr;
   for (size_t index = 0; index < code_.size(); ++index) {
-    if (code_[index].asks == Asks::kNothing || (!runs_.empty() && index <= runs_.back().last))
-      continue;
+    if (is_server && closes_spin_loop(code_, index) && !is_tickrecs(library, code_[index].address))
+      spins_.insert(code_[index].address);
+    if (!needs_stub(code_[index]) || (!runs_.empty() && index <= runs_.back().last)) continue;
     if (is_jumped_to_.empty())
       is_jumped_to_ = with_jump_targets(code_, find_entries(library, code_));
     add_run(index);
@@ -138,7 +163,7 @@ void InstructionStubs::add_host(size_t cramped, std::vector<bool>& is_taken) {
 
 InstructionStubs::Room InstructionStubs::room_needed() const {
   const uint64_t count = std::ranges::count_if(
-      code_, [](const Instruction& instruction) { return instruction.asks != Asks::kNothing; });
+      code_, [this](const Instruction& instruction) { return needs_stub(instruction); });
   if (count == 0 && unmovable_.empty()) return {};
   return {
       kMostStubBytes * std::max<uint64_t>(count, 1),
@@ -189,6 +214,8 @@ void InstructionStubs::write_stub(const Run& run, uint64_t recorder, Assembler& 
   for (const Instruction& instruction : instructions) {
     if (instruction.target == 0) {
       write_recorded(instruction, recorder, out, calls);
+    } else if (spins_.contains(instruction.address)) {
+      write_spin(instruction, library_.symbol_named(ingame::kSpinCounterSymbol)->address, out);
     } else {
       out.aim(instruction.flow == Flow::kJump ? out.jump() : out.branch_like(instruction),
               instruction.target);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "game/instrument/assembler.hpp"
@@ -9,7 +10,7 @@ namespace tickrec::marks {
 
 // Moves each instruction whose result a re-run could not repeat, such as rdtsc, into a stub that
 // records it (src/game/runtime/instructions.hpp). A jump to the stub takes its place, and that of
-// as many neighbours as a jump needs.
+// as many neighbours as a jump needs. A server's spin loops get stubs too: see spin_loops.hpp.
 class InstructionStubs {
  public:
   explicit InstructionStubs(const elf::File& library);
@@ -33,6 +34,7 @@ class InstructionStubs {
 
     size_t count() const { return last - first + 1; }
   };
+  bool needs_stub(const Instruction& instruction) const;
   uint64_t bytes_of(const Run& run) const;
   bool is_unmovable(const Run& run) const;
   bool can_join(size_t second) const;
@@ -44,6 +46,7 @@ class InstructionStubs {
   const elf::File& library_;
   const Code code_;
   std::vector<bool> is_jumped_to_;
+  std::set<uint64_t> spins_;
   std::vector<Run> runs_;
   std::vector<uint64_t> unmovable_;
 };

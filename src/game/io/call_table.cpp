@@ -96,6 +96,7 @@ constexpr CallRule kRules[] = {
     {.request = Request::kSyncOutside, .ask = calls::sync_outside},
     {.request = Request::kPutInput, .ask = calls::put_input},
     {.request = Request::kTakeInput, .ask = calls::take_input},
+    {.request = Request::kSlice, .ask = calls::slice},
 };
 // clang-format on
 static_assert(std::ranges::is_sorted(kRules, {}, &CallRule::request));

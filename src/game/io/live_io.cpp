@@ -1,6 +1,7 @@
 #include "game/io/live_io.hpp"
 
 #include "game/io/changed_answers.hpp"
+#include "game/io/thread_pacer.hpp"
 
 namespace tickrec::game {
 namespace {
@@ -83,6 +84,7 @@ void LiveIo::end_step() {
   {
     const ReadingLog::InUse takes_back(state.log);
   }  // The server may have recovered from a fault.
+  ThreadPacer::of_process().end_step();
   settle_runs();
   if (state.held_files) keep_first_answers();
   log_outlived_breakpoints();

@@ -6,6 +6,7 @@
 
 #include "game/io/calls.hpp"
 #include "game/io/machine_facts.hpp"
+#include "game/io/thread_pacer.hpp"
 
 namespace tickrec::game::calls {
 
@@ -154,6 +155,20 @@ void end_repeat(IoState& state) {
   if (state.before_repeat)
     std::tie(state.progress, state.changes) = std::move(*state.before_repeat);
   state.before_repeat.reset();
+}
+
+// A step asks thousands of times, so only a stop is logged.
+int64_t slice(IoSource& io, const IoCall& call) {
+  if (!io.is_live())
+    return io.state.answers.contains({ReadingKind::kFact, call.path, call.number, kStateFact}) ? 1
+                                                                                               : 0;
+  const auto& slice = *static_cast<const ingame::ThreadSlice*>(call.data);
+  if (!ThreadPacer::of_process().must_stop(call.number, slice)) return 0;
+  io.log({.kind = ReadingKind::kFact,
+          .path = call.path,
+          .number = kStateFact,
+          .version = call.number});
+  return 1;
 }
 
 int64_t sleep(IoSource& /*io*/, const IoCall& call) {

@@ -184,11 +184,17 @@ constexpr std::array kRules = std::to_array<Rule>({
      "modf modff modfl remquo remquof remquol pthread_once pthread_mutex_init pthread_mutex_lock "
      "pthread_mutex_trylock pthread_mutex_unlock pthread_mutex_destroy pthread_mutexattr_init "
      "pthread_mutexattr_settype pthread_mutexattr_destroy pthread_rwlock_rdlock "
-     "pthread_rwlock_wrlock pthread_rwlock_unlock pthread_key_create ",
+     "pthread_rwlock_wrlock pthread_rwlock_unlock pthread_key_create pthread_rwlock_init "
+     "pthread_rwlock_destroy pthread_cond_init pthread_cond_destroy pthread_condattr_init "
+     "pthread_condattr_setclock pthread_condattr_destroy pthread_attr_init pthread_attr_destroy "
+     "pthread_attr_setdetachstate pthread_attr_setstacksize pthread_barrier_init pthread_spin_init "
+     "pthread_spin_destroy sem_init sem_destroy ",
      structures<0>},
     {" strtod strtof strtold strtod_l strtof_l strtold_l strtol strtoll strtoul strtoull "
      "isoc23_strtol isoc23_strtoll isoc23_strtoul isoc23_strtoull gmtime_r localtime_r "
-     "inet_aton asctime_r fgetpos fgetpos64 clock_gettime fstat fstat64 dl_find_object ",
+     "inet_aton asctime_r fgetpos fgetpos64 clock_gettime fstat fstat64 dl_find_object "
+     "sem_getvalue "
+     "pthread_attr_getdetachstate ",
      structures<1>},
     {" fstatat inet_ntop inet_pton ", structures<2>},
     {" glob ", structures<3>},

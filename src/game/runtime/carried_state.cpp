@@ -59,11 +59,10 @@ CxxState first_state;
 uint64_t first_float_modes = 0;
 
 uint64_t float_modes() {
-  constexpr uint32_t kModeBits = 0xffc0;  // The others say which exceptions have happened.
   uint32_t mxcsr = 0;
   uint16_t x87_control = 0;
   asm volatile("stmxcsr %0; fnstcw %1" : "=m"(mxcsr), "=m"(x87_control));
-  return uint64_t{x87_control} << 32 | (mxcsr & kModeBits);
+  return uint64_t{x87_control} << 32 | (mxcsr & MXCSR_MODES);
 }
 
 void set_float_modes(uint64_t modes) {

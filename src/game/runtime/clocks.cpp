@@ -86,13 +86,13 @@ int64_t ns_by(clockid_t clock) {
   return counts_work ? work_ns() : steady_ns();
 }
 
+}  // namespace
+
 bool is_live_room() {
   ResultsStart start{ResultsStart::Source::kLog, 0};
   ask_loader(Request::kBeginResults, kResultsSubject, 0, &start, sizeof start);
   return start.source == ResultsStart::Source::kProcessor;
 }
-
-}  // namespace
 
 // A re-run goes by the log, and not by its own looks.
 void keep_engines_time() {

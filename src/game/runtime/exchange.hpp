@@ -84,6 +84,7 @@ enum class Request : uint32_t {
   kSyncOutside,
   kPutInput,   // `data` is a player's number and a decoded input.
   kTakeInput,  // Gives the next such. `number` is 1 for those that the step has left.
+  kSlice,      // Gives 1 if a server's thread must stop here: see thread_slices.hpp.
 };
 
 // What else a game can ask about its machine. The values are stored, so they never change.

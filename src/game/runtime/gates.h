@@ -26,6 +26,10 @@
 #define LANE_LACKS_TURN 4
 #define LANE_LIBC_ERROR 8
 #define LANE_HOST_STACK 16
+#define LANE_OUTSIDE_DEPTH 24
+
+// The other bits of MXCSR say which exceptions have happened.
+#define MXCSR_MODES 0xffc0
 
 // One gate for each entry of the dynamic symbol table, as far as these go.
 #define GATE_COUNT 2048

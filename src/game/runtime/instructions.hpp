@@ -13,6 +13,8 @@ namespace tickrec::ingame {
 constexpr const char* kStubsSymbol = "tickrec_instruction_stubs";
 constexpr const char* kRecorderSymbol = "tickrec_record_instruction";
 constexpr const char* kPlacesSection = ".tickrec.places";
+// What the stub of a spin loop calls. Only a server has it.
+constexpr const char* kSpinCounterSymbol = "tickrec_count_spin";
 
 // With the registers that follow each on the stack.
 enum class Event : uint64_t {

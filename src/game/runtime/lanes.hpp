@@ -19,7 +19,8 @@ struct alignas(1 << LANE_BITS) Lane {
 static_assert(sizeof(Lane) == 1 << LANE_BITS && offsetof(Lane, error) == LANE_ERROR &&
               offsetof(Lane, lacks_turn) == LANE_LACKS_TURN &&
               offsetof(Lane, libc_error) == LANE_LIBC_ERROR &&
-              offsetof(Lane, host_stack) == LANE_HOST_STACK);
+              offsetof(Lane, host_stack) == LANE_HOST_STACK &&
+              offsetof(Lane, outside_depth) == LANE_OUTSIDE_DEPTH);
 
 extern "C" {
 extern std::array<Lane, 1 + kJobLanes> tickrec_lanes;

@@ -6,6 +6,7 @@
 #include "base/log.hpp"
 #include "base/text.hpp"
 #include "game/io/server_calls.hpp"
+#include "game/io/thread_pacer.hpp"
 #include "sdk/server/watchers.hpp"
 
 namespace tickrec::server {
@@ -58,9 +59,13 @@ Host::Host(const HostOptions& options) : watched_client_(options.watched_client)
   room.config_size = config.size();
   room_ = std::make_unique<tickrec_room>(room);
   period_ = capture::Duration(1s) / recorded_ports().steps_per_second;
+  game::ThreadPacer::of_process().configure(period_, [this] { deliver(messages_so_far()); });
 }
 
-Host::~Host() { game::set_socket_owner(nullptr); }
+Host::~Host() {
+  game::set_socket_owner(nullptr);
+  game::ThreadPacer::of_process().configure(period_, nullptr);
+}
 
 int Host::run() {
   due_ = capture::Clock::now();

@@ -1,0 +1,254 @@
+// Mutexes, read-write locks and spin locks. libc still sets each up, and says what kind it is.
+#include "game/server/threads/locks.hpp"
+
+#include "game/server/threads/interruptions.hpp"
+
+RUNTIMES(pthread_mutex_lock);
+RUNTIMES(pthread_mutex_trylock);
+RUNTIMES(pthread_mutex_clocklock);
+RUNTIMES(pthread_mutex_unlock);
+RUNTIMES(pthread_rwlock_rdlock);
+RUNTIMES(pthread_rwlock_wrlock);
+RUNTIMES(pthread_rwlock_trywrlock);
+RUNTIMES(pthread_rwlock_clockwrlock);
+RUNTIMES(pthread_rwlock_unlock);
+REAL(pthread_rwlock_tryrdlock);
+REAL(pthread_rwlock_clockrdlock);
+REAL(pthread_spin_lock);
+REAL(pthread_spin_trylock);
+REAL(pthread_spin_unlock);
+
+namespace tickrec::ingame {
+namespace {
+
+// How long a call waits for a lock that is taken.
+struct Patience {
+  const char* call;
+  int error = 0;
+  clockid_t clock = CLOCK_MONOTONIC;
+  const timespec* end = nullptr;
+};
+constexpr timespec kLongAgo{};
+constexpr Patience kNone{"a lock", EBUSY, CLOCK_MONOTONIC, &kLongAgo};
+
+int own_number() { return static_cast<int>(this_thread().number); }
+
+// Gives 0 once the lock is free.
+int wait_until_free(const volatile void* lock, const Patience& patience, const auto& is_taken,
+                    const auto& holder) {
+  while (is_taken()) {
+    if (!is_valid(patience.end) || !can_time_waits(patience.clock)) return EINVAL;
+    const bool was_woken = wait({.key = const_cast<const void*>(lock),
+                                 .deadline_ns = deadline_of(patience.clock, patience.end),
+                                 .call = patience.call,
+                                 .holder = static_cast<uint32_t>(holder()),
+                                 .is_for_lock = true});
+    if (!was_woken && is_taken()) return patience.error;
+  }
+  return 0;
+}
+
+void wake_waiters(const volatile void* lock) {
+  wake_all(const_cast<const void*>(lock));
+  yield_to_foreground();
+}
+
+// ---- Mutexes ----
+
+constexpr int kFree = 0, kTaken = 1, kWanted = 2;
+
+int kind_of(const pthread_mutex_t* mutex) {
+  constexpr int kKindBits = 3, kRobust = 16;
+  if ((mutex->__data.__kind & kRobust) != 0 && mutex->__data.__kind > 0)
+    fail_call("it uses a robust mutex (pthread_mutexattr_setrobust), which a server cannot have");
+  return mutex->__data.__kind & kKindBits;
+}
+
+int lock(pthread_mutex_t* mutex, const Patience& patience) {
+  auto& state = mutex->__data;
+  const int kind = kind_of(mutex), self = own_number();
+  if (state.__lock != kFree) {
+    if (state.__owner == self && kind == PTHREAD_MUTEX_RECURSIVE) return ++state.__count, 0;
+    if (state.__owner == self && kind == PTHREAD_MUTEX_ERRORCHECK && patience.error != EBUSY)
+      return EDEADLK;
+    const auto is_taken = [&] {
+      if (state.__lock != kFree) state.__lock = kWanted;
+      return state.__lock != kFree;
+    };
+    if (const int error = wait_until_free(mutex, patience, is_taken, [&] { return state.__owner; }))
+      return error;
+  }
+  state.__lock = kTaken;
+  state.__owner = self;
+  state.__count = state.__nusers = 1;
+  return 0;
+}
+
+// ---- Read-write locks ----
+
+int lock_to_read(pthread_rwlock_t* lock, const Patience& patience) {
+  auto& state = lock->__data;
+  if (state.__cur_writer == own_number() && patience.error != EBUSY) return EDEADLK;
+  const bool prefers_writers = state.__flags == PTHREAD_RWLOCK_PREFER_WRITER_NONRECURSIVE_NP;
+  const int error = wait_until_free(
+      lock, patience,
+      [&] { return state.__cur_writer != 0 || (prefers_writers && state.__writers > 0); },
+      [&] { return state.__cur_writer; });
+  if (error != 0) return error;
+  ++state.__readers;
+  state.__pad3 ^= own_number();  // So a lone reader is known, and can be named in a deadlock.
+  return 0;
+}
+
+int lock_to_write(pthread_rwlock_t* lock, const Patience& patience) {
+  auto& state = lock->__data;
+  if (state.__cur_writer == own_number() && patience.error != EBUSY) return EDEADLK;
+  ++state.__writers;
+  const int error = wait_until_free(
+      lock, patience, [&] { return state.__cur_writer != 0 || state.__readers > 0; },
+      [&] { return state.__readers == 1 ? static_cast<int>(state.__pad3) : state.__cur_writer; });
+  --state.__writers;
+  if (error == 0) {
+    state.__cur_writer = own_number();
+  } else {
+    wake_all(lock);  // Readers may have been waiting behind it.
+  }
+  return error;
+}
+
+// ---- Spin locks ----
+
+// As glibc has it. One that is taken has minus its holder's number.
+constexpr int kFreeSpinLock = 1;
+
+int lock(pthread_spinlock_t* lock, const Patience& patience) {
+  const int error = wait_until_free(
+      lock, patience, [=] { return *lock != kFreeSpinLock; }, [=] { return -*lock; });
+  if (error == 0) *lock = -own_number();
+  return error;
+}
+
+}  // namespace
+
+int lock_mutex(pthread_mutex_t* mutex) { return lock(mutex, {"pthread_mutex_lock"}); }
+
+int unlock_mutex(pthread_mutex_t* mutex) {
+  auto& state = mutex->__data;
+  const int kind = kind_of(mutex);
+  if (kind == PTHREAD_MUTEX_RECURSIVE || kind == PTHREAD_MUTEX_ERRORCHECK) {
+    if (state.__owner != own_number()) return EPERM;
+    if (--state.__count > 0) return 0;
+  }
+  if (state.__lock == kWanted) wake_all(mutex);
+  state.__lock = kFree;
+  state.__owner = 0;
+  state.__count = state.__nusers = 0;
+  return 0;
+}
+
+extern "C" {
+
+int __wrap_pthread_mutex_lock(pthread_mutex_t* mutex) {
+  if (!is_emulated(mutex)) return note_real_lock(__runtime_pthread_mutex_lock(mutex), 1);
+  tickrec_count_call();
+  return lock_mutex(mutex);
+}
+
+int __wrap_pthread_mutex_trylock(pthread_mutex_t* mutex) {
+  if (!is_emulated(mutex)) return note_real_lock(__runtime_pthread_mutex_trylock(mutex), 1);
+  return lock(mutex, kNone);
+}
+
+int __wrap_pthread_mutex_clocklock(pthread_mutex_t* mutex, clockid_t clock, const timespec* end) {
+  if (!is_emulated(mutex))
+    return note_real_lock(__runtime_pthread_mutex_clocklock(mutex, clock, end), 1);
+  return lock(mutex, {"pthread_mutex_timedlock", ETIMEDOUT, clock, end});
+}
+
+int __wrap_pthread_mutex_timedlock(pthread_mutex_t* mutex, const timespec* end) {
+  return __wrap_pthread_mutex_clocklock(mutex, CLOCK_REALTIME, end);
+}
+
+int __wrap_pthread_mutex_unlock(pthread_mutex_t* mutex) {
+  if (!is_emulated(mutex)) return note_real_lock(__runtime_pthread_mutex_unlock(mutex), -1);
+  const int error = unlock_mutex(mutex);
+  yield_to_foreground();
+  return error;
+}
+
+int __wrap_pthread_rwlock_rdlock(pthread_rwlock_t* lock) {
+  if (!is_emulated(lock)) return note_real_lock(__runtime_pthread_rwlock_rdlock(lock), 1);
+  tickrec_count_call();
+  return lock_to_read(lock, {"pthread_rwlock_rdlock"});
+}
+
+int __wrap_pthread_rwlock_wrlock(pthread_rwlock_t* lock) {
+  if (!is_emulated(lock)) return note_real_lock(__runtime_pthread_rwlock_wrlock(lock), 1);
+  tickrec_count_call();
+  return lock_to_write(lock, {"pthread_rwlock_wrlock"});
+}
+
+int __wrap_pthread_rwlock_tryrdlock(pthread_rwlock_t* lock) {
+  if (!is_emulated(lock)) return note_real_lock(__real_pthread_rwlock_tryrdlock(lock), 1);
+  return lock_to_read(lock, kNone);
+}
+
+int __wrap_pthread_rwlock_trywrlock(pthread_rwlock_t* lock) {
+  if (!is_emulated(lock)) return note_real_lock(__runtime_pthread_rwlock_trywrlock(lock), 1);
+  return lock_to_write(lock, kNone);
+}
+
+int __wrap_pthread_rwlock_clockrdlock(pthread_rwlock_t* lock, clockid_t clock,
+                                      const timespec* end) {
+  if (!is_emulated(lock))
+    return note_real_lock(__real_pthread_rwlock_clockrdlock(lock, clock, end), 1);
+  return lock_to_read(lock, {"pthread_rwlock_timedrdlock", ETIMEDOUT, clock, end});
+}
+
+int __wrap_pthread_rwlock_clockwrlock(pthread_rwlock_t* lock, clockid_t clock,
+                                      const timespec* end) {
+  if (!is_emulated(lock))
+    return note_real_lock(__runtime_pthread_rwlock_clockwrlock(lock, clock, end), 1);
+  return lock_to_write(lock, {"pthread_rwlock_timedwrlock", ETIMEDOUT, clock, end});
+}
+
+int __wrap_pthread_rwlock_timedrdlock(pthread_rwlock_t* lock, const timespec* end) {
+  return __wrap_pthread_rwlock_clockrdlock(lock, CLOCK_REALTIME, end);
+}
+
+int __wrap_pthread_rwlock_timedwrlock(pthread_rwlock_t* lock, const timespec* end) {
+  return __wrap_pthread_rwlock_clockwrlock(lock, CLOCK_REALTIME, end);
+}
+
+int __wrap_pthread_rwlock_unlock(pthread_rwlock_t* lock) {
+  if (!is_emulated(lock)) return note_real_lock(__runtime_pthread_rwlock_unlock(lock), -1);
+  auto& state = lock->__data;
+  if (state.__cur_writer != 0) {
+    state.__cur_writer = 0;
+  } else if (state.__readers > 0) {
+    state.__pad3 = --state.__readers > 0 ? state.__pad3 ^ own_number() : 0;
+  }
+  wake_waiters(lock);
+  return 0;
+}
+
+int __wrap_pthread_spin_lock(pthread_spinlock_t* spin_lock) {
+  if (!is_emulated(spin_lock)) return note_real_lock(__real_pthread_spin_lock(spin_lock), 1);
+  tickrec_count_call();
+  return lock(spin_lock, {"pthread_spin_lock"});
+}
+
+int __wrap_pthread_spin_trylock(pthread_spinlock_t* spin_lock) {
+  if (!is_emulated(spin_lock)) return note_real_lock(__real_pthread_spin_trylock(spin_lock), 1);
+  return lock(spin_lock, kNone);
+}
+
+int __wrap_pthread_spin_unlock(pthread_spinlock_t* spin_lock) {
+  if (!is_emulated(spin_lock)) return note_real_lock(__real_pthread_spin_unlock(spin_lock), -1);
+  *spin_lock = kFreeSpinLock;
+  wake_waiters(spin_lock);
+  return 0;
+}
+
+}  // extern "C"
+}  // namespace tickrec::ingame

@@ -1,0 +1,188 @@
+// tickrec_run_outside(). A job runs on a real thread, in a room and in a re-run alike, so a patch
+// to it has its effect. A room logs which jobs are still running. A re-run waits for the others.
+#include "game/server/threads/outside_jobs.hpp"
+
+#include <algorithm>
+#include <atomic>
+#include <cstdlib>
+#include <cstring>
+#include <utility>
+
+#include "game/runtime/clocks.hpp"
+#include "game/server/threads/thread.hpp"
+#include "tickrec/background.h"
+
+namespace tickrec::ingame {
+
+// Its input follows it, so that a restored world can start it again.
+struct OutsideJob {
+  tickrec_outside_job* function;
+  uint64_t input_bytes;
+  uint64_t result_bytes;
+  uint64_t unused;  // So that the input is aligned.
+
+  const char* input() const { return reinterpret_cast<const char*>(this + 1); }
+  uint64_t bytes() const { return sizeof *this + input_bytes; }
+};
+
+namespace {
+
+constexpr const char* kSubject = "its outside jobs";
+
+// A job as this process runs it. All that it points to is outside the world.
+struct Run {
+  uint32_t owner;  // The number of the thread that waits, or 0.
+  OutsideJob* job;
+  void* result;
+  pthread_t worker;
+  bool has_worker;
+  std::atomic<bool> is_done;
+};
+TICKREC_OUTSIDE std::array<Run, kMostThreads> runs{};
+
+// For what runs aside.
+TICKREC_OUTSIDE void* wanted_result = nullptr;
+// The owners of the jobs that do not arrive in this step, and then zeros.
+TICKREC_OUTSIDE std::array<uint32_t, kMostThreads> late{};
+
+// Memory and threads are the real ones while this lasts.
+struct Outside {
+  Outside() { ++lane().outside_depth; }
+  Outside(const Outside&) = delete;
+  ~Outside() {
+    --lane().outside_depth;
+    errno = games_errno;
+  }
+  int games_errno = errno;
+};
+
+void* work(void* argument) {
+  Run& run = *static_cast<Run*>(argument);
+  run.job->function(run.job->input(), run.job->input_bytes, run.result, run.job->result_bytes);
+  run.is_done = true;
+  return nullptr;
+}
+
+void await(Run& run) {
+  if (std::exchange(run.has_worker, false)) pthread_join(run.worker, nullptr);
+}
+
+void forget(Run& run) {
+  await(run);
+  std::free(std::exchange(run.job, nullptr));
+  std::free(std::exchange(run.result, nullptr));
+  run.owner = 0;
+}
+
+// Their code is about to go.
+[[gnu::destructor(102)]] void forget_all() {
+  if (!is_in_call()) std::ranges::for_each(runs, forget);
+}
+
+// The world may have been replaced by another step's since it started.
+bool is_wanted(const Run& run) {
+  const Thread* const owner = thread_numbered(run.owner);
+  const OutsideJob* const job = owner != nullptr ? owner->outside_job : nullptr;
+  return job != nullptr && job->bytes() == run.job->bytes() &&
+         std::memcmp(job, run.job, job->bytes()) == 0;
+}
+
+void forget_unwanted() {
+  for (Run& run : runs) {
+    if (run.owner != 0 && !is_wanted(run)) forget(run);
+  }
+}
+
+// Starts it, unless this process has.
+Run& run_of(const Thread& owner) {
+  if (Run* const run = std::ranges::find(runs, owner.number, &Run::owner); run != runs.end())
+    return *run;
+  const OutsideJob& job = *owner.outside_job;
+  Run& run = *std::ranges::find(runs, 0, &Run::owner);
+  run.job = static_cast<OutsideJob*>(std::malloc(job.bytes()));
+  run.result = std::calloc(1, std::max<uint64_t>(job.result_bytes, 1));
+  run.is_done = false;
+  if (run.job != nullptr && run.result != nullptr) {
+    std::memcpy(run.job, &job, job.bytes());
+    run.has_worker = pthread_create(&run.worker, nullptr, work, &run) == 0;
+  }
+  if (!run.has_worker) fail_call("the machine has no memory for an outside job, or no thread");
+  run.owner = owner.number;
+  return run;
+}
+
+void find_late_jobs(int) {
+  const Outside outside;
+  forget_unwanted();
+  late = {};
+  size_t count = 0;
+  for (const Thread* thread = first_thread(); thread != nullptr; thread = thread->following()) {
+    if (thread->outside_job != nullptr && !run_of(*thread).is_done) late[count++] = thread->number;
+  }
+  if (!is_live_room()) {
+    late = {};
+    ask_loader(Request::kRecallState, kSubject, 0, late.data(), sizeof late);
+  } else if (count > 0) {
+    ask_loader(Request::kLogState, kSubject, 0, late.data(), count * sizeof late[0]);
+  }
+}
+
+void start_job(int) {
+  const Outside outside;
+  forget_unwanted();
+  run_of(this_thread());
+}
+
+void take_result(int) {
+  const Outside outside;
+  Run& run = run_of(this_thread());
+  await(run);
+  std::memcpy(wanted_result, run.result, run.job->result_bytes);
+  forget(run);
+}
+
+// Null until the first job, so that a server which has none links none of this.
+void (*deliver)() = nullptr;
+
+void wake_owners() {
+  run_aside(find_late_jobs);
+  for (const Thread* thread = first_thread(); thread != nullptr; thread = thread->following()) {
+    if (thread->outside_job != nullptr && std::ranges::count(late, thread->number) == 0)
+      wake_all(thread->outside_job);
+  }
+}
+
+}  // namespace
+
+void deliver_outside_results() {
+  if (deliver != nullptr) deliver();
+}
+
+extern "C" {
+
+void tickrec_work_in_background() {
+  if (!is_in_thread() || std::exchange(this_thread().is_always_background, true)) return;
+  yield();
+}
+
+void tickrec_run_outside(tickrec_outside_job* function, const void* input, size_t input_size,
+                         void* result, size_t result_size) {
+  constexpr const char* kCall = "tickrec_run_outside";
+  if (!is_in_thread()) fail_call("it called %s where no thread can wait", kCall);
+  if (std::max(input_size, result_size) >= kWorldLimitAddress - kWorldAddress)
+    fail_call("it gave %s a size that no world could hold", kCall);
+  auto* const job = static_cast<OutsideJob*>(
+      allocate_in_world(sizeof(OutsideJob) + input_size, Heap::kAlignment));
+  *job = {function, input_size, result_size, 0};
+  std::copy_n(static_cast<const char*>(input), input_size, reinterpret_cast<char*>(job + 1));
+  this_thread().outside_job = job;
+  deliver = wake_owners;
+  run_aside(start_job);
+  wait({.key = job, .call = kCall, .waker = Waker::kOutside, .is_for_lock = true});
+  wanted_result = result;
+  run_aside(take_result);
+  release_in_world(std::exchange(this_thread().outside_job, nullptr));
+}
+
+}  // extern "C"
+}  // namespace tickrec::ingame
