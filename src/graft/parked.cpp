@@ -4,6 +4,9 @@
 
 #include <set>
 
+#include "game/runtime/instructions.hpp"
+#include "state/types/threads.hpp"
+
 namespace tickrec::graft {
 namespace {
 
@@ -31,27 +34,7 @@ bool follows_a_call(const Build& build, uint64_t address) {
   return false;
 }
 
-}  // namespace
-
-// Its frame points to the part that resumes it, and a compiler lays that frame out as it likes.
-void find_changed_coroutines(const Placement& placement, Findings& findings) {
-  for (const auto& [function, entry] : placement.entries()) {
-    const std::optional<PieceId> id = placement.patch().piece_at(function);
-    for (const elf::Symbol* old : placement.recorded().symbols_in(entry, 1)) {
-      const std::string stem = stem_of(old->name);
-      if (id && placement.is_changed(*id) &&
-          (stem.ends_with(".actor") || stem.ends_with(".resume")))
-        findings.if_pointed_to.push_back({entry, 1, parked_in(*old, "coroutine")});
-    }
-  }
-}
-
-bool has_known_fibres(const Build& build) {
-  return build.file().symbol_named("__wrap_makecontext") != nullptr;
-}
-
-std::vector<Obstacle> parked_fibres(const Placement& placement, BytesView world) {
-  const Build& recorded = placement.recorded();
+std::set<uint64_t> fibres_returns(const Build& recorded, BytesView world) {
   if (!has_known_fibres(recorded)) return {};
   const auto word = [&](uint64_t offset) {
     uint64_t value = 0;
@@ -76,9 +59,60 @@ std::vector<Obstacle> parked_fibres(const Placement& placement, BytesView world)
       if (recorded.region_of(word(at)) == Region::kCode) returns.insert(word(at));
     }
   }
+  return returns;
+}
 
+// A thread's stack is unwound, since its frames also hold what finished calls have left there.
+void add_parked_threads(const Placement& placement, BytesView bytes,
+                        std::vector<Obstacle>& obstacles) {
+  const Build& recorded = placement.recorded();
+  const types::WorldView world(recorded.program(), bytes);
+  for (const auto& [address, thread] : types::threads_of(recorded.program(), bytes)) {
+    std::set<const elf::Symbol*> functions;
+    uint64_t rest = thread.stack.pointer;
+    for (const types::Frame& frame : types::frames_of(world, thread.stack)) {
+      functions.insert(recorded.file().symbol_at(frame.instruction));
+      // A spin loop waits by way of its stub.
+      if (frame.instruction == frame.next)
+        functions.insert(recorded.file().symbol_named(ingame::kStubsSymbol));
+      rest = frame.end - kWordBytes;
+    }
+    for (; rest + kWordBytes <= thread.stack.top; rest += kWordBytes) {
+      const uint64_t word = world.read(rest);
+      if (recorded.region_of(word) == Region::kCode && follows_a_call(recorded, word))
+        functions.insert(recorded.file().symbol_at(word - 1));
+    }
+    for (const elf::Symbol* const function : functions) {
+      if (function != nullptr && !placement.kept().overlaps(function->address + function->size - 1))
+        obstacles.push_back(parked_in(*function, "thread"));
+    }
+  }
+}
+
+}  // namespace
+
+// Its frame points to the part that resumes it, and a compiler lays that frame out as it likes.
+void find_changed_coroutines(const Placement& placement, Findings& findings) {
+  for (const auto& [function, entry] : placement.entries()) {
+    const std::optional<PieceId> id = placement.patch().piece_at(function);
+    for (const elf::Symbol* old : placement.recorded().symbols_in(entry, 1)) {
+      const std::string stem = stem_of(old->name);
+      if (id && placement.is_changed(*id) &&
+          (stem.ends_with(".actor") || stem.ends_with(".resume")))
+        findings.if_pointed_to.push_back({entry, 1, parked_in(*old, "coroutine")});
+    }
+  }
+}
+
+bool has_known_fibres(const Build& build) {
+  return build.file().symbol_named("__wrap_makecontext") != nullptr;
+}
+
+std::vector<Obstacle> parked_fibres(const Placement& placement, BytesView world) {
+  const Build& recorded = placement.recorded();
   std::vector<Obstacle> obstacles;
-  for (const uint64_t address : returns) {
+  add_parked_threads(placement, world, obstacles);
+  for (const uint64_t address : fibres_returns(recorded, world)) {
     const elf::Symbol* const function = recorded.file().symbol_at(address - 1);
     if (function == nullptr || address == function->address + function->size ||
         !follows_a_call(recorded, address) ||

@@ -1,4 +1,4 @@
-// No fibre or coroutine may be waiting inside a function that the patch changes. Its saved
+// No thread, fibre or coroutine may be waiting inside a function that the patch changes. Its saved
 // registers and variables suit only the old code.
 #pragma once
 

@@ -5,7 +5,7 @@
 #include <unordered_map>
 
 #include "graft/changes.hpp"
-#include "graft/decoder.hpp"
+#include "state/types/decoder.hpp"
 
 namespace tickrec::graft {
 
@@ -26,7 +26,7 @@ struct Instruction {
   uint64_t end = 0;
   unsigned id = X86_INS_INVALID;
   Flow flow = Flow::kUnknown;
-  uint64_t target = 0;      // As Decoder has it.
+  uint64_t target = 0;      // As types::Decoder has it.
   std::string_view callee;  // Of a direct call.
   std::vector<cs_x86_op> operands;
   // The fixed address that its memory operand seems to have. Only between() finds one that comes
@@ -56,7 +56,7 @@ class Disassembly {
 
  private:
   const Build& build_;
-  Decoder decoder_;
+  types::Decoder decoder_;
   std::unordered_map<uint64_t, Instruction> decoded_;
 };
 

@@ -3,14 +3,14 @@
 #include <algorithm>
 #include <set>
 
-#include "graft/decoder.hpp"
+#include "state/types/decoder.hpp"
 
 namespace tickrec::doctor {
 namespace {
 
 constexpr uint64_t kLongestInstructionBytes = 15;
 
-void decode(graft::Decoder& decoder, uint64_t address, BytesView code,
+void decode(types::Decoder& decoder, uint64_t address, BytesView code,
             const std::function<void(const Instruction&)>& visit) {
   uint64_t doubtful_end = 0;  // What starts before it may be the rest of an unknown instruction.
   for (size_t at = 0; at < code.size();) {
@@ -39,7 +39,7 @@ std::set<uint64_t> boundaries_in(const elf::Segment& code, const elf::File& libr
 
 void for_each_instruction(const elf::File& library,
                           const std::function<void(const Instruction&)>& visit) {
-  graft::Decoder decoder;
+  types::Decoder decoder;
   for (const elf::Segment& segment : library.segments()) {
     if (!segment.is_code) continue;
     uint64_t begin = segment.address;

@@ -22,6 +22,8 @@ std::string advice_on(types::Differences::Remedy remedy) {
   if (remedy == kKeepNumbers)
     return "Add new enumerators and rows last, or in a patch of their own.";
   if (remedy == kKeyByIds) return "Key that table by ids.";
+  if (remedy == kJudgeByCheck)
+    return "Judge the patch by a check, or move that work into tickrec_run_outside().";
   if (remedy == kKeepStruct)
     return "Keep the struct itself, or leave that string out with --ignore.";
   if (remedy == kIgnoreUnreached)

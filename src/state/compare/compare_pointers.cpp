@@ -816,6 +816,25 @@ bool is_unused_set_of_thread_locals(Walk& walk, const Match* pointer, Both<uint6
   });
 }
 
+// A pthread_t leads to the thread's record, which ThreadComparer has. False if neither is one.
+bool compare_as_threads(Walk& walk, Both<uint64_t> values) {
+  if (walk.thread_blocks[kOriginal].empty()) return false;
+  const auto numbers = for_both([&](Side side) {
+    const std::optional<Block> block = walk.worlds[side].blocks().target_of(values[side]);
+    const auto found = walk.thread_blocks[side].find(block ? block->payload : 1);
+    return found != walk.thread_blocks[side].end() ? found->second : 0;
+  });
+  if (numbers == Both<uint32_t>{}) return false;
+  walk.graph.reads(ingame::kThreadStacksAddress, 1);
+  if (numbers[kOriginal] == numbers[kPatched]) return true;
+  walk.is_unsettled("it may be the id of a thread that has been joined", [&] {
+    return for_both([&](Side side) {
+      return numbers[side] != 0 ? fmt::format("thread {}", numbers[side]) : "no thread";
+    });
+  });
+  return true;
+}
+
 bool is_in_one_build(BuildPair& builds, Side side, uint64_t address) {
   const elf::Symbol* symbol = builds.program(side).file().symbol_at(address);
   return symbol != nullptr &&
@@ -864,8 +883,11 @@ void compare_pointers(Walk& walk, const Match* pointer, uint64_t address, Both<u
     return walk.leads_to({.form = Form::kTarget, .match = pointer, .at = values, .count = count},
                          stage);
   }
+  if (walk.compare_pointers_to_stacks && std::ranges::all_of(values, ingame::is_on_thread_stack))
+    return walk.compare_pointers_to_stacks(values);
   const auto is_sentinel = [&](Side side) {
-    return values[side] + kLargestSentinel < 2 * kLargestSentinel;
+    return values[side] + kLargestSentinel < 2 * kLargestSentinel ||
+           ingame::is_on_thread_stack(values[side]);
   };
   if (is_address(kOriginal) && is_address(kPatched))
     return compare_constant_pointers(walk, pointer, address, values);
@@ -927,7 +949,7 @@ void compare_target(Walk& walk, const Part& part) {
     if (block && walk.is_luas_own(block->payload))
       return walk.graph.reads(block->header(), block->end() - block->header());
   }
-  TargetComparer(walk, part).compare();
+  if (!compare_as_threads(walk, part.at)) TargetComparer(walk, part).compare();
 }
 
 }  // namespace tickrec::types

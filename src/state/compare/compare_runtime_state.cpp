@@ -113,6 +113,8 @@ void compare_runtime_state(Walk& walk) {
   compare_float_modes(walk);
   compare_rand(walk);
   compare_file_positions(walk);
+  if (walk.compare_pointers_to_stacks)
+    walk.leads_to({.form = Part::Form::kThreads}, Walk::Stage::kOwned);
 }
 
 }  // namespace tickrec::types

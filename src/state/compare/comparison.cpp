@@ -7,6 +7,7 @@
 #include "state/compare/library_settings.hpp"
 #include "state/compare/lua_comparer.hpp"
 #include "state/compare/swap_comparison.hpp"
+#include "state/compare/thread_comparer.hpp"
 #include "state/compare/unreached_comparer.hpp"
 #include "state/compare/word_comparison.hpp"
 #include "state/types/value.hpp"
@@ -42,6 +43,7 @@ class WorldComparer {
         word_comparison_(builds_, worlds),
         walk_(builds_, worlds, ignored_, options.had_same_bytes),
         lua_(walk_, options.had_scripts_swapped),
+        threads_(walk_),
         unreached_(walk_, options.has_side_memory),
         compares_unreached_(std::ranges::count(options.ignored_paths, kUnreachedPath) == 0),
         are_alike_(!options.had_same_bytes) {
@@ -53,6 +55,7 @@ class WorldComparer {
   // Without `changes`, every byte counts as changed.
   Differences compare(std::optional<Changes> changes) {
     lua_.forget_step();
+    if (changes && threads_.has_threads()) changes->push_back(PartGraph::kStacks);
     if (changes) changes = in_order_and_apart(std::move(*changes));
     if (swap_comparison_ && !walk_.is_first) {
       const bool skips_walk = swap_comparison_->are_alike(changes, lua_.states());
@@ -66,6 +69,7 @@ class WorldComparer {
     if (walk_.late_constants.look(walk_.worlds[kOriginal], walk_.worlds[kPatched])) changes.reset();
     if (needs_full_walk_) changes.reset();
     if (!are_alike_) {
+      threads_.begin_step();
       std::vector<Finding> written = lua_.written_definitions();
       const bool is_late = !written.empty();
       if (is_late) unreached_.start_afresh();
@@ -166,6 +170,9 @@ class WorldComparer {
         case Part::Form::kPadding:
           compare_inferred_padding(walk_, part);
           break;
+        case Part::Form::kThreads:
+          threads_.compare();
+          break;
         case Part::Form::kLua:
         case Part::Form::kLuaNamesakes:
         case Part::Form::kUpvalue:
@@ -192,7 +199,7 @@ class WorldComparer {
 
   // If numbers may have changed their meaning, not every difference is one of the state.
   bool is_decisive(const Finding& finding) const {
-    if (walk_.reordered_table) return false;
+    if (walk_.reordered_table || threads_.other_progress()) return false;
     if (finding.weight == Weight::kNewEnumerator) return true;
     if (!walk_.renumbering() || walk_.is_strict) return finding.weight < Weight::kUnsettled;
     return finding.weight == Weight::kDiffers;
@@ -208,7 +215,10 @@ class WorldComparer {
       } else if (!differs) {
         if (found.unsettled) continue;
         std::string reason = finding.reason;
-        if (finding.weight != Weight::kUnsettled && walk_.reordered_table) {
+        if (threads_.other_progress()) {
+          found.remedy = Differences::Remedy::kJudgeByCheck;
+          reason = *threads_.other_progress();
+        } else if (finding.weight != Weight::kUnsettled && walk_.reordered_table) {
           found.remedy = Differences::Remedy::kKeyByIds;
           reason = doubt_about_order();
         } else if (finding.weight != Weight::kUnsettled) {
@@ -232,6 +242,7 @@ class WorldComparer {
   WordComparison word_comparison_;
   Walk walk_;
   LuaComparer lua_;
+  ThreadComparer threads_;
   UnreachedComparer unreached_;
   const bool compares_unreached_;
   bool are_alike_;

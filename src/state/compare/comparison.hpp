@@ -31,7 +31,8 @@ struct Differences {
     kKeepNumbers,
     kKeyByIds,
     kIgnoreUnreached,
-    kKeepStruct
+    kKeepStruct,
+    kJudgeByCheck
   };
 
   // If there are any, the state differs.

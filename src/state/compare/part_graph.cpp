@@ -137,6 +137,7 @@ bool PartGraph::drop_orphans() {
 }
 
 void PartGraph::reads(uint64_t address, uint64_t size) {
+  if (ingame::is_on_thread_stack(address)) return reads(ingame::kWorldAddress + kStacks.begin, 1);
   readings_.add(address, size, {current_, nodes_[current_].version},
                 [&](Reading reading) { return is_current(reading); });
 }

@@ -32,6 +32,7 @@ struct Part {
     kLookalikes,    // A table whose keys point to values that look alike.
     kBytes,         // `count` of them, of no known type.
     kPadding,       // Of `count` values, which are only inferred to be there.
+    kThreads,       // All of a server's.
     kLua,           // An object, whose lua::Sort is `count`.
     kLuaNamesakes,  // The entries of a table whose keys are objects that look alike.
     kUpvalue,       // Where a closure keeps one. `count` is 1 if it assigns to it, or else 0.
@@ -95,6 +96,9 @@ class PartGraph {
 
   // The parts with claims that the last update() let go of.
   const std::vector<Id>& dropped() const { return dropped_; }
+
+  // Whatever reads a thread's stack is taken to read this, which lies in the header's spare room.
+  static constexpr Change kStacks{ingame::kPageBytes - 1, ingame::kPageBytes};
 
   // These are for the part that is being compared.
   void reads(uint64_t address, uint64_t size);

@@ -58,6 +58,9 @@ class Walk {
   bool may_have_other_fibres = false;  // Then any untyped bytes may be such memory.
   // If set: whether the original's block with that payload has only Lua's own bookkeeping.
   std::function<bool(uint64_t)> is_luas_own;
+  // For a server. The numbers of its threads, by the blocks that have their records and stacks.
+  Both<std::map<uint64_t, uint32_t>> thread_blocks;
+  std::function<void(Both<uint64_t> values)> compare_pointers_to_stacks;
 
   // Only a full walk explains itself, with paths and findings.
   void begin(bool explains);

@@ -1,1 +1,1 @@
-tickrec_library(types LINKS tickrec_game dep::dw TEST_LINKS tickrec_compare)
+tickrec_library(types LINKS tickrec_game dep::dw dep::capstone TEST_LINKS tickrec_compare)

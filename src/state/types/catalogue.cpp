@@ -4,9 +4,10 @@
 #include <cctype>
 #include <regex>
 
-#include "game/runtime/layout.hpp"
+#include "game/runtime/thread_table.hpp"
 #include "state/types/descriptions.hpp"
 #include "state/types/elements.hpp"
+#include "state/types/frame_tables.hpp"
 #include "state/types/number.hpp"
 #include "state/types/thread_locals.hpp"
 #include "state/types/type_reader.hpp"
@@ -116,9 +117,11 @@ void add_pointed_structs(Dwarf_Die scope, TypeReader& reader, std::vector<const 
 }  // namespace
 
 Catalogue::Catalogue(const elf::File& library, uint64_t schema_address, const Type* schema) {
-  const DebugIndex index(library);
+  auto own_index = std::make_unique<DebugIndex>(library);
+  const DebugIndex& index = *own_index;
   has_debug_information_ = !index.definitions.empty();
-  TypeReader reader(index, has_known_lua(library), types_);
+  auto own_reader = std::make_unique<TypeReader>(index, has_known_lua(library), types_);
+  TypeReader& reader = *own_reader;
   for (const auto& [name, entry] : index.definitions) {
     if (is_libraries_own(name)) continue;
     const Type* type = &reader.read(entry);
@@ -135,7 +138,11 @@ Catalogue::Catalogue(const elf::File& library, uint64_t schema_address, const Ty
   reader.finish();
   named_numbers_ = read_named_numbers(index, numbered_templates_);
   if (schema != nullptr) choose_root(library, schema_address, *schema);
+  if (library.symbol_named(ingame::kThreadsSymbol) != nullptr)
+    frames_ = std::make_unique<FrameTables>(library, std::move(own_index), std::move(own_reader));
 }
+
+Catalogue::~Catalogue() = default;
 
 void Catalogue::read_symbols(const elf::File& library, const DebugIndex& index,
                              TypeReader& reader) {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -12,6 +13,7 @@
 namespace tickrec::types {
 
 class DebugIndex;
+class FrameTables;
 class TypeReader;
 
 // All the types of one build. They come from its debug information, and its schema names what that
@@ -28,6 +30,7 @@ class Catalogue {
   // `schema` may be null, and must outlive it.
   Catalogue(const elf::File& library, uint64_t schema_address, const Type* schema);
   Catalogue(const Catalogue&) = delete;
+  ~Catalogue();
 
   bool has_debug_information() const { return has_debug_information_; }
 
@@ -58,6 +61,8 @@ class Catalogue {
   const NamedNumbers& named_numbers() const { return named_numbers_; }
   // Those that a macro is seen to give __COUNTER__ or __LINE__.
   const std::set<std::string>& numbered_templates() const { return numbered_templates_; }
+  // Null unless it is a server, whose threads keep variables between steps.
+  const FrameTables* frames() const { return frames_.get(); }
 
  private:
   using SymbolKey = std::pair<std::string_view, std::string_view>;
@@ -81,6 +86,7 @@ class Catalogue {
   TypesByName closures_;
   NamedNumbers named_numbers_;
   std::set<std::string> numbered_templates_;
+  std::unique_ptr<FrameTables> frames_;
 };
 
 }  // namespace tickrec::types

@@ -28,6 +28,7 @@ class DebugIndex {
 
   explicit DebugIndex(const elf::File& library);
 
+  Elf* file() const { return file_.get(); }
   // With its namespaces and classes. Empty for the standard library's, and for an unnamed one.
   std::string_view qualified_name(Dwarf_Die record) const;
   bool is_standard(Dwarf_Die record) const;

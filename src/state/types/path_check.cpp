@@ -99,6 +99,10 @@ void check_fields(const Program& program, const Type& start, bool is_root,
         if (name == part.name || symbol->address >= ingame::kGlobalsAddress)
           offer(name, program.types().global(*symbol)->type);
       }
+      // A thread's variable is there only in the steps in which its function waits.
+      if (possible->all.empty() && program.threads() != nullptr &&
+          part.name.find("::") != std::string_view::npos)
+        return;
     }
     if (possible->is_anything || !possible->all.empty()) continue;
     if (part.is_index())

@@ -7,7 +7,7 @@
 #include "base/bytes.hpp"
 #include "game/elf/file.hpp"
 #include "game/loader/definition.hpp"
-#include "game/runtime/layout.hpp"
+#include "game/runtime/thread_table.hpp"
 #include "state/types/catalogue.hpp"
 
 namespace tickrec::types {
@@ -22,6 +22,8 @@ class Program {
   const game::Definition& definition() const { return definition_; }
   // Null if the game has none.
   const Type* schema() const { return schema_; }
+  // The global that leads to a server's threads. Null in any other game.
+  const elf::Symbol* threads() const { return threads_; }
   // The first call, from any thread, reads the debug information.
   const Catalogue& types() const;
   // Before anything else has used its types. False if it has no such name.
@@ -55,6 +57,7 @@ class Program {
 
   elf::File file_;
   game::Definition definition_;
+  const elf::Symbol* threads_ = file_.symbol_named(ingame::kThreadsSymbol);
   std::deque<Type> described_;
   const Type* schema_ = nullptr;
   mutable std::once_flag has_read_types_;

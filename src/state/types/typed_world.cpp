@@ -111,7 +111,7 @@ const Type* TypedWorld::root_type() {
 }
 
 std::optional<Run> TypedWorld::object_at(uint64_t address) {
-  if (!has(address, sizeof(uint64_t))) return std::nullopt;
+  if (!has_state(address, sizeof(uint64_t))) return std::nullopt;
   const uint64_t pointer = read(address);
   if (!program().holds(pointer)) return std::nullopt;
   const auto [known, is_new] = vtables_.try_emplace(pointer);
@@ -122,7 +122,7 @@ std::optional<Run> TypedWorld::object_at(uint64_t address) {
     if (vtable.type != nullptr) vtable.offset = -read(pointer - kOffsetToTopBytes);
   }
   if (vtable.type == nullptr || vtable.offset >= vtable.type->size ||
-      !has(address - vtable.offset, vtable.type->size)) {
+      !has_state(address - vtable.offset, vtable.type->size)) {
     return std::nullopt;
   }
   return Run{vtable.type, address - vtable.offset};
@@ -137,7 +137,7 @@ std::optional<Run> TypedWorld::callable_in(uint64_t function) {
     const Type* type = known->second;
     if (type == nullptr || read(function + kManagerOffset) == 0) continue;
     const uint64_t address = types_.is_kept_in_function(*type) ? function : read(function);
-    if (has(address, type->size)) return Run{type, address};
+    if (has_state(address, type->size)) return Run{type, address};
   }
   return std::nullopt;
 }

@@ -8,6 +8,7 @@
 #include "state/types/fingerprint.hpp"
 #include "state/types/locator.hpp"
 #include "state/types/path_check.hpp"
+#include "state/types/threads.hpp"
 #include "state/types/typed_world.hpp"
 
 namespace tickrec::types {
@@ -149,7 +150,7 @@ Value::Form Value::form() const {
   const uint64_t target = pointer_at(world, *type_, address_);
   const Type* element = type_->element;
   if (element == nullptr) return world.object_at(target) ? Form::kPointer : Form::kScalar;
-  const bool can_read = world.has(target, element->size) ||
+  const bool can_read = world.has_state(target, element->size) ||
                         (world.program().holds(target) &&
                          world.program().file().from(target).size() >= element->size);
   return can_read && element->kind < Kind::kCode && element->size > 0 && !element->is_character
@@ -296,7 +297,8 @@ std::optional<std::string> Value::wide_text() const {
   return unit->size == sizeof(char16_t) ? as_utf8<char16_t>(text) : as_utf8<char32_t>(text);
 }
 
-// Those of the game's own whose types are known. All but the constants if none is `wanted`.
+// Those of the game's own whose types are known, and its threads' variables. All but the constants
+// if none is `wanted`.
 std::vector<Value::Named> Value::globals(std::optional<std::string_view> wanted) const {
   std::vector<Named> found;
   const TypedWorld& world = shared_->world;
@@ -305,6 +307,12 @@ std::vector<Value::Named> Value::globals(std::optional<std::string_view> wanted)
     const Catalogue::Global& declared = *world.types().global(*symbol);
     if (wanted || (!declared.is_const && symbol->address >= ingame::kGlobalsAddress))
       found.emplace_back(name, part(*declared.type, symbol->address));
+  }
+  if (wanted && !found.empty()) return found;
+  for (const auto& [name, type, address] : all_locals(world)) {
+    // Those of the standard library have reserved names.
+    if (wanted ? name == *wanted : name.find("__") == std::string::npos && !name.starts_with('_'))
+      found.emplace_back(name, part(*type, address));
   }
   return found;
 }

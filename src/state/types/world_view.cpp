@@ -1,6 +1,7 @@
 #include "state/types/world_view.hpp"
 
 #include "base/error.hpp"
+#include "state/types/threads.hpp"
 
 namespace tickrec::types {
 
@@ -14,9 +15,19 @@ ingame::WorldHeader WorldView::header() const {
   return header;
 }
 
+bool WorldView::has_on_stack(uint64_t address, uint64_t size) const {
+  return ingame::is_on_thread_stack(address) &&
+         outside_from(address).size() >= std::max<uint64_t>(size, 1);
+}
+
+BytesView WorldView::outside_from(uint64_t address) const {
+  return ingame::is_on_thread_stack(address) ? stack_from(*program_, world(), address)
+                                             : program_->file().from(address);
+}
+
 std::optional<std::string_view> WorldView::text_at(uint64_t address) const {
-  const BytesView rest = has(address) ? world().substr(address - ingame::kWorldAddress)
-                                      : program_->file().from(address);
+  const BytesView rest =
+      has(address) ? world().substr(address - ingame::kWorldAddress) : outside_from(address);
   const size_t end = rest.find('\0');
   return end != BytesView::npos ? std::optional(rest.substr(0, end)) : std::nullopt;
 }
@@ -27,7 +38,7 @@ BytesView WorldView::constant_bytes(uint64_t address, uint64_t size) const {
     if (address - start < bytes.size() && size <= bytes.size() - (address - start))
       return BytesView(bytes).substr(address - start, size);
   }
-  const BytesView rest = has(address) ? BytesView() : program_->file().from(address);
+  const BytesView rest = has(address) ? BytesView() : outside_from(address);
   if (size > rest.size()) {
     fail(Cause::kDamaged, "the world points to {} bytes at {:#x}, which is outside it", size,
          address);

@@ -35,7 +35,7 @@ class WorldView {
   BytesView world() const { return followed_ != nullptr ? *followed_ : world_; }
   ingame::WorldHeader header() const;
 
-  // `address` is the game's own, in the world or in the library's constants.
+  // `address` is the game's own, in the world, on a thread's stack or in the library's constants.
   BytesView bytes(uint64_t address, uint64_t size) const {
     return has(address, size) ? BytesView(&world()[address - ingame::kWorldAddress], size)
                               : constant_bytes(address, size);
@@ -44,6 +44,12 @@ class WorldView {
   bool has(uint64_t address, uint64_t size = 1) const {
     const uint64_t offset = address - ingame::kWorldAddress;
     return offset < world().size() && size <= world().size() - offset;
+  }
+  // Whether a server's thread is using them.
+  bool has_on_stack(uint64_t address, uint64_t size) const;
+  // Either of those.
+  bool has_state(uint64_t address, uint64_t size) const {
+    return has(address, size) || has_on_stack(address, size);
   }
   // The bytes from there to the next zero, or nothing if they cannot be read.
   std::optional<std::string_view> text_at(uint64_t address) const;
@@ -55,6 +61,7 @@ class WorldView {
   }
 
  private:
+  BytesView outside_from(uint64_t address) const;
   BytesView constant_bytes(uint64_t address, uint64_t size) const;
 
   const Program* program_;

@@ -7,7 +7,7 @@
 
 #include "base/bytes.hpp"
 
-namespace tickrec::graft {
+namespace tickrec::types {
 
 // Of x86-64. It does not know some of AVX-512.
 class Decoder {
@@ -33,4 +33,4 @@ class Decoder {
   cs_insn* decoded_ = nullptr;
 };
 
-}  // namespace tickrec::graft
+}  // namespace tickrec::types

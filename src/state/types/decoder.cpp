@@ -1,4 +1,4 @@
-#include "graft/decoder.hpp"
+#include "state/types/decoder.hpp"
 
 #include <mutex>
 
@@ -21,7 +21,7 @@ LEAVE_OUT(SystemZ)
 LEAVE_OUT(TMS320C64x)
 LEAVE_OUT(XCore)
 
-namespace tickrec::graft {
+namespace tickrec::types {
 
 Decoder::Decoder() {
   // Capstone fills and sorts its tables as they are first used, with no lock.
@@ -54,4 +54,4 @@ uint64_t Decoder::target() const {
   return 0;
 }
 
-}  // namespace tickrec::graft
+}  // namespace tickrec::types

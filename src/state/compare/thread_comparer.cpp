@@ -1,0 +1,276 @@
+#include "state/compare/thread_comparer.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "base/text.hpp"
+
+namespace tickrec::types {
+namespace {
+
+using ingame::ThreadRecord;
+using State = ThreadRecord::State;
+
+constexpr uint64_t kWordBytes = 8;
+
+uint64_t bits_of(const void* pointer) { return reinterpret_cast<uint64_t>(pointer); }
+
+uint64_t mask_of(uint8_t bytes) {
+  uint64_t mask = 0;
+  for (uint64_t byte = 0; byte < kWordBytes; ++byte)
+    mask |= (bytes >> byte & 1) * uint64_t{0xff} << 8 * byte;
+  return mask;
+}
+
+}  // namespace
+
+ThreadComparer::ThreadComparer(Walk& walk)
+    : walk_(walk), has_threads_(std::ranges::all_of(kSides, [&](Side side) {
+        return walk.builds.program(side).types().frames() != nullptr;
+      })) {
+  if (!has_threads_) return;
+  liveness_.emplace(walk.builds.program(kOriginal));
+  walk.compare_pointers_to_stacks = [this](Both<uint64_t> values) {
+    compare_pointers_to_stacks(values);
+  };
+}
+
+void ThreadComparer::begin_step() {
+  if (!has_threads_) return;
+  other_progress_.reset();
+  for (const Side side : kSides) {
+    const WorldView& world = walk_.worlds[side];
+    threads_[side].clear();
+    walk_.thread_blocks[side].clear();
+    for (const ThreadEntry& entry : threads_of(world.program(), world.world())) {
+      threads_[side].push_back({entry, frames_of(world, entry.record.stack)});
+      for (const uint64_t block : {entry.address, entry.record.stack.copy})
+        walk_.thread_blocks[side][block] = entry.record.number;
+    }
+    locals_[side] = all_locals(world);
+  }
+}
+
+void ThreadComparer::compare() {
+  walk_.graph.reads(ingame::kThreadStacksAddress, 1);
+  const auto numbers = for_both([&](Side side) {
+    std::vector<uint32_t> all;
+    for (const Parked& thread : threads_[side]) all.push_back(thread.entry.record.number);
+    return all;
+  });
+  if (numbers[kOriginal] != numbers[kPatched]) {
+    const Walk::Within within(walk_, PathPart{"(threads)"});
+    return walk_.differs(ingame::kThreadStacksAddress, [&] {
+      return for_both([&](Side side) { return fmt::to_string(fmt::join(numbers[side], ", ")); });
+    });
+  }
+  for (size_t index = 0; index < numbers[kOriginal].size(); ++index)
+    compare({&threads_[kOriginal][index], &threads_[kPatched][index]});
+}
+
+void ThreadComparer::compare(Both<const Parked*> threads) {
+  const auto records = for_both([&](Side side) { return threads[side]->entry.record; });
+  const uint64_t address = threads[kOriginal]->entry.address;
+  const std::string_view name(records[kOriginal].name,
+                              strnlen(records[kOriginal].name, sizeof ThreadRecord::name));
+  thread_name_ = fmt::format("(thread {}{}{})", records[kOriginal].number, name.empty() ? "" : " ",
+                             printable(name));
+  {
+    const Walk::Within thread(walk_, PathPart{thread_name_});
+    if (!compare_places(threads)) return;
+    const auto follow = [&](auto member, const Match* type) {
+      compare_pointers(walk_, type, address,
+                       for_both([&](Side side) { return bits_of(records[side].*member); }));
+    };
+    const auto& globals = walk_.builds.globals();
+    const auto sets = std::ranges::find_if(globals, [](const BuildPair::Global& global) {
+      return global.symbols[kOriginal]->name == ingame::kThreadLocalsSymbol;
+    });
+    follow(&ThreadRecord::thread_locals, sets != globals.end() ? sets->match->element : nullptr);
+    follow(&ThreadRecord::argument_or_result, nullptr);
+    follow(&ThreadRecord::values, nullptr);
+    follow(&ThreadRecord::outside_job, nullptr);
+  }
+
+  // From the outermost in. A build from step 0 may have inlined a function that the other has not.
+  const Frames frames = for_both([&](Side side) { return &threads[side]->frames; });
+  size_t unpaired = frames[kPatched]->size();
+  for (size_t ours = frames[kOriginal]->size(); ours-- > 0;) {
+    const std::string function = function_of(kOriginal, (*frames[kOriginal])[ours]);
+    for (size_t theirs = unpaired; theirs-- > 0;) {
+      if (function_of(kPatched, (*frames[kPatched])[theirs]) != function) continue;
+      compare_frame(frames, {ours, theirs}, records[kOriginal].state == State::kInterrupted);
+      unpaired = theirs;
+      break;
+    }
+  }
+  for (const Local& ours : locals_[kOriginal]) {
+    if (ours.address < records[kOriginal].stack.pointer ||
+        ours.address >= records[kOriginal].stack.top)
+      continue;
+    const auto theirs = std::ranges::find(locals_[kPatched], ours.name, &Local::name);
+    const auto frame = std::ranges::upper_bound(*frames[kOriginal], ours.address, {}, &Frame::end);
+    if (theirs != locals_[kPatched].end() &&
+        (frame == frames[kOriginal]->end() ||
+         liveness_->may_have_set(*frame, ours.address, ours.type->size)))
+      compare_local({ours, *theirs});
+  }
+
+  const auto rest = for_both([&](Side side) {
+    return frames[side]->empty() ? records[side].stack.pointer : frames[side]->back().end;
+  });
+  const auto sizes = for_both([&](Side side) { return records[side].stack.top - rest[side]; });
+  if (sizes[kOriginal] == 0 && sizes[kPatched] == 0) return;
+  const Walk::Within thread(walk_, PathPart{thread_name_});
+  const Walk::Within unknown(walk_, "it is in a part of a stack that cannot be unwound");
+  compare_storage(walk_, rest, sizes);
+}
+
+std::string ThreadComparer::function_of(Side side, const Frame& frame) const {
+  const elf::Symbol* const symbol = walk_.builds.program(side).file().symbol_at(frame.instruction);
+  return symbol != nullptr ? printable(display_name(*symbol)) : "unknown code";
+}
+
+std::string ThreadComparer::describe(Side side, const Parked& thread) const {
+  const ThreadRecord& record = thread.entry.record;
+  if (record.state == State::kFinished) return "finished";
+  if (record.state != State::kWaiting) return "working";
+  std::string text =
+      fmt::format("waiting in {}",
+                  printable(walk_.worlds[side].text_at(bits_of(record.waits_in)).value_or("")));
+  if (record.deadline_ns == INT64_MAX) return text;
+  return fmt::format("{} until {}.{:09} s", text, record.deadline_ns / 1'000'000'000,
+                     record.deadline_ns % 1'000'000'000);
+}
+
+// After a graft no function that waits has changed, so both must wait at the very same calls.
+bool ThreadComparer::compare_places(Both<const Parked*> threads) {
+  Both<std::string> texts = for_both([&](Side side) { return describe(side, *threads[side]); });
+  const auto &ours = threads[kOriginal]->frames, &theirs = threads[kPatched]->frames;
+  const auto [our_call, their_call] =
+      std::mismatch(ours.rbegin(), ours.rend(), theirs.rbegin(), theirs.rend(),
+                    [](const Frame& one, const Frame& other) { return one.next == other.next; });
+  if (walk_.builds.has_same_addresses() && our_call != ours.rend() && their_call != theirs.rend()) {
+    for (const auto& [side, call] : {std::pair(kOriginal, *our_call), {kPatched, *their_call}})
+      texts[side] += fmt::format(", from {} at {:#x}", function_of(side, call), call.next);
+  }
+  if (texts[kOriginal] == texts[kPatched]) return true;
+  for (const Parked* const thread : threads) {
+    if (thread->entry.record.state == State::kInterrupted) note_other_progress();
+  }
+  walk_.differs(threads[kOriginal]->entry.address, [&] { return texts; });
+  return false;
+}
+
+void ThreadComparer::note_other_progress() {
+  other_progress_ = fmt::format(
+      "{} was interrupted at another point of its long work, as it is if a patch only changes how "
+      "many functions that calls",
+      std::string_view(thread_name_).substr(1, thread_name_.size() - 2));
+}
+
+// The words that no variable has. They can be paired only if the function is unchanged.
+void ThreadComparer::compare_frame(const Frames& frames, Both<size_t> index, bool is_interrupted) {
+  const Frame &ours = (*frames[kOriginal])[index[kOriginal]],
+              &theirs = (*frames[kPatched])[index[kPatched]];
+  const auto shape_of = [&](Side side, const Frame& frame) {
+    const elf::Symbol* const symbol =
+        walk_.builds.program(side).file().symbol_at(frame.instruction);
+    return std::tuple(frame.end - frame.begin, symbol != nullptr ? symbol->size : 0,
+                      frame.next - (symbol != nullptr ? symbol->address : 0));
+  };
+  if (shape_of(kOriginal, ours) != shape_of(kPatched, theirs) ||
+      is_runtimes(walk_.builds.program(kOriginal), ours))
+    return;
+  std::vector<Both<uint64_t>> words;
+  for (uint64_t offset = 0; ours.begin + offset + 2 * kWordBytes <= ours.end;
+       offset += kWordBytes) {
+    const bool is_callers = index[kOriginal] + 1 < frames[kOriginal]->size() &&
+                            std::ranges::count((&ours + 1)->registers, ours.begin + offset) > 0;
+    if (!is_callers) words.push_back({ours.begin + offset, theirs.begin + offset});
+  }
+  for (size_t number = 0; number < ours.registers.size(); ++number) {
+    if (ours.registers[number] != 0 && theirs.registers[number] != 0)
+      words.push_back({ours.registers[number], theirs.registers[number]});
+  }
+  const std::string name = fmt::format("(a value that {} keeps)", function_of(kOriginal, ours));
+  const Walk::Within thread(walk_, PathPart{thread_name_});
+  const Walk::Within unnamed(walk_, PathPart{name});
+  const Walk::Within doubtful(walk_, "it has no name or type, and the code may yet read it");
+  for (const Both<uint64_t>& at : words) {
+    const uint64_t mask =
+        mask_of(liveness_->live_bytes(*frames[kOriginal], index[kOriginal], at[kOriginal]));
+    const auto values =
+        for_both([&](Side side) { return walk_.worlds[side].read(at[side]) & mask; });
+    if (is_interrupted && !is_same_place(values)) note_other_progress();
+    compare_word(at[kOriginal], values);
+  }
+}
+
+void ThreadComparer::compare_word(uint64_t address, Both<uint64_t> values) {
+  for (uint64_t byte = 0; byte < kWordBytes && values != Both<uint64_t>{}; ++byte) {
+    if (local_at(kOriginal, address + byte) == nullptr) continue;
+    for (uint64_t& value : values) value &= ~mask_of(1 << byte);
+  }
+  if (std::ranges::all_of(values, ingame::is_on_thread_stack))
+    return compare_pointers_to_stacks(values);
+  if (compare_as_addresses(walk_, address, values) || values[kOriginal] == values[kPatched]) return;
+  walk_.differs(address, [&] {
+    return for_both([&](Side side) { return walk_.text_of_word(side, values[side]); });
+  });
+}
+
+// Equal, or as far into two blocks.
+bool ThreadComparer::is_same_place(Both<uint64_t> words) {
+  const auto places = for_both([&](Side side) {
+    const std::optional<Block> block = walk_.worlds[side].blocks().target_of(words[side]);
+    return words[side] - (block ? block->payload : 0);
+  });
+  return words[kOriginal] == words[kPatched] || places[kOriginal] == places[kPatched] ||
+         walk_.builds.are_alike(words[kOriginal], words[kPatched], walk_.worlds[kPatched]) ||
+         (!walk_.builds.has_same_addresses() &&
+          std::ranges::all_of(words, ingame::is_on_thread_stack));
+}
+
+void ThreadComparer::compare_local(const Both<Local>& locals) {
+  const Walk::Within within(walk_, PathPart{locals[kOriginal].name});
+  const Match& match = walk_.builds.match(*locals[kOriginal].type, *locals[kPatched].type);
+  const Both<uint64_t> at{locals[kOriginal].address, locals[kPatched].address};
+  walk_.leads_to({.form = Part::Form::kSlice, .match = &match, .at = at}, Walk::Stage::kOwned,
+                 true);
+
+  // A temporary has no name, but a reference to it has.
+  const Match* const target = match.original().kind == Kind::kPointer ? match.element : nullptr;
+  if (target == nullptr || !match.is_compatible || target->original().kind >= Kind::kCode) return;
+  const auto places = for_both([&](Side side) { return walk_.worlds[side].read(at[side]); });
+  if (!std::ranges::all_of(kSides, [&](Side side) {
+        return walk_.worlds[side].has_on_stack(places[side], target->size(side)) &&
+               local_at(side, places[side]) == nullptr;
+      }))
+    return;
+  const Walk::Within doubtful(walk_, "it is a temporary on a stack, which may not be set yet");
+  walk_.leads_to({.form = Part::Form::kSlice, .match = target, .at = places}, Walk::Stage::kOwned);
+}
+
+const Local* ThreadComparer::local_at(Side side, uint64_t address) const {
+  const auto found = std::ranges::find_if(locals_[side], [&](const Local& local) {
+    return address - local.address < local.type->size;
+  });
+  return found != locals_[side].end() ? &*found : nullptr;
+}
+
+// One that leads to no variable was left by a call that has returned.
+void ThreadComparer::compare_pointers_to_stacks(Both<uint64_t> values) {
+  if (values[kOriginal] == values[kPatched]) return;
+  walk_.graph.reads(ingame::kThreadStacksAddress, 1);
+  const auto texts = for_both([&](Side side) {
+    const Local* const local = local_at(side, values[side]);
+    if (local == nullptr) return std::string("a place on a stack");
+    return fmt::format("&{} + {}", printable(local->name), values[side] - local->address);
+  });
+  if (texts[kOriginal] != texts[kPatched])
+    walk_.is_unsettled("it may have been left by a call that has returned", [&] { return texts; });
+}
+
+}  // namespace tickrec::types

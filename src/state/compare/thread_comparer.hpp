@@ -1,0 +1,51 @@
+#pragma once
+
+#include "state/compare/frame_liveness.hpp"
+#include "state/compare/walk.hpp"
+
+namespace tickrec::types {
+
+// Compares two servers' threads: what each waits for, and its stack. A stack's variables are
+// compared by value, as globals are. Any other word of it counts only if the code will read it.
+class ThreadComparer {
+ public:
+  explicit ThreadComparer(Walk& walk);
+
+  bool has_threads() const { return has_threads_; }
+  // Before each comparison. Throws kDamaged.
+  void begin_step();
+  // The one Part of the form kThreads.
+  void compare();
+  // If set, a thread's long work has got further in one world, which may explain any difference.
+  // It is a clause.
+  const std::optional<std::string>& other_progress() const { return other_progress_; }
+
+ private:
+  struct Parked {
+    ThreadEntry entry;
+    std::vector<Frame> frames;
+  };
+  using Frames = Both<const std::vector<Frame>*>;
+
+  void compare(Both<const Parked*> threads);
+  bool compare_places(Both<const Parked*> threads);
+  void compare_frame(const Frames& frames, Both<size_t> index, bool is_interrupted);
+  void compare_local(const Both<Local>& locals);
+  void compare_word(uint64_t address, Both<uint64_t> values);
+  void compare_pointers_to_stacks(Both<uint64_t> values);
+  bool is_same_place(Both<uint64_t> words);
+  const Local* local_at(Side side, uint64_t address) const;
+  std::string function_of(Side side, const Frame& frame) const;
+  std::string describe(Side side, const Parked& thread) const;
+  void note_other_progress();
+
+  Walk& walk_;
+  const bool has_threads_;
+  std::optional<FrameLiveness> liveness_;
+  Both<std::vector<Parked>> threads_;
+  Both<std::vector<Local>> locals_;
+  std::string thread_name_;  // Of the one that is being compared.
+  std::optional<std::string> other_progress_;
+};
+
+}  // namespace tickrec::types

@@ -1,0 +1,174 @@
+#include "state/types/frame_tables.hpp"
+
+#include <climits>
+#include <cstdlib>
+#include <span>
+
+namespace tickrec::types {
+
+using namespace dwarf;
+
+namespace {
+
+using Place = FrameVariable::Place;
+
+std::optional<FrameRule> read_rule(Dwarf_CFI* frames, uint64_t instruction) {
+  Dwarf_Frame* frame = nullptr;
+  if (dwarf_cfi_addrframe(frames, instruction, &frame) != 0) return std::nullopt;
+  const std::unique_ptr<Dwarf_Frame, void (*)(void*)> owner(frame, std::free);
+  FrameRule rule;
+  dwarf_frame_info(frame, nullptr, nullptr, &rule.interrupts);
+  Dwarf_Op* steps = nullptr;
+  size_t count = 0;
+  if (dwarf_frame_cfa(frame, &steps, &count) != 0 || count != 1 || steps->atom != DW_OP_bregx ||
+      steps->number >= kReturnAddress)
+    return std::nullopt;
+  rule.base = steps->number;
+  rule.end = static_cast<int64_t>(steps->number2);
+  for (int number = 0; number <= kReturnAddress; ++number) {
+    std::array<Dwarf_Op, 3> room{};
+    if (dwarf_frame_register(frame, number, room.data(), &steps, &count) == 0 && count == 2 &&
+        steps[0].atom == DW_OP_call_frame_cfa && steps[1].atom == DW_OP_plus_uconst)
+      rule.saved[number] = static_cast<int64_t>(steps[1].number);
+  }
+  return rule;
+}
+
+std::span<const Dwarf_Op> location_of(Dwarf_Die entry, unsigned name, uint64_t instruction) {
+  Dwarf_Attribute attribute;
+  Dwarf_Op* steps = nullptr;
+  size_t count = 0;
+  if (dwarf_attr(&entry, name, &attribute) == nullptr ||
+      dwarf_getlocation_addr(&attribute, instruction, &steps, &count, 1) != 1)
+    return {};
+  return {steps, count};
+}
+
+bool covers(Dwarf_Die entry, uint64_t instruction) { return dwarf_haspc(&entry, instruction) > 0; }
+
+std::optional<Dwarf_Die> find_function(Dwarf_Die scope, uint64_t instruction, int depth = 0) {
+  if (tag_of(scope) == DW_TAG_subprogram && covers(scope, instruction)) return scope;
+  std::optional<Dwarf_Die> found;
+  for_each_child(scope, [&](Dwarf_Die child) {
+    if (!found && depth < kDeepestNesting) found = find_function(child, instruction, depth + 1);
+  });
+  return found;
+}
+
+// Those of one function's frame, with the functions that are inlined into it there.
+class VariableReader {
+ public:
+  VariableReader(TypeReader& reader, Dwarf_Die function, uint64_t instruction)
+      : reader_(reader), function_(function), instruction_(instruction) {}
+
+  // Gives the line that the scope has reached.
+  uint64_t read(Dwarf_Die scope, std::string_view function, int depth = 0) {
+    if (tag_of(scope) != DW_TAG_lexical_block)
+      function = name_of(scope).substr(0, name_of(scope).find_first_of("<.[("));
+    std::optional<uint64_t> line;
+    for_each_child(scope, [&](Dwarf_Die child) {
+      const bool is_call = tag_of(child) == DW_TAG_inlined_subroutine;
+      if ((!is_call && tag_of(child) != DW_TAG_lexical_block) || depth == kDeepestNesting ||
+          !covers(child, instruction_))
+        return;
+      line = read(child, function, depth + 1);
+      if (is_call) line = number_of(child, DW_AT_call_line);
+    });
+    const uint64_t reached = line ? *line : own_line();
+    for_each_child(scope, [&](Dwarf_Die child) {
+      const bool is_declared = reached == 0 || number_of(child, DW_AT_decl_line) < reached;
+      if (tag_of(child) == DW_TAG_formal_parameter ||
+          (tag_of(child) == DW_TAG_variable && is_declared))
+        add(child, function);
+    });
+    return reached;
+  }
+
+  std::vector<FrameVariable> variables;
+
+ private:
+  uint64_t own_line() {
+    Dwarf_Die unit;
+    int line = 0;
+    dwarf_lineno(dwarf_getsrc_die(dwarf_diecu(&function_, &unit, nullptr, nullptr), instruction_),
+                 &line);
+    return line;
+  }
+
+  void add(Dwarf_Die entry, std::string_view function) {
+    std::span<const Dwarf_Op> steps = location_of(entry, DW_AT_location, instruction_);
+    const Type* const type = steps.empty() ? nullptr : reader_.read_type_of(entry);
+    if (type == nullptr || type->size == 0 || name_of(entry).empty()) return;
+    if (steps.size() == 2 && steps[1].atom == DW_OP_piece && steps[1].number == type->size)
+      steps = steps.first(1);
+    FrameVariable variable{std::string(function) + "::" + std::string(name_of(entry)), type};
+    if (steps.size() == 1 && place(variable, steps[0])) variables.push_back(std::move(variable));
+  }
+
+  bool place(FrameVariable& variable, Dwarf_Op step) const {
+    const auto names_register = [&](unsigned first) {
+      variable.base = step.atom - first;
+      return step.atom - first < kReturnAddress;
+    };
+    if (names_register(DW_OP_reg0)) {
+      variable.place = Place::kInRegister;
+      return variable.type->size <= sizeof(uint64_t);
+    }
+    variable.place = Place::kFromRegister;
+    variable.offset = static_cast<int64_t>(step.number);
+    if (names_register(DW_OP_breg0)) return true;
+    const auto base = location_of(function_, DW_AT_frame_base, instruction_);
+    if (step.atom != DW_OP_fbreg || base.size() != 1) return false;
+    step = base[0];
+    if (names_register(DW_OP_reg0)) return true;
+    variable.place = Place::kFromEnd;
+    return step.atom == DW_OP_call_frame_cfa;
+  }
+
+  TypeReader& reader_;
+  Dwarf_Die function_;
+  const uint64_t instruction_;
+};
+
+}  // namespace
+
+FrameTables::FrameTables(const elf::File& library, std::unique_ptr<DebugIndex> index,
+                         std::unique_ptr<TypeReader> reader)
+    : library_(library),
+      index_(std::move(index)),
+      reader_(std::move(reader)),
+      frames_(dwarf_getcfi_elf(index_->file()), dwarf_cfi_end) {}
+
+const FrameRule* FrameTables::rule_at(uint64_t instruction) const {
+  const std::lock_guard lock(mutex_);
+  const auto [known, is_new] = rules_.try_emplace(instruction);
+  std::optional<FrameRule>& rule = known->second;
+  if (is_new) rule = read_rule(frames_.get(), instruction);
+  return rule ? &*rule : nullptr;
+}
+
+std::optional<Dwarf_Die> FrameTables::function_at(uint64_t instruction) const {
+  if (const elf::Symbol* const symbol = library_.symbol_at(instruction)) {
+    const auto known = index_->functions.find(symbol->address);
+    if (known != index_->functions.end() && covers(known->second, instruction))
+      return known->second;
+  }
+  for (const Dwarf_Die unit : index_->units) {
+    if (covers(unit, instruction)) return find_function(unit, instruction);
+  }
+  return std::nullopt;
+}
+
+const std::vector<FrameVariable>& FrameTables::variables_at(uint64_t instruction) const {
+  const std::lock_guard lock(mutex_);
+  const auto [known, is_new] = variables_.try_emplace(instruction);
+  if (const auto function = is_new ? function_at(instruction) : std::nullopt) {
+    VariableReader found(*reader_, *function, instruction);
+    found.read(*function, "");
+    reader_->finish();
+    known->second.assign(found.variables.rbegin(), found.variables.rend());
+  }
+  return known->second;
+}
+
+}  // namespace tickrec::types
