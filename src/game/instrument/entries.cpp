@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "game/instrument/landing_pads.hpp"
+#include "game/runtime/instructions.hpp"
 
 namespace tickrec::marks {
 namespace {
@@ -85,6 +86,12 @@ std::vector<bool> find_entries(const elf::File& library, const Code& code) {
     library.from(word).copy(reinterpret_cast<char*>(&pointer), sizeof pointer);
     if (code.contains(pointer)) add(pointer);
   }
+  // That address is only for unwinding: see Assembler::call_as_if_at().
+  const elf::Symbol* const counter = library.symbol_named(ingame::kSpinCounterSymbol);
+  const auto names_a_spin_loop = [&](const Instruction& instruction) {
+    const std::optional<size_t> next = code.find(instruction.end());
+    return counter != nullptr && next && code[*next].target == counter->address;
+  };
   for (const Instruction& instruction : code) {
     const uint64_t target = instruction.operand_target;
     if (instruction.flow == Instruction::Flow::kCall) {
@@ -92,7 +99,7 @@ std::vector<bool> find_entries(const elf::File& library, const Code& code) {
     }
     if (!code.is_whole()) {
       add(target);
-    } else if (code.contains(target) &&
+    } else if (code.contains(target) && !names_a_spin_loop(instruction) &&
                !(instruction.takes_address && functions.contains(target))) {
       fail(Cause::kRefused, "its code at {:#x} refers to the inside of a function",
            instruction.address);
