@@ -345,8 +345,8 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A pointer stayed behind when a subclass's zeroed members were swapped](pointer-into-zeroed-subclass.md)
 - [A set of pointers to values that look alike was a false difference](pointer-keys-that-look-alike.md)
 - [A pointer to another global passed as the same, if the patch added or dropped one](pointer-to-another-global.md)
-- [A confirmed list had a mark that had just been purged](confirmed-list-has-purged-mark.md): **open**
 - [Five seeds of the simulation of changes failed](failing-seeds-of-changes.md)
+- [A confirmed list had a mark that had just been purged](confirmed-list-has-purged-mark.md)
 - [A press from the playable client was saved in the room's next session](press-lands-in-the-next-session.md): **partly fixed**
 - [A proof and a batch did not test the hand-over](proof-skips-the-hand-over-test.md)
 - [A patch was "proved in 0 other plays"](proved-in-no-other-play.md)

@@ -230,16 +230,21 @@ TEST_F(Changes, AReleaseByFilterKeepsAMarkThatWasReopenedOutOfItsGatewaysHearing
 
 TEST_F(Changes, AnEditThatRacesAReleaseByFilterIsRefusedOrSavesItsMark) {
   std::set<bool> outcomes;
-  for (os::Duration lead{}; lead < 30ms; lead += 500us) {
+  for (os::Duration lead = -15ms; lead < 30ms; lead += 500us) {
     const std::string mark = settled_mark();
     ASSERT_TRUE(ask(setting(mark, "status", "fixed")));
     ReleaseMatching request;
     request.add_marks(mark);
     *request.mutable_filter() = fixed();
     os::Group<bool, ReleaseMatching::Reply> releasing(user.host().loop);
+    os::Group<bool, EditMark::Reply> editing(user.host().loop);
+    const EditMark edit = setting(mark, "status", "open");
+    if (lead < 0s) editing.add(true, call(user.host(), "east:1", edit, 10s));
+    if (lead < 0s) universe.run_for(-lead);
     releasing.add(true, call(user.host(), "west:1", request, 10s));
-    universe.run_for(lead);
-    const bool reopened = static_cast<bool>(ask(setting(mark, "status", "open"), "east"));
+    if (lead >= 0s) universe.run_for(lead);
+    if (lead >= 0s) editing.add(true, call(user.host(), "east:1", edit, 10s));
+    const bool reopened = static_cast<bool>(user.run(editing.next())->outcome);
     EXPECT_EQ(user.run(releasing.next())->outcome->released_size(), reopened ? 0 : 1);
     outcomes.insert(reopened);
   }

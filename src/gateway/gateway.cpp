@@ -166,26 +166,44 @@ os::Task<LocateSteps::Reply> Gateway::ask(Caller caller, LocateSteps request) {
 }
 
 os::Task<Bytes> Gateway::ask_serialised(Caller caller, SearchMarks request) {
-  const AsOf as_of = co_await admit_reader(caller, "read marks", kSearchCost);
+  AsOf as_of = co_await admit_reader(caller, "read marks", kSearchCost);
+  const std::function<os::Task<Bytes>()> search = [&] {
+    return search_marks(caller, request, as_of);
+  };
+  Bytes found = co_await feed_.read(as_of, search);
+  SearchMarks::Reply dated;
+  *dated.mutable_as_of() = as_of;
+  dated.AppendToString(&found);
+  co_return found;
+}
+
+os::Task<Bytes> Gateway::search_marks(Caller caller, SearchMarks request, AsOf& as_of) {
   const Now now{host_.loop.now(), feed_.clock()};
   const SearchSize size = size_of(index_, request);
   Bytes found = co_await search_turns_.take(
       caller, size, search_with_purged(index_, feed_, std::move(request), now));
   const AsOf dating = co_await enroller_.confirm_widenings(as_of);
-  SearchMarks::Reply dated;
-  *dated.mutable_as_of() = dating;
-  dated.AppendToString(&found);
+  as_of = dating;
   co_return found;
 }
 
 os::Task<DescribeMark::Reply> Gateway::ask(Caller caller, DescribeMark request) {
   AsOf as_of = co_await admit_reader(caller, "read marks");
-  const MarkRef mark = co_await locator_.find_mark(request.mark());
+  const std::function<os::Task<DescribeMark::Reply>()> find = [&] {
+    return find_and_describe(request.mark(), as_of);
+  };
+  DescribeMark::Reply reply = co_await feed_.read(as_of, find);
+  *reply.mutable_as_of() = as_of;
+  co_return reply;
+}
+
+os::Task<DescribeMark::Reply> Gateway::find_and_describe(std::string id, AsOf& as_of) {
+  const MarkRef mark = co_await locator_.find_mark(std::move(id));
   DescribeMark::Reply reply = describe(*mark);
   // A change that names it must not be refused for an edit that is shown here.
   if (feed_.is_loaded()) as_of.set_version(feed_.version());
-  as_of = co_await enroller_.confirm_widenings(as_of);
-  *reply.mutable_as_of() = as_of;
+  const AsOf dating = co_await enroller_.confirm_widenings(as_of);
+  as_of = dating;
   co_return reply;
 }
 

@@ -89,6 +89,9 @@ class Gateway {
   protocol::Inventory::Reply hear(const protocol::Inventory& inventory);
   protocol::ListForgotten::Reply list_forgotten(const protocol::ListForgotten& request) const;
   os::Task<protocol::SearchSessions::Reply> search_sessions(protocol::SearchSessions request);
+  os::Task<Bytes> search_marks(protocol::Caller caller, protocol::SearchMarks request,
+                               protocol::AsOf& as_of);
+  os::Task<protocol::DescribeMark::Reply> find_and_describe(std::string id, protocol::AsOf& as_of);
   os::Task<protocol::Place::Reply> place(protocol::Caller caller, protocol::Place request);
   os::Task<protocol::ListWorkers::Reply> list_workers(protocol::Caller caller);
 
@@ -96,7 +99,6 @@ class Gateway {
   protocol::Gatekeeper& gatekeeper_;
   Index index_;
   LedgerFeed feed_{host_, index_};
-  AddressCheck address_check_{host_, index_.fleet()};
   Readiness readiness_;
   Peers peers_;
   Placement placement_;
@@ -108,6 +110,7 @@ class Gateway {
   Editor editor_{locator_, proposer_, enroller_};
   Drainer drainer_{host_, index_, readiness_, proposer_, repairer_.history()};
   Workers workers_;
+  AddressCheck address_check_{host_, index_.fleet(), workers_};
   SearchTurns search_turns_{host_.loop};
   protocol::RateLimit rate_limit_;
   protocol::Server server_;

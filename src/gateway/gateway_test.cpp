@@ -102,7 +102,7 @@ TEST_F(GatewayTest, ALookUpOfEveryPieceWaitsForALateRecordersScreenshot) {
 }
 
 // It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
-TEST_F(GatewayTest, DISABLED_AFrozenHolderDelaysNoLookUp) {
+TEST_F(GatewayTest, AFrozenHolderDelaysNoLookUp) {
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(1s);
   running.at("a").pause();

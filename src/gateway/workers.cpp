@@ -149,6 +149,17 @@ std::vector<os::Address> Workers::ranked_for(BytesView key) const {
   return ranked;
 }
 
+bool Workers::is_up(const os::Address& address) const {
+  const auto found = workers_.find(address);
+  return found != workers_.end() && is_up(found->second);
+}
+
+os::Address Workers::next_after(const os::Address& address) const {
+  if (workers_.empty()) return "";
+  const auto next = workers_.upper_bound(address);
+  return (next == workers_.end() ? workers_.begin() : next)->first;
+}
+
 bool Workers::any_expected() const { return clock_.now() < last_heard_ + protocol::kWorkerReturn; }
 
 void Workers::review(const Mark& mark) {

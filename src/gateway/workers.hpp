@@ -23,6 +23,9 @@ class Workers {
   protocol::ListWorkers::Reply list() const;
   // Best first. `key` is the id of a mark.
   std::vector<os::Address> ranked_for(BytesView key) const;
+  bool is_up(const os::Address& address) const;
+  // For going round them all. Empty if there is none.
+  os::Address next_after(const os::Address& address) const;
   // Whether one is up, or may only be restarting.
   bool any_expected() const;
   void review(const Mark& mark);

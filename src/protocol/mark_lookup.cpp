@@ -23,6 +23,8 @@ constexpr os::Duration kOtherHoldsTime = 250ms;
 constexpr os::Duration kCrowdedTime = 1s;
 // It is less than an election, since a re-run needs no quorum (rule 24).
 constexpr os::Duration kLedgerTime = 400ms;
+// A gateway is in touch with the leader already, and must answer before a peer gives it up.
+constexpr os::Duration kLedgerTimeInGateway = 250ms;
 constexpr os::Duration kLedgerTimeIfBinned = 3s;  // By a holder's word.
 
 bool is_window(const format::Hold& hold) { return format::is_window(hold.purpose()); }
@@ -49,8 +51,7 @@ class MarkLookup {
       require_unreleased();
       ask_holders();
       const os::Time now = host_.loop.now();
-      const bool seems_binned = std::ranges::any_of(answers_, &ListHolds::Reply::binned);
-      const os::Time ledger_deadline = start + (seems_binned ? kLedgerTimeIfBinned : kLedgerTime);
+      const os::Time ledger_deadline = start + time_for_ledger();
       const bool awaits_ledger = !standing_ && now < ledger_deadline;
       LocateMark::Reply reply = gather();
       os::Time wake = os::kNever;
@@ -155,6 +156,11 @@ class MarkLookup {
 
   bool may_lack_a_window(const LocateMark::Reply& reply) const {
     return lacks_a_saved_window(reply) || (!knows_saved_windows() && unheard() >= seeds_.copies());
+  }
+
+  os::Duration time_for_ledger() const {
+    if (std::ranges::any_of(answers_, &ListHolds::Reply::binned)) return kLedgerTimeIfBinned;
+    return caller_ == Locating::kGateway ? kLedgerTimeInGateway : kLedgerTime;
   }
 
   os::Duration time_for_stragglers(const LocateMark::Reply& reply) const {

@@ -210,7 +210,9 @@ void Index::hear_row(BytesView key, std::optional<BytesView> value) {
     if (revoked_certificates_.insert(digest).second) watchers.certificate_revoked(digest);
   } else if (key == ledger::kTotalsKey) {
     const bool was_open = totals_.open();
+    const uint64_t ends = totals_.ends();
     totals_ = ledger::parse_row<ledger::TotalsRow>(value.value_or(""));
+    if (totals_.ends() != ends) marks_.doubt_unvouched();
     if (totals_.open() && !was_open) marks_.drop_unimported();
   } else if (!key.starts_with(ledger::kClusterRows)) {
     marks_.put_row(key, value);

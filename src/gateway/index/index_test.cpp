@@ -250,7 +250,9 @@ TEST_F(IndexTest, AWindowIsNewOnlyFromItsRecordersThirdReport) {
     const format::Hold window = fake_hold(random, fake_session(random));
     recorder.add(window);
     fresh.hear(recorder.take_inventory(), false);
-    EXPECT_NE(fresh.marks().doubts().contains(MarkId(window.mark().id())), is_new);
+    const MarkId mark(window.mark().id());
+    EXPECT_EQ(fresh.marks().find(mark)->holds.at(0).seen_being_made, is_new);
+    EXPECT_TRUE(fresh.marks().doubts().contains(mark));
   }
 }
 

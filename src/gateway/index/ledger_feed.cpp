@@ -16,20 +16,12 @@ constexpr auto kDoubtPause = 100ms;
 constexpr auto kRefreshTime = 2s;  // A read waits this long for a quorum.
 constexpr os::Duration kHopelessTime = 200ms;
 constexpr auto kPurgesTime = 500ms;
+constexpr int kTriesToConfirm = 4;
 
 std::vector<Bytes> followed_rows() {
   using namespace ledger;
   return {Bytes(kBinRows), Bytes(kClusterRows), Bytes(kEditRows), Bytes(kMarkRows),
           Bytes(kTotalsKey)};
-}
-
-// Its row would have been changed by a purge, or by the withdrawal of a window.
-bool is_beyond_doubt(const Mark& mark) {
-  const auto is_unknown_to_ledger = [](const KnownHold& hold) {
-    return hold.is_window() && !hold.ended && !hold.enrolled;
-  };
-  return mark.standing && mark.purge() == nullptr &&
-         std::ranges::none_of(mark.holds, is_unknown_to_ledger);
 }
 
 }  // namespace
@@ -122,6 +114,16 @@ os::Task<protocol::AsOf> LedgerFeed::refresh() {
   co_return as_of;
 }
 
+os::Task<bool> LedgerFeed::upholds(protocol::AsOf& as_of, uint64_t ends_before, int tries) {
+  if (!as_of.confirmed()) co_return true;
+  const os::Outcome<> settled =
+      co_await os::attempt(wait_for_doubts(host_.loop.now() + kRefreshTime));
+  if (settled && unexpected_ends_ == ends_before) co_return true;
+  if (settled && tries < kTriesToConfirm) co_return false;
+  as_of.set_confirmed(false);
+  co_return true;
+}
+
 os::Task<> LedgerFeed::reach(uint64_t entry) {
   co_await follower_.reach(entry, kFreshReportTime);
   co_await wait_for_doubts(host_.loop.now() + kFreshReportTime);
@@ -168,6 +170,11 @@ os::Task<> LedgerFeed::settle(std::vector<MarkId> doubted) {
     const size_t rest = doubted.size() - std::min(doubted.size(), kDoubtsInRead);
     const std::vector<MarkId> some(doubted.begin() + rest, doubted.end());
     const std::vector<format::Tombstone> ends = co_await ledger::read_ends(client_, some);
+    unexpected_ends_ += std::ranges::count_if(ends, [&](const format::Tombstone& end) {
+      const Mark* mark = index_.marks().find(MarkId(end.mark()));
+      return mark != nullptr && mark->purge() == nullptr &&
+             (end.hold().empty() || mark->ending(HoldId(end.hold())) == nullptr);
+    });
     index_.hear_ends(some, ends);
     doubted.resize(rest);
   }

@@ -17,6 +17,16 @@ class LedgerFeed {
   os::Task<> confirm(os::Duration timeout = ledger::Client::kTimeout);
   // The same, if it can be done quickly. It does not throw.
   os::Task<protocol::AsOf> refresh();
+  // Makes an answer from the index, after refresh(). Recorders may have reported purged marks since
+  // then, so it is made again if the ledger says so. `as_of` is cleared if it cannot be kept true.
+  template <typename Answer>
+  os::Task<Answer> read(protocol::AsOf& as_of, std::function<os::Task<Answer>()> make) {
+    for (int tries = 1;; ++tries) {
+      const uint64_t ends_before = unexpected_ends_;
+      Answer answer = co_await make();
+      if (co_await upholds(as_of, ends_before, tries)) co_return answer;
+    }
+  }
   // Returns once the index has the effects of this entry. Throws kUnavailable.
   os::Task<> reach(uint64_t entry);
 
@@ -42,6 +52,7 @@ class LedgerFeed {
   std::vector<os::Address> seeds() const;
   ledger::Follower::Owner as_owner();
   bool is_hopeless() const;
+  os::Task<bool> upholds(protocol::AsOf& as_of, uint64_t ends_before, int tries);
   os::Task<> keep_settling_doubts();
   os::Task<> settle(std::vector<MarkId> doubted);
   os::Task<> wait_for_doubts(os::Time deadline);
@@ -53,6 +64,7 @@ class LedgerFeed {
   ledger::Follower follower_;
   std::string trouble_;
   uint64_t settled_snapshot_ = 0;
+  uint64_t unexpected_ends_ = 0;  // Those that only a doubt has brought to light.
   // Each round settles all the doubts that there were when it began.
   uint64_t rounds_begun_ = 0;
   uint64_t last_round_done_ = 0;

@@ -102,6 +102,14 @@ void drop_standing(Mark& mark) {
 
 }  // namespace
 
+bool is_beyond_doubt(const Mark& mark) {
+  const auto is_unknown_to_ledger = [](const KnownHold& hold) {
+    return hold.is_window() && !hold.ended && !hold.enrolled;
+  };
+  return mark.standing && mark.purge() == nullptr &&
+         std::ranges::none_of(mark.holds, is_unknown_to_ledger);
+}
+
 std::string fold_case(std::string text) {
   for (char& letter : text) {
     if (letter >= 'A' && letter <= 'Z') letter += 'a' - 'A';
@@ -407,6 +415,11 @@ std::vector<Mark*> Marks::settle(bool all_heard) {
     mark.counts_as_purged = mark.purge() != nullptr;
     if (mark.counts_as_purged) ++purged_;
     if (mark.state) ++counts_.at(*mark.state);
+    if (!mark.state || mark.counts_as_purged || is_beyond_doubt(mark)) {
+      unvouched_.erase(mark.id);
+    } else if (unvouched_.insert(mark.id).second) {
+      doubt(mark.id);  // However new it looks, its report may be older than its purge.
+    }
   }
   return std::exchange(changed_, {});
 }

@@ -14,6 +14,9 @@ namespace tickrec::gateway {
 // The same for texts that differ only in case, or in how their accents are encoded.
 std::string fold_case(std::string text);
 
+// Its row in the ledger would have been changed by a purge, or by the withdrawal of a window.
+bool is_beyond_doubt(const Mark& mark);
+
 // Which recorders have which holds, and what the ledger says of their marks. A purged mark is
 // forgotten some minutes after its last copy. So a pointer to a mark is valid only until the next
 // wait. Changes come in batches, each ended by settle().
@@ -47,6 +50,8 @@ class Marks {
   const std::set<MarkId>& doubts() const { return doubts_; }
   void doubt(const MarkId& id) { doubts_.insert(id); }
   void end_doubt(const MarkId& id) { doubts_.erase(id); }
+  // The ledger has a new one. Doubts every mark whose rows would not show that it is theirs.
+  void doubt_unvouched() { doubts_.insert(unvouched_.begin(), unvouched_.end()); }
   // The ledger has no such purge.
   void disown_purge(const MarkId& id);
 
@@ -89,6 +94,8 @@ class Marks {
   std::unordered_map<HoldId, MarkId> mark_of_hold_;
   std::vector<Mark*> changed_;
   std::set<MarkId> doubts_;
+  std::set<MarkId>
+      unvouched_;  // Shown on recorders' word alone. Most are enrolled within a second.
   uint32_t snapshot_ = 0;
   std::deque<std::pair<os::Time, MarkId>> to_forget_;   // When to look at each.
   std::deque<std::pair<os::Time, MarkId>> being_made_;  // When each new follow-up's time is up.

@@ -11,7 +11,6 @@ from harness import BIN, run
     ("gateway_test", "Fencing.DISABLED_ADrillsEmptyRecordersWithTheLiveSettingsTakeNoLiveMark"),
     ("gateway_test", "Fencing.DISABLED_ARebuildWithNoKeepersCopyKeepsTheEditsThatGatewaysHave"),
     ("gateway_test", "MakingRoom.DISABLED_SavesTheFirstSuchPress"),
-    ("gateway_test", "GatewayTest.DISABLED_AFrozenHolderDelaysNoLookUp"),
     ("ledger_test", "Judge.DISABLED_NeverEnrolsAMarkThatWasPurgedLongAgo"),
     ("recorder_test", "Bin.DISABLED_StaysOutsideTheShareAfterARestartWithNoKeeperUp"),
 ])

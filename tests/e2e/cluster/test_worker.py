@@ -190,7 +190,6 @@ def test_a_worker_verifies_marks_once_its_only_configured_gateway_is_retired(mak
     assert proof_of(cluster, record_in(cluster).mark)["proof"] == "verified"
 
 
-@pytest.mark.xfail(strict=True, reason="gateways try only recorders' addresses")
 def test_status_warns_of_a_worker_that_cannot_be_called(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
     cluster.add("worker", advertise=f"{cluster.ip}:20999").start()
