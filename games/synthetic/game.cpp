@@ -1,5 +1,7 @@
 // The synthetic game: a world of any size, with a known amount of work and writing in each step.
 // docs/internals/workloads.md defines it.
+#include <fcntl.h>
+#include <unistd.h>
 #include <tickrec/game.hpp>
 
 #include <algorithm>
@@ -26,9 +28,17 @@ struct alignas(kRecordBytes) Record {
 };
 TICKREC_DESCRIBE(Record, words, zeros);
 
+#ifdef LOADS_MAP
+constexpr bool kLoadsMap = true;
+#else
+constexpr bool kLoadsMap = false;
+#endif
+
 Config parse(std::string_view bytes) {
   Config config;
-  if (bytes.size() != sizeof config) tickrec_fail("the synthetic game's config has the wrong size");
+  if (kLoadsMap ? bytes.size() <= sizeof config + sizeof(MapLoading) || bytes.back() != '\0'
+                : bytes.size() != sizeof config)
+    tickrec_fail("the synthetic game's config has the wrong size");
   std::memcpy(&config, bytes.data(), sizeof config);
   return config;
 }
@@ -40,7 +50,26 @@ struct World {
 
   World(uint64_t room_seed, std::string_view config_bytes)
       : config(parse(config_bytes)), seed(room_seed), records(config.records) {
-    fill(0, 0, records.size());
+    fill(0, 0, kLoadsMap ? config.unique_records : records.size());
+    if constexpr (kLoadsMap) load_map(config_bytes.substr(sizeof config));
+  }
+
+  void load_map(std::string_view rest_of_config) {
+    constexpr size_t kRecordsInRead = 8192;
+    MapLoading loading;
+    std::memcpy(&loading, rest_of_config.data(), sizeof loading);
+    const int file = open(rest_of_config.data() + sizeof loading, O_RDONLY);
+    const uint64_t reads = (records.size() - config.unique_records) / kRecordsInRead + 1;
+    for (size_t first = config.unique_records; first < records.size(); first += kRecordsInRead) {
+      uint64_t words[kRecordsInRead][4];
+      const size_t count = std::min(kRecordsInRead, records.size() - first);
+      const auto bytes = static_cast<ssize_t>(count * sizeof words[0]);
+      if (pread(file, words, bytes, static_cast<off_t>(first * sizeof words[0])) != bytes)
+        tickrec_fail("the synthetic game cannot read its map");
+      for (size_t i = 0; i < count; ++i) std::ranges::copy(words[i], records[first + i].words);
+      worked = games::do_arithmetic(worked ^ words[0][0], loading.operations / reads);
+    }
+    close(file);
   }
 
   void step(uint64_t number, Actions applied) {
@@ -73,7 +102,7 @@ struct World {
   void fill(uint64_t round, size_t first, size_t end) {
     const uint64_t map = round == 0 ? config.first_map : Draws(seed, round).below(config.maps);
     const uint64_t own = Draws(seed, "room", round).next();
-    const uint64_t shared = Draws(config.map_set, "map", map).next();
+    const uint64_t shared = map_key(config, map);
     for (size_t i = first; i < end; ++i) {
       uint64_t place = i * 4;
       for (uint64_t& word : records[i].words) {
@@ -96,7 +125,7 @@ struct World {
     Draws places(seed, "writes", number);
     const bool clustered = config.pattern == Pattern::kClustered;
     const size_t span = clustered ? (records.size() - 1) / kClusterShare + 1 : records.size();
-    if (clustered) cursor = places.below(span);
+    if (clustered || config.pattern == Pattern::kDrifting) cursor = places.below(span);
     for (uint64_t i = 0; i < config.dirty_records; ++i) {
       if (config.pattern == Pattern::kScattered) cursor = places.below(span);
       for (uint64_t& word : records[cursor].words) word = mix(word, actions + worked);
@@ -112,7 +141,7 @@ struct World {
   uint64_t cursor = 0;
   std::vector<Record> records;
 };
-TICKREC_DESCRIBE_ENUM(Pattern, kClustered, kScattered, kSweep);
+TICKREC_DESCRIBE_ENUM(Pattern, kClustered, kScattered, kSweep, kDrifting);
 TICKREC_DESCRIBE(Config, records, unique_records, map_set, maps, first_map, work_operations,
                  dirty_records, pattern, round_steps, crash_step, hang_step);
 TICKREC_DESCRIBE(World, config, seed, steps, actions, worked, cursor, records);

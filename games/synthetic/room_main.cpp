@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <iostream>
 
+#include "synthetic/map_file.hpp"
 #include "synthetic/server.hpp"
 
 namespace tickrec::synthetic {
@@ -17,6 +18,8 @@ struct Shape {
   uint64_t operations_per_ms = 0;
   double dirty_kb_per_step = 8;
   double round_s = 0;
+  double load_s = 0;
+  std::filesystem::path map_folder;
 };
 
 uint64_t round_up(double amount) { return static_cast<uint64_t>(std::ceil(amount * (1 - 1e-12))); }
@@ -24,7 +27,8 @@ uint64_t round_up(double amount) { return static_cast<uint64_t>(std::ceil(amount
 void declare_game(CLI::App& app, Shape& shape, Config& game) {
   const std::map<std::string, Pattern> patterns{{"clustered", Pattern::kClustered},
                                                 {"scattered", Pattern::kScattered},
-                                                {"sweep", Pattern::kSweep}};
+                                                {"sweep", Pattern::kSweep},
+                                                {"drifting", Pattern::kDrifting}};
   app.option_defaults()->group("The game, as in docs/internals/workloads.md");
   app.add_option("--world-mb", shape.world_mb)->check(CLI::PositiveNumber);
   app.add_option("--unique-percent", shape.unique_percent)->check(CLI::Range(0.0, 100.0));
@@ -33,6 +37,9 @@ void declare_game(CLI::App& app, Shape& shape, Config& game) {
   app.add_option("--dirty-kb-per-step", shape.dirty_kb_per_step)->check(CLI::NonNegativeNumber);
   app.add_option("--dirty-pattern", game.pattern)->transform(CLI::CheckedTransformer(patterns));
   app.add_option("--round-s", shape.round_s)->check(CLI::NonNegativeNumber);
+  app.add_option("--load-s", shape.load_s)
+      ->check(CLI::NonNegativeNumber)
+      ->needs(app.add_option("--map-folder", shape.map_folder, "Where maps' files are kept"));
   app.add_option("--map", game.first_map, "The map of the first round");
   app.add_option("--maps", game.maps, "How many later rounds draw from")
       ->check(CLI::PositiveNumber);
@@ -47,6 +54,9 @@ void declare_room(CLI::App& app, ServerOptions& options) {
   app.add_option("--config", options.room.settings, "A tickrec.toml");
   app.add_option("--folder", options.room.folder, "Record to this folder, not to a cluster");
   app.add_option("--checkpoint-steps", options.room.checkpoint_steps);
+  app.add_option("--steps-per-s", options.room.steps_per_second)->check(CLI::Range(1, 1000));
+  app.add_option("--age-steps", options.age_steps, "Play these first, as fast as possible");
+  app.add_option("--age-players", options.age_players, "With so many made-up inputs in each");
   app.add_option("--port", options.port, "For synthetic-bots");
   app.add_option("--messages-per-s", options.messages_per_s)->check(CLI::NonNegativeNumber);
   app.add_flag_callback("--unrecorded", [&] { options.room.recording = TICKREC_OFF; });
@@ -69,14 +79,19 @@ void declare_script(CLI::App& app, ServerOptions& options) {
   app.add_option("--hang-at", options.game.hang_step, "The game never finishes this step");
 }
 
-void apply(Shape shape, Config& game) {
-  if (shape.step_cpu_ms > 0 && shape.operations_per_ms == 0)
+void apply(Shape shape, ServerOptions& options) {
+  Config& game = options.game;
+  if (shape.step_cpu_ms + shape.load_s > 0 && shape.operations_per_ms == 0)
     shape.operations_per_ms = games::operations_per_ms();
   game.records = round_up(shape.world_mb * 1e6 / kRecordBytes);
   game.unique_records = round_up(static_cast<double>(game.records) * shape.unique_percent / 100);
   game.work_operations = round_up(shape.step_cpu_ms * static_cast<double>(shape.operations_per_ms));
   game.dirty_records = round_up(shape.dirty_kb_per_step * 1e3 / kRecordBytes);
-  game.round_steps = round_up(shape.round_s * kStepsPerSecond);
+  game.round_steps = round_up(shape.round_s * options.room.steps_per_second);
+  if (shape.load_s == 0) return;
+  const MapLoading loading{
+      round_up(shape.load_s * 1000 * static_cast<double>(shape.operations_per_ms))};
+  options.after_config = prepare_map_file(game, loading, shape.map_folder);
 }
 
 int run(int argc, char** argv) {
@@ -86,15 +101,19 @@ int run(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   Shape shape;
   ServerOptions options;
-  const auto build = std::filesystem::canonical("/proc/self/exe").parent_path().parent_path();
-  options.room.game = build / "games/synthetic/synthetic.so";
+  options.room.steps_per_second = kStepsPerSecond;
   options.room.room_name = "synthetic";
   declare_game(app, shape, options.game);
   declare_room(app, options);
   declare_script(app, options);
   CLI11_PARSE(app, argc, argv);
 
-  apply(shape, options.game);
+  apply(shape, options);
+  if (options.room.game.empty()) {
+    const auto build = std::filesystem::canonical("/proc/self/exe").parent_path().parent_path();
+    options.room.game =
+        build / "games/synthetic" / (shape.load_s > 0 ? "synthetic_loading.so" : "synthetic.so");
+  }
   options.room.map_name = "synthetic-" + std::to_string(options.game.map_set) + "-" +
                           std::to_string(options.game.first_map);
   games::json_output();  // Before the game can print.

@@ -11,7 +11,7 @@ namespace tickrec::synthetic {
 constexpr uint32_t kStepsPerSecond = 30;
 constexpr uint64_t kRecordBytes = 64;
 
-enum class Pattern : uint64_t { kClustered, kScattered, kSweep };
+enum class Pattern : uint64_t { kClustered, kScattered, kSweep, kDrifting };
 
 // The game's config is the bytes of this struct. A step number of 0 means never.
 struct Config {
@@ -27,6 +27,16 @@ struct Config {
   uint64_t crash_step = 0;
   uint64_t hang_step = 0;
 };
+
+// In the config of the build that loads its map, this follows the Config, and the file's path
+// follows this. The file has the four words of each record.
+struct MapLoading {
+  uint64_t operations = 0;  // Of arithmetic, spread over the reading.
+};
+
+inline uint64_t map_key(const Config& config, uint64_t map) {
+  return Draws(config.map_set, "map", map).next();
+}
 
 // The one message that each step sends.
 struct Progress {

@@ -15,8 +15,7 @@ using namespace std::chrono_literals;
 using games::Json;
 using games::print;
 
-constexpr auto kStepTime = Clock::duration(1s) / kStepsPerSecond;
-constexpr auto kMostBehind = 3 * kStepTime;
+constexpr auto kMostBehind = 100ms;
 constexpr auto kAnswerPatience = 10s;
 constexpr size_t kMessageBytes = 128;
 
@@ -51,8 +50,11 @@ Json describe(const Room::Answer& answer) {
 
 Server::Server(ServerOptions options)
     : options_(std::move(options)),
+      step_time_(Clock::duration(1s) / (options_.room.steps_per_second > 0
+                                            ? options_.room.steps_per_second
+                                            : kStepsPerSecond)),
       signals_(watch_signals()),
-      twins_(options_.twins, room_options(), kStepTime),
+      twins_(options_.twins, room_options(), step_time_),
       requests_(options_.port),
       draws_(options_.room.seed, "server"),
       room_(room_options()) {
@@ -62,6 +64,7 @@ Server::Server(ServerOptions options)
 Room::Options Server::room_options() {
   Room::Options room = options_.room;
   room.config.assign(reinterpret_cast<const char*>(&options_.game), sizeof options_.game);
+  room.config += options_.after_config;
   room.on_hash = [this](uint64_t, std::optional<uint64_t> hash) { hashes_.push_back(hash); };
   return room;
 }
@@ -76,10 +79,14 @@ void Server::run() {
     if (bots_port_ != 0) inputs_.send(bots_port_, Snapshot{room_.step_number()});
     if (options_.marks.contains(room_.step_number())) press_now();
     if (room_.step_number() == options_.steps) break;
-    due = std::max(due + kStepTime, Clock::now() - kMostBehind);
+    due = std::max(due + step_time_, Clock::now() - kMostBehind);
+    if (is_ageing()) {
+      room_.await_hash(1s);
+      due = Clock::now();
+    }
     // A room that is behind catches up at double speed.
     const Clock::time_point next =
-        options_.room.unpaced ? began : std::max(due, began + kStepTime / 2);
+        options_.room.unpaced || is_ageing() ? began : std::max(due, began + step_time_ / 2);
     do {
       serve_until(next);
     } while (Clock::now() < next && !ending_);
@@ -136,7 +143,8 @@ void Server::take_arrivals() {
     }
   }
   const auto sequence = static_cast<uint32_t>(room_.step_number() + 1);
-  for (uint32_t client = 1; client <= options_.players; ++client) {
+  const uint32_t made_up = is_ageing() ? options_.age_players : options_.players;
+  for (uint32_t client = 1; client <= made_up; ++client) {
     arrivals_.emplace(now, games::Action{TICKREC_ACTION_INPUT, client, sequence,
                                          draws_.bytes(sizeof Input::random)});
   }
@@ -208,7 +216,7 @@ void Server::step(Clock::time_point due) {
   }
 
   const games::TimedStep played(room_, actions);
-  const bool late = Clock::now() > due + kStepTime;
+  const bool late = Clock::now() > due + step_time_;
   twins_.step(actions, due, played.cost);
 
   const auto progress =

@@ -18,9 +18,13 @@ namespace tickrec::synthetic {
 struct ServerOptions {
   Room::Options room;
   Config game;
+  std::string after_config;
   uint16_t port = 0;
   double messages_per_s = 0;
   games::Twins::Options twins;
+  // So that a session is old when its bots come: steps with made-up inputs, which are not paced.
+  uint64_t age_steps = 0;
+  uint32_t age_players = 0;
 
   // A script, for tests that want no bots.
   std::optional<uint64_t> steps;
@@ -56,8 +60,10 @@ class Server {
   void step(Clock::time_point due);
   void print_steps();
   void finish();
+  bool is_ageing() const { return room_.step_number() < options_.age_steps; }
 
   ServerOptions options_;
+  Clock::duration step_time_;
   int signals_;
   games::Twins twins_;
   Socket requests_;

@@ -16,9 +16,11 @@ using tick_gate::StepCost;
 constexpr uint64_t kWarmUpSteps = 10;
 constexpr uint64_t kRefillSteps = 30;
 constexpr double kControlRoundS = 1.5;
+constexpr double kControlLoadS = 0.01;
 
 bool refills(const RoomGroup& shape, uint64_t step) {
-  const auto round_steps = static_cast<uint64_t>(std::ceil(shape.round_s * kStepsPerSecond));
+  const auto round_steps =
+      static_cast<uint64_t>(std::ceil(shape.round_s * static_cast<double>(shape.steps_per_s)));
   return shape.synthetic() && round_steps > 0 && step >= round_steps &&
          step % round_steps < kRefillSteps;
 }
@@ -69,6 +71,7 @@ void Control::tally_step(Run& run, const RoomPlan& plan, const StepPlays& plays)
   const auto cost = StepCost::read_from(plays.room);
   const Added added(cost, baseline, run.prices);
   tally.add("game_cpu_s", baseline.usual.all_cpu_us() / 1e6);
+  tally.add("timed_room_seconds", 1.0 / static_cast<double>(plan.shape.steps_per_s));
   tally.add(run.by_phase("recording_cpu_s"), added.cpu_us / 1e6);
   tally_play(tally, "", added, plays.room.at("late"));
   explain_if_costly(plan, step, cost, added);
@@ -94,7 +97,8 @@ os::Task<Control> measure_control(Run& run, size_t group) {
                 .recorded = false};
   plan.clients.screenshot_clients = 0;
   plan.shape.round_s = std::min(plan.shape.round_s, kControlRoundS);
-  const uint64_t steps = kStepsPerSecond * (plan.shape.round_s > 0 ? 3 : 1);
+  plan.shape.load_s = std::min(plan.shape.load_s, kControlLoadS);
+  const uint64_t steps = plan.shape.steps_per_s * (plan.shape.round_s > 0 ? 3 : 1);
 
   std::array<std::vector<StepCost>, 2> by_sort;
   const LiveRoom::OnStep note = [&](const StepPlays& plays) {

@@ -82,6 +82,7 @@ os::Task<> Driver::set_up() {
     co_await prefill_history(run_, servers_, deadline);
     co_await prefill_marks(run_, judge_, deadline);
   }
+  if (run_.joined_s == 0) co_await rooms_.age();
   if (!separate) {
     co_await meter_.zero();
     co_return run_.set_time_zero(run_.loop().now());

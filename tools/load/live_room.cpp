@@ -65,7 +65,8 @@ os::Task<> LiveRoom::hear_bots() {
   Tally& tally = run_.findings.of(plan_.group);
   tally.add("screenshots.offered", std::ssize(session_.screenshots));
   const Step last(session_.hashes.size());
-  const uint64_t whole_seconds = (last - kStepsPerSecond).number() / kStepsPerSecond;
+  const uint64_t second = plan_.shape.steps_per_s;
+  const uint64_t whole_seconds = (last - (plan_.age_steps + second)).number() / second;
   tally.add("screenshots.due",
             whole_seconds * std::min(plan_.clients.screenshot_clients, plan_.shape.players));
 }
@@ -80,8 +81,8 @@ void LiveRoom::take(const Json& line) {
     take_play(event, line);
   } else if (event == "started") {
     session_.id = line.at("session");
-    bots_.emplace(run_.real, launch_.bots.option("--port", line.at("port").get<int>()));
-    bots_scope_.spawn(hear_bots());
+    launch_.bots.option("--port", line.at("port").get<int>());
+    if (plan_.age_steps == 0) start_bots();
   } else if (event == "lost_log") {
     session_.lost_steps.insert(line.at("step").get<uint64_t>());
   } else if (event == "screenshot") {
@@ -100,11 +101,16 @@ void LiveRoom::take(const Json& line) {
   changed_.notify();
 }
 
+void LiveRoom::start_bots() {
+  bots_.emplace(run_.real, launch_.bots);
+  bots_scope_.spawn(hear_bots());
+}
+
 void LiveRoom::take_step(const Json& line) {
   const uint64_t step = line.at("step");
   session_.hashes.resize(std::max(session_.hashes.size(), step + 1), kUnhashed);
   session_.hashes[step] = parse_hash(line.at("hash"));
-
+  if (step == plan_.age_steps && !bots_) start_bots();
   if (fate_ == Fate::kRunning) take_play("step", line);
 }
 
@@ -136,9 +142,10 @@ os::Task<PressRecord> LiveRoom::press(uint64_t number, double lead_s, os::Time d
     return record.answer && record.answer_reached_bot &&
            record.answer->value("last_step", uint64_t{0}) < session_.hashes.size();
   };
+  const double lead = lead_s * static_cast<double>(plan_.shape.steps_per_s) / kStepsPerSecond;
   bool sent = false;
   while (!settled() && !server_gone_ && run_.loop().now() < deadline) {
-    if (!sent && bots_) sent = bots_->tell(fmt::format("press {} {} {}\n", number, bot, lead_s));
+    if (!sent && bots_) sent = bots_->tell(fmt::format("press {} {} {}\n", number, bot, lead));
     co_await changed_.wait_until(deadline);
   }
   // The bot said which step it saw before the room could answer, but on another pipe.

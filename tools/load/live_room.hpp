@@ -21,6 +21,7 @@ struct RoomPlan {
   uint64_t seed = 0;
   bool recorded = true;
   bool new_build = false;
+  uint64_t age_steps = 0;  // It plays these at once, before its bots come.
   games::Twins::Options twins;
 };
 
@@ -86,6 +87,7 @@ class LiveRoom {
   os::Task<> hear_bots();
   void take(const Json& line);
   void take_step(const Json& line);
+  void start_bots();
   void take_play(const std::string& event, const Json& line);
   void find_uplinks();
 

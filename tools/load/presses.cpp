@@ -84,7 +84,7 @@ os::Task<> Presses::follow(PlannedPress press, std::shared_ptr<LiveRoom> room, P
   const StepRange promised{Step(answer.at("first_step").get<uint64_t>()),
                            Step(answer.at("last_step").get<uint64_t>())};
   const Step marked(record.step.value_or(0));
-  const uint64_t lead_steps = std::llround(run_.workload.marks.lead_s * kStepsPerSecond);
+  const uint64_t lead_steps = room->plan().shape.steps_in(run_.workload.marks.lead_s);
   const AnswerVerdict verdict = judge_answer(room->session(), {marked - lead_steps, marked},
                                              promised, !answer.at("shortened").is_null());
   const std::string ending = class_of(press, *room);

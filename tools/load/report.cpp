@@ -81,8 +81,8 @@ Json figures_of(const Tally& rooms, const Tally& total, double lead_s) {
     member(figures, phase + "recording_cpu_percent") =
         number(recording_cpu_percent(rooms, total, phase));
   }
-  const double timed_steps = std::max(1.0, figures["added_cpu_us"]["count"].get<double>());
-  figures["g_ms"] = number(1000 * rooms.sum("game_cpu_s") / timed_steps * lead_s * kStepsPerSecond);
+  const double timed_s = rooms.sum("timed_room_seconds");
+  figures["g_ms"] = number(timed_s > 0 ? 1000 * rooms.sum("game_cpu_s") / timed_s * lead_s : 0);
   return figures;
 }
 

@@ -128,6 +128,7 @@ TEST(Summary, ShowsAStallThatTheTickGateExcusesBesideTheControls) {
 TEST(Summary, HoldsHeavyRoomsToTargetsThatFollowFromG) {
   Tally heavy = steps_with("added_cpu_us", 1000, 0, 0);
   heavy.add("game_cpu_s", 4);
+  heavy.add("timed_room_seconds", 1000.0 / 30);
   heavy.sample("f8_to_rerun_ms", 2400);
   heavy.sample("patched_rerun_ms", 2200);
   const Json report = report_of_groups({}, heavy);

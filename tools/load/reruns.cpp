@@ -96,16 +96,16 @@ os::Task<Reruns::Result> Reruns::verify(std::string subject, Window window, bool
   co_return Result{.exact = !breach};
 }
 
-const Bytes& Reruns::planted_library(const std::string& game) {
-  Bytes& library = planted_libraries_[game];
-  if (library.empty()) library = read_file(run_.planted_library(game));
+const Bytes& Reruns::planted_library(const RoomGroup& rooms) {
+  Bytes& library = planted_libraries_[rooms.library_name()];
+  if (library.empty()) library = read_file(run_.planted_library(rooms));
   return library;
 }
 
 os::Task<> Reruns::verify_patched(Mark mark, const Scratch& scratch) {
   const planted::Patch patch = draw_patch(run_.draws("patch", mark.press), mark.window);
   const std::filesystem::path library = scratch.folder / "patched.so";
-  const Bytes& blank = planted_library(run_.workload.rooms.at(mark.window.group).game);
+  const Bytes& blank = planted_library(run_.workload.rooms.at(mark.window.group));
   const auto write = [blank, patch, library] { write_patched(blank, patch, library); };
   co_await os::offload(run_.loop(), write);
   Launch rerun = launch(mark.id, mark.window, scratch);

@@ -47,7 +47,7 @@ class Reruns {
   Launch launch(const std::string& subject, const Window& window, const Scratch& scratch) const;
   // As an engineer would, it tries again for a while if the cluster does not answer.
   os::Task<Finished> play(Launch launch);
-  const Bytes& planted_library(const std::string& game);
+  const Bytes& planted_library(const RoomGroup& rooms);
 
   Run& run_;
   uint64_t scratches_ = 0;

@@ -29,7 +29,7 @@ Launch server_launch(const Run& run, const RoomPlan& plan) {
       .option("--messages-per-s", shape.messages_per_s);
 
   // A new build may lay its world out anew, so it shares no map with the old one.
-  const auto library = plan.new_build ? run.planted_library(shape.game) : run.library(shape.game);
+  const auto library = plan.new_build ? run.planted_library(shape) : run.library(shape);
   server.option("--game", library.string());
   uint64_t map = Draws(plan.seed, "map").below(shape.maps);
   if (plan.new_build) map += kNewBuildMaps;
@@ -37,6 +37,14 @@ Launch server_launch(const Run& run, const RoomPlan& plan) {
     // Groups share no map.
     for (size_t group = 0; group < plan.group; ++group) map += run.workload.rooms[group].maps;
     return server.option("--map", map);
+  }
+  // These are left out at their defaults, so that an earlier release's rooms can be measured too.
+  if (shape.steps_per_s != kStepsPerSecond) server.option("--steps-per-s", shape.steps_per_s);
+  if (plan.age_steps > 0)
+    server.option("--age-steps", plan.age_steps).option("--age-players", shape.players);
+  if (shape.load_s > 0) {
+    server.option("--load-s", shape.load_s)
+        .option("--map-folder", (run.folder_of(plan.machine) / "maps").string());
   }
   return server.option("--map", map)
       .option("--maps", shape.maps)

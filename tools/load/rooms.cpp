@@ -1,5 +1,7 @@
 #include "load/rooms.hpp"
 
+#include <cmath>
+
 #include "load/observe.hpp"
 
 namespace tickrec::load {
@@ -30,8 +32,19 @@ os::Task<> Rooms::measure_controls() {
   while (auto measured = co_await measuring.next()) controls_[measured->key] = *measured->outcome;
 }
 
+os::Task<> Rooms::age() {
+  for (uint64_t rank = 0, count = run_.workload.room_count(); rank < count; ++rank) {
+    const RoomGroup& shape = run_.workload.rooms[run_.workload.group_of(rank)];
+    if (shape.most_age_s == 0 || !run_.layout.is_local(run_.layout.machine_of(Role::kRoom, rank)))
+      continue;
+    const double part = run_.draws("session's age", rank).fraction();
+    start_room(rank, shape.steps_in(std::lerp(shape.least_age_s, shape.most_age_s, part)));
+  }
+  for (const auto& room : all_) co_await room->reach_step(room->plan().age_steps);
+}
+
 void Rooms::start_missing() {
-  const bool at_time_zero = ranks_.empty() && run_.now_s() < kPromptS;
+  const bool at_time_zero = !std::exchange(has_started_, true) && run_.now_s() < kPromptS;
   for (uint64_t rank = 0, count = run_.workload.room_count(); rank < count; ++rank) {
     if (!run_.layout.is_local(run_.layout.machine_of(Role::kRoom, rank))) continue;
     if (!std::exchange(ranks_[rank].kept, true)) keepers_.spawn(keep_alive(rank, at_time_zero));
@@ -41,10 +54,12 @@ void Rooms::start_missing() {
 os::Task<> Rooms::keep_alive(uint64_t rank, bool at_time_zero) {
   Rank& slot = ranks_[rank];
   const double lifetime_s = run_.workload.rooms[run_.workload.group_of(rank)].lifetime_s;
+  bool is_aged = slot.room && slot.room->fate() == LiveRoom::Fate::kRunning;
   while (run_.layout.is_local(run_.layout.machine_of(Role::kRoom, rank))) {
     const double part = std::exchange(at_time_zero, false) ? run_.draws("age", rank).fraction() : 1;
     const os::Time ends = lifetime_s > 0 ? run_.at(run_.now_s() + part * lifetime_s) : os::kNever;
-    const std::shared_ptr<LiveRoom> room = start_room(rank);
+    const std::shared_ptr<LiveRoom> room =
+        std::exchange(is_aged, false) ? slot.room : start_room(rank);
     while (room->fate() == LiveRoom::Fate::kRunning && run_.loop().now() < ends) {
       co_await room->changed().wait_until(ends);
     }
@@ -56,7 +71,7 @@ os::Task<> Rooms::keep_alive(uint64_t rank, bool at_time_zero) {
   slot.kept = false;
 }
 
-std::shared_ptr<LiveRoom> Rooms::start_room(uint64_t rank) {
+std::shared_ptr<LiveRoom> Rooms::start_room(uint64_t rank, uint64_t age_steps) {
   Rank& slot = ranks_[rank];
   const size_t group = run_.workload.group_of(rank);
   const Machine machine = run_.layout.machine_of(Role::kRoom, rank);
@@ -68,6 +83,7 @@ std::shared_ptr<LiveRoom> Rooms::start_room(uint64_t rank) {
                       .seed = run_.draws("room", rank, machine, slot.lives++).next(),
                       .recorded = run_.options.recorded,
                       .new_build = slot.new_build,
+                      .age_steps = age_steps,
                       .twins = twins_for(run_.workload.rooms[group], run_.options.with_control)};
   slot.room = std::make_shared<LiveRoom>(run_, plan, [this, plan](const StepPlays& plays) {
     controls_[plan.group].tally_step(run_, plan, plays);
@@ -85,12 +101,14 @@ os::Task<> Rooms::meter(std::shared_ptr<LiveRoom> room) {
     co_await run_.sleep(1s);
     const size_t all_steps = room->session().hashes.size();
     const auto steps = static_cast<double>(all_steps - std::exchange(counted_steps, all_steps));
-    const double cpu_s = room->background_cpu_s();
-    const double room_s = steps / kStepsPerSecond;
+    const double all_cpu_s = room->background_cpu_s();
+    const double cpu_s = all_cpu_s - std::exchange(counted_cpu_s, all_cpu_s);
+    if (run_.now_s() < 1 && room->plan().age_steps > 0) continue;
+    const double room_s = steps / static_cast<double>(room->plan().shape.steps_per_s);
     tally.add(run_.by_phase("room_seconds"), room_s);
     tally.add(run_.by_phase("naive_bytes"),
               room->plan().shape.world_mb * kMb * room_s / kNaiveCheckpointS);
-    tally.add(run_.by_phase("recording_cpu_s"), cpu_s - std::exchange(counted_cpu_s, cpu_s));
+    tally.add(run_.by_phase("recording_cpu_s"), cpu_s);
   }
 }
 

@@ -15,6 +15,8 @@ class Rooms {
   explicit Rooms(Run& run);
 
   os::Task<> measure_controls();
+  // Starts the rooms that are to be old at time 0, and returns once they are.
+  os::Task<> age();
   // Starts the ranks that are this driver's and are not running: at time 0, and after a move.
   void start_missing();
   // Ends every room. Then it kills their uplinks, and with them all that they kept.
@@ -39,13 +41,14 @@ class Rooms {
   };
 
   os::Task<> keep_alive(uint64_t rank, bool at_time_zero);
-  std::shared_ptr<LiveRoom> start_room(uint64_t rank);
+  std::shared_ptr<LiveRoom> start_room(uint64_t rank, uint64_t age_steps = 0);
   os::Task<> meter(std::shared_ptr<LiveRoom> room);
   void end(LiveRoom& room);
 
   Run& run_;
   std::vector<Control> controls_;  // By group.
   std::map<uint64_t, Rank> ranks_;
+  bool has_started_ = false;
   std::vector<std::shared_ptr<LiveRoom>> all_;
   os::Scope keepers_;
   os::Scope meters_;

@@ -82,12 +82,12 @@ class Run {
   // The answer to a command, which is tried again until `patience` is over. Throws kUnavailable.
   os::Task<Json> ask(std::vector<std::string> arguments, os::Duration patience = 30s) const;
 
-  std::filesystem::path library(const std::string& game) const {
-    return options.build / "games" / game / (game + ".so");
+  std::filesystem::path library(const RoomGroup& rooms) const {
+    return options.build / "games" / rooms.game / (rooms.library_name() + ".so");
   }
   // The game's second build, which plays as the first until a patch is written into it.
-  std::filesystem::path planted_library(const std::string& game) const {
-    return options.build / "games" / game / (game + "_planted.so");
+  std::filesystem::path planted_library(const RoomGroup& rooms) const {
+    return options.build / "games" / rooms.game / (rooms.library_name() + "_planted.so");
   }
   std::filesystem::path folder_of(Machine machine) const;
   // All that rooms and their uplinks keep on it.

@@ -26,7 +26,8 @@ constexpr auto kTargets = std::to_array<std::string_view>(
      "new_mark_holder", "new_mark_room", "old_mark_holder", "top_room"});
 constexpr auto kRoles = std::to_array<std::string_view>({"recorder", "gateway", "room", "uplink"});
 constexpr auto kGames = std::to_array<std::string_view>({"synthetic", "ashfall", "brawl"});
-constexpr auto kPatterns = std::to_array<std::string_view>({"clustered", "scattered", "sweep"});
+constexpr auto kPatterns =
+    std::to_array<std::string_view>({"clustered", "scattered", "sweep", "drifting"});
 
 constexpr double kWeekS = 7 * 24 * 3600;
 constexpr double kMostMachines = 10'000;
@@ -150,6 +151,15 @@ RoomGroup read_rooms(Section& in) {
   in.number("round_s", group.round_s, 0, kWeekS);
   in.number("lifetime_s", group.lifetime_s, 0, kWeekS);
   in.number("messages_per_s", group.messages_per_s, 0, 100'000);
+  in.integer("steps_per_s", group.steps_per_s, 1, 1000);
+  in.number("load_s", group.load_s, 0, 600);
+  in.number("least_age_s", group.least_age_s, 0, kWeekS);
+  group.most_age_s = group.least_age_s;
+  in.number("most_age_s", group.most_age_s, group.least_age_s, kWeekS);
+  if (group.load_s > 0 && !group.synthetic()) in.reject("load_s", "is only for the synthetic game");
+  for (const char* key : {"steps_per_s", "least_age_s", "most_age_s"}) {
+    if (group.game == "ashfall" && in.has(key)) in.reject(key, "is not for Ashfall");
+  }
   if (group.game == "ashfall") group.world_mb = kRealGamesWorldMb;
   if (group.game == "brawl") group.world_mb = std::max(group.world_mb, kRealGamesWorldMb);
   return group;
@@ -231,6 +241,10 @@ Role role_of(Target target) {
     default:
       return Role::kRecorder;
   }
+}
+
+uint64_t RoomGroup::steps_in(double time_s) const {
+  return std::llround(time_s * static_cast<double>(steps_per_s));
 }
 
 bool RoomGroup::heavy() const {

@@ -9,7 +9,7 @@
 // A workload file, key for key. docs/internals/workloads.md gives the meaning of each.
 namespace tickrec::load {
 
-constexpr uint64_t kStepsPerSecond = 30;
+constexpr uint64_t kStepsPerSecond = 30;  // By default. Bots count a press's lead in these.
 constexpr double kMb = 1e6;
 
 struct RoomGroup {
@@ -25,7 +25,14 @@ struct RoomGroup {
   double round_s = 0;
   double lifetime_s = 0;
   double messages_per_s = 0;
+  uint64_t steps_per_s = kStepsPerSecond;
+  double load_s = 0;
+  double least_age_s = 0;
+  double most_age_s = 0;
 
+  uint64_t steps_in(double time_s) const;
+  // Of its game's library, without ".so".
+  std::string library_name() const { return load_s > 0 ? game + "_loading" : game; }
   bool synthetic() const { return game == "synthetic"; }
   // Heavy rooms have targets of their own.
   bool heavy() const;

@@ -135,6 +135,14 @@ def test_a_new_build_replaces_rooms_and_their_marks_re_run(driver):
     assert report["f8_to_rerun_ms_at_fault"]["count"] > 0
 
 
+@pytest.mark.parametrize("rooms", ["steps_per_s = 128", "load_s = 0.2", "least_age_s = 100"])
+def test_fast_slowly_loading_and_old_rooms_are_driven_too(driver, rooms):
+    workload = tiny(rooms=f"players = 4\n{rooms}", marks="patched_percent = 100",
+                    more="[clients]\nscreenshot_clients = 1\nscreenshot_kb = 1")
+    report = driver.run(workload.replace("sweep", "drifting"))
+    assert report["patched_reruns"] > 0 and report["shortened"] == 0
+
+
 def test_ashfall_rooms_are_driven_too(driver):
     report = driver.run(tiny(rooms='game = "ashfall"\nplayers = 4', marks="patched_percent = 100",
                              more="[clients]\nscreenshot_clients = 1\nscreenshot_kb = 1"))
