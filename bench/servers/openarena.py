@@ -33,7 +33,7 @@ class Game(ServerGame):
             make = ["make", f"-j{len(os.sched_getaffinity(0))}", f"CC={shop.compiler(tree, 'gcc')}",
                     "BUILD_CLIENT=0", "BUILD_GAME_QVM=0", "BUILD_MISSIONPACK=0"]
             shop.run("env", "SOURCE_DATE_EPOCH=0", *make, "-C", engine, "BUILD_GAME_SO=0",
-                     "USE_INTERNAL_ZLIB=0")
+                     "USE_INTERNAL_LIBS=0", "USE_LOCAL_HEADERS=0")
             shop.run("env", "SOURCE_DATE_EPOCH=0", *make, "-C", rules, "BUILD_GAME_SO=1",
                      "BUILD_SERVER=0", "SDL_CFLAGS=")
             if tree != "plain":

@@ -13,6 +13,7 @@
 #include <sys/time.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <map>
 #include <random>
@@ -89,7 +90,7 @@ void try_options() {
   for (int round = 0; round < 2000; ++round) {
     std::vector<char*> line{const_cast<char*>("server")};
     while (dice() % 6 != 0) line.push_back(const_cast<char*>(words[dice() % words.size()].data()));
-    const char* const letters = std::array{"ab:c::", "+ab:c::", "-ab:c::", ":ab:c::"}[round % 4];
+    const char* const letters = std::array<const char*, 4>{"ab:c::", "+ab:c::", "-ab:c::", ":ab:c::"}[round % 4];
     const int count = static_cast<int>(line.size());
     optind = 0;
     for (int found = 0; (found = getopt_long(count, line.data(), letters, names, nullptr)) != -1;)
