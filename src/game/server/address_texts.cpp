@@ -24,6 +24,7 @@ std::string_view host_bytes_of(const wire::Address& address) {
 
 std::string host_text_of(const wire::Address& address) {
   const int family = address.get()->sa_family;
+  if (address.size == 0) return "";
   if (family == AF_UNIX) return std::string(address.view().substr(sizeof(sa_family_t)));
   std::array<char, INET6_ADDRSTRLEN> text{};
   inet_ntop(family, host_bytes_of(address).data(), text.data(), text.size());

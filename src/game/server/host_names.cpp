@@ -54,7 +54,7 @@ HostAddresses find_host(const char* name, uint16_t port, int family, int flags) 
   HostAddresses host{.name = found.texts.front()};
   const auto add_all = [&](const char* prefix) {
     for (const std::string& text : std::span(found.texts).subspan(1)) {
-      const wire::Address address = parse_address(prefix + text, port);
+      const wire::Address address = parse_address(prefix + host_text_of(parse_address(text)), port);
       if (address.size > 0 && (family == AF_UNSPEC || address.get()->sa_family == family))
         host.addresses.push_back(address);
     }

@@ -1,6 +1,7 @@
 """Builds ordinary programs with `tickrec-cc --server`, and runs them plain and recorded."""
 import itertools
 import json
+from difflib import unified_diff
 
 from harness import BIN, OK, SOURCE, Program, clean_environment, run
 
@@ -72,8 +73,10 @@ class ServerDesk:
         plain = run(program, *arguments, env=self.env, cwd=self.new_folder(), code=code,
                     input=typed)
         recorded = self.record(program, *arguments, flags=flags, code=code, typed=typed)
-        assert plain.stdout and recorded.stdout.splitlines() == plain.stdout.splitlines()
-        assert "cannot be re-run" not in recorded.stderr
+        differences = unified_diff(plain.stdout.splitlines(), recorded.stdout.splitlines(),
+                                   "plain", "recorded", n=0, lineterm="")
+        assert plain.stdout and recorded.stdout == plain.stdout, "\n".join(differences)
+        assert "cannot be re-run" not in recorded.stderr, recorded.stderr
         self.expect_exact(recorded.file)
         return recorded
 
