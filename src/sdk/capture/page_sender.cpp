@@ -48,7 +48,7 @@ PageSender::PageSender(std::span<const char> world, CaptureFeed& capture_feed,
       steps_before_help_(kSecondsBeforeHelp * steps_per_second),
       suspect_(block_count(world.size() / kPageBytes)),
       check_(steps_per_second),
-      errand_("tickrec-transfer", [this] { work(); }, kNiceness, &transfer.asked) {}
+      errand_("tickrec-copy", [this] { work(); }, kNiceness, &transfer.asked) {}
 
 void PageSender::fill_unasked() {
   transfer_.wants_every_page = true;
