@@ -13,7 +13,7 @@ To log the outside globals and restore them fails for the same games that the ma
 
 So the proof, and `tickrec rerun`, now name the suspects of a divergence: each pointer that leaves the world, the `TICKREC_OUTSIDE` globals, and jobs.
 
-F8 and the list [say what is known](../telling-what-is-verified.md).
+F8 and the list [say what is known](../telling-what-is-verified.md). A second reader, also a model, found nothing more to try: the only general cure is to record the whole process, as rr does.
 
 **Cost.** A divergence takes one more short replay to explain.
 

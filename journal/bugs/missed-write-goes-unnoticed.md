@@ -31,7 +31,7 @@ The third was built as a probe: protect after a step, sleep for 31 ms, then list
 So rooms that keep the rules would lose the 2 ms, and the tick thread would wait for the lock of the address space (rule 5), to catch some of the rooms that do not.
 
 Nor is the missed write what loses the mark. If the game never reads the byte, the hash that lacks it is the very one that a re-run gets. If it does, no log has what it read,
-however well the write was seen. F8 says "not yet verified", and a re-run then says `diverged`, with or without a patch.
+however well the write was seen. F8 says "not yet verified", and a re-run then says `diverged`, with or without a patch. A second reader, also a model, agreed.
 
 **Cost.** None.
 

@@ -17,6 +17,9 @@ What remains is one place that reads for both, more often in one process than in
 
 Nor can F8 say `cannot_rerun`. The room's log of such a step is the same as that of a game which takes one reading there for its world alone, and re-runs. Which reading the world keeps depends on the profiler's state outside it, so this is a case of [that rule](known-2-state-outside.md).
 
+A second reader, also a model, agreed that the cause cannot be mended, and weighed one more idea without building it. A re-run could try each way to match its readings to the room's, and let the live hash judge.
+That would rescue the test's game. But 20 readings against 10 can be matched in 184,756 ways, and each try needs a restored process, in every step that the profiler samples.
+
 **Cost.** Games must be rebuilt, and `tickrec-mark` needs libdw. A reading takes 130 to 180 cycles longer, measured on a busy machine. A step with 100 zones logs 700 bytes where it logged 490, and one with 8,000 logs 1,900 where it logged 8,000. For that, the counter moves in strides after about 250 zones. Exact values cannot be had for less, as a room cannot know which of them the world keeps. A patch that strays is played once or twice more.
 
 **Test.** `tests/e2e/replay/test_profilers.py`, seen to fail without the fix, and `tests/e2e/replay/test_instructions.py::test_a_profiler_may_take_its_epoch_once_in_each_process`, which was expected to fail before. `test_one_place_may_read_for_both` is expected to fail.
