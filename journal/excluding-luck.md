@@ -75,7 +75,7 @@ different steps. I first looked for those in nudged plays alone, which refused a
 The times are single runs on a busy machine.
 
 The kind is not closed, and no number of plays could close it. The 18 variants that are still proved cure the bug 10 or 30 times, or until step 40,000. New state is also
-not asked about if the patch cannot be handed over at all. And a long play ends where the game wants a file or random bytes that the room did not read.
+not asked about if the patch cannot be handed over at all. A script's new variables are not searched for counters, since a check's paths do not lead into closures. And a long play ends where the game wants a file or random bytes that the room did not read.
 
 ## Wrong guesses
 

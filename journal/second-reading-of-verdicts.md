@@ -79,5 +79,5 @@ The expected failures that were kept, and most of their replacements, were run.
 ## What still misleads
 
 - An edit to a table that is filled under `if (table.empty())`, or by `t = t or {...}`, makes no difference in the window. Nor does a new Lua key have a past. `--from 0` asks about both.
-- With Clang, a renumbered list of `constexpr` numbers is grafted and differs at once. With g++ it is `inconclusive`.
+- With Clang, a renumbered list of `constexpr` numbers is grafted and differs at once. With g++ it is `inconclusive`. (Since mended: Clang numbers a unit's own file 0, and those constants were skipped.)
 - So does a field that goes from one struct to another of the same shape, such as degrees to radians, if each build uses only one of them. That looks like a new name.

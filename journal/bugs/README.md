@@ -182,7 +182,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
-- [A patch to set-up at first use can be `identical`](lazy-set-up-unseen.md): **partly fixed**
+- [A patch to set-up at first use could be `identical`](lazy-set-up-unseen.md)
 - [A false "Differs" if a reordered base is reached before its subclass](base-reached-first.md)
 - [A patch that tests a new field of a dead value for one number can be proved](made-up-field-of-a-dead-value.md)
 - [A pointer to `fire<5>` passes for one to `fire<3>`](pointer-to-another-instance.md)

@@ -43,11 +43,6 @@ Changes::Changes(const Placement& placement)
   }
 
   const std::vector<PieceId> set_up = set_up_functions();
-  affect_indirect_calls_ =
-      std::ranges::any_of(patch_.table().references, [&](const elf::Reference& pointer) {
-        return pointer.takes_address && is_code(pointer.target) && is_affected_[pointer.target] &&
-               !patch_.piece(*definition_).holds(pointer.place);
-      });
   std::vector<bool> is_set_up(patch_.piece_count());
   for (const PieceId id : set_up) is_set_up[id] = true;
   std::vector<PieceId> others;

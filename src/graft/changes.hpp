@@ -14,8 +14,6 @@ class Changes {
   // Whether it is changed, or calls, names or reads what is. It does not look behind variables or
   // tables of functions, since what those lead to runs at other times.
   bool affect(PieceId id) const { return is_affected_[id]; }
-  // Whether that holds for any function that the game may call through a pointer.
-  bool affect_indirect_calls() const { return affect_indirect_calls_; }
   // This does look behind them.
   bool may_affect_step_0() const;
   // Whether only the constructors and create() call it.
@@ -27,7 +25,7 @@ class Changes {
   const Placement& placement_;
   const Patch& patch_;
   std::optional<PieceId> definition_;
-  bool are_none_ = true, affect_indirect_calls_ = false;
+  bool are_none_ = true;
   std::vector<bool> is_affected_, is_only_for_set_up_;
 };
 

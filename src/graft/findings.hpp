@@ -23,8 +23,7 @@ struct Findings {
 
   std::vector<Obstacle> obstacles;
   std::vector<Conditional> if_pointed_to;
-  std::vector<Conditional> if_written;               // It no longer has its first value.
-  std::vector<Conditional> if_written_after_step_0;  // The test of step 0 covers the rest.
+  std::vector<Conditional> if_written;  // It no longer has its first value.
   std::vector<std::string> new_globals;
 };
 

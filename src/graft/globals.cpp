@@ -5,12 +5,6 @@
 namespace tickrec::graft {
 namespace {
 
-// Such as the state of rand(), which a build has only if it calls that.
-bool is_librarys(const elf::Symbol& global) {
-  return types::is_tools_own(global) || global.name == ingame::kThreadLocalsSymbol ||
-         global.name == "libc_rand";
-}
-
 bool has_same_runtime(const Placement& placement) {
   const elf::Symbol* const function =
       placement.patch().file().symbol_named("tickrec_carry_out_call");
@@ -68,7 +62,7 @@ void check_homeless(const Placement& placement, const Changes& changes, PieceId 
         {Reason::kNewGlobal, name,
          fmt::format("the patch adds the global {}, and sets it up as the world is created", name),
          "Give it a constant first value or make it a function's static, and add --afresh."});
-  } else if (is_librarys(*symbols.front())) {
+  } else if (types::is_librarys(*symbols.front())) {
     if (has_same_runtime(placement)) return;
     findings.obstacles.push_back(
         {Reason::kBuild, name,

@@ -4,7 +4,6 @@
 #include <set>
 
 #include "graft/globals.hpp"
-#include "graft/initialisers.hpp"
 #include "graft/layouts.hpp"
 #include "graft/numbered_statics.hpp"
 #include "graft/parked.hpp"
@@ -28,6 +27,29 @@ BytesView value_in(BytesView bytes, uint64_t offset, uint64_t size) {
   return bytes.substr(0, bytes.find_last_not_of('\0') + 1);
 }
 
+// By the recorded build's addresses. Code finds thread_local variables by a key that they may
+// share.
+Ranges variables_near_a_change(const Placement& placement, const Changes& changes) {
+  const Patch& patch = placement.patch();
+  const auto is_near = [&](PieceId user) {
+    return changes.affect(user) || std::ranges::any_of(patch.users_of(user), [&](PieceId caller) {
+             return placement.is_changed(caller) && changes.affect(caller);
+           });
+  };
+  Ranges found;
+  for (PieceId id = 0; id < patch.piece_count(); ++id) {
+    if (patch.region(id) == Region::kWorld && placement.home(id) != 0 &&
+        std::ranges::any_of(patch.users_of(id), is_near))
+      found.add(placement.home(id), patch.piece(id).size);
+  }
+  for (const auto& [place, word] : patch.loaded_words()) {
+    const auto key = word.type == R_X86_64_DTPMOD64 ? patch.piece_at(place) : std::nullopt;
+    if (key && std::ranges::any_of(patch.users_of(*key), is_near))
+      found.add(0, ingame::kLibraryAddress);
+  }
+  return found;
+}
+
 }  // namespace
 
 struct Graft::Parts {
@@ -38,6 +60,7 @@ struct Graft::Parts {
   std::optional<Patch> patch;
   std::optional<Placement> placement;
   Findings findings;
+  Ranges near_a_change;
   bool changes_anything = true;
   bool may_change_step_0 = true;
   Bytes library;
@@ -76,7 +99,7 @@ Graft::Parts::Parts(const types::Program& recorded_program, const types::Program
     check_layouts(*placement, findings);
     check_numbered_statics(*placement, findings);
     check_table_orders(*placement, changes, findings);
-    check_initialisers(*placement, changes, findings);
+    near_a_change = variables_near_a_change(*placement, changes);
     find_retired_symbols(*placement, findings);
     find_changed_coroutines(*placement, findings);
   }
@@ -109,7 +132,11 @@ const Bytes& Graft::library() const { return parts_->library; }
 bool Graft::may_change_step_0() const { return parts_->may_change_step_0; }
 const std::vector<std::string>& Graft::new_globals() const { return parts_->findings.new_globals; }
 
-std::vector<Obstacle> Graft::obstacles_in(BytesView world, BytesView step_0) const {
+bool Graft::is_near_a_change(const elf::Symbol& variable) const {
+  return parts_->near_a_change.overlaps(variable.address);
+}
+
+std::vector<Obstacle> Graft::obstacles_in(BytesView world) const {
   if (!depends_on_world()) return {};
   const Findings& findings = parts_->findings;
   std::vector<Obstacle> obstacles = parked_fibres(*parts_->placement, world);
@@ -124,18 +151,11 @@ std::vector<Obstacle> Graft::obstacles_in(BytesView world, BytesView step_0) con
       obstacles.push_back(*obstacle);
   }
 
-  const auto add_written = [&](const std::vector<Findings::Conditional>& globals,
-                               BytesView earlier) {
-    for (const auto& [address, size, obstacle] : globals) {
-      const uint64_t offset = address - ingame::kWorldAddress;
-      const BytesView before = earlier.empty()
-                                   ? value_in(parts_->recorded.file().from(address), 0, size)
-                                   : value_in(earlier, offset, size);
-      if (value_in(world, offset, size) != before) obstacles.push_back(obstacle);
-    }
-  };
-  add_written(findings.if_written, "");
-  add_written(findings.if_written_after_step_0, step_0);
+  for (const auto& [address, size, obstacle] : findings.if_written) {
+    if (value_in(world, address - ingame::kWorldAddress, size) !=
+        value_in(parts_->recorded.file().from(address), 0, size))
+      obstacles.push_back(obstacle);
+  }
   return in_order(std::move(obstacles));
 }
 

@@ -30,9 +30,7 @@ class Graft {
   const std::vector<Obstacle>& obstacles() const;
   // The further ones that depend on the world at which the patch takes over. `world` is all of its
   // bytes. It may be asked even if obstacles() has some, so that one run names them all.
-  // `step_0` is the session's first world, if library() is known to make the same. The statics that
-  // were built by then are no obstacle.
-  std::vector<Obstacle> obstacles_in(BytesView world, BytesView step_0 = {}) const;
+  std::vector<Obstacle> obstacles_in(BytesView world) const;
   // If not, obstacles_in() finds none in any world, which need not be fetched for it.
   bool depends_on_world() const;
   // Replaced code traps. If a play of library() crashes at such an instruction, the crash is no
@@ -47,6 +45,9 @@ class Graft {
   // Whether the constructors or create() can reach anything that the patch changes. If so, the
   // caller must have library() make step 0, and report other_set_up() unless it has the live hash.
   bool may_change_step_0() const;
+  // Whether a function that names this variable of the recorded build uses anything that the patch
+  // changes, or is called by a changed one.
+  bool is_near_a_change(const elf::Symbol& variable) const;
   // The paths of the globals in side memory. That is outside the world, so it is neither hashed nor
   // kept in a snapshot: each new process has their first values.
   const std::vector<std::string>& new_globals() const;

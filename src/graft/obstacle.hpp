@@ -12,7 +12,7 @@ enum class Reason : uint8_t {
   kLayout,         // A type, an enum's numbers or a global has another shape, or is gone.
   kNewGlobal,      // The patch adds one, and Options::afresh is not set or cannot make it.
   kSetUp,          // A global's first value, or the world of step 0, is another.
-  kStaticSetUp,    // The world has a static that the patch would have built with other code.
+  kStaticSetUp,    // The patch plays an earlier step, which first wrote a static, in another way.
   kRetiredSymbol,  // The world points to something that has no sure counterpart in the patch.
   kParkedCode,     // A fibre or a coroutine waits inside a function that the patch changes.
 };

@@ -87,7 +87,7 @@ Live play_live(const char* library, uint64_t first, uint64_t last) {
       emit(outcome_of(room, step == 0 ? room.create(kSeed, "")
                                       : room.game().step(Step(step), actions_of(step))));
       emit(std::exchange(readings, {}));
-      emit(step == 0 || step == first ? room.world() : "");
+      emit(step == first ? room.world() : "");
     }
   });
   Live live;
@@ -158,7 +158,7 @@ Json play(std::span<char*> words) {
   };
   std::ranges::for_each(graft.obstacles(), add);
   if (end <= first + 1) return report;
-  std::ranges::for_each(graft.obstacles_in(live.worlds[first], live.worlds[0]), add);
+  std::ranges::for_each(graft.obstacles_in(live.worlds[first]), add);
   if (graft.library().empty()) return report;
 
   if (replay(output, live, 0, 1) != replay(recorded_path, live, 0, 1)) add(graft::other_set_up());

@@ -5,6 +5,7 @@
 #include "base/text.hpp"
 #include "graft/graft.hpp"
 #include "rerun/replay/first_answers.hpp"
+#include "rerun/trial/late_set_up.hpp"
 #include "rerun/trial/script_method.hpp"
 #include "rerun/trial/side_by_side.hpp"
 #include "state/compare/renumbered_names.hpp"
@@ -62,6 +63,30 @@ std::optional<Snapshot> shared_step_0(const Bytes& base, const Bytes& grafted, O
   return std::nullopt;
 }
 
+std::optional<Snapshot> take_over(Snapshot world, std::shared_ptr<const types::Program> grafted,
+                                  const Occasion& occasion) {
+  if (scripts::changes_assets(*world.program, *occasion.patched)) {
+    SwappedWorld swapped = swap_scripts_in(world, occasion);
+    if (!swapped.obstacles.empty()) return std::nullopt;
+    world = std::move(swapped.snapshot);
+  }
+  world.library = grafted->file().bytes();
+  world.program = std::move(grafted);
+  return world;
+}
+
+std::vector<Obstacle> obstacles_behind(const Report& report, const graft::Graft& graft,
+                                       const GraftedPatch& patch, const Occasion& occasion) {
+  const std::optional<Stop>& stop = report.subject().stop;
+  if (const auto obstacle = graft.obstacle_at(stop ? stop->trap : 0))
+    return {obstacle_of(*obstacle)};
+  const Verdict verdict = report.verdict();
+  if (!graft.depends_on_world() || verdict == Verdict::kDiverged) return {};
+  return try_late_set_up(
+      occasion, patch,
+      report.patched && (verdict == Verdict::kIdentical || verdict == Verdict::kEquivalent));
+}
+
 }  // namespace
 
 std::future<std::optional<Snapshot>> open_room(const Bytes& library, Recording& recording,
@@ -108,17 +133,12 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
     swapped = swap_scripts_in(base, occasion);
     found.insert(found.end(), swapped->obstacles.begin(), swapped->obstacles.end());
   }
-  std::vector<graft::Obstacle> in_world = graft->obstacles_in(base.world->view());
-  // Step 0 vouches for the statics that were built by then.
-  const bool doubts_statics =
-      std::ranges::count(in_world, graft::Reason::kStaticSetUp, &graft::Obstacle::reason) > 0;
+  std::optional<Snapshot> step_0;
   if (graft->obstacles().empty() &&
-      (swapped ? swapped->obstacles.empty() : graft->may_change_step_0() || doubts_statics)) {
-    const auto created = shared_step_0(base.library, graft->library(), occasion, found);
-    if (created && doubts_statics)
-      in_world = graft->obstacles_in(base.world->view(), created->world->view());
-  }
-  std::ranges::transform(in_world, std::back_inserter(found), obstacle_of);
+      (swapped ? swapped->obstacles.empty() : graft->may_change_step_0()))
+    step_0 = shared_step_0(base.library, graft->library(), occasion, found);
+  std::ranges::transform(graft->obstacles_in(base.world->view()), std::back_inserter(found),
+                         obstacle_of);
   for (const Obstacle& obstacle : found) occasion.note(obstacle);
   if (!found.empty()) return std::nullopt;
 
@@ -135,12 +155,15 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
   for (const std::string& path : graft->new_globals())
     start.started_afresh.push_back(printable(path));
   start.has_side_memory = start.comparing.has_side_memory = !graft->new_globals().empty();
-  start.obstacle_behind =
-      [graft, programs = std::pair(base.program, occasion.patched)](const Report& report) {
-        const std::optional<Stop>& stop = report.subject().stop;
-        const auto obstacle = graft->obstacle_at(stop ? stop->trap : 0);
-        return obstacle ? std::optional(obstacle_of(*obstacle)) : std::nullopt;
-      };
+  const GraftedPatch patch{
+      [&occasion, grafted = start.patched.program](const Snapshot& world) {
+        return take_over(world, grafted, occasion);
+      },
+      [graft](const elf::Symbol& variable) { return graft->is_near_a_change(variable); },
+      std::move(step_0)};
+  start.obstacles_behind = [&occasion, graft, patch, program = base.program](const Report& report) {
+    return obstacles_behind(report, *graft, patch, occasion);
+  };
   return start;
 }
 

@@ -17,7 +17,7 @@ struct PatchedStart {
   // Some of that lies outside the world. No hash or snapshot has it, so every play must start here.
   bool has_side_memory = false;
   // If set, it is asked after a play. An obstacle that shows only then voids the report.
-  std::function<std::optional<Obstacle>(const Report&)> obstacle_behind;
+  std::function<std::vector<Obstacle>(const Report&)> obstacles_behind;
 
   // If so, the patched build's hashes can be held against the live room's.
   bool has_recorded_world() const { return patched.world && patched.world == original.world; }

@@ -22,7 +22,7 @@ void describe_start(const Occasion& occasion, PatchRun& run) {
     return;
   }
   PatchedStart& start = *run.start;
-  start.obstacle_behind = nullptr;  // It may refer to the occasion.
+  start.obstacles_behind = nullptr;  // It may refer to the occasion.
   report.steps.first = start.patched.step;
   report.checkpoint_step = std::min(report.checkpoint_step, report.steps.first);
   report.method = start.method;
@@ -100,15 +100,15 @@ Report play(const Occasion& occasion, const PatchedStart& start) {
   return report;
 }
 
-std::optional<Obstacle> obstacle_behind(const PatchedStart& start, const Report& report) {
+std::vector<Obstacle> obstacles_behind(const PatchedStart& start, const Report& report) {
   // There a room of its own costs no more. It has seen set-up's files.
   if (report.doubt && start.patched.world && start.patched.step == Step(0) &&
       report.doubt->kind == Doubt::Kind::kUnrecorded)
-    return Obstacle{"unrecorded", "", "the patch wants what the recorded steps alone cannot give"};
+    return {{"unrecorded", "", "the patch wants what the recorded steps alone cannot give"}};
   // Its first such read may have had an old answer that was meant for a static, and differ by that.
   if (report.cut_short && start.patched.first_answers)
-    return Obstacle{"unrecorded", "", "the patch may read anew what the engine read long before"};
-  return start.obstacle_behind ? start.obstacle_behind(report) : std::nullopt;
+    return {{"unrecorded", "", "the patch may read anew what the engine read long before"}};
+  return start.obstacles_behind ? start.obstacles_behind(report) : std::vector<Obstacle>();
 }
 
 PatchRun try_methods(Recording& recording, const Trial& trial, StageTimes& stage_times) {
@@ -121,8 +121,8 @@ PatchRun try_methods(Recording& recording, const Trial& trial, StageTimes& stage
     if (!start) continue;
     Report report = play(occasion, *start);
     stage_times.end("play");
-    if (const auto obstacle = obstacle_behind(*start, report)) {
-      occasion.note(*obstacle);
+    if (const auto obstacles = obstacles_behind(*start, report); !obstacles.empty()) {
+      for (const Obstacle& obstacle : obstacles) occasion.note(obstacle);
       continue;
     }
     run = {std::move(report), std::move(start)};
@@ -162,7 +162,12 @@ PatchRun start_to_show(Recording& recording, Trial trial) {
   Occasion occasion(recording, trial);
   PatchRun run{blank_report(recording, trial.steps)};
   for (const PatchMethod method : patch_methods()) {
-    if (!run.start) run.start = method(occasion);
+    run.start = method(occasion);
+    if (!run.start) continue;
+    const std::vector<Obstacle> obstacles = obstacles_behind(*run.start, run.report);
+    if (obstacles.empty()) break;
+    for (const Obstacle& obstacle : obstacles) occasion.note(obstacle);
+    run.start.reset();
   }
   describe_start(occasion, run);
   return run;

@@ -115,7 +115,11 @@ NamedNumbers read_named_numbers(const DebugIndex& index,
   std::map<std::tuple<std::string_view, uint64_t, uint64_t, std::string_view>, int64_t> constants;
   for (Dwarf_Die entry : index.unplaced_tables) {
     const std::optional<Dwarf_Die> type = plain_type_of(entry);
-    const char* const file = dwarf_decl_file(&entry);
+    // Clang numbers a unit's own file 0, which libdw takes for none.
+    const char* file = dwarf_decl_file(&entry);
+    if (Dwarf_Die unit; file == nullptr && has(entry, DW_AT_decl_file) &&
+                        dwarf_diecu(&entry, &unit, nullptr, nullptr) != nullptr)
+      file = dwarf_diename(&unit);
     if (file == nullptr || !type || tag_of(*type) != DW_TAG_base_type || !has_const_type(entry) ||
         number_of(*type, DW_AT_encoding) == DW_ATE_float ||
         number_of(*type, DW_AT_encoding) == DW_ATE_boolean)

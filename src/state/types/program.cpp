@@ -118,6 +118,11 @@ bool is_tools_own(const elf::Symbol& global) {
                              [&](const char* prefix) { return global.name.starts_with(prefix); });
 }
 
+bool is_librarys(const elf::Symbol& global) {
+  return is_tools_own(global) || global.name == ingame::kThreadLocalsSymbol ||
+         global.name == "libc_rand";
+}
+
 std::string display_name(const elf::Symbol& symbol) {
   if (!symbol.name.starts_with(ingame::kAssetSymbolPrefix)) return elf::demangle(symbol.name);
   return "the asset " + from_hex(symbol.name.substr(ingame::kAssetSymbolPrefix.size()));

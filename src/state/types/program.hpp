@@ -75,6 +75,8 @@ std::string path_name(const elf::Symbol& global);
 inline bool is_guard(const elf::Symbol& global) { return global.name.starts_with("_ZGV"); }
 // A guard, or the standard library's or tickrec's.
 bool is_tools_own(const elf::Symbol& global);
+// Those, and state that the runtime keeps for the game, such as rand()'s.
+bool is_librarys(const elf::Symbol& global);
 inline bool is_function_static(const elf::Symbol& global) { return global.name.starts_with("_ZZ"); }
 inline bool is_vtable(const elf::Symbol& symbol) { return symbol.name.starts_with("_ZTV"); }
 

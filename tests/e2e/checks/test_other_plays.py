@@ -1,7 +1,8 @@
 """A proof's other plays pass, fail or say nothing, and each is one that a room could have had."""
 import pytest
 
-from workshop import BACKEND, CUSTOM, INPUT, JOIN, LEAVE, Workshop, edited, engine, world
+from workshop import (BACKEND, CUSTOM, INPUT, JOIN, LEAVE, LUA_HOST, Workshop, edited, engine,
+                      world)
 
 SHIELD = world("int shield = 0, hits = 0; float damage = 0; volatile int* guild = nullptr;", """
     if (shield > 0) --shield;
@@ -589,6 +590,19 @@ def test_or_the_count_is_of_an_engine_that_owns_its_memory(shop, limit, verdict)
     proof = shop.prove(file, builds[1], "--afresh")
     assert (proof["verdict"], proof["method"]) == (verdict, "graft"), proof
     assert ("cures has counted far enough" in proof["explanation"]) == (verdict != "proved")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/excluding-luck.md")
+def test_or_the_count_is_a_scripts(shop):
+    host = edited(LUA_HOST, "Actions)", "Actions actions)", "(lua, n)", "(lua, actions.size())")
+    script = 'function on_step(shots) if shots > 0 then error("jam") end end'
+    cure = "local cures = 0 " + edited(script, 'error("jam")',
+                                       "cures = cures + 1 assert(cures < 100000)")
+    file = shop.play(shop.build(host, script), 900, [(800, INPUT, 1, "fire")], crashes=True)
+    proof = shop.prove(file, shop.build(host, cure), "--afresh")
+    if proof["verdict"] not in ("proved", "inconclusive"):
+        pytest.fail(f"the case is wrong: {proof}")
+    assert proof["verdict"] == "inconclusive"
 
 
 def assert_claims_only_its_plays(proof):

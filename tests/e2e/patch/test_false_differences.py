@@ -90,10 +90,11 @@ DEFINE, CONSTANT = "\n#define {} {}\n", "\nconstexpr int {} = {};\n"
     (DEFINE, {"IDLE": 0, "WALK": 1, "JOG": 2, "RUN": 3}),
     (CONSTANT, {"IDLE": 0, "WALK": 2, "RUN": 1})],
     ids=["inserted", "swapped"])
-def test_a_renumbered_name_settles_nothing(shop, declare, after):
+@pytest.mark.parametrize("compiler", ["g++", "clang++-19"])
+def test_a_renumbered_name_settles_nothing(shop, declare, after, compiler):
     before = modes(declare, {"IDLE": 0, "WALK": 1, "RUN": 2})
     report = shop.try_patch(world("int mode = IDLE, x = 0;", MODE, before),
-                            before, modes(declare, after))
+                            before, modes(declare, after), compiler=compiler)
     assert_doubts(report, "renumbers RUN")
 
 
@@ -103,14 +104,6 @@ def test_a_name_that_is_renumbered_alone_differs_as_a_tuned_one_does(shop):
     found = shop.try_patch(game, "RUN 2", "RUN 20", flags=["--from", 0])["first_difference"]
     assert (found["step"], found["fields"]) == (
         35, [{"path": "mode", "original": "2", "patched": "20"}])
-
-
-def test_a_renumbered_list_settles_nothing_in_a_build_by_clang(shop):
-    before = modes(DEFINE, {"IDLE": 0, "WALK": 1, "RUN": 2})
-    report = shop.try_patch(world("int mode = IDLE, x = 0;", MODE, before), before,
-                            modes(DEFINE, {"IDLE": 0, "WALK": 1, "JOG": 2, "RUN": 3}),
-                            compiler="clang++-19")
-    assert_doubts(report, "renumbers RUN")
 
 
 @pytest.mark.parametrize("compiler", ["g++", "clang++-19"])

@@ -132,7 +132,7 @@ REFUSED = {
         "n + 4", "n + 5"),
     "thread_local's initialiser": ("static_set_up", "kOdds",
                                    edited(STATIC, "static", "thread_local"), "n + 4", "n + 5"),
-    "filled once": ("static_set_up", "is_filled", LAZY, "i + 4", "i + 5"),
+    "filled once": ("static_set_up", "odds", LAZY, "i + 4", "i + 5"),
     "made at first use": ("static_set_up", "odds", game(
         "static int* odds; if (!odds) { int* made = new int(4); delete odds; odds = made; }"
         "sum += *odds;"), "(4)", "(5)"),
@@ -201,15 +201,31 @@ GRAFTED = {
 @pytest.mark.parametrize("case", REFUSED)
 def test_a_patch_is_refused(grafter, tools, case):
     reason, subject, *patch = REFUSED[case]
-    report = grafter.graft_edit(*patch, **tools)
-    assert {reason for reason, _ in report["obstacles"]} == {reason}, report
-    assert any(subject in named for _, named in report["obstacles"]), report
+    if reason == "static_set_up":  # Only a recording's earlier steps show it.
+        report = grafter.try_patch(*patch, **tools)
+        obstacles = [(one["kind"], one["subject"]) for one in report["obstacles"]]
+    else:
+        report = grafter.graft_edit(*patch, **tools)
+        obstacles = report["obstacles"]
+    assert {reason for reason, _ in obstacles} == {reason}, report
+    assert any(subject in named for _, named in obstacles), report
 
 
 @pytest.mark.parametrize("case", GRAFTED)
 def test_a_patch_is_grafted(grafter, tools, case):
     first_difference, *patch = GRAFTED[case]
     expect_grafted(grafter.graft_edit(*patch, **tools), first_difference)
+
+
+@pytest.mark.parametrize("case", ["beside an initialiser", "above an initialiser",
+                                  "beside a static map", "beside what is filled once",
+                                  "one of two statics"])
+def test_a_static_that_is_set_up_as_before_costs_no_graft(grafter, tools, case):
+    first_difference, source, *edits = GRAFTED[case]
+    original, patch = grafter.build_all(source, edited(source, *edits), **tools)
+    whole = grafter.play(original, 60, lead=40)
+    report = grafter.json("rerun", whole, "--build", patch, code=None)
+    assert (report["method"], report["first_difference"]["step"]) == ("graft", first_difference)
 
 
 def test_one_run_names_every_obstacle(grafter):

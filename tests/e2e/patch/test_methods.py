@@ -88,6 +88,12 @@ def test_a_build_waits_for_step_0_once_and_the_next_has_a_preview(shop):
     assert "differs from step 36900" in shop.tickrec(*case, fix, code=DIFFERS).stderr
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/cached-worlds.md")
+def test_the_next_build_of_that_layout_is_grafted(shop, file):
+    rerun(shop, file, *COUNTS)
+    assert rerun(shop, file, *COUNTS, *USES_THE_COUNT)["method"] == "graft"
+
+
 def test_an_attempt_that_keeps_its_new_state_otherwise_does_not_inherit_it(shop, file):
     assert rerun(shop, file, *COUNTS[:2])["verdict"] == "equivalent"
     report = rerun(shop, file, *COUNTS, *USES_THE_COUNT)

@@ -1,9 +1,11 @@
-"""A patch to the initialiser of a static that is built already is played from step 0."""
+"""A patch to the way in which a static was filled before the window is played from step 0."""
 import pytest
 
+from harness import DIFFERS, INCONCLUSIVE
 from workshop import INPUT, Workshop, edited, world
 
 LATE = 3000
+OLD = 36_900  # Such a mark does not rest on the checkpoint of step 0.
 
 
 @pytest.fixture(scope="module")
@@ -158,30 +160,78 @@ def test_a_static_whose_initialiser_is_as_it_was_does_not_stop_a_proof(shop, bod
     assert shop.prove(file, patch, *shop.check("expect(w.damage > 0)"))["verdict"] == "proved"
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError,
-                           reason="journal/bugs/lazy-set-up-unseen.md")
 APART = "[[gnu::noipa]] int"
 FROM_ARGUMENT = f"{APART} odds(int base) {{ static const int kOdds = base; return kOdds; }}"
-
-
-@pytest.mark.parametrize("call, code", [
-    pytest.param("odds(41)", FROM_ARGUMENT, id="argument"),
-    pytest.param("luck(base())", f"""{FROM_ARGUMENT} {APART} base() {{ return 41; }}
-        {APART} luck(int base) {{ return odds(base); }}""", id="result_from_afar", marks=UNSEEN),
-    pytest.param("odds(41)", APART + """ odds(int base) { static int kept; static bool is_set;
+IF_EMPTY = "if (table.empty()) table.push_back(41); return table[0];"
+LAZY = {
+    "argument": ("odds(41)", FROM_ARGUMENT),
+    "result_from_afar": ("luck(base())", f"""{FROM_ARGUMENT} {APART} base() {{ return 41; }}
+        {APART} luck(int base) {{ return odds(base); }}"""),
+    "argument_under_a_flag": ("odds(41)", APART + """ odds(int base) {
+        static int kept; static bool is_set;
         if (!is_set) kept = base, is_set = true;
-        return kept; }""", id="argument_under_a_flag", marks=UNSEEN),
-    pytest.param("odds()", """int odds() { static std::vector<int> table;
-        if (table.empty()) table.push_back(41);
-        return table[0]; }""", id="filled_if_empty", marks=UNSEEN),
-    pytest.param("odds()", """int odds() { static std::unique_ptr<int> made;
+        return kept; }"""),
+    "filled_if_empty": ("odds()", f"int odds() {{ static std::vector<int> table; {IF_EMPTY} }}"),
+    "lazy_unique_ptr": ("odds()", """int odds() { static std::unique_ptr<int> made;
         if (!made) made = std::make_unique<int>(41);
-        return *made; }""", id="lazy_unique_ptr", marks=UNSEEN)])
-def test_a_static_that_would_be_set_up_otherwise_is_not_identical(shop, call, code):
-    game = world("long sum = 0;", f"sum += {call};", code, ["memory", "vector"])
-    original, patch = shop.build_all(game, edited(game, "41", "42"), options=["-O0"])
-    command = "rerun", shop.play(original, LATE, SHOTS, lead=50), "--build", patch
-    if shop.json(*command, "--from", "0", code=None)["verdict"] != "differs":
-        pytest.fail("--from 0 misses it too")
-    report = shop.json(*command, code=None)
-    assert report["verdict"] == "differs", report
+        return *made; }"""),
+    "global": ("odds()", f"std::vector<int> table; int odds() {{ {IF_EMPTY} }}"),
+    "thread_local": ("odds()", f"thread_local std::vector<int> table; int odds() {{ {IF_EMPTY} }}"),
+    "member": ("odds()", f"""struct {{ long calls; std::vector<int> table; }} g_odds;
+        int odds() {{ auto& table = g_odds.table; ++g_odds.calls; {IF_EMPTY} }}"""),
+    "untyped": ("odds()", """int odds() { static void* made;
+        if (!made) made = new int(41);
+        return *(int*)made; }""")}
+
+
+def lazy_game(case, first_use=1):
+    call, code = LAZY[case]
+    return world("long sum = 0;", f"if (n >= {first_use}) sum += {call}; sum += n == 9999;", code,
+                 ["memory", "vector"])
+
+
+@pytest.mark.parametrize("first_use", [1, 1500])
+@pytest.mark.parametrize("case", LAZY)
+def test_a_static_that_would_be_set_up_otherwise_is_not_identical(shop, case, first_use):
+    game = lazy_game(case, first_use)
+    original, patch, harmless = shop.build_all(game, edited(game, "41", "42"),
+                                               edited(game, "9999", "9998"), options=["-O0"])
+    rerun = "rerun", shop.play(original, LATE, SHOTS, lead=50), "--build"
+    report = shop.json(*rerun, patch, code=None)
+    assert (report["verdict"], report["first_difference"]["step"]) == ("differs", first_use), report
+    assert shop.json(*rerun, harmless)["verdict"] == "identical"
+
+
+def without_start(shop, build):
+    return shop.without_start(shop.play(build, OLD, lead=50))
+
+
+@pytest.mark.parametrize("case", [case for case in LAZY if case != "untyped"])
+def test_nor_is_it_once_the_start_is_gone(shop, case):
+    game = lazy_game(case)
+    original, patch, harmless, fix = shop.build_all(
+        game, edited(game, "41", "42"), edited(game, "9999", "9998"),
+        edited(game, "9999", str(OLD)), options=["-O0"])
+    rerun = "rerun", without_start(shop, original), "--build"
+    report = shop.json(*rerun, patch, code=INCONCLUSIVE)
+    assert {one["kind"] for one in report["obstacles"]} == {"static_set_up"}
+    assert shop.json(*rerun, harmless)["verdict"] == "identical"
+    assert shop.json(*rerun, fix, code=DIFFERS)["first_difference"]["step"] == OLD
+
+
+@pytest.mark.parametrize("step", ["if (n == 5) sum = odds(41);", "sum += odds(n == 1 ? 41 : 0);"],
+                         ids=["not_used_again", "other_argument"])
+def test_a_static_that_the_window_cannot_fill_again_needs_the_users_word(shop, step):
+    game = world("long sum = 0;", step, FROM_ARGUMENT)
+    original, patch = shop.build_all(game, edited(game, "41", "42"))
+    rerun = "rerun", without_start(shop, original), "--build", patch
+    obstacle, = shop.json(*rerun, code=INCONCLUSIVE)["obstacles"]
+    assert obstacle["subject"] == "odds::kOdds" and f"--from {OLD - 50}" in obstacle["advice"]
+    assert shop.json(*rerun, "--from", OLD - 50)["verdict"] == "identical"
+
+
+def test_a_patch_that_changes_every_step_keeps_its_graft_beside_statics(shop):
+    game = edited(lazy_game("filled_if_empty"), "sum += n == 9999;",
+                  "static long total; total += 3; sum += total;")
+    report = shop.try_patch(game, "+= 3", "+= 4")
+    assert (report["method"], report["first_difference"]["step"]) == ("graft", 51), report

@@ -1,0 +1,296 @@
+#include "rerun/trial/late_set_up.hpp"
+
+#include <fmt/ranges.h>
+
+#include <ranges>
+
+#include "base/text.hpp"
+#include "graft/obstacle.hpp"
+#include "rerun/trial/graft_method.hpp"
+#include "rerun/trial/side_by_side.hpp"
+#include "sdk/capture/hasher.hpp"
+#include "state/types/statics.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using types::Static;
+using Statics = std::vector<const Static*>;
+
+// Most statics are filled in a room's first moments, where it costs little to look for them all.
+constexpr uint64_t kOpeningSeconds = 10;
+constexpr size_t kMostNamed = 8;
+
+std::string names_of(const Statics& statics) {
+  std::set<std::string> paths;
+  for (const Static* one : statics) paths.insert(printable(one->path));
+  return fmt::format("{}{}", fmt::join(paths | std::views::take(kMostNamed), ", "),
+                     paths.size() > kMostNamed ? " and more" : "");
+}
+
+// Whether the replay's last step has left it with other bytes than it has in `before`.
+bool has_changed(const Static& one, const Replay& replay, const types::WorldView& before) {
+  const WatchedWorld& world = replay.player().world();
+  const auto address_of = [&](const char* byte) {
+    return ingame::kWorldAddress + (byte - world.view().data());
+  };
+  const auto end_of = [&](std::span<char> edit) { return address_of(edit.data()) + edit.size(); };
+  for (auto edit = std::ranges::upper_bound(world.edits(), one.address, {}, end_of);
+       edit != world.edits().end() && address_of(edit->data()) < one.address + one.size; ++edit) {
+    if (!one.exists_in(before)) return one.bytes_in(replay.world()) != one.first_bytes;
+    const uint64_t begin = std::max(one.address, address_of(edit->data()));
+    const uint64_t size = std::min(one.address + one.size, end_of(*edit)) - begin;
+    if (replay.world().bytes(begin, size) != before.bytes(begin, size)) return true;
+  }
+  return false;
+}
+
+Statics take_out(Statics& statics, const std::function<bool(const Static&)>& is_wanted) {
+  Statics taken;
+  std::erase_if(statics, [&](const Static* one) {
+    if (!is_wanted(*one)) return false;
+    taken.push_back(one);
+    return true;
+  });
+  return taken;
+}
+
+// False if a build stops or wants what is not recorded, or if unmarked history has just gone.
+bool gets_through(const std::function<void()>& play) {
+  try {
+    play();
+    return true;
+  } catch (const Stopped&) {
+    return false;
+  } catch (const Unrecorded&) {
+    return false;
+  } catch (const Interrupted&) {
+    throw;
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kRefused && error.cause() != Cause::kUnavailable) throw;
+    return false;
+  }
+}
+
+class LateSetUp {
+ public:
+  LateSetUp(const Occasion& occasion, const GraftedPatch& patch, bool is_strict)
+      : occasion_(occasion),
+        trial_(occasion.trial),
+        session_(occasion.recording.session()),
+        recorded_(occasion.recorded),
+        patch_(patch),
+        is_strict_(is_strict),
+        all_(types::written_statics(recorded_.view())) {
+    for (const Static& one : all_) {
+      if (is_strict || patch.is_near_a_change(*one.symbol)) untried_.push_back(&one);
+    }
+  }
+
+  std::vector<Obstacle> run() && {
+    if (!untried_.empty()) leave_out_step_0();
+    if (!untried_.empty()) gets_through([this] { try_kept_steps(); });
+    take_out(untried_, [this](const Static& one) { return !is_required(one); });
+    if (!untried_.empty() && obstacles_.empty()) gets_through([this] { try_filling_again(); });
+    // With --from, the user has asked about that world as it is.
+    if (untried_.empty() || !obstacles_.empty() || trial_.first_step_is_chosen) return obstacles_;
+    add(untried_,
+        "the patch may set up {} in another way, and the steps that did so are not in reach",
+        fmt::format("With --from {} it takes that over as it is.", recorded_.step));
+    return obstacles_;
+  }
+
+ private:
+  // Is given the worlds before and after a step, and the statics that this has filled.
+  using Judge = std::function<void(const Snapshot&, const Snapshot&, const Statics&)>;
+
+  bool is_required(const Static& one) const { return is_strict_ || one.is_functions_own; }
+
+  // Both builds have each symbol at one address, so the recorded one's types suit either's world.
+  types::WorldView view_of(const Snapshot& snapshot) const {
+    return {*recorded_.program, snapshot.world->view()};
+  }
+
+  void add(const Statics& statics, fmt::format_string<const std::string&> what,
+           std::string advice) {
+    const std::string names = names_of(statics);
+    obstacles_.push_back({std::string(name_of(graft::Reason::kStaticSetUp)), names,
+                          fmt::format(what, names), std::move(advice)});
+  }
+
+  void note_tried(const Statics& statics) {
+    const std::set<const Static*> tried(statics.begin(), statics.end());
+    take_out(untried_, [&](const Static& one) { return tried.contains(&one); });
+  }
+
+  // The graft has compared that step already.
+  void leave_out_step_0() {
+    step_0_ = patch_.step_0
+                  ? patch_.step_0
+                  : open_room(recorded_.library, occasion_.recording, trial_.player).get();
+    take_out(untried_, [&](const Static& one) {
+      return step_0_ && one.bytes_in(view_of(*step_0_)) == one.bytes_in(recorded_.view());
+    });
+  }
+
+  BytesView bytes_at_step_0(const Static& one) const {
+    return step_0_ ? one.bytes_in(view_of(*step_0_)) : one.first_bytes;
+  }
+
+  void try_kept_steps() {
+    const StepRange kept = occasion_.recording.runnable_end_of({Step(0), recorded_.step});
+    if (kept.first == kept.last) return;
+    Trial plain = trial_;
+    plain.check.reset();
+    plain.shown = false;
+    const Snapshot start = recorded_at(occasion_.recording, kept, plain);
+    Statics unfilled = untried_;
+    take_out(unfilled, [&](const Static& one) {
+      return kept.first != Step(0) && one.bytes_in(start.view()) != bytes_at_step_0(one);
+    });
+    note_tried(take_out(unfilled, [&](const Static& one) {
+      return one.bytes_in(start.view()) == one.bytes_in(recorded_.view());
+    }));
+    play_first_writes(start, kept.last, true, std::move(unfilled),
+                      [this](const Snapshot& before, const Snapshot& after, const Statics& filled) {
+                        try_step(before, after, filled);
+                        note_tried(filled);
+                      });
+  }
+
+  // For those whose steps are gone. They are emptied in the window's first world. If the original
+  // then fills one as it was, that step can stand in for the lost one.
+  void try_filling_again() {
+    Replay window(session_, recorded_, {recorded_.step, trial_.steps.last}, watching(true));
+    // What the window itself writes is state like any other. It may end in a crash.
+    gets_through([&] {
+      while (!window.at_end() && window.next_record().messages && !untried_.empty()) {
+        advance(window);
+        take_out(untried_,
+                 [&](const Static& one) { return has_changed(one, window, recorded_.view()); });
+      }
+    });
+    if (untried_.empty()) return;
+    play_first_writes(emptied(), window.step(), false, untried_,
+                      [&](const Snapshot& before, const Snapshot& after, Statics filled) {
+                        try_step(before, after, filled);
+                        note_tried(take_out(filled, [&](const Static& one) {
+                          const uint64_t digest = one.digest_in(recorded_.view());
+                          return one.digest_in(after.view()) == digest ||
+                                 one.digest_in(window.world()) != digest;
+                        }));
+                      });
+  }
+
+  Snapshot emptied() const {
+    Snapshot start = recorded_;
+    start.world = std::make_shared<WorldFile>();
+    start.world->clear(recorded_.world->view().size());
+    start.world->write(0, recorded_.world->view());
+    for (const Static* one : untried_) {
+      // A constructor may count on the zeros that a static starts with.
+      if (one->value_address != one->address && one->type != nullptr)
+        start.world->write(one->value_address - ingame::kWorldAddress, Bytes(one->type->size, 0));
+    }
+    for (const Static* one : untried_) {
+      Bytes bytes(bytes_at_step_0(*one));
+      bytes.resize(one->size);
+      start.world->write(one->address - ingame::kWorldAddress, bytes);
+    }
+    start.hash = capture::hash_from_scratch(start.world->view());
+    return start;
+  }
+
+  ReplayOptions watching(bool is_as_live) const {
+    return {.player = trial_.player.silent(), .watch = true, .verify = is_as_live};
+  }
+
+  void advance(Replay& replay) const {
+    replay.advance();
+    if (trial_.progress) trial_.progress(replay.step(), trial_.steps);
+  }
+
+  // A step shows what it writes only when the world before it is gone. So a second play follows.
+  void play_first_writes(const Snapshot& start, Step last, bool is_as_live, Statics unfilled,
+                         const Judge& judge) const {
+    const Step opening_end = start.step + kOpeningSeconds * session_.steps_per_second();
+    const auto is_sought = [&](const Static* one) { return is_required(*one); };
+    if (unfilled.empty()) return;
+    Replay leader(session_, start, {start.step, last}, watching(is_as_live));
+    for (Snapshot after = start; !leader.at_end() && !unfilled.empty();) {
+      if (leader.step() >= opening_end && std::ranges::none_of(unfilled, is_sought)) return;
+      advance(leader);
+      const Statics filled = take_out(
+          unfilled, [&](const Static& one) { return has_changed(one, leader, start.view()); });
+      if (filled.empty()) continue;
+      Replay follower(session_, after, {leader.step() - 1, leader.step()}, watching(is_as_live));
+      catch_up(follower, trial_);
+      const Snapshot before = follower.snapshot();
+      follower.advance();
+      after = follower.snapshot();
+      judge(before, after, filled);
+    }
+  }
+
+  std::optional<Snapshot> patched_step(const Snapshot& before) const {
+    std::optional<Snapshot> start = patch_.take_over(before), reached;
+    if (!start) return std::nullopt;
+    gets_through([&] {
+      Replay patched(session_, *std::move(start), {before.step, before.step + 1},
+                     {.player = occasion_.patch_player.silent(), .watch = true, .verify = false});
+      patched.advance();
+      reached = patched.snapshot();
+    });
+    return reached;
+  }
+
+  bool are_the_same(const Snapshot& ours, const Snapshot& theirs) const {
+    if (ours.messages != theirs.messages) return false;
+    if (ours.hash == theirs.hash) return true;
+    const std::optional<Snapshot> taken_over = patch_.take_over(ours);
+    return taken_over && have_same_values(*taken_over, theirs,
+                                          {.ignored_paths = trial_.ignored_paths,
+                                           .had_same_bytes = true,
+                                           .has_side_memory = trial_.player.afresh});
+  }
+
+  void try_step(const Snapshot& before, const Snapshot& ours, const Statics& filled) {
+    const std::optional<Snapshot> theirs = patched_step(before);
+    if (theirs && (is_strict_ ? are_the_same(ours, *theirs) : ours.hash == theirs->hash)) return;
+    Statics lasting = filled;  // Any other has been written again, as state is.
+    take_out(lasting, [&](const Static& one) {
+      return one.bytes_in(ours.view()) != one.bytes_in(recorded_.view());
+    });
+    const Statics other = take_out(lasting, [&](const Static& one) {
+      return !theirs || one.digest_in(ours.view()) != one.digest_in(view_of(*theirs));
+    });
+    if (!other.empty()) {
+      add(other, "the patch sets up {} in another way, which was done before the window",
+          graft::other_set_up().advice);
+    } else if (is_strict_) {
+      add(filled, "the patch changes the step that first wrote {}, which is before the window",
+          graft::other_set_up().advice);
+    }
+  }
+
+  const Occasion& occasion_;
+  const Trial& trial_;
+  const format::SessionInfo& session_;
+  const Snapshot& recorded_;
+  const GraftedPatch& patch_;
+  const bool is_strict_;
+  const std::vector<Static> all_;
+  Statics untried_;
+  std::optional<Snapshot> step_0_;  // Nothing if the recorded build does not open its room again.
+  std::vector<Obstacle> obstacles_;
+};
+
+}  // namespace
+
+std::vector<Obstacle> try_late_set_up(const Occasion& occasion, const GraftedPatch& patch,
+                                      bool is_to_be_called_the_same) {
+  if (occasion.recorded.step == Step(0)) return {};
+  return LateSetUp(occasion, patch, is_to_be_called_the_same).run();
+}
+
+}  // namespace tickrec::rerun
