@@ -37,4 +37,14 @@ The first version evicted for a whole base as soon as it was offered. A test of 
 ## A session's start
 
 A patch of another layout is played from step 0, so a mark should keep that log. A hold of it would fill the share, and holds cannot be taken back, so it would cost some later press its room.
-Eviction spares it instead, within what marks leave of the share. That needs nothing of the uplink, and adds nothing to a press. But it does not follow a mark that is moved or imported.
+Eviction spares it instead, within what marks leave of the share. That needs nothing of the uplink, and adds nothing to a press.
+
+At first it did not follow a mark that was moved or imported.
+
+| To move it | Outcome |
+|---|---|
+| The gateway orders a copy of the history | Rejected: repair with no gateway would need the same again, and such a copy keeps its age, so a full recorder refuses it |
+| Copy it inside the order for the hold | Rejected: a start can be many times its mark, and three copies of the marks are due within 60 s |
+| The recorder that copied a window sends the start afterwards, with no age | Chosen. It needs no new call, so an older recorder takes it. The source drops no spare of that session meanwhile, unless it is overfull |
+
+Only rooms and servers may write a session's history, so an import holds the start as a lead-up. That counts in the share, as all else that is imported does.

@@ -105,6 +105,7 @@ Repairer::Repairer(os::Host& host, Store& store, const protocol::RecorderInfo& s
       holds_turnstile_(host.loop, kTooBusy, kHoldsAtOnce, kOrdersWaiting),
       heavy_turnstile_(host.loop, kTooBusy, kHeavyHoldsAtOnce, kHoldsAtOnce),
       sessions_turnstile_(host.loop, kTooBusy, kSessionsAtOnce, kOrdersWaiting),
+      starts_(host.loop, store, object_sender_, sessions_turnstile_),
       tasks_(host.loop) {
   tasks_.spawn(mend_all());
 }
@@ -142,7 +143,7 @@ os::Task<> Repairer::copy_hold(HoldId id, const protocol::CopyHolds& order) {
     reply = co_await heavy_turnstile_.pass(deliver_if_heavy(to, request));
   if (!reply.missing().empty() && is_light(missing_in(reply))) {
     co_await attach(missing_in(reply), request);
-    reply = co_await object_sender_.deliver(to, std::move(request));
+    reply = co_await object_sender_.deliver(to, request);
   }
   if (reply.answer() == Keep::Reply::SHARE_FULL) {
     fail(Cause::kDiskFull, "the recorder at {} has no room for repairs; try another", to);
@@ -150,6 +151,7 @@ os::Task<> Repairer::copy_hold(HoldId id, const protocol::CopyHolds& order) {
   if (reply.answer() == Keep::Reply::MISSING) {
     fail(Cause::kUnavailable, "hold {} is damaged at {}; try another holder", id, self_.address());
   }
+  starts_.follow(request.hold(), to);
   ++copied_holds_;
 }
 
@@ -198,6 +200,13 @@ os::Task<> Repairer::copy_history(protocol::CopySession order) {
 // Rule 14.
 os::Task<protocol::DropSpares::Reply> Repairer::drop_spares(protocol::DropSpares order) {
   const std::vector<HoldId> ids = to_ids<HoldId>(order.holds());
+  for (const HoldId& id : ids) {
+    const Copy* copy = store_.holds.find(id);
+    if (copy == nullptr || store_.is_overfull()) continue;
+    const bool has_sent = co_await starts_.has_sent(copy->session);
+    if (!has_sent)
+      fail(Cause::kUnavailable, "its session's start is still being copied; try again");
+  }
   const uint64_t nonce = host_.random();
   for (const HoldId& id : ids) {
     Copy* copy = store_.holds.find(id);

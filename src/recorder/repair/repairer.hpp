@@ -6,6 +6,7 @@
 #include "protocol/inventory.pb.h"
 #include "protocol/object_sender.hpp"
 #include "recorder/directory/directory.hpp"
+#include "recorder/repair/start_copier.hpp"
 #include "recorder/store/store.hpp"
 
 namespace tickrec::recorder {
@@ -45,6 +46,7 @@ class Repairer {
   os::Turnstile holds_turnstile_;
   os::Turnstile heavy_turnstile_;
   os::Turnstile sessions_turnstile_;
+  StartCopier starts_;
   uint64_t copied_holds_ = 0;
   os::Scope tasks_;
 };

@@ -1,3 +1,4 @@
+#include "format/window.hpp"
 #include "recorder/testing.hpp"
 
 namespace tickrec::recorder::testing {
@@ -44,6 +45,30 @@ TEST_F(Repairing, CopiesAHoldOnceThoughTwoGatewaysOrderIt) {
   EXPECT_LT(target.counter("received_bytes"), 2'100'000U);
   target.lose_power();
   EXPECT_TRUE(has(target, request));
+}
+
+TEST_F(Repairing, ASessionsStartFollowsItsMarkOntoAFullDiskAndStaysThere) {
+  const Machine& source = add_machine();
+  const Machine& target = add_machine();
+  Room room = new_room();
+  for (int interval = 0; interval < 5; ++interval) store(source, room, play(room, 60));
+  const std::vector<Piece> last = play(room, 60);
+  store(source, room, last, true);
+  request = keep_of(room, last);
+  const StepRange all{Step(0), Step(room.next_step - 1)};
+  request.mutable_hold()->mutable_mark()->set_step(all.last.number());
+  ASSERT_EQ(keep(source, request), Keep::Reply::HELD);
+  flood(source, 12 * kMB);
+  flood(target, 12 * kMB);
+
+  ask(source, copy_order(target));
+  universe.run_for(5s);
+  flood(target, 12 * kMB);
+  protocol::ListPieces question;
+  question.set_session(room.info.id());
+  *question.mutable_steps() = format::to_steps(all);
+  const auto pieces = ask(target, question).pieces();
+  EXPECT_TRUE(format::plan_window({pieces.begin(), pieces.end()}, all).whole());
 }
 
 TEST_F(Repairing, ARecorderSaysThatItIsSettlingAfterAStartAndAfterARepair) {

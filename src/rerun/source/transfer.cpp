@@ -81,10 +81,15 @@ size_t add_pieces(format::ArchiveWriter& archive, Recording& recording,
   return left_out;
 }
 
-// A patch of another layout is played from there. Returns whether the archive then has it all.
-bool add_start(format::ArchiveWriter& archive, Recording& recording) {
+// A patch of another layout is played from there.
+format::WindowPlan plan_from_start(Recording& recording) {
   const StepRange steps{Step(recording.session().first_step()), recording.window().last};
-  const format::WindowPlan plan = format::plan_window(recording.pieces_around(steps), steps);
+  return format::plan_window(recording.pieces_around(steps), steps);
+}
+
+// Returns whether the archive then has it all.
+bool add_start(format::ArchiveWriter& archive, Recording& recording) {
+  const format::WindowPlan plan = plan_from_start(recording);
   return plan.whole() && add_pieces(archive, recording, unheld(recording, plan.pieces())) == 0;
 }
 
@@ -108,8 +113,22 @@ void add_holds(format::ArchiveWriter& archive, Recording& recording,
   }
 }
 
+// Only rooms and servers may add to a session's history, so an import holds it, as a lead-up.
+void hold_start(FileRecording& file, std::vector<Hold>& holds) {
+  const format::WindowPlan plan = plan_from_start(file);
+  const std::vector<Piece> pieces = unheld(file, plan.pieces());
+  if (!plan.whole() || pieces.empty()) return;
+  Hold hold = format::hold_for(plan);
+  hold.set_purpose(Hold::LEAD_UP);
+  *hold.mutable_mark() = holds.front().mark();
+  *hold.mutable_session() = holds.front().session();
+  hold.mutable_pieces()->Assign(pieces.begin(), pieces.end());
+  holds.push_back(std::move(hold));
+}
+
 std::vector<Hold> holds_to_import(FileRecording& file) {
   std::vector<Hold> holds = holds_to_move(file, Extent::kEverything);
+  hold_start(file, holds);
   const std::vector<Piece> uploads = unheld_uploads(file);
   if (std::ranges::count(uploads, Piece::REPORT, &Piece::kind) == std::ssize(uploads)) return holds;
   Hold& hold = holds.emplace_back(Hold(holds.front()));

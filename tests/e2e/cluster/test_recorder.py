@@ -4,8 +4,6 @@ import shutil
 import threading
 import urllib.request
 
-import pytest
-
 from harness import COULD_NOT_RUN, REFUSED, wait_until
 from recordings import Recorded
 
@@ -93,13 +91,13 @@ def test_a_late_mark_and_its_export_keep_the_log_from_step_0(make_cluster, tmp_p
         assert cluster.json("rerun", target, "--from", 0)["verdict"] == "identical"
 
 
-@pytest.mark.xfail(strict=True, reason="a session's start is history, and no part of a mark's hold")
 def test_an_import_keeps_the_log_from_step_0(make_cluster, tmp_path):
     first, second = (make_cluster(recorders=3, gateways=1) for _ in range(2))
     file = tmp_path / "late.tickrec"
     first.tickrec("export", Recorded(first, 39_000, steps=39_000).marks[0], "-o", file)
     imported = second.json("import", file)["mark"]
     assert second.json("export", imported, "-o", tmp_path / "again.tickrec")["has_start"]
+    assert second.json("rerun", imported, "--from", 0)["verdict"] == "identical"
 
 
 def test_evicted_steps_are_not_called_a_gap(make_cluster):
