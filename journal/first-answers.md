@@ -5,25 +5,40 @@
 A restored `OWN_MEMORY` engine [builds its statics again](bugs/own-memory-lazy-static.md). If one read a file or drew a random number, the answer was only in the log of the
 session's first steps. A late mark did not re-run, and no such mark could be inspected or proved.
 
-## Options
+## Where to keep them
 
 | Option | Outcome |
 |---|---|
-| Play from step 0 | It stays as a last resort, but needs a log that late marks lack |
+| Play from step 0 | It stays as a last resort, but needs a log that late marks may lack |
 | Tell F8 `cannot_rerun` | Rejected: a room cannot tell `if (!rules) rules = read()` from a read that never comes again, so most engines would be told so wrongly |
 | Log the answers in every step | Rejected: 256 kB would be 7.7 MB a second at 30 steps |
 | Log them in a checkpoint's step | Not possible: a step does not know whether it will become a stored checkpoint |
 | Keep them in the world | Rejected: a restored engine that asks otherwise would then change the hash |
-| Log them all, as seldom as their size demands | Chosen. It costs at most 1 kB in an average step, before compression, and any 256 steps have a copy |
+| Log them all, as seldom as their size demands | Built first (26829672 has it). At 1 kB a step, a mark kept only 200 kB, and a very short one might have no copy |
+| Have every run of the log name their objects | Rejected: each run would count their bytes again, in buffers, in fetches and against the room for starts |
+| The uplink stores each once, as a piece that is kept like the build | Chosen. Every hold, export and repair takes it along, the tick thread copies nothing, and set-up's files were there already |
 
-These figures are computed, not measured.
+These figures are computed, not measured. Some limit must stay, since an engine may read new files for ever and nothing shows which it will want again. It went from 200 kB to
+all of set-up and about 30 MiB more. The price is that a restored engine's re-run fetches them all, whether or not it asks.
 
-## What needed care
+## Who may have them
 
-- **A patch must not get a stale file.** So the original is played first, and what it asks again is put into those steps of the patch's log. Any other read has no answer, as before.
-  A patch that reads the same file anew, in that very step, does get the old bytes. So its difference counts only if no later read lacks an answer. One that reads in no other step is still misled.
-- **Random numbers go by their order,** so a static would take the step's own, and `rand()` changes the world. A draw under a static's guard is therefore filed under the guard's address, and given back without drawing.
-  A draw under a flag of the engine's own cannot be told from the step's, and stays open.
-- **A copy may be later than the restored step.** A draw keeps its step, and is given back only in later ones.
+**A patch must not get a stale file.** At first the original was played, and what it asked again was put into those steps of the patch's log. A patch that read the same file
+anew, in that very step, got the old bytes and a wrong verdict.
 
-A mark whose kept log has fewer steps than the answers have kilobytes may have no copy.
+| Option | Outcome |
+|---|---|
+| Count the calls | A patch that clears the cache just before its use makes the same calls, and means the new file |
+| Play the step twice in one process, and see whether it asks again | A cache inside the engine's object is lost at each `load`, so it would always ask again |
+| Name the asker: `load`, or the static whose initialiser is running | Chosen. Each gets what it got in the original, and the answers are taken away when it ends |
+
+A cache under the engine's own flag has no such name. Its patches are played from step 0, as they were at ff0cc037, or are `inconclusive`.
+
+## Random numbers
+
+They go by their order, so a static would take the step's own, and `rand()` changes the world. A draw under a static's guard is therefore filed under the guard's address, and given
+back without drawing. It keeps its step, and is given back only in later ones.
+
+**No fix is possible for `if (!salt) salt = rand()`.** The salt is a function of the world in some earlier step, which `save` does not write. `if (!salt) salt = world.next_random()` and
+`if (!salt) salt = step` are the same mistake, and make no call that could be recorded. Filing draws by their return address would mend the first spelling alone, and not once it goes through
+the engine's own wrapper. Only the process's memory has the value, and `OWN_MEMORY` means that it is not ours to copy. Such a mark says `diverged`, which is true.

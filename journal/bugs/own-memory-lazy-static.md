@@ -13,4 +13,4 @@ Files and random numbers are now [kept with every mark](../first-answers.md), up
 
 **Cost.** Up to 4 kB more in each step's log, before compression, for an engine that has asked for that much. Facts beyond that are not repeated.
 
-**Test.** `test_an_engines_static_may_ask_the_machine` in `tests/e2e/replay/test_restored_process.py`, seen to fail without the fix. `test_a_mark_with_no_start_has_what_a_static_asks_again` has the rest, and its last two cases are expected to fail.
+**Test.** `test_an_engines_static_may_ask_the_machine` in `tests/e2e/replay/test_restored_process.py`, seen to fail without the fix. `test_a_mark_with_no_start_has_what_a_static_asks_again` has the rest, and its last case, whose `save` leaves state out, is expected to fail.

@@ -39,6 +39,14 @@ inline Packed pack(Piece::Kind kind, StepRange steps, std::vector<Object> object
   return {std::move(piece), std::move(objects)};
 }
 
+// Whether it is one of the pieces that are kept like the build: see first_answers.hpp.
+inline bool has_first_answers(Piece::Kind kind, StepRange steps) {
+  return kind == Piece::BUILD && steps.last > steps.first;
+}
+inline bool has_first_answers(const Piece& piece) {
+  return has_first_answers(piece.kind(), to_range(piece.steps()));
+}
+
 // Throws kDamaged. `what` names the bytes, such as "a hold".
 template <typename Message>
 Message parse(BytesView bytes, std::string_view what) {

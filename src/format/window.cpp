@@ -65,9 +65,9 @@ class Planner {
         bases_(in_order(pieces, Piece::BASE, asked.last)),
         shortcuts_(in_order(pieces, Piece::SHORTCUT, asked.last)),
         plan_{.asked = asked} {
-    const auto build = std::ranges::find(pieces, Piece::BUILD, &Piece::kind);
-    if (build != pieces.end()) plan_.build = *build;
     for (const Piece& piece : pieces) {
+      if (piece.kind() == Piece::BUILD && !has_first_answers(piece) && !plan_.build)
+        plan_.build = piece;
       if (piece.kind() == Piece::LOG) newest_ = std::max(newest_.value_or(Step()), last_of(&piece));
     }
   }
@@ -124,6 +124,15 @@ class Planner {
       if (last_of(run) >= start) plan_.log.push_back(*run);
     }
     plan_.twins = twins_of(plan_.log, pieces_);
+    collect_first_answers(last_of(runs_.back()));
+  }
+
+  void collect_first_answers(Step last) {
+    std::map<Step, const Piece*> found;
+    for (const Piece& piece : pieces_) {
+      if (has_first_answers(piece) && last_of(&piece) <= last) found[last_of(&piece)] = &piece;
+    }
+    for (const auto& [step, piece] : found) plan_.first_answers.push_back(*piece);
   }
 
   void find_guarantee(StepRange runnable) {
@@ -222,6 +231,7 @@ std::optional<StepRange> WindowPlan::guaranteed_for(Step step) const {
 std::vector<Piece> WindowPlan::pieces() const {
   std::vector<Piece> all;
   if (build) all.push_back(*build);
+  all.insert(all.end(), first_answers.begin(), first_answers.end());
   all.insert(all.end(), remains.begin(), remains.end());
   if (runnable) all.push_back(base ? *base : checkpoint());
   all.insert(all.end(), log.begin(), log.end());

@@ -24,8 +24,9 @@ struct WindowPlan {
   bool evicted = false;  // It is not whole, and a gap is not why.
 
   std::optional<Piece> build;
-  std::optional<Piece> base;      // The last one at or before `runnable`.
-  std::optional<Piece> shortcut;  // The last one at or before `runnable`, if later than `base`.
+  std::vector<Piece> first_answers;  // An engine's, in order, as far as `log` reaches.
+  std::optional<Piece> base;         // The last one at or before `runnable`.
+  std::optional<Piece> shortcut;     // The last one at or before `runnable`, if later than `base`.
   // In order, from the step of `base` (or of `shortcut`, if there is no base) to the last step.
   // Runs may reach outside those steps.
   std::vector<Piece> log;
@@ -44,8 +45,8 @@ struct WindowPlan {
   std::optional<StepRange> guaranteed_for(Step step) const;
   // The nearest checkpoint. Only for a runnable plan.
   const Piece& checkpoint() const { return shortcut ? *shortcut : base.value(); }
-  // What a hold keeps: the build, the base (or else the shortcut), the log with its twins, and
-  // the remains.
+  // What a hold keeps: the build and first answers, the base (or else the shortcut), the log with
+  // its twins, and the remains.
   std::vector<Piece> pieces() const;
 };
 

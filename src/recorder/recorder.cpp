@@ -297,7 +297,7 @@ class Recorder::Service {
     for (const ObjectId& id : missing) reply.add_missing(id.bytes());
     if (!missing.empty()) reply.set_pause_ms(awaited_.pause() / 1ms);
     const StoredSession* stored = store_->history.find(session);
-    reply.set_lacks_build(stored == nullptr || stored->shelf(format::Piece::BUILD).empty());
+    reply.set_lacks_build(stored == nullptr || !stored->has_build());
     reply.set_tight(store_->reclaimer.is_tight());
     reply.set_lacks_base(reply.tight() &&
                          (stored == nullptr || stored->shelf(format::Piece::BASE).empty()));

@@ -15,7 +15,11 @@ constexpr size_t kManyPieces = 2048;
 }  // namespace
 
 LogWriter::LogWriter(LiveSession& session, History& history, Reporter& reporter)
-    : session_(session), history_(history), reporter_(reporter), next_(session.first_step()) {
+    : session_(session),
+      history_(history),
+      reporter_(reporter),
+      first_answers_(history),
+      next_(session.first_step()) {
   if (const std::optional<StepRange> logged = history_.unbroken_log()) next_ = logged->last + 1;
   const format::LogAccount account = reporter_.log_account();
   for (const format::Steps& gap : account.gaps()) next_ = std::max(next_, Step(gap.last()) + 1);
@@ -52,6 +56,7 @@ void LogWriter::append(StepRecord record) {
   if (!record.messages) write_run();
   if (run_.empty()) run_started_ = session_.now();
   next_ = record.step + 1;
+  first_answers_.note(record.readings);
   record.readings =
       format::store_readings(record.readings, format::kReadingBytesInRun, run_objects_);
   run_bytes_ += record.actions.size() + record.readings.size();
@@ -65,6 +70,7 @@ void LogWriter::append(StepRecord record) {
 
 void LogWriter::write_run() {
   if (run_.empty()) return;
+  first_answers_.write({session_.first_step(), run_.back().step});
   format::Packed packed = format::pack_run(run_);
   format::add_objects(packed, std::exchange(run_objects_, {}));
   history_.add(packed);

@@ -2,6 +2,7 @@
 
 #include <vector>
 
+#include "uplink/first_answer_writer.hpp"
 #include "uplink/history.hpp"
 #include "uplink/live_session.hpp"
 #include "uplink/reporter.hpp"
@@ -29,6 +30,7 @@ class LogWriter {
   LiveSession& session_;
   History& history_;
   Reporter& reporter_;
+  FirstAnswerWriter first_answers_;
   Step next_;
   std::optional<Step> dropped_;  // The newest step that the room is known to have dropped.
   std::vector<StepRecord> run_;

@@ -57,11 +57,13 @@ void GameIo::simulate_other_play(Bytes usual_readings) {
   sources_->simulated.simulate_other_play(std::move(usual_readings));
 }
 
-void GameIo::offer_first_answers(Bytes packed) {
-  sources_->for_readings->offer_first_answers(std::move(packed));
+void GameIo::offer_first_answers(Asker asker, Bytes packed) {
+  sources_->for_readings->offer_first_answers(asker, std::move(packed));
 }
 
-Bytes GameIo::take_asked_again() { return sources_->for_readings->take_asked_again(); }
+std::map<Asker, Bytes> GameIo::take_asked_again() {
+  return sources_->for_readings->take_asked_again();
+}
 
 void GameIo::invent_other_results() { sources_->state.invents_other_results = true; }
 void GameIo::stand_still_in(uint64_t step) { sources_->state.still_step = step; }

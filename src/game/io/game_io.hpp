@@ -19,6 +19,12 @@ class Unrecorded : public Error {
   explicit Unrecorded(const std::string& what) : Error(Cause::kRefused, what) {}
 };
 
+// Which part of a restored engine asks: the address of a static's guard, or one of these.
+using Asker = uint64_t;
+constexpr Asker kStepAsker = 0;  // A step, outside any static's initialiser.
+constexpr Asker kLoadAsker = 1;
+constexpr Asker kAnyAsker = 2;  // Only for offers.
+
 // The clock, files and random bytes, as a game finds them. In a live room they are the machine's,
 // and each answer is logged before the game has it (LiveIo). In a re-run the log is all there is
 // (RecordedIo), and a patch or another play also gets what follows from it (SimulatedIo). Within
@@ -50,10 +56,11 @@ class GameIo {
   // For steps that no room has played. What a step's own readings lack is taken from these, or from
   // what the game has done to the FirstFiles among them.
   void simulate_other_play(Bytes usual_readings);
-  // After those, and only once. What a step's readings lack is then taken from these FirstAnswers.
-  void offer_first_answers(Bytes packed);
+  // After those, and once for each asker. What a step's readings lack is then taken from these, if
+  // that one asks: see format/first_answers.hpp.
+  void offer_first_answers(Asker asker, Bytes packed);
   // Those that it has taken since the last time, as that step's log would have had them.
-  Bytes take_asked_again();
+  std::map<Asker, Bytes> take_asked_again();
   // These vary what rdtsc and its kin give a re-run: see ingame::ResultsStart.
   void invent_other_results();
   void stand_still_in(uint64_t step);

@@ -9,7 +9,6 @@
 
 #include "base/readings.hpp"
 #include "game/io/file_changes.hpp"
-#include "game/io/first_answers.hpp"
 #include "game/io/held_facts.hpp"
 #include "game/io/held_files.hpp"
 #include "game/io/machine_files.hpp"
@@ -92,9 +91,8 @@ struct IoState {
   std::deque<Bytes> decoded_inputs;  // Those that a live server has yet to take.
   ReadingLog log;
   FileChanges changes;
-  std::optional<HeldFiles> held_files;  // These three are for an engine that owns its memory.
+  std::optional<HeldFiles> held_files;  // These two are for an engine that owns its memory.
   HeldFacts held_facts;
-  FirstAnswers first_answers;
   // Each live step's log repeats these three.
   bool uses_new_feature = false;
   bool uses_newer_feature = false;

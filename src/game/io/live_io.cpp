@@ -29,32 +29,8 @@ void LiveIo::begin_step(ClockTimes now) {
   state.machine.for_each_identity([this](const Reading& identity) { log(identity); });
   if (state.held_files) log_held_files();
   state.held_facts.for_each([this](const Reading& fact) { log(fact); });
-  if (!state.first_answers.are_none())
-    log({ReadingKind::kFact, kFirstAnswersSubject, kStateFact, 0, 0,
-         state.first_answers.next_copy()});
-}
-
-void LiveIo::keep_first_answers() {
-  FirstAnswers& first = state.first_answers;
-  for (const auto& [question, answer] : state.answers) {
-    Reading reading{question.kind,
-                    question.path,
-                    question.number,
-                    question.version,
-                    static_cast<int32_t>(-answer.error),
-                    answer.bytes};
-    if (!first.has_room_for(question.kind, answer.size()) || !first.wants(reading) ||
-        state.held_facts.has(question.path))
-      continue;
-    std::optional<Bytes> logged;
-    if (answer.released_bytes > 0) {
-      logged = state.log.recall(answer.end_in_log, answer.released_bytes);
-      if (!logged) continue;
-      reading.answer = *logged;
-    }
-    first.add(reading);
-  }
-  first.end_step();
+  if (state.held_files && state.uses_new_feature)
+    log({ReadingKind::kFact, ingame::kFirstAnswersSubject, kStateFact});
 }
 
 void LiveIo::log_held_files() {
@@ -86,7 +62,6 @@ void LiveIo::end_step() {
   }  // The server may have recovered from a fault.
   ThreadPacer::of_process().end_step();
   settle_runs();
-  if (state.held_files) keep_first_answers();
   log_outlived_breakpoints();
   for (const auto& [name, digest] : state.changes.take())
     log({.kind = ReadingKind::kWritten, .path = name, .version = digest});

@@ -46,7 +46,6 @@ class LiveIo final : public IoSource {
                                BytesView bytes);
   void log_if_read_back(const IoQuestion& question);
   void log_held_files();
-  void keep_first_answers();
   UnsettledRun* unsettled_run(const IoQuestion& question);
 
   BreakpointWatch breakpoint_watch_;

@@ -122,8 +122,7 @@ int64_t recall_draw(IoSource& io, const IoCall& call) {
 
 int64_t keep_draw(IoSource& io, const IoCall& call) {
   if (!io.is_live()) return 0;
-  io.state.first_answers.add(
-      {ReadingKind::kDevice, call.path, call.number, ingame::exchange().step, 0, call.bytes()});
+  io.log({ReadingKind::kDevice, call.path, call.number, ingame::exchange().step, 0, call.bytes()});
   return 0;
 }
 

@@ -27,6 +27,7 @@ void RecordedIo::begin_step(Bytes readings) {
   forget_step();
   live_changes_.clear();
   recalled_.clear();
+  lent_.clear();
   passed_breakpoints_.reset();
   recorded_ = std::move(readings);
   const std::vector<Reading> unpacked = unpack_readings(recorded_);
@@ -109,6 +110,7 @@ void RecordedIo::begin_results(ingame::ResultsStart& start) const {
 }
 
 int64_t RecordedIo::answer(const CallRule& rule, const IoCall& call) {
+  if (!first_answers_.empty()) note_asker();
   // The game may go on for a while after a refusal, and no later answer must hide that.
   std::optional<std::string> earlier = std::exchange(state.unrecorded, std::nullopt);
   int64_t result = IoSource::answer(rule, call);
@@ -124,31 +126,53 @@ int64_t RecordedIo::answer(const CallRule& rule, const IoCall& call) {
   return result;
 }
 
-void RecordedIo::offer_first_answers(Bytes packed) {
-  TICKREC_ASSERT(first_by_path_.empty());
-  first_answers_ = std::move(packed);
-  for (const Reading& reading : unpack_readings(first_answers_))
-    first_by_path_[reading.path].push_back(reading);
+void RecordedIo::offer_first_answers(Asker asker, Bytes packed) {
+  const auto [offer, is_new] = first_answers_.emplace(asker, std::move(packed));
+  TICKREC_ASSERT(is_new);
+  for (const Reading& reading : unpack_readings(offer->second))
+    first_by_path_[{asker, reading.path}].push_back(reading);
+}
+
+// Whoever asks after a static may want the file as it is now, so it must not find the old answers.
+void RecordedIo::note_asker() {
+  const ingame::Exchange& now = ingame::exchange();
+  const Asker outside_statics = now.call == ingame::Call::kResume ? kLoadAsker : kStepAsker;
+  const Asker asker = now.running_static != 0 ? now.running_static : outside_statics;
+  if (std::exchange(asker_, asker) == asker) return;
+  recalled_.clear();
+  for (const IoQuestion& question : std::exchange(lent_, {})) {
+    const auto answer = state.answers.find(question);
+    if (answer == state.answers.end()) continue;
+    std::erase_if(state.progress.listings,
+                  [&](const auto& listing) { return listing.second.entries == &answer->second; });
+    state.answers.erase(answer);
+    state.cursor = {};
+  }
 }
 
 bool RecordedIo::recall_first_answers(const IoCall& call) {
-  const auto found = call.path != nullptr ? first_by_path_.find(call.path) : first_by_path_.end();
+  if (call.path == nullptr) return false;
+  const auto found =
+      first_by_path_.find({first_answers_.contains(kAnyAsker) ? kAnyAsker : asker_, call.path});
   if (found == first_by_path_.end() || state.changes.own_version_of(call.path) != 0) return false;
   // The runs of a file that the engine has got back go by its slot.
   const uint64_t version = calls::version_of(state, call.path, call.file);
   const bool wants_runs = rule_for(call)->subject == CallRule::Subject::kBytes;
-  if (!recalled_.emplace(found->first, wants_runs ? std::optional(version) : std::nullopt).second)
+  if (!recalled_.emplace(found->first.second, wants_runs ? std::optional(version) : std::nullopt)
+           .second)
     return false;
-  const size_t before = asked_again_.size();
+  const size_t before = lent_.size();
   for (const Reading& first : found->second) {
     if ((first.kind == ReadingKind::kBytes) != wants_runs) continue;
     Reading reading = first;
     if (wants_runs) reading.version = version;
     if (state.answers.try_emplace(question_of(reading), IoAnswer{-first.error, first.answer})
-            .second)
-      append_reading(asked_again_, reading);
+            .second) {
+      lent_.push_back(question_of(reading));
+      append_reading(asked_again_[asker_], reading);
+    }
   }
-  return asked_again_.size() > before;
+  return lent_.size() > before;
 }
 
 std::optional<int64_t> RecordedIo::answer_unlogged(const CallRule& rule, const IoCall& call) {

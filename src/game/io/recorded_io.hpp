@@ -3,6 +3,7 @@
 #include <span>
 
 #include "game/io/breakpoints.hpp"
+#include "game/io/game_io.hpp"
 #include "game/io/io_source.hpp"
 
 namespace tickrec::game {
@@ -17,8 +18,8 @@ class RecordedIo : public IoSource {
   int64_t answer(const CallRule& rule, const IoCall& call) override;
   void end_step() override;
   // These three are as GameIo's.
-  void offer_first_answers(Bytes packed);
-  Bytes take_asked_again() { return std::exchange(asked_again_, {}); }
+  void offer_first_answers(Asker asker, Bytes packed);
+  std::map<Asker, Bytes> take_asked_again() { return std::exchange(asked_again_, {}); }
   const std::map<std::string, uint64_t>& other_settings() const { return other_settings_; }
 
   void log(const Reading& reading) override;
@@ -41,6 +42,7 @@ class RecordedIo : public IoSource {
 
  private:
   int64_t answer_in_other_turns(const CallRule& rule, const IoCall& call);
+  void note_asker();
   void compare_console();
   void compare_engines_settings(const FileChanges::Digests& own);
   std::vector<uint64_t> other_turns_of(const char* path) const;
@@ -49,9 +51,11 @@ class RecordedIo : public IoSource {
   Bytes console_before_, console_after_;  // As this step would have logged them.
   std::set<std::string> made_unlogged_;
   Bytes recorded_;
-  Bytes first_answers_, asked_again_;
-  std::map<BytesView, std::vector<Reading>> first_by_path_;
-  // This step's paths, each with the version of its runs, or with none for its other answers.
+  std::map<Asker, Bytes> first_answers_, asked_again_;
+  std::map<std::pair<Asker, BytesView>, std::vector<Reading>> first_by_path_;
+  Asker asker_ = kStepAsker;
+  std::vector<IoQuestion> lent_;  // First answers that are among the step's, while that one asks.
+  // Their paths, each with the version of its runs, or with none for its other answers.
   std::set<std::pair<BytesView, std::optional<uint64_t>>> recalled_;
   FileChanges::Digests live_changes_;
   std::optional<PassedBreakpoints> passed_breakpoints_;

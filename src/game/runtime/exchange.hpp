@@ -114,6 +114,8 @@ constexpr const char* kChangedConsoleSubject = "its changed console";
 
 // For kRecallDraw and kKeepDraw.
 constexpr const char* kStaticsSubject = "its statics";
+// Of an empty reading in each step of an engine that may ask again: see format/first_answers.hpp.
+constexpr const char* kFirstAnswersSubject = "its first answers";
 
 // The answer if a re-run asks for what the live room did not. No errno is that large.
 constexpr int64_t kUnrecorded = -4096;
@@ -197,6 +199,9 @@ struct Exchange {
   char output[kOutputBytes];
 
   uint64_t race_address;  // The loader's own, for the doctor to read.
+  // With each request of an engine that owns its memory: see running_static(). Older builds leave
+  // 0.
+  uint64_t running_static;
 };
 
 inline Exchange& exchange() { return *reinterpret_cast<Exchange*>(kExchangeAddress); }

@@ -11,6 +11,7 @@
 
 #include "game/runtime/import_traits.hpp"
 #include "game/runtime/process.hpp"
+#include "game/runtime/static_draws.hpp"
 #include "game/runtime/thread_locals.hpp"
 
 namespace tickrec::ingame {
@@ -130,6 +131,7 @@ void meet_loader(uint64_t answer_request) { tickrec_loader.function = answer_req
 int64_t ask_loader(Request request, const char* path, uint64_t number, void* data, uint64_t size,
                    const FileHandle* file) {
   if (tickrec_loader.function == 0) return -EACCES;
+  if (owns_its_memory()) exchange().running_static = running_static();
   const int64_t answer = tickrec_ask_loader(request, path, number, data, size, file);
   if (answer == kUnrecorded) fail_call("it read what was not recorded");
   return answer;

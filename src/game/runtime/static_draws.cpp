@@ -27,6 +27,13 @@ void note_static(const void* guard) {
   if (depth < nested.size()) nested[depth++] = {static_cast<const uint8_t*>(guard), 0};
 }
 
+size_t running_static() {
+  for (size_t level = is_in_call() ? depth : 0; level-- > 0;) {
+    if (nested[level].guard[1] != 0) return reinterpret_cast<size_t>(nested[level].guard);
+  }
+  return 0;
+}
+
 StaticsDraw::StaticsDraw() {
   if (!owns_its_memory() || !is_in_call() || !must_be_reproducible() || !process.may_change_world)
     return;

@@ -8,6 +8,8 @@ namespace tickrec::ingame {
 
 // The initialiser of the static with this guard is about to run.
 void note_static(const void* guard);
+// The address of the guard of the innermost initialiser that is running, or 0.
+size_t running_static();
 
 // One draw. Outside such an initialiser it does nothing.
 class StaticsDraw {

@@ -5,7 +5,7 @@ namespace tickrec::recorder {
 using format::Piece;
 
 void Coverage::add(Piece::Kind kind, StepRange steps) {
-  if (kind == Piece::BUILD) build_ = true;
+  if (kind == Piece::BUILD && !format::has_first_answers(kind, steps)) build_ = true;
   if (kind == Piece::LOG) log_.add(steps);
   if (kind == Piece::BASE || kind == Piece::SHORTCUT) checkpoints_.insert(steps.first);
   if (kind == Piece::BASE) bases_.insert(steps.first);

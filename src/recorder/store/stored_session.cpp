@@ -165,6 +165,11 @@ std::vector<Piece> StoredSession::touching(Kind kind, StepRange steps) const {
   return pieces;
 }
 
+bool StoredSession::has_build() const {
+  const Shelf& shelf = shelves_[Piece::BUILD];
+  return !shelf.empty() && !format::has_first_answers(Piece::BUILD, shelf.begin()->first.steps());
+}
+
 Step StoredSession::newest_step() const {
   const Shelf& log = shelves_[Piece::LOG];
   return log.empty() ? Step() : log.rbegin()->first.last;

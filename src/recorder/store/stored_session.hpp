@@ -110,6 +110,7 @@ class StoredSession {
   const StoredPiece* find(const format::Piece& piece) const;
   // Those whose objects are all here, in order.
   std::vector<format::Piece> touching(Kind kind, StepRange steps) const;
+  bool has_build() const;
   Step newest_step() const;
   const Coverage& coverage() const;
   // Whether the world of `step` follows from an earlier checkpoint here, once its log has come.

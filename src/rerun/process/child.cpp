@@ -93,6 +93,9 @@ class Child {
       case Order::READINGS:
         readings_.append(order.readings());
         return false;
+      case Order::FIRST_ANSWERS:
+        game_->io().offer_first_answers(order.asker(), std::exchange(readings_, {}));
+        return false;
       case Order::WRITE:
         for (const auto& [address, bytes] : order.memory())
           bytes.copy(reinterpret_cast<char*>(address), bytes.size());
@@ -168,7 +171,6 @@ class Child {
       absent_.emplace(world_->bytes(), std::span(absent.data(), absent.size()),
                       [this](uint32_t chunk) { return await(chunk); });
     }
-    if (!order.first_answers().empty()) game_->io().offer_first_answers(order.first_answers());
     game_->resume();
   }
 
@@ -224,7 +226,8 @@ class Child {
   void note(const Order& order, const game::Outgoing& outgoing) {
     answer_.set_digest(static_cast<uint64_t>(outgoing.digest));
     answer_.set_readings(std::exchange(readings_, {}));
-    answer_.set_asked_again(game_->io().take_asked_again());
+    for (auto& [asker, readings] : game_->io().take_asked_again())
+      (*answer_.mutable_asked_again())[asker] = std::move(readings);
     if (order.with_world()) answer_.set_messages(outgoing.packed.data(), outgoing.packed.size());
   }
 

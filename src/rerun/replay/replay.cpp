@@ -1,5 +1,6 @@
 #include "rerun/replay/replay.hpp"
 
+#include "game/io/game_io.hpp"
 #include "rerun/replay/first_answers.hpp"
 #include "rerun/replay/later_segments.hpp"
 
@@ -55,6 +56,7 @@ Replay::Replay(const format::SessionInfo& session, Snapshot snapshot, StepRange 
   }
   player_->world().leave_file();
   first_answers_ = std::move(snapshot.first_answers);
+  own_answers_ = std::move(snapshot.own_answers);
   resume();
   was_played_ = snapshot.messages.has_value();
   if (snapshot.messages) answer_.set_messages(*snapshot.messages);
@@ -79,11 +81,24 @@ void Replay::create(uint64_t seed) {
   was_played_ = true;
 }
 
+void Replay::offer_first_answers() {
+  const auto offer = [this](game::Asker asker, BytesView readings) {
+    player_->send_readings(readings);
+    Order order;
+    order.set_kind(Order::FIRST_ANSWERS);
+    order.set_asker(asker);
+    player_->send(order);
+  };
+  if (!options_.player.is_patch && first_answers_) return offer(game::kAnyAsker, *first_answers_);
+  if (!own_answers_) return;
+  for (const auto& [asker, readings] : *own_answers_) offer(asker, readings);
+}
+
 void Replay::resume() {
   player_->load(opening_.library);
+  offer_first_answers();
   Order resume = order_for(Order::RESUME, step_);
   resume.set_file_hash(static_cast<uint64_t>(opening_.hash));
-  if (first_answers_ && !options_.player.is_patch) resume.set_first_answers(*first_answers_);
   if (Pager* const pager = opening_.pager.get()) {
     TICKREC_ASSERT(!options_.watch);
     for (const size_t chunk : pager->absent()) resume.add_absent_chunks(chunk);
@@ -128,7 +143,8 @@ Snapshot Replay::snapshot() {
           .log_cursor = opening_.log_cursor,
           .program = program_,
           .messages = was_played_ ? std::optional(answer_.messages()) : std::nullopt,
-          .first_answers = first_answers_};
+          .first_answers = first_answers_,
+          .own_answers = own_answers_};
 }
 
 Order Replay::order_for(Order::Kind kind, Step step) const {

@@ -41,6 +41,8 @@ struct Snapshot {
   std::optional<Bytes> messages;                  // Of that step, if it was played.
   uint64_t seed = 0;
   std::shared_ptr<const Bytes> first_answers;  // If it has any. A patch's player is given none.
+  // What that is given instead, by game::Asker: see note_what_statics_ask().
+  std::shared_ptr<const std::map<uint64_t, Bytes>> own_answers;
 
   // It must have a world and a program.
   types::WorldView view() const { return {*program, world->view()}; }
@@ -99,6 +101,7 @@ class Replay {
 
  private:
   void resume();
+  void offer_first_answers();
   void create(uint64_t seed);
   Order order_for(Order::Kind kind, Step step) const;
   void run_ahead();
@@ -119,6 +122,7 @@ class Replay {
   Answer answer_;
   types::SideMemory side_memory_;
   std::shared_ptr<const Bytes> first_answers_;
+  std::shared_ptr<const std::map<uint64_t, Bytes>> own_answers_;
   bool has_asked_again_ = false;
   bool was_played_ = false;
   std::unique_ptr<LaterSegments> later_;

@@ -43,19 +43,32 @@ std::unique_ptr<ClusterRecording> ClusterRecording::of_mark(const Cluster& clust
   return recording;
 }
 
+std::unique_ptr<ClusterRecording> ClusterRecording::of_located(
+    const Cluster& cluster, protocol::LocateMark::Reply located) {
+  if (located.holds().empty()) fail(Cause::kInvalid, "a mark that is located must have a hold");
+  auto recording = std::make_unique<ClusterRecording>(cluster);
+  recording->take_located(std::move(located));
+  return recording;
+}
+
 void ClusterRecording::locate_mark(const std::string& mark) {
   protocol::LocateMark request;
   request.set_mark(mark);
-  const auto reply = cluster_.real.run(cluster_.directory.locate(request));
+  auto reply = cluster_.real.run(cluster_.directory.locate(request));
   if (reply.holds().empty()) {
     fail(Cause::kUnavailable, "no holder of mark {} is in reach; see `tickrec status`", mark);
   }
+  take_located(std::move(reply));
+}
+
+void ClusterRecording::take_located(protocol::LocateMark::Reply reply) {
   settled_ = reply.settled();
   silent_recorders_ = reply.unheard();
   is_unconfirmed_ = !reply.confirmed();
   if (!holds().empty() && std::ssize(holds()) >= reply.holds_size()) return;
   choose_mark({reply.holds().begin(), reply.holds().end()}, {});
   add_holders(reply.holders());
+  located_mark_ = std::move(reply);
 }
 
 std::vector<format::Fact> ClusterRecording::facts() const {

@@ -24,7 +24,13 @@ class ClusterRecording : public Recording {
   static std::unique_ptr<ClusterRecording> of_mark(const Cluster& cluster, const std::string& mark);
   static std::unique_ptr<ClusterRecording> of_session(const Cluster& cluster,
                                                       const std::string& session, StepRange steps);
+  // As of_mark(), from another's located(), with no call.
+  static std::unique_ptr<ClusterRecording> of_located(const Cluster& cluster,
+                                                      protocol::LocateMark::Reply located);
   explicit ClusterRecording(Cluster cluster) : cluster_(std::move(cluster)) {}
+
+  // What the directory last said of the mark.
+  const protocol::LocateMark::Reply& located() const { return located_mark_; }
 
   std::vector<ObjectId> fetch(std::vector<protocol::Wanted> wanted,
                               const protocol::Fetcher::Take& take, os::Duration patience) override;
@@ -37,11 +43,13 @@ class ClusterRecording : public Recording {
 
  private:
   void locate_mark(const std::string& mark);
+  void take_located(protocol::LocateMark::Reply reply);
   Found look_for(StepRange steps) override;
   Found locate(const std::string& session, StepRange steps);
   bool add_holders(const google::protobuf::RepeatedPtrField<protocol::RecorderInfo>& holders);
 
   Cluster cluster_;
+  protocol::LocateMark::Reply located_mark_;
   std::vector<os::Address> holders_;
   bool wants_every_piece_ = false;
   unsigned silent_recorders_ = 0;

@@ -1,6 +1,7 @@
 #include "rerun/source/recording.hpp"
 
 #include <algorithm>
+#include <set>
 
 #include "base/limits.hpp"
 #include "format/log.hpp"
@@ -52,6 +53,26 @@ void Recording::add_arriving_shortcut(const format::Piece& shortcut) {
     if (hold.has_late_shortcut()) *hold.add_hints() = shortcut;
     hold.clear_late_shortcut();
   }
+}
+
+bool Recording::is_an_excerpt() const {
+  return mark() != nullptr && mark()->origin() == format::MarkInfo::IMPORT &&
+         !mark()->is_from_a_recording();
+}
+
+std::vector<Step> Recording::split_points(StepRange steps) const {
+  std::set<Step> found;
+  for (const format::Piece& piece : pieces_) {
+    if (piece.kind() == format::Piece::BASE || piece.kind() == format::Piece::SHORTCUT)
+      found.emplace(piece.steps().first());
+  }
+  for (const format::Hold& hold : holds_) {
+    for (const uint64_t step : hold.split_steps()) {
+      if (!settled_) found.emplace(step);
+    }
+  }
+  std::erase_if(found, [&](Step step) { return step <= steps.first || step >= steps.last; });
+  return {found.begin(), found.end()};
 }
 
 StepRange Recording::window() const {

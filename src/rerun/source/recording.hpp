@@ -35,10 +35,7 @@ class Recording {
   virtual std::vector<format::Fact> facts() const { return facts_; }
 
   // Whether someone has chosen to leave the session's first steps out of it.
-  virtual bool is_an_excerpt() const {
-    return mark() != nullptr && mark()->origin() == format::MarkInfo::IMPORT &&
-           !mark()->is_from_a_recording();
-  }
+  virtual bool is_an_excerpt() const;
 
   // The mark's steps, hashed or not (rule 9).
   StepRange window() const;
@@ -68,6 +65,9 @@ class Recording {
   format::WindowPlan plan(StepRange steps);
   // Those of `steps` that can be re-run, but that the live room left unhashed.
   StepSet unhashed(StepRange steps);
+  // The steps strictly inside `steps` that have a checkpoint, in order, as far as is known without
+  // asking anyone. A new mark's may still be on their way.
+  std::vector<Step> split_points(StepRange steps) const;
   // Whether plan() would succeed.
   bool reaches(StepRange steps);
   // As much of the end of `steps` as can be re-run. Throws as plan() does if that is nothing.

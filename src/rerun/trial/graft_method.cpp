@@ -117,10 +117,10 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
   PatchedStart start = occasion.start(Method::kGraft, occasion.recorded, base);
   start.comparing.had_same_bytes = start.has_recorded_world();
   const format::SessionInfo& session = occasion.recording.session();
-  log_what_is_asked_again(start.patched, session,
-                          std::min(occasion.trial.steps.last,
-                                   base.step + kSecondsOfAskingAgain * session.steps_per_second()),
-                          occasion.trial.player);
+  note_what_statics_ask(start.patched, session,
+                        std::min(occasion.trial.steps.last,
+                                 base.step + kSecondsOfAskingAgain * session.steps_per_second()),
+                        occasion.trial.player);
   if (base.library == *occasion.trial.patched) return start;
 
   const auto graft = std::make_shared<const graft::Graft>(

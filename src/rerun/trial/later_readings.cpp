@@ -29,6 +29,7 @@ bool looks_at_a_file(ReadingKind kind) {
 
 // The game did not ask for it.
 bool is_rooms_note(const Reading& reading) {
+  if (reading.kind == ReadingKind::kDevice) return reading.path == ingame::kStaticsSubject;
   const auto fact = static_cast<ingame::Fact>(reading.number);
   return reading.kind == ReadingKind::kFact &&
          (fact == ingame::Fact::kNames || fact == ingame::Fact::kIdentity);

@@ -105,9 +105,11 @@ std::vector<Obstacle> obstacles_behind(const PatchedStart& start, const Report& 
   if (report.doubt && start.patched.world && start.patched.step == Step(0) &&
       report.doubt->kind == Doubt::Kind::kUnrecorded)
     return {{"unrecorded", "", "the patch wants what the recorded steps alone cannot give"}};
-  // Its first such read may have had an old answer that was meant for a static, and differ by that.
-  if (report.cut_short && start.patched.first_answers)
-    return {{"unrecorded", "", "the patch may read anew what the engine read long before"}};
+  // An engine that has played the whole session need not ask again for what it has kept.
+  const bool lacks_reading =
+      report.cut_short || (report.doubt && report.doubt->kind == Doubt::Kind::kUnrecorded);
+  if (lacks_reading && start.patched.first_answers)
+    return {{"unrecorded", "", "the engine may read again what it read before the window"}};
   return start.obstacles_behind ? start.obstacles_behind(report) : std::vector<Obstacle>();
 }
 

@@ -8,7 +8,7 @@ OWN_MEMORY = ["--tickrec-own-memory"]
 NOW = "std::chrono::steady_clock::now().time_since_epoch().count()"
 HEADERS = ["chrono", "cstdio", "cstdlib", "fcntl.h", "sys/random.h", "thread", "unistd.h"]
 INCLUDES = "".join(f"#include <{name}>\n" for name in HEADERS)
-ASKS_TOO_MUCH = pytest.mark.xfail(strict=True, reason="journal/first-answers.md")
+SAVES_TOO_LITTLE = pytest.mark.xfail(strict=True, reason="journal/first-answers.md")
 
 
 @pytest.fixture
@@ -98,14 +98,14 @@ ASKERS = INCLUDES + """#include <string>
 @pytest.mark.parametrize("question", [
     'sum_of(fopen("rules", "r"), true)', 'sum_of(fopen("level", "r"), false)', "variables()",
     "arc4random()", "(srand(7), rand() + lrand48() % 2)",
-    pytest.param('sum_of(fopen("world", "r"), true)', marks=ASKS_TOO_MUCH),
+    'sum_of(fopen("world", "r"), true)',
     pytest.param("1; }(); static int salt; if (!salt) salt = [] { return rand()",
-                 marks=ASKS_TOO_MUCH)],
+                 marks=SAVES_TOO_LITTLE)],
     ids=["closed_file", "open_file", "many_variables", "entropy", "rand", "huge_file", "no_guard"])
 def test_a_mark_with_no_start_has_what_a_static_asks_again(shop, question):
     (shop.folder / "rules").write_text("abc")
     (shop.folder / "level").write_text("abcde" * 20_000)
-    (shop.folder / "world").write_text("abcde" * 200_000)
+    (shop.folder / "world").write_text("abcde" * 2_000_000)
     source = engine("", f"""
         static const int answer = [] [[gnu::noipa]] () {{ return {question}; }}();
         drops = {{answer, rand(), int(arc4random())}};
@@ -123,10 +123,30 @@ def test_a_mark_with_no_start_has_what_a_static_asks_again(shop, question):
                  "", shop.new_folder(), 20)
 
 
+def test_so_has_a_short_one_what_set_up_read_and_what_a_flag_guards(shop):
+    (shop.folder / "map").write_text("abcde" * 200_000)
+    (shop.folder / "level").write_text("fghij" * 200_000)
+    source = engine("int on_map = map();", """
+        static int level;
+        if (level == 0) level = sum_of(fopen("level", "r"), true);
+        drops = {on_map, level};""", ASKERS + """
+        int map() { static int sum = sum_of(fopen("map", "r"), true); return sum; }""")
+    file = shop.without_start(shop.play(shop.build(source, options=OWN_MEMORY), 3000, lead=2))
+    report = shop.json("rerun", file)
+    assert report["verdict"] == "identical" and report["checkpoint_step"] > 0
+
+
 def test_one_that_asks_for_too_much_is_played_from_step_0(shop):
-    (shop.folder / "world").write_text("abcde" * 200_000)
-    source = engine("", 'static int sum = sum_of(fopen("world", "r"), false); drops = {sum};',
-                    ASKERS)
+    (shop.folder / "world").write_text("abcde" * 7_000_000)
+    source = engine("", """
+        static char bytes[1 << 20];
+        static int size = [] {
+          int sum = 0;
+          for (int file = open("world", 0), more; (more = read(file, bytes, 1 << 20)) > 0;)
+            sum += more;
+          return sum;
+        }();
+        drops = {size};""", INCLUDES)
     report = shop.json("rerun", shop.play(shop.build(source, options=OWN_MEMORY), 300, lead=50))
     assert (report["verdict"], report["checkpoint_step"]) == ("identical", 0)
 
@@ -137,13 +157,28 @@ def test_a_patch_that_reads_a_file_anew_gets_no_old_answer(shop):
     assert (report["verdict"], report["doubt"]) == ("inconclusive", "unrecorded")
 
 
-@pytest.mark.parametrize("when", ["n > 50", pytest.param("n == 51", marks=ASKS_TOO_MUCH)])
+@pytest.mark.parametrize("when", ["n > 50", "n == 51"])
 def test_nor_does_it_differ_by_the_one_that_a_static_gets(shop, when):
     source = edited(LAZY, "drops = {answer};", """drops = {answer};
         if (tickrec::OutsideWorld outside; n == 20) creat("rules", 0600);""")
     report = shop.try_patch(source, "{answer}", f'{{answer + ({when} && access("rules", F_OK))}}',
                             options=OWN_MEMORY)
     assert report["verdict"] == "inconclusive", report
+
+
+@pytest.mark.parametrize("edit, verdict", [
+    ("if (n == 51) answer = 0;", "inconclusive"), ("if (n == 70) ++answer;", "differs")],
+    ids=["reads_anew", "keeps_it"])
+def test_a_patch_gets_no_old_answer_for_what_a_flag_guards(shop, edit, verdict):
+    source = engine("", """
+        static int answer;
+        /*edit*/
+        if (answer == 0) answer = 5 + access("rules", F_OK);
+        drops = {answer};
+        if (tickrec::OutsideWorld outside; n == 20) creat("rules", 0600);""", INCLUDES)
+    report = shop.try_patch(source, "/*edit*/", edit, options=OWN_MEMORY)
+    assert report["verdict"] == verdict, report
+    assert verdict != "differs" or report["first_difference"]["step"] == 70
 
 
 def test_an_engine_that_asks_in_each_step_has_that_steps_answer(shop):
