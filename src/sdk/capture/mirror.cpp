@@ -154,6 +154,7 @@ void Mirror::take_block(size_t block) {
 
   undo.words.shrink_to_fit();
   undo_bytes_ += undo.words.size();
+  changed_bytes_ += undo.words.size() + std::popcount(undo.arrived) * kQuarterBytes;
   checkpoints_.back().undo.push_back(std::move(undo));
   const uint64_t world_bytes = page_hashes_.size() * kPageBytes;
   for (; undo_bytes_ > limits_.undo_bytes + limits_.undo_worlds * world_bytes; ++dropped_)

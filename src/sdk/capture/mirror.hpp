@@ -33,6 +33,8 @@ class Mirror {
   std::vector<Step> steps() const;
   // Checkpoints that were dropped early, for want of memory.
   uint64_t dropped() const { return dropped_; }
+  // The size of all the changes that it has kept so far.
+  uint64_t changed_bytes() const { return changed_bytes_; }
 
   // Each block's part of a checkpoint's hash. Both throw kUnavailable if `step` is not in steps().
   std::span<const uint64_t> block_hashes(Step step) const;
@@ -93,6 +95,7 @@ class Mirror {
 
   std::deque<Checkpoint> checkpoints_;
   uint64_t undo_bytes_ = 0;
+  uint64_t changed_bytes_ = 0;
   uint64_t dropped_ = 0;
 };
 

@@ -57,6 +57,13 @@ std::vector<Step> Checkpointer::steps() const {
   return steps;
 }
 
+std::optional<uint64_t> Checkpointer::changed_bytes(Step from, Step to) const {
+  const std::lock_guard lock(mutex_);
+  if (from > to || !chunk_hashes_.contains(from) || !chunk_hashes_.contains(to))
+    return std::nullopt;
+  return std::min<uint64_t>(changed_bytes_.at(to) - changed_bytes_.at(from), world_bytes_);
+}
+
 void Checkpointer::confirm_base(Step step) {
   if (after_base_.exchange(step + 1) != step + 1) shared_.checkpoint_wanted.ring();
 }
@@ -192,6 +199,8 @@ void Checkpointer::copy() {
     if (!step) return;
     const std::span<const uint64_t> hashes = mirror_.block_hashes(*step);
     chunk_hashes_[*step].assign(hashes.begin(), hashes.end());
+    changed_bytes_[*step] = mirror_.changed_bytes();
+    std::erase_if(changed_bytes_, [&](const auto& entry) { return entry.first < kept.front(); });
     world_bytes_ = mirror_.world_bytes(*step);
   }
 

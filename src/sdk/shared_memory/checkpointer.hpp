@@ -24,6 +24,7 @@ class Checkpointer {
 
   std::vector<Step> steps() const;
   uint64_t world_bytes() const { return world_bytes_; }
+  std::optional<uint64_t> changed_bytes(Step from, Step to) const;
   void confirm_base(Step step);
   void want_checkpoint();
   void hurry_base() { base_hurried_ = true; }
@@ -93,9 +94,10 @@ class Checkpointer {
   std::atomic<bool> base_hurried_ = false;
   std::atomic<capture::Clock::time_point> base_paused_until_;
 
-  mutable std::mutex mutex_;  // Held only to read or change the five below.
+  mutable std::mutex mutex_;  // Held only to read or change the six below.
   std::map<Step, std::vector<uint64_t>> chunk_hashes_;
-  std::vector<Step> packed_bases_;  // Since the last checkpoint.
+  std::map<Step, uint64_t> changed_bytes_;  // From the first checkpoint until each.
+  std::vector<Step> packed_bases_;          // Since the last checkpoint.
   std::map<size_t, Outgrown> outgrown_;
   Jobs jobs_;
   Jobs urgent_jobs_;

@@ -68,6 +68,11 @@ class RoomFeed {
   // Each shows exactly that step, whose hash was logged. The session's first, and the first after
   // its newest gap, are offered to each uplink until one calls confirm_base() or want_checkpoint().
   virtual std::vector<Step> checkpoints() const = 0;
+  // Roughly how many new bytes pack() would give for one of checkpoints(), with another as the
+  // earlier. Nothing if that is not known.
+  virtual std::optional<uint64_t> changed_bytes(Step /*from*/, Step /*to*/) const {
+    return std::nullopt;
+  }
   // The base of `step` is safe in the spool. While the log waits for one, later checkpoints are
   // made only on request.
   virtual void confirm_base(Step step) = 0;

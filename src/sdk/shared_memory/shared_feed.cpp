@@ -145,6 +145,9 @@ class Feed final : public SharedFeed {
   bool hears_answers() const override { return !has_hung_up(doorbell_.get()); }
 
   std::vector<Step> checkpoints() const override { return checkpointer_.steps(); }
+  std::optional<uint64_t> changed_bytes(Step from, Step to) const override {
+    return checkpointer_.changed_bytes(from, to);
+  }
   void confirm_base(Step step) override {
     checkpointer_.confirm_base(step);
     // The session is in the spool by now, with these.
