@@ -15,4 +15,6 @@ A first version saved that press too: the gateway said whether it could make roo
 
 **Test.** `src/gateway/making_room_test.cpp`, and `tests/e2e/cluster/test_repair_limits.py::test_a_large_mark_is_saved_while_most_of_the_shares_are_empty`, which failed before.
 
-**Later.** That press is still refused once, but as `shares_uneven`, with the advice to press again. The test is `MakingRoom.TellsTheFirstSuchPressThatTheSharesAreOnlyUneven`.
+**Later.** That press is saved after all. The wait had been long because moves were slow to start and to end: a heartbeat, up to 3 s until the next balancing, and a second before the spare was dropped.
+A recorder now reports such a window at once, the gateway balances at once, and while it hears every recorder it drops the spare with no pause. The press needs no word from the gateway. It asks again for 0.8 s,
+and 0.1 s for each MB, and is then refused as `shares_uneven`. The tests are `MakingRoom.SavesTheFirstSuchPress` and `MakingRoom.TellsSuchAPressThatTheSharesAreOnlyUnevenIfNoMarkMoves`.

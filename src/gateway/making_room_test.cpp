@@ -80,15 +80,17 @@ TEST_F(MakingRoom, LetsAPressThatWasLargerThanAnyBeforeSucceedWhenItIsRepeated) 
   EXPECT_EQ(press(3), Answer::kHeld);
 }
 
-TEST_F(MakingRoom, TellsTheFirstSuchPressThatTheSharesAreOnlyUneven) {
+TEST_F(MakingRoom, TellsSuchAPressThatTheSharesAreOnlyUnevenIfNoMarkMoves) {
   fill_four_machines_to(7);
+  cut({"a", "b", "c", "d"}, {"e", "f"});
   press(3);
+  EXPECT_LT(took, 1200ms);
   EXPECT_TRUE(result.only_uneven);
   EXPECT_THAT(result.problem, ::testing::HasSubstr("try again in a few seconds"));
   EXPECT_THAT(result.problem, ::testing::Not(::testing::HasSubstr("full")));
 }
 
-TEST_F(MakingRoom, DISABLED_SavesTheFirstSuchPress) {
+TEST_F(MakingRoom, SavesTheFirstSuchPress) {
   fill_four_machines_to(7);
   EXPECT_EQ(press(3), Answer::kHeld);
 }

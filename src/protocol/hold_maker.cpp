@@ -19,6 +19,11 @@ constexpr os::Duration kFirstRetry = 1s;
 constexpr os::Duration kLongestRetry = 2s;
 // Before saying "full", for recorders that may have room and be restarting.
 constexpr os::Duration kRestartWait = 3s;
+// For gateways to move marks out of the way of a large one: a little under the second in which a
+// tester should have any answer, and the time to move as many bytes at 10 MB/s.
+constexpr os::Duration kRoomWait = 800ms;
+constexpr os::Duration kRoomWaitPerByte = 100ns;
+constexpr os::Duration kRoomPoll = 100ms;
 // Time for a new connection.
 constexpr os::Duration kZonesWait = 500ms;
 // Shares that are emptier than this are never called full.
@@ -42,6 +47,9 @@ class Attempt {
         tasks_(host_.loop) {
     for (const RecorderInfo& info : order_.candidates) candidates_.learn(info);
   }
+
+  // The copies that are under way were made for this hold, and have had their time.
+  void ignore_repair() { minds_repair_ = false; }
 
   os::Task<HoldResult> run() {
     const os::Time deadline = host_.loop.now() + order_.timeout;
@@ -155,7 +163,7 @@ class Attempt {
     candidate.state = State::kFailed;
     all_held_bytes_ += reply.held_bytes();
     all_share_bytes_ += reply.share_bytes();
-    settling_ = settling_ || reply.settling();
+    settling_ = settling_ || (minds_repair_ && reply.settling());
     // A zone may have joined since the maker's last placement. A new one tells whether it has.
     if (order_.more) {
       for (const std::string& zone : reply.zones()) candidates_.learn_of_zone(zone);
@@ -326,6 +334,7 @@ class Attempt {
   bool searching_ = false;
   bool has_asked_for_zones_ = false;
   bool decided_ = false;
+  bool minds_repair_ = true;
   bool settling_ = false;
   uint64_t all_held_bytes_ = 0;
   uint64_t all_share_bytes_ = 0;
@@ -380,8 +389,24 @@ void HoldResult::require_held() const {
 
 os::Task<HoldResult> make_hold(ObjectSender& object_sender, HoldOrder order) {
   TICKREC_ASSERT(order.copies > 0 && order.hold.id().size() == HoldId::kSize);
-  Attempt attempt(object_sender, std::move(order));
-  co_return co_await attempt.run();
+  os::Loop& loop = object_sender.host().loop;
+  os::Duration room_wait = kRoomWait;
+  for (const format::Piece& piece : order.hold.pieces())
+    room_wait += kRoomWaitPerByte * static_cast<int64_t>(piece.bytes());
+  const os::Time last_try = loop.now() + std::min(room_wait, order.timeout);
+  for (std::vector<os::Address> asked;; co_await os::sleep(loop, kRoomPoll)) {
+    Attempt attempt(object_sender, order);
+    if (!asked.empty()) attempt.ignore_repair();
+    HoldResult result = co_await attempt.run();
+    for (const os::Address& address : result.asked) {
+      if (std::ranges::count(asked, address) == 0) asked.push_back(address);
+    }
+    if (result.only_uneven && format::is_window(order.hold.purpose()) &&
+        loop.now() + kRoomPoll <= last_try)
+      continue;
+    result.asked = std::move(asked);
+    co_return result;
+  }
 }
 
 os::Task<std::vector<os::Address>> withdraw_hold(os::Host& host, const format::Hold& hold,

@@ -72,7 +72,8 @@ struct HoldResult {
 };
 
 // Asks `copies` recorders at once, and brings in another for each that is full, fails or falls
-// silent. It never withdraws anything.
+// silent. If a window's room is only on too few machines, it waits a moment for marks to move. It
+// never withdraws anything.
 os::Task<HoldResult> make_hold(ObjectSender& object_sender, HoldOrder order);
 
 // Ends a hold that was never acknowledged and never will be. Returns the recorders that did not

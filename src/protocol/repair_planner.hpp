@@ -271,7 +271,8 @@ class RepairPlanner {
             (spare->crowded() && !std::ranges::all_of(keepers, &Recorder::crowded)) ||
             (spare->nearly_full() && !std::ranges::all_of(keepers, &Recorder::nearly_full));
         const os::Duration pause = is_relief ? kReliefPause : kGrace;
-        if (!spare->draining && !has_come(hold.last_copied + pause)) continue;
+        const bool press_may_wait = is_relief && !spare->nearly_full() && fleet_.silent() == 0;
+        if (!spare->draining && !press_may_wait && !has_come(hold.last_copied + pause)) continue;
         if (!step) step = Step{Kind::kDropSpares, goal_.machines, {spare}, spare, keepers};
         if (step->target == spare && step->keepers == keepers) step->holds.push_back(hold.id);
       }

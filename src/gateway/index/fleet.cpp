@@ -63,7 +63,9 @@ void Fleet::describe(Recorder& recorder, const protocol::RecorderInfo& info,
   };
   const bool counts_as_before =
       info.zone() == recorder.info.zone() && usage.trouble() == recorder.usage.trouble();
+  const bool has_grown = usage.largest_window_bytes() > recorder.usage.largest_window_bytes();
   counts_as_before ? change() : update(recorder, change);
+  if (has_grown && recorder.crowded()) outsized_at_ = clock_.now();
 }
 
 std::vector<const Recorder*> Fleet::neighbours_of(const Recorder& recorder, size_t machines) const {

@@ -101,6 +101,8 @@ class Fleet {
   // What each has said so far may be old, and so may a report that was waiting meanwhile.
   void note_pause();
   os::Time paused_at() const { return paused_at_; }
+  // When a recorder was last asked for a window that is larger than any before, and crowds it.
+  os::Time outsized_at() const { return outsized_at_; }
   // Whether every recorder is up, and has not restarted since `time`. None can then have been wiped
   // or given an old disk since.
   bool all_running_since(os::Time time) const;
@@ -135,6 +137,7 @@ class Fleet {
   size_t up_ = 0;
   size_t fenced_ = 0;
   os::Time paused_at_ = os::Time::min();
+  os::Time outsized_at_ = os::Time::min();
 };
 
 }  // namespace tickrec::gateway

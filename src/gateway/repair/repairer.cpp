@@ -28,13 +28,16 @@ os::Task<> Repairer::run() {
   for (;;) {
     const bool due = !agenda_.empty() && agenda_.begin()->first <= host_.loop.now();
     const bool busy = readiness_.trusts_view() && (due || !queues_.empty());
-    co_await os::sleep(host_.loop, busy ? 2ms : 200ms);
+    const bool press_waits = host_.loop.now() < index_.fleet().outsized_at() + kSettle;
+    co_await os::sleep(host_.loop, busy ? 2ms : press_waits ? 20ms : 200ms);
     if (!readiness_.trusts_view()) continue;
     // Marks that were saved while a zone was out of reach can now be spread over it.
     if (std::exchange(zones_, index_.goal().zones) < index_.goal().zones) {
       for (const auto& [id, mark] : index_.marks().all()) review(id);
     }
-    if (queues_.empty() && running_.empty() && host_.loop.now() >= next_balancing_) balance();
+    const bool is_balancing_due =
+        host_.loop.now() >= balanced_at_ + kSettle || index_.fleet().outsized_at() > balanced_at_;
+    if (queues_.empty() && running_.empty() && is_balancing_due) balance();
     review_due();
     start_some();
     if (queues_.empty() && !due) history_.work();
@@ -42,7 +45,7 @@ os::Task<> Repairer::run() {
 }
 
 void Repairer::balance() {
-  next_balancing_ = host_.loop.now() + kSettle;
+  balanced_at_ = host_.loop.now();
   moves_ = plan_moves(index_, host_.loop.now(), balancings_++);
   for (const auto& [mark, move] : moves_) review(mark);
 }

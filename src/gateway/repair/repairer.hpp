@@ -63,7 +63,7 @@ class Repairer {
 
   uint64_t lot_factor_;  // Random and odd.
   size_t zones_ = 0;
-  os::Time next_balancing_;
+  os::Time balanced_at_;
   size_t balancings_ = 0;
   uint64_t spares_dropped_ = 0;
   os::Scope tasks_;

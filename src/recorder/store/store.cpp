@@ -287,9 +287,13 @@ uint64_t Store::most_held_bytes(const Keep& request) const {
 // Rule 13. Copies on their way count, as reservations. One that does not fit is dropped at once.
 std::optional<Store::Progress> Store::admit(Copy& copy, Attempt& attempt) {
   if (copy.within_share || (attempt.repair && !copy.reserved())) return std::nullopt;
-  if (!attempt.repair && !copy.follows_up() && copy.bytes <= attempt.most_held_bytes)
+  const bool fits = holds.held_bytes() <= attempt.most_held_bytes;
+  if (!attempt.repair && !copy.follows_up() && copy.bytes <= attempt.most_held_bytes) {
+    // Its maker waits a moment for a gateway to make room.
+    if (!fits && copy.bytes > largest_window_.get()) changes.hurry();
     largest_window_.note(copy.bytes);
-  if (holds.held_bytes() > attempt.most_held_bytes) return refuse_or_purge(copy, attempt, 0);
+  }
+  if (!fits) return refuse_or_purge(copy, attempt, 0);
   const uint64_t for_presses =
       attempt.may_prove_spare ? share_bytes() / 100 * (100 - protocol::kRoomyPercent) : 0;
   const uint64_t most_bytes = room_for_holds_bytes() - for_presses;

@@ -10,7 +10,6 @@ from harness import BIN, run
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
     ("gateway_test", "Fencing.DISABLED_ADrillsEmptyRecordersWithTheLiveSettingsTakeNoLiveMark"),
     ("gateway_test", "Fencing.DISABLED_ARebuildWithNoKeepersCopyKeepsTheEditsThatGatewaysHave"),
-    ("gateway_test", "MakingRoom.DISABLED_SavesTheFirstSuchPress"),
     ("ledger_test", "Judge.DISABLED_NeverEnrolsAMarkThatWasPurgedLongAgo"),
     ("recorder_test", "Bin.DISABLED_StaysOutsideTheShareAfterARestartWithNoKeeperUp"),
 ])
