@@ -21,7 +21,7 @@ using format::Piece;
 
 constexpr const char* kUsage =
     "usage: recorder-load stream ROOMS SECONDS LOG_BYTES BASE_BYTES MARKS_PER_SECOND\n"
-    "       recorder-load fill BYTES\n"
+    "       recorder-load fill BYTES [MESSAGE_BYTES]\n"
     "       recorder-load marks COUNT RUNS HOLDS\n"
     "TICKREC_RECORDERS names the recorders, and each gets everything.\n";
 
@@ -66,11 +66,10 @@ class Load {
     co_await tasks_.join();
   }
 
-  os::Task<> fill(uint64_t bytes) {
-    constexpr size_t kSessionBytes = 4'000'000;
-    for (uint64_t sent = 0; sent < bytes; sent += kSessionBytes) {
+  os::Task<> fill(uint64_t bytes, size_t session_bytes) {
+    for (uint64_t sent = 0; sent < bytes; sent += session_bytes) {
       Room room;
-      co_await begin(room, kSessionBytes);
+      co_await begin(room, session_bytes);
       protocol::Store last = store_request(room);
       last.set_ended(true);
       co_await send(std::move(last));
@@ -213,8 +212,8 @@ int run(const std::vector<std::string>& words) {
   const auto number = [&](size_t index) { return std::stoull(words[index]); };
   if (words.size() == 6 && words[0] == "stream") {
     real.run(load.stream(number(1), number(2), number(3), number(4), std::stod(words[5])));
-  } else if (words.size() == 2 && words[0] == "fill") {
-    real.run(load.fill(number(1)));
+  } else if ((words.size() == 2 || words.size() == 3) && words[0] == "fill") {
+    real.run(load.fill(number(1), words.size() == 3 ? number(2) : 4'000'000));
   } else if (words.size() == 4 && words[0] == "marks") {
     real.run(load.marks(number(1), number(2), number(3)));
   } else {

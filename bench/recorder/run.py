@@ -4,6 +4,8 @@
   logs       rooms' logs taken by one core, with three copies
   jetstream  the same for the peer (needs Debian's nats-server)
   streams    logs, bases and marks on full disks: rooms for one core, and the time of a hold
+  crowded    the time of a hold at one recorder that shares a core with four games, while 30 others
+             send it bases as fast as it takes them, over TLS (needs two cores)
   restart    a recorder's restart, with many marks held
   repair     two of five recorders are destroyed: the time until every mark has three copies
   soak       memory, open files and disk, in rounds that each write the budget and release marks
@@ -22,7 +24,8 @@ from typing import Any
 import jetstream
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
-from rig import Cluster, Program, cpu_seconds, temporary_cluster, wait_until  # noqa: E402
+from rig import (Cluster, Program, cpu_seconds, enter_own_network,  # noqa: E402
+                 temporary_cluster, wait_until)
 
 LOG_BYTES = 12_000  # A second of the reference room's log,
 BASE_BYTES = 1_300_000  # and a minute of its checkpoints, its share of a start included.
@@ -101,6 +104,33 @@ def peer(cluster: Cluster, options: Options) -> Figures:
             "memory_mb": max(map(memory_mb, servers))}
 
 
+def crowded(cluster: Cluster, options: Options) -> Figures:
+    own_core, *other_cores = cores = sorted(os.sched_getaffinity(0))
+    recorder = cluster.start().recorders[0]
+    recorder.stop()
+    os.sched_setaffinity(0, [own_core])
+    recorder.start()
+    for _ in range(4):
+        cluster.room("--unrecorded", "--world-mb=1", "--step-cpu-ms=3")
+    os.sched_setaffinity(0, other_cores)
+    cluster.wait_ready()
+    time.sleep(2)
+    for _ in range(30):
+        start_load(cluster, [recorder], "fill", 10**12, 512_000)
+    time.sleep(1)
+
+    def received_mb() -> float:
+        recorders = cluster.json("status", code=None)["recorders"]
+        return float(sum(r["counters"].get("received_bytes", 0) for r in recorders) / 1e6)
+
+    before = received_mb()
+    room = start_load(cluster, [recorder], "stream", 1, options.seconds, LOG_BYTES, 0,
+                      options.marks_per_s)
+    figures = hold_times(results_of([room]))
+    os.sched_setaffinity(0, cores)
+    return {**figures, "bulk_mb_per_s": round((received_mb() - before) / options.seconds)}
+
+
 def restart(cluster: Cluster, options: Options) -> Figures:
     send(cluster.start(), "marks", options.marks, 10, 1)
     recorder = cluster.recorders[0]
@@ -168,8 +198,8 @@ def soak(cluster: Cluster, options: Options) -> Figures:
             **cluster.json("status")["recorders"][0]["counters"]}
 
 
-BENCHMARKS = {"logs": logs, "jetstream": peer, "streams": streams, "restart": restart,
-              "repair": repair, "soak": soak}
+BENCHMARKS = {"logs": logs, "jetstream": peer, "streams": streams, "crowded": crowded,
+              "restart": restart, "repair": repair, "soak": soak}
 
 
 def main() -> None:
@@ -180,10 +210,12 @@ def main() -> None:
                           "marks": 50_000}.items():
         parser.add_argument(f"--{name}", type=int, default=default, help=f"default: {default}")
     options = parser.parse_args()
+    network = {"ip": enter_own_network()} if "crowded" in options.benchmarks else {}
     for name in options.benchmarks:
         # After the repair, three recorders have what five had.
         budget_mb = options.budget_mb * (2 if name == "repair" else 1)
-        with temporary_cluster(recorders=3, gateways=1, budget=f"{budget_mb}MB") as cluster:
+        with temporary_cluster(recorders=3, gateways=1, budget=f"{budget_mb}MB",
+                               **(network if name == "crowded" else {})) as cluster:
             print(json.dumps({"benchmark": name, **BENCHMARKS[name](cluster, options)}), flush=True)
 
 
