@@ -29,7 +29,8 @@ std::string state_of(const RecorderStatus& recorder) {
   }
   if (recorder.draining()) return "draining";
   if (recorder.usage().used_bytes() > recorder.usage().budget_bytes()) return "over budget";
-  return recorder.usage().trouble().empty() ? "up" : "in trouble";
+  if (!recorder.usage().trouble().empty()) return "in trouble";
+  return recorder.usage().has_disk() ? "up, slow disk" : "up";
 }
 
 std::string marks_line(const GetStatus::Reply& status) {

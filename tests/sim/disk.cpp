@@ -9,7 +9,7 @@ namespace {
 
 struct Device {
   os::Task<> sync_delay() const {
-    co_await os::sleep(loop, random.up_to(storage.longest_sync));
+    co_await os::sleep(loop, storage.added_to_syncs + random.up_to(storage.longest_sync));
     while (storage.syncs_hang) co_await os::sleep(loop, std::chrono::seconds(1));
   }
   void require_writable() const {

@@ -63,6 +63,7 @@ class Storage {
   // What free_bytes() says in place of the truth. It knows neither quotas nor what is kept for
   // root.
   std::optional<uint64_t> claimed_free_bytes;
+  os::Duration added_to_syncs{};
   os::Duration longest_sync = std::chrono::milliseconds(4);
 };
 

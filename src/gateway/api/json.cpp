@@ -83,6 +83,7 @@ Json recorder_status_json(const RecorderStatus& status) {
                {"draining", status.draining()},
                {"fenced", status.fenced()},
                {"trouble", usage.trouble()},
+               {"slow_disk", usage.has_disk()},
                {"live_sessions", status.live_sessions()},
                {"budget_bytes", usage.budget_bytes()},
                {"used_bytes", usage.used_bytes()},

@@ -14,6 +14,7 @@ using protocol::GetStatus;
 using protocol::MarkSummary;
 
 constexpr double kWarningShare = 0.8;
+constexpr uint32_t kSlowDiskWarningMs = 10'000;  // A shorter spell needs no operator.
 
 std::string roughly(int64_t ms) {
   constexpr int64_t kMinuteMs = 60'000;
@@ -122,6 +123,23 @@ void warn_of_small_disks(GetStatus::Reply& status, const Fleet& fleet) {
       small.size() > 1 ? fmt::format(", and {} more disks are too small", small.size() - 1) : ""));
 }
 
+// If most are slow, that is the kind of disk that the cluster has.
+void warn_of_slow_disks(GetStatus::Reply& status, const Fleet& fleet) {
+  std::vector<const Recorder*> slow;
+  std::ranges::copy_if(fleet.ring(), std::back_inserter(slow),
+                       [](const Recorder* recorder) { return recorder->usage.has_disk(); });
+  if (2 * slow.size() > fleet.ring().size()) return;
+  std::erase_if(slow, [](const Recorder* recorder) {
+    return recorder->usage.disk().slow_for_ms() < kSlowDiskWarningMs;
+  });
+  if (slow.empty()) return;
+  status.add_warnings(fmt::format(
+      "the disk of the recorder at {} takes {} ms to sync{}; rooms use others where they can, and "
+      "F8 is slow where they cannot; check or replace it",
+      slow.front()->info.address(), slow.front()->usage.disk().sync_ms(),
+      slow.size() > 1 ? fmt::format(", and {} more are slow", slow.size() - 1) : ""));
+}
+
 void warn_of_tight_disks(GetStatus::Reply& status, const Fleet& fleet) {
   const auto is_tight = [](const Recorder* recorder) { return recorder->usage.tight(); };
   const auto first = std::ranges::find_if(fleet.ring(), is_tight);
@@ -184,6 +202,7 @@ void warn_of_index(GetStatus::Reply& status, const Index& index, os::Time now) {
   warn_of_silence(status, index);
   warn_of_small_disks(status, index.fleet());
   warn_of_tight_disks(status, index.fleet());
+  warn_of_slow_disks(status, index.fleet());
   warn_of_unnamed_zones(status, index.fleet());
   for (const auto& [id, recorder] : index.fleet().all()) warn_of_recorder(status, recorder, now);
 }

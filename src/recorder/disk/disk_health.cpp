@@ -14,6 +14,7 @@ constexpr uint64_t kPatienceSeconds = 15;
 // Longer than a sync takes in a storm of marks, which more askers would only make worse.
 constexpr uint64_t kStalledSeconds = 3;
 constexpr os::Duration kProbePeriod = 2s;
+constexpr os::Duration kDoubtPeriod = 20ms;
 constexpr os::Duration kRetryPause = 1s;
 constexpr size_t kProbeBytes = 512;
 
@@ -46,7 +47,7 @@ os::Task<> DiskHealth::probe() {
       file->read(0, kProbeBytes);
     };
     co_await os::offload(host_.loop, write);
-    co_await file->sync();
+    co_await syncs_.sync(*file);
     co_await os::offload(host_.loop, read);
   } catch (const Error& error) {
     if (error.cause() != Cause::kDiskFull) throw;
@@ -76,7 +77,7 @@ os::Task<> DiskHealth::keep_probing() {
   const std::function<os::Task<>()> work = [this] { return probe(); };
   for (;;) {
     co_await insist(work);
-    co_await os::sleep(host_.loop, kProbePeriod);
+    co_await syncs_.doubted().wait_for(syncs_.is_in_doubt() ? kDoubtPeriod : kProbePeriod);
   }
 }
 

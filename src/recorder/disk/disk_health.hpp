@@ -6,6 +6,7 @@
 
 #include "os/host.hpp"
 #include "os/scope.hpp"
+#include "recorder/disk/sync_timer.hpp"
 
 namespace tickrec::recorder {
 
@@ -41,6 +42,8 @@ class DiskHealth {
   bool is_stalled() const;
   // Why the disk is not to be relied on; empty if it works.
   const std::string& failure() const { return failure_; }
+  SyncTimer& syncs() { return syncs_; }
+  const SyncTimer& syncs() const { return syncs_; }
 
  private:
   bool has_waited(uint64_t seconds) const;
@@ -54,6 +57,7 @@ class DiskHealth {
   std::multiset<uint64_t> awaited_since_;
   std::string last_error_;  // Of work that has yet to succeed.
   std::string failure_;
+  SyncTimer syncs_{host_.loop};
   os::Scope tasks_;
 };
 

@@ -221,7 +221,7 @@ os::Task<> Segment::flush() {
       name_synced_ = true;
       if (synced_ >= sync_wanted_) break;
       const uint32_t written = size_;
-      co_await file_->sync();
+      co_await folder_.health.syncs().sync(*file_);
       require_name();
       synced_ = written;
       flushed_.notify();

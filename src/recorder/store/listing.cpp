@@ -155,6 +155,8 @@ protocol::Usage describe_usage(const Store& store) {
   usage.set_largest_window_bytes(store.largest_window_bytes());
   usage.set_overfull(store.is_overfull());
   usage.set_tight(store.reclaimer.is_tight());
+  if (const SyncTimer& syncs = store.volume.health().syncs(); syncs.is_slow())
+    *usage.mutable_disk() = syncs.speed();
   usage.set_oldest_unix_ms(store.history.oldest_log_unix_ms());
   usage.set_spare_bytes(store.reclaimer.spare_bytes());
   usage.mutable_archive()->set_bytes(store.tombstones.old_bytes());
