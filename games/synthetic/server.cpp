@@ -190,6 +190,9 @@ void Server::press_now() {
 }
 
 void Server::pass_on_answers() {
+  if (const uint32_t percent = room_.saving_percent();
+      std::exchange(saving_percent_, percent) < percent)
+    print({{"event", "saving"}, {"percent", percent}});
   while (const auto answer = room_.next_answer()) {
     if (const auto first = unanswered_.extract(answer->number)) {
       answered_.insert(answer->number);

@@ -77,6 +77,7 @@ class Server {
 
   std::map<uint64_t, Clock::time_point> unanswered_;  // When each press arrived, by its number.
   std::set<uint64_t> answered_;
+  uint32_t saving_percent_ = 0;
   uint64_t own_presses_ = 0;
 
   // A step is printed once both are known, and a heavy step's hash comes late.

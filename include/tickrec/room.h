@@ -153,6 +153,10 @@ bool tickrec_room_next_answer(tickrec_room* room, tickrec_answer* answer);
 // Readable when an answer may be waiting, for poll or epoll. Then call tickrec_room_next_answer
 // until it returns false. -1 if nothing is recorded.
 int tickrec_room_answer_fd(const tickrec_room* room);
+// From 0 to 99: how far the pending presses have come, if they wait for the whole world to be sent,
+// as in a large room's first seconds. Otherwise 0. Show it beside "saving". Any thread; never
+// waits.
+uint32_t tickrec_room_saving_percent(const tickrec_room* room);
 
 // ---- Clients' recordings ----
 

@@ -114,6 +114,7 @@ class Room {
   }
   const char* obstacle() const { return tickrec_room_obstacle(get()); }
   int answer_fd() const { return tickrec_room_answer_fd(get()); }
+  uint32_t saving_percent() const { return tickrec_room_saving_percent(get()); }
 
   // Empty if the uplink takes no uploads.
   std::string ticket(uint32_t client) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <numeric>
 
 namespace tickrec::protocol {
 namespace {
@@ -35,6 +36,18 @@ Spread Candidates::spread(std::initializer_list<State> states) const {
 
 bool Candidates::is_enough(const Spread& covered) const {
   return covered.machines() >= copies_ && covered.zones() >= zones_needed();
+}
+
+double Candidates::part_sent() const {
+  std::vector<double> parts;
+  for (const Candidate& candidate : candidates_) {
+    if (candidate.state == State::kHeld) parts.push_back(1);
+    if (candidate.state == State::kAsked || candidate.state == State::kStalled)
+      parts.push_back(candidate.part_sent);
+  }
+  std::ranges::sort(parts, std::greater());
+  parts.resize(copies_);
+  return std::reduce(parts.begin(), parts.end()) / copies_;
 }
 
 size_t Candidates::zones_needed() const {

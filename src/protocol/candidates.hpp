@@ -16,6 +16,7 @@ struct Candidate {
   RecorderInfo info;
   State state = State::kUntried;
   os::Time asked_at;
+  double part_sent = 0;  // Of the bytes that it lacked.
 
   // Until a recorder has answered, its address may be all that is known.
   bool is_unknown() const { return info.machine().empty(); }
@@ -41,6 +42,8 @@ class Candidates {
   Spread spread(std::initializer_list<State> states) const;
   bool is_enough(const Spread& covered) const;
   bool suffice(std::initializer_list<State> states) const { return is_enough(spread(states)); }
+  // From 0 to 1, over the copies that have come furthest.
+  double part_sent() const;
   // As many as are within reach, and at least two if there are two.
   size_t zones_needed() const;
   // The first untried one on a new machine, and in a new zone if one is still needed. May be null.

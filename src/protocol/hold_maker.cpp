@@ -133,14 +133,18 @@ class Attempt {
   // A recorder that fails is replaced, but asked again too: it may be back, with the objects,
   // before its replacement has them.
   os::Task<> ask(Candidate& candidate) {
+    const OnProgress on_progress = [&](double part) {
+      candidate.part_sent = part;
+      if (order_.on_progress) order_.on_progress(candidates_.part_sent());
+    };
     for (Backoff backoff(kFirstRetry, kLongestRetry);;) {
       Keep request;
       *request.mutable_hold() = order_.hold;
       request.set_borrow(order_.borrow);
       request.set_up_to_percent(order_.up_to_percent);
       for (const Bytes& object : order_.attached) request.add_objects(object);
-      auto delivery =
-          object_sender_.deliver(candidate.info.address(), std::move(request), order_.urgency);
+      auto delivery = object_sender_.deliver(candidate.info.address(), std::move(request),
+                                             order_.urgency, on_progress);
       auto reply = co_await os::attempt(std::move(delivery));
       changed_.notify();
       if (reply) co_return take(candidate, *reply);

@@ -42,6 +42,7 @@ struct HoldOrder {
   os::Duration patience = std::chrono::milliseconds(75);
   // Optional. Told at once of each recorder that fails or falls silent.
   std::function<void(const os::Address&)> on_trouble;
+  OnProgress on_progress;  // Optional. Of all the copies together.
 };
 
 struct HoldResult {

@@ -124,6 +124,16 @@ TEST_F(HoldMaker, AsksNoMoreRecordersThanItNeeds) {
   EXPECT_DOUBLE_EQ(result.share_used, 0.9);
 }
 
+TEST_F(HoldMaker, CountsProgressOnlyForTheCopiesThatAreOnTheirWay) {
+  for (const char* name : {"a", "b"}) add(name);
+  add("c").process.pause();
+  double most = 0;
+  order.on_progress = [&](double part) { most = std::max(most, part); };
+  EXPECT_FALSE(make().held());
+  EXPECT_GT(most, 0.1);
+  EXPECT_LE(most, 2.0 / 3);
+}
+
 TEST_F(HoldMaker, CountsAMachineOnceEvenIfTheListDoesNotNameIt) {
   add("a1", "", "a");
   add("a2", "", "a");

@@ -168,7 +168,7 @@ os::Task<typename Request::Reply> ObjectSender::send(os::Address to, Request& re
 
 template <typename Request>
 os::Task<typename Request::Reply> ObjectSender::converse(os::Address to, Request request,
-                                                         Urgency urgency) {
+                                                         Urgency urgency, OnProgress on_progress) {
   const std::shared_ptr<Traffic> traffic = traffic_to(to);
   const bool may_borrow = request.borrow();
   request.clear_borrow();
@@ -186,6 +186,8 @@ os::Task<typename Request::Reply> ObjectSender::converse(os::Address to, Request
   const os::Time pauses_end = host_.loop.now() + kOldestToPause;
   for (int setbacks = 0; setbacks < kMaxSetbacks;) {
     if (std::ranges::none_of(reply.missing(), can_send)) co_return reply;
+    if (on_progress && bytes > 0)
+      on_progress(1 - static_cast<double>(total_of(reply.missing(), sendable)) / bytes);
     const os::Duration pause =
         std::min({pause_in(reply), pause_left, pauses_end - host_.loop.now()});
     if ((can_wait || pacer_.spreading()) && pause > os::Duration()) {
@@ -227,11 +229,12 @@ os::Task<typename Request::Reply> ObjectSender::converse(os::Address to, Request
 }
 
 os::Task<Store::Reply> ObjectSender::deliver(os::Address to, Store request, Urgency urgency) {
-  return converse(std::move(to), std::move(request), urgency);
+  return converse(std::move(to), std::move(request), urgency, nullptr);
 }
 
-os::Task<Keep::Reply> ObjectSender::deliver(os::Address to, Keep request, Urgency urgency) {
-  return converse(std::move(to), std::move(request), urgency);
+os::Task<Keep::Reply> ObjectSender::deliver(os::Address to, Keep request, Urgency urgency,
+                                            OnProgress on_progress) {
+  return converse(std::move(to), std::move(request), urgency, std::move(on_progress));
 }
 
 os::Task<bool> ping(os::Host& host, os::Address to, os::Duration timeout) {

@@ -17,6 +17,9 @@ namespace tickrec::protocol {
 // is gone. It throws kUnavailable if it cannot tell.
 using ObjectSource = std::function<os::Task<std::vector<Bytes>>(std::vector<ObjectId>)>;
 
+// Is told what part of the bytes that a recorder lacked has reached it, from 0 to 1.
+using OnProgress = std::function<void(double part)>;
+
 // Takes pieces or a hold to one recorder, and then the objects that the recorder says it lacks.
 // Deliveries that run side by side never send one object to one recorder twice.
 class ObjectSender {
@@ -33,7 +36,8 @@ class ObjectSender {
   // request's `borrow` is passed on only while sending the rest would take long.
   os::Task<Store::Reply> deliver(os::Address to, Store request,
                                  Urgency urgency = Urgency::kAwaited);
-  os::Task<Keep::Reply> deliver(os::Address to, Keep request, Urgency urgency = Urgency::kAwaited);
+  os::Task<Keep::Reply> deliver(os::Address to, Keep request, Urgency urgency = Urgency::kAwaited,
+                                OnProgress on_progress = nullptr);
 
   os::Host& host() const { return host_; }
   Pacer& pacer() { return pacer_; }
@@ -47,7 +51,8 @@ class ObjectSender {
   bool has_gone_anywhere(const ObjectId& id) const;
   void put_in_order(google::protobuf::RepeatedPtrField<Bytes>& missing, Urgency urgency) const;
   template <typename Request>
-  os::Task<typename Request::Reply> converse(os::Address to, Request request, Urgency urgency);
+  os::Task<typename Request::Reply> converse(os::Address to, Request request, Urgency urgency,
+                                             OnProgress on_progress);
   template <typename Request>
   os::Task<typename Request::Reply> send(os::Address to, Request& request);
 

@@ -71,7 +71,7 @@ bool Attempts::start(Hold::Purpose purpose, std::optional<Hold> hold) {
   return true;
 }
 
-protocol::HoldOrder Attempts::order() const {
+protocol::HoldOrder Attempts::order() {
   protocol::HoldOrder order{.hold = record_.attempt(),
                             .copies = session_.options.copies,
                             .candidates = streams_.candidates(),
@@ -96,6 +96,7 @@ protocol::HoldOrder Attempts::order() const {
     const auto bytes = static_cast<int64_t>(session_.info.world_bytes());
     order.patience = std::min(kFirstBasePatience + kPatiencePerWorldByte * bytes, kLongestPatience);
   }
+  order.on_progress = [this](double part) { part_sent_ = std::max(part_sent_, part); };
   order.on_trouble = std::bind_front(&Streams::suspect, &streams_);
   if (!record_.unfinished_run().empty()) order.attached.push_back(record_.unfinished_run());
   const Entry* last_run = history_.latest(format::Piece::LOG, Step(record_.mark().step()));

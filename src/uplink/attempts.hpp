@@ -34,12 +34,15 @@ class Attempts {
   bool anything_gone() const { return !gone_.empty(); }
   void forget_what_was_gone() { gone_.clear(); }
 
+  // Of the bytes that the window's recorders lacked, from 0 to 1.
+  double part_sent() const { return part_sent_; }
+
   void save() const;
   void erase() const;
 
  private:
   bool start(format::Hold::Purpose purpose, std::optional<format::Hold> hold);
-  protocol::HoldOrder order() const;
+  protocol::HoldOrder order();
   os::Task<> wait_for_recorders();
   void withdraw(const std::set<os::Address>& asked);
 
@@ -50,6 +53,7 @@ class Attempts {
   protocol::ObjectSender& object_sender_;
   SpooledMark& record_;
   std::set<ObjectId> gone_;
+  double part_sent_ = 0;
 };
 
 }  // namespace tickrec::uplink

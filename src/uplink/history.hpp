@@ -62,6 +62,7 @@ class History {
   // Keeps an object for a piece that is still being made, until it has been unstaged as often.
   void stage(const format::Object& object);
   void unstage(const ObjectId& id);
+  size_t staged_objects() const { return staged_.size(); }
   void note_sent(Entry& entry);
   void note_stored(Entry& entry);
   // Of a remembered entry. It may still be named, in case its recorder comes back.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.hpp"
+#include "format/checkpoint.hpp"
 #include "format/log.hpp"
 #include "uplink/follow_ups.hpp"
 #include "uplink/mark_answers.hpp"
@@ -62,6 +63,14 @@ bool MarkJob::has_waited(os::Duration time) const {
 
 bool MarkJob::is_awaited() const {
   return phase() <= MarkPhase::kShortcut && session_.now() < started_ + kLongestAwaited;
+}
+
+// Packing a base takes about as long as sending its copies.
+double MarkJob::progress() const {
+  if (!has_waited_for_base_) return attempts_.part_sent();
+  if (!context_.checkpointer.restarting_log()) return (1 + attempts_.part_sent()) / 2;
+  const double chunks = std::max<size_t>(1, format::chunk_count(session_.room.world_bytes()));
+  return std::min(1.0, context_.history.staged_objects() / chunks) / 2;
 }
 
 void MarkJob::send_answer() const {
@@ -141,7 +150,8 @@ os::Task<> MarkJob::wait_for_history() {
     co_await context_.history.grew().wait_until(regular_run_due);
   if (!context_.history.has_logged(step())) context_.log.flush();
   context_.checkpointer.poll();
-  if (context_.checkpointer.restarting_log()) session_.room.hurry_base();
+  has_waited_for_base_ = context_.checkpointer.restarting_log();
+  if (has_waited_for_base_) session_.room.hurry_base();
   while (context_.checkpointer.restarting_log()) co_await context_.history.grew().wait();
   packed_ = session_.now();
   context_.pool.hurry();

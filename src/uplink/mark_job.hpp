@@ -25,6 +25,8 @@ class MarkJob {
   bool has_waited(os::Duration time) const;
   // Whether a tester may be waiting for its answer, or a re-run for its shortcut.
   bool is_awaited() const;
+  // How far the work for its answer has come, from 0 to 1.
+  double progress() const;
   // Tells the room the answer, if there is one yet.
   void send_answer() const;
   void add_wants(Wants& wants) const;
@@ -55,6 +57,7 @@ class MarkJob {
   Attempts attempts_;
   MarkUploads uploads_{context_, record_, attempts_};
   std::optional<shared_memory::Answer> put_off_by_;
+  bool has_waited_for_base_ = false;
   os::Time started_;
   os::Time packed_ = started_;             // When the log and the base were there.
   std::optional<Step> late_shortcut_;      // One that the answer did not wait for.

@@ -38,6 +38,11 @@ void Marker::resume(BytesView spool_key) {
 void Marker::poll(const shared_memory::RoomState& state) {
   for (const shared_memory::Press& waiting : session_.room.read_presses()) press(waiting);
   if (state.phase == Phase::kCrashed || state.phase == Phase::kHung) mark_failure(state);
+  double progress = 0;
+  for (const auto& [id, job] : jobs_) {
+    if (!job.is_answered()) progress = std::max(progress, job.progress());
+  }
+  session_.room.show_saving(static_cast<uint8_t>(99 * progress));
 }
 
 Marker::Windows Marker::windows_in_spool() const {

@@ -108,6 +108,10 @@ int tickrec_room_answer_fd(const tickrec_room* room) {
   return room->link() != nullptr ? room->link()->answer_fd() : -1;
 }
 
+uint32_t tickrec_room_saving_percent(const tickrec_room* room) {
+  return room->link() != nullptr ? room->link()->shared().saving_percent.load() : 0;
+}
+
 size_t tickrec_room_ticket(tickrec_room* room, uint32_t client, char ticket[TICKREC_TICKET_BYTES]) {
   Bytes encoded;
   succeeds([&] {

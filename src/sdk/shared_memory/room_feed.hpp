@@ -58,6 +58,8 @@ class RoomFeed {
   virtual std::vector<Press> read_presses() = 0;
   // Ends a press. Until then, the tester sees it as pending. Unknown marks are ignored.
   virtual void answer(const MarkId& mark, const Answer& answer) = 0;
+  // As tickrec_room_saving_percent() is to give it.
+  virtual void show_saving(uint8_t /*percent*/) {}
 
   // False once the room's process is gone, so that nobody would hear of a refusal.
   virtual bool hears_answers() const { return true; }

@@ -82,6 +82,7 @@ struct Shared {
   SessionId session;  // The room draws one, which its first uplink may replace before its hello.
   std::atomic<bool> hello;
   std::atomic<Result> result;  // Its exit code cannot tell a server that reaps its children.
+  std::atomic<uint8_t> saving_percent;  // In what was padding, so either side may leave it alone.
   std::atomic<Step> newest_checkpoint;
   capture::Bell checkpoint_made;
   Blob<200> intake_address;

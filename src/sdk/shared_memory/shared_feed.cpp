@@ -135,7 +135,10 @@ class Feed final : public SharedFeed {
     return presses;
   }
 
+  void show_saving(uint8_t percent) override { shared_.saving_percent = percent; }
+
   void answer(const MarkId& mark, const Answer& answer) override {
+    shared_.saving_percent = 0;
     shared_.presses.answer(mark, answer);
     known_presses_.erase(PressTable::key(mark));
     shared_.rescue.wake_writer();
