@@ -7,6 +7,7 @@
 #include "cli/command.hpp"
 #include "cli/server_library.hpp"
 #include "game/elf/file.hpp"
+#include "game/io/thread_pacer.hpp"
 #include "sdk/server/host.hpp"
 
 namespace tickrec::cli {
@@ -60,15 +61,40 @@ struct Record {
     return std::filesystem::canonical(path);
   }
 
-  void report(const tickrec_room* ended) const {
+  void report(const server::Host& host) const {
+    const tickrec_room* const ended = host.room();
     tickrec_room_stats counts{};
     tickrec_room_read_stats(ended, &counts);
-    const Json all{
-        {"session", tickrec_room_session(ended)},  {"steps", tickrec_room_step_number(ended)},
-        {"unhashed_steps", counts.unhashed_steps}, {"unlogged_steps", counts.unlogged_steps},
-        {"added_p50_us", counts.added_p50_us},     {"added_p99_us", counts.added_p99_us},
-        {"added_p999_us", counts.added_p999_us},   {"added_max_us", counts.added_max_us},
-        {"steps_over_2ms", counts.steps_over_2ms}};
+    Json all{{"session", tickrec_room_session(ended)},  {"steps", tickrec_room_step_number(ended)},
+             {"unhashed_steps", counts.unhashed_steps}, {"unlogged_steps", counts.unlogged_steps},
+             {"added_p50_us", counts.added_p50_us},     {"added_p99_us", counts.added_p99_us},
+             {"added_p999_us", counts.added_p999_us},   {"added_max_us", counts.added_max_us},
+             {"steps_over_2ms", counts.steps_over_2ms}};
+    const server::Costs& costs = host.costs();
+    const game::ThreadPacer::Totals& threads = game::ThreadPacer::of_process().totals();
+    const auto percent_of_core = [&](std::chrono::nanoseconds work) {
+      return std::round(1000.0 * work / (costs.played + std::chrono::nanoseconds(1))) / 10;
+    };
+    for (const auto& [name, times] : {std::pair("step", &costs.step_work),
+                                      {"input_wait", &costs.input_wait},
+                                      {"reply_wait", &costs.reply_wait}}) {
+      for (const auto& [part, percent] : {std::pair("p50", 50), {"p99", 99}, {"max", 100}})
+        all[fmt::format("{}_{}_us", name, part)] = times->percentile_us(percent);
+    }
+    all.update({{"late_steps", costs.late_steps},
+                {"core_percent", percent_of_core(costs.step_work.total())},
+                {"background_percent", percent_of_core(threads.background)},
+                {"interruptions", threads.interruptions},
+                {"steps_with_work_left", threads.steps_with_work_left}});
+    const auto ms = [](const server::Durations& times, int percent) {
+      return static_cast<double>(times.percentile_us(percent)) / 1000;
+    };
+    fmt::print(stderr,
+               "tickrec: its steps used {}% of one core, and {} were late. At the median and the "
+               "99th percentile, a step took {:.1f} and {:.1f} ms, and a packet waited {:.1f} and "
+               "{:.1f} ms for its step.\n",
+               percent_of_core(costs.step_work.total()), costs.late_steps, ms(costs.step_work, 50),
+               ms(costs.step_work, 99), ms(costs.input_wait, 50), ms(costs.input_wait, 99));
     if (!stats.empty()) write_file(stats, to_line(all) + "\n");
   }
 
@@ -93,7 +119,7 @@ struct Record {
     if (const std::string_view session = tickrec_room_session(host.room()); !session.empty())
       fmt::print(stderr, "tickrec: recording session {}\n", session);
     const int code = host.run();
-    report(host.room());
+    report(host);
     return static_cast<Exit>(code);
   }
 };

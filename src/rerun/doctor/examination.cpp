@@ -4,10 +4,12 @@
 #include <thread>
 
 #include "base/limits.hpp"
+#include "game/server/config.hpp"
 #include "rerun/doctor/game_process.hpp"
 #include "rerun/doctor/library_checks.hpp"
 #include "rerun/doctor/races.hpp"
 #include "rerun/doctor/server_checks.hpp"
+#include "rerun/doctor/server_costs.hpp"
 #include "rerun/doctor/stacks.hpp"
 #include "rerun/doctor/unrepeatable_instructions.hpp"
 #include "rerun/process/stop.hpp"
@@ -72,6 +74,9 @@ class Examination {
     check_obstacles();
     if (build_warning_) findings_.push_back(*build_warning_);
     server_orders_.add_findings(findings_);
+    if (is_server_ && step_ > Step(0))
+      findings_.push_back(
+          server_costs_.finding(server_wire::Config::unpack(exercise_.config).steps_per_second));
     return findings_;
   }
 
@@ -111,6 +116,7 @@ class Examination {
     occasion_ = kInRoom;
     live_.step(step_, actions, readings_for_room(record), false);
     check_size_of_readings();
+    if (is_server_) server_costs_.note(live_);
     occasion_ = "In a second process";
     twin_.step(step_, actions, live_.readings(), draws);
     occasion_ = "With its jobs in another order";
@@ -320,6 +326,7 @@ class Examination {
   const Exercise& exercise_;
   const bool is_server_ = is_server(program_.file());
   ServerOrders server_orders_;
+  ServerCosts server_costs_;
   GameProcess live_;
   GameProcess twin_;
   std::optional<GameProcess> backwards_;

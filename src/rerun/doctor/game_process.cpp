@@ -73,6 +73,7 @@ void GameProcess::give(Readings readings, Order& order) {
 }
 
 void GameProcess::take(const rerun::Answer& answer) {
+  step_ms_ = answer.step_ms();
   readings_.append(answer.readings());
   obstacle_ = printable(answer.obstacle());
   messages_ = answer.messages();

@@ -30,6 +30,8 @@ class GameProcess {
   // Those of its last step, or of its set-up.
   BytesView readings() const { return readings_; }
   BytesView messages() const { return messages_; }
+  // The time that its last step took, rounded down.
+  uint64_t step_ms() const { return step_ms_; }
   // Why a room would answer F8 with `cannot_rerun` by now. Empty if it would not.
   const std::string& obstacle() const { return obstacle_; }
   bool agrees_with(const GameProcess& other) const;
@@ -56,6 +58,7 @@ class GameProcess {
   Bytes readings_;
   Bytes messages_;
   std::string obstacle_;
+  uint64_t step_ms_ = 0;
   uint64_t hash_ = 0;
   uint64_t digest_ = 0;
 };

@@ -59,7 +59,7 @@ Host::Host(const HostOptions& options) : watched_client_(options.watched_client)
   room.config_size = config.size();
   room_ = std::make_unique<tickrec_room>(room);
   period_ = capture::Duration(1s) / recorded_ports().steps_per_second;
-  game::ThreadPacer::of_process().configure(period_, [this] { deliver(messages_so_far()); });
+  game::ThreadPacer::of_process().configure(period_, [this] { send_replies(); });
 }
 
 Host::~Host() {
@@ -86,12 +86,24 @@ int Host::run() {
 }
 
 void Host::play_step() {
+  unanswered_since_ = capture::Clock::now();
+  const capture::Duration work_before = capture::thread_cpu_time();
   StepInput input([this](const Action& action) { room_->add(action); });
   terminal_.receive(input);
   take_answers(input);
   network_.receive(input);
   delivered_bytes_ = 0;
   room_->step();
+  send_replies();
+  costs_.step_work.add(capture::thread_cpu_time() - work_before);
+  costs_.played += period_;
+  if (capture::Clock::now() > due_ + period_) ++costs_.late_steps;
+}
+
+void Host::send_replies() {
+  deliver(messages_so_far());
+  if (const auto since = std::exchange(unanswered_since_, std::nullopt))
+    costs_.reply_wait.add(capture::Clock::now() - *since);
 }
 
 void Host::replay() {
@@ -161,6 +173,7 @@ void Host::mark(uint32_t player, BytesView texts) {
 }
 
 void Host::finish() {
+  costs_.input_wait = network_.input_wait();
   const auto deadline = capture::Clock::now() + kLastBytesPatience;
   while (network_.has_unsent() && capture::Clock::now() < deadline) {
     std::this_thread::sleep_for(1ms);

@@ -24,11 +24,15 @@ class Host {
   ~Host();
 
   const tickrec_room* room() const { return room_.get(); }
+  // Once it has run.
+  const Costs& costs() const { return costs_; }
   // Gives the server's exit code. It throws if the server fails.
   int run();
 
  private:
   void play_step();
+  // What the step has sent so far. It may go on with work in the background.
+  void send_replies();
   void replay();
   void await_next_step();
   void take_answers(StepInput& input);
@@ -38,12 +42,14 @@ class Host {
   void mark(uint32_t player, BytesView texts);
   void finish();
 
+  Costs costs_;
   Network network_;
   Terminal terminal_;
   std::unique_ptr<tickrec_room> room_;
   const uint32_t watched_client_;
   capture::Duration period_{};
   capture::Clock::time_point due_;
+  std::optional<capture::Clock::time_point> unanswered_since_;
   size_t delivered_bytes_ = 0;
   std::optional<int> exit_code_;
   std::vector<std::pair<uint32_t, Bytes>> presses_;  // Of this step, by player.

@@ -118,7 +118,7 @@ uint32_t Network::new_client() {
 void Network::receive_datagrams(uint32_t id, Socket& socket, StepInput& input) {
   for (int count = 0; count < kMostDatagrams && input.has_room(); ++count) {
     wire::Address address;
-    const int64_t size = receive_from(socket.fd.get(), buffer_, address);
+    const int64_t size = receive_from(socket.fd.get(), buffer_, address, &input_wait_);
     if (size < 0 && size != -EAGAIN) socket.error = static_cast<int>(-size);
     if (size < 0) return;
     Sender& sender = sender_at(id, socket, address, input);
@@ -165,7 +165,7 @@ void Network::accept_connections(uint32_t id, const Socket& listener, StepInput&
 void Network::receive_bytes(uint32_t id, Socket& socket, StepInput& input) {
   for (int count = 0; count < kMostReads && input.has_room() && !socket.has_ended_input; ++count) {
     wire::Address unused;
-    const int64_t size = receive_from(socket.fd.get(), buffer_, unused);
+    const int64_t size = receive_from(socket.fd.get(), buffer_, unused, &input_wait_);
     if (size < 0 && size != -EAGAIN && socket.error == 0) socket.error = static_cast<int>(-size);
     if (size < 0) return;
     if (size > 0) {

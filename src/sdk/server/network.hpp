@@ -21,6 +21,7 @@ class Network {
   // A game::SocketOwner.
   game::MachineFiles::Result answer(const wire::SocketRequest& request);
   void receive(StepInput& input);
+  const Durations& input_wait() const { return input_wait_; }
 
   // A socket or a client that is not known is passed over.
   void send(uint32_t client, BytesView packet);
@@ -69,6 +70,7 @@ class Network {
   uint32_t last_client_ = 0;
   uint32_t first_to_read_ = 0;  // Where the last step ran out of room.
   Bytes buffer_ = Bytes(limits::kActionBytes, '\0');
+  Durations input_wait_;
 };
 
 }  // namespace tickrec::server

@@ -17,6 +17,8 @@ int64_t or_negative_errno(int64_t result) { return result < 0 ? -errno : result;
 Fd open_socket(const wire::SocketSetUp& set_up) {
   Fd fd(socket(set_up.family, set_up.type | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!fd) return fd;
+  const int on = 1;
+  setsockopt(fd.get(), SOL_SOCKET, SO_TIMESTAMPNS, &on, sizeof on);
   for (const wire::SocketOption& option : set_up.options) {
     if (option.size > 0) set_option(fd.get(), option);
   }
@@ -60,9 +62,24 @@ std::string to_text(const wire::Address& address) {
   return fmt::format("port {} of {}", port.data(), host.data());
 }
 
-int64_t receive_from(int fd, std::span<char> to, wire::Address& sender) {
-  sender = {.size = sizeof sender.bytes};
-  return or_negative_errno(recvfrom(fd, to.data(), to.size(), 0, sender.get(), &sender.size));
+int64_t receive_from(int fd, std::span<char> to, wire::Address& sender, Durations* waits) {
+  sender = {};
+  iovec room{to.data(), to.size()};
+  struct {
+    alignas(cmsghdr) std::array<char, CMSG_LEN(0)> header;
+    timespec arrival;
+  } stamp{};
+  msghdr message{sender.get(), sizeof sender.bytes, &room, 1, &stamp, sizeof stamp, 0};
+  const int64_t size = or_negative_errno(recvmsg(fd, &message, 0));
+  sender.size = message.msg_namelen;
+  const cmsghdr* const note = CMSG_FIRSTHDR(&message);
+  if (size > 0 && waits != nullptr && note != nullptr && note->cmsg_level == SOL_SOCKET &&
+      note->cmsg_type == SCM_TIMESTAMPNS) {
+    waits->add(std::chrono::system_clock::now().time_since_epoch() -
+               std::chrono::seconds(stamp.arrival.tv_sec) -
+               std::chrono::nanoseconds(stamp.arrival.tv_nsec));
+  }
+  return size;
 }
 
 int64_t send_to(int fd, BytesView bytes, const wire::Address& address) {

@@ -6,6 +6,7 @@
 #include "base/bytes.hpp"
 #include "base/fd.hpp"
 #include "game/server/wire.hpp"
+#include "sdk/server/costs.hpp"
 
 namespace tickrec::server {
 
@@ -19,8 +20,9 @@ void set_option(int fd, const wire::SocketOption& option);
 wire::Address local_address(int fd);
 std::string to_text(const wire::Address& address);
 
-// As the system calls do, with a negative errno for a failure.
-int64_t receive_from(int fd, std::span<char> to, wire::Address& sender);
+// As the system calls do, with a negative errno for a failure. `waits` gets the time for which the
+// kernel has kept those bytes.
+int64_t receive_from(int fd, std::span<char> to, wire::Address& sender, Durations* waits = nullptr);
 int64_t send_to(int fd, BytesView bytes, const wire::Address& address = {});
 // Not open if none is waiting.
 Fd accept_from(int fd, wire::Address& peer);
