@@ -3,6 +3,7 @@
 #include <boost/algorithm/string.hpp>
 #include <cstring>
 
+#include "game/runtime/thread_slices.hpp"
 #include "uplink/machine_cache.hpp"
 
 namespace tickrec::uplink {
@@ -31,9 +32,14 @@ ObjectId place_of(const RoomState& state) {
 
 }  // namespace
 
+bool is_hang(const RoomState& state) {
+  return state.phase == RoomState::Phase::kHung ||
+         (state.death == RoomState::Death::kGameError &&
+          state.backtrace.find(ingame::kDeadlockFailure) != std::string::npos);
+}
+
 std::string describe_failure(const RoomState& state) {
-  if (state.phase == RoomState::Phase::kHung)
-    return fmt::format("The room hung in step {}", state.step);
+  if (is_hang(state)) return fmt::format("The room hung in step {}", state.step);
   if (state.death == RoomState::Death::kExitCall)
     return fmt::format("The room called exit() in step {}", state.step);
   if (state.death == RoomState::Death::kGameError)

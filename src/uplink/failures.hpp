@@ -7,6 +7,8 @@
 // A room's crashes and hangs.
 namespace tickrec::uplink {
 
+// A step that does not end, or a deadlock among a server's threads.
+bool is_hang(const shared_memory::RoomState& state);
 // The note of its mark.
 std::string describe_failure(const shared_memory::RoomState& state);
 

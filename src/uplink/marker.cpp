@@ -160,7 +160,7 @@ void Marker::mark_failure(const shared_memory::RoomState& state) {
     const bool hung = state.phase == Phase::kHung;
     SpooledMark record = record_for(note, hung || !log ? state.step : log->last, 0);
     format::MarkInfo& mark = *record.mutable_mark();
-    mark.set_origin(hung ? format::MarkInfo::HANG : format::MarkInfo::CRASH);
+    mark.set_origin(is_hang(state) ? format::MarkInfo::HANG : format::MarkInfo::CRASH);
     mark.set_note(note);
     mark.set_signal(state.signal);
     const BuildId build(session_.info.build());

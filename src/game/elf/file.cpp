@@ -192,7 +192,7 @@ std::vector<std::string_view> File::needed_libraries() const {
 
 bool is_runtimes(const Symbol& function) {
   return function.name.starts_with("tickrec_") || function.name.starts_with("__wrap_") ||
-         function.name.starts_with("__runtime_") ||
+         function.name.starts_with("__runtime_") || function.name.ends_with(".tickrec") ||
          function.name.find("7tickrec6ingame") != std::string_view::npos;
 }
 

@@ -9,3 +9,5 @@ target_include_directories(tickrec_server PRIVATE
 target_compile_options(tickrec_server PRIVATE
   ${TICKREC_GAME_OPTIONS} -g2 -O2 -Wall -Wextra -Wno-missing-field-initializers)
 add_dependencies(tickrec_server tickrec-ingame tickrec-mark tickrec_unrecorded)
+add_custom_command(TARGET tickrec_server POST_BUILD VERBATIM
+  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/keep_apart $<TARGET_FILE:tickrec_server>)

@@ -17,6 +17,7 @@ extern char* thread_local_sets[];
 
 extern "C" {
 tickrec::ingame::ThreadRecord* tickrec_threads = nullptr;
+TICKREC_OUTSIDE tickrec::ingame::Thread* tickrec_running_thread = nullptr;
 void tickrec_switch_stack(uint64_t* from, uint64_t to);  // In switches.S.
 }
 
@@ -46,7 +47,6 @@ struct Schedule {
 
 // What lasts for one step.
 struct Progress {
-  Thread* running = nullptr;
   uint64_t own_stack = 0;
   bool time_stands_still = false;
   bool has_woken_foreground = false;
@@ -66,7 +66,7 @@ void make_ready(Thread& thread, bool was_woken) {
 }
 
 void leave_thread(State state) {
-  Thread& thread = *progress.running;
+  Thread& thread = *tickrec_running_thread;
   thread.state = state;
   thread.turn = ++schedule.turns;
   tickrec_switch_stack(&thread.stack.pointer, progress.own_stack);
@@ -79,7 +79,7 @@ void swap_locals(Thread& thread) {
 }
 
 void run(Thread& thread) {
-  progress.running = &thread;
+  tickrec_running_thread = &thread;
   progress.restlessness = 0;
   progress.has_woken_foreground = false;
   thread.state = State::kReady;
@@ -87,7 +87,7 @@ void run(Thread& thread) {
   swap_locals(thread);
   tickrec_switch_stack(&progress.own_stack, thread.stack.pointer);
   swap_locals(thread);
-  progress.running = nullptr;
+  tickrec_running_thread = nullptr;
   if (thread.state != State::kFinished) return;
   free_stack(thread.stack);
   if (char* const set = std::exchange(thread.thread_locals, nullptr)) release_in_world(set);
@@ -162,7 +162,8 @@ void begin_steps_time() {
     schedule.unix_offset_ns = offset_ns;
 }
 
-void run_until_all_wait() {
+// `tickrec debug` stops here.
+extern "C" [[gnu::noinline]] void tickrec_run_threads() {
   while (!schedule.is_stopped) {
     Thread* next = next_in_foreground();
     if (next == nullptr && pass_time()) continue;
@@ -177,7 +178,7 @@ void run_until_all_wait() {
 void note_restlessness(uint32_t at_first, uint32_t once_napping) {
   constexpr uint32_t kMost = 10'000, kNapsOfEachLength = 4, kMostDoublings = 4;
   if (!is_in_thread()) return;
-  Thread& thread = *progress.running;
+  Thread& thread = *tickrec_running_thread;
   progress.restlessness += thread.naps == 0 ? at_first : once_napping;
   if (progress.restlessness < kMost) return;
   const uint32_t naps = std::min(thread.naps + 1, kNapsOfEachLength * kMostDoublings);
@@ -198,7 +199,7 @@ Thread* thread_numbered(uint32_t number) {
 }
 
 Thread& this_thread() {
-  if (progress.running != nullptr) return *progress.running;
+  if (tickrec_running_thread != nullptr) return *tickrec_running_thread;
   step_itself.number = INT32_MAX;
   return step_itself;
 }
@@ -224,7 +225,7 @@ Thread* add_thread(void* (*run)(void*), void* argument, uint64_t stack_bytes) {
 }
 
 void finish_thread() {
-  wake_all(progress.running);
+  wake_all(tickrec_running_thread);
   leave_thread(State::kFinished);
   __builtin_trap();
 }
@@ -246,13 +247,14 @@ void start_main_thread(void (*run)()) {
 
 void run_threads() {
   progress = {};
+  tickrec_running_thread = nullptr;
   begin_steps_time();
   begin_interruptions();
   take_stacks_from_world();
   process.rest_of_tokens = schedule.rest_of_tokens;
   wake_all(&schedule);
   deliver_outside_results();
-  run_until_all_wait();
+  tickrec_run_threads();
   schedule.rest_of_tokens = process.rest_of_tokens;
   end_interruptions();
   put_stacks_in_world();
@@ -270,7 +272,7 @@ bool wait(const Wait& wait) {
         "its own or a callback from libc",
         wait.call);
   }
-  Thread& thread = *progress.running;
+  Thread& thread = *tickrec_running_thread;
   thread.key = wait.key;
   thread.deadline_ns = std::max(wait.deadline_ns, now_ns() + kShortestWaitNs);
   thread.waiting_since_ns = now_ns();
@@ -319,12 +321,12 @@ void yield() {
 }
 
 void yield_to_foreground() {
-  if (progress.has_woken_foreground && is_in_thread() && progress.running->is_background())
+  if (progress.has_woken_foreground && is_in_thread() && tickrec_running_thread->is_background())
     leave_thread(State::kReady);
 }
 
 void interrupt_thread() {
-  ++progress.running->interruptions;
+  ++tickrec_running_thread->interruptions;
   leave_thread(State::kInterrupted);
 }
 
@@ -340,7 +342,7 @@ void stop_threads() {
 // The others may still do what they can without waiting for a later time.
 extern "C" void tickrec_end_step() {
   if (!is_in_thread()) return;
-  progress.running->ends_steps = true;
+  tickrec_running_thread->ends_steps = true;
   progress.time_stands_still = true;
   wait({.key = &schedule, .call = "tickrec_end_step", .waker = Waker::kOutside});
 }
