@@ -11,9 +11,7 @@ std::optional<PieceId> piece_named(const Patch& patch, std::string_view name) {
 // It may be of a later release than the recorded build's, but does the same for a game.
 bool is_runtimes(const Patch& patch, PieceId id) {
   return std::ranges::any_of(patch.symbols_of(id), [](const elf::Symbol* symbol) {
-    return symbol->name.starts_with("__wrap_") ||
-           symbol->name.find("7tickrec6ingame") != BytesView::npos ||
-           (symbol->name.starts_with("tickrec_") && !symbol->name.starts_with("tickrec_asset"));
+    return elf::is_runtimes(*symbol) && !symbol->name.starts_with("tickrec_asset");
   });
 }
 

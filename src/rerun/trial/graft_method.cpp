@@ -36,6 +36,11 @@ void add_renumberings(const types::Program& base, const types::Program& patched,
 // Another script leaves other bytes, so the swap must give the values that loading it does.
 bool are_set_up_alike(const Snapshot& ours, const Snapshot& theirs, const Occasion& occasion) {
   if (ours.hash == theirs.hash) return true;
+  // Any changed function that has run leaves other dead words on the stacks of a server's threads.
+  if (ours.program->threads() != nullptr &&
+      have_same_values(ours, theirs,
+                       {.ignored_paths = occasion.trial.ignored_paths, .had_same_bytes = true}))
+    return true;
   if (!scripts::changes_assets(*ours.program, *occasion.patched)) return false;
   const SwappedWorld swapped = swap_scripts_in(ours, occasion);
   return swapped.obstacles.empty() &&

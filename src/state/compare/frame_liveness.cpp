@@ -58,6 +58,11 @@ class FrameLiveness::StepReader {
          operands.first(instruction->id == X86_INS_NOP ? 0 : operands.size())) {
       const bool is_written = clears || (replaces && &operand == operands.data());
       if (operand.type == X86_OP_REG) add_register(operand.reg, is_written);
+      if (operand.type == X86_OP_REG && operand.reg == X86_REG_RSP && &operand != operands.data()) {
+        cs_x86_op top{};
+        top.mem.base = X86_REG_RSP;
+        add_memory(top, false, true);
+      }
       if (operand.type == X86_OP_MEM)
         add_memory(operand, is_written, instruction->id == X86_INS_LEA);
     }

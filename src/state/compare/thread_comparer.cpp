@@ -50,6 +50,15 @@ void ThreadComparer::begin_step() {
     }
     locals_[side] = all_locals(world);
   }
+  // The words of any other are compared as those that have no name are.
+  std::erase_if(locals_[kOriginal], [&](const Local& local) {
+    return !liveness_->may_have_set(local.frame, local.address, local.type->size);
+  });
+  for (const Side side : kSides) {
+    std::erase_if(locals_[side], [&](const Local& local) {
+      return std::ranges::count(locals_[1 - side], local.name, &Local::name) == 0;
+    });
+  }
 }
 
 void ThreadComparer::compare() {
@@ -79,7 +88,8 @@ void ThreadComparer::compare(Both<const Parked*> threads) {
   {
     const Walk::Within thread(walk_, PathPart{thread_name_});
     if (!compare_places(threads)) return;
-    const auto follow = [&](auto member, const Match* type) {
+    const auto follow = [&](std::string_view what, auto member, const Match* type) {
+      const Walk::Within within(walk_, PathPart{what});
       compare_pointers(walk_, type, address,
                        for_both([&](Side side) { return bits_of(records[side].*member); }));
     };
@@ -87,10 +97,11 @@ void ThreadComparer::compare(Both<const Parked*> threads) {
     const auto sets = std::ranges::find_if(globals, [](const BuildPair::Global& global) {
       return global.symbols[kOriginal]->name == ingame::kThreadLocalsSymbol;
     });
-    follow(&ThreadRecord::thread_locals, sets != globals.end() ? sets->match->element : nullptr);
-    follow(&ThreadRecord::argument_or_result, nullptr);
-    follow(&ThreadRecord::values, nullptr);
-    follow(&ThreadRecord::outside_job, nullptr);
+    follow("thread_local", &ThreadRecord::thread_locals,
+           sets != globals.end() ? sets->match->element : nullptr);
+    follow("(its argument or result)", &ThreadRecord::argument_or_result, nullptr);
+    follow("(its keys)", &ThreadRecord::values, nullptr);
+    follow("(its outside job)", &ThreadRecord::outside_job, nullptr);
   }
 
   // From the outermost in. A build from step 0 may have inlined a function that the other has not.
@@ -110,11 +121,7 @@ void ThreadComparer::compare(Both<const Parked*> threads) {
         ours.address >= records[kOriginal].stack.top)
       continue;
     const auto theirs = std::ranges::find(locals_[kPatched], ours.name, &Local::name);
-    const auto frame = std::ranges::upper_bound(*frames[kOriginal], ours.address, {}, &Frame::end);
-    if (theirs != locals_[kPatched].end() &&
-        (frame == frames[kOriginal]->end() ||
-         liveness_->may_have_set(*frame, ours.address, ours.type->size)))
-      compare_local({ours, *theirs});
+    if (theirs != locals_[kPatched].end()) compare_local({ours, *theirs});
   }
 
   const auto rest = for_both([&](Side side) {
@@ -123,6 +130,8 @@ void ThreadComparer::compare(Both<const Parked*> threads) {
   const auto sizes = for_both([&](Side side) { return records[side].stack.top - rest[side]; });
   if (sizes[kOriginal] == 0 && sizes[kPatched] == 0) return;
   const Walk::Within thread(walk_, PathPart{thread_name_});
+  if (sizes[kOriginal] != sizes[kPatched])
+    return walk_.is_unsettled("its stack cannot be unwound", [] { return Both<std::string>(); });
   const Walk::Within unknown(walk_, "it is in a part of a stack that cannot be unwound");
   compare_storage(walk_, rest, sizes);
 }

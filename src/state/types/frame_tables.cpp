@@ -12,6 +12,17 @@ namespace {
 
 using Place = FrameVariable::Place;
 
+// A grafted build's index of its frames leads outside their section, so libdw must not find it.
+// `copy` is the DebugIndex's own.
+Dwarf_CFI* open_frames(const elf::File& library, Elf* copy) {
+  if (const elf::Section* const index = library.section(".eh_frame_hdr")) {
+    if (Elf64_Shdr* const header =
+            elf64_getshdr(elf_getscn(copy, index - library.sections().data())))
+      header->sh_name = 0;
+  }
+  return dwarf_getcfi_elf(copy);
+}
+
 std::optional<FrameRule> read_rule(Dwarf_CFI* frames, uint64_t instruction) {
   Dwarf_Frame* frame = nullptr;
   if (dwarf_cfi_addrframe(frames, instruction, &frame) != 0) return std::nullopt;
@@ -137,7 +148,7 @@ FrameTables::FrameTables(const elf::File& library, std::unique_ptr<DebugIndex> i
     : library_(library),
       index_(std::move(index)),
       reader_(std::move(reader)),
-      frames_(dwarf_getcfi_elf(index_->file()), dwarf_cfi_end) {}
+      frames_(open_frames(library, index_->file()), dwarf_cfi_end) {}
 
 const FrameRule* FrameTables::rule_at(uint64_t instruction) const {
   const std::lock_guard lock(mutex_);

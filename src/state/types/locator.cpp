@@ -2,6 +2,7 @@
 
 #include "base/error.hpp"
 #include "state/types/census.hpp"
+#include "state/types/threads.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -38,6 +39,7 @@ class Locator::Index {
         }) {}
 
   std::string name(uint64_t address, const Type* target) {
+    if (ingame::is_on_thread_stack(address)) return name_on_stack(address, target);
     Census::Leaf leaf = census.leaf_at(address);
     if (leaf.region == nullptr && world.has(address) && address >= heap_begin()) {
       census.follow_untyped();
@@ -67,7 +69,20 @@ class Locator::Index {
           declared != nullptr ? *declared->type : opaque_.emplace_back(Type{.size = global.size});
       starts.push_back({&matches_.of(type, type), global.address, &global});
     }
+    if (!starts.empty()) locals_ = all_locals(world);
+    for (const auto& [name, type, address, frame] : locals_) {
+      starts.push_back({&matches_.of(*type, *type), address,
+                        &names_of_locals_.emplace_back(elf::Symbol{.name = name})});
+    }
     return starts;
+  }
+
+  std::string name_on_stack(uint64_t address, const Type* target) const {
+    for (const Region& region : census.regions()) {
+      if (region.global != nullptr && address >= region.address && address < region.end())
+        return census.path_to(region, address, target);
+    }
+    return fmt::format("({:#x}, on a thread's stack)", address);
   }
 
   std::string name_unreached(uint64_t address) {
@@ -87,6 +102,8 @@ class Locator::Index {
 
   Matches matches_;
   std::deque<Type> opaque_;
+  std::vector<Local> locals_;
+  std::deque<elf::Symbol> names_of_locals_;
 
  public:
   TypedWorld world;

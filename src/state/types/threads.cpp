@@ -121,7 +121,7 @@ std::vector<Local> locals_of(const WorldView& world, const Frame& frame) {
                              : place == Place::kInRegister
                                  ? frame.registers[base]
                                  : register_in(world, frame, base).value_or(0) + offset;
-    if (world.has_on_stack(address, type->size)) locals.push_back({name, type, address});
+    if (world.has_on_stack(address, type->size)) locals.push_back({name, type, address, frame});
   }
   return locals;
 }

@@ -36,6 +36,7 @@ struct Local {
   std::string name;  // Such as "serve::players".
   const Type* type = nullptr;
   uint64_t address = 0;
+  Frame frame;
 };
 std::vector<Local> locals_of(const WorldView& world, const Frame& frame);
 // Of all threads in order, each from the outermost frame in. A name that an earlier one has gets

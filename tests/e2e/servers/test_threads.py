@@ -1,5 +1,11 @@
 """A recorded server's threads, against the real libc and kernel."""
+import json
+import signal
+
 import pytest
+
+from harness import wait_until
+from servers import PROGRAMS
 
 CASES = """lifetimes cancels mutexes shared_locks conditions semaphores futexes once own_state
     properties sleeps spins long_work outside_jobs""".split()
@@ -16,3 +22,61 @@ def test_threads_do_what_libcs_do(servers, compiler, level):
 def test_so_do_those_of_c(servers, compiler):
     program = servers.build("thread_calls.c", compiler=compiler)
     assert servers.expect_as_plain(program).stdout.endswith("done 7\n")
+
+
+def test_a_deadlock_is_a_hang_mark_that_names_its_threads(servers, cluster):
+    room = cluster.spawn("tickrec", "record", "--", servers.build("mishaps.cpp"), "deadlock")
+    assert room.process.wait(120) != 0
+    [listed] = wait_until(lambda: cluster.json("marks")["marks"], "the hang is marked")
+    assert listed["origin"] == "hang"
+    named = ('thread 2 "buyer" waits in pthread_mutex_lock for thread 3 "seller"; '
+             'thread 3 "seller" waits in pthread_mutex_lock for thread 2 "buyer"')
+    assert named in cluster.tickrec("show", listed["id"]).stdout
+    assert named in cluster.tickrec("rerun", listed["id"]).stdout
+
+
+def test_what_threads_cannot_do_is_named(servers):
+    program = servers.build("mishaps.cpp")
+    for case, text in {"lost_signal": 'deadlocked: thread 1 "main" waits in pthread_cond_wait',
+                       "robust_mutex": "pthread_mutexattr_setrobust",
+                       "priority_futex": "futex operation 6"}.items():
+        done = servers.tickrec("record", "--off", "--", program, case, code=None, input="")
+        assert done.returncode != 0 and text in done.stderr
+    crowded = servers.record(program, "too_many")
+    assert crowded.stdout == "256 threads\n"
+    servers.expect_exact(crowded.file)
+
+
+def test_a_thread_that_overflows_its_stack_leaves_a_crash_mark(servers, cluster):
+    room = cluster.spawn("tickrec", "record", "--", servers.build("mishaps.cpp"), "overflow")
+    assert room.process.wait(120) == -signal.SIGSEGV
+    [listed] = wait_until(lambda: cluster.json("marks")["marks"], "the crash is marked")
+    assert "recurse" in cluster.tickrec("show", listed["id"]).stdout
+    assert "signal 11" in cluster.tickrec("rerun", listed["id"]).stdout
+
+
+def test_endless_work_gets_a_share_of_every_step(servers):
+    stats = servers.folder / "stats.json"
+    program = servers.build("quarry.cpp")
+    done = servers.record(program, flags=["--stats", stats])
+    figures = json.loads(stats.read_text())
+    assert int(done.stdout) == 45 and figures["steps"] <= 47
+    assert figures["interruptions"] == 1 and figures["steps_with_work_left"] > 0
+    assert figures["unhashed_steps"] == 0
+    assert 0 < figures["background_percent"] < figures["core_percent"]
+    servers.expect_exact(done.file)
+    # It restores the world four times, each with that thread interrupted.
+    report = servers.json("doctor", program, "--steps", 30)
+    [costs] = [finding for finding in report["findings"] if finding["kind"] == "costs"]
+    assert report["safe"] and "threads: 2" in costs["places"]
+
+
+def test_work_that_is_only_interrupted_elsewhere_is_not_said_to_differ(servers):
+    source = (PROGRAMS / "quarry.cpp").read_text()
+    done = servers.record(servers.build_text("recorded/quarry.cpp", source))
+    inlined = servers.build_text("patched/quarry.cpp",
+                                 source.replace("noinline]] uint64_t chip",
+                                                "always_inline]] inline uint64_t chip"))
+    report = servers.json("rerun", done.file, "--build", inlined, code=None)
+    assert report["verdict"] == "inconclusive"
+    assert "thread 2 was interrupted at another point" in report["reason"]

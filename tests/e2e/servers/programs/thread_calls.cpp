@@ -125,8 +125,9 @@ void cancels() {
     void* result = nullptr;
     pthread_create(&thread, nullptr, run, reinterpret_cast<void*>(wait));
     sem_wait(&started);
-    SHOW(pthread_cancel(thread));
+    const int error = pthread_cancel(thread);
     pthread_join(thread, &result);
+    SHOW(error);
     SHOW(result == PTHREAD_CANCELED);
   };
   cancel([] { sem_post(&started), sleep(1000); });
