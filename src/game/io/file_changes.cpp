@@ -109,7 +109,11 @@ uint64_t FileChanges::version_by_name(std::string_view name) const {
   return XXH64_digest(&found->second.digest) + (found->second.is_named ? 1 : 0);
 }
 
-void FileChanges::note_link(std::string_view path) { links_.emplace(parts_of(path).back()); }
+void FileChanges::note_link(std::string_view path, std::string_view other_names) {
+  const auto [link, is_new] = links_.emplace(parts_of(path).back(), other_names);
+  if (is_new || link->second.empty()) return;
+  link->second = other_names.empty() ? "" : link->second.append(other_names);
+}
 
 bool FileChanges::is_link(std::string_view path) const {
   return !links_.empty() && links_.contains(parts_of(path).back());
@@ -117,7 +121,7 @@ bool FileChanges::is_link(std::string_view path) const {
 
 uint64_t FileChanges::version_of_links() const {
   uint64_t version = 0;
-  for (const std::string& link : links_) version += version_by_name(link);
+  for (const auto& [link, other_names] : links_) version += version_by_name(link);
   return version;
 }
 
@@ -128,6 +132,7 @@ uint64_t FileChanges::version_of_listing(std::string_view folder) const {
 }
 
 bool FileChanges::has_listing_departed(std::string_view folder) const {
+  if (is_link(folder) && has_any_departed()) return true;
   return std::ranges::any_of(
       listings_of(folder), [&](const std::string& listing) { return departed_.contains(listing); });
 }
@@ -154,9 +159,14 @@ uint64_t FileChanges::own_version_of(std::string_view path) const {
 
 bool FileChanges::has_departed(std::string_view path) const {
   if (departed_.empty()) return false;
-  return is_link(path) || departed_.contains(kLinks) ||
-         (is_relative(path) && departed_.contains(kWorkingFolder)) ||
-         std::ranges::any_of(parts_of(path),
+  const auto link = links_.find(parts_of(path).back());
+  return (link != links_.end() && (link->second.empty() || has_part_departed(link->second))) ||
+         departed_.contains(kLinks) || (is_relative(path) && departed_.contains(kWorkingFolder)) ||
+         has_part_departed(path);
+}
+
+bool FileChanges::has_part_departed(std::string_view path) const {
+  return std::ranges::any_of(parts_of(path),
                              [&](std::string_view part) { return departed_.contains(part); });
 }
 

@@ -16,7 +16,7 @@ namespace tickrec::game {
 // true only for a build that has done to that file just what the live room did.
 //
 // Files go by the last part of their path, since one file can have many paths. Namesakes can only
-// make a reading seem less certain than it is. A link is taken to be any file.
+// make a reading seem less certain than it is. Within a step, a link is taken to be any file.
 class FileChanges {
  public:
   using Digests = std::map<std::string, uint64_t, std::less<>>;
@@ -40,8 +40,9 @@ class FileChanges {
   // After how many of them the path, as the step has left it so far, had that version.
   std::optional<uint64_t> turns_of(std::string_view path, uint64_t version) const;
 
-  // For this step. It comes before anything else that names the path.
-  void note_link(std::string_view path);
+  // For this step. It comes before anything else that names the path. `other_names` are as
+  // MachineFiles::names_behind_link() gives them.
+  void note_link(std::string_view path, std::string_view other_names = {});
   bool is_link(std::string_view path) const;
 
   bool is_empty() const { return changes_.empty(); }
@@ -89,10 +90,11 @@ class FileChanges {
   void note_in_folder(std::string_view path, BytesView what);
   uint64_t version_by_name(std::string_view name) const;
   uint64_t version_of_links() const;
+  bool has_part_departed(std::string_view path) const;
 
   std::map<std::string, Change, std::less<>> changes_;
   std::set<std::string, std::less<>> departed_;
-  std::set<std::string, std::less<>> links_;
+  std::map<std::string, std::string, std::less<>> links_;  // With their other names.
   std::set<std::string, std::less<>> named_paths_;  // Since the last other change.
   uint64_t history_ = 0;
   uint64_t others_turns_ = 0;

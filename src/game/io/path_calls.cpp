@@ -55,18 +55,17 @@ void look_for_link(IoSource& io, const char* path) {
   // It may have been something else in the step's earlier working folders.
   const uint64_t folder = state.changes.version_of_working_folder();
   const MachineFiles* const machine = io.machine();
+  if (machine != nullptr && machine->is_link(path)) {
+    if (folder != 0) io.note_newer_feature();
+    io.keep({ReadingKind::kLink, path, 0, folder, 0, machine->names_behind_link(path)});
+  }
   // An older log has 0 for every folder.
-  const bool is_link =
-      machine != nullptr
-          ? machine->is_link(path)
-          : state.answers.contains({ReadingKind::kLink, path, folder, 0}) ||
-                (!io.is_live() && state.answers.contains({ReadingKind::kLink, path, 0, 0}));
-  if (!is_link) return;
-  state.changes.note_link(path);
+  auto link = state.answers.find({ReadingKind::kLink, path, folder, 0});
+  if (link == state.answers.end() && !io.is_live())
+    link = state.answers.find({ReadingKind::kLink, path, 0, 0});
+  if (link == state.answers.end()) return;
+  state.changes.note_link(path, link->second.bytes);
   io.note_link();
-  if (machine == nullptr) return;
-  if (folder != 0) io.note_newer_feature();
-  io.keep({.kind = ReadingKind::kLink, .path = path, .version = folder});
 }
 
 void log_names_beside(IoSource& io, const char* path) {
