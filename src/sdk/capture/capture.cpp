@@ -120,7 +120,9 @@ void Capture::collect_marks() {
     hashes_.mark_stale(*pages);
   } else {
     hashes_.mark_stale(0, pages_);
-    if (marks_->are_useless()) give_up_marks();
+    // Page faults would leave most of a large world to be scanned after every step, for good.
+    const bool is_large = tracker_ && pages_ > 2 * tracker_->reach();
+    if (is_large ? WriteMarks::are_removed() : marks_->are_useless()) give_up_marks();
   }
 }
 

@@ -113,8 +113,8 @@ std::optional<std::span<const WrittenPage>> WriteMarks::take() {
   return std::span(pages_.begin(), count);
 }
 
-bool WriteMarks::are_useless() const {
-  return byte_at(kUnseenForGoodAddress) != 0 || unseen_debt_ > kMostUnseenDebt;
-}
+bool WriteMarks::are_useless() const { return are_removed() || unseen_debt_ > kMostUnseenDebt; }
+
+bool WriteMarks::are_removed() { return byte_at(kUnseenForGoodAddress) != 0; }
 
 }  // namespace tickrec::capture

@@ -28,6 +28,7 @@ class WriteMarks {
   std::optional<std::span<const WrittenPage>> take();
   // Whether that has happened for good, or so often that another way would be cheaper.
   bool are_useless() const;
+  static bool are_removed();
 
  private:
   const uint64_t address_;
