@@ -78,6 +78,8 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [What the ledger holds, and how a change is judged](changes-in-the-ledger.md)
 - [What a recorder does about the ledger](bin-and-fence.md)
 - [A second reading of the ledger](second-reading-of-the-ledger.md)
+- [Admitting new servers](admission.md)
+- [What must outlive the ledger's rows](what-outlives-the-ledger.md)
 - [How a recorder stores things](recorder-store.md)
 - [The size of a recorder's index](recorder-index.md)
 - [Tombstones on disk alone](old-tombstones.md)

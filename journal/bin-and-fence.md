@@ -61,3 +61,5 @@ since nobody admits a drill's recorder. "Three lost disks" also understates it: 
 deleted together. So this is an open fault, with the failing test `Fencing.DISABLED_ADrillsEmptyRecordersWithTheLiveSettingsTakeNoLiveMark`.
 
 **The gateway: it agrees** that only admitting gateways by hand could tell. But "destroys nothing" is too strong: `release --now` through it purges, and so does a release that nobody notices for a week.
+
+Both were then ended by [admission](admission.md), and the bin is now [on the recorder's disk](what-outlives-the-ledger.md#the-bin-after-a-recorder-restarts).

@@ -28,3 +28,12 @@ of their size. The pace is unchanged. These times are worked out for a disk that
 | 50% | 3 hours 45 minutes | 15 hours |
 
 No design finds rot within the minute that repair is given: on 500 GB that takes 8 GB/s. Rot and two lost machines are three faults, which three copies cannot survive.
+
+Each way to narrow that further was weighed. None was built, and none ends it.
+
+| Option | What it leaves |
+|---|---|
+| Check a mark's other copies as soon as one holder is silent | Repair does: it reads and checks a survivor, and makes a third copy. So the loss needs both machines gone within about a minute, and by then no check helps |
+| Scrub at the disk's full speed | 250 GB of marks on a hard disk still take 20 minutes, and every F8 would queue behind that |
+| Parity on each disk | It mends a bad sector, but not a bad stretch or a lost write of both. A mirror with checksums under the folder does the same today |
+| A fourth copy | It survives these three faults, and not four. `copies = 4` does that today |

@@ -3,6 +3,7 @@
 #include "base/text.hpp"
 #include "cli/command.hpp"
 #include "gateway/api/json.hpp"
+#include "os/revocations.hpp"
 #include "os/signal.hpp"
 #include "protocol/authority.hpp"
 #include "protocol/settings_file.hpp"
@@ -110,9 +111,13 @@ struct Drain {
 
 struct Revoke {
   std::string token;
+  std::string folder;
 
   void declare(Arguments& arguments) {
     arguments.required("TOKEN_ID", token, "The id that 'tickrec token' printed, or the file");
+    arguments.optional("--dir", folder,
+                       "For a server's file: the folder that has the cluster's key (default: that "
+                       "of the settings file)");
   }
 
   Exit run(Context& context) const {
@@ -124,8 +129,10 @@ struct Revoke {
     const bool checked = protocol::has_check_digits(id);
     protocol::RevokeToken request;
     request.set_token_id(id);
-    if (file.contains("certificate"))
-      request.set_certificate(os::certificate_digest(file["certificate"]));
+    const Bytes digest =
+        file.contains("certificate") ? os::certificate_digest(file["certificate"]) : "";
+    const auto key = digest.empty() ? std::nullopt : find_key(context.settings());
+    request.set_certificate(key ? notice_of(digest, *key, context.settings()) : digest);
     const protocol::RevokeToken::Reply reply = context.ask(request);
     if (context.json()) {
       Context::print(api::to_json(reply, id));
@@ -137,7 +144,7 @@ struct Revoke {
             printable(fmt::to_string(fmt::join(reply.unconfirmed_gateways(), ", "))));
       }
     }
-    if (!request.certificate().empty()) pass_on(context.settings(), request.certificate());
+    if (!digest.empty()) pass_on(key, digest);
     if (!checked) {
       fmt::print(stderr,
                  "That id has no check digits, so a wrong one cannot be noticed. To be sure, give "
@@ -155,17 +162,29 @@ struct Revoke {
     return file;
   }
 
-  // Rooms and commands must know of it before they call any server. The first operator's settings
-  // lie beside the cluster's key.
-  static void pass_on(const protocol::Settings& settings, BytesView certificate) {
-    const std::filesystem::path folder = settings.file.parent_path();
-    const bool has_key = protocol::Authority::exists_in(folder);
-    if (has_key) protocol::Authority::open(folder).note_revoked(certificate);
-    fmt::print(
-        stderr,
-        "Servers no longer trust its certificate. Rooms and commands do, until their setting "
-        "'revoked_certificates' has {}.{}\n",
-        to_hex(certificate), has_key ? " New files from 'tickrec token' have it." : "");
+  // The first operator's settings lie beside the cluster's key.
+  std::optional<protocol::Authority> find_key(const protocol::Settings& settings) const {
+    if (!folder.empty()) return protocol::Authority::open(folder);
+    if (!protocol::Authority::exists_in(settings.file.parent_path())) return std::nullopt;
+    return protocol::Authority::open(settings.file.parent_path());
+  }
+
+  static Bytes notice_of(const Bytes& digest, const protocol::Authority& key,
+                         const protocol::Settings& settings) {
+    const Bytes signature = key.sign(os::revocation_text(digest));
+    if (!os::verify(os::revocation_text(digest), signature, settings.credentials.authority))
+      fail(Cause::kInvalid, "nothing was revoked: that is not this cluster's key; check --dir");
+    return digest + signature;
+  }
+
+  static void pass_on(const std::optional<protocol::Authority>& key, BytesView digest) {
+    if (key) key->note_revoked(digest);
+    fmt::print(stderr,
+               "Servers no longer trust its certificate. Rooms and commands do, until {}their "
+               "setting 'revoked_certificates' has {}. {}\n",
+               key ? "they next reach a sound server, or " : "", to_hex(digest),
+               key ? "New files from 'tickrec token' have it."
+                   : "To have servers tell them, run this again with --dir.");
   }
 
   static std::string reach(const protocol::RevokeToken::Reply& reply) {

@@ -63,6 +63,7 @@ struct Rebuild {
     ledger::KeyHolder key = key_in(folder, context.settings());
     const ledger::RebuildResult result = context.run(
         ledger::rebuild_ledger(context.host(), std::move(key), recorders(context), dry_run));
+    if (result.was_needed && !dry_run) wait_for_gateway(context);
     if (context.json()) {
       Context::print({{"needed", result.was_needed},
                       {"rebuilt", result.was_needed && !dry_run},
@@ -76,6 +77,12 @@ struct Rebuild {
       fmt::print("The ledger has its quorum, so nothing was changed.\n");
     }
     return Exit::kOk;
+  }
+
+  // It answers once it has given the new ledger the edits that only it had.
+  static void wait_for_gateway(Context& context) {
+    std::ignore = context.run(
+        os::attempt(context.gateways().call(protocol::GetVersion(), std::chrono::seconds(5))));
   }
 
   // Those of the settings may all be among the lost.
@@ -95,22 +102,23 @@ struct Rebuild {
   void describe(const ledger::RebuildResult& result) const {
     const char* is = dry_run ? "would be" : "is";
     if (result.as_of.entry() == 0) {
-      fmt::print(
-          "No recorder that answers has a copy of the ledger, so it {} started anew, with no "
-          "owners, statuses or other edits. Those come back only if a keeper's folder does.\n",
-          is);
+      fmt::print("No recorder that answers has a copy of the ledger, so it {} started anew.\n", is);
     } else {
       fmt::print("The ledger {} rebuilt from the copy at {}, as of entry {}.\n", is,
                  printable(result.source.address()), result.as_of.entry());
     }
     fmt::print("{} No mark {} destroyed, and those in the bin come back.\n",
                result.may_have_lost_changes
-                   ? "Any later edits, releases and drains are lost, and must be made again."
+                   ? "Gateways give back the edits that it lacks, unless they have restarted: "
+                     "leave them running until 'tickrec status' says that the ledger takes "
+                     "changes. Releases and drains that it lacks must be made again."
                    : "It has every change that was acknowledged, unless a disk is an old one.",
                is);
     for (const os::Address& keeper : result.silent_keepers)
-      fmt::print("If {0} is gone for good, then run: tickrec drain {0} --lost\n",
-                 printable(keeper));
+      fmt::print(
+          "If {0} is gone for good, and no recorder has its address, run: tickrec drain {0} "
+          "--lost\n",
+          printable(keeper));
   }
 };
 

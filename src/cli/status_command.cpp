@@ -22,6 +22,7 @@ std::string part_of(uint64_t part, uint64_t whole) {
 }
 
 std::string state_of(const RecorderStatus& recorder) {
+  if (recorder.usage().awaits_admission()) return "not admitted";
   if (recorder.fenced()) return "fenced";
   if (recorder.usage().disk_failing()) return "disk failing";
   if (!recorder.up()) {

@@ -3,6 +3,7 @@
 
 #include "gateway/small_cluster.hpp"
 #include "ledger/recovery.hpp"
+#include "ledger/rows.hpp"
 #include "protocol/hold_maker.hpp"
 
 namespace tickrec::gateway::testing {
@@ -10,12 +11,24 @@ namespace {
 
 using protocol::Ping;
 using ::testing::Contains;
+using ::testing::ElementsAre;
 using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
 struct Fencing : SmallCluster {
   bool takes_marks(const std::string& recorder) {
     return static_cast<bool>(ask(keep_of_new_mark(), recorder));
+  }
+  // Returns the cluster's first mark.
+  std::string begin_use() {
+    const std::string mark = save_mark({"a", "b", "c"});
+    universe.run_for(3 * kHeartbeat);
+    return mark;
+  }
+  void admit(const std::string& server) { EXPECT_TRUE(ask(ledger::AdmitServer(), server)); }
+  void wipe(const std::string& recorder) {
+    running.erase(recorder);
+    universe.storage(recorder) = {};
   }
   void stop(std::initializer_list<const char*> names) {
     for (const char* name : names) running.erase(name);
@@ -32,6 +45,12 @@ struct Fencing : SmallCluster {
   }
   void confirm_move(const std::string& recorder) {
     user.run(ledger::confirm_moves(user.host(), key, {recorder + ":1"}));
+  }
+  bool has_joined(const std::string& recorder) {
+    protocol::ReadLedger question;
+    question.add_ranges()->set_first(
+        ledger::member_key(RecorderId(ask(Ping(), recorder)->recorder().id())));
+    return ask(question, "a")->rows_size() == 1;
   }
   protocol::GetStatus::Reply status() { return *ask(protocol::GetStatus()); }
 
@@ -77,22 +96,25 @@ TEST_P(Drill, TakesNoMarkThoughAnEmptyRecorderJoinsItToTheLiveCluster) {
   }
 }
 
-// It has no folder to tell it by, so it is one more gateway of the live cluster.
 TEST_F(Fencing, ADrillsGatewayWithTheLiveSettingsDestroysNoLiveMark) {
-  const std::string mark = save_mark({"a", "b", "c"});
-  sim::Process& gateway = restart("drill");
-  const GatewayOptions options{.listen = "drill:1", .peers = {"east:1"}};
-  gateway.start<Gateway>(gateway.host(), options, gateway.gatekeeper());
+  const std::string mark = begin_use();
+  start_gateway("drill");
   universe.run_for(30s);
   protocol::ReleaseMarks request;
   request.add_marks(mark);
-  ASSERT_TRUE(ask(request, "drill"));
+  for (const bool purge : {false, true}) {
+    request.set_purge(purge);
+    EXPECT_THAT(ask(request, "drill").error().what(), HasSubstr("tickrec admit drill:1"));
+  }
   universe.run_for(1h);
-  protocol::RestoreMarks undo;
-  undo.add_marks(mark);
-  ASSERT_TRUE(ask(undo));
   EXPECT_EQ(holders_of(mark).size(), 3);
   EXPECT_TRUE(ask(about<protocol::LocateMark>(mark)));
+
+  EXPECT_THAT(status().awaiting_admission(), ElementsAre("drill:1"));
+  admit("drill");
+  start_gateway("drill");
+  EXPECT_TRUE(ask(request, "drill"));
+  EXPECT_THAT(status().warnings(), IsEmpty());
 }
 
 TEST_F(Fencing, ADrillsRecorderWithTheLiveSettingsTakesNoLiveMark) {
@@ -102,14 +124,104 @@ TEST_F(Fencing, ADrillsRecorderWithTheLiveSettingsTakesNoLiveMark) {
   EXPECT_FALSE(takes_marks("drill"));
 }
 
-TEST_F(Fencing, DISABLED_ADrillsEmptyRecordersWithTheLiveSettingsTakeNoLiveMark) {
+TEST_F(Fencing, ADrillsEmptyRecordersWithTheLiveSettingsTakeNoLiveMark) {
+  begin_use();
   const std::array drill{"drill-a", "drill-b", "drill-c"};
   for (const char* name : drill) start_recorder(name);
   universe.run_for(30s);
   for (const char* name : drill) EXPECT_FALSE(takes_marks(name));
 }
 
-TEST_F(Fencing, DISABLED_ARebuildWithNoKeepersCopyKeepsTheEditsThatGatewaysHave) {
+TEST_F(Fencing, ASetUpEndsWithNoMarkOnceNoServerHasBeenAddedForAnHour) {
+  for (const char* name : {"g", "h"}) {
+    universe.run_for(50min);
+    start_with(name, "east", "a");
+    universe.run_for(kSettle);
+    EXPECT_TRUE(has_joined(name));
+  }
+  universe.run_for(61min);
+  start_recorder("drill");
+  universe.run_for(kSettle);
+  EXPECT_FALSE(has_joined("drill"));
+  EXPECT_FALSE(takes_marks("drill"));
+}
+
+TEST_F(Fencing, ARecorderThatCannotHearThatItMustWaitIsOfferedToNoRoom) {
+  begin_use();
+  for (const char* live : {"a", "b", "c", "d", "e", "f"}) universe.wires.cut("drill", live);
+  start_recorder("drill");
+  start_with("a", "east", "drill");
+  universe.run_for(30s);
+  for (const char* server : {"west", "a"}) {
+    std::vector<protocol::RecorderInfo> live;
+    for (const char* name : {"a", "b", "c", "d", "e"})
+      live.push_back(ask(Ping(), name)->recorder());
+    auto placed = ask(protocol::place_request(fake_session(user.host().random), live), server);
+    ASSERT_EQ(placed->recorders_size(), 1) << server;
+    EXPECT_EQ(placed->recorders(0).address(), "f:1");
+  }
+}
+
+TEST_F(Fencing, ADrillThatOnlyAGatewayHasMetStillWaitsOnceThatHasRestarted) {
+  begin_use();
+  stop({"a", "b", "c", "d", "e", "f"});
+  universe.run_for(kSettle);
+  const std::array drill{"drill-a", "drill-b", "drill-c"};
+  for (const char* name : drill) start_recorder(name);
+  universe.run_for(kSettle);
+  for (const char* name : drill) start_recorder(name);
+  for (const char* name : {"east", "west"}) start_gateway(name);
+  universe.run_for(1min);
+  for (const char* name : drill) EXPECT_FALSE(takes_marks(name));
+}
+
+TEST_F(Fencing, AnAddedRecorderIsAdmittedWithNoGatewayAndNoQuorum) {
+  begin_use();
+  start_with("g", "east", "a");
+  universe.run_for(kSettle);
+  EXPECT_THAT(status().warnings(), ElementsAre(HasSubstr("(g:1); unless they are a drill's")));
+  stop({"east", "west", "c", "d", "e", "f"});
+  admit("g");
+  start_with("g", "east", "a");
+  EXPECT_TRUE(takes_marks("g"));
+
+  for (const char* name : {"east", "west"}) start_gateway(name);
+  for (const char* name : {"c", "d", "e", "f"}) start_recorder(name);
+  universe.run_for(2 * kGrace);
+  EXPECT_TRUE(has_joined("g"));
+  EXPECT_THAT(status().warnings(), IsEmpty());
+}
+
+TEST_F(Fencing, AWipedRecorderNeedsNoAdmissionNoGatewayAndNoQuorum) {
+  begin_use();
+  start_recorder("a-2");  // Its machine has a keeper already.
+  universe.run_for(kSettle);
+  stop({"east", "west", "d", "e", "f"});
+  for (const char* name : {"c", "a-2"}) {
+    wipe(name);
+    start_with(name, "east", "a");
+    universe.run_for(kSettle);
+    EXPECT_TRUE(takes_marks(name)) << name;
+  }
+}
+
+TEST_F(Fencing, ADrillThatFoundedItsOwnLedgerGetsNoPlaceInTheLiveOne) {
+  begin_use();
+  universe.run_for(5min);
+  const std::array drill{"drill-a", "drill-b", "drill-c"};
+  for (const char* name : drill) start_with(name, "nowhere", "drill-a");
+  universe.run_for(30s);
+  ASSERT_TRUE(ask(protocol::ReadLedger(), "drill-a"));
+  for (const char* name : drill) start_with(name, "east", "drill-a");
+  universe.run_for(1min);
+  for (const char* name : drill) {
+    EXPECT_FALSE(takes_marks(name));
+    EXPECT_FALSE(has_joined(name));
+  }
+  EXPECT_TRUE(takes_marks("a"));
+}
+
+TEST_F(Fencing, ARebuildWithNoKeepersCopyKeepsTheEditsThatGatewaysHave) {
   const std::string mark = save_mark({"a", "b", "c", "d", "e", "f"});
   auto edit = about<protocol::EditMark>(mark);
   (*edit.mutable_facts())["owner"] = "ana";

@@ -39,6 +39,8 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
              options.peers),
       placement_(host, index_),
       repairer_(host, index_, readiness_),
+      admitter_(host, index_, readiness_, proposer_, std::bind_front(&Peers::up, &peers_),
+                options.peers),
       workers_(host.loop, index_),
       rate_limit_(host.loop, kRequestsPerSecond, kRequestsInBurst),
       server_(host, gatekeeper, options.listen) {
@@ -70,6 +72,10 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
   server_.on<ListForgotten>(kServers, [this](const Caller&, const ListForgotten& request) {
     return list_forgotten(request);
   });
+  server_.on<ledger::AdmitServer>(kOperators,
+                                  [this](const Caller& caller, const ledger::AdmitServer&) {
+                                    return admitter_.admit_self(caller);
+                                  });
   server_.on<Place>(kAnyone, std::bind_front(&Gateway::place, this));
   server_.on<SearchMarks>(kAnyone, std::bind_front(&Gateway::ask_serialised, this));
   serve_people<LocateMark, LocateSteps, DescribeMark, SearchSessions, DescribeSession, ReleaseMarks,
@@ -78,7 +84,10 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
 }
 
 Inventory::Reply Gateway::hear(const Inventory& inventory) {
-  Inventory::Reply reply = index_.hear(inventory, caught_up());
+  const std::optional<Inventory> amended = admitter_.amend(inventory);
+  Inventory::Reply reply = index_.hear(amended ? *amended : inventory, caught_up());
+  admitter_.put_right(inventory);
+  reply.set_admitted_to(admitter_.admitted_to(inventory));
   reply.set_agreed_unix_ms(feed_.agreed_unix_ms());
   gatekeeper_.hear_agreed_time(reply.agreed_unix_ms());
   reply.set_gateway_boot(peers_.boot());
@@ -253,11 +262,13 @@ os::Task<NoteSaved::Reply> Gateway::ask(Caller caller, NoteSaved request) {
 
 os::Task<ReleaseMarks::Reply> Gateway::ask(Caller caller, ReleaseMarks request) {
   const Receipt receipt = co_await admit_change(caller, kPeople, "release marks");
+  if (!request.dry_run()) co_await admitter_.require_admitted();
   co_return co_await releaser_.release(receipt, std::move(request));
 }
 
 os::Task<ReleaseMatching::Reply> Gateway::ask(Caller caller, ReleaseMatching request) {
   const Receipt receipt = co_await admit_change(caller, kPeople, "release marks");
+  co_await admitter_.require_admitted();
   co_return co_await releaser_.release(receipt, std::move(request));
 }
 
@@ -309,6 +320,7 @@ GetStatus::Reply Gateway::status() const {
   warn_of_ledger(status, index_, feed_);
   for (const RecorderInfo& seat : feed_.keepers().seats()) status.add_keepers(seat.address());
   address_check_.warn(status);
+  admitter_.name_waiting(status);
   if (server_.is_behind())
     status.add_warnings("this gateway is overloaded: its news is late, and it orders no repairs");
   const ListWorkers::Reply workers = workers_.list();

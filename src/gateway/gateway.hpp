@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "gateway/address_check.hpp"
+#include "gateway/changes/admitter.hpp"
 #include "gateway/changes/drainer.hpp"
 #include "gateway/changes/editor.hpp"
 #include "gateway/changes/releaser.hpp"
@@ -105,6 +106,7 @@ class Gateway {
   Locator locator_{host_, index_, readiness_, feed_};
   Repairer repairer_;
   Proposer proposer_{host_, index_, feed_};
+  Admitter admitter_;
   Enroller enroller_{host_, index_, proposer_};
   Releaser releaser_{host_, index_, locator_, proposer_, enroller_};
   Editor editor_{locator_, proposer_, enroller_};

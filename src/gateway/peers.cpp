@@ -52,6 +52,14 @@ os::Task<std::set<os::Address>> Peers::unaware_of_revocation(std::string token_i
   co_return unaware;
 }
 
+std::vector<os::Address> Peers::up() const {
+  std::vector<os::Address> addresses{self_};
+  for (const auto& [address, heard] : heard_) {
+    if (is_recent(heard)) addresses.push_back(address);
+  }
+  return addresses;
+}
+
 bool Peers::is_recent(os::Time heard) const { return host_.loop.now() - heard < 3 * kPeriod; }
 
 void Peers::meet(const os::Address& peer, bool configured) {

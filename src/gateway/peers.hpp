@@ -24,13 +24,11 @@ class Peers {
   // Those that do not say, within a short time, that they know of it.
   os::Task<std::set<os::Address>> unaware_of_revocation(std::string token_id);
 
-  // Adds the gateways that are up to a reply, this one first.
+  // The gateways that are up, this one first.
+  std::vector<os::Address> up() const;
   template <typename Reply>
   void name_gateways(Reply& reply) const {
-    reply.add_gateways(self_);
-    for (const auto& [address, heard] : heard_) {
-      if (is_recent(heard)) reply.add_gateways(address);
-    }
+    for (os::Address& address : up()) reply.add_gateways(std::move(address));
   }
 
   // Tells this process from every other gateway.

@@ -6,6 +6,7 @@
 #include "gateway/fake_inventories.hpp"
 #include "gateway/gateway.hpp"
 #include "gateway/index/timing.hpp"
+#include "ledger/admission.hpp"
 #include "recorder/recorder.hpp"
 #include "sim/universe.hpp"
 
@@ -29,6 +30,7 @@ class SmallCluster : public ::testing::Test {
     sim::Process& process = restart(name);
     const GatewayOptions options{.listen = name + ":1", .peers = {"east:1"}};
     process.start<Gateway>(process.host(), options, process.gatekeeper());
+    admit_if_new(name);
   }
   // "a-2" is a second recorder on machine a.
   void start_recorder(const std::string& name, const std::string& zone = "",
@@ -41,6 +43,13 @@ class SmallCluster : public ::testing::Test {
                                             .data = "/data",
                                             .budget_bytes = budget_bytes};
     process.start<recorder::Recorder>(process.host(), options, process.gatekeeper());
+    admit_if_new(name);
+  }
+  // As an operator does for each server that is added, but for a drill's.
+  void admit_if_new(const std::string& name) {
+    if (name.starts_with("drill") || !added.insert(name).second) return;
+    admissions.add(name,
+                   ledger::admit_servers(user.host(), {name + ":1"}, user.host().loop.now() + 10s));
   }
   // G to i, so that three can fall silent at once, and the ledger still has its quorum.
   void grow_to_nine() {
@@ -156,6 +165,8 @@ class SmallCluster : public ::testing::Test {
   sim::Universe universe;
   std::map<std::string, sim::Process> running;
   sim::Process user{universe, "desk", protocol::Role::kOperator};
+  std::set<std::string> added{"east", "west", "a", "b", "c", "d", "e", "f"};
+  os::Group<std::string, std::vector<ledger::AdmissionResult>> admissions{user.host().loop};
   std::function<bool(const std::string&, const ledger::Change&)> is_held_back;
   std::vector<std::function<void()>> held_back;
 };

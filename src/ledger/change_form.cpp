@@ -36,6 +36,11 @@ void check(const Join& join) {
   for (const protocol::RecorderInfo& other : join.others()) std::ignore = RecorderId(other.id());
 }
 
+void check(const Admit& admit) {
+  check_count(admit.addresses_size());
+  for (const std::string& address : admit.addresses()) check_name("an address", address);
+}
+
 void check(const Move& move) {
   std::ignore = RecorderId(move.recorder());
   check_name("the address", move.address());
@@ -65,6 +70,11 @@ void check(const Enrol& enrol) {
   }
   for (const format::Tombstone& withdrawal : enrol.withdrawals())
     std::ignore = std::pair(MarkId(withdrawal.mark()), HoldId(withdrawal.hold()));
+}
+
+void check(const Recognise& recognise) {
+  check_count(recognise.marks_size());
+  for (const MarkRow& mark : recognise.marks()) std::ignore = MarkId(mark.mark().id());
 }
 
 void check(const Edit& edit) {

@@ -27,6 +27,8 @@ void visit(const Change& change, Visitor visitor) {
     case Change::kPurgeEarly: return visitor(change.purge_early());
     case Change::kOldRecords: return visitor(change.old_records());
     case Change::kAbsorb:     return visitor(change.absorb());
+    case Change::kAdmit:      return visitor(change.admit());
+    case Change::kRecognise:  return visitor(change.recognise());
     case Change::KIND_NOT_SET: return;
       // clang-format on
   }

@@ -163,12 +163,16 @@ os::Task<> Client::search() {
   std::vector<os::Address> seeds = seeds_();
   std::ranges::shuffle(seeds, host_.random);
   seeds.resize(std::min(seeds.size(), kSeedsAtOnce));
+  co_await compare_with(std::move(seeds));
+}
+
+os::Task<> Client::compare_with(std::vector<os::Address> recorders, bool always) {
   FindLedger question;
   // Word of a ledger that is gone would keep empty recorders from founding one.
-  if (!leader_.empty()) *question.mutable_known()->mutable_keepers() = keepers_;
+  if (always || !leader_.empty()) *question.mutable_known()->mutable_keepers() = keepers_;
   os::Group<os::Address, FindLedger::Reply> calls(host_.loop);
-  for (const os::Address& seed : seeds)
-    calls.add(seed, protocol::call(host_, seed, question, kAnswerTime));
+  for (const os::Address& recorder : recorders)
+    calls.add(recorder, protocol::call(host_, recorder, question, kAnswerTime));
   while (auto finished = co_await calls.next()) {
     if (!finished->outcome) continue;
     learn(finished->outcome->known());

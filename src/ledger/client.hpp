@@ -58,6 +58,8 @@ class Client {
   void learn(const protocol::RecorderInfo& recorder);
   // Asks a few seeds where the ledger is. It does not throw.
   os::Task<> search();
+  // The same for these recorders. They are told what it knows if it hears a leader, or `always`.
+  os::Task<> compare_with(std::vector<os::Address> recorders, bool always = false);
 
  private:
   os::Task<Submit::Reply> submit(Submit request, os::Duration timeout);

@@ -25,6 +25,8 @@ class Follower {
   // The owner has every row as of entry().
   bool is_loaded() const { return position_.has_lineage() && !position_.has_next_key(); }
   uint64_t entry() const { return position_.entry(); }
+  // Of the rows that it is giving. Absent if they are a fenced recorder's.
+  Lineage lineage() const { return has_fenced_source_ ? Lineage() : position_.lineage(); }
   // The ledger's clocks as they were last heard, about a second ago. 0 until then.
   uint64_t time_ms() const { return clock_.time_ms(); }
   int64_t unix_ms() const { return clock_.unix_ms(); }

@@ -70,6 +70,7 @@ Bytes judge(Table& table, const Context& context, BytesView change) {
 void on_tick(Table& table, const Context& context) {
   TypedTable rows(table);
   tend_bin(rows, context);
+  tend_admissions(rows, context);
   for (const Bytes& request : rows.take_due(kAnswersToForget, context.time_ms))
     rows.erase(row_key(kAnswerRows, request));
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "ledger/judging.hpp"
+#include "ledger/row_value.hpp"
 
 namespace tickrec::ledger {
 namespace {
@@ -280,7 +281,7 @@ TEST_F(Judge, TakesReleasesWhenItIsFull) {
 }
 
 // A full ledger forgets after a thousand what another forgets after a million.
-TEST_F(Judge, DISABLED_NeverEnrolsAMarkThatWasPurgedLongAgo) {
+TEST_F(Judge, NeverEnrolsAMarkThatWasPurgedLongAgo) {
   make(releasing(true));
   for (int i = 0; i < 1100; ++i) {
     Change other = releasing(true);
@@ -292,6 +293,79 @@ TEST_F(Judge, DISABLED_NeverEnrolsAMarkThatWasPurgedLongAgo) {
   context.is_full = false;
   make(enrolling());
   EXPECT_FALSE(rows.has(mark_key(kMark)));
+}
+
+struct ForgottenPurge : Judge {
+  ForgottenPurge() {
+    make(releasing(true));
+    context.ends_kept = 0;
+    pass(1000);
+    context.ends_kept = UINT64_MAX;
+  }
+};
+
+TEST_F(ForgottenPurge, PutsItsMarkInTheBinWhereOnlyAPersonCanEndIt) {
+  make(enrolling());
+  make(purging_early());
+  pass(2 * kBinTimeMs);
+  context.rebuilt_after = context.entry;
+  pass(1);
+  EXPECT_TRUE(is_binned());
+  make(restoring());
+  make(enrolling());
+  EXPECT_FALSE(is_binned());
+  EXPECT_EQ(rows.get<MarkRow>(mark_key(kMark)).value_or(MarkRow()).windows_size(), 1);
+}
+
+TEST_F(ForgottenPurge, IsMadeAgainByAnOrdinaryRelease) {
+  make(enrolling());
+  make(releasing());
+  pass(kBinTimeMs);
+  EXPECT_TRUE(rows.has(purge_key(kMark)));
+}
+
+TEST_F(ForgottenPurge, IsNotHeldAgainstAMarkThatWasMadeSince) {
+  Change change = enrolling();
+  change.mutable_enrol()->mutable_marks(0)->set_age_ms(999);
+  make(change);
+  EXPECT_FALSE(is_binned());
+}
+
+TEST_F(Judge, InUseLetsAnEmptyRecorderJoinOnlyAtAMembersAddressOrOnAnOperatorsWord) {
+  make(joining(recorder('a')));
+  Change end;
+  end.mutable_admit()->set_ends_set_up(true);
+  make(end);
+  end.mutable_admit()->add_addresses("b:1");
+  make(end);
+  Change join = joining(recorder('b'));
+  EXPECT_EQ(refusal_of(join), Answer::NOT_ADMITTED);
+  join.mutable_join()->set_admitted(true);
+  EXPECT_EQ(refusal_of(join), Answer::NONE);
+
+  for (const char name : {'a', 'b'}) make(draining(name, MemberRow::LOST));
+  pass(3'600'000);
+  EXPECT_EQ(refusal_of(joining(recorder('c', "a:1"))), Answer::NONE);
+  pass(24 * uint64_t{3'600'000});
+  EXPECT_EQ(refusal_of(joining(recorder('d', "a:1"))), Answer::NONE);
+  EXPECT_EQ(refusal_of(joining(recorder('e', "b:1"))), Answer::NOT_ADMITTED);
+}
+
+TEST_F(Judge, PutsEditsThatARebuildLostBeforeThoseMadeSinceWhateverTheCalendars) {
+  Bench lost;
+  for (const auto& [owner, unix_ms] : {std::pair("ana", 9000), std::pair("bo", 8000)}) {
+    lost.context.unix_ms = unix_ms;
+    lost.make(setting("owner", owner));
+  }
+  context.origin = 7;
+  context.rebuilt_after = context.entry = 5000;
+  make(setting("owner", "cy"));
+  Change change;
+  change.mutable_absorb()->set_origin(context.origin);
+  for (const auto& [key, value] : lost.table.scan(kEditRows, end_of(kEditRows), SIZE_MAX))
+    *change.mutable_absorb()->add_rows() = to_row(key, value);
+  for (int copy = 0; copy < 2; ++copy) make(change);
+  EXPECT_THAT(history(), ElementsAre("ana", "bo", "cy"));
 }
 
 TEST_F(Judge, NeverEnrolsAWithdrawnHoldAgain) {

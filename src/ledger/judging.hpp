@@ -38,6 +38,7 @@ class TypedTable {
     table_.put(key, row.SerializeAsString());
   }
   void erase(BytesView key) { table_.erase(key); }
+  TotalsRow totals() const { return get<TotalsRow>(kTotalsKey).value_or(TotalsRow()); }
 
   // A timetable has a row for each thing that falls due, in order of ledger time.
   void schedule(BytesView timetable, uint64_t time_ms, BytesView what);
@@ -64,6 +65,16 @@ struct Judging {
   }
 };
 
+// admission_changes.cpp
+void apply(Judging& judging, const Admit& admit);
+// Whether a server at this address needs no operator's word.
+bool may_join(const Judging& judging, std::string_view address);
+void admit(Judging& judging, std::string_view address);
+// After this much ledger time, unless a member has the address then.
+void end_admission(Judging& judging, std::string_view address, uint64_t after_ms);
+// Ends the admissions that are due, and a set-up that has long been idle.
+void tend_admissions(TypedTable& rows, const Context& context);
+
 // member_changes.cpp
 void apply(Judging& judging, const Join& join);
 void apply(Judging& judging, const Move& move);
@@ -75,17 +86,18 @@ bool require_upgraded(Judging& judging);
 
 // mark_changes.cpp
 void apply(Judging& judging, const Enrol& enrol);
+void apply(Judging& judging, const Recognise& recognise);
 void apply(Judging& judging, const Edit& edit);
 void apply(Judging& judging, const Release& release);
 void apply(Judging& judging, const Restore& restore);
 void apply(Judging& judging, const PurgeEarly& early);
 // Purges a mark, or withdraws a hold.
-void end_holds(TypedTable& rows, const format::Tombstone& tombstone);
+void end_holds(Judging& judging, const format::Tombstone& tombstone);
 // Purges what is due. After a rebuild it first restores all, since their restores may be lost.
 void tend_bin(TypedTable& rows, const Context& context);
 // How the key starts of an edit that follows so many others.
-Bytes next_rank(const MarkId& id, size_t edits);
-void add_edit(Judging& judging, const MarkId& id, const Bytes& rank, const EditRow& edit);
+Bytes next_rank(const Context& context, const MarkId& id, size_t edits);
+void add_edit(Judging& judging, const MarkId& id, const Bytes& key, const EditRow& edit);
 
 // old_records.cpp
 void apply(Judging& judging, const Import& import);

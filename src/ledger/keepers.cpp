@@ -41,10 +41,11 @@ std::strong_ordering operator<=>(const Ballot& one, const Ballot& other) {
 
 bool is_newer(const Keepers& one, const Keepers& other) {
   if (one.lineage() == other.lineage())
-    return std::pair(one.since(), one.age_ms()) > std::pair(other.since(), other.age_ms());
+    return std::tuple(one.since(), one.age_ms(), one.in_use()) >
+           std::tuple(other.since(), other.age_ms(), other.in_use());
   const auto rank = [](const Keepers& keepers) {
-    return std::tuple(keepers.established(), keepers.lineage().rebuilds(), keepers.age_ms(),
-                      keepers.lineage());
+    return std::tuple(keepers.established(), keepers.lineage().rebuilds(), keepers.in_use(),
+                      keepers.age_ms(), keepers.lineage());
   };
   return rank(one) > rank(other);
 }

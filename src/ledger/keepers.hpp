@@ -29,8 +29,8 @@ inline bool operator==(const Lineage& one, const Lineage& other) {
 }
 std::strong_ordering operator<=>(const Ballot& one, const Ballot& other);
 // Of two lineages, the established one supersedes the other, or else the one that was rebuilt more
-// often, or else the one that has run for longer. A lineage's rank only grows, so all come to
-// agree.
+// often, or else the one in use, or else the one that has run for longer. A lineage's rank only
+// grows, so all come to agree.
 bool is_newer(const Keepers& one, const Keepers& other);
 
 // The place of `recorder`'s own seat, or else of the one that it stands in for by having its

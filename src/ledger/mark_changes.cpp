@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/text.hpp"
+#include "ledger/forgotten_purges.hpp"
 #include "ledger/judging.hpp"
 
 // A mark's life: it is enrolled, edited, released to the bin, and restored or purged (rule 28).
@@ -13,13 +14,14 @@ using EditRows = std::vector<std::pair<Bytes, EditRow>>;
 
 constexpr BytesView kMarksToPurge = "j/p/";
 constexpr BytesView kEndsToForget = "j/e/";  // It goes by TotalsRow.ends, in place of time.
-constexpr uint64_t kEndsKept = 1'000'000;    // Rule 19: keepers have the table in memory.
 constexpr uint64_t kEndsKeptWhenFull = 1000;
+constexpr uint64_t kCenturyMs = std::chrono::milliseconds(std::chrono::years(100)).count();
 constexpr size_t kEditsOnMark = 1000;
 constexpr uint64_t kAtOnceMs = 250;  // No sender gives up, and is followed by another, so quickly.
 
 // An edit's rank is this byte, which puts it after imported ones, and then two numbers: its place,
 // and its turn among those that were put at that place. The one that made the place is last.
+// Places start anew after a rebuild, above all earlier ones, so lost edits fit in if they turn up.
 constexpr char kMadeInLedger = 1;
 constexpr uint64_t kLastTurn = UINT64_MAX;
 
@@ -56,33 +58,74 @@ void restore_mark(TypedTable& rows, const Context& context, const MarkId& id) {
   rows.put(mark_key(id), row);
 }
 
-void record_end(TypedTable& rows, const Bytes& key, const std::string& by, int64_t unix_ms) {
+void record_end(TypedTable& rows, const Context& context, const Bytes& key, const std::string& by,
+                int64_t unix_ms) {
   PurgeRow end;
   end.set_by(by);
   end.set_unix_ms(unix_ms);
+  end.set_time_ms(context.time_ms);
   rows.put(key, end);
-  TotalsRow totals = rows.get<TotalsRow>(kTotalsKey).value_or(TotalsRow());
+  TotalsRow totals = rows.totals();
   totals.set_ends(totals.ends() + 1);
   if (key.starts_with(kPurgeRows)) totals.set_purged_marks(totals.purged_marks() + 1);
   rows.put(kTotalsKey, totals);
   rows.schedule(kEndsToForget, totals.ends(), key);
 }
 
-void purge(TypedTable& rows, const MarkId& id, const std::string& by, int64_t unix_ms) {
+void forget_old_ends(TypedTable& rows, const Context& context) {
+  TotalsRow totals = rows.totals();
+  const uint64_t kept =
+      std::min(totals.ends(), context.is_full ? kEndsKeptWhenFull : context.ends_kept);
+  for (const Bytes& key : rows.take_due(kEndsToForget, totals.ends() - kept)) {
+    const std::optional<PurgeRow> end = rows.get<PurgeRow>(key);
+    rows.erase(key);
+    if (!end || !key.starts_with(kPurgeRows)) continue;
+    const MarkId id = mark_in(key);
+    FilterRow filter = rows.get<FilterRow>(filter_key(id)).value_or(FilterRow());
+    add_to(filter, id);
+    rows.put(filter_key(id), filter);
+    totals.set_forgotten_through_ms(std::max(totals.forgotten_through_ms(), end->time_ms()));
+    rows.put(kTotalsKey, totals);
+  }
+}
+
+// Whether the mark seems to have been purged long ago. If so, it is put in the bin.
+bool recognise(Judging& judging, const MarkRow& found) {
+  TypedTable& rows = judging.rows;
+  const MarkId id(found.mark().id());
+  if (rows.has(mark_key(id)) || rows.has(purge_key(id))) return false;
+  if (rows.has(bin_key(id))) return true;
+  const std::optional<FilterRow> filter = rows.get<FilterRow>(filter_key(id));
+  if (!filter || !may_name(*filter, id)) return false;
+  if (found.has_age_ms() &&
+      found.age_ms() + rows.totals().forgotten_through_ms() < judging.context.time_ms)
+    return false;
+  BinRow bin;
+  *bin.mutable_released() = judging.stamp();
+  bin.mutable_released()->set_by("someone long ago, it seems");
+  bin.set_purge_time_ms(judging.context.time_ms + kCenturyMs);  // It is on no timetable.
+  bin.set_presumed(true);
+  rows.put(bin_key(id), bin);
+  return true;
+}
+
+void purge(TypedTable& rows, const Context& context, const MarkId& id, const std::string& by,
+           int64_t unix_ms) {
   if (rows.has(purge_key(id))) return;
   const std::optional<BinRow> bin = rows.get<BinRow>(bin_key(id));
-  record_end(rows, purge_key(id), bin ? bin->released().by() : by,
-             bin ? bin->released().unix_ms() : unix_ms);
+  const bool was_released = bin && !bin->presumed();
+  record_end(rows, context, purge_key(id), was_released ? bin->released().by() : by,
+             was_released ? bin->released().unix_ms() : unix_ms);
   if (bin) take_from_bin(rows, id, *bin);
   for (const auto& [key, edit] : rows.under<EditRow>(edits_prefix(id))) rows.erase(key);
   rows.erase(mark_key(id));
 }
 
-void withdraw(TypedTable& rows, const format::Tombstone& withdrawal) {
+void withdraw(TypedTable& rows, const Context& context, const format::Tombstone& withdrawal) {
   const MarkId id(withdrawal.mark());
   const Bytes key = withdrawal_key(id, withdrawal.hold());
   if (rows.has(purge_key(id)) || rows.has(key)) return;
-  record_end(rows, key, withdrawal.by(), withdrawal.unix_ms());
+  record_end(rows, context, key, withdrawal.by(), withdrawal.unix_ms());
   // It had all its copies, but its maker never heard so.
   MarkRow row = row_of(rows, id);
   if (const auto window = find_window(row, withdrawal.hold()); window != row.windows().end()) {
@@ -147,17 +190,18 @@ bool require_unchanged(Judging& judging, const EditRows& edits, const Edit& edit
 
 }  // namespace
 
-void end_holds(TypedTable& rows, const format::Tombstone& tombstone) {
-  if (!tombstone.hold().empty()) return withdraw(rows, tombstone);
-  purge(rows, MarkId(tombstone.mark()), tombstone.by(), tombstone.unix_ms());
+void end_holds(Judging& judging, const format::Tombstone& tombstone) {
+  if (!tombstone.hold().empty()) return withdraw(judging.rows, judging.context, tombstone);
+  purge(judging.rows, judging.context, MarkId(tombstone.mark()), tombstone.by(),
+        tombstone.unix_ms());
 }
 
 void tend_bin(TypedTable& rows, const Context& context) {
-  TotalsRow totals = rows.get<TotalsRow>(kTotalsKey).value_or(TotalsRow());
+  TotalsRow totals = rows.totals();
   if (totals.rebuilt_after() != context.rebuilt_after) {
     const auto binned = rows.under<BinRow>(kBinRows, totals.next_to_restore(), kDueAtOnce);
     for (const auto& [key, bin] : binned) {
-      if (bin.released().version() <= context.rebuilt_after)
+      if (bin.released().version() <= context.rebuilt_after && !bin.presumed())
         restore_mark(rows, context, mark_in(key));
     }
     totals.set_next_to_restore(binned.empty() ? "" : end_of(binned.back().first));
@@ -166,18 +210,18 @@ void tend_bin(TypedTable& rows, const Context& context) {
   }
   for (const Bytes& id : rows.take_due(kMarksToPurge, context.time_ms)) {
     TICKREC_ASSERT(rows.has(bin_key(MarkId(id))));  // Rule 28.
-    purge(rows, MarkId(id), "", context.unix_ms);
+    purge(rows, context, MarkId(id), "", context.unix_ms);
   }
-  const uint64_t kept = std::min(totals.ends(), context.is_full ? kEndsKeptWhenFull : kEndsKept);
-  for (const Bytes& key : rows.take_due(kEndsToForget, totals.ends() - kept)) rows.erase(key);
+  forget_old_ends(rows, context);
 }
 
-Bytes next_rank(const MarkId& id, size_t edits) {
-  return edits_prefix(id) + kMadeInLedger + big_endian(edits) + big_endian(kLastTurn);
+Bytes next_rank(const Context& context, const MarkId& id, size_t edits) {
+  return edits_prefix(id) + kMadeInLedger + big_endian(context.rebuilt_after + edits) +
+         big_endian(kLastTurn);
 }
 
-void add_edit(Judging& judging, const MarkId& id, const Bytes& rank, const EditRow& edit) {
-  judging.rows.put(rank + edit.key(), edit);
+void add_edit(Judging& judging, const MarkId& id, const Bytes& key, const EditRow& edit) {
+  judging.rows.put(key, edit);
   MarkRow mark = row_of(judging.rows, id);
   is_proof_key(edit.key()) ? mark.set_proof_version(judging.context.entry)
                            : set_version(mark, judging.context);
@@ -187,10 +231,11 @@ void add_edit(Judging& judging, const MarkId& id, const Bytes& rank, const EditR
 void apply(Judging& judging, const Enrol& enrol) {
   if (!require_room(judging)) return;
   TypedTable& rows = judging.rows;
-  for (const format::Tombstone& withdrawal : enrol.withdrawals()) withdraw(rows, withdrawal);
+  for (const format::Tombstone& withdrawal : enrol.withdrawals())
+    withdraw(rows, judging.context, withdrawal);
   for (const MarkRow& saved : enrol.marks()) {
     const MarkId id(saved.mark().id());
-    if (rows.has(purge_key(id))) continue;
+    if (rows.has(purge_key(id)) || recognise(judging, saved)) continue;
     MarkRow row = row_of(rows, id);
     const int known_windows = row.windows_size();
     for (const MarkRow::Window& window : saved.windows()) {
@@ -211,6 +256,10 @@ void apply(Judging& judging, const Enrol& enrol) {
   }
 }
 
+void apply(Judging& judging, const Recognise& recognise) {
+  for (const MarkRow& found : recognise.marks()) ledger::recognise(judging, found);
+}
+
 void apply(Judging& judging, const Edit& edit) {
   const MarkId id(edit.mark());
   if (!require_upgraded(judging) || !require_unreleased(judging, id) || !require_room(judging))
@@ -222,7 +271,8 @@ void apply(Judging& judging, const Edit& edit) {
   if (edit.has_blind_since_ms()) place = place_before_overtaker(edits, edit, judging.change.seen());
   if (!place && !require_unchanged(judging, edits, edit)) return;
 
-  const Bytes rank = place ? *place + big_endian(edits.size()) : next_rank(id, edits.size());
+  const Bytes rank =
+      place ? *place + big_endian(edits.size()) : next_rank(judging.context, id, edits.size());
   for (const Edit::Value& value : edit.values()) {
     EditRow row;
     row.set_key(value.key());
@@ -230,7 +280,7 @@ void apply(Judging& judging, const Edit& edit) {
     *row.mutable_stamp() = judging.stamp();
     row.set_nonce(edit.nonce());
     if (edit.has_blind_since_ms()) row.set_blind_since_ms(edit.blind_since_ms());
-    add_edit(judging, id, rank, row);
+    add_edit(judging, id, rank + row.key(), row);
   }
 }
 
@@ -250,9 +300,9 @@ void apply(Judging& judging, const Release& release) {
     if (!is_unchanged && (!bin || release.purge())) {
       judging.answer.add_changed(place);
     } else if (release.purge()) {
-      purge(rows, id, judging.change.by(), context.unix_ms);
+      purge(rows, context, id, judging.change.by(), context.unix_ms);
     } else {
-      if (!bin) {
+      if (!bin || bin->presumed()) {
         *bin.emplace().mutable_released() = judging.stamp();
         bin->set_purge_time_ms(context.time_ms + context.bin_time_ms);
         rows.schedule(kMarksToPurge, bin->purge_time_ms(), id.view());
@@ -284,9 +334,9 @@ void apply(Judging& judging, const Restore& restore) {
 void apply(Judging& judging, const PurgeEarly& early) {
   for (const Bytes& id : early.marks()) {
     const std::optional<BinRow> bin = judging.rows.get<BinRow>(bin_key(MarkId(id)));
-    const uint64_t version = bin ? bin->released().version() : 0;
+    const uint64_t version = bin && !bin->presumed() ? bin->released().version() : 0;
     if (version > judging.context.rebuilt_after && version <= judging.change.seen())
-      purge(judging.rows, MarkId(id), "", judging.context.unix_ms);
+      purge(judging.rows, judging.context, MarkId(id), "", judging.context.unix_ms);
   }
 }
 

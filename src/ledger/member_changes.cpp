@@ -7,6 +7,9 @@
 namespace tickrec::ledger {
 namespace {
 
+// Time to give a drained machine a new disk. After that it may be anybody's.
+constexpr uint64_t kAdmittedAfterRetiringMs = 24 * uint64_t{3'600'000};
+
 // One address has one recorder, so whoever was there before has lost its disk or has left.
 void displace_others(TypedTable& rows, const protocol::RecorderInfo& newcomer) {
   for (auto& [key, member] : rows.under<MemberRow>(kMemberRows)) {
@@ -19,7 +22,8 @@ void displace_others(TypedTable& rows, const protocol::RecorderInfo& newcomer) {
 }
 
 // Each old folder names a few others, so together they name all.
-void await_others(TypedTable& rows, const Join& join) {
+void await_others(Judging& judging, const Join& join) {
+  TypedTable& rows = judging.rows;
   std::set<std::string> taken;
   for (const auto& [key, member] : rows.under<MemberRow>(kMemberRows)) {
     if (member.joined()) taken.insert(member.recorder().address());
@@ -30,6 +34,7 @@ void await_others(TypedTable& rows, const Join& join) {
     if (!member.recorder().address().empty() || other.address().empty()) continue;
     *member.mutable_recorder() = other;
     member.set_awaited(true);
+    if (!is_retired(member)) admit(judging, other.address());
     member.set_absent(member.absent() || taken.contains(other.address()));
     rows.put(key, member);
   }
@@ -56,7 +61,12 @@ void apply(Judging& judging, const Join& join) {
     return judging.refuse(Answer::AT_ANOTHER_ADDRESS, "recorder {} belongs at {}", id,
                           printable(member.recorder().address()));
   }
-  TotalsRow totals = rows.get<TotalsRow>(kTotalsKey).value_or(TotalsRow());
+  if (!member.joined() && !join.admitted() && !may_join(judging, join.recorder().address())) {
+    return judging.refuse(Answer::NOT_ADMITTED, "nobody has admitted {}",
+                          printable(join.recorder().address()));
+  }
+  if (!is_retired(member)) admit(judging, join.recorder().address());
+  TotalsRow totals = rows.totals();
   const bool upgrading = join.has_old_records() && !totals.open();
   *member.mutable_recorder() = join.recorder();
   member.set_joined(true);
@@ -66,7 +76,7 @@ void apply(Judging& judging, const Join& join) {
   rows.put(member_key(id), member);
   displace_others(rows, join.recorder());
   if (!upgrading) return;
-  await_others(rows, join);
+  await_others(judging, join);
   totals.set_upgraded_unix_ms(judging.context.unix_ms);
   rows.put(kTotalsKey, totals);
 }
@@ -75,6 +85,8 @@ void apply(Judging& judging, const Move& move) {
   const RecorderId id(move.recorder());
   std::optional<MemberRow> member = judging.rows.get<MemberRow>(member_key(id));
   if (!member) return judging.refuse(Answer::NO_SUCH_MEMBER, "there is no recorder {}", id);
+  end_admission(judging, member->recorder().address(), 0);
+  admit(judging, move.address());
   member->mutable_recorder()->set_address(move.address());
   member->set_absent(false);
   judging.rows.put(member_key(id), *member);
@@ -105,6 +117,9 @@ void apply(Judging& judging, const SetDrain& drain) {
     }
   }
   member.set_state(drain.state());
+  if (is_retired(member))
+    end_admission(judging, member.recorder().address(), kAdmittedAfterRetiringMs);
+  if (member.joined() && is_at_work(member)) admit(judging, member.recorder().address());
   // The end of a drain is nobody's decision, so it does not make an undo late.
   if (!finishes) {
     member.set_version(judging.context.entry);
@@ -139,7 +154,7 @@ void apply(Judging& judging, const Revoke& revoke) {
 }
 
 bool require_upgraded(Judging& judging) {
-  TotalsRow totals = judging.rows.get<TotalsRow>(kTotalsKey).value_or(TotalsRow());
+  TotalsRow totals = judging.rows.totals();
   if (totals.open()) return true;
   for (const auto& [key, member] : judging.rows.under<MemberRow>(kMemberRows)) {
     if (!holds_up_changes(member)) continue;

@@ -104,7 +104,7 @@ void apply(Judging& judging, const Import& import) {
     // A release that only a latecomer has was never acknowledged. It does not take a mark that
     // people have gone on using.
     const std::optional<MarkRow> mark = rows.get<MarkRow>(mark_key(MarkId(tombstone.mark())));
-    if (!mark || mark->version() == 0 || !tombstone.hold().empty()) end_holds(rows, tombstone);
+    if (!mark || mark->version() == 0 || !tombstone.hold().empty()) end_holds(judging, tombstone);
   }
   for (const format::Fact& fact : import.facts()) import_fact(judging, fact);
   if (!import.last()) return;

@@ -14,6 +14,8 @@ struct Options {
   // Of the newest entries, kept in memory. Whoever is further behind takes a snapshot.
   uint64_t recent_bytes = 8'000'000;
   uint64_t page_bytes = 500'000;  // Of rows in one reply.
+  // Of purges and withdrawals, as rows. Keepers have the table in memory (rule 19).
+  uint64_t ends_kept = 1'000'000;
 };
 
 }  // namespace tickrec::ledger

@@ -11,7 +11,9 @@ void take_member(Judging& judging, const Bytes& key, MemberRow member) {
   const auto has_its_address = [&](const auto& other) {
     return other.second.recorder().address() == member.recorder().address();
   };
-  if (member.recorder().id() != key.substr(kMemberRows.size())) return;
+  if (member.recorder().id() != key.substr(kMemberRows.size()) ||
+      !may_join(judging, member.recorder().address()))
+    return;
   member.clear_version();
   member.clear_version_time_ms();
   member.clear_awaited();
@@ -32,17 +34,28 @@ void take_mark(Judging& judging, MarkRow mark) {
   apply(judging, enrol);
 }
 
-// Only calendars can order it among this ledger's edits.
-void take_edit(Judging& judging, const MarkId& id, EditRow edit) {
-  const auto edits = judging.rows.under<EditRow>(edits_prefix(id));
-  const auto is_no_older = [&](const auto& other) {
-    return other.second.key() == edit.key() &&
-           other.second.stamp().unix_ms() >= edit.stamp().unix_ms();
-  };
-  if (judging.rows.has(purge_key(id)) || std::ranges::any_of(edits, is_no_older)) return;
+void put_edit(Judging& judging, const MarkId& id, const Bytes& key, EditRow edit) {
+  if (judging.rows.has(purge_key(id)) || judging.rows.has(key)) return;
   edit.mutable_stamp()->set_version(judging.context.entry);
   edit.mutable_stamp()->set_time_ms(judging.context.time_ms);
-  add_edit(judging, id, next_rank(id, edits.size()), edit);
+  edit.clear_blind_since_ms();
+  add_edit(judging, id, key, edit);
+}
+
+// Only calendars can order it among this ledger's edits. Those of its own come in their order.
+void take_edit_made_apart(Judging& judging, const MarkId& id, EditRow edit) {
+  const auto edits = judging.rows.under<EditRow>(edits_prefix(id));
+  edit.set_origin(judging.change.absorb().origin());
+  const auto is_no_older = [&](const auto& row) {
+    const EditRow& other = row.second;
+    if (other.key() != edit.key()) return false;
+    if (other.origin() != edit.origin()) return other.stamp().unix_ms() >= edit.stamp().unix_ms();
+    return other.stamp().unix_ms() == edit.stamp().unix_ms() && other.nonce() == edit.nonce() &&
+           other.value() == edit.value();
+  };
+  if (std::ranges::any_of(edits, is_no_older)) return;
+  const Bytes key = next_rank(judging.context, id, edits.size()) + edit.key();
+  put_edit(judging, id, key, std::move(edit));
 }
 
 template <typename Row>
@@ -57,18 +70,24 @@ std::optional<Row> row_under(BytesView prefix, size_t id_bytes, const protocol::
 
 void apply(Judging& judging, const Absorb& absorb) {
   constexpr size_t kWithdrawalIdBytes = MarkId::kSize + HoldId::kSize;
+  const bool is_own_past = absorb.origin() != 0 && absorb.origin() == judging.context.origin;
   for (const protocol::LedgerRow& row : absorb.rows()) {
     const Bytes& key = row.key();
     if (auto mark = row_under<MarkRow>(kMarkRows, MarkId::kSize, row)) {
       take_mark(judging, std::move(*mark));
     } else if (auto edit = row_under<EditRow>(kEditRows, MarkId::kSize, row)) {
-      take_edit(judging, mark_in(key), std::move(*edit));
+      is_own_past ? put_edit(judging, mark_in(key), key, std::move(*edit))
+                  : take_edit_made_apart(judging, mark_in(key), std::move(*edit));
     } else if (judging.rows.has(key)) {
       continue;
+    } else if (key.starts_with(kAdmissionRows)) {
+      // One that was founded apart may be a drill's.
+      const std::string address = key.substr(kAdmissionRows.size());
+      if (is_own_past || may_join(judging, address)) admit(judging, address);
     } else if (auto member = row_under<MemberRow>(kMemberRows, RecorderId::kSize, row)) {
       take_member(judging, key.substr(0, kMemberRows.size() + RecorderId::kSize), *member);
     } else if (auto ended = row_under<PurgeRow>(kWithdrawalRows, kWithdrawalIdBytes, row)) {
-      end_holds(judging.rows,
+      end_holds(judging,
                 tombstone_in(key.substr(0, kWithdrawalRows.size() + kWithdrawalIdBytes), *ended));
     } else if (key.starts_with(kTokenRows) || key.starts_with(kCertificateRows)) {
       RevocationRow revocation;

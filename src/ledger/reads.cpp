@@ -2,6 +2,7 @@
 
 #include "base/prefix.hpp"
 #include "format/window.hpp"
+#include "ledger/forgotten_purges.hpp"
 #include "ledger/rows.hpp"
 
 namespace tickrec::ledger {
@@ -19,6 +20,7 @@ void ask_for_ends(ReadLedger& request, const MarkId& mark) {
   const Bytes withdrawals = row_key(kWithdrawalRows, mark.view());
   ask_for(request, purge_key(mark));
   ask_for(request, withdrawals, end_of(withdrawals));
+  ask_for(request, filter_key(mark));
 }
 
 format::Tombstone end_in(const protocol::LedgerRow& row) {
@@ -50,6 +52,11 @@ os::Task<protocol::GetStanding::Reply> read_standing(Client& client, MarkId mark
         *standing.add_windows() = format::to_steps(format::window_of(window.hold()));
     } else if (row.key().starts_with(kBinRows)) {
       *standing.mutable_binned() = release_in(mark, parse_row<BinRow>(row.value()));
+    } else if (row.key().starts_with(kFilterRows)) {
+      const Bytes& first = read.rows(0).key();
+      const bool is_known = !first.starts_with(kFilterRows) && !first.starts_with(kWithdrawalRows);
+      if (!is_known && may_name(parse_row<FilterRow>(row.value()), mark))
+        standing.set_confirmed(false);
     } else {
       *standing.add_tombstones() = end_in(row);
     }
@@ -80,10 +87,25 @@ os::Task<std::vector<format::Tombstone>> read_purges(Client& client, MarkId firs
   return ends_in(client.read(std::move(request), timeout));
 }
 
-os::Task<std::vector<format::Tombstone>> read_ends(Client& client, std::vector<MarkId> marks) {
+os::Task<Ends> read_ends(Client& client, std::vector<MarkId> marks) {
   ReadLedger request;
   for (const MarkId& mark : marks) ask_for_ends(request, mark);
-  return ends_in(client.read(std::move(request)));
+  const ReadLedger::Reply read = co_await client.read(std::move(request));
+  Ends ends;
+  std::map<Bytes, FilterRow> filters;
+  for (const protocol::LedgerRow& row : read.rows()) {
+    if (row.key().starts_with(kFilterRows)) {
+      filters[row.key()] = parse_row<FilterRow>(row.value());
+    } else {
+      ends.tombstones.push_back(end_in(row));
+    }
+  }
+  for (const MarkId& mark : marks) {
+    const auto filter = filters.find(filter_key(mark));
+    if (filter != filters.end() && may_name(filter->second, mark))
+      ends.perhaps_purged.push_back(mark);
+  }
+  co_return ends;
 }
 
 }  // namespace tickrec::ledger

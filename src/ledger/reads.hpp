@@ -9,7 +9,8 @@
 // Questions about marks that are put to the keepers. Each throws kUnavailable.
 namespace tickrec::ledger {
 
-// With no quorum, it gives what any keeper has.
+// With no quorum, it gives what any keeper has. Nor is it confirmed if the mark has no row, and may
+// have been purged long ago.
 os::Task<protocol::GetStanding::Reply> read_standing(Client& client, MarkId mark);
 // The same, but the reply has only `marks`, purged or not.
 os::Task<protocol::GetStanding::Reply> read_ids(Client& client, std::string hex_prefix);
@@ -19,7 +20,11 @@ os::Task<protocol::GetStanding::Reply> read_ids(Client& client, std::string hex_
 os::Task<std::vector<format::Tombstone>> read_purges(Client& client, MarkId first, MarkId last,
                                                      size_t limit, os::Duration timeout);
 
+struct Ends {
+  std::vector<format::Tombstone> tombstones;
+  std::vector<MarkId> perhaps_purged;  // Long ago: see Recognise.
+};
 // The purges of these marks and the withdrawals of their holds, confirmed by a quorum.
-os::Task<std::vector<format::Tombstone>> read_ends(Client& client, std::vector<MarkId> marks);
+os::Task<Ends> read_ends(Client& client, std::vector<MarkId> marks);
 
 }  // namespace tickrec::ledger

@@ -8,7 +8,8 @@
 // The keys of the ledger's table. Each is one of these prefixes, and then raw bytes.
 namespace tickrec::ledger {
 
-constexpr BytesView kClusterRows = "c/";        // The next three. Every server follows them.
+constexpr BytesView kClusterRows = "c/";        // The next four. Every server follows them.
+constexpr BytesView kAdmissionRows = "c/a/";    // A server's address: AdmissionRow.
 constexpr BytesView kMemberRows = "c/m/";       // A recorder's id: MemberRow.
 constexpr BytesView kTokenRows = "c/t/";        // A token's id: RevocationRow.
 constexpr BytesView kCertificateRows = "c/c/";  // A certificate's digest: RevocationRow.
@@ -17,10 +18,12 @@ constexpr BytesView kEditRows = "e/";           // A mark's id, and the edit's r
 constexpr BytesView kBinRows = "b/";            // A mark's id: BinRow.
 constexpr BytesView kPurgeRows = "p/";          // A mark's id: PurgeRow.
 constexpr BytesView kWithdrawalRows = "w/";     // A mark's id, and a hold's: PurgeRow.
+constexpr BytesView kFilterRows = "f/";         // A block's number: FilterRow.
 constexpr BytesView kTotalsKey = "n/";          // TotalsRow.
 constexpr BytesView kJudgeRows = "j/";          // The judge's own answers and timetables.
 
 inline Bytes row_key(BytesView prefix, BytesView rest) { return Bytes(prefix).append(rest); }
+inline Bytes admission_key(std::string_view address) { return row_key(kAdmissionRows, address); }
 inline Bytes member_key(const RecorderId& id) { return row_key(kMemberRows, id.view()); }
 inline Bytes token_key(std::string_view token_id) { return row_key(kTokenRows, token_id); }
 inline Bytes certificate_key(BytesView digest) { return row_key(kCertificateRows, digest); }

@@ -72,6 +72,9 @@ struct Context {
   // changes that are lost. 0 if it never was.
   uint64_t rebuilt_after = 0;
   bool is_full = false;  // The table has outgrown some keeper's room for it.
+  uint64_t origin = 0;   // These two are as in Keepers.
+  bool is_in_use = false;
+  uint64_t ends_kept = UINT64_MAX;  // As in Options.
 };
 
 }  // namespace tickrec::ledger

@@ -12,6 +12,7 @@ struct Credentials {
   std::string certificate;  // A server's own, needed to listen off loopback.
   std::string private_key;
   std::vector<std::string> revoked_certificates;  // Digests: see certificate_digest().
+  std::string revocations_folder;  // Where it keeps those that servers tell it of. May be empty.
 };
 
 }  // namespace tickrec::os

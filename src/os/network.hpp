@@ -52,8 +52,9 @@ class Network {
   virtual Task<Bytes> call(Address to, Bytes request, Duration timeout, Lane lane) = 0;
   // `service` must outlive the listener.
   virtual std::unique_ptr<Listener> listen(const Address& address, Service& service) = 0;
-  // From now on, nothing is sent to a server that shows this certificate, or taken from it.
-  virtual void distrust(BytesView /*certificate_digest*/) {}
+  // From now on, nothing is sent to a server that shows this certificate, or taken from it. Give
+  // its digest, or a notice (revocations.hpp), which is also passed on to all who call here.
+  virtual void distrust(BytesView /*certificate*/) {}
 };
 
 }  // namespace tickrec::os

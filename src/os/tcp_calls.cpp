@@ -77,7 +77,7 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
   // A server that is only slow keeps its connection. On a dead path TCP may wait many seconds
   // before it tries again, and a new connection tries at once.
   bool usable() const {
-    if (failure_ || last_id_ == UINT32_MAX) return false;
+    if (failure_ || last_id_ + 1 == kNoticesId) return false;
     if (!overdue_) return true;
     return connection_->started() ? !connection_->is_retransmitting()
                                   : loop_.now() < made_ + kSlowConnect;
@@ -116,8 +116,9 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
       network_.resolver_->prefer(split_address(address_).host, reached.address());
       connection_->socket() = std::move(socket);
       plain_ = !always_tls_ && is_loopback(reached.address());
-      connection_->start(plain_ ? nullptr : network_.client_tls().open(network_.revoked_),
-                         lane_ == Lane::kUpkeep ? kDeadPath : kLongestRetransmission);
+      connection_->start(
+          plain_ ? nullptr : network_.client_tls().open(network_.revocations_.digests()),
+          lane_ == Lane::kUpkeep ? kDeadPath : kLongestRetransmission);
     } catch (const Error& failure) {
       give_up(failure);
     }
@@ -127,6 +128,7 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
     overdue_ = false;
     answered_ = true;
     if (id == kGreetingId) throw Error(Cause::kDenied, printable(reply));
+    if (id == kNoticesId) return network_.revocations_.hear(reply);
     const auto call = pending_.find(id);
     if (call == pending_.end()) return;
     call->second->reply = std::move(reply);
@@ -160,8 +162,6 @@ TcpNetwork::TcpNetwork(boost::asio::io_context& io, Loop& loop, Credentials cred
     : io_(io),
       loop_(loop),
       credentials_(std::move(credentials)),
-      revoked_(std::make_shared<RevokedCertificates>(credentials_.revoked_certificates.begin(),
-                                                     credentials_.revoked_certificates.end())),
       resolver_(std::make_unique<Resolver>(io, loop)) {
   forget_idle_peers();
 }

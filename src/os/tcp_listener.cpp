@@ -75,6 +75,7 @@ class TcpNetwork::TcpListener : public Listener {
     std::shared_ptr<Connection> connection;
     std::optional<std::string> token;
     size_t in_progress = 0;
+    size_t notice_bytes_sent = 0;
     Timer greeting_deadline;
   };
   using Place = std::list<std::shared_ptr<Client>>::iterator;
@@ -144,6 +145,11 @@ class TcpNetwork::TcpListener : public Listener {
   Task<> answer(std::shared_ptr<Client> client, uint32_t id, Bytes request, Duration waited) {
     Bytes reply = co_await service_.answer(*client->token, std::move(request), waited);
     --client->in_progress;
+    if (const Bytes& notices = network_.revocations_.notices();
+        notices.size() > client->notice_bytes_sent) {
+      client->connection->send(
+          kNoticesId, notices.substr(std::exchange(client->notice_bytes_sent, notices.size())));
+    }
     client->connection->send(id, std::move(reply));
     client->connection->resume_reading();
   }

@@ -5,6 +5,7 @@
 
 #include "os/connection.hpp"
 #include "os/network.hpp"
+#include "os/revocations.hpp"
 
 namespace tickrec::os {
 
@@ -18,13 +19,16 @@ class TcpNetwork : public Network {
 
   Task<Bytes> call(Address to, Bytes request, Duration timeout, Lane lane) override;
   std::unique_ptr<Listener> listen(const Address& address, Service& service) override;
-  void distrust(BytesView certificate_digest) override { revoked_->emplace(certificate_digest); }
+  void distrust(BytesView certificate) override { revocations_.add(certificate); }
 
   uint64_t bytes_sent() const { return bytes_sent_; }
 
  private:
   class Peer;
   class TcpListener;
+
+  // Of a server's frame that has revocation notices. No call has this id.
+  static constexpr uint32_t kNoticesId = UINT32_MAX;
 
   // `always_tls` matters only if a new connection is made.
   std::shared_ptr<Peer> peer_for(const Address& address, Lane lane, bool always_tls);
@@ -34,7 +38,7 @@ class TcpNetwork : public Network {
   boost::asio::io_context& io_;
   Loop& loop_;
   const Credentials credentials_;
-  const std::shared_ptr<RevokedCertificates> revoked_;
+  Revocations revocations_{credentials_};
   const std::unique_ptr<Resolver> resolver_;
   std::optional<TlsContext> client_tls_;
   uint64_t bytes_sent_ = 0;

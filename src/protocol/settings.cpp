@@ -194,9 +194,11 @@ void set_key(Settings& settings, const Key& key, Text text, Text origin) {
 }
 
 Settings defaults() {
-  return {.machine = default_machine(),
-          .cache = user_folder("XDG_CACHE_HOME", ".cache"),
-          .unsent = default_cluster_folder().concat("-unsent")};
+  Settings settings{.machine = default_machine(),
+                    .cache = user_folder("XDG_CACHE_HOME", ".cache"),
+                    .unsent = default_cluster_folder().concat("-unsent")};
+  settings.credentials.revocations_folder = default_cluster_folder().concat("-revoked");
+  return settings;
 }
 
 void set_from_file(Settings& settings) {

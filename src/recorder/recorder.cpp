@@ -4,6 +4,7 @@
 
 #include "base/log.hpp"
 #include "base/text.hpp"
+#include "ledger/admission.hpp"
 #include "os/turnstile.hpp"
 #include "protocol/rpc.hpp"
 #include "protocol/session_key.hpp"
@@ -87,6 +88,8 @@ class Recorder::Service {
     if (!ready()) return {};
     protocol::Usage usage = describe_usage(*store_);
     usage.set_unix_ms(host_.loop.unix_ms());
+    if (const auto origin = member_->standing().admitted_to()) usage.set_admitted_to(*origin);
+    if (awaits_admission()) ledger::note_awaited_admission(usage, info_.address());
     if (is_fenced()) {
       usage.set_disk_failing(true);
       usage.set_trouble(member_->standing().why_fenced());
@@ -159,13 +162,19 @@ class Recorder::Service {
         host_, *store_, [this] { return blank_inventory(); },
         [this](const protocol::Inventory::Reply& reply) {
           member_->revocations().hear_from_gateway(reply);
+          if (!is_fenced()) member_->admission().hear_of(reply.admitted_to());
           gatewayless_repair_->hear_from_gateway(reply);
           if (reply.caught_up()) diverged_builds_ = reply.diverged_builds();
         });
     scrubber_.emplace(host_.loop, *store_, identity_);
     directory_.emplace(
         host_, *store_, info_, options_,
-        Directory::Owner{reporters_->gateways(), [this] { return draining() || is_fenced(); }});
+        Directory::Owner{reporters_->gateways(),
+                         [this] { return draining() || is_fenced() || awaits_admission(); },
+                         [this] { return member_->standing().admitted_to(); },
+                         [this](const Placer::Load& load) {
+                           return ledger::is_stranger(member_->keepers(), load);
+                         }});
     member_->start();
     borrower_.emplace(host_, *store_, *directory_);
     repairer_.emplace(host_, *store_, info_, reporters_->gateways(), *directory_, options_.copies);
@@ -220,7 +229,8 @@ class Recorder::Service {
     route(kServers, &Service::drop_spares);
     route(kServers, &Service::report_now);
     route_to_member<ledger::FindLedger, protocol::ReadLedger, protocol::GetStanding>(kReaders);
-    route_to_member<ledger::ConfirmMove, ledger::Rebuild>(protocol::kOperators);
+    route_to_member<ledger::ConfirmMove, ledger::AdmitServer, ledger::Rebuild>(
+        protocol::kOperators);
     route_to_member<ledger::Canvass, ledger::Submit, ledger::Pull, ledger::Watch,
                     protocol::CatchUp>(kServers);
     route_to_directory<protocol::Place>(kAnyone);
@@ -284,6 +294,7 @@ class Recorder::Service {
     if (draining() && request.ended()) {
       store_->history.end(SessionId(request.session().id()));
     }
+    if (member_->admission().is_needed()) co_await member_->admission().settle();
     receive(request);
     directory_->note_stream(request);
     const SessionId session(request.session().id());
@@ -309,6 +320,7 @@ class Recorder::Service {
     check(caller, request);
     require_unfenced();
     if (!member_->is_in_touch()) co_await member_->require_in_touch();
+    if (member_->admission().is_needed()) co_await member_->admission().settle();
     receive(request);
     const SessionId session(request.hold().session().id());
     const bool borrow = request.borrow();
@@ -337,6 +349,7 @@ class Recorder::Service {
 
   bool draining() const { return member_->standing().is_draining(); }
   bool is_fenced() const { return member_->standing().is_fenced(); }
+  bool awaits_admission() const { return member_->admission().is_awaited(); }
   // Never 0, which is what an older recorder gives.
   uint64_t uptime_ms() const { return (host_.loop.now() - started_) / 1ms + 1; }
 
@@ -349,6 +362,10 @@ class Recorder::Service {
 
   void require_open() const {
     require_unfenced();
+    if (member_->admission().is_needed()) {
+      fail(Cause::kUnavailable, "the recorder stores nothing: {}",
+           ledger::why_not_admitted(info_.address()));
+    }
     if (draining()) fail(Cause::kUnavailable, "the recorder is being drained; try another");
   }
 
@@ -487,7 +504,7 @@ class Recorder::Service {
     inventory.set_boot(boot_);
     inventory.set_uptime_ms(uptime_ms());
     inventory.set_ledger_entry(member_->ledger_entry());
-    inventory.set_fenced(is_fenced());
+    inventory.set_fenced(is_fenced() || awaits_admission());
     inventory.set_ticket(boot_ + times_hurried_);
     *inventory.mutable_usage() = usage();
     return inventory;

@@ -15,6 +15,7 @@ using protocol::kHeartbeat;
 // A gateway that is only slow is waited for: to send again would make it slower.
 constexpr os::Duration kTimeout = 2min;
 constexpr os::Duration kFirstRetry = 250ms;
+constexpr uint64_t kQuietFailures = 10;  // At a gateway that has never answered.
 // An inventory then fits in a socket's buffer, and holds a gateway up for about a millisecond.
 constexpr int kEntriesOfAKind = 200;
 // Live sessions change all the time, so this is well above how many can be streaming here.
@@ -182,11 +183,14 @@ bool Reporter::is_backlog_stale() const {
 // Only then may the backlog be given up: one that answers would take a new listing for silence.
 os::Task<std::optional<Inventory::Reply>> Reporter::deliver(const Inventory& inventory) {
   protocol::Backoff backoff(kFirstRetry, period_);
-  for (bool failed = false; !failed || !is_backlog_stale(); failed = true) {
+  bool has_warned = false;
+  for (uint64_t failures = 0; failures == 0 || !is_backlog_stale(); ++failures) {
     auto reply = co_await os::attempt(
         protocol::call(host_, gateway_, inventory, kTimeout, os::Lane::kUpkeep));
     if (reply) co_return std::move(*reply);
-    if (!failed && (whole_ || reply.error().cause() != Cause::kUnavailable)) {
+    const bool may_be_starting =
+        !whole_ && reply.error().cause() == Cause::kUnavailable && failures < kQuietFailures;
+    if (!may_be_starting && !std::exchange(has_warned, true)) {
       log::warning("a gateway does not answer", "gateway", gateway_, "why", reply.error().what());
     }
     owner_.not_heard(gateway_);

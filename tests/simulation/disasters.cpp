@@ -24,6 +24,28 @@ std::vector<os::Address> Disasters::keepers() {
   return {status->keepers().begin(), status->keepers().end()};
 }
 
+os::Outcome<protocol::DescribeMark::Reply> Disasters::describe(const MarkId& mark,
+                                                               const os::Address& gateway) {
+  protocol::DescribeMark question;
+  question.set_mark(mark.hex());
+  return engineer_.ask_now(gateway, question);
+}
+
+bool Disasters::purge(const MarkId& mark, const os::Address& gateway) {
+  protocol::ReleaseMarks request;
+  request.add_marks(mark.hex());
+  request.set_purge(true);
+  return bool(owner_.run(os::attempt(protocol::call(owner_.host(), gateway, request, 10s))));
+}
+
+void Disasters::rebuild(const std::vector<os::Address>& seeds) {
+  const auto rebuilt =
+      owner_.run(os::attempt(ledger::rebuild_ledger(owner_.host(), key_holder_, seeds)));
+  referee_.require(bool(rebuilt), "rule 25: the rebuild failed: {}",
+                   rebuilt ? "" : rebuilt.error().what());
+  universe_.run_for(1min);
+}
+
 void Disasters::require_rerun(const MarkId& mark, std::string_view when) {
   const auto outcome = engineer_.rerun_now(mark, referee_.promises.at(mark).windows.front());
   referee_.require(outcome || referee_.may_be_purged(mark), "{}, mark {} cannot be re-run: {}",
@@ -141,12 +163,8 @@ void Disasters::lose_most_disks() {
   Operation restore{.text = "rebuild", .began = universe_.now(), .answered = false};
   restore.apply = [](Registers& state) { return std::exchange(state["state"], "") == "binned"; };
   for (const auto& [mark, promise] : promises) referee_.record(mark, restore);
-  const auto rebuilt =
-      owner_.run(os::attempt(ledger::rebuild_ledger(owner_.host(), key_holder_, seats)));
-  referee_.require(bool(rebuilt), "rule 25: the rebuild failed: {}",
-                   rebuilt ? "" : rebuilt.error().what());
+  rebuild(seats);
   referee_.reach("the ledger was rebuilt");
-  universe_.run_for(1min);
 
   for (const auto& [mark, promise] : promises) {
     for (const os::Address& gateway : studio_.gateway_addresses) triager_.read_now(mark, gateway);
@@ -155,10 +173,8 @@ void Disasters::lose_most_disks() {
       triager_.change_now(mark, 1s);
       require_rerun(mark, "rule 28: after a rebuild");
     } else if (!with_a_window.contains(mark) && !referee_.promises.at(mark).is_binned) {
-      protocol::DescribeMark question;
-      question.set_mark(mark.hex());
       const os::Address gateway = engineer_.any_gateway();
-      auto described = engineer_.ask_now(gateway, question);
+      auto described = describe(mark, gateway);
       // One that saw the disks go cannot know that they are not merely unmounted.
       const bool saw_them_go = studio_.booted.at(gateway) < destroyed;
       referee_.reach("a mark was listed as lost");
@@ -171,6 +187,109 @@ void Disasters::lose_most_disks() {
     }
   }
   referee_.check_histories();
+}
+
+void Disasters::lose_every_keeper() {
+  sim::SeededRandom& random = universe_.random();
+  const auto edits_of = [this](const MarkId& mark, const os::Address& gateway) {
+    auto described = describe(mark, gateway);
+    if (!described) return Registers();
+    return Registers(described->summary().facts().begin(), described->summary().facts().end());
+  };
+  std::map<MarkId, Registers> edits;
+  for (const auto& [mark, promise] : std::map(referee_.promises)) {
+    // One that is in the bin may be purged at any moment.
+    if (!promise.is_binned) edits[mark] = edits_of(mark, studio_.gateway_addresses.front());
+  }
+  std::set<std::string> destroyed;
+  for (const os::Address& seat : keepers()) destroyed.insert(studio_.recorder_at(seat).machine);
+  log::info("DESTROYING", "keepers", fmt::to_string(fmt::join(destroyed, ",")));
+  for (Node& node : studio_.recorders) {
+    if (destroyed.contains(node.machine)) node.process.reset();
+  }
+  for (const std::string& machine : destroyed) {
+    referee_.on_harm(machine);
+    universe_.storage(machine) = {};
+  }
+  for (Node& node : studio_.recorders) {
+    if (!node.process) studio_.start(node);
+  }
+  for (Node& gateway : studio_.gateways | std::views::drop(1)) {
+    if (random.chance(0.7)) studio_.start(gateway);
+  }
+  universe_.run_for(1s + random.up_to(30s));
+  const auto all = studio_.recorder_options | std::views::keys;
+  rebuild({all.begin(), all.end()});
+
+  for (const auto& [mark, before] : edits) {
+    if (before.empty()) continue;
+    referee_.reach("edits outlived every keeper");
+    for (const os::Address& gateway : studio_.gateway_addresses) {
+      referee_.require(edits_of(mark, gateway) == before,
+                       "rule 25: with every keeper gone, {} has lost edits of mark {}", gateway,
+                       mark);
+    }
+  }
+}
+
+// The Wiretap judges what its recorders take, and the LedgerTap whether they vote.
+void Disasters::hold_a_drill(const MarkId& mark, const std::function<void()>& meanwhile) {
+  sim::SeededRandom& random = universe_.random();
+  const bool hears_recorders = random.chance(0.5);
+  log::info("DRILL", "hears_recorders", hears_recorders);
+  const os::Address gateway = studio_.start_gateway_clone();
+  std::vector<Node*> drill{&studio_.node_at(gateway)};
+  for (const auto& [address, options] : studio_.recorder_options | std::views::take(kCopies)) {
+    drill.push_back(&studio_.start_clone(address, {}));
+    for (const std::string& machine : studio_.recorder_machines) {
+      if (!hears_recorders) universe_.wires.cut(drill.back()->machine, machine);
+    }
+  }
+  for (const os::Duration pause : {random.up_to(50ms), random.up_to(2s), random.up_to(20s)}) {
+    universe_.run_for(pause);
+    meanwhile();
+  }
+  referee_.require(!purge(mark, gateway), "rule 30: a drill's gateway purged mark {}", mark);
+  universe_.run_for(5s);
+  for (Node* node : drill) node->process.reset();
+  referee_.reach("a drill was held");
+}
+
+void Disasters::forget_a_purge() {
+  const auto kept = std::ranges::find_if(referee_.promises, [this](const auto& promise) {
+    return !referee_.may_be_released(promise.first);
+  });
+  if (kept == referee_.promises.end()) return;
+  const MarkId mark = kept->first;
+  const std::string holder =
+      describe(mark, engineer_.any_gateway())->summary().holders(0).machine();
+  sim::Storage backup = universe_.storage(holder).durable_copy();
+  log::info("FORGETTING", "mark", mark, "holder", holder);
+  ++kept->second.releases_asked;
+  kept->second.purge_asked = true;
+  referee_.require(purge(mark, engineer_.any_gateway()), "rule 25: the purge of {} failed", mark);
+  ledger::Options forgetful = studio_.shape.ledger;
+  forgetful.ends_kept = 0;
+  studio_.set_ledger_options(forgetful);
+  universe_.run_for(20s);
+
+  for (Node& node : studio_.recorders) {
+    if (node.machine == holder) node.process.reset();
+  }
+  referee_.on_harm(holder);
+  universe_.storage(holder) = std::move(backup);
+  for (Node& node : studio_.recorders) {
+    if (!node.process) studio_.start(node);
+  }
+  for (Node& gateway : studio_.gateways) studio_.start(gateway);
+  for (const os::Duration pause : {universe_.random().up_to(2s), os::Duration(30s)}) {
+    universe_.run_for(pause);
+    auto described = describe(mark, engineer_.any_gateway());
+    if (!described || !described->as_of().confirmed()) continue;
+    referee_.reach("a forgotten purge held");
+    referee_.require(described->summary().state() == protocol::MarkSummary::RELEASED,
+                     "rule 31: a backup has brought purged mark {} back", mark);
+  }
 }
 
 }  // namespace tickrec::simulation

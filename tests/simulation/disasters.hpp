@@ -21,9 +21,21 @@ class Disasters {
   // Most disks are destroyed, and the ledger is rebuilt. Marks that have a copy left re-run, the
   // rest are listed as lost, and no edit is lost.
   void lose_most_disks();
+  // The same for just the keepers' disks. The edits come back from a gateway.
+  void lose_every_keeper();
+  // Empty recorders and a gateway are started with the live settings. Rooms open and press
+  // `meanwhile`. None of the three takes a copy, and the gateway does not purge `mark` (rule 30).
+  void hold_a_drill(const MarkId& mark, const std::function<void()>& meanwhile);
+  // A mark is purged, the ledger forgets that, and a holder's backup is restored. It stays
+  // released.
+  void forget_a_purge();
 
  private:
   std::vector<os::Address> keepers();
+  os::Outcome<protocol::DescribeMark::Reply> describe(const MarkId& mark,
+                                                      const os::Address& gateway);
+  bool purge(const MarkId& mark, const os::Address& gateway);
+  void rebuild(const std::vector<os::Address>& seeds);
   void require_rerun(const MarkId& mark, std::string_view when);
 
   Studio& studio_;

@@ -74,6 +74,9 @@ void LedgerTap::check_chosen(const ledger::Head& head) {
   const auto proposal = proposals_.find(head.hash());
   if (!is_new || proposal == proposals_.end()) return;
   check_quorum(proposal->second);
+  for (const protocol::LedgerRow& row : proposal->second.entry.rows()) {
+    if (row.key().starts_with(ledger::kPurgeRows)) purged_.insert(ledger::mark_in(row.key()));
+  }
   if (head.keepers().since() == head.clock().entry()) referee_.reach("the keepers changed");
 }
 
@@ -126,6 +129,7 @@ void LedgerTap::check_proposal(const Proposal& proposal, const ledger::Head& pre
 }
 
 void LedgerTap::check_purge(const Proposal& proposal, const MarkId& mark) {
+  if (purged_.contains(mark)) return;  // A holder has told a rebuilt ledger of it.
   const auto promise = referee_.promises.find(mark);
   if (promise != referee_.promises.end()) {
     promise->second.purge_proposed = true;

@@ -39,6 +39,7 @@ class LedgerTap {
   std::map<Bytes, Proposal> proposals_;              // By hash.
   std::map<std::array<uint64_t, 3>, Bytes> chosen_;  // Hashes, by lineage and number.
   std::set<MarkId> crowded_out_;                     // Of a bin that a recorder said was full.
+  std::set<MarkId> purged_;                          // By an entry that was chosen.
   std::set<Bytes> given_up_;                         // Recorders, by an operator.
   uint64_t votes_ = 0;
 };

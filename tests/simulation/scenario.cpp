@@ -161,11 +161,23 @@ class Scenario {
     Disasters disasters(studio_, referee_, engineer_, triagers_.back());
     const uint64_t draw = random_.below(4);
     if (draw == 0) return disasters.lose_most_disks();
-    if (draw == 2 && studio_.shape.recorder_machines >= 5) return disasters.lose_the_leader(*mark);
     if (draw == 3) return disasters.lose_the_quorum(*live_.front());
-    disasters.move_the_cluster();
-    calm_down();
-    audit(pace_.rounds);
+    if (draw == 2 && studio_.shape.recorder_machines >= 5) {
+      disasters.lose_the_leader(*mark);
+    } else {
+      disasters.move_the_cluster();
+      calm_down();
+      audit(pace_.rounds);
+    }
+    // Those two leave the studio whole.
+    disasters.hold_a_drill(*mark, [this] {
+      Room& room = open_room();
+      universe_.run_for(500ms);
+      press(room);
+      room.game->end(Phase::kExited);
+    });
+    universe_.run_for(20s);
+    random_.chance(0.5) ? disasters.lose_every_keeper() : disasters.forget_a_purge();
   }
 
   void release_any() {

@@ -67,7 +67,8 @@ TEST_F(Simulation, ChangesAreLinearizableAndReachTheRareCases) {
         "a mark's time in the bin ended", "a recorder was safe to stop",
         "a vote was found on its disk", "a dead keeper was replaced",
         "a mark was saved with no quorum", "the cluster moved", "the ledger was rebuilt",
-        "a mark was listed as lost"}) {
+        "a mark was listed as lost", "a drill was held", "edits outlived every keeper",
+        "a forgotten purge held"}) {
     EXPECT_GT(reached[situation], 0) << situation;
   }
 }

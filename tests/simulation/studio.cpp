@@ -10,15 +10,7 @@ Studio::Studio(sim::Universe& in, const Shape& wanted) : universe(in), shape(wan
   for (unsigned number = 0; number < shape.gateways; ++number) {
     const std::string machine = fmt::format("gateway{}", number);
     gateway_addresses.push_back(machine + ":7400");
-    gateways.push_back({machine, [this, number](sim::Process& process) {
-                          booted[gateway_addresses[number]] = universe.now();
-                          const gateway::GatewayOptions options{
-                              .listen = gateway_addresses[number],
-                              .peers = gateway_addresses,
-                              .tombstone_recency = this->shape.tombstone_recency};
-                          process.start<gateway::Gateway>(process.host(), options,
-                                                          process.gatekeeper());
-                        }});
+    gateways.push_back(gateway_node(machine));
     nodes_[gateway_addresses.back()] = &gateways.back();
   }
   for (unsigned number = 0; number < shape.recorder_machines; ++number) {
@@ -47,6 +39,16 @@ void Studio::add_recorder(unsigned machine_number, unsigned port) {
   nodes_[options.listen] = &recorders.emplace_back(recorder_node(options));
 }
 
+Node Studio::gateway_node(const std::string& machine) {
+  return {machine, [this, address = machine + ":7400"](sim::Process& process) {
+            booted[address] = universe.now();
+            const gateway::GatewayOptions options{.listen = address,
+                                                  .peers = gateway_addresses,
+                                                  .tombstone_recency = shape.tombstone_recency};
+            process.start<gateway::Gateway>(process.host(), options, process.gatekeeper());
+          }};
+}
+
 Node Studio::recorder_node(const recorder::RecorderOptions& options) {
   return {options.machine, [this, options](sim::Process& process) {
             booted[options.listen] = universe.now();
@@ -65,6 +67,20 @@ Node& Studio::start_clone(const os::Address& original, sim::Storage disk) {
   nodes_[options.listen] = &clone;
   start(clone);
   return clone;
+}
+
+os::Address Studio::start_gateway_clone() {
+  Node& clone = clones_.emplace_back(gateway_node(fmt::format("clone{}", clones_.size())));
+  nodes_[clone.machine + ":7400"] = &clone;
+  start(clone);
+  return clone.machine + ":7400";
+}
+
+void Studio::set_ledger_options(const ledger::Options& ledger) {
+  for (auto& [address, options] : recorder_options) {
+    options.ledger = ledger;
+    start(node_at(address) = recorder_node(options));
+  }
 }
 
 std::vector<os::Address> Studio::move_recorders() {

@@ -58,6 +58,10 @@ class Studio {
   }
   // Starts a recorder with the settings of `original` on a new machine, which has `disk`.
   Node& start_clone(const os::Address& original, sim::Storage disk);
+  // The same for a gateway, which is then at the address that this returns.
+  os::Address start_gateway_clone();
+  // Restarts every recorder with these.
+  void set_ledger_options(const ledger::Options& ledger);
   // Stops every recorder, and starts its folder on another machine. They are clones until adopted.
   std::vector<os::Address> move_recorders();
   void adopt(const std::vector<os::Address>& moved);
@@ -88,6 +92,7 @@ class Studio {
 
  private:
   void add_recorder(unsigned machine_number, unsigned port);
+  Node gateway_node(const std::string& machine);
   Node recorder_node(const recorder::RecorderOptions& options);
   uplink::UplinkOptions uplink_options(const std::string& machine) const;
 

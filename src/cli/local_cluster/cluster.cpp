@@ -9,6 +9,7 @@
 
 #include "base/files.hpp"
 #include "base/text.hpp"
+#include "ledger/admission.hpp"
 #include "ledger/recovery.hpp"
 #include "os/signal.hpp"
 #include "protocol/gateway.pb.h"
@@ -119,6 +120,7 @@ os::Task<> Cluster::ready(os::Host& caller) {
   const os::Time deadline = caller.loop.now() + kStartTimeout;
   const size_t recorders = layout_.addresses("recorder").size();
   co_await confirm_addresses(caller, deadline);
+  co_await ledger::admit_servers(caller, layout_.addresses("recorder"), caller.loop.now());
   const protocol::GetStatus question;
   for (const os::Address& gateway : layout_.addresses("gateway")) {
     while (true) {
@@ -138,7 +140,8 @@ os::Task<> Cluster::ready(os::Host& caller) {
   // With too few recorders there is no ledger, and `tickrec status` says why.
   const protocol::ReadLedger nothing;
   const os::Address recorder = layout_.addresses("recorder").front();
-  co_await os::attempt(protocol::call(caller, recorder, nothing, kLedgerTimeout));
+  const auto read = co_await os::attempt(protocol::call(caller, recorder, nothing, kLedgerTimeout));
+  if (read) co_await ledger::admit_servers(caller, layout_.addresses("gateway"), caller.loop.now());
 }
 
 // The ports may be others than last time. A copy of the whole folder is a cluster of its own.

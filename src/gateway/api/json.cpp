@@ -260,6 +260,7 @@ Json to_json(const RestoreMarks::Reply& reply) {
 Json to_json(const GetStatus::Reply& status) {
   Json ledger = as_of_json(status.as_of());
   ledger["keepers"] = strings(status.keepers());
+  ledger["awaiting_admission"] = strings(status.awaiting_admission());
   Json marks = Json::object();
   for (const auto& [state, count] : std::map(status.marks().begin(), status.marks().end())) {
     marks[std::string(name_of(static_cast<MarkSummary::State>(state)))] = count;

@@ -17,7 +17,7 @@ constexpr size_t kBatchBytes = 128 * limits::kKiB;
 bool wants_enrolling(const KnownHold& hold) { return hold.saved && !hold.enrolled && !hold.ended; }
 
 bool has_news(const Mark& mark) {
-  return mark.purge() == nullptr &&
+  return mark.purge() == nullptr && !(mark.binning && mark.binning->row.presumed()) &&
          (std::ranges::any_of(mark.holds, wants_enrolling) ||
           !std::ranges::all_of(mark.tombstones, &KnownTombstone::in_ledger));
 }

@@ -203,6 +203,10 @@ const protocol::RecorderInfo* Index::yet_to_be_upgraded() const {
 void Index::hear_row(BytesView key, std::optional<BytesView> value) {
   if (key.starts_with(ledger::kMemberRows)) {
     hear_member(ledger::member_in(key), ledger::parse_row<ledger::MemberRow>(value.value_or("")));
+  } else if (key.starts_with(ledger::kAdmissionRows)) {
+    const os::Address address(key.substr(ledger::kAdmissionRows.size()));
+    admitted_[address] = marks_.snapshot();
+    if (!value) admitted_.erase(address);
   } else if (key.starts_with(ledger::kTokenRows)) {
     revoke(std::string(key.substr(ledger::kTokenRows.size())));
   } else if (key.starts_with(ledger::kCertificateRows)) {
@@ -216,6 +220,8 @@ void Index::hear_row(BytesView key, std::optional<BytesView> value) {
     if (totals_.open() && !was_open) marks_.drop_unimported();
   } else if (!key.starts_with(ledger::kClusterRows)) {
     marks_.put_row(key, value);
+    // A mark that was presumed to be purged has no other row to show that it now is.
+    if (!value && key.starts_with(ledger::kBinRows)) marks_.doubt(ledger::mark_in(key));
   }
   settle();
 }
@@ -232,6 +238,7 @@ void Index::hear_member(const RecorderId& id, ledger::MemberRow row) {
 
 void Index::end_snapshot() {
   for (auto& [id, recorder] : fleet_.all()) recorder.drain_version = member(id).version();
+  std::erase_if(admitted_, [this](const auto& row) { return row.second != marks_.snapshot(); });
   marks_.end_snapshot();
   settle();
 }

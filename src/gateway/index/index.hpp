@@ -9,6 +9,7 @@
 #include "gateway/index/marks.hpp"
 #include "gateway/index/sessions.hpp"
 #include "ledger/state.pb.h"
+#include "os/network.hpp"
 #include "os/signal.hpp"
 #include "protocol/recent_tombstones.hpp"
 
@@ -57,6 +58,8 @@ class Index {
   // An empty row, if the ledger has none.
   const ledger::MemberRow& member(const RecorderId& id) const;
   const std::map<RecorderId, ledger::MemberRow>& members() const { return members_; }
+  // The addresses of the cluster's servers (rule 30), each with the last snapshot that named it.
+  const std::map<os::Address, uint64_t>& admitted() const { return admitted_; }
   bool has_purges() const { return totals_.purged_marks() > 0; }
   // How many marks the ledger has purged that are not among marks().
   uint64_t forgotten_purges() const;
@@ -101,6 +104,7 @@ class Index {
   std::set<std::string> revoked_tokens_;
   std::set<Bytes> revoked_certificates_;
   std::map<RecorderId, ledger::MemberRow> members_;
+  std::map<os::Address, uint64_t> admitted_;
   ledger::TotalsRow totals_;
   uint64_t losses_ = 0;  // Recorders that were forgotten without having been drained.
   uint64_t newest_entry_told_ = 0;

@@ -3,7 +3,10 @@
 #include <algorithm>
 
 #include "base/log.hpp"
+#include "gateway/index/lost_rows.hpp"
+#include "gateway/index/mark_age.hpp"
 #include "gateway/index/timing.hpp"
+#include "ledger/keepers.hpp"
 #include "ledger/reads.hpp"
 #include "ledger/rows.hpp"
 #include "protocol/access.hpp"
@@ -51,10 +54,39 @@ ledger::Follower::Owner LedgerFeed::as_owner() {
     versions_ = {};
   };
   const auto on_loaded = [this] {
+    hand_over_lost_rows();
     index_.end_snapshot();
     versions_.add(host_.loop.now(), version());
   };
   return {on_row, on_restart, on_loaded};
+}
+
+void LedgerFeed::hand_over_lost_rows() {
+  const ledger::Lineage before = std::exchange(loaded_lineage_, follower_.lineage());
+  if (before.origin() == 0 || loaded_lineage_.origin() == 0 || before == loaded_lineage_) return;
+  tasks_.spawn(ledger::HandOver::send(cluster_rows_of(index_, before), host_.loop, client_));
+  ledger::HandOver edits = lost_edits_of(index_, before);
+  if (edits.empty()) return;
+  ++edits_under_way_;
+  tasks_.spawn(hand_over_edits(std::move(edits)));
+}
+
+os::Task<> LedgerFeed::hand_over_edits(ledger::HandOver edits) {
+  co_await ledger::HandOver::send(std::move(edits), host_.loop, client_);
+  for (;;) {
+    const os::Outcome<> heard_back = co_await os::attempt(follower_.confirm());
+    if (heard_back) break;
+  }
+  log::info("gave the new ledger the edits that it lacked");
+  --edits_under_way_;
+  round_done_.notify();
+}
+
+os::Task<> LedgerFeed::wait_for_lost_edits() {
+  for (const os::Time deadline = host_.loop.now() + kRefreshTime; edits_under_way_ > 0;) {
+    if (!co_await round_done_.wait_until(deadline))
+      fail(Cause::kUnavailable, "this gateway is giving the new ledger its edits; try again");
+  }
 }
 
 std::vector<os::Address> LedgerFeed::seeds() const {
@@ -102,9 +134,10 @@ os::Task<> LedgerFeed::confirm(os::Duration timeout) {
 
 os::Task<protocol::AsOf> LedgerFeed::refresh() {
   const os::Outcome<> confirmed = co_await os::attempt(confirm(kRefreshTime));
+  const os::Outcome<> has_edits = co_await os::attempt(wait_for_lost_edits());
   protocol::AsOf as_of;
   as_of.set_version(version());
-  if (index_.yet_to_be_upgraded() != nullptr) co_return as_of;
+  if (!has_edits || index_.yet_to_be_upgraded() != nullptr) co_return as_of;
   as_of.set_confirmed(static_cast<bool>(confirmed));
   // A snapshot does not name purges, so until its doubts are settled a purged mark looks new.
   const bool is_settled = settled_snapshot_ == index_.marks().snapshot() ||
@@ -169,7 +202,9 @@ os::Task<> LedgerFeed::settle(std::vector<MarkId> doubted) {
   while (!doubted.empty()) {
     const size_t rest = doubted.size() - std::min(doubted.size(), kDoubtsInRead);
     const std::vector<MarkId> some(doubted.begin() + rest, doubted.end());
-    const std::vector<format::Tombstone> ends = co_await ledger::read_ends(client_, some);
+    const ledger::Ends read = co_await ledger::read_ends(client_, some);
+    co_await recognise(read.perhaps_purged);
+    const std::vector<format::Tombstone>& ends = read.tombstones;
     unexpected_ends_ += std::ranges::count_if(ends, [&](const format::Tombstone& end) {
       const Mark* mark = index_.marks().find(MarkId(end.mark()));
       return mark != nullptr && mark->purge() == nullptr &&
@@ -178,6 +213,24 @@ os::Task<> LedgerFeed::settle(std::vector<MarkId> doubted) {
     index_.hear_ends(some, ends);
     doubted.resize(rest);
   }
+}
+
+os::Task<> LedgerFeed::recognise(std::vector<MarkId> perhaps_purged) {
+  ledger::Change change;
+  for (const MarkId& id : perhaps_purged) {
+    const Mark* mark = index_.marks().find(id);
+    if (mark == nullptr || mark->holds.empty() || mark->standing || mark->binning) continue;
+    ledger::MarkRow& found = *change.mutable_recognise()->add_marks();
+    found.mutable_mark()->set_id(id.bytes());
+    if (const auto age_ms = timed_by_holders_ms(*mark, host_.loop.now())) found.set_age_ms(*age_ms);
+  }
+  if (!change.has_recognise()) co_return;
+  const ledger::Client::Changed changed = co_await client_.change(change.SerializeAsString());
+  co_await follower_.reach(changed.entry);
+  unexpected_ends_ += std::ranges::count_if(change.recognise().marks(), [&](const auto& found) {
+    const Mark* mark = index_.marks().find(MarkId(found.mark().id()));
+    return mark != nullptr && mark->is_binned();
+  });
 }
 
 }  // namespace tickrec::gateway

@@ -3,6 +3,7 @@
 #include "gateway/index/index.hpp"
 #include "gateway/index/recent_versions.hpp"
 #include "ledger/follower.hpp"
+#include "ledger/hand_over.hpp"
 
 namespace tickrec::gateway {
 
@@ -27,10 +28,14 @@ class LedgerFeed {
       if (co_await upholds(as_of, ends_before, tries)) co_return answer;
     }
   }
+  // Returns once a rebuilt ledger has the edits that only this index had. Throws kUnavailable.
+  os::Task<> wait_for_lost_edits();
   // Returns once the index has the effects of this entry. Throws kUnavailable.
   os::Task<> reach(uint64_t entry);
 
   bool is_loaded() const { return follower_.is_loaded(); }
+  // Of the ledger that the index last loaded, or 0.
+  uint64_t loaded_origin() const { return loaded_lineage_.origin(); }
   // Whether a quorum has answered in the last few seconds.
   bool is_in_touch() const;
   // Why the last confirm() failed.
@@ -51,10 +56,13 @@ class LedgerFeed {
  private:
   std::vector<os::Address> seeds() const;
   ledger::Follower::Owner as_owner();
+  void hand_over_lost_rows();
+  os::Task<> hand_over_edits(ledger::HandOver edits);
   bool is_hopeless() const;
   os::Task<bool> upholds(protocol::AsOf& as_of, uint64_t ends_before, int tries);
   os::Task<> keep_settling_doubts();
   os::Task<> settle(std::vector<MarkId> doubted);
+  os::Task<> recognise(std::vector<MarkId> perhaps_purged);
   os::Task<> wait_for_doubts(os::Time deadline);
 
   os::Host& host_;
@@ -62,6 +70,8 @@ class LedgerFeed {
   RecentVersions versions_;
   ledger::Client client_;
   ledger::Follower follower_;
+  ledger::Lineage loaded_lineage_;
+  size_t edits_under_way_ = 0;  // Hand-overs of them.
   std::string trouble_;
   uint64_t settled_snapshot_ = 0;
   uint64_t unexpected_ends_ = 0;  // Those that only a doubt has brought to light.

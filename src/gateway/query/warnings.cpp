@@ -26,6 +26,7 @@ std::string roughly(int64_t ms) {
 void warn_of_recorder(GetStatus::Reply& status, const Recorder& recorder, os::Time now) {
   const std::string& address = recorder.info.address();
   const protocol::Usage& usage = recorder.usage;
+  if (usage.awaits_admission()) return;  // One warning names them all.
   if (recorder.fenced) {
     status.add_warnings(fmt::format("the recorder at {} is fenced: {}", address, usage.trouble()));
   } else if (recorder.failing) {

@@ -1,8 +1,7 @@
 #include "ledger/keeper/keeper.hpp"
 
 #include "base/log.hpp"
-#include "ledger/row_value.hpp"
-#include "ledger/state.pb.h"
+#include "ledger/hand_over.hpp"
 #include "ledger/timing.hpp"
 #include "protocol/rpc.hpp"
 
@@ -15,7 +14,6 @@ constexpr os::Duration kChorePeriod = 1s;
 constexpr os::Duration kWatchLife = 30s;
 // A rebuild leaves out this many entries, so that the versions of lost ones are never used again.
 constexpr uint64_t kLostEntries = 100'000'000;
-constexpr uint64_t kAbsorbedBytes = 100'000;  // In one change.
 
 }  // namespace
 
@@ -131,6 +129,7 @@ os::Task<> Keeper::start_lineage(Lineage lineage, uint64_t first_entry) {
   keepers.set_established(lineage.rebuilds() > 0 || fewest_keepers(copies_) == 1);
   *keepers.mutable_lineage() = std::move(lineage);
   keepers.set_since(first_entry);
+  keepers.set_in_use(client_.keepers().in_use());
   *keepers.add_seats() = self_;
   seal(first);
   co_await replica_.start_lineage(head);
@@ -167,28 +166,9 @@ void Keeper::rescue_superseded_rows() {
       rescued_ == own.lineage())
     return;
   rescued_ = own.lineage();
-  std::vector<Bytes> changes;
-  const Rows::Cells& cells = storage_.rows().cells();
-  for (auto row = cells.begin(); row != cells.end();) {
-    Change change;
-    for (uint64_t bytes = 0; row != cells.end() && bytes < kAbsorbedBytes; ++row) {
-      *change.mutable_absorb()->add_rows() = to_row(row->first, row->second.value);
-      bytes += row->first.size() + row->second.value.size();
-    }
-    changes.push_back(change.SerializeAsString());
-  }
-  handing_over_.spawn(hand_over(std::move(changes)));
-}
-
-os::Task<> Keeper::hand_over(std::vector<Bytes> changes) {
-  for (Bytes& change : changes) {
-    for (;;) {
-      const auto changed = co_await os::attempt(client_.change(change));
-      if (changed) break;
-      co_await os::sleep(host_.loop, kChorePeriod);
-    }
-    Bytes().swap(change);
-  }
+  HandOver rows(own.lineage());
+  for (const auto& [key, cell] : storage_.rows().cells()) rows.add(key, cell.value);
+  handing_over_.spawn(HandOver::send(std::move(rows), host_.loop, client_));
 }
 
 }  // namespace tickrec::ledger

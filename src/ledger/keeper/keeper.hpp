@@ -39,7 +39,6 @@ class Keeper {
   os::Task<> keep_house();
   bool has_spare_rows() const;
   void rescue_superseded_rows();
-  os::Task<> hand_over(std::vector<Bytes> changes);
 
   os::Host& host_;
   const Options& options_;

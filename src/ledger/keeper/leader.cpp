@@ -41,6 +41,7 @@ Leader::Leader(os::Host& host, const Options& options, unsigned copies, const Re
       self_(self),
       replica_(replica),
       voter_(voter),
+      client_(client),
       canvasser_(host, self, replica, voter, client),
       work_(host.loop),
       finished_(host.loop),
@@ -99,6 +100,10 @@ os::Time Leader::time_to_stand() const {
 
 // One that has lost its seat still sounds the keepers out, since they may not know of theirs.
 os::Task<> Leader::stand() {
+  // Damage can cut its log back to a founding or a rebuild, when nobody else had to agree.
+  if (replica_.head().keepers().seats_size() < fewest_keepers(copies_) &&
+      client_.keepers().since() > replica_.entry() + 1)
+    co_return;
   led_from_ = replica_.head().hash();
   const uint64_t keepers_since = replica_.head().keepers().since();
   const std::vector<Bytes> given_up = given_up_by_first(queue_);
@@ -165,7 +170,10 @@ Entry Leader::make_entry(const Batch& batch, const Recruiter& recruiter, bool ti
       .copies = copies_,
       .bin_time_ms = static_cast<uint64_t>(options_.bin_time / std::chrono::milliseconds(1)),
       .rebuilt_after = head.keepers().lineage().rebuilt_after(),
-      .is_full = replica_.rows().bytes() > canvasser_.room_bytes()};
+      .is_full = replica_.rows().bytes() > canvasser_.room_bytes(),
+      .origin = head.keepers().lineage().origin(),
+      .is_in_use = head.keepers().in_use(),
+      .ends_kept = options_.ends_kept};
   if (ticks) {
     on_tick(table, context);
     next_tick_ = host_.loop.now() + (table.writes().empty() ? options_.tick : kBusyTick);
@@ -178,6 +186,8 @@ Entry Leader::make_entry(const Batch& batch, const Recruiter& recruiter, bool ti
 
   for (const auto& [key, value] : table.writes()) *entry.add_rows() = to_row(key, value);
   head.set_rows_sum(table.sum());
+  if (parse_row<TotalsRow>(table.get(kTotalsKey).value_or("")).in_use())
+    head.mutable_keepers()->set_in_use(true);
   seat_keepers(head, table, batch, recruiter);
   seal(entry);
   return entry;

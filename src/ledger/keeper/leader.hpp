@@ -53,6 +53,7 @@ class Leader {
   const protocol::RecorderInfo& self_;
   Replica& replica_;
   Voter& voter_;
+  const Client& client_;
   Canvasser canvasser_;
   Ballot ballot_;
   Bytes led_from_;  // The hash of the head at which `ballot_` may propose.

@@ -47,7 +47,8 @@ Directory::Directory(os::Host& host, Store& store, const protocol::RecorderInfo&
       announcer_(host, store, roster_, overlay_, registry_),
       surveyor_(host, roster_, overlay_, std::bind_front(&Directory::find_here, this),
                 options.copies),
-      placer_(host, roster_, overlay_, std::bind_front(&Directory::load, this), options.copies),
+      placer_(host, roster_, overlay_, std::bind_front(&Directory::load, this), owner_.is_stranger,
+              options.copies),
       tasks_(host.loop) {
   roster_.merge(store.neighbours.members());
   tasks_.spawn(keep_roster());
@@ -227,6 +228,7 @@ protocol::GetLoad::Reply Directory::load() {
   load.mutable_recent_maps()->Add(recent_maps_.begin(), recent_maps_.end());
   const auto share_bytes = static_cast<double>(store_.share_bytes());
   load.set_share_used(share_bytes > 0 ? store_.holds.held_bytes() / share_bytes : 1);
+  if (const auto origin = owner_.admitted_to()) load.set_admitted_to(*origin);
   load.set_closed(owner_.draining() || !store_.reclaimer.trouble().empty());
   load.set_full(load.closed() && !owner_.draining() && store_.volume.health().failure().empty());
   return load;

@@ -16,6 +16,8 @@ class Directory {
   struct Owner {
     const std::vector<os::Address>& gateways;
     std::function<bool()> draining;
+    std::function<std::optional<uint64_t>()> admitted_to;  // As in protocol::Usage.
+    Placer::IsStranger is_stranger;
   };
 
   // `self` must outlive it.

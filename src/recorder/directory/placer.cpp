@@ -152,6 +152,7 @@ os::Task<PlaceNear::Reply> Placer::place_here(PlaceNear request) {
   for (const os::Address& address : addresses) {
     Nearby& other = nearby_[address];
     if (!other.load) reply.set_all_heard(false);
+    if (other.load && is_stranger_(*other.load)) continue;
     if (other.load && other.load->full()) full.push_back(&other.load->recorder());
     if (!other.load || other.load->closed()) continue;
     protocol::RecorderOffer& offer = offers.emplace_back(protocol::RecorderOffer{

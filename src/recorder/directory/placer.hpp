@@ -16,13 +16,16 @@ namespace tickrec::recorder {
 class Placer {
  public:
   using Load = protocol::GetLoad::Reply;
+  // Whether it is of a recorder that has yet to be admitted (rule 30).
+  using IsStranger = std::function<bool(const Load&)>;
 
   Placer(os::Host& host, const Roster& roster, Overlay& overlay, std::function<Load()> own_load,
-         unsigned copies)
+         IsStranger is_stranger, unsigned copies)
       : host_(host),
         roster_(roster),
         overlay_(overlay),
         own_load_(std::move(own_load)),
+        is_stranger_(std::move(is_stranger)),
         copies_(copies),
         started_(host.loop.now()),
         heard_(host.loop),
@@ -52,6 +55,7 @@ class Placer {
   const Roster& roster_;
   Overlay& overlay_;
   std::function<Load()> own_load_;
+  IsStranger is_stranger_;
   const unsigned copies_;
   const os::Time started_;
   std::map<os::Address, Nearby> nearby_;

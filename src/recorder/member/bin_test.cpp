@@ -37,7 +37,7 @@ TEST_F(Bin, AReleaseFreesTheShareAndAnUndoBringsEveryMarkBackWhole) {
   for (const Keep& request : held) EXPECT_TRUE(has(machine, request));
 }
 
-TEST_F(Bin, DISABLED_StaysOutsideTheShareAfterARestartWithNoKeeperUp) {
+TEST_F(Bin, StaysOutsideTheShareAfterARestartWithNoKeeperUp) {
   start(4);
   Machine& machine = non_keeper();
   release(held_on(machine, kMarkBytes));
@@ -46,6 +46,20 @@ TEST_F(Bin, DISABLED_StaysOutsideTheShareAfterARestartWithNoKeeperUp) {
   machine.start();
   universe.run_for(5s);
   EXPECT_EQ(machine.usage().held_bytes(), 0U);
+}
+
+TEST_F(Bin, ARestartKeepsTheLastOfSeveralReleasesAndUndos) {
+  start(4);
+  Machine& machine = non_keeper();
+  const Keep mark = held_on(machine, kMarkBytes);
+  const uint64_t held_bytes = machine.usage().held_bytes();
+  for (int round = 0; round < 2; ++round) {
+    release(mark);
+    restore(mark);
+  }
+  for (Machine& each : machines()) each.crash();
+  machine.start();
+  EXPECT_EQ(machine.usage().held_bytes(), held_bytes);
 }
 
 TEST_F(Bin, NewMarksPushOutTheOldestOnlyAsFarAsTheyMust) {

@@ -33,6 +33,22 @@ TEST_F(Keepers, SeveralRecordersOfOneMachineHaveOneSeat) {
   EXPECT_TRUE(has_keepers(3, 0s));
 }
 
+TEST_F(Keepers, AFounderWhoseLogIsCutBackToItsFirstEntriesDoesNotLeadAlone) {
+  start(3);
+  Machine& founder = leader();
+  ASSERT_TRUE(write_row());
+  universe.run_for(2s);
+  const Machine& other = machines()[founder.options.machine == "m0" ? 1 : 0];
+  const Bytes early_row = ledger::member_key(RecorderId(other.info().id()));
+  for (Machine& machine : machines()) machine.crash();
+  ASSERT_GT(founder.rot(early_row), 0);
+  founder.start();
+  universe.run_for(5s);
+  const auto found =
+      client.run(protocol::call(client.host(), founder.address(), ledger::FindLedger(), 1s));
+  EXPECT_EQ(found.known().leader(), "");
+}
+
 TEST_F(Keepers, ALeaderThatDiesFreezesOrIsCutOffDelaysAChangeByUnderTwoSeconds) {
   start(5);
   for (int round = 0; round < 30; ++round) {

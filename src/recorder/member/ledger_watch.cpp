@@ -172,11 +172,12 @@ os::Task<> LedgerWatch::take(const Watch::Reply& reply) {
     const Bytes& key = row.key();
     if (key.starts_with(ledger::kClusterRows)) {
       owner_.on_cluster_row(row, reply.clock().entry());
-    } else if (key.starts_with(ledger::kBinRows) && row.has_value()) {
-      const auto binned = format::parse<ledger::BinRow>(row.value(), "a release");
-      store_.holds.put_in_bin(ledger::mark_in(key), binned.released().version());
     } else if (key.starts_with(ledger::kBinRows)) {
-      store_.holds.take_from_bin(ledger::mark_in(key));
+      const auto binned = format::parse<ledger::BinRow>(row.value(), "a release");
+      // One that cannot be purged for room stays in the share.
+      row.has_value() && !binned.presumed()
+          ? store_.holds.put_in_bin(ledger::mark_in(key), binned.released().version())
+          : store_.holds.take_from_bin(ledger::mark_in(key));
     } else if (row.has_value() &&
                (key.starts_with(ledger::kPurgeRows) || key.starts_with(ledger::kWithdrawalRows))) {
       *ends.add_tombstones() =

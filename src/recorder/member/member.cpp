@@ -44,6 +44,11 @@ Member::Member(os::Host& host, const RecorderOptions& options, protocol::Gatekee
       client_(host, [this] { return with_seeds(others_.near()); }),
       keeper_(host, options.ledger, options.copies, self, options.data, space_, client_),
       row_changed_(host.loop),
+      admission_(host.loop, self, standing_, client_,
+                 [this] {
+                   row_changed_.notify();
+                   store_.changes.hurry();
+                 }),
       tasks_(host.loop) {}
 
 os::Task<> Member::open() {
@@ -154,10 +159,12 @@ void Member::take_own_row(std::optional<BytesView> value, uint64_t entry) {
   const auto row = format::parse<ledger::MemberRow>(value.value_or(""), "the recorder's row");
   if (value && row.recorder().id() != self_.id())
     fail(Cause::kUnavailable, "another recorder has that one's address now");
+  if (row.joined()) admission_.hear_of(client_.keepers().lineage().origin());
   standing_.change([&](StoredStanding& stored) {
     if (row.SerializeAsString() != stored.row().SerializeAsString()) stored.set_entry(entry);
     *stored.mutable_row() = row;
     if (!row.joined()) return;
+    if (stored.admitted_to() != 0) stored.clear_admitted_by_operator();
     if (row.recorder().address() == self_.address()) stored.set_moved(false);
     if (!stored.moved()) stored.set_home(row.recorder().address());
   });
@@ -235,7 +242,7 @@ os::Task<> Member::keep_joined() {
 
 os::Task<> Member::join() {
   const StoredStanding& stored = standing_.stored();
-  if (standing_.is_fenced() || !stored.keepers().has_lineage()) co_return;
+  if (standing_.is_fenced() || !stored.keepers().has_lineage() || admission_.is_needed()) co_return;
   if (stored.moved() && stored.row().joined() &&
       stored.row().recorder().address() != self_.address()) {
     ledger::Change change;
@@ -249,6 +256,7 @@ os::Task<> Member::join() {
     ledger::Change change;
     ledger::Join& join = *change.mutable_join();
     *join.mutable_recorder() = self_;
+    join.set_admitted(admission_.is_given() && client_.keepers().in_use());
     join.set_has_old_records(stored.has_old_records());
     if (stored.has_old_records()) *join.mutable_others() = store_.neighbours.all_but(self_);
     co_await propose(std::move(change));
@@ -359,6 +367,7 @@ os::Task<ledger::ConfirmMove::Reply> Member::answer(Caller caller, ledger::Confi
   moves_awaited_until_ = host_.loop.now() + ledger::Client::kTimeout;
   if (was_fenced && !standing_.is_fenced()) {
     log::info("the recorder has moved", "by", caller.name, "id", RecorderId(self_.id()));
+    admission_.hear_from_operator();
     if (founder_) keeper_.start();
     client_.moved().notify();
     row_changed_.notify();
@@ -366,6 +375,16 @@ os::Task<ledger::ConfirmMove::Reply> Member::answer(Caller caller, ledger::Confi
   }
   co_await standing_.sync();
   co_return ledger::ConfirmMove::Reply();
+}
+
+os::Task<ledger::AdmitServer::Reply> Member::answer(Caller caller, ledger::AdmitServer) {
+  if (standing_.is_fenced())
+    fail(Cause::kRefused, "the recorder is fenced: {}", standing_.why_fenced());
+  ledger::AdmitServer::Reply reply;
+  reply.set_was_waiting(admission_.hear_from_operator());
+  if (reply.was_waiting()) log::info("the recorder was admitted", "by", caller.name);
+  co_await standing_.sync();
+  co_return reply;
 }
 
 os::Task<ledger::Rebuild::Reply> Member::answer(Caller caller, ledger::Rebuild request) {

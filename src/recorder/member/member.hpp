@@ -2,6 +2,7 @@
 
 #include "protocol/access.hpp"
 #include "protocol/gateway.pb.h"
+#include "recorder/member/admission.hpp"
 #include "recorder/member/bin_purger.hpp"
 #include "recorder/member/founder.hpp"
 #include "recorder/member/ledger_space.hpp"
@@ -29,6 +30,9 @@ class Member {
   void start();
 
   const Standing& standing() const { return standing_; }
+  Admission& admission() { return admission_; }
+  const Admission& admission() const { return admission_; }
+  const ledger::Keepers& keepers() const { return client_.keepers(); }
   // As in Inventory.
   uint64_t ledger_entry() const { return watch_->entry(); }
   Revocations& revocations() { return *revocations_; }
@@ -44,6 +48,7 @@ class Member {
   os::Task<ledger::Pull::Reply> answer(protocol::Caller, ledger::Pull request);
   os::Task<ledger::Watch::Reply> answer(protocol::Caller, ledger::Watch request);
   os::Task<ledger::ConfirmMove::Reply> answer(protocol::Caller caller, ledger::ConfirmMove request);
+  os::Task<ledger::AdmitServer::Reply> answer(protocol::Caller caller, ledger::AdmitServer);
   os::Task<ledger::Rebuild::Reply> answer(protocol::Caller caller, ledger::Rebuild request);
   os::Task<protocol::ReadLedger::Reply> answer(protocol::Caller caller,
                                                protocol::ReadLedger request);
@@ -86,6 +91,7 @@ class Member {
   os::Signal caught_up_{host_.loop};
   os::Time leader_heard_ = os::Time::min();
   os::Signal row_changed_;
+  Admission admission_;
   std::optional<Revocations> revocations_;
   std::optional<LedgerWatch> watch_;
   std::optional<BinPurger> purger_;

@@ -50,6 +50,11 @@ bool Standing::is_draining() const {
          (has_old_drain_ && stored_.has_old_records());
 }
 
+std::optional<uint64_t> Standing::admitted_to() const {
+  if (stored_.admitted_by_operator() || stored_.has_old_records()) return std::nullopt;
+  return stored_.admitted_to();
+}
+
 void Standing::change(const std::function<void(StoredStanding&)>& edit) {
   edit(stored_);
   store_.neighbours.save_standing(stored_.SerializeAsString());
@@ -64,6 +69,8 @@ void Standing::become_new() {
   change([this](StoredStanding& stored) {
     stored.set_home(self_.address());
     stored.clear_moved();
+    stored.clear_admitted_to();
+    stored.clear_admitted_by_operator();
     stored.clear_row();
   });
 }

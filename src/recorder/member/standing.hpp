@@ -21,6 +21,8 @@ class Standing {
   // With the folder's own id.
   protocol::RecorderInfo unfenced_self() const;
   bool is_draining() const;
+  // As in protocol::Usage.
+  std::optional<uint64_t> admitted_to() const;
 
   const StoredStanding& stored() const { return stored_; }
   // It is written at once, and synced soon.

@@ -82,7 +82,11 @@ Census::Recorder& Census::hear(const WhichHolds::Reply& reply, Counted& counted)
                 .draining = reply.draining(),
                 .started = started,
                 .up_since = started};
-    if (recorder.usable()) {
+    // Rule 30: it may not have heard that it must wait to be admitted.
+    const bool is_stranger = self_ != nullptr && self_->usage.admitted_to() != 0 &&
+                             reply.usage().has_admitted_to() &&
+                             reply.usage().admitted_to() != self_->usage.admitted_to();
+    if (recorder.usable() && !is_stranger) {
       ring_.insert(ring_.begin() + protocol::position_on(ring_, recorder.id), &recorder);
       if (!recorder.info.zone().empty()) zones_.insert(recorder.info.zone());
     }

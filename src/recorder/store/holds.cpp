@@ -14,7 +14,7 @@ constexpr os::Duration kReservationLife = 30s;
 constexpr os::Duration kMoveMemory = 10s;
 
 uint64_t record_footprint(const Copy& copy) {
-  return kEntryHeaderBytes + copy.record.payload_bytes() + entry_bytes({copy.receipt.payload});
+  return 2 * kEntryHeaderBytes + copy.record.payload_bytes() + sizeof(Receipt::Content);
 }
 
 // Field by field, since a copy of its pieces would cost more than all the rest.
@@ -65,6 +65,18 @@ format::Hold HoldRecord::hold() const {
   return hold;
 }
 
+Receipt::Content Receipt::decode(BytesView payload) {
+  if (payload.size() == HoldId::kSize) return {HoldId(payload)};
+  return ByteReader(payload).fixed<Content>();
+}
+
+Bytes Receipt::encode() const {
+  if (content.turn == 0) return content.hold.bytes();
+  Bytes payload;
+  ByteWriter(payload).fixed(content);
+  return payload;
+}
+
 Copy::Copy(const format::Hold& hold, ObjectTable& objects)
     : id(hold.id()),
       mark(hold.mark().id()),
@@ -72,9 +84,9 @@ Copy::Copy(const format::Hold& hold, ObjectTable& objects)
       purpose(hold.purpose()),
       pins(objects, hold),
       record(hold, objects),
-      receipt(EntryKind::kReceipt, hold.id()),
       summary(summarise(hold)),
       reach{Step(UINT64_MAX), Step()} {
+  receipt.content.hold = id;
   for (const format::Piece& piece : hold.pieces()) {
     const StepRange steps = format::to_range(piece.steps());
     coverage.add(piece.kind(), steps);
@@ -101,7 +113,7 @@ Copy& Holds::reserve(const format::Hold& hold, const Bytes& payload) {
 void Holds::set_state(Copy& copy, Copy::State state) {
   const bool was_reserved = copy.reserved();
   if (std::exchange(copy.state, state) == state) return;
-  if (!copy.receipt.placed()) volume_.try_write(copy.receipt, Lane::kHolds);
+  review_receipt(copy);
   reserved_.erase(copy.id);
   mended_ += damaged_.erase(copy.id);
   if (state == Copy::State::kDamaged) damaged_.insert(copy.id);
@@ -133,12 +145,30 @@ void Holds::put_in_bin(const MarkId& mark, uint64_t version) {
   if (!by_mark_.contains(mark)) return;
   if (bin_.insert_or_assign(mark, version).second)
     held_at_release_bytes_ = std::max(held_at_release_bytes_, held_bytes());
-  for (const HoldId& id : of_mark(mark)) review_share(copies_.at(id));
+  review_bin(mark);
 }
 
 void Holds::take_from_bin(const MarkId& mark) {
   bin_.erase(mark);
-  for (const HoldId& id : of_mark(mark)) review_share(copies_.at(id));
+  review_bin(mark);
+}
+
+void Holds::review_bin(const MarkId& mark) {
+  for (const HoldId& id : of_mark(mark)) {
+    review_share(copies_.at(id));
+    review_receipt(copies_.at(id));
+  }
+}
+
+// If it is lost, the next keeper that is heard tells of the bin again.
+void Holds::review_receipt(Copy& copy) {
+  if (copy.reserved()) return;
+  const auto binned = bin_.find(copy.mark);
+  const uint64_t version = binned == bin_.end() ? 0 : binned->second;
+  Receipt::Content& content = copy.receipt.content;
+  const bool has_changed = std::exchange(content.release_version, version) != version;
+  if (has_changed) ++content.turn;
+  if (has_changed || !copy.receipt.placed()) volume_.try_write(copy.receipt, Lane::kHolds);
 }
 
 void Holds::review_share(Copy& copy) {
@@ -211,7 +241,7 @@ void Holds::adopt_erasure(const Place& place, BytesView payload) {
   add_erasure(payload).settle(place);
 }
 
-void Holds::adopt(const format::Hold& hold, const Place& place, const Place* receipt) {
+void Holds::adopt(const format::Hold& hold, const Place& place, const FoundReceipt* receipt) {
   if (erasures_.contains({place.segment->id(), place.offset})) return;
   if (copies_.contains(HoldId(hold.id()))) return;
   Copy& copy = add(hold);
@@ -220,7 +250,11 @@ void Holds::adopt(const format::Hold& hold, const Place& place, const Place* rec
     return;
   }
   copy.record.settle(place);
-  if (receipt != nullptr) copy.receipt.settle(*receipt);
+  if (receipt != nullptr) {
+    copy.receipt.settle(receipt->first);
+    copy.receipt.content = receipt->second;
+    if (const uint64_t version = receipt->second.release_version) put_in_bin(copy.mark, version);
+  }
   set_state(copy, copy.pins.present() ? Copy::State::kComplete : Copy::State::kDamaged);
 }
 

@@ -28,6 +28,22 @@ class HoldRecord final : public Rewritable {
   uint32_t payload_bytes_;
 };
 
+// What is stored of a copy beside its hold. A new one is written when its mark enters or leaves the
+// bin, and the one with the highest `turn` counts.
+struct Receipt final : Rewritable {
+  struct Content {
+    HoldId hold;
+    uint64_t turn = 0;
+    uint64_t release_version = 0;  // 0 unless it is in the bin.
+  };
+  static Content decode(BytesView payload);
+
+  EntryKind entry_kind() const override { return EntryKind::kReceipt; }
+  Bytes encode() const override;
+
+  Content content;
+};
+
 // This recorder's copy of a hold.
 struct Copy {
   enum class State : uint8_t {
@@ -53,7 +69,7 @@ struct Copy {
   HoldRecord record;
   // The record is synced beside its objects, and a power loss may keep it without them. A receipt
   // follows, with no wait for its sync, to tell a copy that was damaged from one never made.
-  Record receipt;
+  Receipt receipt;
   Bytes summary;  // The hold as an inventory lists it.
   Coverage coverage;
   StepRange reach;     // Of all its pieces but the build.
@@ -94,9 +110,10 @@ class Holds {
   // Brings a copy's state into line with its objects.
   void review(Copy& copy);
 
-  // For recovery: all erasures first, then the holds.
+  // For recovery: all erasures first, then the holds, each with its newest receipt or null.
   void adopt_erasure(const Place& place, BytesView payload);
-  void adopt(const format::Hold& hold, const Place& place, const Place* receipt);
+  using FoundReceipt = std::pair<Place, Receipt::Content>;
+  void adopt(const format::Hold& hold, const Place& place, const FoundReceipt* receipt);
 
   Copy* find(const HoldId& id);
   const Copy* find(const HoldId& id) const;
@@ -140,6 +157,8 @@ class Holds {
   void require_same_session(const format::Hold& hold) const;
   Copy& add(const format::Hold& hold);
   void review_share(Copy& copy);
+  void review_bin(const MarkId& mark);
+  void review_receipt(Copy& copy);
   Record& add_erasure(BytesView payload);
 
   os::Loop& loop_;

@@ -40,13 +40,16 @@ void adopt_marks(Tombstones& tombstones, Holds& holds, Records& records) {
   }
   take_each(records, EntryKind::kErasure,
             [&](FoundRecord& record) { holds.adopt_erasure(record.place, record.payload); });
-  std::map<Bytes, Place> receipts;
-  take_each(records, EntryKind::kReceipt,
-            [&](FoundRecord& record) { receipts.emplace(record.payload, record.place); });
+  std::map<HoldId, Holds::FoundReceipt> receipts;
+  take_each(records, EntryKind::kReceipt, [&](FoundRecord& record) {
+    const Holds::FoundReceipt found{record.place, Receipt::decode(record.payload)};
+    Holds::FoundReceipt& newest = receipts.emplace(found.second.hold, found).first->second;
+    if (found.second.turn > newest.second.turn) newest = found;
+  });
   take_each(records, EntryKind::kHold, [&](FoundRecord& record) {
     const auto hold = format::parse<format::Hold>(record.payload, "a hold");
     if (tombstones.ends(MarkId(hold.mark().id()), HoldId(hold.id()))) return;
-    const auto receipt = receipts.find(hold.id());
+    const auto receipt = receipts.find(HoldId(hold.id()));
     holds.adopt(hold, record.place, receipt == receipts.end() ? nullptr : &receipt->second);
   });
 }

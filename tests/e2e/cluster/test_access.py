@@ -289,10 +289,19 @@ def start_gateway_with_revoked_file(lan):
     return server, desk
 
 
-@pytest.mark.xfail(strict=True, reason="a command knows only the revocations in its settings file")
 def test_a_command_with_an_older_file_refuses_a_revoked_certificate(lan):
     _, desk = start_gateway_with_revoked_file(lan)
     said = desk.shell("tickrec marks --gateways thief:7400", code=None).stderr
+    assert "certificate was revoked" in said
+
+
+def test_another_machine_learns_of_a_revoked_certificate_from_any_sound_server(lan):
+    _, desk = start_gateway_with_revoked_file(lan)
+    laptop = lan.add("laptop")
+    shutil.copy(desk.folder / "studio/operator.toml", laptop.folder)
+    laptop.env["TICKREC_CONFIG"] = "operator.toml"
+    laptop.shell("tickrec marks")
+    said = laptop.shell("tickrec marks --gateways thief:7400", code=COULD_NOT_RUN).stderr
     assert "certificate was revoked" in said
 
 

@@ -8,10 +8,6 @@ from harness import BIN, run
 @pytest.mark.parametrize("program, test", [
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
-    ("gateway_test", "Fencing.DISABLED_ADrillsEmptyRecordersWithTheLiveSettingsTakeNoLiveMark"),
-    ("gateway_test", "Fencing.DISABLED_ARebuildWithNoKeepersCopyKeepsTheEditsThatGatewaysHave"),
-    ("ledger_test", "Judge.DISABLED_NeverEnrolsAMarkThatWasPurgedLongAgo"),
-    ("recorder_test", "Bin.DISABLED_StaysOutsideTheShareAfterARestartWithNoKeeperUp"),
 ])
 def test_in_cpp(program, test):
     run(BIN / program, "--gtest_also_run_disabled_tests", f"--gtest_filter={test}", env=None)

@@ -49,12 +49,14 @@ class Program:
     def __init__(self, folder, name, arguments, env):
         self.name, self.arguments, self.env = name, [str(a) for a in arguments], env
         self.output, self.log = folder / f"{name}.out", folder / f"{name}.log"
-        self.process = None
+        self.process = self.after_start = None
 
     def start(self):
         with open(self.output, "ab") as output, open(self.log, "ab") as log:
             self.process = subprocess.Popen(self.arguments, env=self.env, stdin=subprocess.DEVNULL,
                                             stdout=output, stderr=log, start_new_session=True)
+        if self.after_start:
+            self.after_start(self)
         return self
 
     def signal(self, number):
@@ -118,8 +120,11 @@ class Cluster:
         self.recorders = [self.add("recorder") for _ in range(recorders)]
         self.workers = [self.add("worker") for _ in range(workers)]
 
-    def add(self, role, **settings):
-        """A server that is not started yet. It also has .listen, .http and .data."""
+    def add(self, role, admitted=True, **settings):
+        """A server that is not started yet. It also has .listen, .http and .data.
+
+        If others have been started by now, an operator admits it once it has been too.
+        """
         name = f"{role}-{1 + sum(name.startswith(role) for name in self.servers)}"
         port = 21000 + 2 * len(self.servers)
         own = {"listen": f"{self.ip}:{port}", "http": f"{self.ip}:{port + 1}",
@@ -129,9 +134,19 @@ class Cluster:
         words = [f"--{key.replace('_', '-')}={value}" for key, value in flags.items()]
         server = Program(self.folder, name, [BIN / "tickrec", role, *words], self.env)
         vars(server).update(own)
+        if admitted and role != "worker" and any(s.process for s in self.servers.values()):
+            server.after_start = self.admit
         self.servers[name] = server
         self.programs.append(server)
         return server
+
+    def admit(self, server):
+        """In the background, as a provisioning script would. A fenced copy is refused."""
+        server.after_start = None
+        script = ("for _ in $(seq 100); do tickrec admit $0 && break; "
+                  f"[ $? = {REFUSED} ] && break; sleep 1; done")
+        self.programs.append(Program(self.folder, f"admit-{server.name}",
+                                     ["sh", "-c", script, server.listen], self.env).start())
 
     def init(self):
         run(BIN / "tickrec", "init", self.folder, env=clean_environment(self.folder),

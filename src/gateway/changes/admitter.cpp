@@ -1,0 +1,133 @@
+#include "gateway/changes/admitter.hpp"
+
+#include <ranges>
+
+#include "base/log.hpp"
+#include "base/text.hpp"
+#include "gateway/index/timing.hpp"
+#include "ledger/admission.hpp"
+#include "ledger/change_form.hpp"
+
+namespace tickrec::gateway {
+namespace {
+
+constexpr os::Duration kPeriodInSetUp = 100ms;
+// For servers that were started before the first mark, and have yet to report.
+constexpr os::Duration kTimeToReport = 2 * kHeartbeat;
+constexpr int kMostNamed = 5;
+
+}  // namespace
+
+Admitter::Admitter(os::Host& host, const Index& index, const Readiness& readiness,
+                   Proposer& proposer, Gateways gateways, std::vector<os::Address> configured)
+    : host_(host),
+      index_(index),
+      readiness_(readiness),
+      proposer_(proposer),
+      gateways_(std::move(gateways)),
+      configured_(std::move(configured)),
+      tasks_(host.loop) {
+  tasks_.spawn(keep_setting_up());
+}
+
+os::Task<> Admitter::keep_setting_up() {
+  for (;;) {
+    co_await os::sleep(host_.loop, is_in_use() ? os::Duration(kHeartbeat) : kPeriodInSetUp);
+    if (readiness_.caught_up() && !index_.marks().all().empty())
+      set_up_ends_ = std::min(set_up_ends_, host_.loop.now() + kTimeToReport);
+    if (is_in_use() || !proposer_.feed().is_in_touch()) continue;
+    ledger::Change change;
+    const ledger::Admit& admit = *change.mutable_admit() = set_up_so_far();
+    if (!admit.ends_set_up() && admit.addresses().empty()) continue;
+    const auto done = co_await os::attempt(proposer_.propose(change));
+    if (done && admit.ends_set_up())
+      log::info("the set-up is over, so new servers must be admitted");
+  }
+}
+
+ledger::Admit Admitter::set_up_so_far() const {
+  std::vector<os::Address> servers = gateways_();
+  const bool is_over = host_.loop.now() >= set_up_ends_;
+  if (is_over) {
+    servers.insert(servers.end(), configured_.begin(), configured_.end());
+    for (const auto& [id, recorder] : index_.fleet().all()) {
+      if (!recorder.fenced) servers.push_back(recorder.info.address());
+    }
+  }
+  std::erase_if(servers, [this](const os::Address& at) { return at.empty() || is_admitted(at); });
+  ledger::Admit admit;
+  for (const os::Address& address : servers | std::views::take(ledger::kMostInChange))
+    admit.add_addresses(address);
+  admit.set_ends_set_up(is_over && std::ssize(servers) <= ledger::kMostInChange);
+  return admit;
+}
+
+bool Admitter::must_wait(const protocol::Inventory& inventory) const {
+  return !inventory.fenced() &&
+         ledger::is_stranger(proposer_.feed().keepers(), inventory.usage()) &&
+         !is_admitted(inventory.recorder().address());
+}
+
+void Admitter::put_right(const protocol::Inventory& inventory) {
+  ledger::Client& client = proposer_.feed().client();
+  const uint64_t origin = inventory.fenced() ? 0 : inventory.usage().admitted_to();
+  if (must_wait(inventory) || (origin != 0 && origin != client.keepers().lineage().origin()))
+    tasks_.spawn(client.compare_with({inventory.recorder().address()}, must_wait(inventory)));
+}
+
+std::optional<protocol::Inventory> Admitter::amend(const protocol::Inventory& inventory) const {
+  if (!must_wait(inventory)) return std::nullopt;
+  protocol::Inventory amended = inventory;
+  amended.set_fenced(true);
+  ledger::note_awaited_admission(*amended.mutable_usage(), inventory.recorder().address());
+  return amended;
+}
+
+uint64_t Admitter::admitted_to(const protocol::Inventory& inventory) const {
+  const LedgerFeed& feed = proposer_.feed();
+  const bool is_news = ledger::is_stranger(feed.keepers(), inventory.usage()) && feed.is_loaded() &&
+                       is_admitted(inventory.recorder().address());
+  return is_news ? feed.loaded_origin() : 0;
+}
+
+os::Task<> Admitter::require_admitted() {
+  const os::Address self = gateways_().front();
+  co_await proposer_.prepare_for_marks();
+  if (!is_in_use() || is_admitted(self)) co_return;
+  fail(Cause::kRefused, "this gateway releases nothing: {}", ledger::why_not_admitted(self));
+}
+
+os::Task<ledger::AdmitServer::Reply> Admitter::admit_self(protocol::Caller caller) {
+  const os::Address self = gateways_().front();
+  ledger::AdmitServer::Reply reply;
+  if (!is_admitted(self)) co_await proposer_.prepare();
+  if (is_admitted(self)) co_return reply;
+  reply.set_was_waiting(is_in_use());
+  ledger::Change change;
+  change.mutable_admit()->add_addresses(self);
+  proposer_.sign(change, caller, 0);
+  co_await proposer_.propose(std::move(change));
+  log::info("the gateway was admitted", "by", caller.name);
+  co_return reply;
+}
+
+void Admitter::name_waiting(protocol::GetStatus::Reply& status) const {
+  std::set<os::Address> waiting;
+  for (const auto& [id, recorder] : index_.fleet().all()) {
+    if (recorder.usage.awaits_admission()) waiting.insert(recorder.info.address());
+  }
+  for (const os::Address& gateway : gateways_()) {
+    if (is_in_use() && proposer_.feed().is_in_touch() && !is_admitted(gateway))
+      waiting.insert(gateway);
+  }
+  if (waiting.empty()) return;
+  status.mutable_awaiting_admission()->Assign(waiting.begin(), waiting.end());
+  const auto named = status.awaiting_admission() | std::views::take(kMostNamed);
+  status.add_warnings(fmt::format(
+      "new servers, which store and release nothing until they are admitted: {} ({}{}); unless "
+      "they are a drill's, run 'tickrec admit --all'",
+      waiting.size(), printable(fmt::to_string(fmt::join(named, ", "))),
+      waiting.size() > kMostNamed ? ", and more" : ""));
+}
+
+}  // namespace tickrec::gateway

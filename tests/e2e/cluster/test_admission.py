@@ -1,0 +1,45 @@
+"""Servers that are started beside a cluster in use wait for an operator."""
+from harness import COULD_NOT_RUN, REFUSED, wait_until
+from recordings import Recorded
+
+
+def waiting(cluster):
+    return set(cluster.json("status")["ledger"]["awaiting_admission"])
+
+
+def holders(cluster, mark):
+    return {holder["address"] for holder in cluster.json("show", mark)["holders"]}
+
+
+def test_a_drill_takes_and_releases_nothing_until_it_is_admitted(cluster):
+    [first] = Recorded(cluster, 100, steps=200).marks
+    wait_until(lambda: any("the set-up is over" in g.log.read_text() for g in cluster.gateways),
+               "the cluster is in use")
+    recorders = [cluster.add("recorder", admitted=False).start() for _ in range(3)]
+    gateway = cluster.add("gateway", admitted=False).start()
+    drill = {server.listen for server in [*recorders, gateway]}
+    wait_until(lambda: waiting(cluster) == drill, "all four wait")
+    assert "tickrec admit --all" in cluster.tickrec("status", code=None).stdout
+
+    [second] = Recorded(cluster, 100, steps=200).marks
+    assert not holders(cluster, second) & drill
+    purge = ["release", first, "--now", "--yes", "--gateways", gateway.listen]
+    assert f"tickrec admit {gateway.listen}" in cluster.tickrec(*purge, code=REFUSED).stderr
+
+    admitted = cluster.tickrec("admit", "--all", "--gateways", gateway.listen).stdout
+    assert admitted.count("now belongs to the cluster") == len(drill)
+    cluster.tickrec(*purge)
+    old, cluster.recorders = cluster.recorders, cluster.recorders + recorders
+    cluster.wait_ready()
+    assert not waiting(cluster)
+    for recorder in old:
+        recorder.kill()
+    [third] = Recorded(cluster, 100, steps=200).marks
+    assert holders(cluster, third) == drill - {gateway.listen}
+
+
+def test_admit_names_the_servers_that_it_could_not_reach(cluster):
+    absent = cluster.add("recorder")
+    done = cluster.tickrec("admit", absent.listen, cluster.recorders[0].listen, code=COULD_NOT_RUN)
+    assert f"{absent.listen} was not admitted" in done.stderr
+    assert "already belongs" in done.stdout
