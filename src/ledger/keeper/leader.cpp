@@ -107,7 +107,10 @@ os::Task<> Leader::stand() {
   led_from_ = replica_.head().hash();
   const uint64_t keepers_since = replica_.head().keepers().since();
   const std::vector<Bytes> given_up = given_up_by_first(queue_);
-  const Canvasser::Result sounded = co_await canvass(Canvass::SOUND_OUT, given_up);
+  const os::Time wanted_until = given_up.empty() ? os::kNever : queue_.front()->gives_up;
+  Canvasser::Result sounded = co_await canvass(Canvass::SOUND_OUT, given_up);
+  // The smaller quorum rests on an operator's word, which ends with their request.
+  if (host_.loop.now() >= wanted_until) sounded.agreed = false;
   if (!sounded.agreed && !given_up.empty()) finish(take_batch(), false);
   if (!sounded.agreed || seat_of(replica_.head().keepers(), self_) < 0) co_return;
 
