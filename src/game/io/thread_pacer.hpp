@@ -2,6 +2,7 @@
 
 #include <chrono>
 #include <functional>
+#include <map>
 #include <optional>
 
 #include "game/runtime/thread_slices.hpp"
@@ -47,6 +48,8 @@ class ThreadPacer {
   Duration step_length_ = Duration(std::chrono::seconds(1)) / 30;
   std::function<void()> before_background_;
   std::optional<Times> step_start_, run_start_, background_start_;
+  uint64_t runner_ = 0;
+  std::map<uint64_t, Duration> earlier_runs_;  // The work of each thread in this step.
   bool has_work_left_ = false;
   Totals totals_;
 };

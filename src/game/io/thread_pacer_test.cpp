@@ -51,8 +51,10 @@ TEST_F(ThreadPacerTest, ALateStepStillDoesSomeBackgroundWork) {
   EXPECT_EQ(slices_given(ingame::kBackgroundSlices, 1s), 10);
 }
 
-TEST_F(ThreadPacerTest, OnlyAStepOfManySwitchesIsEndedInTheForeground) {
+TEST_F(ThreadPacerTest, TheForegroundEndsOnlyWhenAllWaitOrAfterManySwitches) {
+  EXPECT_FALSE(pacer.must_stop(ingame::kForegroundRuns, {true, true, true}));
   EXPECT_EQ(slices_given(ingame::kForegroundRuns), 257);
+  EXPECT_TRUE(pacer.must_stop(ingame::kForegroundRuns, {true, true, true}));
 }
 
 }  // namespace

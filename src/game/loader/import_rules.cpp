@@ -73,17 +73,18 @@ struct WrappedLately {
 constexpr std::array kWrappedLately{
     WrappedLately{"tickrec_prepare_streams", "uselocale fma?(f) @(str|wcs)ftime f?(re)open?(64)"},
     // A server's own threads are the runtime's. libc only sets up what they use.
-    WrappedLately{ingame::kThreadsSymbol,
-                  "pthread_@(create|join|detach|self|exit|setname_np|key_@(create|delete)) "
-                  "pthread_[gs]etspecific pthread_mutex_@(timed|clock)lock "
-                  "pthread_rwlock_@(timed|clock)@(rd|wr)lock pthread_cond_?(timed|clock)wait "
-                  "pthread_barrier_@(init|destroy|wait) "
-                  "pthread_?(cond|rwlock|barrier)attr_@(init|destroy) pthread_attr_setstacksize "
-                  "pthread_attr_[gs]et@(detachstate|guardsize|scope|inheritsched) "
-                  "pthread_attr_[gs]etsched@(param|policy) pthread_condattr_[gs]etclock "
-                  "pthread_mutexattr_@(gettype|setrobust) pthread_rwlockattr_[gs]etkind_np "
-                  "pthread_@(mutex|cond|rwlock)attr_[gs]etpshared "
-                  "sem_@(init|destroy|getvalue|post|?(try|clock)wait) clock_nanosleep prctl"},
+    WrappedLately{
+        ingame::kThreadsSymbol,
+        "pthread_@(create|join|detach|self|exit|setname_np|key_@(create|delete)) "
+        "pthread_[gs]etspecific pthread_mutex_@(timed|clock)lock "
+        "pthread_rwlock_@(timed|clock)@(rd|wr)lock pthread_cond_?(timed|clock)wait "
+        "pthread_barrier_@(init|destroy|wait) "
+        "pthread_?(cond|rwlock|barrier)attr_@(init|destroy) pthread_attr_setstacksize "
+        "pthread_attr_[gs]et@(detachstate|guardsize|scope|inheritsched) "
+        "pthread_attr_[gs]etsched@(param|policy) pthread_condattr_[gs]etclock "
+        "pthread_mutexattr_@(gettype|setrobust|[gs]etprotocol) pthread_rwlockattr_[gs]etkind_np "
+        "pthread_@(mutex|cond|rwlock)attr_[gs]etpshared "
+        "sem_@(init|destroy|getvalue|post|?(try|clock)wait) clock_nanosleep prctl"},
     WrappedLately{"tickrec_shared_pages", "msync"},
     WrappedLately{"tickrec_ask_loader", "m@(map?(64)|unmap|remap|protect|advise)"},
     WrappedLately{

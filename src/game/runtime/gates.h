@@ -30,6 +30,9 @@
 
 // The other bits of MXCSR say which exceptions have happened.
 #define MXCSR_MODES 0xffc0
+// For xsave: SSE, and the upper parts of those registers in AVX and AVX-512.
+#define VECTOR_PARTS 0x46
+#define VECTOR_BYTES 1664
 
 // One gate for each entry of the dynamic symbol table, as far as these go.
 #define GATE_COUNT 2048

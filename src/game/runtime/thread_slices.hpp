@@ -19,6 +19,7 @@ constexpr uint64_t kForegroundRuns = uint64_t{UINT32_MAX - 1} << 32;
 struct ThreadSlice {
   bool is_first_of_run;  // The thread has yet to be switched to.
   bool can_stop;
+  bool time_has_passed;  // It runs because its deadline has come, and all others wait.
 };
 
 }  // namespace tickrec::ingame

@@ -81,7 +81,7 @@ def test_the_mark_reruns_and_the_fix_is_proved(siege):
 def test_a_fix_that_only_puts_the_bug_off_is_not_proved(siege):
     later = siege.build(FIX[0], "gate.times_broken + 1, gate.times_broken > 2}")
     report = siege.run("prove", "--build", later, "--check", siege.check)
-    assert report["verdict"] == "inconclusive" and "fails the check" in report["reason"], str(report)
+    assert report["verdict"] == "inconclusive" and "fails the check" in report["reason"]
 
 
 def test_what_a_patched_function_leaves_on_a_parked_stack_is_no_difference(siege):
@@ -107,7 +107,7 @@ def test_a_patch_to_an_outside_job_has_its_effect(siege):
 
 
 def test_a_patch_to_a_function_in_which_a_thread_waits_plays_from_step_0(siege):
-    harmless = siege.patch("until < 1h) return;", "until < 2h || until == decltype(until)()) return;")
+    harmless = siege.patch("until < 1h", "until < 2h || until == decltype(until)()")
     assert (harmless["verdict"], harmless["method"]) == ("equivalent", "from_step_0"), harmless
     assert "a thread waits inside" in str(harmless["obstacles"])
     assert "(thread 3 simulation)" in paths(siege.patch("33'333'334ns", "34ms"))

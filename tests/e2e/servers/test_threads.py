@@ -71,6 +71,14 @@ def test_endless_work_gets_a_share_of_every_step(servers):
     assert report["safe"] and "threads: 2" in costs["places"]
 
 
+def test_nor_does_work_with_short_breaks_make_a_step_long(servers):
+    stats = servers.folder / "stats.json"
+    done = servers.record(servers.build("quarry.cpp"), "breaks", flags=["--stats", stats])
+    figures = json.loads(stats.read_text())
+    assert figures["steps"] <= 47 and figures["interruptions"] > figures["steps"] / 2
+    servers.expect_exact(done.file)
+
+
 def test_work_that_is_only_interrupted_elsewhere_is_not_said_to_differ(servers):
     source = (PROGRAMS / "quarry.cpp").read_text()
     done = servers.record(servers.build_text("recorded/quarry.cpp", source))

@@ -52,12 +52,8 @@ bool may_go_on(Thread& thread, ThreadSlice slice) {
 // An interrupted thread keeps only the low 16 bytes of each vector register. `state` is as xsave
 // wrote it.
 bool are_wide(const uint64_t* state) {
-  constexpr size_t kPartsInUse = 512 / 8, kUpperHalves = 576 / 8;
-  constexpr uint64_t kYmm = 1 << 2, kZmm = 1 << 6;
-  uint64_t bits = state[kPartsInUse] & kZmm;
-  if ((state[kPartsInUse] & kYmm) != 0) {
-    for (const uint64_t word : std::span(state + kUpperHalves, 32)) bits |= word;
-  }
+  uint64_t bits = 0;
+  for (const uint64_t word : std::span(state + 576 / 8, state + VECTOR_BYTES / 8)) bits |= word;
   return bits != 0;
 }
 
@@ -71,13 +67,14 @@ void end_interruptions() {
   }
 }
 
-bool may_run(Thread& thread) {
+bool may_run(Thread& thread, bool time_has_passed) {
   tickrec_counted_stack = thread.stack.bottom;
   tickrec_counted_stack_bytes = thread.stack.top - thread.stack.bottom;
   tickrec_calls_left = kSliceCalls;
   counts.real_locks = 0;
   counts.spins = 0;
-  return may_go_on(thread, {.is_first_of_run = true, .can_stop = true});
+  return may_go_on(thread,
+                   {.is_first_of_run = true, .can_stop = true, .time_has_passed = time_has_passed});
 }
 
 int note_real_lock(int error, int more) {

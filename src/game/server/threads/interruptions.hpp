@@ -11,7 +11,7 @@ namespace tickrec::ingame {
 void begin_interruptions();
 void end_interruptions();
 // Call it before each run of a thread. False if the step has no time for it.
-bool may_run(Thread& thread);
+bool may_run(Thread& thread, bool time_has_passed);
 
 // A thread is not interrupted while it holds a lock that is outside the world, such as libstdc++'s
 // own: the next to want it would block them all. `more` is 1 or -1. Gives `error` back.

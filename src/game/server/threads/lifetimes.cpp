@@ -190,6 +190,9 @@ int __wrap_pthread_cancel(pthread_t id) {
   return 0;
 }
 
+// A server cannot fork. pthread_atfork() calls this.
+int __wrap___register_atfork(void (*)(), void (*)(), void (*)(), void*) { return 0; }
+
 void __wrap_pthread_testcancel() { test_cancel(); }
 
 int __wrap_pthread_setcancelstate(int state, int* old) {

@@ -34,6 +34,9 @@ constexpr int64_t kStartNs = 1000 * kSecondNs;
 // As Linux's timer slack. It bounds how often a loop of tiny sleeps runs.
 constexpr int64_t kShortestWaitNs = 50'000;
 
+// More than a late room makes up for by stepping faster.
+constexpr int64_t kMostLagNs = kSecondNs / 2;
+
 struct Schedule {
   int64_t now_ns;
   int64_t step_end_ns;
@@ -112,7 +115,7 @@ Thread* next_in_foreground() {
 
 // One that holds up the foreground goes first, and then the one whose work is youngest.
 Thread* next_in_background() {
-  return first_by([](const Thread& thread) { return thread.is_ready(); },
+  return first_by([](const Thread& thread) { return thread.is_ready() && thread.is_background(); },
                   [](const Thread& thread) {
                     const auto is_held_up = [&](const Thread& other) {
                       return other.waits_for == thread.number && !other.is_background() &&
@@ -138,7 +141,7 @@ bool pass_time() {
 }
 
 // Each step has the same length, whatever the jitter of the room's own clock. Only a room that has
-// fallen two steps behind skips time, and only one that is taken over sets the time of day again.
+// fallen far behind skips time, and only one that is taken over sets the time of day again.
 void begin_steps_time() {
   ClockReading real{};
   const bool is_read = ask_loader(Request::kClock, nullptr, 0, &real, sizeof real) == 0;
@@ -152,7 +155,7 @@ void begin_steps_time() {
   int64_t begin_ns = step == 0 ? kStartNs : schedule.step_end_ns;
   // However long the server took to start, its first step follows at once.
   if (step <= 1) schedule.lead_ns = begin_ns - age_ns;
-  if (is_read && age_ns + schedule.lead_ns > begin_ns + 2 * length_ns)
+  if (is_read && age_ns + schedule.lead_ns > begin_ns + length_ns + kMostLagNs)
     schedule.now_ns = begin_ns = age_ns + schedule.lead_ns;
   schedule.now_ns = std::max(schedule.now_ns, begin_ns - length_ns);
   schedule.step_end_ns = begin_ns + length_ns;
@@ -164,12 +167,19 @@ void begin_steps_time() {
 
 // `tickrec debug` stops here.
 extern "C" [[gnu::noinline]] void tickrec_run_threads() {
-  while (!schedule.is_stopped) {
-    Thread* next = next_in_foreground();
-    if (next == nullptr && pass_time()) continue;
+  for (bool is_foreground_over = false; !schedule.is_stopped;) {
+    Thread* next = is_foreground_over ? nullptr : next_in_foreground();
+    const bool must_pass_time = next == nullptr;
+    while (next == nullptr && !is_foreground_over && pass_time()) next = next_in_foreground();
     if (next == nullptr) next = next_in_background();
-    if (next == nullptr || !may_run(*next)) return;
-    run(*next);
+    if (next == nullptr) return;
+    if (may_run(*next, must_pass_time)) {
+      run(*next);
+    } else if (next->is_background()) {
+      return;
+    } else {
+      is_foreground_over = true;
+    }
   }
 }
 

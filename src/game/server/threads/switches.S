@@ -48,16 +48,15 @@
   .endr
   .endm
 
-// For xsave: SSE, AVX and the upper halves of AVX-512, in the standard layout.
-#define VECTOR_PARTS 0x46
-#define VECTOR_BYTES 1664
 #define SLICE_FRAME_BYTES (128 + VECTOR_BYTES)
 
 // Leaves their address in %rdi.
   .macro save_vectors
   xor %edx, %edx
-  .irp word, 0, 1, 2, 3, 4, 5, 6, 7  // xrstor wants zeros in the header.
-  mov %rdx, 128 + 512 + 8 * \word(%rsp)
+  .set offset, 512  // From its header on, xsave leaves what is unused as it was.
+  .rept (VECTOR_BYTES - 512) / 8
+  mov %rdx, 128 + offset(%rsp)
+  .set offset, offset + 8
   .endr
   mov $VECTOR_PARTS, %eax
   xsave 128(%rsp)

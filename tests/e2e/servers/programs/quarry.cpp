@@ -1,4 +1,5 @@
-// A server whose second thread never runs out of work. It ends after 45 frames.
+// A server whose second thread never runs out of work. It ends after 45 frames. With any argument,
+// that thread takes short breaks.
 #include <unistd.h>
 
 #include <atomic>
@@ -15,10 +16,13 @@ std::atomic<uint64_t> dug;
 
 }  // namespace
 
-int main() {
+int main(int count, char** /*arguments*/) {
   usleep(1000);
-  std::thread([] {
-    for (;;) dug = swing(dug);
+  std::thread([takes_breaks = count > 1] {
+    for (;;) {
+      for (int round = 0; round < 200'000; ++round) dug = swing(dug);
+      if (takes_breaks) usleep(100);
+    }
   }).detach();
   int frames_with_progress = 0;
   for (uint64_t frame = 0, seen = 0; frame < 45; ++frame, seen = dug) {
