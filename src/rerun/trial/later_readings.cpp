@@ -6,6 +6,7 @@
 
 #include "game/io/first_files.hpp"
 #include "game/runtime/exchange.hpp"
+#include "game/runtime/thread_slices.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -27,12 +28,13 @@ bool looks_at_a_file(ReadingKind kind) {
   return std::ranges::count(kLooks, kind) > 0;
 }
 
-// The game did not ask for it.
+// The game did not ask for it, or it is true of that one step.
 bool is_rooms_note(const Reading& reading) {
   if (reading.kind == ReadingKind::kDevice) return reading.path == ingame::kStaticsSubject;
   const auto fact = static_cast<ingame::Fact>(reading.number);
   return reading.kind == ReadingKind::kFact &&
-         (fact == ingame::Fact::kNames || fact == ingame::Fact::kIdentity);
+         (fact == ingame::Fact::kNames || fact == ingame::Fact::kIdentity ||
+          reading.path == ingame::kSlicesSubject || reading.path == ingame::kOutsideJobsSubject);
 }
 
 bool takes_random_bytes(ReadingKind kind) { return kind == ReadingKind::kDevice; }

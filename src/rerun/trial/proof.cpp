@@ -51,6 +51,14 @@ Proof judge_failed_check(Recording& recording, const Report& report) {
           advice};
 }
 
+// Almost any fix to a server moves some thread's next save by a step, and only the disk of the
+// other plays can follow that. One of them has the recorded inputs, and must get through.
+bool leaves_the_rest_to_other_plays(Recording& recording, const Report& report) {
+  const std::optional<Step> failure = report.original.first_failure();
+  return server_wire::Config::is_a_servers(recording.session().config()) && failure &&
+         *failure < report.cut_short.value().step;
+}
+
 // Nothing if the original fails and the patch does not.
 std::optional<Proof> judge_recorded_inputs(Recording& recording, const Report& report) {
   if (report.verdict() == kDiverged)
@@ -59,7 +67,8 @@ std::optional<Proof> judge_recorded_inputs(Recording& recording, const Report& r
   if (report.patched->stop && report.patched->stop->step == Step(0))
     return Proof{kCrashed, "the patched build cannot open a room."};
   const bool has_a_test = report.original.check || report.original.stop;
-  if (report.cut_short && has_a_test && !report.patched->first_failure())
+  if (report.cut_short && has_a_test && !report.patched->first_failure() &&
+      !leaves_the_rest_to_other_plays(recording, report))
     return Proof{kInconclusive, cut_short_text(report), report.cut_short->why.advice};
   if (!report.original.first_failure()) {
     return Proof{kNotReproduced,
