@@ -2,7 +2,7 @@
 import os
 import re
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from pathlib import Path
 
 import rig
@@ -25,7 +25,7 @@ TESTERS_MOD = 'minetest.after(35, minetest.send_chat_message, "/mark I can look 
 LEFT_OUT = "CURL CURSES GETTEXT LEVELDB LUAJIT POSTGRESQL PROMETHEUS REDIS SPATIAL".split()
 
 
-def write_settings(file: Path, values: dict[str, object]) -> Path:
+def write_settings(file: Path, values: Mapping[str, object]) -> Path:
     file.parent.mkdir(exist_ok=True)
     file.write_text("".join(f"{name} = {value}\n" for name, value in values.items()))
     return file

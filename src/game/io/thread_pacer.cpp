@@ -10,6 +10,7 @@ namespace {
 constexpr int kMostOfOneThread = 50;  // A thread that works for longer goes to the background.
 constexpr int kWorkEnd = 60;          // The rest is for the hash and the checkpoints.
 constexpr int kLeastBackground = 10;  // So that a busy room still gets that work done.
+constexpr int kMostOfLateThread = 5;  // Once the work should have ended.
 // Threads that keep waking each other never let time pass. Fewer switches than this are no sign of
 // that, and the last of them may be the one that sends.
 constexpr uint32_t kUsualRuns = 256;
@@ -65,8 +66,12 @@ bool ThreadPacer::must_stop(uint64_t moment, const ingame::ThreadSlice& slice) {
   // Most runs end within their first slice, and so never pay for the system call.
   if (!run_start_) run_start_ = now();
   runner_ = moment - count;
-  if (!has_worked_since(*run_start_,
-                        step_length_ * kMostOfOneThread / 100 - earlier_runs_[runner_]))
+  const auto has_had = [&](int percent) {
+    return has_worked_since(*run_start_, step_length_ * percent / 100 - earlier_runs_[runner_]);
+  };
+  if (!has_had(kMostOfOneThread) &&
+      !(has_worked_since(*step_start_, step_length_ * kWorkEnd / 100) &&
+        has_had(kMostOfLateThread)))
     return false;
   ++totals_.interruptions;
   return true;

@@ -6,6 +6,7 @@
 namespace tickrec::ingame {
 
 constexpr const char* kSlicesSubject = "its threads";
+constexpr const char* kOutsideJobsSubject = "its outside jobs";
 // How the failure of a server's step starts, if it is a hang and no crash.
 constexpr const char* kDeadlockFailure = "its threads are deadlocked";
 

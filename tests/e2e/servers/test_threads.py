@@ -8,7 +8,7 @@ from harness import wait_until
 from servers import PROGRAMS
 
 CASES = """lifetimes cancels mutexes shared_locks conditions semaphores futexes once own_state
-    properties sleeps spins long_work outside_jobs""".split()
+    properties sleeps spins long_work outside_jobs busy_libraries""".split()
 
 
 @pytest.mark.parametrize("compiler, level", [("g++", "-O2"), ("g++", "-O0"), ("clang++-19", "-O2")])
@@ -55,9 +55,10 @@ def test_a_thread_that_overflows_its_stack_leaves_a_crash_mark(servers, cluster)
     assert "signal 11" in cluster.tickrec("rerun", listed["id"]).stdout
 
 
-def test_endless_work_gets_a_share_of_every_step(servers):
+@pytest.mark.parametrize("compiler", ["g++", "clang++-19"])
+def test_endless_work_gets_a_share_of_every_step(servers, compiler):
     stats = servers.folder / "stats.json"
-    program = servers.build("quarry.cpp")
+    program = servers.build("quarry.cpp", compiler=compiler)
     done = servers.record(program, flags=["--stats", stats])
     figures = json.loads(stats.read_text())
     assert int(done.stdout) == 45 and figures["steps"] <= 47

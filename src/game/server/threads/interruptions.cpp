@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "game/runtime/thread_slices.hpp"
+#include "game/server/settings.hpp"
 
 // For switches.S, which counts only the calls on this stack.
 extern "C" {
@@ -21,7 +22,10 @@ constexpr int64_t kSliceCalls = 2048;
 
 // No step has more slices of one thread, or of the background, whatever the log says. So a thread
 // that never waits cannot hold up step 0, or a play that has left the recording.
-constexpr uint32_t kMostSlices = 1 << 15;
+uint32_t most_slices() {
+  constexpr uint32_t kInSetUp = 1 << 15, kInSecond = 1 << 17;
+  return exchange().step == 0 ? kInSetUp : kInSecond / steps_per_second;
+}
 
 struct Counts {
   uint32_t background_slices = 0;
@@ -34,7 +38,7 @@ struct Counts {
 TICKREC_OUTSIDE Counts counts;
 
 bool must_stop(uint64_t counter, uint32_t count, ThreadSlice slice) {
-  if (count >= kMostSlices && slice.can_stop) return true;
+  if (count >= most_slices() && slice.can_stop) return true;
   return exchange().step != 0 &&
          ask_loader(Request::kSlice, kSlicesSubject, counter | count, &slice, sizeof slice) > 0;
 }

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "game/runtime/clocks.hpp"
+#include "game/runtime/thread_slices.hpp"
 #include "game/server/threads/thread.hpp"
 #include "tickrec/background.h"
 
@@ -26,8 +27,6 @@ struct OutsideJob {
 };
 
 namespace {
-
-constexpr const char* kSubject = "its outside jobs";
 
 // A job as this process runs it. All that it points to is outside the world.
 struct Run {
@@ -121,9 +120,9 @@ void find_late_jobs(int) {
   }
   if (!is_live_room()) {
     late = {};
-    ask_loader(Request::kRecallState, kSubject, 0, late.data(), sizeof late);
+    ask_loader(Request::kRecallState, kOutsideJobsSubject, 0, late.data(), sizeof late);
   } else if (count > 0) {
-    ask_loader(Request::kLogState, kSubject, 0, late.data(), count * sizeof late[0]);
+    ask_loader(Request::kLogState, kOutsideJobsSubject, 0, late.data(), count * sizeof late[0]);
   }
 }
 

@@ -22,9 +22,11 @@
 #include <latch>
 #include <map>
 #include <numeric>
+#include <regex>
 #include <semaphore>
 #include <set>
 #include <shared_mutex>
+#include <sstream>
 #include <string>
 #include <thread>
 #include <vector>
@@ -509,6 +511,32 @@ void long_work() {
   SHOW(unasked.get());
 }
 
+// Each is interrupted again and again, halfway through whatever the libraries do for it.
+void busy_libraries() {
+  std::array<int, 2> ends{};
+  SHOW(pipe(ends.data()));
+  std::array<uint64_t, 4> digests{};
+  in_threads(4, [&](int number) {
+    const std::unique_ptr<FILE, int (*)(FILE*)> file(std::tmpfile(), std::fclose);
+    const std::regex pattern("([1-9a-f]+)0");
+    std::map<std::string, int> counts;
+    for (int round = 0; round < 10'000; ++round) {
+      std::ostringstream text;
+      text << std::hex << round * (number + 7) << ' ' << round / 3.0;
+      try {
+        if (std::regex_search(text.str(), pattern)) throw std::runtime_error(text.str());
+      } catch (const std::runtime_error& error) {
+        counts[error.what()] += std::fputs(error.what(), file.get()) >= 0 ? 1 : 0;
+      }
+      char byte = 1;
+      digests[number] += write(ends[1], &byte, 1);
+      digests[number] += read(ends[0], &byte, 1) + counts.size();
+    }
+    digests[number] += std::ftell(file.get());
+  });
+  for (const uint64_t digest : digests) SHOW(digest);
+}
+
 void outside_jobs() {
   const auto job = [](const void* input, size_t size, void* result, size_t) {
     const auto* const first = static_cast<const int*>(input);
@@ -532,14 +560,21 @@ const int early = std::async(std::launch::async, [] { return usleep(1000) + 7; }
 }  // namespace
 
 int main(int count, char** arguments) {
-  const std::map<std::string_view, void (*)()> cases{
-      {"lifetimes", lifetimes},   {"cancels", cancels},
-      {"mutexes", mutexes},       {"shared_locks", shared_locks},
-      {"conditions", conditions}, {"semaphores", semaphores},
-      {"futexes", futexes},       {"once", once},
-      {"own_state", own_state},   {"properties", properties},
-      {"sleeps", sleeps},         {"spins", spins},
-      {"long_work", long_work},   {"outside_jobs", outside_jobs}};
+  const std::map<std::string_view, void (*)()> cases{{"lifetimes", lifetimes},
+                                                     {"cancels", cancels},
+                                                     {"mutexes", mutexes},
+                                                     {"shared_locks", shared_locks},
+                                                     {"conditions", conditions},
+                                                     {"semaphores", semaphores},
+                                                     {"futexes", futexes},
+                                                     {"once", once},
+                                                     {"own_state", own_state},
+                                                     {"properties", properties},
+                                                     {"sleeps", sleeps},
+                                                     {"spins", spins},
+                                                     {"long_work", long_work},
+                                                     {"outside_jobs", outside_jobs},
+                                                     {"busy_libraries", busy_libraries}};
   if (count != 2 || !cases.contains(arguments[1])) return 2;
   cases.at(arguments[1])();
   std::printf("done %d\n", early);
