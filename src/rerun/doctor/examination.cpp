@@ -48,6 +48,7 @@ class Examination {
   std::vector<Finding> run() {
     const StepRecord first = exercise_.record(step_);
     live_.create(exercise_.seed, exercise_.config, readings_for_room(first));
+    if (is_server_) server_orders_.note(step_, live_.messages());
     bool is_alive = survives([&] {
       twin_.create(exercise_.seed, exercise_.config, live_.readings());
       if (backwards_) backwards_->create(exercise_.seed, exercise_.config, live_.readings());
@@ -69,6 +70,7 @@ class Examination {
            Finding::Risk::kOpen});
     }
     if (findings_.empty() && stack_warning_) findings_.push_back(*stack_warning_);
+    finish_server();
     if (shared_write_) findings_.push_back(*shared_write_);
     if (read_warning_) findings_.push_back(*read_warning_);
     check_obstacles();
@@ -113,10 +115,7 @@ class Examination {
     const Bytes& actions = record.actions;
     most_actions_ = std::max(most_actions_, unpack_actions(actions).size());
     const bool draws = step_.number() % kStepsBetweenDrawings == 0;
-    occasion_ = kInRoom;
-    live_.step(step_, actions, readings_for_room(record), false);
-    check_size_of_readings();
-    if (is_server_) server_costs_.note(live_);
+    step_in_room(record);
     occasion_ = "In a second process";
     twin_.step(step_, actions, live_.readings(), draws);
     occasion_ = "With its jobs in another order";
@@ -127,6 +126,22 @@ class Examination {
     check_step(record);
     if (findings_.empty()) draws ? check_drawing() : check_stacks();
     check_traps(actions);
+  }
+
+  void step_in_room(const StepRecord& record) {
+    occasion_ = kInRoom;
+    live_.step(step_, record.actions, readings_for_room(record), false);
+    check_size_of_readings();
+    if (is_server_) server_costs_.note(live_);
+    if (is_server_) server_orders_.note(step_, live_.messages());
+  }
+
+  // Whatever else is wrong with a server, its user should learn of each call that fails.
+  void finish_server() {
+    for (bool is_alive = is_server_; is_alive && step_ < exercise_.last_step;) {
+      const StepRecord record = exercise_.record(++step_);
+      is_alive = survives([&] { step_in_room(record); });
+    }
   }
 
   void check_size_of_readings() {
@@ -150,7 +165,6 @@ class Examination {
   }
 
   void check_step(const StepRecord& record) {
-    if (is_server_) server_orders_.note(step_, live_.messages());
     if (check_threads()) return;
     if (backwards_ && !shared_write_) shared_write_ = shared_write(*backwards_, step_);
     if (!twin_.agrees_with(live_)) {

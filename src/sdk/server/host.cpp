@@ -36,6 +36,12 @@ const wire::Ports& recorded_ports() {
 
 BytesView messages_so_far() { return {ingame::exchange().output, ingame::exchange().output_bytes}; }
 
+std::string sentence_for(const tickrec_answer& answer) {
+  if (answer.outcome == TICKREC_REFUSED) return fmt::format("Not saved: {}.", answer.text);
+  const bool can_rerun = std::string_view(answer.reason) != "cannot_rerun";
+  return fmt::format("{} as {} ({}).", can_rerun ? "Saved" : "Only kept", answer.mark, answer.text);
+}
+
 Bytes answer_for(uint32_t player, std::string_view text) {
   log::info("F8", "player", player, "answer", text);
   return Bytes(wire::bytes_of(player)).append(text);
@@ -132,7 +138,7 @@ void Host::await_next_step() {
 
 void Host::take_answers(StepInput& input) {
   for (tickrec_answer answer; tickrec_room_next_answer(room_.get(), &answer);)
-    answers_.push_back(answer_for(answer.client, answer.text));
+    answers_.push_back(answer_for(answer.client, sentence_for(answer)));
   for (; !answers_.empty() && input.has_room(); answers_.pop_front())
     input.add(wire::Event::kAnswer, 0, answers_.front());
 }

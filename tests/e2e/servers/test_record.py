@@ -1,0 +1,187 @@
+"""`tickrec record` and the other commands, on a server whose packets depend on what it sent."""
+import contextlib
+import re
+import signal
+import socket
+
+import pytest
+
+from harness import CHECK_FAILED, COULD_NOT_RUN, DIFFERS, INCONCLUSIVE, Program, wait_until
+from servers import ServerDesk, session_in
+
+CHECK = 'function check(world) expect(world.health <= 100, "health is %d", world.health) end'
+
+
+class Player(contextlib.closing):
+    def __init__(self, port):
+        super().__init__(socket.socket(type=socket.SOCK_DGRAM))
+        self.socket, self.server, self.key = self.thing, ("127.0.0.1", port), 0
+        self.socket.settimeout(120)
+
+    def __enter__(self):
+        return self
+
+    def receive(self):
+        health, self.key = self.socket.recv(2)
+        return health
+
+    def play(self, inputs):
+        """Returns the health after each."""
+        def one(letter):
+            self.socket.sendto(bytes([ord(letter) ^ self.key]), self.server)
+            return self.receive()
+        return [one(letter) for letter in inputs]
+
+    def has_mail(self):
+        with contextlib.suppress(BlockingIOError):
+            self.socket.setblocking(False)
+            return bool(self.socket.recv(2))
+
+
+def port_of(server):
+    return server.wait_for("port")[0]["port"]
+
+
+def is_bound(port):
+    with open("/proc/net/udp") as table:
+        return f"0100007F:{port:04X} " in table.read()
+
+
+INPUTS = "." * 20 + "hhwhhwwm"
+
+
+class Bug:
+    """A recording in which the player heals past 100, and presses F8."""
+
+    def __init__(self, desk, *options):
+        self.desk, self.options = desk, options
+        self.program = desk.build("healer.c", *options)
+        server = desk.start_recording(self.program)
+        self.port = port_of(server)
+        self.player = Player(self.port)
+        self.healths = self.player.play(INPUTS)
+        [self.answer] = server.wait_for("answer")
+        self.exit_code = server.stop()
+        self.file = session_in(server.folder)
+        self.check = desk.folder / "health.lua"
+        self.check.write_text(CHECK)
+
+    def patch(self, name):
+        return self.desk.build("healer.c", *self.options, f"-D{name}", name=f"{name}/healer")
+
+    def prove(self, name, **options):
+        return self.desk.json("prove", self.file, "--build", self.patch(name), "--check",
+                              self.check, **options)
+
+
+@pytest.fixture(scope="module")
+def bug(tmp_path_factory):
+    with contextlib.closing(ServerDesk(tmp_path_factory.mktemp("bug"))) as desk:
+        made = Bug(desk)
+        with made.player:
+            yield made
+
+
+def test_f8_is_answered_and_a_rerun_sends_nothing(bug):
+    assert bug.answer["player"] == 7 and bug.answer["text"].startswith("Saved as")
+    assert bug.exit_code == 42 and max(bug.healths) > 100
+    bug.desk.expect_exact(bug.file)
+    assert not bug.player.has_mail()
+
+
+def test_the_same_program_runs_by_itself(bug, tmp_path):
+    server = Program(tmp_path, "healer", [bug.program], bug.desk.env).start()
+    try:
+        with Player(port_of(server)) as player:
+            assert player.play(INPUTS) == bug.healths
+        assert "Not saved" in server.wait_for("answer")[0]["text"]
+    finally:
+        server.kill()
+
+
+def test_decoded_inputs_prove_a_fix_that_changes_the_keys(bug):
+    assert bug.prove("FIXED")["verdict"] == "proved"
+    script = bug.desk.folder / "heals.lua"
+    script.write_text('function check(world) if world.heals == 4 then expect(true, "") end end')
+    bug.desk.tickrec("rerun", bug.file, "--build", bug.patch("FIXED"), "--check", script,
+                     code=DIFFERS)
+
+
+def test_other_plays_find_a_fix_that_only_suits_the_recorded_inputs(bug):
+    report = bug.prove("LUCKY", code=INCONCLUSIVE)
+    assert report["patched"]["check"]["failures"] == 0
+    assert "fails the check" in report["proof"]["explanation"]
+
+
+def test_raw_packets_prove_nothing_after_the_first_that_differs(servers):
+    bug = Bug(servers, "-DRAW")
+    with bug.player:
+        report = bug.prove("FIXED", code=INCONCLUSIVE)
+        step = report["first_difference"]["step"]
+        assert f"sends other packets from step {step}" in report["proof"]["explanation"]
+        assert "tickrec_put_input" in report["proof"]["advice"]
+        assert bug.prove("NOTHING", code=CHECK_FAILED)["verdict"] == "still_fails"
+
+
+def test_a_watcher_gets_what_the_recorded_client_did(bug):
+    server = bug.desk.start("rerun", bug.file, "--serve", "--trust", "--", "tickrec", "record")
+    wait_until(lambda: "waiting" in server.log.read_text(), "it waits for a watcher")
+    with Player(bug.port) as watcher:
+        watcher.socket.sendto(b"x", watcher.server)
+        assert [watcher.receive() for _ in INPUTS] == bug.healths
+    assert server.wait() == 0 and not bug.player.has_mail()
+
+
+def test_a_player_plays_on_from_a_mark(bug):
+    server = bug.desk.start("rerun", bug.file, "--take-over", "--trust", "--build",
+                            bug.patch("FIXED"), "--", "tickrec", "record", "--folder", "sessions")
+    wait_until(lambda: is_bound(bug.port) or server.process.poll(), "it has its port again")
+    with Player(bug.port) as player:
+        player.key = bug.player.key
+        last = bug.healths[-1]
+        assert player.play("hhh") == [last + 30, last + 60, 100]
+    assert server.stop() == 42
+    assert bug.desk.json("rerun", session_in(server.folder))["verdict"] == "identical"
+
+
+def test_a_port_that_is_taken_fails_as_in_the_kernel(bug):
+    with socket.socket(type=socket.SOCK_DGRAM) as rival:
+        rival.bind(("127.0.0.1", 0))
+        done = bug.desk.record(bug.program, rival.getsockname()[1], code=7)
+    assert "bind: Address already in use" in done.stderr
+
+
+def test_a_signal_with_no_handler_ends_it(bug):
+    server = bug.desk.start_recording(bug.program)
+    port_of(server)
+    server.signal(signal.SIGINT)
+    assert server.wait() == 128 + signal.SIGINT
+    bug.desk.expect_exact(session_in(server.folder))
+
+
+def test_an_unchanged_server_is_marked_on_a_cluster_and_its_crash_is_too(servers, cluster):
+    program = servers.build_text("idle.c", """
+        #include <signal.h>
+        #include <unistd.h>
+        int frames;
+        int* volatile nowhere;
+        static void crash(int number) { *nowhere = number; }
+        int main(void) { for (signal(SIGUSR1, crash);; ++frames) usleep(100000); }""")
+    server = cluster.spawn("tickrec", "record", "--rate", 50, "--room", "idle", "--", program)
+    [session] = wait_until(lambda: re.findall(r"recording session (\w+)", server.log.read_text()),
+                           "it names its session")
+    wait_until(lambda: cluster.tickrec("mark", session, "--step", 101, code=None).returncode == 0,
+               "that step can be marked")
+    [mark] = wait_until(lambda: cluster.json("marks")["marks"], "the mark is listed")
+    assert cluster.json("rerun", mark["id"])["verdict"] == "identical"
+    assert cluster.json("inspect", mark["id"], "frames")["value"] >= 20
+    server.signal(signal.SIGUSR1)
+    assert server.wait() == -signal.SIGSEGV
+    [crash] = wait_until(lambda: [one for one in cluster.json("marks")["marks"]
+                                  if one["id"] != mark["id"]], "the crash is marked")
+    assert cluster.json("rerun", crash["id"], code=None)["original"]["stop"]["kind"] == "crashed"
+
+
+def test_another_program_is_refused_with_the_remedy(servers):
+    assert "tickrec-cc --server" in servers.tickrec("record", "--", "/bin/true",
+                                                    code=COULD_NOT_RUN).stderr
