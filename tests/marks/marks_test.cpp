@@ -55,6 +55,11 @@ class Scribbler : public testing::TestWithParam<const char*> {
  protected:
   const std::string library_ = kBuild + "/tests/marks/" + GetParam() + ".so";
 
+  void expect_as_without_marks(BytesView way) const {
+    SCOPED_TRACE(way);
+    EXPECT_EQ(play(library_, Marks::kIfPossible, way, 150), play(library_, Marks::kNone, way, 150));
+  }
+
   // How many pages one step has marked, and whether marks are of any use afterwards.
   std::pair<std::optional<size_t>, bool> marks_of(BytesView way) const {
     game::PrivateRoom room(library_, Marks::kIfPossible);
@@ -68,7 +73,7 @@ class Scribbler : public testing::TestWithParam<const char*> {
 };
 INSTANTIATE_TEST_SUITE_P(Builds, Scribbler,
                          testing::Values("scribbler", "scribbler_unoptimised",
-                                         "scribbler_fortified"));
+                                         "scribbler_fortified", "scribbler_awkward"));
 
 constexpr std::array kMarkedWays{
     "straddle",       "neighbours",     "moving_base", "joined",          "odd_registers",
@@ -82,16 +87,9 @@ constexpr std::array kUnseenWays{"percent_n", "sscanf",  "system_call",
 constexpr std::array kLastingWays{"unknown_import", "thread"};
 
 TEST_P(Scribbler, NoWriteIsMissedAndTheWorldIsAsWithoutMarks) {
-  const auto check = [&](const auto& ways) {
-    for (const char* way : ways) {
-      SCOPED_TRACE(way);
-      EXPECT_EQ(play(library_, Marks::kIfPossible, way, 150),
-                play(library_, Marks::kNone, way, 150));
-    }
-  };
-  check(kMarkedWays);
-  check(kUnseenWays);
-  check(std::array{"unknown_import"});
+  for (const char* way : kMarkedWays) expect_as_without_marks(way);
+  for (const char* way : kUnseenWays) expect_as_without_marks(way);
+  expect_as_without_marks("unknown_import");
 }
 
 TEST_P(Scribbler, OnlyPagesNearAWriteAreMarked) {
@@ -112,13 +110,50 @@ TEST_P(Scribbler, MarksAreNotTrustedAgainAfterAnUnknownImport) {
   }
 }
 
+class Awkward : public Scribbler {};
+INSTANTIATE_TEST_SUITE_P(Builds, Awkward, testing::Values("scribbler_awkward", "scribbler_fibres"));
+
+TEST_P(Awkward, DenseCodeAndTablesCostNoMarks) {
+  for (const char* way :
+       {"dense_calls", "dense_jumps", "tables_in_code", "untyped_function", "undecodable_branch"}) {
+    expect_as_without_marks(way);
+    EXPECT_THAT(marks_of(way), testing::Pair(Optional(testing::Le(30)), true)) << way;
+  }
+}
+
+TEST_P(Awkward, AFunctionThatCannotBeMarkedCostsOnlyTheStepsThatRunIt) {
+  for (const char* way : {"dense_cases", "worked_out_jump", "scratch_of_unmarked"}) {
+    expect_as_without_marks(way);
+    EXPECT_THAT(marks_of(way), testing::Pair(std::nullopt, true)) << way;
+  }
+}
+
+TEST_P(Awkward, OneThatMayWaitInACallEndsTheMarksWhenItRuns) {
+  expect_as_without_marks("worked_out_with_call");
+  EXPECT_THAT(marks_of("worked_out_with_call"), testing::Pair(std::nullopt, false));
+}
+
+class Fibres : public Scribbler {};
+INSTANTIATE_TEST_SUITE_P(Builds, Fibres,
+                         testing::Values("scribbler_fibres", "scribbler_fibres_unoptimised",
+                                         "scribbler_own_fibres"));
+
+TEST_P(Fibres, TheirStacksAreMarkedAsFarAsTheyAreWritten) {
+  std::vector<const char*> ways{"fibres", "own_fibre"};
+  ways.insert(ways.end(), kMarkedWays.begin(), kMarkedWays.end());
+  for (const char* way : ways) {
+    expect_as_without_marks(way);
+    EXPECT_THAT(marks_of(way), testing::Pair(Optional(testing::Le(60)), true)) << way;
+  }
+}
+
 // Between them: containers, streams, exceptions, Lua, physics, and uninitialised padding.
 TEST(Marks, RealGamesPlayAsWithoutThem) {
   for (const char* game :
        {"games/ashfall/ashfall", "games/brawl/brawl", "tests/games/examples/scripted",
         "tests/games/sentry_original", "tests/games/zoo_unoptimised",
-        "tests/games/hoarder_original", "tests/games/litterer_streams",
-        "tests/games/litterer_library_unoptimised"}) {
+        "tests/games/hoarder_original", "tests/games/borrower_original",
+        "tests/games/litterer_streams", "tests/games/litterer_library_unoptimised"}) {
     SCOPED_TRACE(game);
     const std::string library = kBuild + "/" + game + ".so";
     EXPECT_EQ(play(library, Marks::kIfPossible, "2", 100), play(library, Marks::kNone, "2", 100));
@@ -153,11 +188,6 @@ TEST(MarksDeathTest, ACrashIsTracedToTheOriginalInstruction) {
 
 std::optional<std::string> why_unmarked(const std::string& library) {
   return game::Game(library, Marks::kIfPossible).why_unmarked();
-}
-
-TEST(Marks, AGameWithFibresHasNone) {
-  EXPECT_THAT(why_unmarked(kBuild + "/tests/games/borrower_original.so"),
-              Optional(HasSubstr("has none")));
 }
 
 TEST(Marks, AreNotUsedForOtherCodeThanTheyWereMadeFrom) {

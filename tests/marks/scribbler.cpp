@@ -54,6 +54,17 @@ T unknown(T value) {
   // clang-format on
 }
 
+#ifdef AWKWARD
+// In awkward.S.
+extern "C" void dense_calls(char*, uint64_t), dense_jumps(char*, uint64_t),
+    dense_cases(char*, uint64_t), worked_out_jump(char*, uint64_t),
+    worked_out_with_call(char*, uint64_t), tables_in_code(char*, uint64_t),
+    untyped_function(char*, uint64_t), undecodable_branch(char*, uint64_t);
+#endif
+#ifdef FIBRES
+void run_fibres(char* at, uint64_t value);  // In fibres.cpp.
+#endif
+
 struct Way {
   std::string_view name;
   void (*write)(char* at, uint64_t value);
@@ -135,6 +146,22 @@ constexpr Way kWays[] = {
     WRITE("strtod", std::strtod(&"12345"[value % 5], reinterpret_cast<char**>(at))),
     WRITE("frexp", unknown<double (*)(double, int*)> (&std::frexp)(
                        static_cast<double>(value >> value % 64), reinterpret_cast<int*>(at))),
+#ifdef AWKWARD
+    {"dense_calls", dense_calls},
+    {"dense_jumps", dense_jumps},
+    {"dense_cases", dense_cases},
+    {"worked_out_jump", worked_out_jump},
+    {"worked_out_with_call", worked_out_with_call},
+    {"tables_in_code", tables_in_code},
+    WRITE("untyped_function", unknown (&untyped_function)(at, value)),
+    {"undecodable_branch", undecodable_branch},
+    ASSEMBLE("scratch_of_unmarked",
+             "mov %%rax, %%rsi; call worked_out_jump; mov %%al, 300(%%rdi); call 1f; jmp 2f;"
+             "1: mov %%r11, 400(%%rdi); ret; 2:"),
+#endif
+#ifdef FIBRES
+    {"fibres", run_fibres},
+#endif
 
     // Marks cannot follow these.
     WRITE("percent_n", char text[99];
@@ -143,7 +170,7 @@ constexpr Way kWays[] = {
     ASSEMBLE("system_call", "mov %%eax, %%ebx; mov $63, %%eax; syscall; xor %%ecx, %%ecx"),
     ASSEMBLE("backwards", "mov $9000, %%ecx; std; rep stosb; cld"),
     ASSEMBLE("far_bit", "movzwl %%ax, %%eax; btc %%rax, (%%rdi)"),
-    ASSEMBLE("own_fibre", "xchg %%rdi, %%rsp; push %%rax; mov %%rdi, %%rsp"),
+    ASSEMBLE("own_fibre", "xchg %%rdi, %%rsp; push %%rax; xchg %%rdi, %%rsp"),
 
     // Nor anything after these.
     WRITE("unknown_import", swab(&value, at, 8)),

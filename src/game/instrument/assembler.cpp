@@ -58,6 +58,8 @@ void Assembler::keep_scratch() { save(kR11, 0); }
 
 void Assembler::mark_unseen() { set_byte({.offset = kUnseenAddress}); }
 
+void Assembler::mark_unseen_for_good() { set_byte({.offset = kUnseenForGoodAddress}); }
+
 void Assembler::check_stack(RegisterSet live) {
   set_entry(kStacksAddress, {.base = kRsp, .offset = kStackBias}, Width::k64, 32, live);
 }
@@ -108,6 +110,21 @@ void Assembler::call_as_if_at(uint64_t function, uint64_t place) {
   aim(put_distance(), function);
   put({kPop});
   load_address(kRsp, Width::k64, {.base = kRsp, .offset = kRedZoneBytes});
+}
+
+size_t Assembler::call_like(const Instruction& call) {
+  put({0xff, 0x35});  // A push of the word after the jump.
+  const size_t word = put_distance();
+  if (call.target != 0) {
+    jump();
+  } else {
+    copy(call);
+    bytes_[word + call.mod_rm_at] ^= mod_rm(0, 2 ^ 4, 0);  // From `call` to `jmp`.
+  }
+  const size_t place = bytes_.size();
+  aim(word, here());
+  ByteWriter(bytes_).fixed(call.end());
+  return place;
 }
 
 size_t Assembler::branch_unless_carry() {

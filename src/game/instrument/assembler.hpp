@@ -21,6 +21,7 @@ class Assembler {
   void mark(const Address& address, RegisterSet live);
   void mark_repeated(uint16_t element_bytes);
   void mark_unseen();
+  void mark_unseen_for_good();
   // Has the effect of mark_unseen() if the stack is in the world.
   void check_stack(RegisterSet live);
   // How many instructions those have written since the last call.
@@ -36,7 +37,9 @@ class Assembler {
   Call call_with(uint64_t function, uint8_t number, const std::vector<Register>& registers);
   // Calls it with `place` in %rax, whose own value is on the stack, below the red zone.
   void call_as_if_at(uint64_t function, uint64_t place);
-  // These three return a place to give to aim().
+  // These four return a place to give to aim(). The first does what a call does, from elsewhere.
+  // One through a pointer is not aimed, and may not find that by %rsp.
+  size_t call_like(const Instruction& call);
   size_t jump();
   size_t branch_unless_carry();
   size_t branch_like(const Instruction& instruction);

@@ -6,10 +6,17 @@
 
 namespace tickrec::marks {
 
-// For each instruction, whether it can be reached by its address: through a pointer, a jump table,
-// a return or an exception. It errs towards yes, which costs only time. Throws kRefused if whole
-// code may have data in it, or may work out addresses within a function.
-std::vector<bool> find_entries(const elf::File& library, const Code& code);
+// By the index of each instruction. They err towards yes, which costs only time.
+struct Entries {
+  // It can be reached by its address: through a pointer, a jump table, a return or an exception.
+  std::vector<bool> is_entry;
+  std::vector<bool> is_callee;  // A call can lead to it.
+  std::set<size_t>
+      known_elsewhere;  // The entries whose addresses another function takes or looks up.
+};
+
+// Throws kRefused if whole code may be entered where no instruction starts.
+Entries find_entries(const elf::File& library, const Code& code);
 
 // Those, and each instruction that a jump or a call names.
 std::vector<bool> with_jump_targets(const Code& code, std::vector<bool> is_entry);

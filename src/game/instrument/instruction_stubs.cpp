@@ -97,7 +97,7 @@ InstructionStubs::InstructionStubs(const elf::File& library)
       spins_.insert(code_[index].address);
     if (!needs_stub(code_[index]) || (!runs_.empty() && index <= runs_.back().last)) continue;
     if (is_jumped_to_.empty())
-      is_jumped_to_ = with_jump_targets(code_, find_entries(library, code_));
+      is_jumped_to_ = with_jump_targets(code_, find_entries(library, code_).is_entry);
     add_run(index);
   }
   std::vector<bool> is_taken(code_.size());

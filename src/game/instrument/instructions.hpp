@@ -1,103 +1,21 @@
 #pragma once
 
+#include <map>
 #include <optional>
+#include <set>
+#include <span>
 #include <vector>
 
 #include "game/elf/file.hpp"
+#include "game/instrument/decoder.hpp"
 
 namespace tickrec::marks {
-
-// A general register, by its number in an instruction.
-enum Register : uint8_t {
-  kRax,
-  kRcx,
-  kRdx,
-  kRbx,
-  kRsp,
-  kRbp,
-  kRsi,
-  kRdi,
-  kR11 = 11,
-  kNoRegister = 16
-};
-using RegisterSet = uint16_t;
-constexpr RegisterSet kEveryRegister = 0xffff;
-constexpr RegisterSet set_of(Register one) { return static_cast<RegisterSet>(1U << one); }
-
-// base + index * scale + offset. With neither register, `offset` is the whole address.
-struct Address {
-  Register base = kNoRegister;
-  Register index = kNoRegister;
-  uint8_t scale = 1;
-  int64_t offset = 0;
-
-  RegisterSet registers() const { return set_of(base) | set_of(index); }
-};
-
-// What an instruction writes, apart from its own stack and its thread's variables.
-struct Store {
-  enum class Kind : uint8_t {
-    kNone,
-    kPlain,     // `bytes` at `address`.
-    kRepeated,  // %rcx times `bytes`, from %rdi up.
-    kUnknown,   // Such as a system call, or a scatter.
-  };
-  Kind kind = Kind::kNone;
-  uint16_t bytes = 0;
-  Address address;
-};
-
-// What an instruction asks of the machine, whose answer is not the same on every run.
-enum class Asks : uint8_t {
-  kNothing,
-  kCycles,
-  kCyclesAndCore,
-  kCore,
-  kEventCount,
-  kEnabledFeatures,
-  kRandom,
-  kIdentity,
-  kKernel,
-};
-
-struct Instruction {
-  enum class Flow : uint8_t {
-    kNext,
-    kBranch,  // To `target`, or to the next.
-    kJump,    // To `target`.
-    kCall,    // Of `target`, or through a pointer if that is 0.
-    kLeave,   // A return, a jump through a pointer, or a trap.
-  };
-
-  uint64_t address = 0;
-  BytesView bytes;
-  Flow flow = Flow::kNext;
-  uint64_t target = 0;
-  uint8_t opcode = 0;  // Its last byte, which has a branch's condition.
-  bool is_padding = false;
-
-  // What an operand of the form [rip + offset] refers to, and where its offset is in `bytes`.
-  uint64_t operand_target = 0;
-  uint8_t operand_at = 0;
-  bool takes_address = false;  // It is a `lea`.
-
-  Store store;
-  bool may_change_stacks = false;  // It sets %rsp, other than by a fixed distance.
-  RegisterSet reads = 0;
-  RegisterSet writes = 0;
-  RegisterSet replaces = 0;  // Those of `writes` whose old value certainly leaves no trace.
-  Asks asks = Asks::kNothing;
-  uint8_t operand_bits = 0;
-
-  uint64_t end() const { return address + bytes.size(); }
-  bool goes_on() const { return flow != Flow::kJump && flow != Flow::kLeave; }
-};
 
 // Every instruction of a library, in order of address.
 class Code {
  public:
   enum class Extent : uint8_t {
-    kWhole,      // Throws kRefused unless all decodes, and each jump leads to an instruction.
+    kWhole,      // All that can run. Throws kRefused if that cannot be told from data.
     kFunctions,  // Each that decodes, and code that they lead to. There may be data between them.
   };
   explicit Code(const elf::File& library, Extent extent = Extent::kWhole);
@@ -107,6 +25,19 @@ class Code {
   bool contains(uint64_t address) const {
     return address - segment_.address < segment_.data.size();
   }
+
+  // Where each starts, whether or not it has a size.
+  const std::set<uint64_t>& functions() const { return functions_; }
+  // The indexes at which the function of an instruction starts and ends. It is for whole code.
+  std::pair<size_t, size_t> function_around(size_t index) const;
+  // Where the pointers among the library's constants and globals lead, if that is in the segment.
+  const std::vector<uint64_t>& stored_pointers() const { return stored_pointers_; }
+  // The functions that may go on anywhere within themselves, even in what seems to be data.
+  const std::set<uint64_t>& unfollowed() const { return unfollowed_; }
+
+  // Makes each write to the stack a store like any other.
+  void put_stacks_in_world();
+  bool has_stacks_in_world() const { return has_stacks_in_world_; }
 
   // Where an instruction such as rdtsc lies, if bytes that may as well be data are code.
   const std::vector<uint64_t>& doubtful() const { return doubtful_; }
@@ -122,13 +53,28 @@ class Code {
   size_t index_of(uint64_t address) const;
 
  private:
+  void read_symbols_and_pointers(const elf::File& library);
+  void decode_whole(const elf::File& library);
+  std::set<uint64_t> decode_parts(const elf::File& library);
+  std::set<uint64_t> parts_with_data(const std::set<uint64_t>& undecoded) const;
+  void find_unfollowed(std::set<uint64_t> parts);
+  void require_data_between(const elf::File& library) const;
+  bool points_inside(const Instruction& one) const;
+  const Instruction* covering(uint64_t address) const;
+  std::span<const Instruction> part_around(uint64_t address) const;
+  uint64_t part_of(uint64_t address) const;
   void decode_functions(const elf::File& library);
   void add_unsized(const elf::File& library);
 
   Extent extent_;
   elf::Segment segment_;
   std::vector<Instruction> instructions_;
-  std::vector<uint64_t> doubtful_;
+  std::vector<uint64_t> doubtful_, stored_pointers_;
+  std::set<uint64_t> functions_, unfollowed_;
+  std::map<uint64_t, uint64_t> objects_;  // With their sizes.
+  std::set<uint64_t> parts_;              // Where each section or function starts or ends.
+  uint64_t spin_counter_ = UINT64_MAX;
+  bool has_stacks_in_world_ = false;
 };
 
 }  // namespace tickrec::marks

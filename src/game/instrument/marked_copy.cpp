@@ -13,6 +13,8 @@ namespace {
 
 using Flow = Instruction::Flow;
 
+constexpr Store kReturnAddress{Store::Kind::kPlain, sizeof(uint64_t), {.base = kRsp}};
+
 // Each carries what is known over one more backward jump. Few registers are found dead after these.
 constexpr int kLivenessPasses = 3;
 // How far a mark looks for later stores to stand for, which keeps a huge block from taking long.
@@ -48,14 +50,17 @@ bool may_be_in_world(const Address& address) {
 
 class Copier {
  public:
-  Copier(const Code& code, std::vector<bool> is_entry, uint64_t address)
+  Copier(const Code& code, const Entries& entries, const DetourPlan& plan, uint64_t address)
       : code_(code),
+        entries_(entries),
+        plan_(plan),
         live_(live_registers(code)),
-        is_jumped_to_(with_jump_targets(code, std::move(is_entry))),
+        is_jumped_to_(with_jump_targets(code, entries.is_entry)),
         is_marked_(code.size()),
         is_in_tight_loop_(code.size() + 1),
         out_(address) {
     for (size_t index = 0; index < code.size(); ++index) {
+      loses_scratch_ |= plan.is_unmarked[index] && (code[index].writes & set_of(kR11)) != 0;
       if (code[index].target == 0) continue;
       const size_t target = code.index_of(code[index].target);
       if (code[index].flow == Flow::kBranch && index - target < kTightLoopInstructions)
@@ -74,7 +79,7 @@ class Copier {
           {.original_offset = code_[index].address - code_.segment().address,
            .copy_offset = place - copy.address,
            .mark_bytes = static_cast<uint8_t>(out_.here() - place)});
-      translate(code_[index]);
+      translate(index);
       if ((code_[index].writes & live_[index + 1] & set_of(kR11)) != 0) out_.keep_scratch();
       if (code_[index].may_change_stacks) out_.check_stack(live_[index + 1]);
     }
@@ -96,30 +101,56 @@ class Copier {
   }
 
   void mark(size_t index) {
+    if (loses_scratch_ && is_jumped_to_[index]) out_.keep_scratch();
+    if (plan_.is_unmarked[index]) mark_way_back(index);
+    if (code_.has_stacks_in_world() && entries_.is_callee[index])
+      out_.mark(gather_neighbours(kReturnAddress, index), live_[index]);
     const Store& store = code_[index].store;
     if (store.kind == Store::Kind::kUnknown) out_.mark_unseen();
     if (store.kind == Store::Kind::kRepeated) out_.mark_repeated(store.bytes);
     if (store.kind != Store::Kind::kPlain || is_marked_[index]) return;
-    if (may_be_in_world(store.address)) out_.mark(gather_neighbours(index), live_[index]);
+    if (may_be_in_world(store.address)) out_.mark(gather_neighbours(store, index), live_[index]);
+  }
+
+  // The rest of its function may then run unmarked. If that makes a call, it may wait there until a
+  // later step.
+  void mark_way_back(size_t index) {
+    constexpr uint8_t kJumpByPointer = 0xff;
+    const Instruction& instruction = code_[index];
+    if (instruction.flow == Flow::kUnknown) return out_.mark_unseen_for_good();
+    if (instruction.flow != Flow::kCall &&
+        (instruction.flow != Flow::kLeave || instruction.opcode != kJumpByPointer)) {
+      return;
+    }
+    const auto [first, end] = code_.function_around(index);
+    const bool calls = std::any_of(code_.begin() + first, code_.begin() + end,
+                                   [](const Instruction& one) { return one.flow == Flow::kCall; });
+    calls ? out_.mark_unseen_for_good() : out_.mark_unseen();
   }
 
   // A mark stands for a card's length from its address. So one serves the later stores that are
   // that close, by the same registers, and that can only be reached through this one.
-  Address gather_neighbours(size_t first) {
-    Address lowest = code_[first].store.address;
-    int64_t end = lowest.offset + code_[first].store.bytes;
-    for (size_t next = first + 1; next < std::min(code_.size(), first + kMostInstructionsAhead);
+  Address gather_neighbours(const Store& store, size_t first) {
+    Address lowest = store.address;
+    int64_t end = lowest.offset + store.bytes, moved = 0;
+    for (size_t next = first; next < std::min(code_.size(), first + kMostInstructionsAhead);
          ++next) {
-      const Instruction& before = code_[next - 1];
-      if (is_jumped_to_[next] || !before.goes_on() || (before.writes & lowest.registers()) != 0)
-        break;
+      if (next > first) {
+        const Instruction& before = code_[next - 1];
+        if (is_jumped_to_[next] || !before.goes_on()) break;
+        if (lowest.registers() == set_of(kRsp) && before.stack_change) {
+          moved += *before.stack_change;
+        } else if ((before.writes & lowest.registers()) != 0) {
+          break;
+        }
+      }
       const auto& [kind, bytes, address] = code_[next].store;
       if (kind != Store::Kind::kPlain || address.base != lowest.base ||
           address.index != lowest.index || address.scale != lowest.scale) {
         continue;
       }
-      const int64_t new_lowest = std::min(lowest.offset, address.offset);
-      const int64_t new_end = std::max(end, address.offset + bytes);
+      const int64_t new_lowest = std::min(lowest.offset, moved + address.offset);
+      const int64_t new_end = std::max(end, moved + address.offset + bytes);
       if (static_cast<uint64_t>(new_end - new_lowest) > game::cards::kCardBytes) continue;
       lowest.offset = new_lowest;
       end = new_end;
@@ -128,10 +159,16 @@ class Copier {
     return lowest;
   }
 
-  void translate(const Instruction& instruction) {
+  void translate(size_t index) {
+    const Instruction& instruction = code_[index];
     switch (instruction.flow) {
       case Flow::kCall:
         detour_jumps_ += 2;  // To the call, and back from after it.
+        if (plan_.keeps(index)) return out_.aim(out_.jump(), instruction.address);
+        if (const size_t place = out_.call_like(instruction); instruction.target != 0)
+          jumps_.push_back({place, instruction.target});
+        return;
+      case Flow::kUnknown:
         return out_.aim(out_.jump(), instruction.address);
       case Flow::kJump:
         return jumps_.push_back({out_.jump(), instruction.target});
@@ -148,6 +185,9 @@ class Copier {
   };
 
   const Code& code_;
+  const Entries& entries_;
+  const DetourPlan& plan_;
+  bool loses_scratch_ = false;  // Unmarked code changes %r11, and does not keep it.
   const std::vector<RegisterSet> live_;
   const std::vector<bool> is_jumped_to_;
   std::vector<bool> is_marked_;  // By an earlier store's mark.
@@ -160,9 +200,10 @@ class Copier {
 
 }  // namespace
 
-MarkedCopy::MarkedCopy(const Code& code, const std::vector<bool>& is_entry, uint64_t at)
+MarkedCopy::MarkedCopy(const Code& code, const Entries& entries, const DetourPlan& plan,
+                       uint64_t at)
     : address(at) {
-  Copier(code, is_entry, address).copy_into(*this);
+  Copier(code, entries, plan, address).copy_into(*this);
 }
 
 }  // namespace tickrec::marks

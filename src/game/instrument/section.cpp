@@ -3,7 +3,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <array>
 
 #include "base/error.hpp"
 #include "game/instrument/detours.hpp"
@@ -14,18 +13,21 @@
 namespace tickrec::marks {
 namespace {
 
-constexpr std::array<std::string_view, 3> kGlibc{"libc.so.6", "libm.so.6", "ld-linux-x86-64.so.2"};
-constexpr std::array kFibreMakers{"__wrap_makecontext", "make_fcontext"};
-
-// These would be found out as the game ran, but by then it would be paying for marks.
-void refuse_unseen_writers(const elf::File& library) {
-  for (const std::string_view name : library.needed_libraries()) {
-    if (std::ranges::count(kGlibc, name) == 0)
-      fail(Cause::kRefused, "it uses the shared library {}", name);
-  }
-  for (const char* name : kFibreMakers) {
-    if (library.symbol_named(name) != nullptr) fail(Cause::kRefused, "it has fibres");
-  }
+// A wrong guess costs only time: marks that are not needed, or a scan after each step that a fibre
+// has run in. A compiler sets %rsp only from what it has itself put aside, so that reads neither an
+// argument nor what one points to.
+bool seems_to_have_fibres(const elf::File& library, const Code& code) {
+  if (library.symbol_named("__wrap_makecontext") != nullptr) return true;
+  return std::ranges::any_of(code, [&](const Instruction& instruction) {
+    if (!instruction.may_change_stacks ||
+        (instruction.reads & (set_of(kRdi) | set_of(kRsi))) == 0 ||
+        (instruction.reads & set_of(kRsp)) != 0) {
+      return false;
+    }
+    const elf::Symbol* const function = library.symbol_at(instruction.address);
+    return function == nullptr ||  // The runtime's own stacks are outside the world.
+           !(function->name.starts_with("tickrec_") || function->name.starts_with("__wrap_"));
+  });
 }
 
 // The first page after the library's code and constants.
@@ -40,22 +42,23 @@ uint64_t free_address(const elf::File& library) {
 }  // namespace
 
 Bytes make_section(const elf::File& library) {
-  refuse_unseen_writers(library);
-  const Code code(library);
-  const std::vector<bool> is_entry = find_entries(library, code);
+  Code code(library);
+  if (seems_to_have_fibres(library, code)) code.put_stacks_in_world();
+  const Entries entries = find_entries(library, code);
+  const DetourPlan plan(code, entries);
   const BytesView original = code.segment().data;
   game::MarksHeader header{.code_address = code.segment().address,
                            .code_bytes = original.size(),
                            .code_digest = XXH3_64bits(original.data(), original.size()),
                            .copy_address = free_address(library)};
-  const MarkedCopy copy(code, is_entry, header.copy_address);
+  const MarkedCopy copy(code, entries, plan, header.copy_address);
   header.copy_bytes = copy.bytes.size();
   if (header.copy_address + header.copy_bytes > ingame::kRuntimeAddress)
     fail(Cause::kRefused, "it is too large to have a copy of its code beside it");
 
   Bytes section;
   ByteWriter(section).fixed(header);
-  return section + make_detours(code, is_entry, copy) + copy.bytes +
+  return section + make_detours(code, plan, copy) + copy.bytes +
          game::CodeMap::encode(copy.instructions);
 }
 
