@@ -39,6 +39,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Instructions that no gate sees](unrecorded-instructions.md)
 - [Hashing every step within 2 ms](capture.md)
 - [Hashing a heavy step inside the step](write-marks.md)
+- [Write marks for games that link large libraries, or have fibres](marks-for-every-game.md)
 - [Small leaves without a new hash, and fewer escapes](quarter-pages.md)
 - [Scanning by quarters](scanning-by-quarters.md)
 - [A working set in place of marks, for long steps](working-set.md)
