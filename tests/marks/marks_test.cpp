@@ -190,6 +190,10 @@ std::optional<std::string> why_unmarked(const std::string& library) {
   return game::Game(library, Marks::kIfPossible).why_unmarked();
 }
 
+TEST(Marks, SurviveAJumpToAStubThatReachesPastItsFunction) {
+  EXPECT_EQ(why_unmarked(kBuild + "/tests/obstacles/counter_O2.so"), std::nullopt);
+}
+
 TEST(Marks, AreNotUsedForOtherCodeThanTheyWereMadeFrom) {
   const std::string moved = testing::TempDir() + "moved_" + std::to_string(getpid()) + ".so";
   write_file(moved, elf::displace(elf::File(read_file(kBuild + "/tests/marks/scribbler.so"))));

@@ -1,6 +1,7 @@
 // Tells a library's code from the tables that assembly puts among it. Code is replaced and data
 // stays, so a mistake either way would be a fault, and what is in doubt is refused.
 #include <algorithm>
+#include <functional>
 #include <span>
 
 #include "base/error.hpp"
@@ -79,10 +80,16 @@ std::set<uint64_t> Code::decode_parts(const elf::File& library) {
     const uint64_t end = section.address + section.data.size();
     parts_.insert(end);
     for (auto part = parts_.insert(section.address).first; *part < end; ++part) {
-      const BytesView bytes = section.data.substr(0, *std::next(part) - section.address);
+      const auto function = functions_.upper_bound(*part);
+      const BytesView bytes = section.data.substr(
+          0, (function != functions_.end() ? *function : end) - section.address);
       try {
-        for (uint64_t next = *part; next < *std::next(part); next = instructions_.back().end())
+        uint64_t next = *part;
+        for (; next < *std::next(part); next = instructions_.back().end())
           instructions_.push_back(decode(next, bytes.substr(next - section.address)));
+        // A jump to a stub may reach into the padding after its function.
+        parts_.erase(std::next(part), parts_.lower_bound(next));
+        parts_.insert(next);
       } catch (const Error&) {
         failed.insert(*part);
       }
