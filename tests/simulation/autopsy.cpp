@@ -64,8 +64,6 @@ class Examiner {
       if (wanted_(HoldId(entry.hold().id()))) marks_.emplace(entry.hold().mark().id());
     }
     heard_all_ = !inventory.more();
-    remains_.id = inventory.recorder().id();
-    remains_.is_fenced = inventory.fenced();
     protocol::Inventory::Reply reply;
     reply.set_caught_up(true);
     return reply;

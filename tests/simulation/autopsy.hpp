@@ -11,8 +11,6 @@ namespace tickrec::simulation {
 
 // What a recorder's folder really has.
 struct Remains {
-  Bytes id;
-  bool is_fenced = false;
   std::map<HoldId, MarkId> holds;  // Those whose every object can be read.
   std::set<MarkId> released;
   std::set<HoldId> withdrawn;

@@ -31,6 +31,21 @@ os::Outcome<protocol::DescribeMark::Reply> Disasters::describe(const MarkId& mar
   return engineer_.ask_now(gateway, question);
 }
 
+// A disk alone would overcount: a restart may bring back a spare copy that was given up.
+std::set<HoldId> Disasters::holds_listed_on(const std::set<std::string>& machines) {
+  std::set<HoldId> holds;
+  for (const auto& [address, options] : studio_.recorder_options) {
+    if (!machines.contains(options.machine)) continue;
+    for (const auto& [mark, promise] : std::map(referee_.promises)) {
+      protocol::ListHolds question;
+      question.set_mark(mark.bytes());
+      auto listed = engineer_.ask_now(address, question);
+      for (const format::Hold& hold : listed->holds()) holds.emplace(hold.id());
+    }
+  }
+  return holds;
+}
+
 bool Disasters::purge(const MarkId& mark, const os::Address& gateway) {
   protocol::ReleaseMarks request;
   request.add_marks(mark.hex());
@@ -123,6 +138,7 @@ void Disasters::lose_most_disks() {
   std::set<std::string> spared{studio_.recorder_at(seats.at(random.below(seats.size()))).machine};
   if (random.chance(0.5))
     spared.insert(studio_.recorder_machines[random.below(studio_.recorder_machines.size())]);
+  const std::set<HoldId> listed = holds_listed_on(spared);
   log::info("DESTROYING", "all_but", fmt::to_string(fmt::join(spared, ",")));
   const os::Time destroyed = universe_.now();
   std::set<MarkId> with_a_window;
@@ -140,7 +156,7 @@ void Disasters::lose_most_disks() {
          autopsy(universe_.storage(options.machine).copy(), options, is_window).holds) {
       with_a_window.insert(mark);
       const SeenHold& seen = referee_.holds.at(id);
-      if (seen.acknowledged && seen.hold.purpose() == format::Hold::WINDOW)
+      if (seen.acknowledged && seen.hold.purpose() == format::Hold::WINDOW && listed.contains(id))
         with_its_first.insert(mark);
     }
   }

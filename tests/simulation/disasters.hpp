@@ -34,6 +34,7 @@ class Disasters {
   std::vector<os::Address> keepers();
   os::Outcome<protocol::DescribeMark::Reply> describe(const MarkId& mark,
                                                       const os::Address& gateway);
+  std::set<HoldId> holds_listed_on(const std::set<std::string>& machines);
   bool purge(const MarkId& mark, const os::Address& gateway);
   void rebuild(const std::vector<os::Address>& seeds);
   void require_rerun(const MarkId& mark, std::string_view when);

@@ -2,26 +2,10 @@
 
 #include "base/log.hpp"
 #include "os/address.hpp"
-#include "simulation/autopsy.hpp"
 
 namespace tickrec::simulation {
-namespace {
 
 using namespace std::chrono_literals;
-
-// A disk that was emptied may not have been in the cluster since. Its copy is then a new recorder,
-// with an id of its own and no mark, as any empty folder would be.
-bool copies_as_an_empty_folder(Studio& studio, const std::string& machine) {
-  const auto all = [](const HoldId&) { return true; };
-  const sim::Storage& disk = studio.universe.storage(machine);
-  recorder::RecorderOptions options = studio.recorder_at(machine + ":7410");
-  const Remains original = autopsy(disk.durable_copy(), options, all);
-  options.listen = machine + ":7414";
-  const Remains copy = autopsy(disk.durable_copy(), options, all);
-  return original.holds.empty() && !copy.is_fenced && copy.id != original.id;
-}
-
-}  // namespace
 
 void Saboteur::unsettle_network() {
   sim::Universe& universe = studio_.universe;
@@ -360,8 +344,6 @@ void Saboteur::set_clocks_wrong() {
 void Saboteur::clone() {
   for (const std::string& machine : studio_.recorder_machines) {
     if (!studio_.universe.random().chance(0.3)) continue;
-    if (referee_.recently_harmed(machine + ":7410") && copies_as_an_empty_folder(studio_, machine))
-      continue;
     later([this, machine, backup = studio_.universe.storage(machine).durable_copy()] {
       const auto identity = backup.names.find("/recorder7410/identity");
       if (identity == backup.names.end() || identity->second->durable.size == 0) return;
