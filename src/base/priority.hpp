@@ -6,6 +6,9 @@ namespace tickrec {
 // made acknowledgements slower, and steps no more punctual (journal/giving-way.md).
 constexpr int kNicenessBesideSteps = 5;
 
+// For workers, which must leave the core to recorders and uplinks too (journal/scheduler.md).
+constexpr int kNicenessOfSpareTime = 10;
+
 // Makes this process give way to rooms' steps on a shared core. Call it before starting threads.
 // It costs nothing on a core with time to spare, and a failure only loses the preference.
 void give_way_to_steps(int niceness = kNicenessBesideSteps);

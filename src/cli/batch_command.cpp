@@ -11,9 +11,10 @@
 #include "cli/table.hpp"
 #include "cli/target.hpp"
 #include "format/archive.hpp"
-#include "protocol/worker_query.hpp"
 #include "rerun/source/file_recording.hpp"
 #include "rerun/trial/junit.hpp"
+#include "schedule/roster.hpp"
+#include "schedule/scheduler.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -24,11 +25,11 @@ using enum Case::Outcome;
 
 // A case may replay a long session from step 0, behind others in the worker's queue.
 constexpr auto kWorkerTimeout = std::chrono::minutes(15);
-// Each that is out of reach costs a case some seconds, and the case can always be run here.
-constexpr int kWorkersForALane = 3;
+// If so many are out of reach, the case is run here.
+constexpr size_t kWorkersForACase = 8;
 
-// Its own first. With none, it runs its cases here.
-using LaneWorkers = std::vector<os::Address>;
+// With none, a lane runs its cases here.
+using LaneWorkers = std::vector<protocol::WorkerLoad>;
 
 // Links are followed, but no folder is read twice.
 void add_exports_in(const fs::path& folder, std::set<fs::path>& read, std::vector<Case>& cases) {
@@ -93,6 +94,7 @@ class Lane {
     protocol::Query query;
     query.set_mark(mark);
     query.set_view("report");
+    query.set_urgency(protocol::Query::BATCH);
     if (trial_.check) (*query.mutable_params())["check"] = trial_.check->lua;
     if (from_) (*query.mutable_params())["from"] = std::to_string(*from_);
     const std::string ignored = fmt::to_string(fmt::join(trial_.ignored_paths, ","));
@@ -102,11 +104,15 @@ class Lane {
     if (!trial_.prove) (*query.mutable_params())["quick"] = "1";
     if (trial_.patched) query.set_body(*trial_.patched);
     limits::check_bytes("a build for a worker", query.ByteSizeLong(), limits::kMessageBytes);
-    const protocol::WorkerChoice choice{
-        .workers = [this] { return workers_; }, .timeout = kWorkerTimeout, .waits = false};
-    auto reply = real_->run(os::attempt(protocol::ask_workers(real_->host(), query, choice)));
-    if (!reply && reply.error().cause() == Cause::kUnavailable) return std::nullopt;
-    Json report = Json::parse(reply->body());
+    const auto some_workers = [this] {
+      return schedule::most_promising(workers_, kWorkersForACase, real_->host().random);
+    };
+    const schedule::WorkerChoice choice{
+        .workers = some_workers, .timeout = kWorkerTimeout, .waits = false};
+    schedule::Scheduler scheduler(real_->host());
+    auto answer = real_->run(os::attempt(scheduler.ask(query, choice)));
+    if (!answer && answer.error().cause() == Cause::kUnavailable) return std::nullopt;
+    Json report = Json::parse(answer->reply.body());
     if (report.value("rules", 0) < rerun::kVerdictRules) return std::nullopt;
     return report;
   }
@@ -177,30 +183,19 @@ struct Batch {
     return cases;
   }
 
-  // Dealt so that a short list still uses them all.
-  std::vector<LaneWorkers> lanes(Context& context) const {
-    if (!on_workers) return std::vector<LaneWorkers>(job_count(jobs));
-    auto asked = context.run(os::attempt(context.gateways().call(protocol::ListWorkers())));
-    const bool is_silent = !asked && asked.error().cause() == Cause::kUnavailable;
-    const auto listed = is_silent ? protocol::ListWorkers::Reply() : *asked;
-    const int count = listed.workers_size();
-    std::multimap<unsigned, LaneWorkers> by_slot;
-    for (int own = 0; own < count; ++own) {
-      LaneWorkers workers;
-      for (int next = 0; next < std::min(count, kWorkersForALane); ++next)
-        workers.push_back(listed.workers((own + next) % count).address());
-      for (unsigned slot = 0; slot < listed.workers(own).slots(); ++slot)
-        by_slot.emplace(slot, workers);
-    }
-    if (by_slot.empty()) {
-      fmt::print(stderr, "No {}, so the marks are run here.\n",
-                 is_silent ? "gateway answers" : "worker is up");
-      return std::vector<LaneWorkers>(job_count(jobs));
-    }
-    std::vector<LaneWorkers> dealt;
-    for (const auto& [slot, workers] : by_slot) dealt.push_back(workers);
-    dealt.resize(std::min<size_t>(dealt.size(), jobs ? job_count(jobs) : kMostJobs));
-    return dealt;
+  LaneWorkers find_workers(Context& context) const {
+    if (!on_workers) return {};
+    LaneWorkers workers = context.run(
+        schedule::find_workers(context.host(), context.settings(), schedule::kMostListed));
+    if (workers.empty()) fmt::print(stderr, "No worker is up, so the marks are run here.\n");
+    return workers;
+  }
+
+  size_t lane_count(const LaneWorkers& workers) const {
+    size_t slots = 0;
+    for (const protocol::WorkerLoad& worker : workers) slots += worker.slots();
+    return slots == 0 ? job_count(jobs)
+                      : std::min<size_t>(slots, jobs ? job_count(jobs) : kMostJobs);
   }
 
   // Returns why the results could not be printed, if so. They are still wanted for a JUnit file.
@@ -225,7 +220,8 @@ struct Batch {
         if (junit.empty()) next = cases.size();
       }
     };
-    const auto work = [&](const LaneWorkers& workers) {
+    const LaneWorkers workers = find_workers(context);
+    const auto work = [&] {
       Lane lane(trial, from, cluster, workers);
       for (size_t index = next++; index < cases.size(); index = next++) {
         lane.run(cases[index]);
@@ -233,10 +229,8 @@ struct Batch {
       }
     };
     std::vector<std::future<void>> running;
-    for (const LaneWorkers& workers : lanes(context)) {
-      if (running.size() < cases.size())
-        running.push_back(std::async(std::launch::async, work, workers));
-    }
+    while (running.size() < std::min(cases.size(), lane_count(workers)))
+      running.push_back(std::async(std::launch::async, work));
     for (std::future<void>& lane : running) lane.get();
     return unprinted;
   }

@@ -1,7 +1,7 @@
 #include <nlohmann/json.hpp>
 
+#include "cli/placement.hpp"
 #include "cli/table.hpp"
-#include "cli/target.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -50,7 +50,7 @@ struct Find {
     trial.stop_at_failed_check = true;
     const rerun::Report report = rerun::run_trial(*recording, trial);
     if (report.verdict() == rerun::Verdict::kDiverged) {
-      print(context, report);
+      print(context, summarize(report));
       return Exit::kDiffers;
     }
 

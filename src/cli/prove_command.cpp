@@ -1,20 +1,23 @@
 #include <nlohmann/json.hpp>
 
-#include "cli/target.hpp"
+#include "cli/placement.hpp"
 
 namespace tickrec::cli {
 namespace {
 
-using rerun::Verdict;
-
-Exit exit_for(Verdict verdict) {
-  if (verdict == Verdict::kProved) return Exit::kOk;
-  if (verdict == Verdict::kDiverged) return Exit::kDiffers;
-  return verdict == Verdict::kInconclusive ? Exit::kInconclusive : Exit::kCheckFailed;
+void print_proof(const Context& context, rerun::Summary summary) {
+  Context::progress("");
+  if (!context.json()) return fmt::print("{}", summary.text);
+  Json& json = summary.json;
+  json["comparison"] = Json(json["verdict"]);
+  json.update(Json(json["proof"]));
+  if (summary.conclusion == rerun::Conclusion::kInconclusive) json["reason"] = json["explanation"];
+  Context::print(json);
 }
 
 struct Prove {
   Target target;
+  Placement placement;
   std::string build;
   std::string check;
 
@@ -23,38 +26,38 @@ struct Prove {
     arguments.required("--build", build, "The patched library");
     arguments.optional("--check", check, "A Lua file that describes the bug; a crash needs none");
     declare_patch_options(arguments, target.ignored_paths, target.afresh);
+    placement.declare(arguments);
   }
 
   Exit run(Context& context) const {
+    const auto workers = placement.find_workers(context, target);
     const auto recording = target.open(context);
     rerun::Trial trial = target.trial(*recording, build, check);
     trial.prove = true;
+    trial.jobs = job_count(placement.jobs);
+    if (const auto summary = run_on(workers.get(), *recording, trial)) {
+      print_proof(context, *summary);
+      return exit_for(summary->conclusion);
+    }
     trial.cache = cache_folder(context);
     std::optional<StepRange> printed;
     trial.on_window = [&](rerun::Report window) {
       if (context.json() || std::exchange(printed, window.steps) == window.steps) return;
       window.untried.reset();  // The proof may yet play them.
-      print(context, window);
+      print(context, summarize(window));
       Context::flush();
     };
     const rerun::Report report = rerun::run_trial(*recording, trial);
-    const rerun::Proof& proof = report.proof.value();
-    if (!context.json()) {
-      Context::progress("");
-      if (printed != report.steps) {
-        fmt::print("\nTried again from step {}.\n{}", report.steps.first, to_text(report));
-      } else if (!report.is_void()) {
-        fmt::print("{}{}", untried_line(report), proof_line(proof));
-      }
-      return exit_for(proof.verdict);
+    rerun::Summary summary = summarize(report);
+    if (printed != report.steps) {
+      summary.text =
+          fmt::format("\nTried again from step {}.\n{}", report.steps.first, summary.text);
+    } else {
+      summary.text =
+          report.is_void() ? "" : untried_line(report) + proof_line(report.proof.value());
     }
-    Json json = to_json(report);
-    json["comparison"] = json["verdict"];
-    json.update(Json(json["proof"]));
-    if (proof.verdict == Verdict::kInconclusive) json["reason"] = proof.explanation;
-    Context::progress("");
-    Context::print(json);
-    return exit_for(proof.verdict);
+    print_proof(context, summary);
+    return exit_for(summary.conclusion);
   }
 };
 

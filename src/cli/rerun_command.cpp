@@ -5,7 +5,7 @@
 
 #include "base/text.hpp"
 #include "cli/mark_choice.hpp"
-#include "cli/target.hpp"
+#include "cli/placement.hpp"
 #include "format/imported_build.hpp"
 #include "protocol/cluster_name.hpp"
 #include "rerun/trial/serving.hpp"
@@ -13,21 +13,6 @@
 
 namespace tickrec::cli {
 namespace {
-
-using rerun::Report;
-using rerun::Verdict;
-
-Exit exit_for(const Report& report) {
-  const Verdict verdict = report.verdict();
-  if (report.is_void()) return Exit::kInconclusive;
-  if (verdict == Verdict::kCrashed || verdict == Verdict::kDiverged) return Exit::kDiffers;
-  if (const auto& check = report.subject().check) {
-    if (report.cut_short && check->failures == 0) return Exit::kInconclusive;
-    if (check->outcome() != rerun::CheckResult::Outcome::kPassed) return Exit::kCheckFailed;
-  }
-  if (verdict == Verdict::kInconclusive) return Exit::kInconclusive;
-  return verdict == Verdict::kDiffers ? Exit::kDiffers : Exit::kOk;
-}
 
 // Even with --build, since the recorded world's pointers can lead a patched build anywhere.
 void ask_whether_to_trust() {
@@ -44,6 +29,7 @@ void ask_whether_to_trust() {
 
 struct Rerun {
   Target target;
+  Placement placement;
   std::string build;
   std::string check;
   bool hashes = false;
@@ -58,6 +44,7 @@ struct Rerun {
     arguments.optional("--build", build, "A patched library, to compare with the recorded one");
     arguments.optional("--check", check, "A Lua file with a condition to test at every step");
     declare_patch_options(arguments, target.ignored_paths, target.afresh);
+    placement.declare(arguments);
     arguments.flag("--hashes", hashes, "With --json, list the hash of every step");
     arguments.flag("--full-hash", full_hash, "With --json, hash the last step from scratch too");
     arguments.flag("--serve", serve,
@@ -179,7 +166,10 @@ struct Rerun {
     if (!server.empty() && (!check.empty() || hashes || full_hash)) {
       fail(Cause::kInvalid, "a server gives no report, so leave out --check and the hashes");
     }
+    if (!server.empty() && placement.on_workers)
+      fail(Cause::kInvalid, "a server runs here, so leave out --workers");
     const rerun::StageTimes stage_times = rerun::StageTimes::since_process_start();
+    const auto workers = placement.find_workers(context, target);
     const auto recording = target.open(context);
     rerun::Trial trial = target.trial(*recording, build, check);
     if (!server.empty()) return become_server(context, *recording, std::move(trial));
@@ -188,9 +178,11 @@ struct Rerun {
     trial.stage_times = stage_times;
     trial.list_hashes = hashes;
     trial.hash_from_scratch = full_hash;
-    const Report report = rerun::run_trial(*recording, trial);
-    print(context, report);
-    return exit_for(report);
+    trial.jobs = job_count(placement.jobs);
+    std::optional<rerun::Summary> summary = run_on(workers.get(), *recording, trial);
+    if (!summary) summary = summarize(rerun::run_trial(*recording, trial));
+    print(context, *summary);
+    return exit_for(summary->conclusion);
   }
 };
 

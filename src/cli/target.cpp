@@ -165,15 +165,4 @@ void catch_up(rerun::Replay& replay) {
   Context::progress("");
 }
 
-void print(const Context& context, const rerun::Report& report) {
-  Context::progress("");
-  if (context.json()) {
-    Json json = to_json(report);
-    if (context.ledger_confirmed) json["ledger_confirmed"] = *context.ledger_confirmed;
-    Context::print(json);
-  } else {
-    fmt::print("{}", to_text(report));
-  }
-}
-
 }  // namespace tickrec::cli

@@ -50,7 +50,5 @@ unsigned job_count(std::optional<uint64_t> asked);
 rerun::Progress progress_line();
 // As Replay::catch_up(), with that line.
 void catch_up(rerun::Replay& replay);
-// The report, as text or as JSON.
-void print(const Context& context, const rerun::Report& report);
 
 }  // namespace tickrec::cli

@@ -1,5 +1,6 @@
 #include "base/log.hpp"
 #include "base/priority.hpp"
+#include "base/process.hpp"
 #include "cli/target.hpp"
 #include "worker/worker.hpp"
 
@@ -14,7 +15,8 @@ struct Worker {
   }
 
   Exit run(Context& context) const {
-    give_way_to_steps();
+    give_way_to_steps(kNicenessOfSpareTime);
+    allow_many_files();
     const worker::Worker worker(context.real(), context.settings(), job_count(jobs));
     log::info("worker started", "address", worker.address());
     context.run(context.real().stop_requested());
@@ -23,7 +25,7 @@ struct Worker {
 };
 
 const Registered<Worker> kWorker(Topic::kServices, "worker",
-                                 "Prove marks, and run re-runs for the web page and batches",
+                                 "Verify marks, and run re-runs for commands and the web page",
                                  "tickrec worker --config server.toml");
 
 }  // namespace

@@ -1,2 +1,2 @@
 tickrec_library(gateway FOLDERS changes index query repair
-  LINKS tickrec_ledger dep::utf8proc TEST_LINKS tickrec_recorder tickrec_sim)
+  LINKS tickrec_ledger tickrec_schedule dep::utf8proc TEST_LINKS tickrec_recorder tickrec_sim)

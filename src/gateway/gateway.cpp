@@ -6,6 +6,7 @@
 #include "gateway/query/search.hpp"
 #include "gateway/query/summaries.hpp"
 #include "gateway/query/warnings.hpp"
+#include "schedule/roster.hpp"
 
 namespace tickrec::gateway {
 
@@ -67,8 +68,9 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
     peers_.name_gateways(reply);
     return reply;
   });
-  server_.on<ListWorkers>(
-      kReaders, [this](const Caller& caller, const ListWorkers&) { return list_workers(caller); });
+  server_.on<ListWorkers>(kReaders, [this](const Caller& caller, const ListWorkers& request) {
+    return list_workers(caller, request);
+  });
   server_.on<ListForgotten>(kServers, [this](const Caller&, const ListForgotten& request) {
     return list_forgotten(request);
   });
@@ -120,10 +122,14 @@ os::Task<Place::Reply> Gateway::place(Caller caller, Place request) {
   co_return placement_.place(request);
 }
 
-os::Task<ListWorkers::Reply> Gateway::list_workers(Caller caller) {
+os::Task<ListWorkers::Reply> Gateway::list_workers(Caller caller, ListWorkers request) {
   co_await readiness_.warm_up();
   gatekeeper_.require_unrevoked(caller.token_id);
-  co_return workers_.list();
+  ListWorkers::Reply reply;
+  for (WorkerLoad& worker :
+       schedule::most_promising(workers_.list(), schedule::how_many(request), host_.random))
+    *reply.add_workers() = std::move(worker);
+  co_return reply;
 }
 
 // Catching up also brings the revocations and the time, so the caller is checked again afterwards.
@@ -323,8 +329,7 @@ GetStatus::Reply Gateway::status() const {
   admitter_.name_waiting(status);
   if (server_.is_behind())
     status.add_warnings("this gateway is overloaded: its news is late, and it orders no repairs");
-  const ListWorkers::Reply workers = workers_.list();
-  for (const ListWorkers::Worker& worker : workers.workers()) status.add_workers(worker.address());
+  for (const WorkerLoad& worker : workers_.list()) status.add_workers(worker.address());
   return status;
 }
 

@@ -94,7 +94,8 @@ class Gateway {
                                protocol::AsOf& as_of);
   os::Task<protocol::DescribeMark::Reply> find_and_describe(std::string id, protocol::AsOf& as_of);
   os::Task<protocol::Place::Reply> place(protocol::Caller caller, protocol::Place request);
-  os::Task<protocol::ListWorkers::Reply> list_workers(protocol::Caller caller);
+  os::Task<protocol::ListWorkers::Reply> list_workers(protocol::Caller caller,
+                                                      protocol::ListWorkers request);
 
   os::Host& host_;
   protocol::Gatekeeper& gatekeeper_;

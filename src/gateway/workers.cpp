@@ -3,13 +3,15 @@
 #include <algorithm>
 
 #include "gateway/index/timing.hpp"
-#include "protocol/worker_query.hpp"
+#include "schedule/scheduler.hpp"
 
 namespace tickrec::gateway {
 namespace {
 
 // A mark or a build that is not done in this time is offered again, since its worker may have died.
 constexpr auto kProofTime = 2min;
+// A person's re-run of a new mark must not share its holders' time with the mark's verification.
+constexpr auto kPeoplesHeadStart = 10s;
 constexpr auto kSamplingPeriod = 5s;
 constexpr uint64_t kSampleSteps = 600;  // A session is worth sampling once it has this many.
 constexpr auto kBuildMemory = 24h;      // A build that no room has run for this long is new again.
@@ -28,7 +30,10 @@ protocol::Enlist::Reply Workers::enlist(const protocol::Enlist& request) {
   const auto [entry, added] = workers_.try_emplace(request.address(), hash_of(request.address()));
   Worker& worker = entry->second;
   if (added) deal_to(worker);
-  worker.slots = request.slots();
+  worker.load = request.load();
+  worker.load.set_address(request.address());
+  worker.load.set_slots(request.slots());
+  if (worker.load.jobs_ahead() > 0) last_person_ = clock_.now();
   last_heard_ = worker.heard = clock_.now();
   if (clock_.now() >= next_roll_call_) remove_silent_workers();
   take_back_offers();
@@ -94,9 +99,12 @@ void Workers::take_back_offers() {
 }
 
 void Workers::offer_marks(Worker& worker, unsigned wanted, protocol::Enlist::Reply& reply) {
-  for (; wanted > 0 && !worker.unproved.empty(); --wanted) {
-    const MarkId id = worker.unproved.begin()->second;
+  const bool people_are_waiting = last_person_ > clock_.now() - kSilence;
+  for (auto next = worker.unproved.begin(); wanted > 0 && next != worker.unproved.end();) {
+    const MarkId id = next++->second;
     Unproved& mark = unproved_.at(id);
+    if (people_are_waiting && clock_.now() < mark.first_seen + kPeoplesHeadStart) continue;
+    --wanted;
     hand_to(nullptr, id, mark);
     mark.on_offer = true;
     offers_.emplace_back(clock_.now() + kProofTime, id);
@@ -127,26 +135,19 @@ void Workers::offer_samples(protocol::Enlist::Reply& reply) {
                 [&](const auto& build) { return now - build.second.seen > kBuildMemory; });
 }
 
-protocol::ListWorkers::Reply Workers::list() const {
-  protocol::ListWorkers::Reply reply;
+std::vector<protocol::WorkerLoad> Workers::list() const {
+  std::vector<protocol::WorkerLoad> loads;
   for (const auto& [address, worker] : workers_) {
-    if (!is_up(worker)) continue;
-    protocol::ListWorkers::Worker& listed = *reply.add_workers();
-    listed.set_address(address);
-    listed.set_slots(worker.slots);
+    if (is_up(worker)) loads.push_back(worker.load);
   }
-  return reply;
+  return loads;
 }
 
-std::vector<os::Address> Workers::ranked_for(BytesView key) const {
-  std::map<size_t, os::Address> by_weight;
-  for (const auto& [address, worker] : workers_) {
-    if (is_up(worker)) by_weight[weight(hash_of(key), worker.hash)] = address;
-  }
-  std::vector<os::Address> ranked;
-  ranked.reserve(by_weight.size());
-  for (auto& [weight, address] : by_weight) ranked.push_back(std::move(address));
-  return ranked;
+os::Address Workers::verifier_of(BytesView mark) const {
+  const auto best = std::ranges::min_element(workers_, {}, [&](const auto& entry) {
+    return std::pair(!is_up(entry.second), weight(hash_of(mark), entry.second.hash));
+  });
+  return best != workers_.end() && is_up(best->second) ? best->first : "";
 }
 
 bool Workers::is_up(const os::Address& address) const {
@@ -160,14 +161,15 @@ os::Address Workers::next_after(const os::Address& address) const {
   return (next == workers_.end() ? workers_.begin() : next)->first;
 }
 
-bool Workers::any_expected() const { return clock_.now() < last_heard_ + protocol::kWorkerReturn; }
+bool Workers::any_expected() const { return clock_.now() < last_heard_ + schedule::kWorkerReturn; }
 
 void Workers::review(const Mark& mark) {
   diverged_builds_.review(mark);
   const bool readable =
       mark.state == protocol::MarkSummary::HELD || mark.state == protocol::MarkSummary::SHORT;
   if (readable && mark.fact("proof").empty()) {
-    const auto [entry, added] = unproved_.try_emplace(mark.id, Unproved{mark.info.made_unix_ms()});
+    const auto [entry, added] =
+        unproved_.try_emplace(mark.id, Unproved{mark.info.made_unix_ms(), clock_.now()});
     Unproved& unproved = entry->second;
     const bool turned_down = mark.has_void_proof() && !std::exchange(unproved.is_recheck, true);
     if (turned_down) unproved.on_offer = false;

@@ -11,7 +11,7 @@
 
 namespace tickrec::gateway {
 
-// The workers that are up, and which of them proves and shows which mark. Every gateway gives a
+// The workers that are up, and which of them verifies which mark. Every gateway gives a
 // mark to the same worker, whose cache is then warm. A mark is dealt out once, and again only if
 // workers come or go, so an offer costs no more than the marks that it names.
 class Workers {
@@ -20,9 +20,10 @@ class Workers {
       : clock_(clock), index_(index), last_heard_(clock.now()) {}
 
   protocol::Enlist::Reply enlist(const protocol::Enlist& request);
-  protocol::ListWorkers::Reply list() const;
-  // Best first. `key` is the id of a mark.
-  std::vector<os::Address> ranked_for(BytesView key) const;
+  // With the loads that they last gave.
+  std::vector<protocol::WorkerLoad> list() const;
+  // The one that verifies this mark. Empty if none is up.
+  os::Address verifier_of(BytesView mark) const;
   bool is_up(const os::Address& address) const;
   // For going round them all. Empty if there is none.
   os::Address next_after(const os::Address& address) const;
@@ -37,12 +38,13 @@ class Workers {
 
   struct Worker {
     uint64_t hash = 0;  // Of its address.
-    unsigned slots = 0;
+    protocol::WorkerLoad load;
     os::Time heard;
     Queue unproved;  // Those that are its to prove, and are not on offer.
   };
   struct Unproved {
     int64_t made_unix_ms = 0;
+    os::Time first_seen;
     bool is_recheck = false;  // It has a proof, which is void.
     Worker* owner = nullptr;  // Null while it is on offer, or no worker can take it.
     bool on_offer = false;
@@ -64,6 +66,7 @@ class Workers {
   const os::Loop& clock_;
   const Index& index_;
   os::Time last_heard_;  // From any. Until one has enlisted, when the gateway started.
+  os::Time last_person_ = os::Time::min();  // When one last had a job that someone waited for.
   std::map<os::Address, Worker> workers_;
   std::unordered_map<MarkId, Unproved> unproved_;
   std::deque<std::pair<os::Time, MarkId>> offers_;  // With the time at which each runs out.

@@ -25,7 +25,7 @@ struct WorkersTest : ::testing::Test, FakeFleet {
       request.set_wanted(wanted);
       const protocol::Enlist::Reply reply = workers.enlist(request);
       for (const Bytes& mark : reply.unproved())
-        EXPECT_EQ(workers.ranked_for(mark).front(), request.address());
+        EXPECT_EQ(workers.verifier_of(mark), request.address());
       offered += reply.unproved_size();
     }
     return offered;

@@ -20,6 +20,7 @@
 #include "recorder/store/listing.hpp"
 #include "recorder/store/requests.hpp"
 #include "recorder/store/scrubber.hpp"
+#include "schedule/roster.hpp"
 
 namespace tickrec::recorder {
 namespace {
@@ -221,6 +222,8 @@ class Recorder::Service {
     route(kReaders, &Service::holds);
     route(kReaders, &Service::weigh);
     route(kReaders, &Service::tombstones);
+    route(kReaders, &Service::list_workers);
+    route(kServers, &Service::enlist);
     route(kServers, &Service::revocations);
     route(kServers, &Service::confirm);
     route(kServers, &Service::which_holds);
@@ -445,6 +448,20 @@ class Recorder::Service {
     co_return co_await member_->revocations().answer(std::move(request));
   }
 
+  Answer<protocol::ListWorkers> list_workers(Caller, protocol::ListWorkers request) {
+    protocol::ListWorkers::Reply reply;
+    workers_.name_some(schedule::how_many(request), *reply.mutable_workers());
+    co_return reply;
+  }
+
+  Answer<protocol::Enlist> enlist(Caller, protocol::Enlist request) {
+    co_await member_->revocations().catch_up();
+    protocol::Enlist::Reply reply = workers_.exchange(request);
+    reply.mutable_revoked_tokens()->Add(gatekeeper_.revoked().begin(), gatekeeper_.revoked().end());
+    *reply.mutable_revoked_certificates() = member_->standing().stored().revoked_certificates();
+    co_return reply;
+  }
+
   Answer<protocol::ConfirmHolds> confirm(Caller, protocol::ConfirmHolds request) {
     if (!member_->is_in_touch()) co_await member_->require_in_touch();
     require_working_disk();
@@ -513,6 +530,7 @@ class Recorder::Service {
   os::Host& host_;
   const RecorderOptions options_;
   protocol::Gatekeeper& gatekeeper_;
+  schedule::Roster workers_{host_};
   Identity identity_;
   DataDisk data_disk_{host_.disk, identity_};
   os::Host data_host_{host_.loop, host_.random, host_.network, data_disk_};

@@ -1,21 +1,69 @@
 #include "worker/jobs.hpp"
 
 #include <sys/eventfd.h>
+#include <unistd.h>
 
-#include "protocol/worker_query.hpp"
+#include "schedule/scheduler.hpp"
+#include "worker/play_process.hpp"
 #include "worker/work_time.hpp"
 
 namespace tickrec::worker {
+namespace {
 
-os::Task<> Jobs::run(std::function<void(const Bench&)> job, const Wait& wait) {
-  return turnstile_.pass(run_on_a_thread(std::move(job), wait), {}, wait.deadline);
+// A person's job then gets seven times the share of a core that another does.
+int added_niceness(schedule::Urgency urgency) { return urgency == protocol::Query::PERSON ? 0 : 9; }
+
+}  // namespace
+
+os::Task<> Jobs::run(Job job, const protocol::Query& query, Wait& wait) {
+  return queue_.pass(run_on_a_thread(std::move(job), query.urgency(), wait), query.urgency(),
+                     schedule::work_of(query));
 }
 
-os::Task<> Jobs::run_on_a_thread(std::function<void(const Bench&)> job, const Wait& wait) {
+os::Task<> Jobs::verify(Job job) {
+  protocol::Query query;
+  query.set_urgency(protocol::Query::VERIFICATION);
+  Wait endless;
+  co_await run(std::move(job), query, endless);
+}
+
+os::Task<Bytes> Jobs::play(const protocol::Query& query) {
+  Bytes result;
+  co_await queue_.pass(run_in_a_process(query, result), query.urgency(), schedule::work_of(query));
+  co_return result;
+}
+
+os::Task<> Jobs::run_in_a_process(const protocol::Query& query, Bytes& result) {
+  PlayInput input;
+  input.mutable_settings()->insert(settings_.given.begin(), settings_.given.end());
+  input.mutable_gateways()->Assign(gateways_.addresses().begin(), gateways_.addresses().end());
+  input.set_token(query.token());
+  if (!query.is_cold()) input.set_cache(cache_folder());
+  input.set_request(query.play());
+  input.set_patched(query.body());
+  os::Group<bool, Bytes> playing(real_.loop());
+  playing.add(true, play_in_a_process(real_, std::move(input), added_niceness(query.urgency())));
+  for (WorkTime worked(real_.loop().now()); worked.by(real_.loop().now()) < kLongest;) {
+    auto finished = co_await playing.next(real_.loop().now() + std::chrono::seconds(1));
+    if (!finished) continue;
+    result = std::move(*finished->outcome);
+    co_return;
+  }
+  fail(Cause::kRefused, "this is over {} minutes' work for a worker; leave out --workers",
+       kLongest.count());
+}
+
+std::filesystem::path Jobs::cache_folder() const {
+  return settings_.data.empty() ? settings_.cache : settings_.data;
+}
+
+os::Task<> Jobs::run_on_a_thread(Job job, schedule::Urgency urgency, Wait& wait) {
+  wait.is_on_a_thread = true;
   const Fd finished(eventfd(0, EFD_CLOEXEC), "start a job");
   std::optional<Error> failure;
   const std::vector<os::Address> addresses = gateways_.addresses();
   std::jthread thread([&](const std::stop_token& cancelled) {
+    std::ignore = nice(added_niceness(urgency));  // Of this thread, and all that it starts.
     try {
       work(job, addresses, cancelled, wait);
     } catch (const Error& error) {
@@ -30,9 +78,8 @@ os::Task<> Jobs::run_on_a_thread(std::function<void(const Bench&)> job, const Wa
   if (failure) throw Error(*failure);
 }
 
-void Jobs::work(const std::function<void(const Bench&)>& job,
-                const std::vector<os::Address>& addresses, const std::stop_token& cancelled,
-                const Wait& wait) const {
+void Jobs::work(const Job& job, const std::vector<os::Address>& addresses,
+                const std::stop_token& cancelled, const Wait& wait) const {
   os::RealHost real(settings_.credentials);
   protocol::Gateways gateways(real.host(), addresses);
   protocol::Directory directory(real.host(), gateways, settings_);
@@ -45,12 +92,10 @@ void Jobs::work(const std::function<void(const Bench&)>& job,
            "{} are over {} minutes' work for a worker; re-run them with the command", steps,
            kLongest.count());
     }
-    if (now >= wait.deadline || wait.has_gone)
-      fail(Cause::kUnavailable, "{}", protocol::kQueryDropped);
+    if (wait.has_gone) fail(Cause::kUnavailable, "{}", schedule::kQueryDropped);
   };
   keep_within_bounds({}, {});
-  const auto& folder = settings_.data.empty() ? settings_.cache : settings_.data;
-  job({{real, gateways, directory, rerun::ObjectCache(folder)}, keep_within_bounds});
+  job({{real, gateways, directory, rerun::ObjectCache(cache_folder())}, keep_within_bounds});
 }
 
 }  // namespace tickrec::worker

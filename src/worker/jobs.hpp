@@ -1,13 +1,13 @@
 #pragma once
 
-#include <atomic>
 #include <functional>
 #include <thread>
 
-#include "os/turnstile.hpp"
 #include "protocol/settings.hpp"
 #include "rerun/source/cluster_recording.hpp"
 #include "rerun/trial/trial.hpp"
+#include "schedule/queue.hpp"
+#include "worker/merger.hpp"
 
 namespace tickrec::worker {
 
@@ -17,47 +17,40 @@ struct Bench {
   rerun::Progress progress;  // Throws once the job is cancelled, given up, or has run too long.
 };
 
-// How long a job's caller waits for it.
-struct Wait {
-  os::Time deadline = os::kNever;
-  std::atomic<bool> has_gone = false;
-};
-
-// Runs re-runs, which block, on threads beside the worker's loop.
+// Runs re-runs, which block, beside the worker's loop: each in its turn, and at its priority.
 class Jobs {
  public:
-  static constexpr size_t kMostWaiting = 64;
+  using Job = std::function<void(const Bench&)>;
   static constexpr std::chrono::minutes kLongest{10};
-
-  static constexpr Wait kEndless{};
 
   // A job calls whichever gateways `gateways` has as it starts.
   Jobs(os::RealHost& real, const protocol::Settings& settings, const protocol::Gateways& gateways,
        unsigned slots)
-      : real_(real),
-        settings_(settings),
-        gateways_(gateways),
-        slots_(slots),
-        turnstile_(real.loop(), "this worker is busy; try again soon", slots, kMostWaiting) {}
+      : real_(real), settings_(settings), gateways_(gateways), queue_(real.loop(), slots) {}
 
-  unsigned slots() const { return slots_; }
-  unsigned running() const { return turnstile_.running(); }
+  unsigned slots() const { return queue_.slots(); }
+  const schedule::Queue& queue() const { return queue_; }
 
   // Waits for a slot, and then for `job`, whose Error it throws. Cancelling the task stops the job
   // at its next step and waits for that, so `job` may use whatever outlives the task.
-  // Throws kUnavailable if too many are waiting, or once its caller no longer does.
-  os::Task<> run(std::function<void(const Bench&)> job, const Wait& wait = kEndless);
+  // Throws kUnavailable if too many are waiting, or once its callers no longer do.
+  os::Task<> run(Job job, const protocol::Query& query, Wait& wait);
+  // The same for a job that nobody waits for.
+  os::Task<> verify(Job job);
+  // The same for the query's `play`, whose result it returns.
+  os::Task<Bytes> play(const protocol::Query& query);
 
  private:
-  os::Task<> run_on_a_thread(std::function<void(const Bench&)> job, const Wait& wait);
-  void work(const std::function<void(const Bench&)>& job, const std::vector<os::Address>& addresses,
+  os::Task<> run_on_a_thread(Job job, schedule::Urgency urgency, Wait& wait);
+  os::Task<> run_in_a_process(const protocol::Query& query, Bytes& result);
+  void work(const Job& job, const std::vector<os::Address>& addresses,
             const std::stop_token& cancelled, const Wait& wait) const;
+  std::filesystem::path cache_folder() const;
 
   os::RealHost& real_;
   const protocol::Settings& settings_;
   const protocol::Gateways& gateways_;
-  const unsigned slots_;
-  os::Turnstile turnstile_;
+  schedule::Queue queue_;
 };
 
 }  // namespace tickrec::worker

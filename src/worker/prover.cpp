@@ -24,8 +24,7 @@ constexpr std::array<os::Duration, 2> kWaitsForACheckpoint = {5s, 75s};
 constexpr uint64_t kSampleSeconds = 20;
 
 Report rerun_quietly(rerun::Recording& recording, StepRange steps, const Bench& bench) {
-  return rerun::run_trial(
-      recording, {.steps = steps, .player = {.in_background = true}, .progress = bench.progress});
+  return rerun::run_trial(recording, {.steps = steps, .progress = bench.progress});
 }
 
 // On one line, and cut between words to the limit of a fact or a note.
@@ -62,7 +61,7 @@ Prover::Prover(os::Host& host, protocol::Gateways& gateways, Jobs& jobs, unsigne
       hungry_(host.loop),
       explaining_(host.loop),
       scope_(host.loop) {
-  // Half of the slots are left for engineers who are waiting.
+  // More would only take memory and time from batches.
   for (unsigned slot = 0; slot < jobs.slots(); slot += 2) scope_.spawn(prove_waiting_marks());
   scope_.spawn(sample_waiting_sessions());
 }
@@ -149,7 +148,7 @@ os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
     if (report.verdict() == Verdict::kInconclusive)
       fail(Cause::kRefused, "it re-runs, but the live room has no hash of {}", report.steps);
   };
-  const os::Outcome<> ran = co_await os::attempt(jobs_.run(job));
+  const os::Outcome<> ran = co_await os::attempt(jobs_.verify(job));
   if (!ran && !would_happen_again(ran.error())) throw Error(ran.error());
 
   if (is_repeat) co_return true;
@@ -199,7 +198,7 @@ os::Task<> Prover::sample(protocol::Enlist::Sample sample) {
     report =
         rerun_quietly(*ClusterRecording::of_session(bench.cluster, session, steps), steps, bench);
   };
-  co_await jobs_.run(job);
+  co_await jobs_.verify(job);
   ++counts_.sampled;
   log::info("build sampled", "build", to_hex(sample.session().build()), "session", session,
             "verdict", name_of(report.verdict()));

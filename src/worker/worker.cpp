@@ -2,7 +2,8 @@
 
 #include "base/limits.hpp"
 #include "base/log.hpp"
-#include "protocol/worker_query.hpp"
+#include "rerun/trial/batch.hpp"
+#include "schedule/scheduler.hpp"
 
 namespace tickrec::worker {
 namespace {
@@ -14,7 +15,7 @@ constexpr const char* kDefaultAddress = "127.0.0.1:7420";
 constexpr os::Duration kEnlistInterval = 1s;
 // Two of these without an answer, and the worker reports itself unhealthy.
 constexpr os::Duration kEnlistTimeout = 5s;
-// For a worker that has just started or woken to hear from a gateway.
+// For a worker that has just started or woken to hear of revocations.
 constexpr os::Duration kLongestCatchUp = 3 * kEnlistInterval;
 
 }  // namespace
@@ -25,17 +26,31 @@ Worker::Worker(os::RealHost& real, const protocol::Settings& settings, unsigned 
       configured_(settings.gateways),
       gateways_(host_, settings.gateways),
       jobs_(real, settings, gateways_, slots),
+      merger_(host_.loop),
       prover_(host_, gateways_, jobs_, settings.copies),
       heard_(host_.loop),
       server_(host_, gatekeeper_, settings.listen.empty() ? kDefaultAddress : settings.listen),
-      address_(settings.advertised(server_.address())) {
+      address_(settings.advertised(server_.address())),
+      machine_(settings.machine),
+      gossip_(host_, settings.recorders,
+              {[this] { return load_for(protocol::Query::PERSON); },
+               std::bind_front(&Worker::hear_of_credentials, this)}),
+      tasks_(host_.loop) {
+  tasks_.spawn(keep_measuring());
+  server_.on<protocol::Probe>(
+      protocol::kReaders, [this](const protocol::Caller&, const protocol::Probe& probe) {
+        protocol::Probe::Reply reply;
+        *reply.mutable_load() = load_for(probe.urgency());
+        reply.mutable_load()->set_has_equal_job(merger_.has(probe.digest()));
+        return reply;
+      });
   server_.on<protocol::Query>(protocol::kReaders,
                               [this](const protocol::Caller& caller, protocol::Query query) {
                                 return answer(caller, std::move(query));
                               });
   server_.on<protocol::StillWaiting>(
       protocol::kReaders, [this](const protocol::Caller&, const protocol::StillWaiting& waiting) {
-        note_waiting(waiting.query());
+        merger_.note_waiting(waiting.query());
         return protocol::StillWaiting::Reply();
       });
   for (const os::Address& gateway : settings.gateways) {
@@ -51,7 +66,9 @@ Worker::Worker(os::RealHost& real, const protocol::Settings& settings, unsigned 
 void Worker::measure(http::Metrics& metrics) const {
   const ProofCounts& counts = prover_.counts();
   metrics.gauge("worker_slots", "Re-runs that it can do at once", jobs_.slots());
-  metrics.gauge("worker_running", "Re-runs in progress", jobs_.running());
+  metrics.gauge("worker_running", "Re-runs in progress", jobs_.queue().running());
+  metrics.gauge("worker_spare_cores", "Cores that other programs leave it", spare_cores_.count());
+  metrics.counter("worker_merged", "Requests that shared another's re-run", merger_.merged());
   metrics.counter("worker_samples", "Live sessions that it has re-run", counts.sampled);
   for (const auto& [proof, count] : {std::pair{"verified", counts.verified},
                                      {"diverged", counts.diverged},
@@ -76,40 +93,69 @@ void Worker::note_answer(const os::Address& gateway, bool has_answered) {
 
 bool Worker::is_cut_off() const { return host_.loop.now() > last_heard_ + 2 * kEnlistTimeout; }
 
-// Only gateways tell a worker of revoked tokens, and none can name a worker that it does not hear.
+void Worker::hear_of_credentials(const protocol::Enlist::Reply& reply) {
+  for (const std::string& token : reply.revoked_tokens()) gatekeeper_.revoke(token);
+  for (const Bytes& digest : reply.revoked_certificates()) host_.network.distrust(digest);
+  revocations_heard_ = host_.loop.now();
+  heard_.notify();
+}
+
 os::Task<> Worker::admit(protocol::Caller caller) {
-  const auto is_in_touch = [this] { return last_heard_ != os::Time() && !is_cut_off(); };
+  const auto is_in_touch = [this] {
+    return revocations_heard_ != os::Time() &&
+           host_.loop.now() <= revocations_heard_ + 2 * kEnlistTimeout;
+  };
   if (!is_in_touch()) co_await heard_.wait_for(kLongestCatchUp);
   if (!is_in_touch())
-    fail(Cause::kUnavailable, "this worker hears no gateway, so it cannot check tokens");
+    fail(Cause::kUnavailable,
+         "this worker hears no gateway or recorder, so it cannot check tokens");
   gatekeeper_.require_good(caller);
 }
 
-os::Task<protocol::Query::Reply> Worker::answer(protocol::Caller caller, protocol::Query query) {
-  protocol::Query::Reply reply;
-  reply.set_content_type("application/json");
-  const auto job = [&](const Bench& bench) { reply.set_body(views_.answer(query, bench)); };
-  Wait wait{caller.gives_up};
-  os::Scope listening(host_.loop);
-  if (query.id() != 0) listening.spawn(listen_for_caller(query.id(), wait));
-  co_await admit(caller);
-  co_await jobs_.run(job, wait);
-  co_return reply;
+protocol::WorkerLoad Worker::load_for(schedule::Urgency urgency) const {
+  protocol::WorkerLoad load = jobs_.queue().load_for(urgency, spare_cores_.count());
+  load.set_address(address_);
+  load.set_machine(machine_);
+  load.set_rules(rerun::kVerdictRules);
+  return load;
 }
 
-// Counts seconds as they pass here, since a worker that was frozen has yet to read what was said.
-os::Task<> Worker::listen_for_caller(uint64_t query, Wait& wait) {
-  const auto silent_seconds = std::make_shared<int>(0);
-  std::erase_if(silences_, [](const auto& entry) { return entry.second.expired(); });
-  silences_[query] = silent_seconds;
-  for (; *silent_seconds < protocol::kCallerSilenceSeconds; ++*silent_seconds)
+os::Task<> Worker::keep_measuring() {
+  for (;;) {
     co_await os::sleep(host_.loop, 1s);
-  wait.has_gone = true;
+    spare_cores_.measure();
+  }
 }
 
-void Worker::note_waiting(uint64_t query) {
-  const auto found = silences_.find(query);
-  if (const auto seconds = found != silences_.end() ? found->second.lock() : nullptr) *seconds = 0;
+os::Task<protocol::Query::Reply> Worker::answer(protocol::Caller caller, protocol::Query query) {
+  co_await admit(caller);
+  if (!protocol::Query::Urgency_IsValid(query.urgency())) query.set_urgency(protocol::Query::BATCH);
+  if (!query.play().empty() && gatekeeper_.identify(query.token()).token_id != caller.token_id)
+    fail(Cause::kDenied, "a play must come with its caller's own token");
+  const Bytes digest = query.is_cold() ? "" : schedule::digest_of(query);
+  if (query.latest_finish_ms() > 0 && !merger_.has(digest)) {
+    protocol::Query::Reply reply;
+    *reply.mutable_too_busy() = load_for(query.urgency());
+    const os::Duration finish =
+        schedule::expected_finish(reply.too_busy(), schedule::work_of(query));
+    if (std::cmp_greater(finish / 1ms, query.latest_finish_ms())) co_return reply;
+  }
+  const Merger::Asker asker{query.id(), caller.gives_up};
+  const Merger::Work work = [&](Wait& wait) { return work_on(std::move(query), wait); };
+  co_return co_await merger_.answer(digest, asker, work);
+}
+
+os::Task<protocol::Query::Reply> Worker::work_on(protocol::Query query, Wait& wait) {
+  protocol::Query::Reply reply;
+  if (query.play().empty()) {
+    reply.set_content_type("application/json");
+    const Jobs::Job job = [&](const Bench& bench) { reply.set_body(views_.answer(query, bench)); };
+    co_await jobs_.run(job, query, wait);
+  } else {
+    Bytes result = co_await jobs_.play(query);
+    reply.set_body(std::move(result));
+  }
+  co_return reply;
 }
 
 os::Task<> Worker::stay_enlisted(os::Address gateway) {
@@ -117,15 +163,14 @@ os::Task<> Worker::stay_enlisted(os::Address gateway) {
     protocol::Enlist enlist;
     enlist.set_address(address_);
     enlist.set_slots(jobs_.slots());
+    *enlist.mutable_load() = load_for(protocol::Query::PERSON);
     enlist.mutable_sampled()->Add(prover_.sampled().begin(), prover_.sampled().end());
     enlist.set_wanted(prover_.wanted());
     auto reply = co_await os::attempt(protocol::call(host_, gateway, enlist, kEnlistTimeout));
     if (reply) {
       last_heard_ = host_.loop.now();
-      for (const std::string& token : reply->revoked_tokens()) gatekeeper_.revoke(token);
-      for (const Bytes& digest : reply->revoked_certificates()) host_.network.distrust(digest);
+      hear_of_credentials(*reply);
       gatekeeper_.hear_agreed_time(reply->agreed_unix_ms());
-      heard_.notify();
       note_answer(gateway, true);
       prover_.take(*reply);
       const auto change = known_gateways_.hear(gateway, reply->gateways(), last_heard_);

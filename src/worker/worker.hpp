@@ -6,12 +6,14 @@
 #include "http/site.hpp"
 #include "os/signal.hpp"
 #include "protocol/known_gateways.hpp"
+#include "worker/gossip.hpp"
 #include "worker/prover.hpp"
+#include "worker/spare_cores.hpp"
 #include "worker/views.hpp"
 
 namespace tickrec::worker {
 
-// Runs re-runs for the web page and for batches, and proves marks. It keeps nothing but a cache. It
+// Runs re-runs for commands and the web page, and verifies marks. It keeps nothing but a cache. It
 // starts in its constructor and stops when destroyed.
 class Worker {
  public:
@@ -24,8 +26,10 @@ class Worker {
   bool is_cut_off() const;
   os::Task<> admit(protocol::Caller caller);
   os::Task<protocol::Query::Reply> answer(protocol::Caller caller, protocol::Query query);
-  os::Task<> listen_for_caller(uint64_t query, Wait& wait);
-  void note_waiting(uint64_t query);
+  os::Task<protocol::Query::Reply> work_on(protocol::Query query, Wait& wait);
+  protocol::WorkerLoad load_for(schedule::Urgency urgency) const;
+  os::Task<> keep_measuring();
+  void hear_of_credentials(const protocol::Enlist::Reply& reply);
   void measure(http::Metrics& metrics) const;
   void enlist_with(const os::Address& gateway);
   os::Task<> stay_enlisted(os::Address gateway);
@@ -37,16 +41,21 @@ class Worker {
   std::set<os::Address> answering_;  // The gateways with which its last enlisting succeeded.
   protocol::Gateways gateways_;
   Views views_;
-  std::map<uint64_t, std::weak_ptr<int>> silences_;  // Of each query's caller, in seconds.
+  SpareCores spare_cores_;
   Jobs jobs_;
+  Merger merger_;
   Prover prover_;
-  os::Signal heard_;  // From a gateway.
+  os::Signal heard_;  // From a gateway or a recorder.
   protocol::Server server_;
   os::Address address_;
   protocol::KnownGateways known_gateways_;
-  os::Time last_heard_;  // From any gateway.
+  os::Time last_heard_;         // From any gateway.
+  os::Time revocations_heard_;  // From one of those, or a recorder.
+  const std::string machine_;
   std::optional<http::Site> site_;
   std::map<os::Address, os::Scope> enlisted_;
+  Gossip gossip_;
+  os::Scope tasks_;
 };
 
 }  // namespace tickrec::worker

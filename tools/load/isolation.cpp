@@ -13,7 +13,7 @@
 #include <fstream>
 
 #include "base/fd.hpp"
-#include "load/observe.hpp"
+#include "base/process_time.hpp"
 
 namespace tickrec::load {
 namespace {

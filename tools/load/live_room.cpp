@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "base/process_time.hpp"
 #include "load/observe.hpp"
 
 namespace tickrec::load {

@@ -68,15 +68,6 @@ std::string device_with(const std::string& ip) {
 
 }  // namespace
 
-std::vector<pid_t> children_of(pid_t pid) {
-  std::vector<pid_t> children;
-  for (const fs::path& thread : entries_of(fmt::format("/proc/{}/task", pid))) {
-    std::ifstream in(thread / "children");
-    for (pid_t child = 0; in >> child;) children.push_back(child);
-  }
-  return children;
-}
-
 double cpu_seconds(pid_t pid) {
   clockid_t clock = 0;
   timespec time{};

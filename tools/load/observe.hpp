@@ -12,7 +12,6 @@
 // or file that has gone reads as zero.
 namespace tickrec::load {
 
-std::vector<pid_t> children_of(pid_t pid);
 double cpu_seconds(pid_t pid);
 double first_thread_cpu_seconds(pid_t pid);
 uint64_t bytes_written_by(pid_t pid);

@@ -8,7 +8,8 @@
 #include "gateway/api/timeline.hpp"
 #include "os/scope.hpp"
 #include "protocol/fetcher.hpp"
-#include "protocol/worker_query.hpp"
+#include "schedule/roster.hpp"
+#include "schedule/scheduler.hpp"
 
 namespace tickrec::api {
 namespace {
@@ -24,6 +25,10 @@ constexpr auto kRerunTime = 30min;
 constexpr auto kHangUpPoll = 500ms;
 // As many as a worker keeps. Each may be 63 MiB.
 constexpr size_t kMostBuilds = 4;
+constexpr size_t kMostViewed = 1000;
+// What is left of a view's work for a worker that has the mark's objects, or has played it.
+constexpr double kWorkOnceFetched = 0.9;
+constexpr double kWorkOncePlayed = 0.05;
 constexpr uint64_t kLongestTimelineSteps = 108'000;  // An hour, at 30 steps a second.
 
 // Some steps of a session, and where their objects are.
@@ -135,13 +140,36 @@ void require_nothing_empty(const Request& request) {
   }
 }
 
-// By their ids, for when the worker that had one is gone.
-using Builds = Recent<const Bytes>;
+// What all the page's re-runs share.
+struct Reruns {
+  explicit Reruns(os::Host& host) : scheduler(host) {}
+  schedule::Scheduler scheduler;
+  Recent<const Bytes> builds{kMostBuilds};   // By their ids, for a worker that lacks one.
+  Recent<os::Address> players{kMostViewed};  // Who last played each mark with each build.
+};
+using Answered = schedule::Scheduler::Answer;
+
+schedule::WorkerChoice choice_for(const Backend& backend, BytesView mark,
+                                  const os::Address& player) {
+  const gateway::Workers& workers = backend.gateway.workers();
+  schedule::WorkerChoice choice{.timeout = kRerunTime};
+  choice.favourite = workers.is_up(player) ? player : workers.verifier_of(mark);
+  choice.favourites_work = workers.is_up(player) ? kWorkOncePlayed : kWorkOnceFetched;
+  choice.workers = [&workers, &host = backend.host, favourite = choice.favourite] {
+    std::vector<WorkerLoad> all = workers.list();
+    const auto others = std::ranges::partition(
+        all, [&](const WorkerLoad& any) { return any.address() == favourite; });
+    const auto some = schedule::most_promising({others.begin(), others.end()},
+                                               schedule::kUsuallyListed, host.random);
+    all.erase(std::ranges::copy(some, others.begin()).out, all.end());
+    return all;
+  };
+  return choice;
+}
 
 // A worker drops a query that nobody asks about any more.
-os::Task<Query::Reply> while_wanted(os::Loop& loop, const Request& request,
-                                    os::Task<Query::Reply> asking) {
-  os::Group<bool, Query::Reply> work(loop);
+os::Task<Answered> while_wanted(os::Loop& loop, const Request& request, os::Task<Answered> asking) {
+  os::Group<bool, Answered> work(loop);
   work.add(true, std::move(asking));
   while (!request.has_hung_up()) {
     if (auto finished = co_await work.next(loop.now() + kHangUpPoll))
@@ -156,14 +184,18 @@ Answer refuse_view(Request request) {
   co_return {};
 }
 
-Answer ask_worker(Backend backend, std::shared_ptr<Builds> builds, std::string view,
+Answer ask_worker(Backend backend, std::shared_ptr<Reruns> reruns, std::string view,
                   Request request) {
   require_nothing_empty(request);
   DescribeMark describe;
   describe.set_mark(request.wildcards[0]);
-  const Bytes mark = (co_await backend.gateway.ask(request.caller, describe)).summary().mark().id();
+  const DescribeMark::Reply described = co_await backend.gateway.ask(request.caller, describe);
+  const MarkSummary& summary = described.summary();
+  const Bytes& mark = summary.mark().id();
   Query query;
   query.set_mark(to_hex(mark));
+  query.set_mark_state(summary.window().SerializeAsString() +
+                       summary.release().SerializeAsString());
   query.set_view(view);
   query.mutable_params()->insert(request.query.begin(), request.query.end());
   query.set_body(std::move(request.body));
@@ -171,22 +203,29 @@ Answer ask_worker(Backend backend, std::shared_ptr<Builds> builds, std::string v
   const gateway::Workers& workers = backend.gateway.workers();
   if (!workers.any_expected())
     fail(Cause::kUnavailable, "no worker is up; start one with 'tickrec worker'");
-  const WorkerChoice choice{[&] { return workers.ranked_for(mark); }, kRerunTime};
-  const std::shared_ptr<const Bytes> sent_earlier = builds->find(request.text("build"));
+  const std::string build =
+      query.body().empty() ? request.text("build") : format::object_id(query.body()).hex();
+  // A report is played anew each time. The other views come from what was played before.
+  auto player = std::make_shared<os::Address>();
+  if (view != "report") player = reruns->players.find_or_keep(mark + build, player);
+  const schedule::WorkerChoice choice = choice_for(backend, mark, *player);
+  const std::shared_ptr<const Bytes> sent_earlier = reruns->builds.find(build);
   const auto ask = [&] {
     return os::attempt(
-        while_wanted(backend.host.loop, request, ask_workers(backend.host, query, choice)));
+        while_wanted(backend.host.loop, request, reruns->scheduler.ask(query, choice)));
   };
   auto answer = co_await ask();
   if (answer && !query.body().empty()) {
-    const std::string id = format::object_id(query.body()).hex();
-    builds->find_or_keep(id, std::make_shared<const Bytes>(std::move(*query.mutable_body())));
+    reruns->builds.find_or_keep(build,
+                                std::make_shared<const Bytes>(std::move(*query.mutable_body())));
   } else if (!answer && answer.error().cause() == Cause::kNotFound && sent_earlier &&
              query.body().empty()) {
     query.set_body(*sent_earlier);
     answer = co_await ask();
   }
-  http::Response response{200, answer->content_type(), std::move(*answer->mutable_body())};
+  *player = answer->worker.address();
+  http::Response response{200, answer->reply.content_type(),
+                          std::move(*answer->reply.mutable_body())};
   co_return response;
 }
 
@@ -202,11 +241,11 @@ void add_recording_routes(http::Site& site, const Backend& backend) {
   add("sessions/*/timeline", get_timeline<locate_steps>, {"first", "last"});
   add("sessions/*/images/*", get_image);
 
-  const auto builds = std::make_shared<Builds>(kMostBuilds);
+  const auto reruns = std::make_shared<Reruns>(backend.host);
   const auto add_view = [&](const std::string& view, std::vector<std::string> parameters) {
     parameters.insert(parameters.end(), {"from", "to", "build", "ignore", "afresh", "whole"});
     const std::string path = "/api/v1/marks/*/rerun/" + view;
-    const auto rerun = std::bind_front(ask_worker, backend, builds, view);
+    const auto rerun = std::bind_front(ask_worker, backend, reruns, view);
     site.add({"GET", path, kReaders, rerun, parameters});
     // The body is a patched build, which must fit in one message to the worker.
     site.add(

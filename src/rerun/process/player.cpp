@@ -17,7 +17,6 @@ namespace tickrec::rerun {
 namespace {
 
 constexpr size_t kReadingBytesInOrder = limits::kMessageBytes / 4;
-constexpr int kBackgroundNiceness = 10;
 constexpr os::Duration kStartTimeout = std::chrono::minutes(2);
 // Even the lowest priority gets a turn sooner on a busy machine. A new process may then be luckier.
 constexpr os::Duration kLongestHold = std::chrono::seconds(10);
@@ -85,7 +84,6 @@ void Player::start(int world_fd) {
   std::signal(SIGCHLD, SIG_DFL);  // If that were ignored, nothing would say how the child ended.
   process_.emplace(child);
   if (options_.sandboxed) thread_limit_.emplace(std::move(own_threads), pid());
-  if (options_.in_background) setpriority(PRIO_PROCESS, pid(), kBackgroundNiceness);
 }
 
 void Player::kill() const { process_->signal(SIGKILL); }

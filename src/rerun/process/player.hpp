@@ -16,10 +16,9 @@ using Imports = std::set<std::string, std::less<>>;
 
 struct PlayerOptions {
   os::Duration step_timeout = std::chrono::seconds(10);
-  bool show_output = false;    // What the game prints goes to standard error, or else nowhere.
-  bool in_background = false;  // Gives way to work that someone is waiting for.
-  bool debuggable = false;     // A debugger may attach, and nothing times out.
-  bool is_patch = false;       // It may ask for what the live room did not.
+  bool show_output = false;  // What the game prints goes to standard error, or else nowhere.
+  bool debuggable = false;   // A debugger may attach, and nothing times out.
+  bool is_patch = false;     // It may ask for what the live room did not.
   bool afresh = false;  // A patch's new state may start with no past, and its new files are new.
   // Only a build that the user has just named may run without. It then has this process's
   // environment too, as it would have a server's.

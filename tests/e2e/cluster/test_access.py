@@ -28,7 +28,7 @@ ALLOWED = {
         "ListRevocations": {"server"}, "WhichHolds": {"server"}, "CatchUp": {"server"},
         "ReadLedger": READERS, "GetStanding": READERS, "ledger.FindLedger": READERS,
         "ledger.Canvass": {"server"}, "ledger.Submit": {"server"}, "ledger.Pull": {"server"},
-        "ledger.Watch": {"server"},
+        "ledger.Watch": {"server"}, "Enlist": {"server"}, "ListWorkers": READERS,
         "ledger.ConfirmMove": set(), "ledger.Rebuild": set()},  # Not without the cluster's key.
     "gateway": {
         "Place": ROLES, "LocateMark": READERS, "LocateSteps": READERS, "SearchMarks": READERS,
@@ -39,7 +39,7 @@ ALLOWED = {
         "GetVersion": READERS, "NoteSaved": READERS, "Find": READERS,
         "RevokeToken": {"operator"}, "Inventory": {"server"}, "Roster": {"server"},
         "Enlist": {"server"}, "ListForgotten": {"server"}},
-    "worker": {"Query": READERS},
+    "worker": {"Query": READERS, "Probe": READERS, "StillWaiting": READERS},
 }
 
 

@@ -83,7 +83,9 @@ def test_a_rooms_token_does_not_open_the_session_of_another_room(make_cluster):
 
 
 @pytest.mark.parametrize("restarts", [False, True])
-def test_a_worker_that_missed_a_revocation_reruns_nothing_for_the_token(make_cluster, restarts):
+@pytest.mark.parametrize("teller", ["gateway", "recorders"])
+def test_a_worker_that_missed_a_revocation_reruns_nothing_for_the_token(
+        make_cluster, restarts, teller):
     cluster = make_cluster(recorders=3, gateways=1, workers=1)
     worker, [gateway] = cluster.servers["worker-1"], cluster.gateways
     mark = Recorded(cluster, 100, steps=200).marks[0]
@@ -96,8 +98,10 @@ def test_a_worker_that_missed_a_revocation_reruns_nothing_for_the_token(make_clu
     worker.kill() if restarts else worker.signal(signal.SIGSTOP)
     wait_until(lambda: not cluster.json("status")["workers"], "the gateway misses the worker")
     cluster.tickrec("revoke", issued["id"])
-    gateway.kill()
+    for server in [gateway, *cluster.recorders]:
+        server.kill()
     worker.start() if restarts else worker.signal(signal.SIGCONT)
     wait_until(lambda: "hears no gateway" in ask()[1], "the worker declines")
-    gateway.start()
+    for server in cluster.recorders + ([gateway] if teller == "gateway" else []):
+        server.start()
     wait_until(lambda: ask()[0] == DENIED, "the worker has heard")

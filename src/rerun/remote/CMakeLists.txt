@@ -1,0 +1,1 @@
+tickrec_library(remote LINKS tickrec_rerun tickrec_schedule)

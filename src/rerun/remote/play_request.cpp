@@ -1,0 +1,100 @@
+#include "rerun/remote/play_request.hpp"
+
+#include "rerun/remote/pieces.hpp"
+#include "rerun/remote/summary.hpp"
+#include "rerun/trial/plain_run.hpp"
+#include "sdk/capture/threads.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using namespace std::chrono_literals;
+
+Trial trial_in(const PlayRequest& request) {
+  Trial trial;
+  trial.steps = {Step(request.first_step()), Step(request.last_step())};
+  if (trial.steps.empty()) fail(Cause::kInvalid, "there are no steps to play");
+  if (request.has_check()) trial.check = {request.check_name(), request.check()};
+  trial.ignored_paths.assign(request.ignored_paths().begin(), request.ignored_paths().end());
+  trial.prove = request.prove();
+  trial.first_step_is_chosen = request.first_step_is_chosen();
+  trial.finish_original = request.finish_original();
+  trial.list_hashes = request.list_hashes() || request.is_piece();
+  trial.hash_from_scratch = request.hash_from_scratch();
+  trial.player.afresh = request.afresh();
+  trial.player.step_timeout = std::chrono::milliseconds(request.step_timeout_ms());
+  trial.jobs = std::clamp(request.jobs(), 1U, capture::usable_processors());
+  return trial;
+}
+
+std::unique_ptr<Recording> open(const PlayRequest& request, const Cluster& cluster, StepRange steps) {
+  if (request.located_mark().empty())
+    return ClusterRecording::of_session(cluster, to_hex(request.session()), steps);
+  auto located = format::parse<protocol::LocateMark::Reply>(request.located_mark(), "the mark");
+  if (located.holds().empty()) fail(Cause::kInvalid, "the mark has no hold");
+  return ClusterRecording::of_located(cluster, std::move(located));
+}
+
+// Why it went wrong is left to a play of the whole window.
+std::optional<PlayedPiece> play_piece(Recording& recording, const Trial& trial, StageTimes& times) {
+  try {
+    return as_piece(despite_interruptions([&] { return run_plain(recording, trial, times); }));
+  } catch (const PastLiveRoomsDeath&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace
+
+PlayRequest request_for(const ClusterRecording& recording, const Trial& trial) {
+  PlayRequest request;
+  if (recording.mark() != nullptr) {
+    // In one order, so that two callers' requests are equal whichever holder answered first.
+    protocol::LocateMark::Reply located = recording.located();
+    std::ranges::sort(*located.mutable_holders(), {}, &protocol::RecorderInfo::address);
+    request.set_located_mark(located.SerializeAsString());
+  }
+  request.set_session(recording.session().id());
+  request.set_first_step(trial.steps.first.number());
+  request.set_last_step(trial.steps.last.number());
+  if (trial.check) {
+    request.set_check_name(trial.check->name);
+    request.set_check(trial.check->lua);
+  }
+  request.mutable_ignored_paths()->Assign(trial.ignored_paths.begin(), trial.ignored_paths.end());
+  request.set_prove(trial.prove);
+  request.set_first_step_is_chosen(trial.first_step_is_chosen);
+  request.set_finish_original(trial.finish_original);
+  request.set_list_hashes(trial.list_hashes);
+  request.set_hash_from_scratch(trial.hash_from_scratch);
+  request.set_afresh(trial.player.afresh);
+  request.set_step_timeout_ms(std::min<int64_t>(trial.player.step_timeout / 1ms, UINT32_MAX));
+  request.set_jobs(1);
+  return request;
+}
+
+PlayResult carry_out(const PlayRequest& request, Bytes patched, const Cluster& cluster,
+                     const std::filesystem::path& cache) {
+  StageTimes times = StageTimes::since_process_start();
+  Trial trial = trial_in(request);
+  const std::unique_ptr<Recording> recording = open(request, cluster, trial.steps);
+  PlayResult result;
+  if (request.is_piece()) {
+    times.end("locate");
+    if (auto piece = play_piece(*recording, trial, times)) *result.mutable_piece() = std::move(*piece);
+  } else {
+    if (!patched.empty()) trial.patched = std::move(patched);
+    trial.cache = cache;
+    trial.stage_times = times;
+    const Report report = run_trial(*recording, trial);
+    const Summary summary = summarize(report);
+    result.set_json(to_line(summary.json));
+    result.set_text(summary.text);
+    result.set_conclusion(static_cast<uint32_t>(summary.conclusion));
+    times = report.stage_times;
+  }
+  result.set_stage_times(to_line(times.json()));
+  return result;
+}
+
+}  // namespace tickrec::rerun

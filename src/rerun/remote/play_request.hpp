@@ -1,0 +1,17 @@
+#pragma once
+
+#include "rerun/remote/play.pb.h"
+#include "rerun/source/cluster_recording.hpp"
+#include "rerun/trial/trial.hpp"
+
+// A trial on its way to a worker, and what the worker does with it.
+namespace tickrec::rerun {
+
+// It lacks the patched build.
+PlayRequest request_for(const ClusterRecording& recording, const Trial& trial);
+
+// Throws as run_trial() does. `patched` is empty if there is none. `cache` is as in Trial.
+PlayResult carry_out(const PlayRequest& request, Bytes patched, const Cluster& cluster,
+                     const std::filesystem::path& cache);
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "os/scope.hpp"
+#include "rerun/remote/play_request.hpp"
+#include "rerun/remote/summary.hpp"
+#include "schedule/scheduler.hpp"
+#include "schedule/split.hpp"
+
+namespace tickrec::rerun {
+
+// Has the cluster's workers run one trial for a person who waits. Calls block.
+class Workers {
+ public:
+  struct Options {
+    size_t most_pieces = SIZE_MAX;
+    bool is_cold = false;  // They use nothing that they have fetched or are playing for others.
+  };
+
+  // It finds and probes workers whenever `real` runs, so make it before looking the mark up. Both
+  // arguments must outlive it.
+  Workers(os::RealHost& real, const protocol::Settings& settings, Options options);
+
+  // As run_trial(), with "pieces" added to the JSON. A trial with no patch and no check is split
+  // if that is quicker. Nothing if no worker could run it: trouble() then says why.
+  std::optional<Summary> run(ClusterRecording& recording, const Trial& trial);
+  const std::string& trouble() const { return trouble_; }
+
+ private:
+  struct Job {
+    PlayRequest request;
+    os::Duration work;
+    os::Address worker;  // The one that was planned for it, if any.
+  };
+
+  os::Task<> find_and_probe();
+  void leave_out_busy_machines(const ClusterRecording& recording);
+  std::optional<Summary> run_split(ClusterRecording& recording, const Trial& trial);
+  Summary run_whole(ClusterRecording& recording, const Trial& trial);
+  // Their results, in order.
+  os::Task<std::vector<PlayResult>> ask_all(std::vector<Job> jobs, const Trial& trial);
+  os::Task<PlayResult> ask(Job job, const Trial& trial);
+
+  os::RealHost& real_;
+  const protocol::Settings& settings_;
+  const Options options_;
+  schedule::Scheduler scheduler_;
+  std::vector<protocol::WorkerLoad> listed_;
+  schedule::WorkerChoice choice_;
+  std::multimap<uint64_t, Json> pieces_;  // All that were played, by first step.
+  std::string trouble_ = "no worker is up";
+  os::Group<bool> finding_;
+};
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,1 @@
+tickrec_library(schedule LINKS tickrec_protocol TEST_LINKS tickrec_sim)

@@ -1,0 +1,50 @@
+#include "schedule/expected_finish.hpp"
+
+#include <algorithm>
+
+namespace tickrec::schedule {
+namespace {
+
+using namespace std::chrono_literals;
+
+// What a worker's priority gets it on a machine that has no time to spare.
+constexpr double kLeastCores = 0.05;
+// Workers whose usual jobs would end this close together count as equally quick.
+constexpr os::Duration kAlike = kUsualWork / 4;
+
+double cores_of(const WorkerLoad& worker) {
+  const double slots = std::max(worker.slots(), 1U);
+  if (!worker.has_spare_cores()) return slots;
+  return worker.spare_cores() > kLeastCores ? std::min<double>(worker.spare_cores(), slots)
+                                            : kLeastCores;
+}
+
+}  // namespace
+
+os::Duration expected_finish(const WorkerLoad& worker, os::Duration work) {
+  os::Duration ahead = std::chrono::milliseconds(worker.work_ahead_ms());
+  // It would start at once, and share the cores only for as long as it runs.
+  if (worker.jobs_ahead() < worker.slots())
+    ahead = std::min<os::Duration>(ahead / std::max(worker.jobs_ahead(), 1U), work) * worker.jobs_ahead();
+  const auto shared = std::chrono::duration_cast<os::Duration>((ahead + work) / cores_of(worker));
+  return std::max(work, shared);
+}
+
+void add_job(WorkerLoad& worker, os::Duration work) {
+  worker.set_jobs_ahead(worker.jobs_ahead() + 1);
+  worker.set_work_ahead_ms(worker.work_ahead_ms() + work / 1ms);
+}
+
+std::vector<WorkerLoad> most_promising(std::vector<WorkerLoad> workers, size_t most,
+                                       os::Random& random) {
+  std::ranges::shuffle(workers, random);
+  std::ranges::stable_sort(workers, {}, [](const WorkerLoad& worker) {
+    return expected_finish(worker, kUsualWork) / kAlike;
+  });
+  if (workers.size() <= most) return workers;
+  std::shuffle(workers.begin() + static_cast<ptrdiff_t>((most + 1) / 2), workers.end(), random);
+  workers.resize(most);
+  return workers;
+}
+
+}  // namespace tickrec::schedule

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <vector>
+
+#include "os/host.hpp"
+#include "protocol/gateway.pb.h"
+
+// How soon a worker would finish a job. A wrong estimate costs time, and never a right answer.
+namespace tickrec::schedule {
+
+using protocol::WorkerLoad;
+
+// The processor time of a job whose caller gives none: the reference room's usual window.
+constexpr os::Duration kUsualWork = std::chrono::seconds(2);
+
+// From now, for a job of so much processor time.
+os::Duration expected_finish(const WorkerLoad& worker, os::Duration work);
+void add_job(WorkerLoad& worker, os::Duration work);
+
+// Up to `most`, the quickest first. Half are drawn from the quickest and half from all, so that
+// callers with the same old news do not all go to the same few.
+std::vector<WorkerLoad> most_promising(std::vector<WorkerLoad> workers, size_t most,
+                                       os::Random& random);
+
+}  // namespace tickrec::schedule

@@ -1,0 +1,64 @@
+#include "schedule/queue.hpp"
+
+#include <gmock/gmock.h>
+
+#include "os/scope.hpp"
+#include "sim/universe.hpp"
+
+namespace tickrec::schedule {
+namespace {
+
+using namespace std::chrono_literals;
+using protocol::Query;
+using testing::ElementsAre;
+
+struct QueueTest : testing::Test {
+  os::Task<> job(std::string name) {
+    started.push_back(name);
+    co_await os::sleep(process.host().loop, 10s);
+  }
+  os::Task<> pass(std::string name, Urgency urgency) {
+    const os::Outcome<> passed = co_await os::attempt(queue.pass(job(name), urgency, 10s));
+    if (!passed) refused.push_back(name);
+  }
+  void add(const std::string& name, Urgency urgency) {
+    tasks.spawn(pass(name, urgency));
+    universe.run_for(1ms);
+  }
+
+  sim::Universe universe;
+  sim::Process process{universe, "worker"};
+  Queue queue{process.host().loop, 1};
+  std::vector<std::string> started;
+  std::vector<std::string> refused;
+  os::Scope tasks{process.host().loop};
+};
+
+TEST_F(QueueTest, APersonWaitsOnlyForPeopleAndABatchOnlyForThemAndBatches) {
+  add("first verification", Query::VERIFICATION);
+  add("second verification", Query::VERIFICATION);
+  add("first batch", Query::BATCH);
+  add("second batch", Query::BATCH);
+  add("ana", Query::PERSON);
+  add("ben", Query::PERSON);
+  EXPECT_THAT(std::exchange(started, {}), ElementsAre("first verification", "first batch", "ana"));
+  universe.run_for(1min);
+  EXPECT_THAT(started, ElementsAre("ben", "second batch", "second verification"));
+}
+
+TEST_F(QueueTest, ALineFullOfBatchesTurnsNoPersonAwayAndIsNoPartOfTheirLoad) {
+  for (size_t count = 0; count <= Queue::kMostWaiting; ++count) add("batch", Query::BATCH);
+  add("one too many", Query::BATCH);
+  EXPECT_EQ(queue.load_for(Query::PERSON, 1).jobs_ahead(), 0);
+  add("ana", Query::PERSON);
+  EXPECT_THAT(refused, ElementsAre("one too many"));
+}
+
+TEST_F(QueueTest, WorkThatIsLeftFallsAtTheMachinesSpeed) {
+  add("ana", Query::PERSON);
+  universe.run_for(4s);
+  EXPECT_NEAR(queue.load_for(Query::PERSON, 0.5).work_ahead_ms(), 8000, 5);
+}
+
+}  // namespace
+}  // namespace tickrec::schedule

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <map>
+
+#include "protocol/rpc.hpp"
+#include "protocol/settings.hpp"
+#include "schedule/expected_finish.hpp"
+
+// How workers are found with no gateway (rule 24). Each tells a few recorders of itself and of some
+// others, and hears of some in return. So every recorder that the settings name knows quick ones.
+namespace tickrec::schedule {
+
+// How many workers one message names.
+constexpr size_t kPassedOn = 16;
+constexpr size_t kUsuallyListed = 32;
+constexpr size_t kMostListed = 256;
+size_t how_many(const protocol::ListWorkers& request);
+
+// Up to kMostListed workers that were up a moment ago, with the loads that they had then.
+class Roster {
+ public:
+  static constexpr std::chrono::seconds kLongestSilence{20};
+
+  explicit Roster(os::Host& host) : host_(host) {}
+
+  void hear(const WorkerLoad& worker);
+  void hear(const google::protobuf::RepeatedPtrField<WorkerLoad>& workers);
+  // A recorder's part. The reply has only `others`.
+  protocol::Enlist::Reply exchange(const protocol::Enlist& request);
+  // As most_promising() chooses them.
+  void name_some(size_t most, google::protobuf::RepeatedPtrField<WorkerLoad>& named);
+  size_t size() const { return workers_.size(); }
+
+ private:
+  struct Known {
+    WorkerLoad load;
+    os::Time measured;
+  };
+
+  os::Host& host_;
+  std::map<os::Address, Known> workers_;
+};
+
+// Asks a recorder, and then a gateway if that names none. It throws only kDenied.
+os::Task<std::vector<WorkerLoad>> find_workers(os::Host& host, const protocol::Settings& settings,
+                                               size_t most = kUsuallyListed);
+
+}  // namespace tickrec::schedule

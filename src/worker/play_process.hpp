@@ -1,0 +1,17 @@
+#pragma once
+
+#include "os/real_host.hpp"
+#include "worker/play_process.pb.h"
+
+// A command's play runs in a process of its own. So it can be ended at once, its processor time is
+// known exactly, and it leaves no memory behind on a machine that is there for rooms.
+namespace tickrec::worker {
+
+// Returns a serialised rerun::PlayResult, or throws what the play does. Cancelling it kills the
+// process.
+os::Task<Bytes> play_in_a_process(os::RealHost& real, PlayInput input, int added_niceness);
+
+// All that such a process does: `tickrec play`.
+void run_play_process();
+
+}  // namespace tickrec::worker

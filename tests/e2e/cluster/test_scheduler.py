@@ -1,0 +1,81 @@
+"""`rerun --workers` and `prove --workers` answer as the commands do alone, whatever fails."""
+import json
+import signal
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from duel import DAMAGE_CHECK, build, record_in
+from harness import CHECK_FAILED, COULD_NOT_RUN, DIFFERS, wait_until
+from test_access import connect, issue
+from wire import DENIED
+
+
+def findings(report):
+    return {key: value for key, value in report.items() if key not in ("times_ms", "pieces")}
+
+
+def long_mark(cluster):
+    """Its window takes some seconds to play."""
+    room = cluster.room("--steps=900", "--mark=900", "--unpaced", "--step-cpu-ms=6")
+    assert room.wait() == 0
+    return room.events("answer")[0]["mark"]
+
+
+def has_a_play(worker):
+    try:
+        return any(Path(f"/proc/{pid}/cmdline").read_bytes().endswith(b"\0play\0")
+                   for pid in worker.children())
+    except OSError:
+        return False
+
+
+def test_verdicts_checks_and_proofs_are_the_commands_own(make_cluster, tmp_path):
+    cluster = make_cluster(recorders=3, gateways=1, workers=2)
+    mark, restless = record_in(cluster).mark, record_in(cluster, "nondeterministic").mark
+    (tmp_path / "check.lua").write_text(DAMAGE_CHECK)
+    check, fixed = ["--check", tmp_path / "check.lua"], ["--build", build("fixed")]
+    for code, *command in [(0, "rerun", mark, "--hashes", "--full-hash"),
+                           (DIFFERS, "rerun", mark, *fixed), (CHECK_FAILED, "rerun", mark, *check),
+                           (0, "prove", mark, *fixed, *check),
+                           (CHECK_FAILED, "prove", mark, "--build", build("crashing"), *check)]:
+        there = cluster.json(*command, "--workers", code=code)
+        assert there["pieces"] and findings(there) == findings(cluster.json(*command, code=code))
+    assert cluster.json("rerun", restless, "--workers", code=DIFFERS)["verdict"] == "diverged"
+    assert cluster.tickrec("rerun", mark, "--workers").stdout == \
+        cluster.tickrec("rerun", mark).stdout
+
+
+def test_it_needs_no_gateway_and_does_without_workers(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    mark = record_in(cluster).mark
+    cluster.gateways[0].kill()
+    assert "no worker is up" in cluster.tickrec("rerun", mark, "--workers").stderr
+    worker = cluster.add("worker").start()
+    wait_until(lambda: cluster.json("rerun", mark, "--workers").get("pieces"), "a worker plays")
+    worker.kill()
+    assert "played here" in cluster.tickrec("rerun", mark, "--workers").stderr
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+def test_the_piece_of_a_lost_or_frozen_worker_starts_again(make_cluster, number):
+    cluster = make_cluster(recorders=3, gateways=1, workers=2)
+    mark = long_mark(cluster)
+    with ThreadPoolExecutor(1) as pool:
+        asked = pool.submit(cluster.json, "rerun", mark, "--workers", "--hashes")
+        [victim, *_] = wait_until(lambda: list(filter(has_a_play, cluster.workers)), "one plays")
+        victim.signal(number)
+        there = asked.result()
+    assert any(piece["tries"] > 1 for piece in there["pieces"]), json.dumps(there["pieces"])
+    assert findings(there) == findings(cluster.json("rerun", mark, "--hashes", "--jobs", 1))
+
+
+def test_a_play_is_refused_anothers_token_and_options_that_cannot_work(make_cluster, tmp_path):
+    cluster = make_cluster(recorders=3, gateways=1, workers=1)
+    own, other = (issue(cluster, "engineer")["token"] for _ in range(2))
+    caller = connect(cluster.workers[0], own)
+    assert caller.call("Query", {10: b"\x18\x01", 11: other.encode()})[0] == DENIED
+    for words in [("a.tickrec", "--workers"), ("abcd", "--cold"),
+                  ("abcd", "--workers", "--game-output")]:
+        assert "orkers" in cluster.tickrec("rerun", *words, code=COULD_NOT_RUN).stderr
