@@ -10,6 +10,7 @@
 #include <fstream>
 
 #include "base/files.hpp"
+#include "base/process_time.hpp"
 #include "base/text.hpp"
 #include "os/scope.hpp"
 
@@ -117,6 +118,7 @@ os::Task<int> Child::wait(os::Time deadline) {
   if (alive()) co_await wait_for_any(real_, ended, deadline);
   signal(SIGKILL);
   if (alive()) co_await wait_for_any(real_, ended, os::kNever);
+  cpu_s_ = std::max(cpu_s_, cpu_seconds_with_descendants(pid()));
   const ProcessEnd end = process_.wait();
   co_return end.signal == 0 ? end.code : 128 + end.signal;
 }
@@ -147,6 +149,7 @@ os::Task<Finished> run_to_end(os::RealHost& real, Launch launch, os::Duration ti
   Finished finished;
   while (const auto line = co_await child.next_line(deadline)) finished.output += *line + '\n';
   finished.status = co_await child.wait(deadline);
+  finished.cpu_s = child.cpu_s();
   co_return finished;
 }
 

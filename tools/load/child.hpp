@@ -45,6 +45,8 @@ class Child {
   os::Task<std::optional<std::string>> next_line(os::Time deadline = os::kNever);
   // The exit code, or 128 plus the signal. It is killed at `deadline`.
   os::Task<int> wait(os::Time deadline);
+  // After that: its processor time, with its children's.
+  double cpu_s() const { return cpu_s_; }
 
  private:
   Process spawn(const Launch& launch);
@@ -54,6 +56,7 @@ class Child {
   Fd output_;
   Process process_;
   std::string unread_;
+  double cpu_s_ = 0;
 };
 
 // A process that a child started, held so that a signal can never reach a later one with its id.
@@ -73,6 +76,7 @@ class Grandchild {
 struct Finished {
   int status = 0;
   std::string output;
+  double cpu_s = 0;
 
   // The last line of output that is a JSON object, or an empty one.
   Json json() const;

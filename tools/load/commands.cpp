@@ -37,7 +37,7 @@ Workload read_workload(const WorkloadChoice& choice) {
                 choice.scale);
 }
 
-// Each word of the file is HOST, or HOST:PORT for the first of its three ports.
+// Each word of the file is HOST, or HOST:PORT for the first of its four ports.
 std::vector<os::HostAndPort> read_hosts(const fs::path& file, uint64_t machines) {
   std::vector<os::HostAndPort> hosts;
   std::istringstream words(read_file(file));
@@ -65,6 +65,9 @@ void check_possible(const Workload& workload, bool separate) {
   for (const Event& event : workload.events) {
     const bool needs_root = event.kind == Kind::kPartition || event.kind == Kind::kSlow ||
                             (event.kind == Kind::kPowerLoss && !separate);
+    if (separate && event.kind == Kind::kPowerLoss && event.follows_the_run())
+      fail(Cause::kInvalid,
+           "on separate machines, a power_loss needs a target that is known beforehand");
     if (needs_root && geteuid() != 0)
       fail(Cause::kInvalid, "a real {} needs root: run this workload with sudo",
            name_of(event.kind));
@@ -153,6 +156,7 @@ Json drive(const WorkloadChoice& choice, const Workload& workload, RunChoice cho
                                    : hosts_on_one_computer(enter_private_network(), machines),
                       chosen.index, choice.gateways);
   if (workload.has(Kind::kPartition) || workload.has(Kind::kSlow)) NetworkFault::prepare(layout);
+  if (layout.separate()) options.workers = true;
   if (options.logs.empty()) options.logs = options.folder / "logs";
   fs::create_directories(options.logs);
   if (options.credentials.empty()) {

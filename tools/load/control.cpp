@@ -5,6 +5,7 @@
 
 #include "base/log.hpp"
 #include "load/observe.hpp"
+#include "load/recovery.hpp"
 
 namespace tickrec::load {
 namespace {
@@ -74,12 +75,16 @@ void Control::tally_step(Run& run, const RoomPlan& plan, const StepPlays& plays)
   tally.add("timed_room_seconds", 1.0 / static_cast<double>(plan.shape.steps_per_s));
   tally.add(run.by_phase("recording_cpu_s"), added.cpu_us / 1e6);
   tally_play(tally, "", added, plays.room.at("late"));
+  const bool has_settled = run.now_s() >= kStartS;
+  if (has_settled) tally.add("later_steps");
+  if (has_settled && plays.room.at("late")) tally.add("later_steps_late");
   explain_if_costly(plan, step, cost, added);
   if (plays.control.is_null()) return;
 
   const Added unrecorded(StepCost::read_from(plays.control), baseline, run.prices);
   tally.add("control.steps");
   tally_play(tally, "control.", unrecorded, plays.control.at("late"));
+  if (has_settled && plays.control.at("late")) tally.add("control.later_steps_late");
   if (added.slow == unrecorded.slow) return;
   const double minute = std::floor(run.now_s() / 60);
   run.findings.cluster.add(fmt::format("excess_slow_steps.m{}-{}", plan.machine, minute),

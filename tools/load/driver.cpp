@@ -123,6 +123,7 @@ os::Task<> Driver::audit() {
   }
   log::info("audit");
   co_await judge_.settle();
+  run_.is_auditing = true;
   co_await judge_.audit(events_.times_s());
   co_await audit_sessions(run_, rooms_, judge_.reruns(), evictions_);
   co_await events_.finish_repairs();

@@ -9,10 +9,8 @@ constexpr double kMarkPatienceS = 2;
 // A fault that would meet less load than this counts as missed.
 constexpr double kLoadLeftS = 0.5;
 constexpr auto kLookEvery = 200ms;
-
-bool follows_new_mark(const Event& event) {
-  return event.target == Target::kNewMarkHolder || event.target == Target::kNewMarkRoom;
-}
+// A driver tells this many others of a machine's loss, and they pass it on.
+constexpr size_t kToldByOne = 16;
 
 }  // namespace
 
@@ -43,6 +41,7 @@ Events::Events(Run& run, Peers& peers, Rooms& rooms, Judge& judge, Meter& meter,
       bursts_(run, peers, judge),
       scope_(run.loop()) {
   peers.on("strike", [this](Json entry) { return take_strike(std::move(entry)); });
+  peers.on("destroyed", [this](Json entry) { return take_destruction(std::move(entry)); });
 }
 
 std::vector<std::vector<size_t>> Events::batches() const {
@@ -76,15 +75,13 @@ void Events::start() {
 }
 
 bool Events::is_found_at_run_time(const Event& event) const {
-  return event.has_target() && !run_.layout.needs_owner(event) &&
-         (follows_new_mark(event) || event.target == Target::kOldMarkHolder ||
-          event.target == Target::kBusiestRecorder);
+  return event.has_target() && event.follows_the_run();
 }
 
 os::Time Events::last_chance() const { return run_.at(run_.workload.duration_s - kLoadLeftS); }
 
 bool Events::is_finder(const Event& event) const {
-  if (!follows_new_mark(event)) return run_.layout.is_observer();
+  if (!event.follows_new_mark()) return run_.layout.is_observer();
   // The driver that makes the next press in time, or else the one that made the latest.
   const std::vector<PlannedPress> presses = ordinary_presses(run_.workload);
   auto press = std::ranges::lower_bound(presses, event.at_s, {}, &PlannedPress::at_s);
@@ -153,7 +150,7 @@ os::Task<Events::Victims> Events::find_victims(size_t index,
 os::Task<std::optional<Presses::Newest>> Events::wait_for_mark(std::vector<size_t> batch) {
   for (const size_t index : batch) {
     const Event& event = run_.workload.events[index];
-    if (!is_found_at_run_time(event) || !follows_new_mark(event)) continue;
+    if (!is_found_at_run_time(event) || !event.follows_new_mark()) continue;
     auto newest = co_await presses_.next_acknowledged(run_.at(event.at_s + kMarkPatienceS));
     if (!newest) newest = co_await presses_.next_acknowledged(last_chance());
     co_return newest;
@@ -179,11 +176,14 @@ os::Task<> Events::run_together(std::vector<size_t> batch) {
     chosen[index] = draw_victims(index);
     if (is_found_at_run_time(events[index])) chosen[index] = co_await find_victims(index, newest);
   }
+  happen_together(chosen);
+}
 
+void Events::happen_together(const std::map<size_t, Victims>& chosen) {
   for (const auto& [index, victims] : chosen) happen(index, victims);
   for (const auto& [index, victims] : chosen) {
     for (const Victim& victim : victims)
-      run_.layout.note_hit(events[index], victim.role, victim.unit);
+      run_.layout.note_hit(run_.workload.events[index], victim.role, victim.unit);
   }
   rooms_.start_missing();
 }
@@ -192,10 +192,46 @@ os::Task<> Events::find_and_tell(size_t index) {
   const std::vector<size_t> alone{index};
   const std::optional<Presses::Newest> newest = co_await wait_for_mark(alone);
   const Victims victims = co_await find_victims(index, newest);
+  if (run_.workload.events[index].kind == Kind::kDestroy) {
+    Json news{{"event", index}, {"units", Json::array()}};
+    std::vector<Machine> lost;
+    for (const Victim& victim : victims) {
+      news["units"].push_back(victim.unit);
+      lost.push_back(victim.machine);
+    }
+    co_await tell_of_destruction(news, lost);
+    std::vector<Machine> rest = run_.layout.machines_up(run_.now_s());
+    std::erase_if(rest, [&](Machine machine) { return std::ranges::count(lost, machine) > 0; });
+    co_return co_await tell_of_destruction(news, rest);
+  }
   for (const Victim& victim : victims) {
     const Json entry{{"event", index}, {"unit", victim.unit}};
     co_await peers_.tell(victim.machine, "strike", entry);
   }
+}
+
+os::Task<> Events::tell_of_destruction(Json news, std::vector<Machine> machines) {
+  os::Group<Machine, std::optional<Json>> told(run_.loop());
+  const size_t each = (machines.size() + kToldByOne - 1) / kToldByOne;
+  for (auto next = machines.begin(); next != machines.end();) {
+    const auto first = next;
+    std::ranges::advance(next, static_cast<ptrdiff_t>(each), machines.end());
+    news["pass_to"] = std::vector(first + 1, next);
+    told.add(*first, peers_.tell(*first, "destroyed", news));
+  }
+  while (told.pending() > 0) co_await told.next();
+}
+
+os::Task<Json> Events::take_destruction(Json news) {
+  const size_t index = news.at("event");
+  const Role role = role_of(run_.workload.events.at(index).target);
+  std::map<size_t, Victims> chosen;
+  for (const uint64_t unit : news.at("units"))
+    chosen[index].push_back({role, unit, run_.layout.machine_of(role, unit)});
+  happen_together(chosen);
+  const std::vector<Machine> others = news.at("pass_to");
+  co_await tell_of_destruction(news, others);
+  co_return true;
 }
 
 os::Task<Json> Events::take_strike(Json entry) {
@@ -215,7 +251,7 @@ void Events::happen(size_t index, const Victims& victims) {
     if (victims.empty()) return;
     std::vector<PlannedPress> presses = burst_presses(run_.workload, index, victims.front().unit);
     // The wait for a mark is no part of the time that a press takes.
-    const double waited_s = follows_new_mark(event) ? run_.now_s() - event.at_s : 0;
+    const double waited_s = event.follows_new_mark() ? run_.now_s() - event.at_s : 0;
     for (PlannedPress& press : presses) {
       press.at_s += waited_s;
       *press.burst_began_s += waited_s;

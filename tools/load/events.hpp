@@ -47,6 +47,10 @@ class Events {
   os::Task<> run_together(std::vector<size_t> batch);
   os::Task<> find_and_tell(size_t index);
   os::Task<Json> take_strike(Json entry);
+  // Every driver must hear of a destroyed machine, since its rooms move.
+  os::Task<> tell_of_destruction(Json news, std::vector<Machine> machines);
+  os::Task<Json> take_destruction(Json news);
+  void happen_together(const std::map<size_t, Victims>& chosen);
   void happen(size_t index, const Victims& victims);
 
   Run& run_;

@@ -168,7 +168,7 @@ os::Task<> Faults::roll_back(Server& server, double at_s) {
 
 os::Task<> Faults::destroy(Machine machine, std::optional<double> back_s) {
   std::vector<Server*> lost;
-  for (const Role role : {Role::kRecorder, Role::kGateway}) {
+  for (const Role role : {Role::kRecorder, Role::kGateway, Role::kWorker}) {
     if (Server* server = servers_.find(role, machine)) lost.push_back(server);
   }
   for (Server* server : lost) server->stop(SIGKILL);

@@ -9,59 +9,43 @@ namespace tickrec::load {
 namespace {
 
 constexpr double kFullHashPercent = 10;
+constexpr double kUnsplitPercent = 5;
+// By then its room no longer has its window, and no process of its first re-run is left.
+constexpr double kReopenedPercent = 10;
+constexpr double kReopenedAfterS = 60;
 
 }  // namespace
 
 Judge::Judge(Run& run, Peers& peers)
-    : run_(run), peers_(peers), reruns_(run), changed_(run.loop()), scope_(run.loop()) {
+    : run_(run),
+      peers_(peers),
+      reruns_(run),
+      desks_(run.draws("desks", run.layout.local_machines().front())),
+      changed_(run.loop()),
+      scope_(run.loop()) {
   peers.on("mark", [this](Json entry) { return take_mark(std::move(entry)); });
   peers.on("moment", [this](Json entry) { return take_moment(std::move(entry)); });
 }
 
-std::vector<Machine> Judge::suitable_machines(Machine room_machine,
-                                              const std::vector<Machine>& holders) {
-  std::vector<Machine> machines = run_.layout.judges_for(room_machine, turn_++);
+Machine Judge::any_desk(Machine room_machine, const std::vector<Machine>& holders) {
+  std::vector<Machine> machines = run_.layout.judges_for(room_machine);
   const auto unsuitability = [&](Machine machine) {
     return (machine == room_machine ? 2 : 0) + (std::ranges::count(holders, machine) > 0 ? 1 : 0);
   };
   const int least = unsuitability(std::ranges::min(machines, {}, unsuitability));
   std::erase_if(machines, [&](Machine machine) { return unsuitability(machine) > least; });
-  return machines;
+  return machines[desks_.below(machines.size())];
 }
 
-os::Task<std::optional<Json>> Judge::offer(std::string topic, Json entry,
-                                           std::vector<Machine> machines) {
-  std::map<Machine, uint64_t> under_way;
-  for (size_t offers_left = machines.size();; --offers_left) {
-    const Machine machine = run_.layout.least_busy(machines, under_way);
-    entry["machine"] = machine;
-    entry["most_under_way"] = offers_left > 0 ? under_way[machine] : UINT64_MAX;
-    const std::optional<Json> reply = co_await peers_.tell(machine, topic, entry);
-    if (!reply || !reply->contains("under_way")) co_return reply;
-    under_way[machine] = reply->at("under_way");
-  }
-}
-
-std::optional<Json> Judge::decline(const Json& entry) const {
-  const uint64_t under_way = reruns_.under_way_on(entry.at("machine"));
-  if (under_way <= entry.at("most_under_way").get<uint64_t>()) return std::nullopt;
-  return Json{{"under_way", under_way}};
-}
-
-os::Task<Judge::Verdict> Judge::hand_over(Mark mark, Machine room_machine) {
-  const std::vector<Machine> machines = suitable_machines(room_machine, mark.holders);
-  const Json entry{{"mark", mark}};
-  const std::optional<Json> reply = co_await offer("mark", entry, machines);
+os::Task<Judge::Verdict> Judge::hand_over(Mark mark) {
+  const Machine desk = any_desk(mark.room_machine, mark.holders);
+  const Json entry{{"mark", mark}, {"machine", desk}};
+  const std::optional<Json> reply = co_await peers_.tell(desk, "mark", entry);
   if (!reply) co_return Verdict{.rerun = true};
-  const Verdict verdict{reply->at("rerun"), reply->at("exact")};
-  const Machine any = machines.front();
-  if (verdict.rerun && (any == room_machine || std::ranges::count(mark.holders, any) > 0))
-    run_.findings.cluster.add("reruns_beside_data");
-  co_return verdict;
+  co_return Verdict{reply->at("rerun"), reply->at("exact")};
 }
 
 os::Task<Json> Judge::take_mark(Json entry) {
-  if (const std::optional<Json> busy = decline(entry)) co_return *busy;
   Case& held = cases_.emplace_back(Case{entry.at("mark"), entry.at("machine")});
   MarkId::parse(held.mark.id);
   const Workload::Marks& marks = run_.workload.marks;
@@ -81,11 +65,18 @@ os::Task<Json> Judge::take_mark(Json entry) {
     ++held.reruns_under_way;
     scope_.spawn(rerun_patched(held, scratch));
   }
+  if (draws.percent(kUnsplitPercent))
+    scope_.spawn(rerun_again(held, run_.now_s(), "unsplit_rerun_ms", true));
+  const double reopened_s = held.mark.acknowledged_s + kReopenedAfterS;
+  if (draws.percent(kReopenedPercent) && reopened_s < run_.workload.duration_s)
+    scope_.spawn(rerun_again(held, reopened_s, "reopened_mark_ms"));
   reply["exact"] = result.exact;
   co_return reply;
 }
 
-os::Task<Reruns::Result> Judge::rerun(Case& held, const Reruns::Scratch& scratch) {
+os::Task<Reruns::Result> Judge::rerun(Case& held, Reruns::Scratch& scratch) {
+  scratch.barred = held.mark.holders;
+  scratch.barred.push_back(held.mark.room_machine);
   const bool full_hash = run_.draws("full hash", held.mark.press).percent(kFullHashPercent);
   ++held.reruns_under_way;
   Reruns::Result result =
@@ -106,14 +97,15 @@ os::Task<> Judge::rerun_patched(Case& held, std::shared_ptr<Reruns::Scratch> scr
   changed_.notify();
 }
 
-os::Task<> Judge::rerun_again(Case& held) {
+os::Task<> Judge::rerun_again(Case& held, double at_s, const char* figure, bool unsplit) {
+  co_await run_.sleep_until(at_s);
   if (held.state != State::kHeld) co_return;
-  const Reruns::Scratch scratch(reruns_, held.machine);
+  Reruns::Scratch scratch(reruns_, held.machine);
+  scratch.unsplit = unsplit;
   const os::Time began = run_.loop().now();
   const Reruns::Result result = co_await rerun(held, scratch);
   run_.findings.of(held.mark.window.group)
-      .sample("old_mark_rerun_ms",
-              result.exact ? in_ms(run_.loop().now() - began) : kInfinitelySlow);
+      .sample(figure, result.exact ? in_ms(run_.loop().now() - began) : kInfinitelySlow);
 }
 
 os::Task<> Judge::release(Case& held, double at_s) {
@@ -131,14 +123,13 @@ os::Task<> Judge::release(Case& held, double at_s) {
 }
 
 os::Task<bool> Judge::restore(Window moment, Machine room_machine) {
-  const std::vector<Machine> machines = suitable_machines(room_machine, {});
-  const Json entry{{"window", moment}};
-  const std::optional<Json> reply = co_await offer("moment", entry, machines);
+  const Machine desk = any_desk(room_machine, {});
+  const Json entry{{"window", moment}, {"machine", desk}};
+  const std::optional<Json> reply = co_await peers_.tell(desk, "moment", entry);
   co_return reply && *reply == true;
 }
 
 os::Task<Json> Judge::take_moment(Json entry) {
-  if (const std::optional<Json> busy = decline(entry)) co_return *busy;
   const Window moment = entry.at("window");
   const Reruns::Scratch scratch(reruns_, entry.at("machine"));
   const std::string session = SessionId::parse(moment.session).hex();
@@ -190,7 +181,9 @@ void Judge::release_now(const std::string& mark) {
   scope_.spawn(release(case_of(mark), run_.now_s()));
 }
 
-void Judge::rerun_now(const std::string& mark) { scope_.spawn(rerun_again(case_of(mark))); }
+void Judge::rerun_now(const std::string& mark) {
+  scope_.spawn(rerun_again(case_of(mark), run_.now_s(), "old_mark_rerun_ms"));
+}
 
 os::Task<> Judge::settle() {
   const auto busy = [](const Case& held) { return held.reruns_under_way > 0; };

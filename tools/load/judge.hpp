@@ -28,7 +28,7 @@ class Judge {
   };
   // Hands the mark to a judge on neither the room's machine nor, if possible, a holder's.
   // Returns at the end of its first re-run.
-  os::Task<Verdict> hand_over(Mark mark, Machine room_machine);
+  os::Task<Verdict> hand_over(Mark mark);
   // Restores a step that has no mark, on another machine. Returns whether it was exact.
   os::Task<bool> restore(Window moment, Machine room_machine);
   Reruns& reruns() { return reruns_; }
@@ -51,23 +51,20 @@ class Judge {
   enum class State : uint8_t { kHeld, kReleasing, kReleased };
   struct Case {
     Mark mark;
-    Machine machine = 0;  // Where it is re-run.
+    Machine machine = 0;  // Where its re-runs are asked for.
     State state = State::kHeld;
     unsigned reruns_under_way = 0;
     bool suspect = false;  // A re-run could not play, so the audit must try it.
     bool lost = false;
   };
 
-  // The neighbours that are furthest from the data, all equally so. Those with no rooms are first.
-  std::vector<Machine> suitable_machines(Machine room_machine, const std::vector<Machine>& holders);
-  // Gives the entry to the least busy of the machines. One that is busier than was thought
-  // declines, with the number of its re-runs under way.
-  os::Task<std::optional<Json>> offer(std::string topic, Json entry, std::vector<Machine> machines);
-  std::optional<Json> decline(const Json& entry) const;
+  // A random one of the neighbours that are furthest from the data, however busy it is.
+  Machine any_desk(Machine room_machine, const std::vector<Machine>& holders);
   os::Task<Json> take_mark(Json entry);
   os::Task<Json> take_moment(Json entry);
-  os::Task<Reruns::Result> rerun(Case& held, const Reruns::Scratch& scratch);
-  os::Task<> rerun_again(Case& held);
+  os::Task<Reruns::Result> rerun(Case& held, Reruns::Scratch& scratch);
+  // Its time is a sample of `figure`.
+  os::Task<> rerun_again(Case& held, double at_s, const char* figure, bool unsplit = false);
   os::Task<> rerun_patched(Case& held, std::shared_ptr<Reruns::Scratch> scratch);
   os::Task<> release(Case& held, double at_s);
   std::vector<Case*> held_oldest_first();
@@ -82,7 +79,7 @@ class Judge {
   Peers& peers_;
   Reruns reruns_;
   std::list<Case> cases_;
-  uint64_t turn_ = 0;
+  Draws desks_;
   os::Signal changed_;
   os::Scope scope_;
 };

@@ -98,7 +98,7 @@ std::vector<Judge::Case*> Judge::audit_sample(const std::vector<double>& event_t
 
 os::Task<> Judge::check_plays(Case& held) {
   if (held.lost) co_return;
-  const Reruns::Scratch scratch(reruns_, held.machine);
+  Reruns::Scratch scratch(reruns_, held.machine);
   const Reruns::Result result = co_await rerun(held, scratch);
   run_.findings.of(held.mark.window.group).add("audit.reruns");
   if (result.could_not_play) count_lost(held, *result.could_not_play);

@@ -21,8 +21,6 @@ constexpr uint64_t kMachinesForEachIdleOne = 20;
 constexpr uint64_t kMachinesForIdleGateways = 50;
 // Enough that all are seldom busy at once.
 constexpr size_t kIdleChoices = 8;
-// A re-run is slowed by another about as much as by this many rooms.
-constexpr double kRoomsLikeARerun = 4.5;
 // Enough that one is neither a room's machine nor any of a mark's three holders.
 constexpr size_t kNeighbours = 5;
 
@@ -158,29 +156,17 @@ std::vector<Machine> Layout::neighbours(Machine machine) const {
   return few_of(safe_, std::ranges::upper_bound(safe_, machine) - safe_.begin(), kNeighbours);
 }
 
-std::vector<Machine> Layout::judges_for(Machine machine, uint64_t turn) const {
+std::vector<Machine> Layout::judges_for(Machine machine) const {
   std::vector<Machine> judges = few_of(idle_, machine, kIdleChoices);
-  std::vector<Machine> others = neighbours(machine);
-  std::ranges::rotate(others, others.begin() + turn % others.size());
-  for (const Machine other : others) {
+  for (const Machine other : neighbours(machine)) {
     if (std::ranges::count(judges, other) == 0) judges.push_back(other);
   }
   return judges;
 }
 
-Machine Layout::least_busy(const std::vector<Machine>& machines,
-                           const std::map<Machine, uint64_t>& reruns) const {
-  return std::ranges::min(machines, {}, [&](Machine machine) {
-    // A gateway counts as a room.
-    const auto rooms =
-        std::ranges::count(room_homes_, machine) + std::ranges::count(gateways_, machine);
-    return (separate() ? rooms : 0) +
-           (reruns.contains(machine) ? kRoomsLikeARerun * reruns.at(machine) : 0);
-  });
-}
-
 bool Layout::needs_owner(const Event& event) const {
-  return separate() && (event.kind == Kind::kDestroy || event.kind == Kind::kPowerLoss);
+  return separate() && ((event.kind == Kind::kDestroy && !event.follows_the_run()) ||
+                        event.kind == Kind::kPowerLoss);
 }
 
 bool Layout::is_up(Machine machine, double at_s) const {

@@ -16,9 +16,9 @@ namespace tickrec::load {
 using synthetic::Draws;
 using Machine = uint64_t;  // An index into the list of hosts.
 
-// Each machine listens on three ports in a row.
-enum class Port : uint16_t { kRecorder, kGateway, kDriver };
-constexpr uint16_t kPortsPerMachine = 3;
+// Each machine listens on four ports in a row.
+enum class Port : uint16_t { kRecorder, kGateway, kDriver, kWorker };
+constexpr uint16_t kPortsPerMachine = 4;
 
 // Which machine runs what, and what state the events so far have left it in. On separate machines
 // every driver works out the same Layout from the workload, so none needs to be told.
@@ -57,12 +57,9 @@ class Layout {
   bool is_safe(Machine machine) const;
   // A few safe machines, far apart. A driver talks only to these, so traffic grows linearly.
   std::vector<Machine> neighbours(Machine machine) const;
-  // Where the marks of `machine` may go, best first: a few that run no rooms, if the fleet has
-  // such, and then its neighbours, of which `turn` says which is first.
-  std::vector<Machine> judges_for(Machine machine, uint64_t turn = 0) const;
-  // The first of `machines` on which one more re-run would be quickest, given those under way.
-  Machine least_busy(const std::vector<Machine>& machines,
-                     const std::map<Machine, uint64_t>& reruns) const;
+  // Where the marks of `machine` may go: a few that run no rooms, if the fleet has
+  // such, and then its neighbours.
+  std::vector<Machine> judges_for(Machine machine) const;
   // One machine of each driver that keeps a ledger.
   std::vector<Machine> ledgers() const { return separate() ? safe_ : std::vector{safe_.front()}; }
   // Takes readings of the cluster as a whole.
@@ -71,7 +68,8 @@ class Layout {
 
   // ---- Events ----
 
-  // On separate machines, whether only their owner can make `event` happen.
+  // On separate machines, whether only their owner can make `event` happen. Nobody can tell them in
+  // time who holds a mark, so the drivers destroy those machines themselves.
   bool needs_owner(const Event& event) const;
   // The machines that the owner must hit for the event with this index.
   const std::vector<Machine>& doomed(size_t event) const { return doomed_.at(event); }

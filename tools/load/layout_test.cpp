@@ -20,10 +20,12 @@ Layout layout_of(const Workload& workload, std::optional<Machine> own) {
 }
 
 TEST(Layout, EveryDriverDrawsTheSameVictimsAndKeepsItsLedgerOffThem) {
-  const Layout first = layout_of(fleet(), 0);
+  Workload workload = fleet();
+  workload.events.at(2).target = Target::kAnyRecorder;
+  const Layout first = layout_of(workload, 0);
   const std::vector<Machine>& doomed = first.doomed(2);
   ASSERT_EQ(doomed.size(), 2);
-  EXPECT_EQ(layout_of(fleet(), 999).doomed(2), doomed);
+  EXPECT_EQ(layout_of(workload, 999).doomed(2), doomed);
 
   std::map<Machine, int> callers;
   for (Machine machine = 0; machine < first.machines(); ++machine) {
@@ -52,16 +54,10 @@ TEST(Layout, AFleetKeepsAFewMachinesForReRunsAndSharesThemEvenly) {
   EXPECT_EQ(one_computer.judges_for(0), one_computer.neighbours(0));
 }
 
-TEST(Layout, AReRunPrefersFourRoomsToAnotherReRunAndThatToFiveRooms) {
-  const Layout layout = layout_of(fleet(), 0);
-  const Machine five_rooms = 0;
-  const Machine four_rooms = layout.room_machines().back();
-  const Machine idle = layout.judges().front();
-  const std::vector<Machine> machines{five_rooms, four_rooms, idle};
-  EXPECT_EQ(layout.least_busy(machines, {}), idle);
-  EXPECT_EQ(layout.least_busy(machines, {{idle, 1}}), four_rooms);
-  EXPECT_EQ(layout.least_busy(machines, {{idle, 1}, {four_rooms, 1}}), idle);
-  EXPECT_EQ(layout.least_busy(machines, {{idle, 2}, {four_rooms, 1}}), five_rooms);
+TEST(Layout, ANewMarksHoldersAreNotDrawnBeforehand) {
+  const Workload workload = fleet();
+  ASSERT_EQ(workload.events.at(2).target, Target::kNewMarkHolder);
+  EXPECT_FALSE(layout_of(workload, 0).needs_owner(workload.events.at(2)));
 }
 
 TEST(Layout, GatewaysShareTheirMachinesWithReRunsOnlyInASmallFleet) {

@@ -56,8 +56,10 @@ struct Mark {
   double acknowledged_s = 0;
   std::vector<uint64_t> holders;  // The machines that its answer named.
   bool prefill = false;
+  uint64_t room_machine = 0;
 
-  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Mark, id, press, window, acknowledged_s, holders, prefill)
+  NLOHMANN_DEFINE_TYPE_INTRUSIVE(Mark, id, press, window, acknowledged_s, holders, prefill,
+                                 room_machine)
 };
 
 // A broken promise: the count of the report that it adds to, and what happened.

@@ -39,6 +39,8 @@ void declare(CLI::App& command, RunChoice& choice) {
                 "Play each room unrecorded too, for part 3 of the Tick gate")
       ->excludes(unrecorded);
   command.add_flag("--audit-all", options.audit_all, "Re-run every held mark in the audit");
+  command.add_flag("--workers", options.workers,
+                   "Re-run on a worker for each machine, as is always done on separate ones");
   command.add_option("--dir", options.folder, "Where the run's files go until it ends");
   command.add_option("--logs", options.logs, "Keep every process's log in this folder");
   command.add_option("--build", options.build, "The build to test (default: this program's)");

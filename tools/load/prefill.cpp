@@ -56,7 +56,7 @@ os::Task<> save_mark(Run& run, Judge& judge, LiveRoom& room, uint64_t number, os
       Mark mark = read_acknowledgement(run, room, *record.answer);
       mark.prefill = true;
       run.findings.cluster.add("prefilled_marks");
-      co_await judge.hand_over(mark, room.plan().machine);
+      co_await judge.hand_over(mark);
       co_return;
     }
     why = record.answer ? record.answer->dump() : "no answer";

@@ -20,7 +20,8 @@ Mark read_acknowledgement(const Run& run, const LiveRoom& room, const Json& answ
   Mark mark{.id = answer.at("mark"),
             .press = answer.at("press"),
             .window = room.session().window(first, last),
-            .acknowledged_s = run.now_s()};
+            .acknowledged_s = run.now_s(),
+            .room_machine = room.plan().machine};
   for (const Json& holder : answer.value("holders", Json::array())) {
     if (const auto machine = run.layout.machine_called(holder)) mark.holders.push_back(*machine);
   }
@@ -103,7 +104,7 @@ os::Task<> Presses::follow(PlannedPress press, std::shared_ptr<LiveRoom> room, P
   newest_ = Newest{press.rank, mark.holders};
   acknowledged_.notify();
 
-  const Judge::Verdict judged = co_await judge_.hand_over(mark, room->plan().machine);
+  const Judge::Verdict judged = co_await judge_.hand_over(mark);
   if (!judged.rerun && !verdict.shortened) co_return;
   const bool counts = judged.exact && !verdict.shortened;
   const double took_ms = 1000 * (run_.now_s() - press.at_s);

@@ -130,12 +130,12 @@ TEST(Summary, HoldsHeavyRoomsToTargetsThatFollowFromG) {
   heavy.add("game_cpu_s", 4);
   heavy.add("timed_room_seconds", 1000.0 / 30);
   heavy.sample("f8_to_rerun_ms", 2400);
-  heavy.sample("patched_rerun_ms", 2200);
+  heavy.sample("patched_rerun_ms", 2350);
   const Json report = report_of_groups({}, heavy);
   EXPECT_EQ(report["groups"][1]["g_ms"], 1200);
   const std::string text = summary(report, {});
   EXPECT_THAT(text, HasSubstr("2400 ms   2410 ms  met"));  // 1.3 G + 0.7 s + 10 MB more at 15 ms.
-  EXPECT_THAT(text, HasSubstr("2200 ms   2100 ms  MISSED"));
+  EXPECT_THAT(text, HasSubstr("2350 ms   2300 ms  MISSED"));
   EXPECT_THAT(text, testing::Not(HasSubstr("900 ms")));  // The reference room's.
 }
 

@@ -38,13 +38,11 @@ void write_patched(Bytes library, const planted::Patch& patch, const std::filesy
 
 Reruns::Scratch::Scratch(Reruns& reruns, Machine where)
     : machine(where),
+      on_workers(reruns.run_.options.workers && !reruns.run_.is_auditing),
       folder(reruns.run_.options.folder / fmt::format("rerun-{}", ++reruns.scratches_)),
-      reruns_(reruns) {
-  reruns_.in_use_.insert(machine);
-}
+      reruns_(reruns) {}
 
 Reruns::Scratch::~Scratch() {
-  reruns_.in_use_.erase(reruns_.in_use_.find(machine));
   const auto remove = [folder = folder] {
     std::error_code ignored;
     std::filesystem::remove_all(folder, ignored);
@@ -58,6 +56,8 @@ Launch Reruns::launch(const std::string& subject, const Window& window,
   rerun.in_background = run_.layout.separate();
   rerun.variables["XDG_CACHE_HOME"] = scratch.folder;
   rerun.option("--from", window.first_step).option("--to", window.last_step);
+  if (scratch.unsplit) rerun.option("--jobs", 1);
+  if (scratch.on_workers) rerun.arguments.emplace_back("--workers");
   if (scratch.cached) rerun.option("--cache", (scratch.folder / "cache").string());
   return rerun;
 }
@@ -76,6 +76,7 @@ os::Task<Reruns::Result> Reruns::verify(std::string subject, Window window, bool
                                         const Scratch& scratch) {
   Launch rerun = launch(subject, window, scratch);
   rerun.arguments.emplace_back("--hashes");
+  if (scratch.on_workers) rerun.arguments.emplace_back("--cold");
   if (full_hash) rerun.arguments.emplace_back("--full-hash");
   const Finished finished = co_await play(rerun);
   if (!played(finished)) {
@@ -88,12 +89,33 @@ os::Task<Reruns::Result> Reruns::verify(std::string subject, Window window, bool
   if (breach) run_.findings.fault(tally, breach->count, subject + ": " + breach->what);
   // The product's own account of where the time went. It is shown, and never judged.
   const Json parts = finished.json().value("times_ms", Json::object());
-  if (subject != window.session && run_.now_s() < run_.workload.duration_s) {
+  if (subject != window.session && !run_.is_auditing && !scratch.unsplit) {
+    tally_pieces(finished, scratch, tally);
     if (parts.value("total", 0.0) > kSlowRerunMs)
-      log::warning("slow re-run", "mark", subject, "ms", parts.dump());
+      log::warning("slow re-run", "mark", subject, "ms", parts.dump(), "pieces",
+                   finished.json()["pieces"].dump());
     for (const auto& [part, ms] : parts.items()) tally.sample("rerun_parts_ms." + part, ms);
   }
   co_return Result{.exact = !breach};
+}
+
+void Reruns::tally_pieces(const Finished& finished, const Scratch& scratch, Tally& tally) {
+  const Json pieces = finished.json().value("pieces", Json::array());
+  double cpu_ms = 1000 * finished.cpu_s;
+  std::vector<std::optional<Machine>> machines;
+  for (const Json& piece : pieces) {
+    cpu_ms += piece.at("cpu_ms").get<double>() * piece.at("tries").get<double>();
+    machines.push_back(run_.layout.machine_called(piece.at("machine")));
+    if (piece.at("tries") > 1) tally.add("pieces_started_again");
+    for (const auto& [part, ms] : piece.at("times_ms").items())
+      tally.sample("piece_parts_ms." + part, ms);
+  }
+  tally.sample("rerun_cpu_ms", cpu_ms);
+  if (scratch.on_workers) tally.sample("rerun_pieces", static_cast<double>(pieces.size()));
+  if (pieces.empty()) machines.emplace_back(scratch.machine);
+  if (pieces.empty() && scratch.on_workers) tally.add("reruns_without_workers");
+  if (std::ranges::find_first_of(machines, scratch.barred) != machines.end())
+    tally.add("reruns_beside_data");
 }
 
 const Bytes& Reruns::planted_library(const RoomGroup& rooms) {

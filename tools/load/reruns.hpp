@@ -1,14 +1,14 @@
 #pragma once
 
 #include <map>
-#include <set>
 
 #include "load/ledger.hpp"
 #include "load/run.hpp"
 
 namespace tickrec::load {
 
-// Re-runs, each in a new process with an empty cache, judged against the ledger.
+// Re-runs, each in new processes with an empty cache, judged against the ledger. The driver only
+// asks: where they are played, and in how many pieces, is up to the product.
 class Reruns {
  public:
   explicit Reruns(Run& run) : run_(run) {}
@@ -21,14 +21,16 @@ class Reruns {
     Scratch(const Scratch&) = delete;
     ~Scratch();
 
-    Machine machine;
+    Machine machine;  // Where the command is typed.
+    bool on_workers;
     std::filesystem::path folder;
     bool cached = false;  // Whether the re-run leaves what it fetched for a patched one.
+    bool unsplit = false;
+    std::vector<Machine> barred;  // No piece should be played on these.
 
    private:
     Reruns& reruns_;
   };
-  uint64_t under_way_on(Machine machine) const { return in_use_.count(machine); }
 
   struct Result {
     bool exact = false;
@@ -47,11 +49,11 @@ class Reruns {
   Launch launch(const std::string& subject, const Window& window, const Scratch& scratch) const;
   // As an engineer would, it tries again for a while if the cluster does not answer.
   os::Task<Finished> play(Launch launch);
+  void tally_pieces(const Finished& finished, const Scratch& scratch, Tally& tally);
   const Bytes& planted_library(const RoomGroup& rooms);
 
   Run& run_;
   uint64_t scratches_ = 0;
-  std::multiset<Machine> in_use_;  // The machine of each scratch.
   std::map<std::string, Bytes> planted_libraries_;
 };
 

@@ -34,6 +34,7 @@ struct RunOptions {
   bool recorded = true;
   bool with_control = false;  // For part 3 of the Tick gate.
   bool audit_all = false;
+  bool workers = false;  // Every machine has one, and re-runs under load are asked of them.
   uint64_t operations_per_ms = 0;
 
   // On separate machines, whose drivers have only the clock to keep them in step.
@@ -54,6 +55,7 @@ class Run {
   const tick_gate::Prices prices = tick_gate::Prices::measure();
   // 0, unless this driver was started again after its machine failed. It skips what came before.
   double joined_s = 0;
+  bool is_auditing = false;  // The load and its re-runs are over.
 
   template <typename... Keys>
   Draws draws(const Keys&... keys) const {

@@ -36,7 +36,9 @@ std::filesystem::path Server::log() const {
 }
 
 void Server::launch() {
-  const Port port = role_ == Role::kRecorder ? Port::kRecorder : Port::kGateway;
+  const Port port = role_ == Role::kRecorder  ? Port::kRecorder
+                    : role_ == Role::kGateway ? Port::kGateway
+                                              : Port::kWorker;
   Launch launch = run_.launch("tickrec", machine_, "server");
   launch.arguments.emplace_back(name_of(role_));
   launch.option("--listen", listen_address(run_.layout.endpoint(machine_, port)))
@@ -117,6 +119,7 @@ Servers::Servers(Run& run) : run_(run), scope_(run.loop()) {
   if (!run.options.recorded) return;
   add(Role::kGateway, run.layout.gateways());
   add(Role::kRecorder, run.layout.recorders());
+  if (run.options.workers) add(Role::kWorker, run.layout.local_machines());
 }
 
 os::Task<> Servers::start() {

@@ -9,7 +9,7 @@
 
 namespace tickrec::load {
 
-// One recorder or gateway of this driver's, through all its restarts.
+// One recorder, gateway or worker of this driver's, through all its restarts.
 class Server {
  public:
   Server(Run& run, Role role, Machine machine);
@@ -54,7 +54,7 @@ class Server {
   double cpu_before_launch_s_ = 0;
 };
 
-// The recorders and gateways on this driver's machines.
+// The servers on this driver's machines.
 class Servers {
  public:
   explicit Servers(Run& run);

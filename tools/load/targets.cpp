@@ -28,20 +28,21 @@ struct SpeedTarget {
 };
 
 // clang-format off
-constexpr std::array<SpeedTarget, 15> kSpeedTargets{{
-    {"F8-to-rerun, p99 of all presses",   "f8_to_rerun_ms_all",      "p99",  {},           {3000, 1500}, "ms"},
-    {"F8-to-rerun, ordinary presses",     "f8_to_rerun_ms",          "p99",  {900, 400},   {1500, 1000}, "ms"},
-    {"F8-to-rerun at a fault",            "f8_to_rerun_ms_at_fault", "p99",  {},           {4000, 2000}, "ms"},
-    {"F8-to-rerun in a burst",            "f8_to_rerun_ms_in_burst", "p99",  {},           {4000, 2000}, "ms"},
-    {"F8-to-rerun in the first 10 s",     "f8_to_rerun_ms_at_start", "p99",  {2000, 1000}, {4000, 2000}, "ms"},
+constexpr std::array<SpeedTarget, 16> kSpeedTargets{{
+    {"F8-to-rerun, p99 of all presses",   "f8_to_rerun_ms_all",      "p99",  {},           {2500, 1500}, "ms"},
+    {"F8-to-rerun, ordinary presses",     "f8_to_rerun_ms",          "p99",  {500, 300},   {1500, 800},  "ms"},
+    {"F8-to-rerun at a fault",            "f8_to_rerun_ms_at_fault", "p99",  {},           {3000, 2000}, "ms"},
+    {"F8-to-rerun in a burst",            "f8_to_rerun_ms_in_burst", "p99",  {},           {3000, 2000}, "ms"},
+    {"F8-to-rerun in the first 10 s",     "f8_to_rerun_ms_at_start", "p99",  {1500, 1000}, {3000, 2000}, "ms"},
+    {"A mark re-run a minute later",      "reopened_mark_ms",        "p99",  {500, 300},   {1500, 800},  "ms"},
     {"Acknowledgement, p99",              "ack_ms",                  "p99",  {100, 30},    {100, 30},    "ms"},
     {"Acknowledgement at a fault",        "ack_ms_at_fault",         "p99",  {1000, 300},  {1000, 300},  "ms"},
-    {"Acknowledgement in a burst",        "ack_ms_in_burst",         "p99",  {},           {},           "ms"},
+    {"Acknowledgement in a burst",        "ack_ms_in_burst",         "p99",  {},           {1000, 300},  "ms"},
     {"Acknowledgement in the first 10 s", "ack_ms_at_start",         "p99",  {},           {2000, 1000}, "ms"},
     {"Patched re-run, p99",               "patched_rerun_ms",        "p99",  {1000, 700},  {},           "ms"},
     {"Re-run in a burst of re-runs",      "old_mark_rerun_ms",       "p99",  {},           {},           "ms"},
     {"Unmarked moment restored, p99",     "unmarked_restore_ms",     "p99",  {2500, 1000}, {},           "ms"},
-    {"Added to a step, p99.9",            "added_cpu_us",            "p999", {500, 250},   {500, 250},   "us"},
+    {"Added to a step, p99.9",            "added_cpu_us",            "p999", {500, 150},   {500, 150},   "us"},
     {"Added to a step, wall clock",       "added_wall_us",           "p999", {},           {},           "us"},
     {"Gateways' cores busy, median",      "gateway_machine_busy_percent", "p50", {},       {33, 0},      "%"},
 }};
@@ -63,6 +64,39 @@ std::string spread_row(std::string_view name, const Json& spread, const char* qu
   return row(name, spread[quantile], unit, goal,
              fmt::format("median {}, worst {}, of {}", shown(spread["p50"], unit),
                          shown(spread["max"], unit), spread["count"].dump()));
+}
+
+std::string must_be_none_row(std::string_view name, double count, const std::string& detail) {
+  return fmt::format("  {:<34}{:>10}{:>10}  {:<8} {}\n", name, count, 0,
+                     count == 0 ? "met" : "MISSED", detail);
+}
+
+std::string unhashed_row(const Json& rooms) {
+  return must_be_none_row(
+      "Unhashed steps", figure(rooms, "unhashed_steps"),
+      fmt::format("of {}, {} late", figure(rooms, "steps"), figure(rooms, "late_steps")));
+}
+
+std::string late_steps_row(const Json& rooms, Goal goal) {
+  const double late = figure(rooms, "later_steps_late") - figure(rooms, "control/later_steps_late");
+  return row("Late steps after the first 10 s",
+             100 * late / std::max(1.0, figure(rooms, "later_steps")), "%", goal,
+             rooms.contains("control") ? "beyond the control's" : "with no control's taken off");
+}
+
+// What a re-run's time may not hide. `rooms` are of one group.
+std::string piece_rows(const Json& rooms) {
+  const auto spread = [&](const char* name) { return rooms.value(name, Json::object()); };
+  if (!rooms.contains("rerun_cpu_ms")) return "";
+  return spread_row("CPU of all a re-run's pieces", spread("rerun_cpu_ms"), "max", "ms",
+                    {2 * figure(rooms, "g_ms") + 1000, 0}) +
+         spread_row("Pieces of a re-run, median", spread("rerun_pieces"), "p50", "", {}) +
+         spread_row("The same re-run unsplit, median", spread("unsplit_rerun_ms"), "p50", "ms",
+                    {}) +
+         must_be_none_row("Re-runs beside a room or a holder", figure(rooms, "reruns_beside_data"),
+                          fmt::format("{} found no worker, {} pieces started again",
+                                      figure(rooms, "reruns_without_workers"),
+                                      figure(rooms, "pieces_started_again")));
 }
 
 std::string saved_in_full_row(const Json& rooms) {
@@ -102,19 +136,21 @@ std::string reference_rows(const Json& report) {
   const Json light = report.value("light", Json::object());
   const Json heavy = report.value("heavy", Json::object());
   std::string rows = heading("Against the reference room's targets");
+  const bool is_fleet = figure(report, "run/drivers") > 1;
   for (const SpeedTarget& target : kSpeedTargets) {
     const bool has_heavy = figure(heavy, std::string(target.spread) + "/count") > 0;
     const Json spread = (has_heavy ? light : report).value(target.spread, Json::object());
-    rows +=
-        spread_row(target.name, spread, target.quantile, target.unit,
-                   figure(report, "run/drivers") > 1 ? target.on_a_fleet : target.on_one_computer);
+    rows += spread_row(target.name, spread, target.quantile, target.unit,
+                       is_fleet ? target.on_a_fleet : target.on_one_computer);
   }
   if (report.contains("burst_answered_ms"))
     rows += row("Burst, first press to last answer", report["burst_answered_ms"], "ms",
                 {2000, 1200}, "the target is for 500 in one second");
   if (!light.empty()) {
     rows += row("G, the game's own time", light["g_ms"], "ms", {}, "for a press's window") +
-            saved_in_full_row(light) + cpu_row(light, {2, 0.7});
+            saved_in_full_row(light) + unhashed_row(light) +
+            late_steps_row(light, {is_fleet ? 0.2 : 0, 0}) +
+            cpu_row(light, {is_fleet ? 2 : 0.8, 0.5});
   }
 
   // These two cannot be told apart by room, so they have a target only where all are light.
@@ -134,23 +170,21 @@ std::string reference_rows(const Json& report) {
 std::string heavy_rows(const Json& rooms, const GroupFacts& facts, size_t group) {
   const double g_ms = rooms["g_ms"];
   const double larger_world_ms = 15 * std::max(0.0, facts.compressed_mb - 20);
-  const double unhashed = figure(rooms, "unhashed_steps");
+  const Goal rerun{1.3 * g_ms + 700 + larger_world_ms, 0.4 * g_ms + 900 + larger_world_ms};
   return heading(fmt::format("Heavy rooms: group {}, {}", group + 1, facts.game)) +
          row("G, the game's own time", g_ms, "ms", {}, "for a press's window") +
-         fmt::format("  {:<34}{:>10}{:>10}  {:<8} of {}, {} late\n", "Unhashed steps", unhashed, 0,
-                     unhashed == 0 ? "met" : "MISSED", figure(rooms, "steps"),
-                     figure(rooms, "late_steps")) +
-         saved_in_full_row(rooms) +
-         spread_row("F8-to-rerun, ordinary presses", rooms["f8_to_rerun_ms"], "p99", "ms",
-                    {1.3 * g_ms + 700 + larger_world_ms, 0.5 * g_ms}) +
+         unhashed_row(rooms) + saved_in_full_row(rooms) +
+         spread_row("F8-to-rerun, ordinary presses", rooms["f8_to_rerun_ms"], "p99", "ms", rerun) +
+         spread_row("A mark re-run a minute later", rooms.value("reopened_mark_ms", Json::object()),
+                    "p99", "ms", rerun) +
          spread_row("F8-to-rerun, p99 of all presses", rooms["f8_to_rerun_ms_all"], "p99", "ms",
                     {}) +
-         spread_row("Acknowledgement, p99", rooms["ack_ms"], "p99", "ms", {}) +
+         spread_row("Acknowledgement, p99", rooms["ack_ms"], "p99", "ms", {200, 50}) +
          spread_row("Patched re-run, p99", rooms["patched_rerun_ms"], "p99", "ms",
-                    {1.5 * g_ms + 300, 1.1 * g_ms}) +
+                    {1.5 * g_ms + 500, 1.1 * g_ms + 200}) +
          spread_row("Added to a step, p99.9", rooms["added_cpu_us"], "p999", "us",
                     {tick_gate::margin_us(true), 0}) +
-         cpu_row(rooms, {4, 2});
+         cpu_row(rooms, {4, 3});
 }
 
 // What is always published, whatever the Tick gate makes of it. `plays` are rooms or controls.
@@ -193,7 +227,12 @@ std::string summary(const Json& report, const std::vector<Gate>& gates) {
   text += reference_rows(report);
   for (size_t group = 0; group < report.at("groups").size(); ++group) {
     const GroupFacts facts = run.at("groups").at(group);
-    if (facts.heavy) text += heavy_rows(report["groups"][group], facts, group);
+    const std::string pieces = piece_rows(report["groups"][group]);
+    if (facts.heavy) {
+      text += heavy_rows(report["groups"][group], facts, group) + pieces;
+    } else if (!pieces.empty()) {
+      text += heading(fmt::format("Light rooms: group {}, {}", group + 1, facts.game)) + pieces;
+    }
   }
   const Json& notes = report.at("notes");
   for (size_t i = 0; i < std::min(notes.size(), kNotesShown); ++i) {

@@ -24,7 +24,8 @@ constexpr auto kKinds = std::to_array<std::string_view>(
 constexpr auto kTargets = std::to_array<std::string_view>(
     {"any_gateway", "any_uplink", "all_recorders", "any_recorder", "any_room", "busiest_recorder",
      "new_mark_holder", "new_mark_room", "old_mark_holder", "top_room"});
-constexpr auto kRoles = std::to_array<std::string_view>({"recorder", "gateway", "room", "uplink"});
+constexpr auto kRoles =
+    std::to_array<std::string_view>({"recorder", "gateway", "room", "uplink", "worker"});
 constexpr auto kGames = std::to_array<std::string_view>({"synthetic", "ashfall", "brawl"});
 constexpr auto kPatterns =
     std::to_array<std::string_view>({"clustered", "scattered", "sweep", "drifting"});

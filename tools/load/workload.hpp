@@ -70,7 +70,7 @@ enum class Target : uint8_t {
 };
 
 // The sort of process that a target names.
-enum class Role : uint8_t { kRecorder, kGateway, kRoom, kUplink };
+enum class Role : uint8_t { kRecorder, kGateway, kRoom, kUplink, kWorker };
 
 std::string_view name_of(Kind kind);
 std::string_view name_of(Role role);
@@ -84,6 +84,14 @@ struct Event {
   double for_s = 0;
 
   bool has_target() const { return kind != Kind::kReleaseBurst && kind != Kind::kRerunBurst; }
+  bool follows_new_mark() const {
+    return target == Target::kNewMarkHolder || target == Target::kNewMarkRoom;
+  }
+  // Its victims cannot be drawn beforehand.
+  bool follows_the_run() const {
+    return follows_new_mark() || target == Target::kOldMarkHolder ||
+           target == Target::kBusiestRecorder;
+  }
 };
 
 struct Workload {

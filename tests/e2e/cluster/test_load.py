@@ -237,13 +237,8 @@ def test_a_mistake_is_named_by_key_and_line(driver):
     assert "line 3: `per_second`" in done.stderr
 
 
-def test_separate_machines_keep_the_ledger_of_one_that_is_destroyed(driver):
-    machines = 6
-    driver.workload.write_text(tiny(
-        cluster="recorders = 5", rooms="count = 6\nplayers = 2", marks="prefill = 6",
-        more=event(at_s=2, kind="destroy") + event(at_s=1, kind="pause", target="new_mark_holder")))
-    plan = json.loads(run(BIN / "tickrec-load", "plan", driver.workload, env=driver.env).stdout)
-    [victim] = plan["owner_faults"][0]["machines"]
+def run_on_separate_machines(driver, machines, victim=None):
+    """The drivers' exit codes. The victim's is killed once the load is over."""
     pid = os.getpid()
     hosts = driver.folder / "hosts"
     hosts.write_text("".join(f"127.{1 + i}.{pid >> 8 & 255}.{pid & 255}:7900\n" for i in range(6)))
@@ -259,9 +254,32 @@ def test_separate_machines_keep_the_ledger_of_one_that_is_destroyed(driver):
             for i in range(machines)]
         for each in drivers:
             stack.callback(each.terminate)
-        time.sleep(start + 10 - time.time())
-        drivers[victim].kill()
-        codes = [each.wait(2 * PATIENCE_S) for each in drivers]
+        if victim is not None:
+            time.sleep(start + 10 - time.time())
+            drivers[victim].kill()
+        return [each.wait(2 * PATIENCE_S) for each in drivers]
+
+
+def test_separate_machines_destroy_the_holders_of_a_new_mark(driver):
+    driver.workload.write_text(tiny(
+        cluster="recorders = 5", rooms="count = 6\nplayers = 2",
+        more=event(at_s=1, kind="destroy", target="new_mark_holder", count=2)))
+    assert run_on_separate_machines(driver, 6) == 6 * [HELD]
+    run(BIN / "tickrec-load", "merge", "--report-tick", "--report", driver.folder / "all.json",
+        *driver.folder.glob("?.json"), env=driver.env)
+    report = json.loads((driver.folder / "all.json").read_text())
+    assert report["faults"] == {"destroy": 2} and report["repair_ms"]["count"] == 1
+    assert report["rooms"] == 6 + 2 and report["rerun_pieces"]["max"] >= 1
+
+
+def test_separate_machines_keep_the_ledger_of_one_that_is_destroyed(driver):
+    machines = 6
+    driver.workload.write_text(tiny(
+        cluster="recorders = 5", rooms="count = 6\nplayers = 2", marks="prefill = 6",
+        more=event(at_s=2, kind="destroy") + event(at_s=1, kind="pause", target="new_mark_holder")))
+    plan = json.loads(run(BIN / "tickrec-load", "plan", driver.workload, env=driver.env).stdout)
+    [victim] = plan["owner_faults"][0]["machines"]
+    codes = run_on_separate_machines(driver, machines, victim)
     assert codes == [-signal.SIGKILL if i == victim else HELD for i in range(machines)]
 
     reports = sorted(driver.folder.glob("?.json"))
