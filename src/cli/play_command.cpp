@@ -13,7 +13,8 @@ struct Play {
   }
 };
 
-const Registered<Play> kPlay(Topic::kReruns, "play", "", "A worker starts this for a command's re-run.");
+const Registered<Play> kPlay(Topic::kReruns, "play", "",
+                             "A worker starts this for a command's re-run.");
 
 }  // namespace
 }  // namespace tickrec::cli

@@ -22,10 +22,12 @@ double cores_of(const WorkerLoad& worker) {
 }  // namespace
 
 os::Duration expected_finish(const WorkerLoad& worker, os::Duration work) {
-  os::Duration ahead = std::chrono::milliseconds(worker.work_ahead_ms());
+  os::Duration ahead =
+      std::chrono::milliseconds(std::min<uint64_t>(worker.work_ahead_ms(), UINT32_MAX));
   // It would start at once, and share the cores only for as long as it runs.
   if (worker.jobs_ahead() < worker.slots())
-    ahead = std::min<os::Duration>(ahead / std::max(worker.jobs_ahead(), 1U), work) * worker.jobs_ahead();
+    ahead = std::min<os::Duration>(ahead / std::max(worker.jobs_ahead(), 1U), work) *
+            worker.jobs_ahead();
   const auto shared = std::chrono::duration_cast<os::Duration>((ahead + work) / cores_of(worker));
   return std::max(work, shared);
 }

@@ -5,11 +5,13 @@
 namespace tickrec::schedule {
 
 os::Task<> Queue::pass(os::Task<> job, Urgency urgency, os::Duration work) {
-  const auto waits_too = [&](const Entry& other) { return other.urgency == urgency && !other.started; };
+  const auto waits_too = [&](const Entry& other) {
+    return other.urgency == urgency && !other.started;
+  };
   if (std::cmp_greater_equal(std::ranges::count_if(entries_, waits_too), kMostWaiting))
     fail(Cause::kUnavailable, "this worker is busy; try again soon");
-  const auto place = entries_.insert(std::ranges::upper_bound(entries_, urgency, {}, &Entry::urgency),
-                                     {urgency, work});
+  const auto place = entries_.insert(
+      std::ranges::upper_bound(entries_, urgency, {}, &Entry::urgency), {urgency, work});
   const auto leave = [place](Queue* queue) {
     queue->entries_.erase(place);
     queue->changed_.notify();
@@ -28,7 +30,8 @@ bool Queue::may_start(const Entry& entry) const {
 }
 
 unsigned Queue::running() const {
-  return std::ranges::count_if(entries_, [](const Entry& entry) { return entry.started.has_value(); });
+  return std::ranges::count_if(entries_,
+                               [](const Entry& entry) { return entry.started.has_value(); });
 }
 
 WorkerLoad Queue::load_for(Urgency urgency, double spare_cores) const {

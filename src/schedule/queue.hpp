@@ -10,8 +10,9 @@ namespace tickrec::schedule {
 
 using Urgency = protocol::Query::Urgency;
 
-// One worker's jobs. A job waits only for those that are at least as urgent, so a person never waits
-// for a batch's slot (rule 34). Whoever runs the jobs must give the less urgent ones less priority.
+// One worker's jobs. A job waits only for those that are at least as urgent, so a person never
+// waits for a batch's slot (rule 34). Whoever runs the jobs must give the less urgent ones less
+// priority.
 class Queue {
  public:
   static constexpr size_t kMostWaiting = 64;  // Of each urgency.

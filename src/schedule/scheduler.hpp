@@ -7,9 +7,10 @@
 
 #include "schedule/queue.hpp"
 
-// The one way to have a query answered, by the worker that will finish it first, while workers stop,
-// die, freeze and restart (rule 34). It runs in whoever asks, so there is no server to lose. A query
-// changes nothing, so it can be asked twice. docs/internals/scheduler.md describes the whole.
+// The one way to have a query answered, by the worker that will finish it first, while workers
+// stop, die, freeze and restart (rule 34). It runs in whoever asks, so there is no server to lose.
+// A query changes nothing, so it can be asked twice. docs/internals/scheduler.md describes the
+// whole.
 namespace tickrec::schedule {
 
 // How long a worker that has stopped is expected back. A restart or an upgrade takes a second or

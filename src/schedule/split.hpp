@@ -8,7 +8,7 @@ namespace tickrec::schedule {
 // Steps to be played, and what they cost in processor time.
 struct Window {
   StepRange steps;
-  std::vector<Step> points;  // Where a piece may start: in order, and strictly inside `steps`.
+  std::vector<Step> points;     // Where a piece may start: in order, and strictly inside `steps`.
   os::Duration time_to_play{};  // All of it.
   os::Duration time_to_open{};  // Each piece.
   size_t most_pieces = SIZE_MAX;

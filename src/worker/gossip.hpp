@@ -5,8 +5,8 @@
 
 namespace tickrec::worker {
 
-// Keeps a worker, and others that it has heard of, on the rosters of the recorders that its settings
-// name. It starts in its constructor.
+// Keeps a worker, and others that it has heard of, on the rosters of the recorders that its
+// settings name. It starts in its constructor.
 class Gossip {
  public:
   static constexpr std::chrono::seconds kInterval{2};

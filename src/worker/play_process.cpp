@@ -28,13 +28,15 @@ uint64_t cpu_us_with_children() {
   for (const auto whose : {RUSAGE_SELF, RUSAGE_CHILDREN}) {
     rusage usage{};
     getrusage(whose, &usage);
-    for (const timeval time : {usage.ru_utime, usage.ru_stime}) total += time.tv_sec * 1'000'000 + time.tv_usec;
+    for (const timeval time : {usage.ru_utime, usage.ru_stime})
+      total += time.tv_sec * 1'000'000 + time.tv_usec;
   }
   return total;
 }
 
 rerun::PlayResult play(PlayInput input) {
-  protocol::Settings settings = protocol::restore_settings({input.settings().begin(), input.settings().end()});
+  protocol::Settings settings =
+      protocol::restore_settings({input.settings().begin(), input.settings().end()});
   // The caller names the recorders, so they are shown only the caller's own token.
   settings.credentials.token = input.token();
   os::RealHost real(settings.credentials);
@@ -43,7 +45,7 @@ rerun::PlayResult play(PlayInput input) {
   rerun::Cluster cluster{real, gateways, directory};
   if (!input.cache().empty()) cluster.cache.emplace(input.cache());
   return rerun::carry_out(format::parse<rerun::PlayRequest>(input.request(), "the play"),
-                          std::move(*input.mutable_patched()), cluster, input.cache());
+                          std::move(*input.mutable_patched()), cluster);
 }
 
 }  // namespace
@@ -56,7 +58,8 @@ os::Task<Bytes> play_in_a_process(os::RealHost& real, PlayInput input, int added
   options.arguments = {"/proc/self/exe", "play"};
   options.fds = {{kInputFd, input_file.get()}, {kOutputFd, output_file.get()}};
   Process process(options);
-  if (added_niceness > 0) setpriority(PRIO_PROCESS, process.pid(), getpriority(PRIO_PROCESS, 0) + added_niceness);
+  if (added_niceness > 0)
+    setpriority(PRIO_PROCESS, process.pid(), getpriority(PRIO_PROCESS, 0) + added_niceness);
   co_await real.readable(process.ended_fd());
   if (const ProcessEnd end = process.wait(); !end.succeeded())
     fail(Cause::kUnavailable, "the process of this play {}", end.describe());

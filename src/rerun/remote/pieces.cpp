@@ -25,7 +25,8 @@ std::optional<PlayedPiece> as_piece(const Report& report) {
 bool join_piece(Report& whole, StepRange steps, const PlayedPiece& piece) {
   const bool is_first = whole.hashes.empty();
   TICKREC_ASSERT(steps.first == whole.steps.first + (is_first ? 0 : whole.hashes.size() - 1));
-  if (piece.has_stop() && (steps.last != whole.steps.last || Step(piece.stop().step()) != steps.last))
+  if (piece.has_stop() &&
+      (steps.last != whole.steps.last || Step(piece.stop().step()) != steps.last))
     return false;
   const uint64_t finished = steps.count() - (piece.has_stop() ? 1 : 0);
   if (piece.hashes().empty() || std::cmp_not_equal(piece.hashes_size(), finished)) return false;
@@ -40,8 +41,8 @@ bool join_piece(Report& whole, StepRange steps, const PlayedPiece& piece) {
   if (piece.has_full_hash()) whole.full_hash = StateHash{piece.full_hash()};
   whole.outlived_live_room = piece.outlived_live_room();
   if (piece.has_stop()) {
-    whole.original.stop = {piece.stop().hung() ? Stop::Kind::kHung : Stop::Kind::kCrashed, steps.last,
-                           piece.stop().how()};
+    whole.original.stop = {piece.stop().hung() ? Stop::Kind::kHung : Stop::Kind::kCrashed,
+                           steps.last, piece.stop().how()};
   }
   return true;
 }

@@ -27,7 +27,8 @@ Trial trial_in(const PlayRequest& request) {
   return trial;
 }
 
-std::unique_ptr<Recording> open(const PlayRequest& request, const Cluster& cluster, StepRange steps) {
+std::unique_ptr<Recording> open(const PlayRequest& request, const Cluster& cluster,
+                                StepRange steps) {
   if (request.located_mark().empty())
     return ClusterRecording::of_session(cluster, to_hex(request.session()), steps);
   auto located = format::parse<protocol::LocateMark::Reply>(request.located_mark(), "the mark");
@@ -73,18 +74,18 @@ PlayRequest request_for(const ClusterRecording& recording, const Trial& trial) {
   return request;
 }
 
-PlayResult carry_out(const PlayRequest& request, Bytes patched, const Cluster& cluster,
-                     const std::filesystem::path& cache) {
+PlayResult carry_out(const PlayRequest& request, Bytes patched, const Cluster& cluster) {
   StageTimes times = StageTimes::since_process_start();
   Trial trial = trial_in(request);
   const std::unique_ptr<Recording> recording = open(request, cluster, trial.steps);
   PlayResult result;
   if (request.is_piece()) {
+    if (request.looks_further()) recording->pieces_around(trial.steps);
     times.end("locate");
-    if (auto piece = play_piece(*recording, trial, times)) *result.mutable_piece() = std::move(*piece);
+    if (auto piece = play_piece(*recording, trial, times))
+      *result.mutable_piece() = std::move(*piece);
   } else {
     if (!patched.empty()) trial.patched = std::move(patched);
-    trial.cache = cache;
     trial.stage_times = times;
     const Report report = run_trial(*recording, trial);
     const Summary summary = summarize(report);

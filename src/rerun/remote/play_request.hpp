@@ -10,8 +10,7 @@ namespace tickrec::rerun {
 // It lacks the patched build.
 PlayRequest request_for(const ClusterRecording& recording, const Trial& trial);
 
-// Throws as run_trial() does. `patched` is empty if there is none. `cache` is as in Trial.
-PlayResult carry_out(const PlayRequest& request, Bytes patched, const Cluster& cluster,
-                     const std::filesystem::path& cache);
+// Throws as run_trial() does. `patched` is empty if there is none.
+PlayResult carry_out(const PlayRequest& request, Bytes patched, const Cluster& cluster);
 
 }  // namespace tickrec::rerun

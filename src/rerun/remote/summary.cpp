@@ -6,7 +6,8 @@ namespace {
 Conclusion conclusion_of(const Proof& proof) {
   if (proof.verdict == Verdict::kProved) return Conclusion::kPasses;
   if (proof.verdict == Verdict::kDiverged) return Conclusion::kDiffers;
-  return proof.verdict == Verdict::kInconclusive ? Conclusion::kInconclusive : Conclusion::kFailsCheck;
+  return proof.verdict == Verdict::kInconclusive ? Conclusion::kInconclusive
+                                                 : Conclusion::kFailsCheck;
 }
 
 }  // namespace

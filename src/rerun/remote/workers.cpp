@@ -19,6 +19,8 @@ constexpr size_t kProbes = 12;
 // A whole proof gets more than its slot, since someone is waiting.
 constexpr unsigned kJobsForAProof = 4;
 constexpr int kPlaysInAProof = 50;
+// Fewer are unlikely to have a checkpoint among them that the mark does not hold.
+constexpr uint64_t kStepsWorthALook = 600;
 
 bool gives_older_verdicts(const WorkerLoad& worker) { return worker.rules() < kVerdictRules; }
 
@@ -43,7 +45,13 @@ os::Task<> Workers::find_and_probe() {
   std::erase_if(found, gives_older_verdicts);
   listed_ = found;
   found = schedule::most_promising(std::move(found), kProbes, real_.host().random);
-  std::vector<WorkerLoad> probed = co_await scheduler_.probe(found, protocol::Query::PERSON, Bytes());
+  std::vector<WorkerLoad> probed =
+      co_await scheduler_.probe(found, protocol::Query::PERSON, Bytes());
+  if (probed.empty()) {
+    std::erase_if(listed_, [&](const WorkerLoad& worker) {
+      return std::ranges::count(found, worker.address(), &WorkerLoad::address) > 0;
+    });
+  }
   std::erase_if(probed, gives_older_verdicts);
   choice_.probed = std::move(probed);
 }
@@ -53,7 +61,9 @@ void Workers::leave_out_busy_machines(const ClusterRecording& recording) {
   std::set<std::string>& avoided = choice_.avoided_machines = {recording.session().machine()};
   for (const protocol::RecorderInfo& holder : recording.located().holders())
     avoided.insert(holder.machine());
-  const auto is_avoided = [&](const WorkerLoad& worker) { return avoided.contains(worker.machine()); };
+  const auto is_avoided = [&](const WorkerLoad& worker) {
+    return avoided.contains(worker.machine());
+  };
   if (!std::ranges::all_of(listed_, is_avoided)) std::erase_if(choice_.probed, is_avoided);
 }
 
@@ -69,7 +79,7 @@ std::optional<Summary> Workers::run(ClusterRecording& recording, const Trial& tr
     if (!trial.patched && !trial.check) summary = run_split(recording, trial);
     if (!summary) summary = run_whole(recording, trial);
   } catch (const Error& error) {
-    if (error.cause() != Cause::kUnavailable) throw;
+    if (error.cause() != Cause::kUnavailable && error.cause() != Cause::kSystem) throw;
     trouble_ = error.what();
     return std::nullopt;
   }
@@ -81,7 +91,12 @@ std::optional<Summary> Workers::run(ClusterRecording& recording, const Trial& tr
 
 // Nothing if one piece is quickest, or if the pieces show anything but an exact re-run.
 std::optional<Summary> Workers::run_split(ClusterRecording& recording, const Trial& trial) {
-  if (choice_.probed.empty()) return std::nullopt;
+  if (choice_.probed.empty() || options_.most_pieces == 1) return std::nullopt;
+  const bool looks_further =
+      trial.steps.count() >= kStepsWorthALook &&
+      (recording.split_points(trial.steps).empty() || recording.mark() == nullptr ||
+       recording.window().spanning(trial.steps) != recording.window());
+  if (looks_further) recording.pieces_around(trial.steps);
   const std::vector<schedule::PlannedPiece> plan =
       schedule::plan_pieces({.steps = trial.steps,
                              .points = recording.split_points(trial.steps),
@@ -94,9 +109,11 @@ std::optional<Summary> Workers::run_split(ClusterRecording& recording, const Tri
   for (const schedule::PlannedPiece& piece : plan) {
     Trial part = trial;
     part.steps = piece.steps;
-    part.hash_from_scratch = trial.hash_from_scratch && piece.steps.last == trial.steps.last;
+    part.hash_from_scratch =
+        trial.hash_from_scratch && (jobs.empty() || piece.steps.last == trial.steps.last);
     jobs.push_back({request_for(recording, part), piece.work, piece.worker});
     jobs.back().request.set_is_piece(true);
+    jobs.back().request.set_looks_further(looks_further);
   }
   const std::vector<PlayResult> results = real_.run(ask_all(std::move(jobs), trial));
 
@@ -111,8 +128,8 @@ std::optional<Summary> Workers::run_split(ClusterRecording& recording, const Tri
 
 Summary Workers::run_whole(ClusterRecording& recording, const Trial& trial) {
   const int plays = trial.prove ? kPlaysInAProof : trial.patched ? 2 : 1;
-  Job job{request_for(recording, trial),
-          time_to_open(recording, trial.steps) + plays * recording.time_to_play(trial.steps.count())};
+  Job job{request_for(recording, trial), time_to_open(recording, trial.steps) +
+                                             plays * recording.time_to_play(trial.steps.count())};
   if (trial.prove) job.request.set_jobs(std::min<size_t>(kJobsForAProof, options_.most_pieces));
   const PlayResult result = real_.run(ask_all({std::move(job)}, trial)).front();
   if (result.conclusion() > static_cast<uint32_t>(Conclusion::kInconclusive))
@@ -122,9 +139,11 @@ Summary Workers::run_whole(ClusterRecording& recording, const Trial& trial) {
 
 os::Task<std::vector<PlayResult>> Workers::ask_all(std::vector<Job> jobs, const Trial& trial) {
   os::Group<size_t, PlayResult> asked(real_.loop());
-  for (size_t place = 0; place < jobs.size(); ++place) asked.add(place, ask(std::move(jobs[place]), trial));
+  for (size_t place = 0; place < jobs.size(); ++place)
+    asked.add(place, ask(std::move(jobs[place]), trial));
   std::vector<PlayResult> results(jobs.size());
-  while (auto finished = co_await asked.next()) results[finished->key] = std::move(*finished->outcome);
+  while (auto finished = co_await asked.next())
+    results[finished->key] = std::move(*finished->outcome);
   choice_.probed.clear();
   co_return results;
 }
