@@ -9,7 +9,7 @@
 
 #include "base/files.hpp"
 #include "base/process.hpp"
-#include "rerun/remote/play_request.hpp"
+#include "rerun/remote/trial_request.hpp"
 
 namespace tickrec::worker {
 namespace {
@@ -34,7 +34,7 @@ uint64_t cpu_us_with_children() {
   return total;
 }
 
-rerun::PlayResult play(PlayInput input) {
+rerun::TrialResult play(PlayInput input) {
   protocol::Settings settings =
       protocol::restore_settings({input.settings().begin(), input.settings().end()});
   // The caller names the recorders, so they are shown only the caller's own token.
@@ -44,7 +44,7 @@ rerun::PlayResult play(PlayInput input) {
   protocol::Directory directory(real.host(), gateways, settings);
   rerun::Cluster cluster{real, gateways, directory};
   if (!input.cache().empty()) cluster.cache.emplace(input.cache());
-  return rerun::carry_out(format::parse<rerun::PlayRequest>(input.request(), "the play"),
+  return rerun::carry_out(format::parse<rerun::TrialRequest>(input.request(), "the play"),
                           std::move(*input.mutable_patched()), cluster);
 }
 
@@ -74,7 +74,7 @@ void run_play_process() {
   auto input = read_message<PlayInput>(kInputFd);
   PlayOutput output;
   try {
-    rerun::PlayResult result = play(std::move(input));
+    rerun::TrialResult result = play(std::move(input));
     result.set_cpu_us(cpu_us_with_children());
     output.set_result(result.SerializeAsString());
   } catch (const Error& error) {

@@ -7,7 +7,7 @@
 // known exactly, and it leaves no memory behind on a machine that is there for rooms.
 namespace tickrec::worker {
 
-// Returns a serialised rerun::PlayResult, or throws what the play does. Cancelling it kills the
+// Returns a serialised rerun::TrialResult, or throws what the play does. Cancelling it kills the
 // process.
 os::Task<Bytes> play_in_a_process(os::RealHost& real, PlayInput input, int added_niceness);
 

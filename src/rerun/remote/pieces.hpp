@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rerun/remote/play.pb.h"
+#include "rerun/remote/trial_request.pb.h"
 #include "rerun/trial/report.hpp"
 
 namespace tickrec::rerun {

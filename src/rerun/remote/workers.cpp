@@ -115,7 +115,7 @@ std::optional<Summary> Workers::run_split(ClusterRecording& recording, const Tri
     jobs.back().request.set_is_piece(true);
     jobs.back().request.set_looks_further(looks_further);
   }
-  const std::vector<PlayResult> results = real_.run(ask_all(std::move(jobs), trial));
+  const std::vector<TrialResult> results = real_.run(ask_all(std::move(jobs), trial));
 
   Report whole = blank_report(recording, trial.steps);
   for (size_t place = 0; place < plan.size(); ++place) {
@@ -131,24 +131,24 @@ Summary Workers::run_whole(ClusterRecording& recording, const Trial& trial) {
   Job job{request_for(recording, trial), time_to_open(recording, trial.steps) +
                                              plays * recording.time_to_play(trial.steps.count())};
   if (trial.prove) job.request.set_jobs(std::min<size_t>(kJobsForAProof, options_.most_pieces));
-  const PlayResult result = real_.run(ask_all({std::move(job)}, trial)).front();
+  const TrialResult result = real_.run(ask_all({std::move(job)}, trial)).front();
   if (result.conclusion() > static_cast<uint32_t>(Conclusion::kInconclusive))
     fail(Cause::kUnavailable, "the worker is of a later release");
   return {Json::parse(result.json()), result.text(), static_cast<Conclusion>(result.conclusion())};
 }
 
-os::Task<std::vector<PlayResult>> Workers::ask_all(std::vector<Job> jobs, const Trial& trial) {
-  os::Group<size_t, PlayResult> asked(real_.loop());
+os::Task<std::vector<TrialResult>> Workers::ask_all(std::vector<Job> jobs, const Trial& trial) {
+  os::Group<size_t, TrialResult> asked(real_.loop());
   for (size_t place = 0; place < jobs.size(); ++place)
     asked.add(place, ask(std::move(jobs[place]), trial));
-  std::vector<PlayResult> results(jobs.size());
+  std::vector<TrialResult> results(jobs.size());
   while (auto finished = co_await asked.next())
     results[finished->key] = std::move(*finished->outcome);
   choice_.probed.clear();
   co_return results;
 }
 
-os::Task<PlayResult> Workers::ask(Job job, const Trial& trial) {
+os::Task<TrialResult> Workers::ask(Job job, const Trial& trial) {
   protocol::Query query;
   query.set_play(job.request.SerializeAsString());
   query.set_token(settings_.credentials.token);
@@ -161,7 +161,7 @@ os::Task<PlayResult> Workers::ask(Job job, const Trial& trial) {
   choice.favourite = job.worker;
   const os::Time began = real_.loop().now();
   const schedule::Scheduler::Answer answer = co_await scheduler_.ask(query, choice);
-  auto result = format::parse<PlayResult>(answer.reply.body(), "a worker's answer");
+  auto result = format::parse<TrialResult>(answer.reply.body(), "a worker's answer");
   Json& piece = pieces_.emplace(job.request.first_step(), Json::object())->second;
   piece["first_step"] = job.request.first_step();
   piece["last_step"] = job.request.last_step();

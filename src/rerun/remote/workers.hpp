@@ -1,8 +1,8 @@
 #pragma once
 
 #include "os/scope.hpp"
-#include "rerun/remote/play_request.hpp"
 #include "rerun/remote/summary.hpp"
+#include "rerun/remote/trial_request.hpp"
 #include "schedule/scheduler.hpp"
 #include "schedule/split.hpp"
 
@@ -27,7 +27,7 @@ class Workers {
 
  private:
   struct Job {
-    PlayRequest request;
+    TrialRequest request;
     os::Duration work;
     os::Address worker;  // The one that was planned for it, if any.
   };
@@ -37,8 +37,8 @@ class Workers {
   std::optional<Summary> run_split(ClusterRecording& recording, const Trial& trial);
   Summary run_whole(ClusterRecording& recording, const Trial& trial);
   // Their results, in order.
-  os::Task<std::vector<PlayResult>> ask_all(std::vector<Job> jobs, const Trial& trial);
-  os::Task<PlayResult> ask(Job job, const Trial& trial);
+  os::Task<std::vector<TrialResult>> ask_all(std::vector<Job> jobs, const Trial& trial);
+  os::Task<TrialResult> ask(Job job, const Trial& trial);
 
   os::RealHost& real_;
   const protocol::Settings& settings_;

@@ -1,4 +1,4 @@
-#include "rerun/remote/play_request.hpp"
+#include "rerun/remote/trial_request.hpp"
 
 #include "rerun/remote/pieces.hpp"
 #include "rerun/remote/summary.hpp"
@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-Trial trial_in(const PlayRequest& request) {
+Trial trial_in(const TrialRequest& request) {
   Trial trial;
   trial.steps = {Step(request.first_step()), Step(request.last_step())};
   if (trial.steps.empty()) fail(Cause::kInvalid, "there are no steps to play");
@@ -27,7 +27,7 @@ Trial trial_in(const PlayRequest& request) {
   return trial;
 }
 
-std::unique_ptr<Recording> open(const PlayRequest& request, const Cluster& cluster,
+std::unique_ptr<Recording> open(const TrialRequest& request, const Cluster& cluster,
                                 StepRange steps) {
   if (request.located_mark().empty())
     return ClusterRecording::of_session(cluster, to_hex(request.session()), steps);
@@ -47,8 +47,8 @@ std::optional<PlayedPiece> play_piece(Recording& recording, const Trial& trial, 
 
 }  // namespace
 
-PlayRequest request_for(const ClusterRecording& recording, const Trial& trial) {
-  PlayRequest request;
+TrialRequest request_for(const ClusterRecording& recording, const Trial& trial) {
+  TrialRequest request;
   if (recording.mark() != nullptr) {
     // In one order, so that two callers' requests are equal whichever holder answered first.
     protocol::LocateMark::Reply located = recording.located();
@@ -74,11 +74,11 @@ PlayRequest request_for(const ClusterRecording& recording, const Trial& trial) {
   return request;
 }
 
-PlayResult carry_out(const PlayRequest& request, Bytes patched, const Cluster& cluster) {
+TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster& cluster) {
   StageTimes times = StageTimes::since_process_start();
   Trial trial = trial_in(request);
   const std::unique_ptr<Recording> recording = open(request, cluster, trial.steps);
-  PlayResult result;
+  TrialResult result;
   if (request.is_piece()) {
     if (request.looks_further()) recording->pieces_around(trial.steps);
     times.end("locate");

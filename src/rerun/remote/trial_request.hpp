@@ -1,6 +1,6 @@
 #pragma once
 
-#include "rerun/remote/play.pb.h"
+#include "rerun/remote/trial_request.pb.h"
 #include "rerun/source/cluster_recording.hpp"
 #include "rerun/trial/trial.hpp"
 
@@ -8,9 +8,9 @@
 namespace tickrec::rerun {
 
 // It lacks the patched build.
-PlayRequest request_for(const ClusterRecording& recording, const Trial& trial);
+TrialRequest request_for(const ClusterRecording& recording, const Trial& trial);
 
 // Throws as run_trial() does. `patched` is empty if there is none.
-PlayResult carry_out(const PlayRequest& request, Bytes patched, const Cluster& cluster);
+TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster& cluster);
 
 }  // namespace tickrec::rerun
