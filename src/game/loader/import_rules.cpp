@@ -84,7 +84,8 @@ constexpr std::array kWrappedLately{
         "pthread_attr_[gs]etsched@(param|policy) pthread_condattr_[gs]etclock "
         "pthread_mutexattr_@(gettype|setrobust|[gs]etprotocol) pthread_rwlockattr_[gs]etkind_np "
         "pthread_@(mutex|cond|rwlock)attr_[gs]etpshared "
-        "sem_@(init|destroy|getvalue|post|?(try|clock)wait) clock_nanosleep prctl"},
+        "sem_@(init|destroy|getvalue|post|?(try|clock)wait) clock_nanosleep prctl "
+        "syscall"},
     WrappedLately{"tickrec_shared_pages", "msync"},
     WrappedLately{"tickrec_ask_loader", "m@(map?(64)|unmap|remap|protect|advise)"},
     WrappedLately{

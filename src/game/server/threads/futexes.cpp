@@ -6,7 +6,9 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <string>
 
+#include "game/server/host_orders.hpp"
 #include "game/server/threads/thread.hpp"
 
 REAL(syscall);
@@ -53,7 +55,10 @@ extern "C" int64_t __wrap_syscall(int64_t number, uint64_t first, uint64_t secon
     return futex(reinterpret_cast<uint32_t*>(first), static_cast<int>(second), third,
                  reinterpret_cast<timespec*>(fourth), sixth);
   }
-  switch (must_be_reproducible() ? number : -1) {
+  // libstdc++ has a few futexes of its own, outside the world.
+  if (!must_be_reproducible() || number == SYS_futex)
+    return __real_syscall(number, first, second, third, fourth, fifth, sixth);
+  switch (number) {
     case SYS_gettid:
       return gettid();
     case SYS_getpid:
@@ -65,7 +70,7 @@ extern "C" int64_t __wrap_syscall(int64_t number, uint64_t first, uint64_t secon
     case SYS_clock_gettime:
       return clock_gettime(static_cast<clockid_t>(first), reinterpret_cast<timespec*>(second));
     default:
-      return __real_syscall(number, first, second, third, fourth, fifth, sixth);
+      return with_errno(-refuse("syscall " + std::to_string(number), ENOSYS));
   }
 }
 

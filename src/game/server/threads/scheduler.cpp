@@ -18,6 +18,8 @@ extern char* thread_local_sets[];
 extern "C" {
 tickrec::ingame::ThreadRecord* tickrec_threads = nullptr;
 TICKREC_OUTSIDE tickrec::ingame::Thread* tickrec_running_thread = nullptr;
+// Only the order of turns matters. So this has a name that a comparison passes over.
+uint64_t tickrec_turns = 0;
 void tickrec_switch_stack(uint64_t* from, uint64_t to);  // In switches.S.
 }
 
@@ -42,7 +44,6 @@ struct Schedule {
   int64_t step_end_ns;
   int64_t unix_offset_ns;
   int64_t lead_ns;  // Of the virtual clock over the room's age.
-  uint64_t turns;
   uint32_t threads_made;
   bool is_stopped;
   char* rest_of_tokens;  // A thread may wait between two calls of strtok().
@@ -61,7 +62,7 @@ TICKREC_OUTSIDE Thread step_itself{};
 
 void make_ready(Thread& thread, bool was_woken) {
   thread.state = State::kReady;
-  thread.turn = ++schedule.turns;
+  thread.turn = ++tickrec_turns;
   thread.was_woken = was_woken;
   thread.key = thread.waits_in = nullptr;
   thread.waits_for = 0;
@@ -71,7 +72,7 @@ void make_ready(Thread& thread, bool was_woken) {
 void leave_thread(State state) {
   Thread& thread = *tickrec_running_thread;
   thread.state = state;
-  thread.turn = ++schedule.turns;
+  thread.turn = ++tickrec_turns;
   tickrec_switch_stack(&thread.stack.pointer, progress.own_stack);
 }
 

@@ -22,8 +22,9 @@ constexpr uint64_t kGuardBytes = 64 << 10;
 constexpr uint64_t kHeadroomBytes = kPageBytes;
 // As Linux gives, until half of the room has gone. Later threads get one slot.
 constexpr uint64_t kDefaultSlots = 8;
-// Wiping this much costs less than the page faults that would bring it back.
-constexpr uint64_t kUsualDepthBytes = 64 << 10;
+// As much as a thread usually reaches is wiped, which costs less than the page faults that would
+// bring it back. The kernel takes the rest.
+constexpr uint64_t kLeastWipedBytes = 8 << 10, kMostWipedBytes = 256 << 10;
 constexpr uint64_t kLeastCopyBytes = 8 << 10;
 
 static_assert(kExchangeAddress + sizeof(Exchange) <= kThreadStacksAddress &&
@@ -35,6 +36,7 @@ struct Mapped {
   uint64_t bottom;
   uint64_t pointer;
   bool is_used;
+  uint64_t wiped_bytes;
 };
 TICKREC_OUTSIDE std::array<Mapped, kSlots> mapped{};
 TICKREC_OUTSIDE uint32_t mapped_count = 0;
@@ -74,7 +76,7 @@ void unmap_all() {
 void map(const ThreadStack& stack) {
   if (!has_range) unmap_all();
   map_zeros(stack.bottom, stack.top + kHeadroomBytes, PROT_READ | PROT_WRITE);
-  mapped[slot_of(stack.top)] = {stack.bottom, stack.pointer, false};
+  mapped[slot_of(stack.top)] = {stack.bottom, stack.pointer, false, kLeastWipedBytes};
   ++mapped_count;
 }
 
@@ -104,13 +106,17 @@ void wipe_unused_part(const ThreadStack& stack) {
   Mapped& here = mapped[slot_of(stack.top)];
   if (!here.is_used) return;
   const uint64_t deep =
-      std::max(stack.bottom, (stack.pointer - kUsualDepthBytes) / kPageBytes * kPageBytes);
+      std::max(stack.bottom, (stack.pointer - here.wiped_bytes) / kPageBytes * kPageBytes);
+  const uint64_t quarter = (stack.pointer - deep) / 4;
+  if (here.wiped_bytes < kMostWipedBytes && std::memcmp(at(deep), at(deep + quarter), quarter) != 0)
+    here.wiped_bytes *= 2;
   std::memset(at(deep), 0, stack.pointer - deep);
   const int games_errno = errno;
   if (__real_madvise(at(stack.bottom), deep - stack.bottom, MADV_DONTNEED) != 0)
     map_zeros(stack.bottom, deep, PROT_READ | PROT_WRITE);
   errno = games_errno;
-  here = {stack.bottom, stack.pointer, false};
+  here.pointer = stack.pointer;
+  here.is_used = false;
 }
 
 // Only what has changed is written, so that only that is hashed again.
