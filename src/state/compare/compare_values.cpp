@@ -399,7 +399,10 @@ void compare_roots(Walk& walk) {
   for (const BuildPair::Global& global : walk.builds.globals()) {
     const elf::Symbol& symbol = *global.symbols[kOriginal];
     const bool is_typed = global.match->original().kind != Kind::kOpaque;
-    if (is_tools_own(symbol)) continue;
+    // A server's sockets, pipes and signals are state, though the runtime keeps them.
+    const bool is_servers = is_typed && walk.builds.program(kOriginal).threads() != nullptr &&
+                            symbol.name.starts_with("_ZN7tickrec6ingame");
+    if (is_tools_own(symbol) && !is_servers) continue;
     const bool is_guessed = global.is_renamed && !unequal.contains(&symbol);
     const Standing standing = global.is_const && !walk.is_strict ? Standing::kConstant
                               : is_guessed || !is_typed          ? Standing::kDoubtful

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/text.hpp"
+#include "game/runtime/instructions.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -15,6 +16,11 @@ using State = ThreadRecord::State;
 constexpr uint64_t kWordBytes = 8;
 
 uint64_t bits_of(const void* pointer) { return reinterpret_cast<uint64_t>(pointer); }
+
+// They restore all, whether or not the code that they have stopped has a use for them.
+bool only_saves_registers(std::string_view function) {
+  return function == "tickrec_interrupted" || function == ingame::kSpinCounterSymbol;
+}
 
 uint64_t mask_of(uint8_t bytes) {
   uint64_t mask = 0;
@@ -55,10 +61,12 @@ void ThreadComparer::begin_step() {
     return !liveness_->may_have_set(local.frame, local.address, local.type->size);
   });
   for (const Side side : kSides) {
-    std::erase_if(locals_[side], [&](const Local& local) {
-      return std::ranges::count(locals_[1 - side], local.name, &Local::name) == 0;
-    });
+    std::set<std::string> others;
+    for (const Local& other : locals_[1 - side]) others.insert(other.key);
+    std::erase_if(locals_[side], [&](const Local& local) { return !others.contains(local.key); });
   }
+  patched_locals_.clear();
+  for (const Local& local : locals_[kPatched]) patched_locals_[local.key] = &local;
 }
 
 void ThreadComparer::compare() {
@@ -120,8 +128,7 @@ void ThreadComparer::compare(Both<const Parked*> threads) {
     if (ours.address < records[kOriginal].stack.pointer ||
         ours.address >= records[kOriginal].stack.top)
       continue;
-    const auto theirs = std::ranges::find(locals_[kPatched], ours.name, &Local::name);
-    if (theirs != locals_[kPatched].end()) compare_local({ours, *theirs});
+    compare_local({ours, *patched_locals_.at(ours.key)});
   }
 
   const auto rest = for_both([&](Side side) {
@@ -190,7 +197,7 @@ void ThreadComparer::compare_frame(const Frames& frames, Both<size_t> index, boo
                       frame.next - (symbol != nullptr ? symbol->address : 0));
   };
   if (shape_of(kOriginal, ours) != shape_of(kPatched, theirs) ||
-      is_runtimes(walk_.builds.program(kOriginal), ours))
+      only_saves_registers(function_of(kOriginal, ours)))
     return;
   std::vector<Both<uint64_t>> words;
   for (uint64_t offset = 0; ours.begin + offset + 2 * kWordBytes <= ours.end;
@@ -273,7 +280,7 @@ const Local* ThreadComparer::local_at(Side side, uint64_t address) const {
 void ThreadComparer::compare_pointers_to_stacks(Both<uint64_t> values) {
   if (values[kOriginal] == values[kPatched]) return;
   walk_.graph.reads(ingame::kThreadStacksAddress, 1);
-  const auto texts = for_both([&](Side side) {
+  auto texts = for_both([&](Side side) {
     const Local* const local = local_at(side, values[side]);
     if (local == nullptr) return std::string("a place on a stack");
     return fmt::format("&{} + {}", printable(local->name), values[side] - local->address);

@@ -43,7 +43,8 @@ class ThreadComparer {
   const bool has_threads_;
   std::optional<FrameLiveness> liveness_;
   Both<std::vector<Parked>> threads_;
-  Both<std::vector<Local>> locals_;
+  Both<std::vector<Local>> locals_;  // Those that both have.
+  std::map<std::string, const Local*> patched_locals_;
   std::string thread_name_;  // Of the one that is being compared.
   std::optional<std::string> other_progress_;
 };

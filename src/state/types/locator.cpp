@@ -70,7 +70,7 @@ class Locator::Index {
       starts.push_back({&matches_.of(type, type), global.address, &global});
     }
     if (!starts.empty()) locals_ = all_locals(world);
-    for (const auto& [name, type, address, frame] : locals_) {
+    for (const auto& [name, type, address, frame, key] : locals_) {
       starts.push_back({&matches_.of(*type, *type), address,
                         &names_of_locals_.emplace_back(elf::Symbol{.name = name})});
     }

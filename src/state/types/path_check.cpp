@@ -101,7 +101,7 @@ void check_fields(const Program& program, const Type& start, bool is_root,
       }
       // A thread's variable is there only in the steps in which its function waits.
       if (possible->all.empty() && program.threads() != nullptr &&
-          part.name.find("::") != std::string_view::npos)
+          (part.name.find("::") != std::string_view::npos || part.name.starts_with("(thread")))
         return;
     }
     if (possible->is_anything || !possible->all.empty()) continue;

@@ -133,7 +133,14 @@ std::vector<Local> all_locals(const WorldView& world) {
     const std::vector<Frame> frames = frames_of(world, thread.record.stack);
     for (const Frame& frame : std::views::reverse(frames)) {
       for (Local& local : locals_of(world, frame)) {
-        if (const int use = ++uses[local.name]; use > 1) local.name += fmt::format("#{}", use);
+        const std::string in_thread = fmt::format("{}#{}", local.name, thread.record.number);
+        local.key =
+            fmt::format("{} {} ", in_thread, local.type->is_number() ? "" : local.type->name);
+        local.key += std::to_string(++uses[local.key]);
+        if (++uses[local.name] > 1) {
+          const int count = ++uses[in_thread];
+          local.name = count > 1 ? fmt::format("{}#{}", in_thread, count) : in_thread;
+        }
         all.push_back(std::move(local));
       }
     }

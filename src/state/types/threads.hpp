@@ -37,10 +37,11 @@ struct Local {
   const Type* type = nullptr;
   uint64_t address = 0;
   Frame frame;
+  std::string key;  // From all_locals(). It does not depend on what other threads have.
 };
 std::vector<Local> locals_of(const WorldView& world, const Frame& frame);
-// Of all threads in order, each from the outermost frame in. A name that an earlier one has gets
-// "#2", "#3" and so on.
+// Of all threads in order, each from the outermost frame in. A name that is taken gets its thread's
+// number, as in "work::item#5", and then a count, as in "work::item#5#2".
 std::vector<Local> all_locals(const WorldView& world);
 
 }  // namespace tickrec::types

@@ -309,7 +309,7 @@ std::vector<Value::Named> Value::globals(std::optional<std::string_view> wanted)
       found.emplace_back(name, part(*declared.type, symbol->address));
   }
   if (wanted && !found.empty()) return found;
-  for (const auto& [name, type, address, frame] : all_locals(world)) {
+  for (const auto& [name, type, address, frame, key] : all_locals(world)) {
     // Those of the standard library have reserved names.
     if (wanted ? name == *wanted : name.find("__") == std::string::npos && !name.starts_with('_'))
       found.emplace_back(name, part(*type, address));

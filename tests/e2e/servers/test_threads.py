@@ -16,6 +16,9 @@ def test_threads_do_what_libcs_do(servers, compiler, level):
     program = servers.build("thread_calls.cpp", level, compiler=compiler)
     for case in CASES:
         assert servers.expect_as_plain(program, case).stdout.endswith("done 7\n"), case
+    report = servers.json("doctor", "--allow", "exit", "--steps", 15, "--", program, "spins",
+                          code=None)
+    assert [finding for finding in report["findings"] if finding["fault"]] == []
 
 
 @pytest.mark.parametrize("compiler", ["gcc", "clang-19"])
@@ -39,6 +42,7 @@ def test_what_threads_cannot_do_is_named(servers):
     program = servers.build("mishaps.cpp")
     for case, text in {"lost_signal": 'deadlocked: thread 1 "main" waits in pthread_cond_wait',
                        "robust_mutex": "pthread_mutexattr_setrobust",
+                       "raw_call": "syscall 99",
                        "priority_futex": "futex operation 6"}.items():
         done = servers.tickrec("record", "--off", "--", program, case, code=None, input="")
         assert done.returncode != 0 and text in done.stderr
@@ -89,3 +93,34 @@ def test_work_that_is_only_interrupted_elsewhere_is_not_said_to_differ(servers):
     report = servers.json("rerun", done.file, "--build", inlined, code=None)
     assert report["verdict"] == "inconclusive"
     assert "thread 2 was interrupted at another point" in report["reason"]
+
+
+SENTRY = """
+#include <semaphore.h>
+#include <unistd.h>
+#include <thread>
+sem_t doors[2];
+long total;
+[[gnu::noipa]] sem_t* choose() { return &doors[0]; }
+[[gnu::noipa]] long bonus() { return 10; }
+int ends[2];
+[[gnu::noipa]] void post() { write(ends[1], "halt", 4); }
+int main() {
+  pipe(ends);
+  std::thread([] { usleep(200'000), post(); }).detach();
+  std::thread([] { usleep(200'000), sem_wait(choose()); }).detach();
+  std::thread([] { usleep(200'000), total = bonus() + sleep(100); }).detach();
+  usleep(500'000);
+}
+"""
+
+
+@pytest.mark.parametrize("old, new, place", [("doors[0];", "doors[1];", "(thread 3)"),
+                                             ("return 10", "return 11", "(thread 4)"),
+                                             ('"halt"', '"pass"', "descriptor_table")])
+def test_state_that_has_no_name_in_the_server_is_not_equivalent(servers, old, new, place):
+    done = servers.record(servers.build_text("recorded/sentry.cpp", SENTRY, "-O2"))
+    patched = servers.build_text("patched/sentry.cpp", SENTRY.replace(old, new), "-O2")
+    report = servers.json("rerun", done.file, "--build", patched, "--from", 2, code=None)
+    assert report["method"] == "graft" and report["verdict"] in ("inconclusive", "differs")
+    assert place in str([report["reason"], report["first_difference"]])

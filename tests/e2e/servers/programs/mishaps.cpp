@@ -68,5 +68,6 @@ int main(int count, char** arguments) {
   if (name == "overflow") overflow();
   if (name == "robust_mutex") robust_mutex();
   if (name == "priority_futex") syscall(SYS_futex, &word, FUTEX_LOCK_PI, 0, nullptr);
+  if (name == "raw_call") return static_cast<int>(-syscall(SYS_sysinfo, nullptr));
   if (name == "too_many") too_many();
 }
