@@ -1,5 +1,5 @@
 -- Nobody comes back to life with more than full health.
-local STAT_MAX_HEALTH, PERS_SPAWN_COUNT = 6, 4
+local STAT_MAX_HEALTH, PERS_SPAWN_COUNT = 7, 4
 local spawns = {}
 
 function check(world, step)
@@ -8,7 +8,6 @@ function check(world, step)
     local count = state.persistant[PERS_SPAWN_COUNT]
     if spawns[number] and count == spawns[number] + 1 then
       local health = world.g_entities[number].health
-      -- They may land on a small health, which gives 5.
       expect(health < state.stats[STAT_MAX_HEALTH] + 25, "player %d has %d health", number, health)
     end
     spawns[number] = count
