@@ -268,13 +268,20 @@ FirstFiles FirstFiles::of(std::span<const BytesView> steps) {
       if (reading.kind == kWritten) changed.insert(reading.path);
       if (reading.kind == kWritten && !FileChanges::is_only_named(reading.version))
         files.last_changes[std::string(reading.path)] = count;
-      if (reading.kind == kLink) files.has_links = true;
+      if (reading.kind == kLink) files.note_link(reading.path, reading.answer);
       if (reading.kind == kLock && reading.error != 0) files.has_locks_of_others = true;
       if (reading.kind == kMakeFolder) changed.insert(name_of(reading.path));
     }
   }
   files.looks = first_looks(steps, changed);
   return files;
+}
+
+void FirstFiles::note_link(BytesView path, BytesView targets) {
+  has_links |= targets.empty();
+  changed_by_others.emplace(name_of(path));
+  for (const auto target : std::views::split(targets, BytesView("//")))
+    changed_by_others.emplace(name_of({target.begin(), target.end()}));
 }
 
 bool FirstFiles::is_changed_after(BytesView path, uint64_t steps) const {

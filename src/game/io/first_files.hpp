@@ -19,11 +19,14 @@ struct FirstFiles {
   void append_to(Bytes& packed) const;
   void add(const Reading& packed);
 
+  // As a reading of the kind kLink has it. Only with no targets is every file in doubt.
+  void note_link(BytesView path, BytesView targets);
+
   // Whether the room had yet to change it, once that many of the steps were over.
   bool is_changed_after(BytesView path, uint64_t steps) const;
 
   Bytes looks;  // Readings of files that the steps went on to change, from before they did.
-  std::set<std::string, std::less<>> changed_by_others;
+  std::set<std::string, std::less<>> changed_by_others;       // Or through another name.
   std::map<std::string, uint64_t, std::less<>> last_changes;  // By name. The first step is 1.
   bool has_links = false;
   bool has_locks_of_others = false;  // The room was refused one.

@@ -51,8 +51,8 @@ class IoSource {
   // Puts the room's first answers about the call's path among `state.answers`, for a restored
   // engine. False if that adds none.
   virtual bool recall_first_answers(const IoCall& /*call*/) { return false; }
-  // The step has met a path that is a link.
-  virtual void note_link() {}
+  // The step has met a path that is a link. `targets` is the answer of its reading.
+  virtual void note_link(BytesView /*path*/, BytesView /*targets*/) {}
   virtual void begin_results(ingame::ResultsStart& start) const = 0;
 
   // A live room reads ahead in a file, and cuts from the log what the game does not take.

@@ -212,7 +212,8 @@ void KnownFiles::note_change(const Place& place) {
 
 // If the recording has a change work where the folder seemed missing, that is in doubt.
 void KnownFiles::replace(Place& place, std::shared_ptr<File> file) {
-  if (!place.folder) return note_link();  // It is a root, so no path means what it did.
+  if (!place.folder)
+    return note_link(place.root, {});  // It is a root, so no path means what it did.
   for (const std::string& name : {place.name, "/" + place.folder_name, std::string(kAnyEntries)})
     changes_[name].insert(place.root);
   place.folder->is_doubted |= place.folder->exists == false;
@@ -314,6 +315,8 @@ bool KnownFiles::may_be_locked(std::string_view path, const Handle& file) {
            const auto& [slot, held] = opened;
            return slot != file.slot && held.holds_lock &&
                   (held.file == wanted.file ||
+                   (first_.changed_by_others.contains(held.name) &&
+                    first_.changed_by_others.contains(wanted.name)) ||
                    (held.name == wanted.name && (first_.has_links || held.root != wanted.root ||
                                                  held.folder == wanted.folder)));
          });

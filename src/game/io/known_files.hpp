@@ -36,7 +36,7 @@ class KnownFiles {
 
   // ---- What it has done ----
   void note_working_folder(std::string_view path);
-  void note_link() { first_.has_links = true; }
+  void note_link(BytesView path, BytesView targets) { first_.note_link(path, targets); }
   void note_open(std::string_view path, const Handle& file, unsigned permissions);
   void note_duplicate(std::string_view path, const Handle& file, int32_t original_slot);
   void note_close(const Handle& file) { opened_.erase(file.slot); }

@@ -63,7 +63,7 @@ std::string MachineFiles::names_behind_link(const char* path) const {
   constexpr size_t kMostBytes = 1024;
   std::vector<std::filesystem::path> ways{former_.to_read(path)};
   struct stat found{};
-  if (stat(ways.front().c_str(), &found) != 0 || (S_ISREG(found.st_mode) && found.st_nlink > 1))
+  if (stat(ways.front().c_str(), &found) != 0 || !S_ISREG(found.st_mode) || found.st_nlink > 1)
     return "";
   std::string names;
   for (size_t next = 0; next < ways.size() && names.size() <= kMostBytes; ++next) {
@@ -71,7 +71,7 @@ std::string MachineFiles::names_behind_link(const char* path) const {
     for (const std::filesystem::path& part : std::filesystem::path(ways[next])) {
       std::error_code no_link;
       const std::filesystem::path target = read_symlink(reached / part, no_link);
-      if (!no_link) ways.push_back(reached / target), names += target.native() + '/';
+      if (!no_link) ways.push_back(reached / target), names += target.native() + "//";
       reached /= part;
     }
   }

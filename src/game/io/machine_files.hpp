@@ -71,7 +71,8 @@ class MachineFiles {
   Result status_after_append(const char* path, const Handle& file);
   // Whether it is a symbolic or a hard link. One to a device or a pipe does not count.
   bool is_link(const char* path) const;
-  // Every name on the way to a symbolic link's file, between slashes. Empty if it may have others.
+  // The target of each symbolic link on the way to a plain file, with two slashes after it. Empty
+  // if the path leads to anything else, or to a file that has hard links.
   std::string names_behind_link(const char* path) const;
   // A world may remember the device and the inode of a file that it has open to change, as SQLite
   // does. This gives a reading for each, and the next takes one of the recorded room's.

@@ -65,7 +65,7 @@ void look_for_link(IoSource& io, const char* path) {
     link = state.answers.find({ReadingKind::kLink, path, 0, 0});
   if (link == state.answers.end()) return;
   state.changes.note_link(path, link->second.bytes);
-  io.note_link();
+  io.note_link(path, link->second.bytes);
 }
 
 void log_names_beside(IoSource& io, const char* path) {

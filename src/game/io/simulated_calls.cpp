@@ -201,8 +201,8 @@ void model_make_folder(SimulatedIo& io, const IoCall& call, int64_t result) {
   if (io.disk() != nullptr) io.disk()->note_folder(call.path, call.number);
 }
 
-void model_make_link(SimulatedIo& io, const IoCall& /*call*/, int64_t result) {
-  if (result == 0) io.note_link();
+void model_make_link(SimulatedIo& io, const IoCall& call, int64_t result) {
+  if (result == 0) io.note_link(call.path, {});
 }
 
 void model_remove(SimulatedIo& io, const IoCall& call, int64_t result) {

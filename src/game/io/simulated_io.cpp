@@ -59,8 +59,8 @@ bool SimulatedIo::is_as_in_room(const char* path) const {
          !(unknown_files_ && unknown_files_->spoiler_of(ReadingKind::kBytes));
 }
 
-void SimulatedIo::note_link() {
-  if (disk_) disk_->note_link();
+void SimulatedIo::note_link(BytesView path, BytesView targets) {
+  if (disk_) disk_->note_link(path, targets);
 }
 
 int64_t SimulatedIo::answer(const CallRule& rule, const IoCall& call) {

@@ -23,7 +23,7 @@ class SimulatedIo final : public RecordedIo {
   int64_t answer(const CallRule& rule, const IoCall& call) override;
   void end_step() override;
   bool is_as_in_room(const char* path) const override;
-  void note_link() override;
+  void note_link(BytesView path, BytesView targets) override;
 
   // Null unless the build is a patch.
   UnknownFiles* unknown_files() { return unknown_files_ ? &*unknown_files_ : nullptr; }

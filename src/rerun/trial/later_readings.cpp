@@ -34,7 +34,8 @@ bool is_rooms_note(const Reading& reading) {
   const auto fact = static_cast<ingame::Fact>(reading.number);
   return reading.kind == ReadingKind::kFact &&
          (fact == ingame::Fact::kNames || fact == ingame::Fact::kIdentity ||
-          reading.path == ingame::kSlicesSubject || reading.path == ingame::kOutsideJobsSubject);
+          fact == ingame::Fact::kInput || reading.path == ingame::kSlicesSubject ||
+          reading.path == ingame::kOutsideJobsSubject);
 }
 
 bool takes_random_bytes(ReadingKind kind) { return kind == ReadingKind::kDevice; }
