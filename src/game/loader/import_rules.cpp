@@ -28,7 +28,8 @@ constexpr std::string_view kReproducible =
     "mbs?(r|nr)towcs wcs?(r|nr)tombs ctype_get_mb_cur_max "
     "?(l|ll|imax)@(abs|div) @(hton|ntoh)@(s|l) difftime asctime_r rand_r @(e|n|j)rand48 "
     "@(alpha|version)sort?(64) ?(xpg_)basename getpagesize sig@(empty|fill|add|del)set "
-    "sigismember inet_@(ntop|pton|aton|addr) "
+    "sigismember libc_current_sigrt@(min|max) sched_cpucount wc?(s)width "
+    "inet_@(ntop|pton|aton|addr) "
     // These give nothing back.
     "@(open|close|?(v)sys)log "
     // Maths that has one right answer. The rest of float and double maths is linked into a game.

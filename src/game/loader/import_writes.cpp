@@ -35,7 +35,8 @@ constexpr std::string_view kReaders =
     "fopen freopen fclose fflush fileno feof ferror clearerr fseek fseeko64 ftell ftello64 rewind "
     "flockfile funlockfile fputc putc putchar fputs puts fwrite perror putwc fgetc getc getchar "
     "getwc ungetc ungetwc uflow overflow write writev close lseek lseek64 isatty fopencookie "
-    "inet_addr sigismember basename alphasort alphasort64 versionsort versionsort64 "
+    "inet_addr wcwidth wcswidth sched_cpucount libc_current_sigrtmin libc_current_sigrtmax "
+    "sigismember basename alphasort alphasort64 versionsort versionsort64 "
     "IO_un_link fpurge fpending fseeko ftello fsetpos fsetpos64 fputc_unlocked putc_unlocked "
     "fputs_unlocked "
     "fwrite_unlocked fflush_unlocked fgetc_unlocked getc_unlocked feof_unlocked ferror_unlocked ";

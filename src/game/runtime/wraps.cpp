@@ -151,6 +151,14 @@ int __wrap_asprintf(char** text, const char* format, ...) {
   return length;
 }
 
+int __wrap___vasprintf_chk(char** text, int /*checks*/, const char* format, va_list arguments) {
+  return __wrap_vasprintf(text, format, arguments);
+}
+
+int __wrap___asprintf_chk(char** text, int /*checks*/, const char* format, ...) {
+  RETURN_WITH_ARGUMENTS(__wrap_vasprintf(text, format, arguments));
+}
+
 // libc's own keeps its place from step to step, which a restored process would not.
 char* __wrap_strtok(char* text, const char* separators) {
   take_turn();

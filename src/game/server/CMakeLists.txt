@@ -2,7 +2,17 @@
 # in the world, so it has debug information. It is never built with sanitizers.
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.S)
 list(FILTER sources EXCLUDE REGEX "_test.cpp$")
-add_library(tickrec_server STATIC ${sources})
+
+# For patterns.cpp. What they call in turn is left to the server's link.
+set(patterns ${CMAKE_CURRENT_BINARY_DIR}/musl_patterns.o)
+set(members regcomp.lo regexec.lo tre-mem.lo)
+add_custom_command(OUTPUT ${patterns} DEPENDS ${TICKREC_MUSL} VERBATIM
+  COMMAND ${CMAKE_AR} x ${TICKREC_MUSL} ${members}
+  COMMAND ld.bfd -r --unique -o ${patterns} ${members}
+  COMMAND ${CMAKE_OBJCOPY} --strip-debug --redefine-sym regcomp=__musl_regcomp
+    --redefine-sym regexec=__musl_regexec --redefine-sym regfree=__musl_regfree ${patterns})
+
+add_library(tickrec_server STATIC ${sources} ${patterns})
 set_target_properties(tickrec_server PROPERTIES CXX_VISIBILITY_PRESET hidden)
 target_include_directories(tickrec_server PRIVATE
   ${tickrec_SOURCE_DIR}/src ${tickrec_SOURCE_DIR}/include)

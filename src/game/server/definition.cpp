@@ -19,6 +19,8 @@ char* tickrec_no_variables[1];
 char** __wrap_environ = tickrec_no_variables;
 char* __wrap_program_invocation_name;
 char* __wrap_program_invocation_short_name;
+[[gnu::alias("__wrap_environ")]] extern char** __wrap___environ;
+[[gnu::alias("__wrap_program_invocation_short_name")]] extern char* __wrap___progname;
 }
 
 namespace tickrec::ingame {

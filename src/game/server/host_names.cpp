@@ -221,6 +221,27 @@ int __wrap_gethostbyaddr_r(const void* bytes, socklen_t size, int family, hosten
                     *error);
 }
 
+servent* __wrap_getservbyname(const char* name, const char* protocol) {
+  static servent entry;
+  static char* no_alias;
+  const int port = port_of(name, 0);
+  if (port < 0) return nullptr;
+  entry = {const_cast<char*>(name), &no_alias, htons(port),
+           const_cast<char*>(protocol != nullptr ? protocol : "tcp")};
+  return &entry;
+}
+
+protoent* __wrap_getprotobyname(const char* name) {
+  static protoent entry;
+  static char* no_alias;
+  for (const auto& [known, number] :
+       {std::pair("ip", IPPROTO_IP), {"tcp", IPPROTO_TCP}, {"udp", IPPROTO_UDP}}) {
+    if (strcasecmp(name, known) == 0)
+      return &(entry = {const_cast<char*>(known), &no_alias, number});
+  }
+  return nullptr;
+}
+
 int* __wrap___h_errno_location() { return &host_error; }
 const char* __wrap_hstrerror(int error) {
   return error == TRY_AGAIN ? "Host name lookup failure" : "Unknown host";

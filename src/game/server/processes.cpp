@@ -1,5 +1,7 @@
 // What a server can learn of its process, and do to it. It has no children and no terminal.
 #include <sys/resource.h>
+#include <sys/timeb.h>
+#include <sys/times.h>
 #include <unistd.h>
 
 #include <cstdlib>
@@ -43,6 +45,33 @@ ALIAS(pclose, wait);
 int __wrap_tcgetattr() { return to_int(-ENOTTY); }
 ALIAS(tcsetattr, tcgetattr);
 ALIAS(tcflush, tcgetattr);
+ALIAS(tcgetpgrp, tcgetattr);
+char* __wrap_ttyname() { return errno = ENOTTY, nullptr; }
+ALIAS(getlogin, ttyname);
+pid_t __wrap_getpgrp() { return getpid(); }
+int __wrap_getdtablesize() { return kMostDescriptors; }
+
+// Local time is UTC.
+const char* __wrap_tzname[] = {"GMT", "GMT"};
+int64_t __wrap_timezone = 0;
+int __wrap_daylight = 0;
+
+int __wrap_ftime(timeb* out) {
+  timespec now{};
+  clock_gettime(CLOCK_REALTIME, &now);
+  *out = {now.tv_sec, static_cast<uint16_t>(now.tv_nsec / 1'000'000)};
+  return 0;
+}
+
+clock_t __wrap_times(tms* out) {
+  constexpr int64_t kTicksPerSecond = 100;
+  if (out != nullptr) *out = {clock() / (CLOCKS_PER_SEC / kTicksPerSecond)};
+  return now_ns() / (1'000'000'000 / kTicksPerSecond);
+}
+
+// The world's heap has no settings.
+int __wrap_mallopt() { return 1; }
+int __wrap_malloc_trim() { return 0; }
 
 ssize_t __wrap_readlink(const char* path, char* to, size_t room) {
   if (!names_program(path)) return __runtime_readlink(path, to, room);

@@ -22,6 +22,17 @@
   ROW(setgid, -1)                  \
   ROW(seteuid, -1)                 \
   ROW(setegid, -1)                 \
+  ROW(setreuid, -1)                \
+  ROW(setregid, -1)                \
+  ROW(setresuid, -1)               \
+  ROW(setresgid, -1)               \
+  ROW(setgroups, -1)               \
+  ROW(initgroups, -1)              \
+  ROW(setpgid, -1)                 \
+  ROW(mlockall, -1)                \
+  ROW(inotify_add_watch, -1)       \
+  ROW(inotify_rm_watch, -1)        \
+  ROW(getloadavg, -1)              \
   ROW(mkfifo, -1)                  \
   ROW(inotify_init, -1)            \
   ROW(inotify_init1, -1)           \

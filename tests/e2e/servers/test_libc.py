@@ -34,8 +34,8 @@ def test_other_descriptors(servers, built, part):
     servers.expect_as_plain(built("descriptors"), part, typed="map canyon\nquit\n")
 
 
-@pytest.mark.parametrize("part", ["names", "accounts", "options", "encodings", "signals",
-                                  "process"])
+@pytest.mark.parametrize("part", ["names", "accounts", "options", "encodings", "texts",
+                                  "signals", "process"])
 def test_the_rest_of_libc(servers, built, part):
     servers.expect_as_plain(built("libc"), part)
 

@@ -185,3 +185,31 @@ def test_an_unchanged_server_is_marked_on_a_cluster_and_its_crash_is_too(servers
 def test_another_program_is_refused_with_the_remedy(servers):
     assert "tickrec-cc --server" in servers.tickrec("record", "--", "/bin/true",
                                                     code=COULD_NOT_RUN).stderr
+
+
+LOGGER = """
+    #include <stdio.h>
+    #include <tickrec/server.h>
+    #include <unistd.h>
+    int walls, frames;
+    __attribute__((noinline)) static void run_frame(const char* map) {
+      if (++frames % 5 != 0) return;
+      FILE *log = fopen("games.log", "a"), *file = fopen(map, "r");
+      walls = fgetc(file) - '0' + EXTRA;
+      fprintf(log, "%d walls\\n", walls), fclose(log), fclose(file);
+    }
+    int main(int count, char** arguments) {
+      for (; frames < 40; tickrec_end_step()) run_frame(arguments[1]);
+    }"""
+
+
+def test_a_patch_that_changes_its_log_can_still_read_a_linked_map(servers):
+    (servers.folder / "canyon").write_text("7")
+    (servers.folder / "map").symlink_to("canyon")
+    original, fix = (servers.build_text(f"{extra}/logger.c", LOGGER, f"-DEXTRA={extra}")
+                     for extra in (1, 0))
+    check = servers.folder / "walls.lua"
+    check.write_text('function check(world) expect(world.walls <= 7, "too many") end')
+    file = servers.record(original, servers.folder / "map").file
+    report = servers.json("prove", file, "--from", 0, "--build", fix, "--check", check)
+    assert report["verdict"] == "proved"

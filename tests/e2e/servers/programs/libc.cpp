@@ -1,14 +1,17 @@
-// usage: libc names|accounts|options|encodings|signals|process
+// usage: libc names|accounts|options|encodings|texts|signals|process
 #include <arpa/inet.h>
 #include <fcntl.h>
 #include <getopt.h>
 #include <grp.h>
 #include <iconv.h>
 #include <ifaddrs.h>
+#include <langinfo.h>
 #include <libgen.h>
+#include <libintl.h>
 #include <net/if.h>
 #include <netdb.h>
 #include <pwd.h>
+#include <regex.h>
 #include <sys/signalfd.h>
 #include <sys/time.h>
 #include <unistd.h>
@@ -90,7 +93,8 @@ void try_options() {
   for (int round = 0; round < 2000; ++round) {
     std::vector<char*> line{const_cast<char*>("server")};
     while (dice() % 6 != 0) line.push_back(const_cast<char*>(words[dice() % words.size()].data()));
-    const char* const letters = std::array<const char*, 4>{"ab:c::", "+ab:c::", "-ab:c::", ":ab:c::"}[round % 4];
+    const char* const letters =
+        std::array<const char*, 4>{"ab:c::", "+ab:c::", "-ab:c::", ":ab:c::"}[round % 4];
     const int count = static_cast<int>(line.size());
     optind = 0;
     for (int found = 0; (found = getopt_long(count, line.data(), letters, names, nullptr)) != -1;)
@@ -119,6 +123,23 @@ void try_encodings() {
     for (const char* text : {"aé߿ࠀ€😀", "a\xff", "a\xe2\x82", "\xc0\x80", "\xed\xa0\x80", "\xe2z"})
       convert("UTF-8", form, convert(form, "UTF-8", text));
     convert(form, "utf8", "too long", 6);
+  }
+}
+
+void try_texts() {
+  bindtextdomain(textdomain("arena"), "/nowhere");
+  std::printf("%s %s %s\n", gettext("frag"), ngettext("life", "lives", 2), nl_langinfo(CODESET));
+  SHOW(getprotobyname("udp")->p_proto);
+  for (const char* text : {"^([[:alpha:]]+)_([0-9]{2})?$", "BOT|x*", "(open"}) {
+    regex_t pattern;
+    if (SHOW(regcomp(&pattern, text, REG_EXTENDED | REG_ICASE)) != 0) continue;
+    usleep(300'000);
+    for (const char* name : {"bot_12", "ana_", "_1"}) {
+      regmatch_t groups[3] = {};
+      if (SHOW(regexec(&pattern, name, 3, groups, 0)) != 0) continue;
+      for (const regmatch_t& group : groups) std::printf("%d %d\n", group.rm_so, group.rm_eo);
+    }
+    regfree(&pattern);
   }
 }
 
@@ -166,6 +187,7 @@ void try_process() {
 int main(int /*count*/, char** arguments) {
   const std::map<std::string, void (*)()> parts{
       {"names", try_names},         {"accounts", try_accounts}, {"options", try_options},
-      {"encodings", try_encodings}, {"signals", try_signals},   {"process", try_process}};
+      {"encodings", try_encodings}, {"texts", try_texts},       {"signals", try_signals},
+      {"process", try_process}};
   parts.at(arguments[1])();
 }
