@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cerrno>
 #include <utility>
 
 #include "base/error.hpp"
@@ -55,7 +56,9 @@ void wrap(Import& import, std::string_view name) {
 extern "C" [[gnu::used, gnu::visibility("hidden")]] uint64_t tickrec_mark_import(
     const Import* import, const ImportCall* call) {
   const Wrapped& callee = wrapped[import - first_import];
+  const int games_errno = errno;  // Removing the marks makes calls that fail only in a sandbox.
   callee.mark_writes(*call);
+  errno = games_errno;
   return callee.function;
 }
 

@@ -2,7 +2,6 @@
 #include "game/loader/import_writes.hpp"
 
 #include <algorithm>
-#include <cerrno>
 #include <cstdarg>
 #include <cstdio>
 #include <cstring>
@@ -30,6 +29,8 @@ constexpr std::string_view kReaders =
     "isdigit isgraph islower isprint ispunct isspace isupper isxdigit tolower toupper towlower "
     "towupper towlower_l towupper_l iswctype iswctype_l wctype wctype_l newlocale duplocale "
     "freelocale uselocale nl_langinfo nl_langinfo_l gettext dgettext bind_textdomain_codeset "
+    "iswalnum iswalpha iswblank iswcntrl iswdigit iswgraph iswlower iswprint iswpunct iswspace "
+    "iswupper iswxdigit wcsrchr wcsstr wcscasecmp wcsncasecmp "
     "iconv_open iconv_close fegetround fesetround feclearexcept fetestexcept feraiseexcept "
     // A stream's buffer is outside the world, unless a function that is not listed here moved it.
     "fopen freopen fclose fflush fileno feof ferror clearerr fseek fseeko64 ftell ftello64 rewind "
@@ -142,10 +143,8 @@ void printed_to_text(const ImportCall& call) {
   if (kHasLimit && call[1] <= ingame::kPageBytes) return mark_in_world(call[0], call[1]);
   va_list values;
   start_values<kFormat, kRest>(call, values);
-  const int games_errno = errno;
   // NOLINTNEXTLINE(clang-analyzer-valist.Uninitialized)
   const int length = std::vsnprintf(nullptr, 0, text(call[kFormat]), values);
-  errno = games_errno;
   length >= 0 ? mark_in_world(call[0], length + uint64_t{1}) : cards::mark_unseen();
 }
 

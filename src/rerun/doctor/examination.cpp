@@ -388,7 +388,14 @@ std::function<StepRecord(Step)> made_up_steps(uint64_t seed, Step last_step) {
 }
 
 std::vector<Finding> examine(const types::Program& program, const Exercise& exercise) {
-  return Examination(program, exercise).run();
+  try {
+    return Examination(program, exercise).run();
+  } catch (const Error& error) {
+    if (!is_server(program.file()) || error.cause() != Cause::kRefused) throw;
+    return {{.kind = "crash",
+             .what = fmt::format("It did not start: {}.", error.what()),
+             .remedy = "Mend any other fault first. `tickrec record --off` shows its output."}};
+  }
 }
 
 }  // namespace tickrec::doctor

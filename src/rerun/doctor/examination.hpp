@@ -28,7 +28,8 @@ struct Exercise {
 std::function<StepRecord(Step)> made_up_steps(uint64_t seed, Step last_step);
 
 // Plays the exercise in one process as a room would, and in others as re-runs would, side by side.
-// It stops at the first step that shows a fault. Throws if the game cannot create its world.
+// It stops at the first step that shows a fault. Throws if the game cannot create its world, unless
+// it is a server.
 std::vector<Finding> examine(const types::Program& program, const Exercise& exercise);
 
 }  // namespace tickrec::doctor

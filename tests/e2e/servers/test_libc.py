@@ -46,3 +46,18 @@ def test_a_module_starts_afresh_each_time_that_it_is_opened(servers, compiler):
                              compiler=compiler) for name in ("rules", "bots")]
     server = servers.build("module_user.cpp", "-rdynamic", compiler=compiler)
     servers.expect_as_plain(server, *modules, flags=[f"--module={module}" for module in modules])
+
+
+def test_an_import_that_ends_the_write_marks_leaves_errno_alone(servers):
+    servers.expect_as_plain(servers.build_text("versions.c", """
+        #define _GNU_SOURCE
+        #include <errno.h>
+        #include <stdio.h>
+        #include <string.h>
+        #include <unistd.h>
+        int (*volatile compare)(const char*, const char*) = strverscmp;
+        int main(void) {
+          usleep(100000);
+          const int order = compare("1.9", "1.10");
+          printf("%d %d\\n", order < 0, errno);
+        }"""))
