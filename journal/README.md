@@ -133,6 +133,11 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [A re-run whose worker goes away](lost-workers.md)
 - [The web page](web-page.md)
 
+## Servers
+
+- [Linking a server twice](linking-a-server.md)
+- [A server's packets, and what they prove](packets-and-proofs.md)
+
 ## Testing
 
 - [What the simulation found](simulation.md)
