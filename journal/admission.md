@@ -40,3 +40,5 @@ A gateway that is not admitted refuses every release, and not only a purge, sinc
 - **A drill that starts during the set-up** is part of the set-up. That lasts 2 s past the first mark: with no such wait, three tests shut out recorders that had been started just before it.
 - **A drill that reaches no server which knows that the cluster is in use** is a new cluster. A live room can meet it only through a server that knows nothing either, such as a gateway that has just started and hears no live recorder.
 - **An operator can admit a drill.** `status` names the addresses before it offers `--all`.
+
+A model that built none of this read what is left, and agreed.

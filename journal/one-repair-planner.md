@@ -37,3 +37,5 @@ Each way to narrow that further was weighed. None was built, and none ends it.
 | Scrub at the disk's full speed | 250 GB of marks on a hard disk still take 20 minutes, and every F8 would queue behind that |
 | Parity on each disk | It mends a bad sector, but not a bad stretch or a lost write of both. A mirror with checksums under the folder does the same today |
 | A fourth copy | It survives these three faults, and not four. `copies = 4` does that today |
+
+A model that built none of this read what is left, and agreed.

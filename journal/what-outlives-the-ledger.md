@@ -46,3 +46,5 @@ The cluster's key signs each notice. Otherwise a thief could have a machine shun
 
 A list of the bin in the recorder's standing would be written whole at each release. Each hold already has a small receipt, which now says whether its mark is in the bin.
 It is not synced, and may be out of date. That costs nothing but a wrong count of the share until a keeper is heard, since only the ledger purges.
+
+A model that built none of this read what is left, and agreed.

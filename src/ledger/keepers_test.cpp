@@ -23,6 +23,18 @@ std::string chosen_of(std::string_view standings, std::string_view zones = "") {
   return letters;
 }
 
+TEST(Lineages, OneThatIsInUseSupersedesAnOlderOneThatIsNot) {
+  Keepers used;
+  used.set_established(true);
+  used.mutable_lineage()->set_origin(1);
+  Keepers older = used;
+  older.mutable_lineage()->set_origin(2);
+  older.set_age_ms(10'000);
+  EXPECT_TRUE(is_newer(older, used));
+  used.set_in_use(true);
+  EXPECT_TRUE(is_newer(used, older));
+}
+
 TEST(Quorums, AnyTwoShareThreeKeepersOrAllThatThereAre) {
   for (size_t keepers = 1; keepers <= kMostKeepers; ++keepers) {
     EXPECT_GE(2 * quorum_of(keepers) - keepers, std::min<size_t>(keepers, 3));
