@@ -101,7 +101,18 @@ TEST_F(GatewayTest, ALookUpOfEveryPieceWaitsForALateRecordersScreenshot) {
   EXPECT_EQ(ask(request)->pieces_size(), 4);
 }
 
-// It is expected to fail, and tests/e2e/cluster/test_open_bugs.py runs it.
+TEST_F(GatewayTest, ALookUpOfEveryPieceGivesAFrozenHolderASecondAndCountsIt) {
+  const Store store = store_history({"a", "b", "c"});
+  universe.run_for(kSettle);
+  running.at("c").pause();
+  LocateSteps request;
+  request.set_session(to_hex(store.session().id()));
+  request.set_every_piece(true);
+  const os::Time asked = universe.now();
+  EXPECT_EQ(ask(request)->silent_holders(), 1);
+  EXPECT_LT(universe.now() - asked, 1500ms);
+}
+
 TEST_F(GatewayTest, AFrozenHolderDelaysNoLookUp) {
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(1s);

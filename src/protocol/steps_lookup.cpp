@@ -16,6 +16,8 @@ using namespace std::chrono_literals;
 constexpr os::Duration kAnswerTime = 2s;
 // Once all the steps are there, the other recorders have this long to add to them.
 constexpr os::Duration kStragglerTime = 15ms;
+// The same if every piece is wanted. The caller is told of any that is later, as a dead one is.
+constexpr os::Duration kStragglerTimeForEveryPiece = 1s;
 // A room sends its log every second, so steps this far past the newest may already have run.
 constexpr uint64_t kSecondsInFlight = 5;
 constexpr os::Duration kLongestFlight = 2500ms;
@@ -90,13 +92,14 @@ os::Task<Listing> ask_recorders(os::Host& host, const Match& session, const Loca
 
   Listing listing(format::to_range(request.steps()));
   unsigned silent = session.holders_size();
+  const os::Duration patience =
+      request.every_piece() ? kStragglerTimeForEveryPiece : kStragglerTime;
   os::Time deadline = os::kNever;
   while (auto finished = co_await calls.next(deadline)) {
     if (!finished->outcome) continue;
     --silent;
     listing.add(finished->key, std::move(*finished->outcome));
-    if (deadline == os::kNever && !request.every_piece() && listing.is_whole())
-      deadline = host.loop.now() + kStragglerTime;
+    if (deadline == os::kNever && listing.is_whole()) deadline = host.loop.now() + patience;
   }
   listing.reply.set_silent_holders(silent);
   *listing.reply.mutable_log() = listing.account();
