@@ -95,7 +95,7 @@ class FileChanges {
   std::map<std::string, Change, std::less<>> changes_;
   std::set<std::string, std::less<>> departed_;
   std::map<std::string, std::string, std::less<>> links_;  // With their other names.
-  std::set<std::string, std::less<>> named_paths_;  // Since the last other change.
+  std::set<std::string, std::less<>> named_paths_;         // Since the last other change.
   uint64_t history_ = 0;
   uint64_t others_turns_ = 0;
   uint64_t step_ = 0;

@@ -47,8 +47,7 @@ void check_server(const elf::File& library, const CallGraph& graph,
   // <iostream> itself uses both, as it is constructed.
   std::vector<std::string> readers = uses_of({"__wrap_stdin", "_ZSt3cin"}, library, graph);
   std::erase_if(readers, [](const std::string& use) { return use.starts_with("_GLOBAL__sub_I"); });
-  add_if_any({false, "console", "Its standard input seems empty to stdin and std::cin.",
-readers,
+  add_if_any({false, "console", "Its standard input seems empty to stdin and std::cin.", readers,
               "To type commands into it, have it use read() on descriptor 0."},
              findings);
   if (library.symbol_named("tickrec_mark") == nullptr) {

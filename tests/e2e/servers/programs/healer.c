@@ -1,6 +1,7 @@
 /* usage: healer [PORT]
- * A server whose clients scramble each packet with the last key that it sent them, over UDP. A packet
- * is one byte: 'h' to heal, 'w' for a wound, 'm' for F8. The reply is the health and the next key. */
+ * A server whose clients scramble each packet with the last key that it sent them, over UDP. A
+ * packet is one byte: 'h' to heal, 'w' for a wound, 'm' for F8. The reply is the health and the
+ * next key. */
 #include <netinet/in.h>
 #include <signal.h>
 #include <stdio.h>
@@ -46,8 +47,8 @@ __attribute__((noinline)) static void run_frame(int udp) {
 }
 
 int main(int count, char** arguments) {
-  struct sockaddr_in own = {AF_INET, htons(count > 1 ? atoi(arguments[1]) : 0),
-                            {htonl(INADDR_LOOPBACK)}, {0}};
+  struct sockaddr_in own = {
+      AF_INET, htons(count > 1 ? atoi(arguments[1]) : 0), {htonl(INADDR_LOOPBACK)}, {0}};
   socklen_t size = sizeof own;
   const int udp = socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK, 0);
   if (bind(udp, (struct sockaddr*)&own, size) != 0) return perror("bind"), 7;
