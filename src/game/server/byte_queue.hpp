@@ -10,12 +10,13 @@ namespace tickrec::ingame {
 class ByteQueue {
  public:
   size_t size() const { return bytes_.size() - start_; }
+  std::string_view view() const { return std::string_view(bytes_).substr(start_); }
   void append(std::string_view bytes) { bytes_ += bytes; }
 
   // As Description::read().
   int64_t read(const Transfer& transfer) {
     if (size() == 0) return has_ended || transfer.left() == 0 ? 0 : -EAGAIN;
-    const size_t count = transfer.fill(std::string_view(bytes_).substr(start_));
+    const size_t count = transfer.fill(view());
     if ((transfer.flags & MSG_PEEK) == 0) start_ += count;
     if (start_ >= size()) bytes_.substr(std::exchange(start_, 0)).swap(bytes_);
     return static_cast<int64_t>(count);
@@ -31,11 +32,11 @@ class ByteQueue {
 // Those of a stream that the host reads. It stops reading while the server is far behind.
 class IncomingBytes : public ByteQueue {
  public:
+  bool is_full() const { return size() >= kFullBytes; }
   // Call it after each change.
   void pace_host(uint32_t socket) {
-    const bool is_full = size() >= kFullBytes;
-    if (std::exchange(is_paused_, is_full) != is_full)
-      order_host(is_full ? wire::Order::Kind::kPause : wire::Order::Kind::kResume, socket);
+    if (std::exchange(is_paused_, is_full()) != is_full())
+      order_host(is_full() ? wire::Order::Kind::kPause : wire::Order::Kind::kResume, socket);
   }
 
  private:

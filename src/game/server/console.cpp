@@ -21,6 +21,11 @@ class ConsoleInput final : public Description {
     return count;
   }
 
+  bool has_line() const {
+    return bytes_.has_ended || bytes_.is_full() ||
+           bytes_.view().find('\n') != std::string_view::npos;
+  }
+
   void receive(std::string_view data) {
     bytes_.append(data);
     bytes_.has_ended = data.empty();
@@ -38,6 +43,14 @@ Lasting<ConsoleInput> standard_input;
 
 SharedDescription console_input() {
   return {&*standard_input, [](Description*) {}};
+}
+
+int64_t read_letter_of_line(unsigned char& letter) {
+  const iovec part{&letter, 1};
+  Transfer transfer{{&part, 1}};
+  ConsoleInput& input = *standard_input;
+  return retry(input, true, 0, "getc",
+               [&] { return input.has_line() ? input.read(transfer) : -EAGAIN; });
 }
 
 void take_console_input(std::string_view data) { standard_input->receive(data); }

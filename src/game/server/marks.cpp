@@ -33,7 +33,7 @@ extern "C" {
 
 void tickrec_mark(uint32_t player, const char* tester, const char* note) {
   order_host(wire::Order::Kind::kMark, player,
-             {text_or_empty(tester), {"", 1}, text_or_empty(note)});
+             {text_or_empty(tester), wire::bytes_of('\0'), text_or_empty(note)});
 }
 
 const char* tickrec_next_answer(uint32_t* player) {

@@ -13,19 +13,15 @@ void add_if_any(Finding finding, std::vector<Finding>& findings) {
 }
 
 // The linker has dropped each that nothing uses.
-std::vector<std::string> uses_of(std::initializer_list<std::string_view> symbols,
-                                 const elf::File& library, const CallGraph& graph) {
-  constexpr std::string_view kPrefix = "__wrap_";
+std::vector<std::string> uses_of_refused_calls(const elf::File& library, const CallGraph& graph) {
   std::vector<std::string> uses;
-  for (const std::string_view name : symbols) {
-    const elf::Symbol* const symbol = library.symbol_named(name);
+#define NAME(name, result) #name,
+  for (const std::string name : {TICKREC_REFUSED_CALLS(NAME)}) {
+    const elf::Symbol* const symbol = library.symbol_named("__wrap_" + name);
     if (symbol == nullptr) continue;
-    const std::string shown =
-        elf::demangle(name.substr(name.starts_with(kPrefix) ? kPrefix.size() : 0));
     const std::vector<std::string> users = graph.users_of(symbol->address);
-    for (const std::string& user : users) uses.push_back(fmt::format("{} uses {}", user, shown));
-    if (users.empty() && symbol->kind == elf::Symbol::Kind::kFunction)
-      uses.push_back("it uses " + shown);
+    for (const std::string& user : users) uses.push_back(fmt::format("{} uses {}", user, name));
+    if (users.empty()) uses.push_back("it uses " + name);
   }
   return uses;
 }
@@ -38,17 +34,10 @@ bool is_server(const elf::File& library) {
 
 void check_server(const elf::File& library, const CallGraph& graph,
                   std::vector<Finding>& findings) {
-#define SYMBOL(name, result) "__wrap_" #name,
   add_if_any({false, "refused_call", "It has calls that always fail in a recorded server.",
-              uses_of({TICKREC_REFUSED_CALLS(SYMBOL)}, library, graph),
+              uses_of_refused_calls(library, graph),
               "Marks still re-run. Keep the server in the foreground, and switch off whatever "
               "needs these."},
-             findings);
-  // <iostream> itself uses both, as it is constructed.
-  std::vector<std::string> readers = uses_of({"__wrap_stdin", "_ZSt3cin"}, library, graph);
-  std::erase_if(readers, [](const std::string& use) { return use.starts_with("_GLOBAL__sub_I"); });
-  add_if_any({false, "console", "Its standard input seems empty to stdin and std::cin.", readers,
-              "To type commands into it, have it use read() on descriptor 0."},
              findings);
   if (library.symbol_named("tickrec_mark") == nullptr) {
     findings.push_back({false,

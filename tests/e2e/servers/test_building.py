@@ -107,7 +107,8 @@ AWKWARD = """
     struct sysinfo machine;
     void look_at_machine(void) { sysinfo(&machine); }
     int main(int count, char** arguments) {
-      printf("%d %d %p\\n", fork(), socket(AF_NETLINK, SOCK_RAW, 0), dlopen(arguments[1], RTLD_NOW));
+      printf("%d %d %p\\n", fork(), socket(AF_NETLINK, SOCK_RAW, 0),
+             dlopen(arguments[1], RTLD_NOW));
       if (count > 2) look_at_machine();
     #ifdef VENDOR
       if (count > 3) vendors();

@@ -29,7 +29,8 @@ def test_sockets(servers, built, part, address):
     servers.expect_as_plain(built("sockets"), part, address)
 
 
-@pytest.mark.parametrize("part", ["pipes", "pairs", "counters", "select", "epoll", "console"])
+@pytest.mark.parametrize("part", ["pipes", "pairs", "counters", "select", "epoll", "console",
+                                  "streams"])
 def test_other_descriptors(servers, built, part):
     servers.expect_as_plain(built("descriptors"), part, typed="map canyon\nquit\n")
 

@@ -1,4 +1,4 @@
-// usage: descriptors pipes|pairs|counters|select|epoll|console
+// usage: descriptors pipes|pairs|counters|select|epoll|console|streams
 #include <fcntl.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
@@ -6,6 +6,7 @@
 #include <sys/timerfd.h>
 #include <unistd.h>
 
+#include <iostream>
 #include <map>
 #include <string>
 #include <thread>
@@ -146,11 +147,24 @@ void try_console() {
   SHOW(events(STDIN_FILENO));
 }
 
+void try_streams() {
+  char* line = nullptr;
+  size_t room = 0;
+  SHOW(std::ungetc(std::getchar(), stdin));
+  std::puts(std::fgets(buffer, 3, stdin));
+  SHOW(getline(&line, &room, stdin));
+  std::thread([] {
+    for (std::string word; std::cin >> word; usleep(600'000)) std::puts(word.c_str());
+  }).join();
+  SHOW(std::feof(stdin));
+}
+
 }  // namespace
 
 int main(int /*count*/, char** arguments) {
   const std::map<std::string, void (*)()> parts{
-      {"pipes", try_pipes},   {"pairs", try_pairs}, {"counters", try_counters},
-      {"select", try_select}, {"epoll", try_epoll}, {"console", try_console}};
+      {"pipes", try_pipes},    {"pairs", try_pairs}, {"counters", try_counters},
+      {"select", try_select},  {"epoll", try_epoll}, {"console", try_console},
+      {"streams", try_streams}};
   parts.at(arguments[1])();
 }
