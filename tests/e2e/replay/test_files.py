@@ -24,7 +24,10 @@ def make_files(folder, second_map_bytes=12 * MB):
     (folder / "settings.txt").write_text("speed 7\n")
     (folder / "story.txt").write_text("".join(f"{number} line\n" for number in range(1, 171)))
     for name, size in [("first.map", 12 * MB), ("second.map", second_map_bytes)]:
-        (folder / name).write_bytes(random.Random(name).randbytes(size) + b"the end")
+        with open(folder / name, "wb") as file:
+            file.write(random.Random(name).randbytes(min(size, 12 * MB)))
+            file.seek(size)
+            file.write(b"the end")
     return folder
 
 
@@ -214,7 +217,7 @@ def test_a_debugger_plays_past_a_file_that_is_opened_outside_the_world(tmp_path)
 
 def test_a_step_that_reads_more_than_the_limit_is_a_gap_and_the_room_plays_on(tmp_path):
     desk = Desk(tmp_path)
-    done, file = play(desk, make_files(tmp_path / "files", second_map_bytes=51 * MB))
+    done, file = play(desk, make_files(tmp_path / "files", second_map_bytes=540 * MB))
     assert 200 in read_output(done.stdout).hashes
     refused = desk.tickrec("rerun", file, "--from", 140, "--to", 160, code=None)
     assert refused.returncode != 0 and "150" in refused.stderr and "gap" in refused.stderr
