@@ -32,6 +32,15 @@ os::Duration expected_finish(const WorkerLoad& worker, os::Duration work) {
   return std::max(work, shared);
 }
 
+os::Duration expected_cost(const WorkerLoad& worker, os::Duration work) {
+  const os::Duration finish = expected_finish(worker, work);
+  if (worker.jobs_ahead() >= worker.slots()) return finish;
+  // Jobs that share cores slow each other alike.
+  const auto alone =
+      std::chrono::duration_cast<os::Duration>(work / std::min(cores_of(worker), 1.0));
+  return finish + (finish - alone);
+}
+
 void add_job(WorkerLoad& worker, os::Duration work) {
   worker.set_jobs_ahead(worker.jobs_ahead() + 1);
   worker.set_work_ahead_ms(worker.work_ahead_ms() + work / 1ms);

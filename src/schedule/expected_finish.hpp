@@ -15,6 +15,8 @@ constexpr os::Duration kUsualWork = std::chrono::seconds(2);
 
 // From now, for a job of so much processor time.
 os::Duration expected_finish(const WorkerLoad& worker, os::Duration work);
+// That, and the time by which it would hold up the jobs that are running there.
+os::Duration expected_cost(const WorkerLoad& worker, os::Duration work);
 void add_job(WorkerLoad& worker, os::Duration work);
 
 // Up to `most`, the quickest first. Half are drawn from the quickest and half from all, so that

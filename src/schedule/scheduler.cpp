@@ -173,8 +173,7 @@ class Scheduler::Inquiry {
     }
     if (worker.has_equal_job()) return {};
     const double part = worker.address() == choice_.favourite ? choice_.favourites_work : 1;
-    return expected_finish(worker,
-                           std::chrono::duration_cast<os::Duration>(work_of(query_) * part));
+    return expected_cost(worker, std::chrono::duration_cast<os::Duration>(work_of(query_) * part));
   }
 
   void send_to_quickest() {

@@ -211,6 +211,16 @@ TEST_F(WorkerQuery, GoesWhereItWillFinishFirstAndNotToTheShortestQueue) {
   EXPECT_EQ(finish(21s)->reply.body(), "quick");
 }
 
+TEST_F(WorkerQuery, DoesNotHalveAnothersSpeedToGainALittle) {
+  ScriptedWorker& taken = start("taken");
+  taken.answer_probes(1);
+  taken.load.set_slots(2);
+  add_job(taken.load, 1min);
+  start("crowded").answer_probes(0.45F);
+  begin();
+  EXPECT_EQ(finish(21s)->reply.body(), "crowded");
+}
+
 TEST_F(WorkerQuery, AFrozenWorkerDoesNotHoldUpTheChoice) {
   for (const char* name : {"a", "b"}) start(name).answer_probes(1);
   running.at("a").pause();

@@ -30,7 +30,7 @@ os::Duration finish_of_all(const WorkerLoad& worker, const Plan& plan, os::Durat
     add_job(with_others, std::min(longest, piece.work));
     longest = std::max(longest, piece.work);
   }
-  return expected_finish(with_others, longest);
+  return expected_cost(with_others, longest);
 }
 
 // Gives the quickest worker as much as it can finish by `deadline`, and so on.

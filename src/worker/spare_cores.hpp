@@ -13,6 +13,7 @@ class SpareCores {
   // Call it about once a second. It is an average of the last few calls.
   void measure();
   double count() const { return count_; }
+  bool are_scarce() const { return count_ < 0.2 * last_.cores; }
 
  private:
   struct Reading {

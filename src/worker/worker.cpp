@@ -2,6 +2,7 @@
 
 #include "base/limits.hpp"
 #include "base/log.hpp"
+#include "base/priority.hpp"
 #include "rerun/trial/batch.hpp"
 #include "schedule/scheduler.hpp"
 
@@ -120,10 +121,15 @@ protocol::WorkerLoad Worker::load_for(schedule::Urgency urgency) const {
   return load;
 }
 
+// At the least priority a step waits 0.03 ms for it, and at its own 0.17 ms. But on a machine with
+// no spare time, such as a desk that compiles, a re-run would then hardly move.
 os::Task<> Worker::keep_measuring() {
-  for (;;) {
+  constexpr int kLeastPriority = 19;
+  for (int niceness = 0;;) {
     co_await os::sleep(host_.loop, 1s);
     spare_cores_.measure();
+    const int wanted = spare_cores_.are_scarce() ? kNicenessOfSpareTime : kLeastPriority;
+    if (wanted != niceness && set_session_niceness(wanted)) niceness = wanted;
   }
 }
 
@@ -136,8 +142,7 @@ os::Task<protocol::Query::Reply> Worker::answer(protocol::Caller caller, protoco
   if (query.latest_finish_ms() > 0 && !merger_.has(digest)) {
     protocol::Query::Reply reply;
     *reply.mutable_too_busy() = load_for(query.urgency());
-    const os::Duration finish =
-        schedule::expected_finish(reply.too_busy(), schedule::work_of(query));
+    const os::Duration finish = schedule::expected_cost(reply.too_busy(), schedule::work_of(query));
     if (std::cmp_greater(finish / 1ms, query.latest_finish_ms())) co_return reply;
   }
   const Merger::Asker asker{query.id(), caller.gives_up};
