@@ -102,6 +102,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 
 ## Re-runs and verdicts
 
+- [One scheduler for all plays](scheduler.md)
 - [Verdicts from exact evidence](verdicts-by-graft.md)
 - [Timing the graft and the ledger](timing-the-graft-and-the-ledger.md)
 - [Checking verdicts on generated games](generated-verdicts.md)

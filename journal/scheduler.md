@@ -1,0 +1,58 @@
+# One scheduler for all plays
+
+## The problem
+
+A gateway sent every request for a mark to the worker that the mark's hash chose. A worker had one line for people and batches. A command could not use workers
+at all, so the load driver chose each re-run's machine itself, which no user can do.
+
+Four workers with two slots each showed all three. These are the web page's reports of 10 s windows of the reference room, as median and worst in seconds.
+Each column is one run, on a shared machine of its own day, so only large differences count. Each row depends on one change alone.
+
+| | ff0cc037 | Now | The change |
+|---|--:|--:|---|
+| A person alone | 0.88, 0.88 | 1.04, 1.38 | |
+| Behind eight batches | 7.8, 8.1 | 0.84, 0.85 | People wait only for people |
+| 120 different marks | 7.7, 15.3 | 5.9, 10.7 | Placement by expected finish |
+| One mark 40 times | 9.4, 17.4 | 0.48, 0.54 | Equal requests are merged |
+
+## Where it runs
+
+| Option | For | Against |
+|---|---|---|
+| A queue in the gateways | It knows every load | Re-runs must not need a gateway. A model of the burst gained only 5 to 8% from knowing all |
+| **In the caller, with a few probes (kept)** | Nothing to lose or elect. The probes overlap with the mark's look-up | Callers in a burst all see the same idle worker |
+
+Only the second was built. Two things answer the burst. A caller counts the jobs that it has sent since its probe, which is enough for a gateway.
+And a query says how long the next best worker would take, so a worker that has filled up meanwhile sends it back.
+
+## Finding workers
+
+If each worker told every recorder in its settings, each of those would keep 1,000 connections. If it told three, a recorder would know five of a fleet's 50 idle workers.
+So workers also pass on what they hear. In a simulation of 1,000 workers and 32 such recorders, each names at least 12 idle ones, and takes under 35 calls a second.
+
+A worker used to refuse all work when it heard no gateway, since only those told it of revoked tokens. Recorders now tell it too.
+
+## Spare time
+
+One core had a worker that was kept busy with two plays, and one room that stepped for 1.6 ms. The figure is the tick thread's wait for the core, from the kernel, over 450 steps.
+
+| Niceness of the worker's session | Idle worker | 0 | 5, as before | 10 | 19 |
+|---|--:|--:|--:|--:|--:|
+| Mean wait of a step, ms | 0.00 | 1.12 | 0.49 | 0.17 | 0.03 |
+
+The worker finished 24 re-runs at every niceness, and no step was late. Our first try used four rooms, whose waits for each other hid the differences.
+
+We had reasoned that 10 and 19 would be alike, and were wrong. But by its weight, a session at 19 gets a seventieth of a core that one busy program wants, as on a desk that compiles. So it is 19, and 10 while
+under a fifth of the machine is spare. A worker that does not lead its session, or is in a container that ignores sessions, stays at 10.
+
+## A process for each piece
+
+The page's views run on the worker's threads, since they keep what they have played. A command's play is a process. It takes 3 to 10 ms to start, and can then be killed at once,
+leaves no memory behind on a room's machine, and has an exact processor time.
+
+The command sends its look-up along, so that a piece repeats none of it. That lets a caller name the recorders, so the piece shows them the caller's token, and never the worker's.
+
+## The driver
+
+On separate machines, `new_mark_holder` did not destroy a mark's holders. Their owner had to be told beforehand which machines to destroy, so two were drawn at random.
+Earlier fleet runs therefore lost two machines, but seldom two copies of one mark. The drivers now destroy the real holders themselves.
