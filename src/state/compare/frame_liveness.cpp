@@ -137,13 +137,32 @@ class FrameLiveness::StepReader {
     const bool is_direct = decoder_.operands()[0].type == X86_OP_IMM;
     if (is_direct && is_in_function(decoder_.target()))
       return step_.next.push_back(decoder_.target());
-    if (is_direct) add_call();
-    // A switch may lead anywhere in it.
-    for (uint64_t next = function_->address; !is_direct && next < end;) {
-      step_.next.push_back(next);
-      const cs_insn* const other = decoder_.decode(next, file_.from(next));
-      next = other != nullptr ? next + other->size : end;
+    is_direct ? add_call() : add_cases();
+  }
+
+  // Those of every table of distances that the function uses. With none, it may go anywhere.
+  void add_cases() {
+    std::vector<uint64_t> all;
+    const uint64_t end = function_->address + function_->size;
+    for (uint64_t next = function_->address; next < end;) {
+      const cs_insn* const other = decoder_.decode(all.emplace_back(next), file_.from(next));
+      if (other == nullptr) return step_.next.swap(all);
+      next += other->size;
+      const uint64_t table = other->id == X86_INS_LEA ? decoder_.target() : 0;
+      for (ByteReader rows(file_.from(table)); rows.rest().size() >= sizeof(int32_t);) {
+        const uint64_t target = table + rows.fixed<int32_t>();
+        const elf::Symbol* const part = file_.symbol_at(target);
+        if (target == end) continue;  // A case that cannot happen.
+        if (part == nullptr || !part->name.starts_with(function_->name)) break;
+        step_.next.push_back(target);
+      }
     }
+    // What follows a table may seem to be more of it.
+    std::erase_if(step_.next, [&](uint64_t target) {
+      return target - function_->address < function_->size &&
+             !std::ranges::binary_search(all, target);
+    });
+    if (step_.next.empty()) step_.next = all;
   }
 
   const elf::File& file_;
@@ -196,18 +215,19 @@ uint8_t FrameLiveness::live_bytes(const std::vector<Frame>& frames, size_t index
   // A callee reads the arguments that lie in its caller's frame.
   for (size_t reader = index - std::min<size_t>(index, 1); reader <= index; ++reader)
     live |= use_of(frames[reader].next, static_cast<int64_t>(address - frames[reader].end));
-  return live;
+  return live != 0 && lies_in_unmade_object(frame, static_cast<int64_t>(address - frame.end))
+             ? 0
+             : live;
 }
 
-bool FrameLiveness::may_have_set(const Frame& frame, uint64_t address, uint64_t size) {
+FrameLiveness::Setting FrameLiveness::setting_of(const Frame& frame, Span bytes) {
+  const auto [known, is_new] = settings_.try_emplace({frame.next, bytes.begin, bytes.size});
+  Setting& setting = known->second;
   const elf::Symbol* const function = program_.file().symbol_at(frame.instruction);
-  if (function == nullptr || address < frame.begin || address >= frame.end) return true;
-  const auto begin = static_cast<int64_t>(address - frame.end);
-  const auto [known, is_new] = settings_.try_emplace({frame.next, begin, size});
-  if (!is_new) return known->second;
+  if (!is_new || function == nullptr) return setting;
   const auto touches = [&](const std::vector<Span>& spans) {
     return std::ranges::any_of(spans, [&](const Span& span) {
-      return span.begin < begin + static_cast<int64_t>(size) && begin < span.begin + span.size;
+      return span.begin < bytes.begin + bytes.size && bytes.begin < span.begin + span.size;
     });
   };
   std::set<std::pair<uint64_t, bool>> seen;
@@ -220,9 +240,27 @@ bool FrameLiveness::may_have_set(const Frame& frame, uint64_t address, uint64_t 
     const bool is_set =
         was_set || touches(step.writes) || touches(step.pointed_to) || touches(step.reads);
     for (const uint64_t next : step.next) ways.emplace_back(next, is_set);
+    for (const Span& object : step.pointed_to) {
+      if (object.begin <= bytes.begin && setting.object < object.begin)
+        setting.object = object.begin;
+    }
   }
   // A handler of exceptions is on no such way.
-  return known->second = seen.contains({frame.next, true}) || !seen.contains({frame.next, false});
+  setting.may_be_unset = seen.contains({frame.next, false});
+  setting.may_be_set = seen.contains({frame.next, true}) || !setting.may_be_unset;
+  return setting;
+}
+
+bool FrameLiveness::may_have_set(const Frame& frame, uint64_t address, uint64_t size) {
+  return address < frame.begin || address >= frame.end ||
+         setting_of(frame, {static_cast<int64_t>(address - frame.end), static_cast<int64_t>(size)})
+             .may_be_set;
+}
+
+// As the result of a later call does. That call writes it, through a pointer, before it is read.
+bool FrameLiveness::lies_in_unmade_object(const Frame& frame, int64_t word) {
+  const std::optional<int64_t> object = setting_of(frame, {word, kWordBytes}).object;
+  return object && setting_of(frame, {*object, word + kWordBytes - *object}).may_be_unset;
 }
 
 }  // namespace tickrec::types

@@ -35,8 +35,16 @@ class FrameLiveness {
     std::vector<Span> reads, writes, pointed_to;
     std::vector<uint64_t> next;
   };
+  // Of some bytes of a frame, over the ways from its function's start to where it waits.
+  struct Setting {
+    bool may_be_set = true;
+    bool may_be_unset = false;
+    std::optional<int64_t> object;  // The nearest address at or below them that the function takes.
+  };
   class StepReader;
 
+  Setting setting_of(const Frame& frame, Span bytes);
+  bool lies_in_unmade_object(const Frame& frame, int64_t word);
   const Step& step_at(uint64_t address);
   uint8_t use_of(uint64_t start, int64_t word);
 
@@ -44,7 +52,7 @@ class FrameLiveness {
   Decoder decoder_;
   std::unordered_map<uint64_t, Step> steps_;
   std::map<std::pair<uint64_t, int64_t>, uint8_t> uses_;
-  std::map<std::tuple<uint64_t, int64_t, uint64_t>, bool> settings_;
+  std::map<std::tuple<uint64_t, int64_t, int64_t>, Setting> settings_;
 };
 
 }  // namespace tickrec::types

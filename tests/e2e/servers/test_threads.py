@@ -124,3 +124,19 @@ def test_state_that_has_no_name_in_the_server_is_not_equivalent(servers, old, ne
     report = servers.json("rerun", done.file, "--build", patched, "--from", 2, code=None)
     assert report["method"] == "graft" and report["verdict"] in ("inconclusive", "differs")
     assert place in str([report["reason"], report["first_difference"]])
+
+
+HERALD = """
+#include <unistd.h>
+struct News { long words[40]; };
+[[gnu::noipa]] void work() { for (volatile long litter[90]; volatile long& one : litter) one = 1; }
+[[gnu::noipa]] News listen() { return {}; }
+[[gnu::noipa]] long rest() { return usleep(50'000), listen().words[20]; }
+int main() { for (int round = 0; round < 6; ++round) work(), rest(); }
+"""
+
+
+def test_the_room_for_a_later_calls_result_is_no_state(servers):
+    done = servers.record(servers.build_text("recorded/herald.cpp", HERALD, "-O2"))
+    patched = servers.build_text("patched/herald.cpp", HERALD.replace("one = 1", "one = 2"), "-O2")
+    assert servers.json("rerun", done.file, "--build", patched)["verdict"] == "equivalent"
