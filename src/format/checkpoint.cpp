@@ -124,16 +124,15 @@ void restore_chunk(std::span<const BytesView> contents, std::span<char> out) {
     decompress_into(contents.front(), out);
     contents = contents.subspan(1);
   }
-  for (const BytesView delta : contents) {
-    if (are_lines(delta)) {
-      apply_lines(delta, out);
-    } else {
-      thread_local Bytes difference;
-      difference.resize(out.size());
-      decompress_into(delta, difference);
-      xor_into(out, difference);
-    }
-  }
+  for (const BytesView delta : contents) apply_delta(delta, out);
+}
+
+void apply_delta(BytesView delta, std::span<char> chunk) {
+  if (are_lines(delta)) return apply_lines(delta, chunk);
+  thread_local Bytes difference;
+  difference.resize(chunk.size());
+  decompress_into(delta, difference);
+  xor_into(chunk, difference);
 }
 
 bool CheckpointWriter::add(std::span<const char> bytes, uint64_t hash, const Key* key) {

@@ -61,6 +61,8 @@ Manifest decode_manifest(BytesView content);
 // can be restored in any order and on any thread, as their objects arrive. Several may name one
 // object. Throws kDamaged.
 void restore_chunk(std::span<const BytesView> contents, std::span<char> out);
+// XORs the content of one delta into its chunk. Throws kDamaged.
+void apply_delta(BytesView delta, std::span<char> chunk);
 
 // Builds one checkpoint, chunk by chunk, in order.
 class CheckpointWriter {

@@ -62,6 +62,9 @@ inline bool is_window(Hold::Purpose purpose) {
   return purpose == Hold::WINDOW || purpose == Hold::WIDENED;
 }
 
+// Split points are held only while they leave so much of a share in use, or less.
+constexpr uint32_t kShareForSplitsPercent = 70;
+
 // Null if there is none among a mark's `holds`.
 template <typename Holds>
 const Hold* find_shortcut_hold(const Holds& holds) {

@@ -68,6 +68,8 @@ void Connection::close() {
 // One retransmission is an ordinary loss. The second comes after 0.6 s.
 bool Connection::is_retransmitting() { return info_of(socket_).tcpi_retransmits >= 2; }
 
+Duration Connection::round_trip() { return std::chrono::microseconds(info_of(socket_).tcpi_rtt); }
+
 void Connection::break_off(const Error& error) {
   if (closed_) return;
   const auto keep_alive = shared_from_this();

@@ -50,6 +50,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool started() const { return started_; }
   // Whether TCP is sending the same bytes again and again, at ever longer intervals.
   bool is_retransmitting();
+  Duration round_trip();
   // During on_frame: at least how long the frame's bytes waited to be read.
   Duration waited() const { return waited_; }
 

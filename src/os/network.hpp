@@ -19,6 +19,10 @@ enum class Lane : uint8_t {
   // For calls that nobody is waiting on. They may wait long for a slow server, so they fail after
   // kDeadPath if its machine does not even take their bytes.
   kUpkeep,
+  // From afar a new connection carries little at first, so a fetch opens more.
+  kSecondBulk,
+  kThirdBulk,
+  kFourthBulk,
 };
 constexpr Duration kDeadPath = std::chrono::seconds(3);
 
@@ -52,6 +56,8 @@ class Network {
   virtual Task<Bytes> call(Address to, Bytes request, Duration timeout, Lane lane) = 0;
   // `service` must outlive the listener.
   virtual std::unique_ptr<Listener> listen(const Address& address, Service& service) = 0;
+  // As the system timed it when a connection to there was made. 0 if that is not known.
+  virtual Duration round_trip(const Address& /*to*/) const { return {}; }
   // From now on, nothing is sent to a server that shows this certificate, or taken from it. Give
   // its digest, or a notice (revocations.hpp), which is also passed on to all who call here.
   virtual void distrust(BytesView /*certificate*/) {}

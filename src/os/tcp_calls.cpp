@@ -82,6 +82,7 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
     return connection_->started() ? !connection_->is_retransmitting()
                                   : loop_.now() < made_ + kSlowConnect;
   }
+  Duration round_trip() const { return round_trip_; }
   bool answered() const { return answered_; }
   // A port on loopback may be forwarded to a server elsewhere, which hangs up on what is plain.
   bool may_want_tls() const { return plain_ && !answered_ && failure_; }
@@ -115,6 +116,7 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
       if (error) fail(Cause::kUnavailable, "{}", error.message());
       network_.resolver_->prefer(split_address(address_).host, reached.address());
       connection_->socket() = std::move(socket);
+      round_trip_ = connection_->round_trip();
       plain_ = !always_tls_ && is_loopback(reached.address());
       connection_->start(
           plain_ ? nullptr : network_.client_tls().open(network_.revocations_.digests()),
@@ -156,6 +158,7 @@ class TcpNetwork::Peer : public std::enable_shared_from_this<Peer> {
   bool overdue_ = false;  // A call has timed out since the last reply.
   Timer connect_deadline_;
   Time last_used_;
+  Duration round_trip_{};
 };
 
 TcpNetwork::TcpNetwork(boost::asio::io_context& io, Loop& loop, Credentials credentials)
@@ -183,6 +186,14 @@ Task<Bytes> TcpNetwork::call(Address to, Bytes request, Duration timeout, Lane l
     if (again->answered()) throw Error(second.error());
   }
   throw Error(reply.error());
+}
+
+Duration TcpNetwork::round_trip(const Address& to) const {
+  for (auto peer = peers_.lower_bound({to, Lane{}});
+       peer != peers_.end() && peer->first.first == to; ++peer) {
+    if (peer->second->round_trip() > Duration()) return peer->second->round_trip();
+  }
+  return {};
 }
 
 std::shared_ptr<TcpNetwork::Peer> TcpNetwork::peer_for(const Address& address, Lane lane,

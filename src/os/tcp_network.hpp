@@ -17,6 +17,7 @@ class TcpNetwork : public Network {
   TcpNetwork(boost::asio::io_context& io, Loop& loop, Credentials credentials);
   ~TcpNetwork() override;
 
+  Duration round_trip(const Address& to) const override;
   Task<Bytes> call(Address to, Bytes request, Duration timeout, Lane lane) override;
   std::unique_ptr<Listener> listen(const Address& address, Service& service) override;
   void distrust(BytesView certificate) override { revocations_.add(certificate); }

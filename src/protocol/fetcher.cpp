@@ -1,9 +1,11 @@
 #include "protocol/fetcher.hpp"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <map>
 #include <set>
+#include <span>
 
 #include "base/log.hpp"
 #include "os/scope.hpp"
@@ -19,6 +21,12 @@ using namespace std::chrono_literals;
 constexpr uint64_t kRequestBytes = 512 << 10;
 constexpr size_t kRequestObjects = 256;
 constexpr unsigned kRequestsPerHolder = 2;  // One on the wire while the other is unpacked.
+// A longer round trip needs more bytes on their way, and several connections to get them going.
+constexpr unsigned kMostRequestsPerHolder = 24;
+constexpr int kRoundsOfSlowStart = 8;
+constexpr uint64_t kLeastRequestBytes = 16 << 10;
+constexpr std::array kLanes{os::Lane::kBulk, os::Lane::kSecondBulk, os::Lane::kThirdBulk,
+                            os::Lane::kFourthBulk};
 // A holder gets time to reconnect, but a dead one does not keep the fetch from ending.
 constexpr unsigned kFailuresPerHolder = 3;
 // It can be long, since others are asked for the same objects meanwhile.
@@ -52,6 +60,7 @@ class Transfer {
         last_object_(host.loop.now()),
         renewal_(std::max(patience, kLeastRenewal)),
         patient_until_(patience > 0s ? host.loop.now() + patience : os::kNever),
+        round_trip_(round_trip_to(host, addresses)),
         calls_(host.loop) {
     for (const os::Address& address : addresses) holders_.push_back({address});
     // So that many re-runs of one mark do not all start with the same holder.
@@ -60,11 +69,18 @@ class Transfer {
     for (const Wanted& object : wanted) {
       if (seen.insert(object.id).second) remaining_.emplace(seen.size(), Item{object});
     }
+    if (round_trip_ <= kFar) return;
+    requests_per_holder_ =
+        std::min<int64_t>(kLanes.size() + round_trip_ / kFar, kMostRequestsPerHolder);
+    uint64_t bytes = 0;
+    for (const auto& [place, item] : remaining_) bytes += item.wanted.bytes;
+    request_bytes_ = std::clamp(bytes / (holders_.size() * requests_per_holder_) + 1,
+                                kLeastRequestBytes, kRequestBytes);
   }
 
   os::Task<std::vector<ObjectId>> run(Fetcher::Take take) {
     while (worth_waiting()) {
-      for (unsigned round = 0; round < kRequestsPerHolder; ++round) {
+      for (unsigned round = 0; round < requests_per_holder_; ++round) {
         for (size_t holder = 0; holder < holders_.size(); ++holder) ask(holder);
       }
       const os::Time look_again = host_.loop.now() + kAskAgainAfter;
@@ -91,14 +107,16 @@ class Transfer {
   struct Holder {
     os::Address address;
     unsigned requests = 0;
+    unsigned requests_ever = 0;
     unsigned failures = 0;  // In a row.
     os::Time rests_until;
     bool has_replied = false;
   };
   struct Item {
     Wanted wanted;
-    std::set<size_t> asking;  // The holders that are being asked,
-    os::Time asked_at;        // and when the last of them was.
+    bool is_left_to_one = !wanted.holder.empty();  // Until that one has failed to give it.
+    std::set<size_t> asking;                       // The holders that are being asked,
+    os::Time asked_at;                             // and when the last of them was.
     std::map<size_t, os::Time> lacked_at;
     std::set<size_t> denied_by;  // Those that sent nothing, rather than a bad copy.
   };
@@ -128,6 +146,7 @@ class Transfer {
 
   // Sooner, once replies have shown how quick this network is.
   os::Duration ask_another_after() const {
+    if (round_trip_ > kFar) return kAskAnotherAfter + kRoundsOfSlowStart * round_trip_;
     if (slowest_reply_ == 0s) return kAskAnotherAfter;
     return std::clamp<os::Duration>(3 * slowest_reply_, kAskAgainAfter, kAskAnotherAfter);
   }
@@ -139,6 +158,9 @@ class Transfer {
 
   bool should_ask(size_t holder, const Item& item, os::Time now) const {
     if (!may_have(holder, item)) return false;
+    if (item.is_left_to_one && item.wanted.holder != holders_[holder].address &&
+        now < last_object_ + ask_another_after())
+      return false;
     const auto lacked = item.lacked_at.find(holder);
     if (lacked != item.lacked_at.end() && now < lacked->second + ask_again_after(now)) return false;
     return item.asking.empty() ||
@@ -148,10 +170,10 @@ class Transfer {
   void ask(size_t index) {
     Holder& holder = holders_[index];
     const os::Time now = host_.loop.now();
-    if (holder.requests == kRequestsPerHolder || now < holder.rests_until) return;
+    if (holder.requests == requests_per_holder_ || now < holder.rests_until) return;
     if (laggards_.contains(holder.address) && now < last_object_ + kAskAnotherAfter) return;
     // The size of a request may be what made it fail.
-    const uint64_t room = holder.failures == 0 ? kRequestBytes : 1;
+    const uint64_t room = holder.failures == 0 ? request_bytes_ : 1;
     Request request{index, now};
     Fetch fetch;
     fetch.set_deference_ms(deference_ / 1ms);
@@ -167,7 +189,8 @@ class Transfer {
     }
     if (request.places.empty()) return;
     ++holder.requests;
-    calls_.add(std::move(request), call(host_, holder.address, fetch, kTimeout, os::Lane::kBulk));
+    const os::Lane lane = kLanes[round_trip_ > kFar ? holder.requests_ever++ % kLanes.size() : 0];
+    calls_.add(std::move(request), call(host_, holder.address, fetch, kTimeout, lane));
   }
 
   void note_reply(Holder& holder, const Request& request) {
@@ -192,6 +215,7 @@ class Transfer {
       if (found == remaining_.end()) continue;
       Item& item = found->second;
       item.asking.erase(request.holder);
+      if (holder.address == item.wanted.holder) item.is_left_to_one = false;
       if (!reply) continue;
       format::Object object(i < reply->objects_size() ? std::move(*reply->mutable_objects(i)) : "");
       if (object.id() == item.wanted.id) {
@@ -214,6 +238,9 @@ class Transfer {
   os::Duration slowest_reply_{};
   os::Duration renewal_;
   os::Time patient_until_;
+  os::Duration round_trip_;
+  unsigned requests_per_holder_ = kRequestsPerHolder;
+  uint64_t request_bytes_ = kRequestBytes;
   std::vector<Holder> holders_;
   std::map<size_t, Item> remaining_;  // By place in the order wanted.
   os::Group<Request, Fetch::Reply> calls_;
@@ -225,6 +252,23 @@ void want(std::vector<Wanted>& wanted, const format::Piece& piece) {
   for (const std::string& id : piece.objects()) {
     wanted.push_back({ObjectId(id), piece.bytes() / piece.objects_size() + 1});
   }
+}
+
+os::Duration round_trip_to(const os::Host& host, const std::vector<os::Address>& holders) {
+  os::Duration least{};
+  for (const os::Address& holder : holders) {
+    const os::Duration one = host.network.round_trip(holder);
+    if (one > 0s && (least == 0s || one < least)) least = one;
+  }
+  return least;
+}
+
+os::Task<> connect_for_fetching(os::Host& host, os::Address holder) {
+  os::Group<os::Lane, Fetch::Reply> calls(host.loop);
+  const Fetch nothing;
+  for (const os::Lane lane : std::span(kLanes).subspan(1))
+    calls.add(lane, call(host, holder, nothing, kTimeout, lane));
+  while (co_await calls.next()) continue;
 }
 
 // 100 ms for each doubling: 0.6 s at a minute, 2.2 s at a month, and always far below kTimeout.

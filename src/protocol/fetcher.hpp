@@ -13,9 +13,17 @@ namespace tickrec::protocol {
 struct Wanted {
   ObjectId id;
   uint64_t bytes = 256 << 10;
+  os::Address holder;  // If only one is likely to have it, which is then asked first.
 };
 // Appends the piece's objects.
 void want(std::vector<Wanted>& wanted, const format::Piece& piece);
+
+// A round trip that is longer than this leaves the site.
+constexpr os::Duration kFar = std::chrono::milliseconds(5);
+// Opens the further connections that a fetch from afar uses. They outlast the task.
+os::Task<> connect_for_fetching(os::Host& host, os::Address holder);
+// To the nearest of those with which there is a connection, or else 0.
+os::Duration round_trip_to(const os::Host& host, const std::vector<os::Address>& holders);
 
 // How long the fetches of a mark of this age give way to others. Someone waits for a new mark,
 // which would otherwise get one share in a hundred of its holders while a batch of old ones is

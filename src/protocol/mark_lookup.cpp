@@ -7,6 +7,7 @@
 #include "base/text.hpp"
 #include "format/window.hpp"
 #include "os/scope.hpp"
+#include "protocol/fetcher.hpp"
 
 namespace tickrec::protocol {
 namespace {
@@ -17,6 +18,8 @@ using namespace std::chrono_literals;
 constexpr os::Duration kAnswerTime = 3s;
 // Once there is a usable answer, the other holders have this long to add to it.
 constexpr os::Duration kStragglerTime = 15ms;
+// The same where one may have the split points, which save several times as much.
+constexpr os::Duration kSplitsTime = 100ms;
 // The same where they may have something else, such as a wider window.
 constexpr os::Duration kOtherHoldsTime = 250ms;
 // In a burst of new marks every holder is slow, and a survey for each would make that worse.
@@ -28,6 +31,8 @@ constexpr os::Duration kLedgerTimeInGateway = 250ms;
 constexpr os::Duration kLedgerTimeIfBinned = 3s;  // By a holder's word.
 
 bool is_window(const format::Hold& hold) { return format::is_window(hold.purpose()); }
+bool is_splits(const format::Hold& hold) { return hold.purpose() == format::Hold::SPLITS; }
+bool announces_splits(const format::Hold& hold) { return !hold.split_steps().empty(); }
 
 class MarkLookup {
  public:
@@ -103,6 +108,8 @@ class MarkLookup {
       if (!asked_.insert(holder).second) continue;
       ++pending_;
       tasks_.spawn(ask(holder));
+      if (caller_ == Locating::kCommand && round_trip_to(host_, seeds_.addresses()) > kFar)
+        tasks_.spawn(connect_for_fetching(host_, holder));
     }
   }
 
@@ -165,7 +172,10 @@ class MarkLookup {
 
   os::Duration time_for_stragglers(const LocateMark::Reply& reply) const {
     if (may_lack_a_window(reply)) return kCrowdedTime;
-    return asked_.size() <= seeds_.copies() ? kStragglerTime : kOtherHoldsTime;
+    if (asked_.size() > seeds_.copies()) return kOtherHoldsTime;
+    const bool lacks_splits = !is_new() && std::ranges::any_of(reply.holds(), announces_splits) &&
+                              std::ranges::none_of(reply.holds(), is_splits);
+    return lacks_splits ? kSplitsTime : kStragglerTime;
   }
 
   bool is_survey_due(const LocateMark::Reply& reply) const {
@@ -201,7 +211,11 @@ class MarkLookup {
     for (const ListHolds::Reply& answer : answers_) std::ranges::for_each(answer.damaged(), add);
     if (std::ranges::none_of(reply.holds(), is_window)) return {};
 
-    for (const ListHolds::Reply& answer : answers_) *reply.add_holders() = answer.recorder();
+    for (const ListHolds::Reply& answer : answers_) {
+      *reply.add_holders() = answer.recorder();
+      if (std::ranges::any_of(answer.holds(), is_splits))
+        reply.mutable_holders()->SwapElements(0, reply.holders_size() - 1);
+    }
     for (const os::Address& holder : asked_) {
       if (std::ranges::count(reply.holders(), holder, &RecorderInfo::address) == 0 &&
           std::ranges::count(failed_, holder) == 0)

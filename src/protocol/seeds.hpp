@@ -34,6 +34,7 @@ class Seeds {
   os::Task<GetStanding::Reply> standing_of(Bytes mark);
 
   bool empty() const { return any_.addresses().empty(); }
+  const std::vector<os::Address>& addresses() const { return any_.addresses(); }
   os::Host& host() const { return host_; }
   unsigned copies() const { return copies_; }
 

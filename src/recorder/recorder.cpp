@@ -420,8 +420,11 @@ class Recorder::Service {
     for (;;) {
       co_await store_->verify(store_->holds.of_mark(mark));
       protocol::ListHolds::Reply reply = list_holds(*store_, mark, host_.loop.now());
+      const auto awaited =
+          request.wait_for_splits() ? format::Hold::SPLITS : format::Hold::SHORTCUT;
       if (reply.settled() || (request.arriving_will_do() && reply.has_arriving()) ||
-          format::find_shortcut_hold(reply.holds()) != nullptr || host_.loop.now() >= deadline)
+          std::ranges::count(reply.holds(), awaited, &format::Hold::purpose) > 0 ||
+          host_.loop.now() >= deadline)
         co_return reply;
       co_await store_->holds.progressed().wait_until(deadline);
     }

@@ -131,7 +131,7 @@ void Reporter::add_holds(Inventory& inventory) {
     const Copy* copy = store_.holds.find(id);
     if (copy == nullptr || copy->reserved()) {
       inventory.add_dropped_holds(id.bytes());
-    } else {
+    } else if (!copy->is_unshared()) {
       *inventory.add_holds() = describe(*copy, host_.loop.now());
     }
   }

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/log.hpp"
+#include "format/remakeable.hpp"
 
 namespace tickrec::uplink {
 namespace {
@@ -11,8 +12,6 @@ namespace {
 // Packing takes ten times the processor time of a mark's first hold. On a busy core the hold would
 // queue behind it at every turn, so it goes first, unless it is slow.
 constexpr os::Duration kHoldsHeadStart = std::chrono::milliseconds(150);
-// To pack a shortcut and send one copy, on a core that is shared with rooms, for each new byte.
-constexpr os::Duration kShortcutTimePerByte = std::chrono::nanoseconds(30);
 // A mark whose shortcut finds no room plays from its base, so that may be only so many intervals
 // old.
 constexpr uint64_t kMostIntervalsSpared = 4;
@@ -45,7 +44,7 @@ void Checkpointer::poll() {
   std::optional<format::Piece> earlier;
   if (const Entry* base = history_.latest(format::Piece::BASE)) earlier = base->piece;
   if (earlier) interval_steps_ = session_.steps_in(session_.options.base_interval_s);
-  tasks_.spawn(pack(format::Piece::BASE, *step, std::move(earlier), !has_base_for_log()));
+  tasks_.spawn(pack_base(*step, std::move(earlier), !has_base_for_log()));
 }
 
 bool Checkpointer::has_base_for_log() const {
@@ -175,11 +174,28 @@ Step Checkpointer::worthwhile_after(const format::Piece& base) const {
 os::Task<> Checkpointer::pack_shortcut(Step step, format::Piece base) {
   while (session_.now() < packing_shortcuts_.at(step))
     co_await shortcut_awaited_.wait_until(packing_shortcuts_.at(step));
-  co_await pack(format::Piece::SHORTCUT, step, std::move(base), false);
+  const auto made = co_await pack(format::Piece::SHORTCUT, step, std::move(base), false);
+  packing_shortcuts_.erase(step);
+  if (made) last_shortcut_bytes_ = made->new_bytes;
 }
 
-os::Task<> Checkpointer::pack(Kind kind, Step step, std::optional<format::Piece> earlier,
-                              bool essential) {
+os::Task<> Checkpointer::pack_base(Step step, std::optional<format::Piece> earlier,
+                                   bool essential) {
+  const auto made = co_await pack(format::Piece::BASE, step, std::move(earlier), essential);
+  packing_base_ = false;
+  base_failed_ = !made;
+  if (made) poll();
+}
+
+os::Task<std::optional<format::Piece>> Checkpointer::pack_after(format::Piece earlier, Step step) {
+  auto made = co_await pack(format::Piece::SHORTCUT, step, std::move(earlier), false);
+  if (!made) co_return std::nullopt;
+  co_return std::move(made->piece);
+}
+
+os::Task<std::optional<Checkpointer::Made>> Checkpointer::pack(Kind kind, Step step,
+                                                               std::optional<format::Piece> earlier,
+                                                               bool essential) {
   // The new piece will name objects of the earlier one, so those must stay until it is added.
   std::optional<Pin> pin;
   Entry* entry = earlier ? history_.find(*earlier) : nullptr;
@@ -201,20 +217,16 @@ os::Task<> Checkpointer::pack(Kind kind, Step step, std::optional<format::Piece>
           }};
   auto packed = co_await os::attempt(session_.room.pack(kind, step, earlier, store));
   if (packed) {
+    if (earlier && session_.info.create_us() > 0)
+      format::inherit_remakeable(packed->piece, *earlier);
     history_.add(*packed, essential);
   } else {
     log::warning("checkpoint not packed", "step", step, "error", packed.error().what());
     history_.grew().notify();
   }
   for (const ObjectId& id : staged) history_.unstage(id);
-  if (kind == format::Piece::BASE) {
-    packing_base_ = false;
-    base_failed_ = !packed;
-    if (packed) poll();
-  } else {
-    packing_shortcuts_.erase(step);
-    if (packed) last_shortcut_bytes_ = staged_bytes + new_bytes(*packed);
-  }
+  if (!packed) co_return std::nullopt;
+  co_return Made{packed->piece, staged_bytes + new_bytes(*packed)};
 }
 
 }  // namespace tickrec::uplink

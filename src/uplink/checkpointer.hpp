@@ -9,6 +9,9 @@
 
 namespace tickrec::uplink {
 
+// To pack a shortcut and send one copy, on a core that is shared with rooms, for each new byte.
+constexpr os::Duration kShortcutTimePerByte = std::chrono::nanoseconds(30);
+
 // Decides which of the room's in-memory checkpoints become pieces: a base now and then, a base
 // after each gap, and a shortcut when a mark wants one.
 class Checkpointer {
@@ -35,8 +38,16 @@ class Checkpointer {
   os::Task<Shortcut> shortcut_for(Step step, format::Piece base, os::Time deadline);
   // The same, of those that a recorder already has.
   std::optional<format::Piece> waypoint_for(Step step, const format::Piece& base) const;
+  // A shortcut for `step`, as its changes since a resident checkpoint. Nothing if it has left
+  // memory.
+  os::Task<std::optional<format::Piece>> pack_after(format::Piece earlier, Step step);
 
  private:
+  struct Made {
+    format::Piece piece;
+    uint64_t new_bytes = 0;
+  };
+
   bool has_base_for_log() const;
   bool log_outgrows_base() const;
   bool can_base_wait() const;
@@ -45,7 +56,9 @@ class Checkpointer {
   std::optional<Step> base_due();
   std::optional<Step> start_between_gaps(const std::vector<Step>& checkpoints) const;
   os::Task<> pack_shortcut(Step step, format::Piece base);
-  os::Task<> pack(Kind kind, Step step, std::optional<format::Piece> earlier, bool essential);
+  os::Task<> pack_base(Step step, std::optional<format::Piece> earlier, bool essential);
+  os::Task<std::optional<Made>> pack(Kind kind, Step step, std::optional<format::Piece> earlier,
+                                     bool essential);
 
   LiveSession& session_;
   History& history_;

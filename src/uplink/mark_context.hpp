@@ -7,6 +7,7 @@
 #include "uplink/checkpointer.hpp"
 #include "uplink/hold_queue.hpp"
 #include "uplink/log_writer.hpp"
+#include "uplink/split_points.hpp"
 #include "uplink/streams.hpp"
 
 namespace tickrec::uplink {
@@ -24,6 +25,7 @@ struct MarkContext {
   const ClientSink& clients;
   os::Signal polled{session.loop()};  // The room was looked at.
   HoldQueue holds{session.loop()};
+  SplitPoints splits{session, history, checkpointer, object_sender};
   // Holds of clients' pieces go one at a time. They are large, and each has most of the next one's.
   std::deque<MarkId> clients_queue;
   os::Signal clients_queue_moved{session.loop()};

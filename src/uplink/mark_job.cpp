@@ -195,6 +195,8 @@ std::optional<Hold> MarkJob::draft_window() {
   if (record_.has_shortcut()) *hold.add_hints() = record_.shortcut();
   if (stand_in_) *hold.add_hints() = *stand_in_;
   if (late_shortcut_) hold.set_late_shortcut(late_shortcut_->number());
+  choose_splits(window);
+  for (const Step split : split_steps_) hold.add_split_steps(split.number());
   hold.set_step_cpu_us(session_.room.step_cpu_us());
 
   record_.set_window_base(window.checkpoint().steps().first());
@@ -204,6 +206,15 @@ std::optional<Hold> MarkJob::draft_window() {
   record_.set_shortened_by(can_rerun ? reason_for(window) : "cannot_rerun");
   format::withhold_guarantee(hold, record_.mark());
   return hold;
+}
+
+void MarkJob::choose_splits(const format::WindowPlan& window) {
+  split_steps_.clear();
+  if (context_.splits.is_busy() || context_.holds.has_backlog() || context_.streams.tight()) return;
+  const Piece& ready = record_.has_shortcut() ? record_.shortcut() : window.checkpoint();
+  const Step start = late_shortcut_.value_or(Step(ready.steps().first()));
+  split_steps_ = choose_split_steps(session_.room, {start, window.runnable->last});
+  std::erase_if(split_steps_, [&](Step split) { return split <= window.runnable->first; });
 }
 
 std::string MarkJob::reason_for(const format::WindowPlan& window) const {
@@ -225,7 +236,12 @@ os::Task<> MarkJob::follow_up() {
 
 os::Task<> MarkJob::hold_shortcut() {
   co_await find_shortcut(kLateShortcutWait);
+  os::Scope beside(session_.loop());
+  if (const std::optional<Piece> start = record_.has_shortcut() ? record_.shortcut() : plan().base;
+      start && !split_steps_.empty())
+    beside.spawn(context_.splits.hold(record_, *start, split_steps_));
   co_await hold(Hold::SHORTCUT);
+  co_await beside.join();
 }
 
 os::Task<> MarkJob::hold_aftermath() {

@@ -38,6 +38,7 @@ class MarkJob {
   os::Task<> recall_distant_past();
   os::Task<> find_shortcut(os::Duration wait);
   std::optional<format::Hold> draft_window();
+  void choose_splits(const format::WindowPlan& window);
   std::string reason_for(const format::WindowPlan& window) const;
 
   // That of the phase.
@@ -62,6 +63,7 @@ class MarkJob {
   os::Time packed_ = started_;             // When the log and the base were there.
   std::optional<Step> late_shortcut_;      // One that the answer did not wait for.
   std::optional<format::Piece> stand_in_;  // For a re-run that cannot wait for it either.
+  std::vector<Step> split_steps_;          // That its window announces.
   std::vector<format::Piece> recalled_;  // From the recorders, for a window older than the history.
 };
 

@@ -3,6 +3,7 @@
 #include <cstdlib>
 
 #include "base/log.hpp"
+#include "format/create_time.hpp"
 #include "format/imported_build.hpp"
 #include "format/stored_readings.hpp"
 #include "protocol/fetcher.hpp"
@@ -78,6 +79,7 @@ LiveSession& open(LiveSession& session, History& history,
   std::vector<format::Object> files;
   session.info.set_set_up_readings(
       format::store_readings(session.room.set_up_readings(), kReadingBytesInSession, files));
+  session.info.set_create_us(format::create_us_in(session.room.set_up_readings()));
   format::add_objects(packed, std::move(files));
   history.add(packed);
   session.spool.put(kSessionKey, session.info.SerializeAsString());

@@ -138,6 +138,7 @@ os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
   const uint64_t nonce = host_.random();
   const auto job = [&](const Bench& bench) {
     const auto recording = ClusterRecording::of_mark(bench.cluster, mark.hex());
+    recording->want_stored_bytes();
     const std::vector<format::Fact> edits = recording->facts();
     is_repeat = !has_diverged && !is_first_to_begin({mark, recording->window(), nonce}, edits);
     if (is_repeat) return;

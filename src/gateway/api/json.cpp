@@ -105,7 +105,8 @@ std::string_view name_of(format::MarkInfo::Origin origin) {
 }
 
 std::string_view name_of(format::Hold::Purpose purpose) {
-  return name_in({"window", "widened", "shortcut", "aftermath", "lead-up", "clients"}, purpose);
+  return name_in({"window", "widened", "shortcut", "aftermath", "lead-up", "clients", "splits"},
+                 purpose);
 }
 
 std::string_view name_of(format::Piece::Kind kind) {

@@ -210,7 +210,20 @@ void Holds::drop(Copy& copy) {
   end(copy);
 }
 
+void Holds::drop_useless_splits() {
+  std::vector<HoldId> ids(damaged_.begin(), damaged_.end());
+  const auto is_unshared = [this](const HoldId& id) { return copies_.at(id).is_unshared(); };
+  for (const auto& [mark, when] : lately_moved_) {
+    const std::vector<HoldId> left = of_mark(mark);
+    if (std::ranges::all_of(left, is_unshared)) ids.insert(ids.end(), left.begin(), left.end());
+  }
+  for (const HoldId& id : ids) {
+    if (Copy* copy = find(id); copy != nullptr && copy->is_unshared()) drop(*copy);
+  }
+}
+
 void Holds::expire() {
+  drop_useless_splits();
   while (!outside_share_until_.empty() && outside_share_until_.front().first <= loop_.now()) {
     if (Copy* copy = find(outside_share_until_.front().second)) set_outside_share(*copy, false);
     outside_share_until_.pop_front();

@@ -56,7 +56,9 @@ struct Copy {
   format::Hold hold() const { return record.hold(); }
   bool reserved() const { return state == State::kReserved; }
   // As far as is known, without a look at the disk.
-  bool counts() const { return state == State::kComplete && !leaving_nonce; }
+  bool counts() const { return state == State::kComplete && !leaving_nonce && !is_unshared(); }
+  // Nobody is told of it, so nobody copies it. It goes if it is damaged, or its mark moves away.
+  bool is_unshared() const { return purpose == format::Hold::SPLITS; }
   bool follows_up() const { return purpose >= format::Hold::SHORTCUT; }  // An acknowledgement.
   // Whether it may be counted at this instant (rule 10). `state` follows a little later.
   bool sound() const { return record.synced() && pins.sound(); }
@@ -156,6 +158,7 @@ class Holds {
 
   void require_same_session(const format::Hold& hold) const;
   Copy& add(const format::Hold& hold);
+  void drop_useless_splits();
   void review_share(Copy& copy);
   void review_bin(const MarkId& mark);
   void review_receipt(Copy& copy);

@@ -81,6 +81,7 @@ protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os
   for (const HoldId& id : store.holds.of_mark(mark)) {
     const Copy& copy = *store.holds.find(id);
     if (copy.reserved()) {
+      if (copy.purpose == format::Hold::SPLITS) *reply.add_holds() = copy.hold();
       if (copy.purpose != format::Hold::SHORTCUT) continue;
       format::Hold hold = copy.hold();
       if (!hold.pieces().empty()) *reply.mutable_arriving() = std::move(*hold.mutable_pieces(0));
@@ -88,6 +89,10 @@ protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os
     }
     *(copy.pins.present() ? reply.add_holds() : reply.add_damaged()) = copy.hold();
     if (copy.made > now - kShortcutTime) reply.set_settled(false);
+  }
+  // Or a re-run would wait for what is being refused.
+  if (store.holds.held_bytes() >= store.share_bytes() / 100 * format::kShareForSplitsPercent) {
+    for (format::Hold& hold : *reply.mutable_holds()) hold.clear_split_steps();
   }
   return reply;
 }

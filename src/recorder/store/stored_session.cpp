@@ -50,8 +50,7 @@ StoredPiece::StoredPiece(const StoredSession& session, const PieceEntry& entry, 
       bytes_(entry.piece.bytes()) {}
 
 Piece StoredPiece::piece() const {
-  if (unusual_) return *unusual_;
-  Piece piece;
+  Piece piece = unusual_ ? *unusual_ : Piece();
   piece.set_kind(static_cast<Piece::Kind>(kind));
   *piece.mutable_steps() = format::to_steps(key_->steps());
   piece.set_client(key_->client);
@@ -78,8 +77,11 @@ StoredPiece* StoredSession::add(const PieceEntry& entry, Pins pins) {
   const auto [stored, is_new] = shelves_[kind].try_emplace(key, *this, entry, std::move(pins));
   if (!is_new) return nullptr;
   stored->second.key_ = &stored->first;
-  if (stored->second.piece().SerializeAsString() != entry.piece.SerializeAsString())
-    stored->second.unusual_ = std::make_unique<Piece>(entry.piece);
+  if (stored->second.piece().SerializeAsString() != entry.piece.SerializeAsString()) {
+    Piece rest = entry.piece;
+    rest.clear_objects();
+    stored->second.unusual_ = std::make_unique<Piece>(rest);
+  }
   longest_steps_[kind] = std::max(longest_steps_[kind], key.steps().count());
   bytes_ += stored->second.bytes();
   if (coverage_) coverage_->add(kind, key.steps());

@@ -108,6 +108,9 @@ class Child {
         begin_readings(order);
         convert_world_file(order.conversion(), *game_, read_file(library_path()), answer_);
         return true;
+      case Order::CREATE_ONLY:
+        fill_file(order);
+        return true;
       case Order::HASH_FROM_SCRATCH:
         find_changes();
         answer_.set_hash(static_cast<uint64_t>(capture::hash_from_scratch(world_->bytes())));
@@ -147,7 +150,7 @@ class Child {
     answer_.set_step_ms((std::chrono::steady_clock::now() - began) / std::chrono::milliseconds(1));
   }
 
-  void create(const Order& order) {
+  BytesView fill_file(const Order& order) {
     const size_t size = capture::map_populated(inherited(kWorldFd), game::kWorldAddress).size();
     note(order, game_->create(size, order.seed(), order.config()));
     const size_t grown = game_->grows() ? game::Game::world_bytes_now() : size;
@@ -157,10 +160,15 @@ class Child {
       write_all(kWorldFd, world.substr(size));
       answer_.set_grown_bytes(grown);
     }
+    return world;
+  }
+
+  void create(const Order& order) {
+    const BytesView world = fill_file(order);
     // Now, while its pages are mapped.
     const StateHash hash =
         order.has_file_hash() ? StateHash{order.file_hash()} : capture::hash_from_scratch(world);
-    start_from_file(grown, hash);
+    start_from_file(world.size(), hash);
   }
 
   void resume(const Order& order) {

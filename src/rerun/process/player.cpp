@@ -39,6 +39,13 @@ std::pair<Fd, Fd> socket_pair() {
   return {Fd(ends[0]), Fd(ends[1])};
 }
 
+// A program that has no such command, as a unit test, would go on starting itself for ever.
+bool was_started_as_player() {
+  using namespace std::string_view_literals;
+  const Fd words(open("/proc/self/cmdline", O_RDONLY | O_CLOEXEC), "read the command line");
+  return read_to_end(words.get()).starts_with("/proc/self/exe\0player\0"sv);
+}
+
 std::string text_of(os::Duration duration) {
   return format_duration(std::chrono::duration_cast<std::chrono::milliseconds>(duration));
 }
@@ -49,10 +56,12 @@ Player::Player(const PlayerOptions& options, const std::shared_ptr<WorldFile>& f
     : options_(options),
       library_(memfd_create("tickrec-game", MFD_CLOEXEC), "make a memory file"),
       world_(file ? file : std::make_shared<WorldFile>()) {
-  start(file ? read_only(file->fd()).get() : world_.file()->fd());
+  start(file && !options.may_write_file ? read_only(file->fd()).get() : world_.file()->fd());
 }
 
 void Player::start(int world_fd) {
+  static const bool kIsPlayer = was_started_as_player();
+  TICKREC_ASSERT(!kIsPlayer);
   auto [own_end, child_end] = socket_pair();
   const int ahead_bytes = 4 << 20;  // The kernel grants what it allows.
   for (const int end : {own_end.get(), child_end.get()})
@@ -163,7 +172,8 @@ std::string Player::how_it_ended() {
 }
 
 Answer Player::receive(std::string_view occasion) {
-  const os::Duration timeout = std::max(kStartTimeout, options_.step_timeout);
+  const os::Duration timeout =
+      options_.start_timeout.value_or(std::max(kStartTimeout, options_.step_timeout));
   try {
     Answer answer = receive_within(timeout);
     if (static_cast<Cause>(answer.cause()) == Cause::kRefused)

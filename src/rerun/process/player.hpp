@@ -16,6 +16,8 @@ using Imports = std::set<std::string, std::less<>>;
 
 struct PlayerOptions {
   os::Duration step_timeout = std::chrono::seconds(10);
+  // For loading and creating. By default, two minutes or `step_timeout`.
+  std::optional<os::Duration> start_timeout;
   bool show_output = false;  // What the game prints goes to standard error, or else nowhere.
   bool debuggable = false;   // A debugger may attach, and nothing times out.
   bool is_patch = false;     // It may ask for what the live room did not.
@@ -29,6 +31,7 @@ struct PlayerOptions {
   // These vary what rdtsc and its kin give: see ingame::ResultsStart.
   bool invents_other_results = false;
   std::optional<Step> still_step;
+  bool may_write_file = false;  // The one that the Player is given.
 
   // For a run of which the user sees only the outcome.
   PlayerOptions silent() const {
@@ -45,7 +48,7 @@ struct PlayerOptions {
 // is exactly the step that was last received, however far ahead the child has run.
 class Player {
  public:
-  // It can only read `file`, and has a new one of its own if that is null.
+  // By default it can only read `file`, and has a new one of its own if that is null.
   explicit Player(const PlayerOptions& options, const std::shared_ptr<WorldFile>& file = nullptr);
 
   WatchedWorld& world() { return world_; }

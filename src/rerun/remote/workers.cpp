@@ -1,4 +1,5 @@
 #include "rerun/remote/workers.hpp"
+#include "rerun/replay/opening.hpp"
 
 #include "base/limits.hpp"
 #include "rerun/remote/pieces.hpp"
@@ -23,10 +24,6 @@ constexpr int kPlaysInAProof = 50;
 constexpr uint64_t kStepsWorthALook = 600;
 
 bool gives_older_verdicts(const WorkerLoad& worker) { return worker.rules() < kVerdictRules; }
-
-os::Duration time_to_open(Recording& recording, StepRange steps) {
-  return 30ms + 8ms * (recording.plan(steps).checkpoint().bytes() / limits::kMiB);
-}
 
 }  // namespace
 

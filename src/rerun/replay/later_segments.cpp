@@ -12,6 +12,9 @@ namespace {
 constexpr uint64_t kFewestSteps = 600;
 // Restoring a world costs the reference room as much as 40 steps.
 constexpr uint64_t kShortestSegment = 150;
+// A part of a mark's window needs no look-up, and its world is mostly a copy of the first part's.
+constexpr os::Duration kTimeToStart = std::chrono::milliseconds(10);
+constexpr os::Duration kTimeToCopyMb = std::chrono::microseconds(700);
 // A world's file, and the copies of written pages that the game and its watcher make.
 constexpr uint64_t kWorldsInSegment = 4;
 // Each has about eight descriptors, and a process is usually allowed 1,024.
@@ -24,22 +27,28 @@ uint64_t spare_memory() {
 }
 
 // More than the cores, or a last few segments would have the machine to themselves.
-size_t segments_at_once(const Replay& replay) {
+size_t segments_at_once(uint64_t world_bytes) {
   const unsigned cores = capture::usable_processors();
-  const uint64_t fitting =
-      spare_memory() / (kWorldsInSegment * replay.player().world().view().size());
+  const uint64_t fitting = spare_memory() / (kWorldsInSegment * world_bytes + 1);
   return cores < 2 ? 0 : std::min<uint64_t>({cores + cores / 2, fitting, kMostAtOnce});
 }
 
-std::deque<format::Piece> checkpoints_among(Recording& recording, StepRange steps) {
+uint64_t shortest_part_of_window(const Recording& recording) {
+  const os::Duration time =
+      kTimeToStart + kTimeToCopyMb * (recording.session().world_bytes() / limits::kMiB);
+  return 2 * time / recording.time_to_play(1);
+}
+
+std::deque<format::Piece> checkpoints_among(const std::vector<format::Piece>& pieces,
+                                            StepRange steps, uint64_t shortest) {
   std::map<Step, const format::Piece*> by_step;
-  for (const format::Piece& piece : recording.pieces_around(steps)) {
+  for (const format::Piece& piece : pieces) {
     if (piece.kind() == format::Piece::BASE || piece.kind() == format::Piece::SHORTCUT)
       by_step.emplace(piece.steps().first(), &piece);
   }
   std::deque<format::Piece> chosen;
   for (const auto& [step, piece] : by_step) {
-    if (step < steps.first + kShortestSegment || step + kShortestSegment > steps.last) continue;
+    if (step < steps.first + shortest || step + shortest > steps.last) continue;
     chosen.push_back(*piece);
     steps.first = step;
   }
@@ -48,27 +57,54 @@ std::deque<format::Piece> checkpoints_among(Recording& recording, StepRange step
 
 }  // namespace
 
-std::unique_ptr<LaterSegments> LaterSegments::of(Recording& recording, const Replay& replay,
+std::optional<Step> LaterSegments::first_split(const Recording& recording, StepRange steps,
+                                               const ReplayOptions& options) {
+  if (!recording.has_split_points() || options.player.show_output ||
+      recording.window().spanning(steps) != recording.window() ||
+      segments_at_once(recording.session().world_bytes()) == 0)
+    return std::nullopt;
+  const uint64_t shortest = shortest_part_of_window(recording);
+  for (const Step step : recording.split_points(steps)) {
+    if (step >= steps.first + shortest && step + shortest <= steps.last) return step;
+  }
+  return std::nullopt;
+}
+
+std::unique_ptr<LaterSegments> LaterSegments::of(Recording& recording, Replay& replay,
                                                  const ReplayOptions& options) {
-  if (replay.steps().count() < kFewestSteps || options.player.show_output ||
-      segments_at_once(replay) == 0)
+  const StepRange steps = replay.steps();
+  if (options.player.show_output || segments_at_once(replay.player().world().view().size()) == 0)
     return nullptr;
-  std::deque<format::Piece> checkpoints = checkpoints_among(recording, replay.steps());
+  std::deque<format::Piece> checkpoints;
+  if (const std::optional<Step> split = first_split(recording, steps, options)) {
+    recording.await_split_points(recording.time_to_play(*split - replay.step()));
+    checkpoints =
+        checkpoints_among(recording.known_pieces(), steps, shortest_part_of_window(recording));
+  } else if (steps.count() >= kFewestSteps) {
+    checkpoints = checkpoints_among(recording.pieces_around(steps), steps, kShortestSegment);
+  }
   if (checkpoints.empty()) return nullptr;
   return std::make_unique<LaterSegments>(recording, replay, options, std::move(checkpoints));
 }
 
-LaterSegments::LaterSegments(Recording& recording, const Replay& replay,
-                             const ReplayOptions& options, std::deque<format::Piece> checkpoints)
+LaterSegments::LaterSegments(Recording& recording, Replay& replay, const ReplayOptions& options,
+                             std::deque<format::Piece> checkpoints)
     : recording_(recording),
       last_(replay.steps().last),
       library_(replay.library()),
+      first_answers_(replay.first_answers()),
+      known_(replay.share_checkpoint()),
       options_{.player = options.player, .watch = options.watch, .drawn = options.drawn},
-      most_at_once_(segments_at_once(replay)),
+      most_at_once_(segments_at_once(known_.file->view().size())),
       log_cursor_(replay.log_cursor()),
       checkpoints_(std::move(checkpoints)),
       start_(last_) {
+  for (const std::optional<format::Chunk>& chunk : known_.chunks) {
+    for (const format::ObjectRef& object : chunk.value_or(format::Chunk()).objects())
+      in_known_.insert(object.id);
+  }
   try {
+    fetch_split_points(replay.step());
     next_ = fetch_next_checkpoint();
   } catch (const Error&) {
     return;  // The replay meets that by itself, if it gets so far.
@@ -92,6 +128,7 @@ void LaterSegments::launch_more() {
       Segment::Start start = *std::exchange(next_, std::nullopt);
       next_ = fetch_next_checkpoint();
       start.records = log_cursor_.take({start.manifest.step, next_ ? next_->manifest.step : last_});
+      starts_.push_back(start.manifest.step);
       segments_.emplace_back(recording_.session(), std::move(start), options_,
                              spare_memory() / most_at_once_);
     }
@@ -101,31 +138,60 @@ void LaterSegments::launch_more() {
   }
 }
 
+// All at once, and for no longer than playing through them would take.
+void LaterSegments::fetch_split_points(Step first) {
+  std::vector<protocol::Wanted> wanted;
+  for (const format::Piece& checkpoint : checkpoints_) {
+    if (recording_.is_split_point(checkpoint)) want_new(checkpoint, wanted);
+  }
+  if (wanted.empty()) return;
+  patience_ = recording_.time_to_play((last_ - first) / 2);
+  if (!fetch(std::move(wanted))) {
+    std::erase_if(checkpoints_,
+                  [&](const format::Piece& piece) { return recording_.is_split_point(piece); });
+  }
+}
+
 std::optional<Segment::Start> LaterSegments::fetch_next_checkpoint() {
   while (!checkpoints_.empty()) {
     const format::Piece checkpoint = std::move(checkpoints_.front());
     checkpoints_.pop_front();
     const Step step(checkpoint.steps().first());
     const std::optional<StateHash> logged = log_cursor_.at(step).hash;
-    if (!logged || !fetch(checkpoint)) continue;
+    forget_objects_but_for(checkpoint);
+    std::vector<protocol::Wanted> wanted;
+    want_new(checkpoint, wanted);
+    if (!logged || !fetch(std::move(wanted))) continue;
     format::Manifest manifest =
         format::decode_manifest(objects_.at(ObjectId(checkpoint.objects(0))).content());
-    if (manifest.step == step && manifest.hash() == *logged)
-      return Segment::Start{std::move(manifest), objects_, {}, library_};
+    if (manifest.step == step && manifest.hash() == *logged &&
+        fetch(Restorer::wanted_for(manifest, known_)))
+      return Segment::Start{std::move(manifest), objects_, {}, library_, known_, first_answers_};
   }
   return std::nullopt;
 }
 
-bool LaterSegments::fetch(const format::Piece& checkpoint) {
-  Objects known = std::exchange(objects_, {});
-  std::vector<protocol::Wanted> wanted;
+void LaterSegments::forget_objects_but_for(const format::Piece& checkpoint) {
+  std::set<BytesView> named(checkpoint.objects().begin(), checkpoint.objects().end());
+  for (const format::Piece& later : checkpoints_) {
+    if (recording_.is_split_point(later))
+      named.insert(later.objects().begin(), later.objects().end());
+  }
+  std::erase_if(objects_, [&](const auto& object) { return !named.contains(object.first.view()); });
+}
+
+void LaterSegments::want_new(const format::Piece& checkpoint,
+                             std::vector<protocol::Wanted>& wanted) const {
   protocol::want(wanted, checkpoint);
-  std::erase_if(wanted, [&](const protocol::Wanted& object) {
-    objects_.insert(known.extract(object.id));
-    return objects_.contains(object.id);
-  });
+  std::erase_if(wanted,
+                [&](const protocol::Wanted& object) { return in_known_.contains(object.id); });
+}
+
+bool LaterSegments::fetch(std::vector<protocol::Wanted> wanted) {
+  std::erase_if(wanted,
+                [&](const protocol::Wanted& object) { return objects_.contains(object.id); });
   const auto keep = [&](format::Object object) { objects_.emplace(object.id(), object); };
-  return recording_.fetch(std::move(wanted), keep, {}).empty();
+  return recording_.fetch(std::move(wanted), keep, patience_).empty();
 }
 
 }  // namespace tickrec::rerun

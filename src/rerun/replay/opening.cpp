@@ -1,10 +1,10 @@
 #include "rerun/replay/opening.hpp"
 
-#include <numeric>
 #include <set>
 
 #include "base/limits.hpp"
-#include "rerun/replay/restorer.hpp"
+#include "base/log.hpp"
+#include "rerun/replay/remake.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -20,11 +20,20 @@ constexpr int kObjectsForEachChanged = 4;
 constexpr os::Duration kTimeToRestoreMb = 15ms;
 // An uplink gives up packing a shortcut after as long.
 constexpr os::Duration kMostPatience = 10s;
+constexpr os::Duration kTimeToStart = 20ms;  // For a command, its connections and its player.
+// Of objects that wait in memory for a world to put them in.
+constexpr uint64_t kMostBytesKept = 64 << 20;
 
 // A shortcut that is on its way is worth waiting for as long as doing without it would take. If it
 // never comes, the re-run is then about twice as slow as it could have been.
 os::Duration patience_for(const Recording& recording, const format::WindowPlan& plan) {
-  if (!plan.shortcut || !plan.base || !recording.is_on_its_way(*plan.shortcut)) return {};
+  if (!plan.shortcut || !plan.base) return {};
+  // It has one copy, so this also ends the wait for a holder that has frozen.
+  if (recording.is_split_point(*plan.shortcut)) {
+    const uint64_t steps = Step(plan.shortcut->steps().first()) - recording.window().first;
+    return std::min(recording.time_to_play(steps + 1), kMostPatience);
+  }
+  if (!recording.is_on_its_way(*plan.shortcut)) return {};
   const std::set<BytesView> shared(plan.shortcut->objects().begin(),
                                    plan.shortcut->objects().end());
   const auto own = std::ranges::count_if(plan.base->objects(),
@@ -43,11 +52,21 @@ void await_late_shortcut(Recording& recording, StepRange steps) {
     recording.await_late_shortcut(std::min(recording.time_to_play(*late - nearest), kMostPatience));
 }
 
-// The manifest, and the objects that are newer than the base. Nothing if paging is not worth it.
-std::vector<protocol::Wanted> wanted_before_paging(const format::WindowPlan& plan) {
-  const format::Piece& checkpoint = plan.checkpoint();
-  if (!plan.base || checkpoint.objects_size() < kObjectsWorthPaging) return {};
-  const std::set<BytesView> old(plan.base->objects().begin() + 1, plan.base->objects().end());
+// A part of a split window may start at a point that its room is still packing.
+void await_split_point(Recording& recording, StepRange steps) {
+  std::vector<Step> late = recording.late_split_points();
+  std::erase_if(late, [&](Step point) { return point > steps.first; });
+  if (late.empty()) return;
+  recording.await_split_points(
+      std::min(recording.time_to_play(late.back() - recording.window().first), kMostPatience));
+}
+
+// The manifest, and the objects that are newer than the checkpoint before. Nothing if paging is not
+// worth it.
+std::vector<protocol::Wanted> wanted_before_paging(const format::Piece& checkpoint,
+                                                   const std::optional<format::Piece>& before) {
+  if (!before || checkpoint.objects_size() < kObjectsWorthPaging) return {};
+  const std::set<BytesView> old(before->objects().begin() + 1, before->objects().end());
   std::vector<protocol::Wanted> wanted;
   protocol::want(wanted, checkpoint);
   std::erase_if(wanted, [&](const auto& object) { return old.contains(object.id.view()); });
@@ -55,44 +74,13 @@ std::vector<protocol::Wanted> wanted_before_paging(const format::WindowPlan& pla
   return wanted;
 }
 
-format::Manifest read_manifest(const format::Piece& checkpoint, BytesView content,
-                               WorldFile& world) {
+format::Manifest read_manifest(const format::Piece& checkpoint, BytesView content) {
   format::Manifest manifest = format::decode_manifest(content);
   if (const Step step(checkpoint.steps().first()); manifest.step != step) {
     fail(Cause::kDamaged, "the checkpoint of step {} is that of step {}", step, manifest.step);
   }
-  world.clear(manifest.world_bytes);
   return manifest;
 }
-
-// Restores all of a checkpoint, from objects that may come before its manifest.
-class WholeRestore {
- public:
-  WholeRestore(const format::Piece& checkpoint, WorldFile& world)
-      : checkpoint_(checkpoint), world_(world) {}
-
-  void take(const format::Object& object) {
-    if (restorer_) return restorer_->take(object);
-    if (object.id().view() != checkpoint_.objects(0)) return early_.push_back(object);
-    manifest_ = read_manifest(checkpoint_, object.content(), world_);
-    std::vector<size_t> chunks(manifest_.chunks.size());
-    std::iota(chunks.begin(), chunks.end(), 0);
-    restorer_.emplace(manifest_, chunks, &world_);
-    for (const format::Object& early : std::exchange(early_, {})) restorer_->take(early);
-  }
-
-  StateHash finish() {
-    restorer_.value().finish();
-    return manifest_.hash();
-  }
-
- private:
-  const format::Piece& checkpoint_;
-  WorldFile& world_;
-  std::vector<format::Object> early_;
-  format::Manifest manifest_;
-  std::optional<Restorer> restorer_;
-};
 
 Bytes unpack_library(Recording& recording, const format::Piece& build, format::DebugInfo debug_info,
                      Objects& objects) {
@@ -109,60 +97,167 @@ Bytes unpack_library(Recording& recording, const format::Piece& build, format::D
   });
 }
 
-// Nothing if some objects were missing, which `recording` has then been told.
-std::optional<Opening> try_to_open(Recording& recording, StepRange steps,
-                                   format::DebugInfo debug_info, WorldFile& world,
-                                   Restoring restoring) {
-  const format::WindowPlan plan = recording.plan(steps);
-  const format::Piece& checkpoint = plan.checkpoint();
-  Opening opening{.step = Step(checkpoint.steps().first()),
-                  .log_cursor = LogCursor(recording, plan)};
-  std::vector<protocol::Wanted> wanted;
-  if (restoring == Restoring::kOnDemand) wanted = wanted_before_paging(plan);
-  const bool pages = !wanted.empty();
-  std::ranges::copy(opening.log_cursor.next_wanted(), std::back_inserter(wanted));
-  if (plan.build->bytes() <= kSmallBuildBytes) {
-    protocol::want(wanted, *plan.build);
-  } else {
-    wanted.push_back({ObjectId(plan.build->objects(0)), 1});
+// One attempt at the checkpoint of a plan.
+class Opener {
+ public:
+  Opener(Recording& recording, StepRange steps, Restoring restoring)
+      : recording_(recording),
+        plan_(recording.plan(steps)),
+        checkpoint_(plan_.checkpoint()),
+        step_(checkpoint_.steps().first()),
+        is_split_point_(recording.is_split_point(checkpoint_)),
+        patience_(patience_for(recording, plan_)),
+        time_to_remake_(time_to_remake(recording, checkpoint_, *plan_.build)) {
+    if (restoring == Restoring::kWhole ||
+        (time_to_remake_ && recording.round_trip() > protocol::kFar))
+      return;
+    std::optional<format::Piece> before = plan_.base;
+    if (is_split_point_ && before) before = recording.plan({step_ - 1, steps.last}).checkpoint();
+    likely_ = wanted_before_paging(checkpoint_, before);
+    // Most chunks may have several objects.
+    if (likely_.size() * kObjectsForEachChanged >
+            format::chunk_count(recording.session().world_bytes()) &&
+        likely_.size() > kObjectsWorthPaging)
+      likely_.clear();
   }
-  std::set<ObjectId> to_keep;
-  for (const protocol::Wanted& object : wanted) to_keep.insert(object.id);
-  if (!pages) protocol::want(wanted, checkpoint);
 
-  Objects objects;
-  WholeRestore whole(checkpoint, world);
-  const auto take = [&](const format::Object& object) {
-    if (to_keep.contains(object.id())) objects.emplace(object.id(), object);
-    if (!pages) whole.take(object);
-  };
-  const auto missing = recording.fetch(std::move(wanted), take, patience_for(recording, plan));
-  if (!missing.empty()) {
-    recording.do_without(missing, steps);
-    return std::nullopt;
+  os::Duration expected_time() const {
+    if (is_split_point_ && !likely_.empty())
+      return kTimeToStart + 2 * recording_.time_to_fetch(likely_);
+    const auto time_for = [&](bool remakeable) {
+      return recording_.time_to_fetch(objects_of(recording_.session(), checkpoint_, remakeable));
+    };
+    return kTimeToStart + time_for(false) + time_to_remake_.value_or(time_for(true));
   }
-  opening.log_cursor.take_next(objects);
-  opening.library = unpack_library(recording, *plan.build, debug_info, objects);
-  if (pages) {
-    format::Manifest manifest =
-        read_manifest(checkpoint, objects.at(ObjectId(checkpoint.objects(0))).content(), world);
-    opening.hash = manifest.hash();
-    opening.pager = std::make_unique<Pager>(recording, std::move(manifest), world, objects);
-  } else {
-    opening.hash = whole.finish();
+
+  // Nothing if some objects were missing, which the recording has then been told.
+  std::optional<Opening> open(format::DebugInfo debug_info,
+                              const std::shared_ptr<WorldFile>& world) {
+    Opening opening{.step = step_, .log_cursor = LogCursor(recording_, plan_)};
+    if (!fetch_first(opening.log_cursor, *world)) return std::nullopt;
+    opening.log_cursor.take_next(objects_);
+    opening.library = unpack_library(recording_, *plan_.build, debug_info, objects_);
+    if (!restorer_) manifest_ = read_manifest(checkpoint_, objects_.at(root()).content());
+    if (!likely_.empty()) {
+      opening.pager = start_paging(opening.library, *world);
+    } else {
+      if (!restorer_ && !restore(all_chunks(manifest_), *world, remake(opening.library, world)))
+        return std::nullopt;
+      if (const std::vector<size_t> unmatched = restorer_->finish(); !unmatched.empty()) {
+        log::debug("step 0 was made otherwise than in the room", "chunks", unmatched.size());
+        if (!restore(unmatched, *world, {})) return std::nullopt;
+        const bool has_all = restorer_->finish().empty();
+        TICKREC_ASSERT(has_all);  // Rule 32.
+      }
+    }
+    opening.hash = manifest_.hash();
+    opening.manifest = manifest_;
+    return opening;
   }
-  return opening;
-}
+
+ private:
+  ObjectId root() const { return ObjectId(checkpoint_.objects(0)); }
+
+  bool fetch(std::vector<protocol::Wanted> wanted, const protocol::Fetcher::Take& take) {
+    const std::vector<ObjectId> missing = recording_.fetch(std::move(wanted), take, patience_);
+    if (!missing.empty()) recording_.do_without(missing, plan_.asked);
+    return missing.empty();
+  }
+
+  // All that is known to be needed, in one go. A world that comes whole is unpacked as it arrives.
+  bool fetch_first(const LogCursor& log, WorldFile& world) {
+    std::vector<protocol::Wanted> wanted{{root(), 1}};
+    std::ranges::copy(log.next_wanted(), std::back_inserter(wanted));
+    if (plan_.build->bytes() <= kSmallBuildBytes) {
+      protocol::want(wanted, *plan_.build);
+    } else {
+      wanted.push_back({ObjectId(plan_.build->objects(0)), 1});
+    }
+    std::set<ObjectId> to_keep;
+    for (const protocol::Wanted& object : wanted) to_keep.insert(object.id);
+    const bool comes_whole = likely_.empty() && !time_to_remake_;
+    if (comes_whole) protocol::want(wanted, checkpoint_);
+    uint64_t bytes = 0;
+    for (const protocol::Wanted& object : likely_.empty() && !comes_whole
+                                              ? objects_of(recording_.session(), checkpoint_, false)
+                                              : likely_) {
+      bytes += object.bytes;
+      if (bytes <= kMostBytesKept) wanted.push_back(object);
+    }
+    return fetch(std::move(wanted), [&](const format::Object& object) {
+      if (!restorer_ || to_keep.contains(object.id())) objects_.emplace(object.id(), object);
+      if (restorer_) return restorer_->take(object);
+      if (!comes_whole || object.id() != root()) return;
+      manifest_ = read_manifest(checkpoint_, object.content());
+      world.clear(manifest_.world_bytes);
+      start_restorer(all_chunks(manifest_), world, {});
+    });
+  }
+
+  void start_restorer(const std::vector<size_t>& chunks, WorldFile& world,
+                      const KnownWorld& known) {
+    restorer_.emplace(manifest_, chunks, &world, known);
+    for (const auto& [id, object] : objects_) restorer_->take(object);
+  }
+
+  bool restore(const std::vector<size_t>& chunks, WorldFile& world, const KnownWorld& known) {
+    start_restorer(chunks, world, known);
+    return fetch(restorer_->wanted(),
+                 [this](const format::Object& object) { restorer_->take(object); });
+  }
+
+  // In the very file that the game will play from.
+  KnownWorld remake(BytesView library, const std::shared_ptr<WorldFile>& world) {
+    KnownWorld made = remake_step_0(recording_, library, checkpoint_, manifest_, world);
+    if (!made.file || world->view().size() > manifest_.world_bytes) {
+      world->clear(manifest_.world_bytes);
+      return {};
+    }
+    world->grow(manifest_.world_bytes);
+    return made;
+  }
+
+  // The window's first part checks what no part touches, and the others join it by their hashes.
+  std::unique_ptr<Pager> start_paging(const Bytes& library, WorldFile& world) const {
+    Pager::Options options{.patience = patience_, .checks_the_rest = !is_split_point_};
+    if (time_to_remake_) {
+      options.remake = [&recording = recording_, library, checkpoint = checkpoint_,
+                        manifest = manifest_] {
+        return remake_step_0(recording, library, checkpoint, manifest,
+                             std::make_shared<WorldFile>());
+      };
+    }
+    world.clear(manifest_.world_bytes);
+    return std::make_unique<Pager>(recording_, manifest_, world, objects_, std::move(options));
+  }
+
+  Recording& recording_;
+  const format::WindowPlan plan_;
+  const format::Piece& checkpoint_;
+  const Step step_;
+  const bool is_split_point_;
+  const os::Duration patience_;
+  const std::optional<os::Duration> time_to_remake_;
+  std::vector<protocol::Wanted> likely_;  // If there are any, the world is restored on demand.
+  Objects objects_;
+  format::Manifest manifest_;
+  std::optional<Restorer> restorer_;
+};
 
 }  // namespace
 
 Opening open_steps(Recording& recording, StepRange steps, format::DebugInfo debug_info,
-                   WorldFile& world, Restoring restoring) {
+                   const std::shared_ptr<WorldFile>& world, Restoring restoring) {
+  await_split_point(recording, steps);
   await_late_shortcut(recording, steps);
   for (;;) {  // Each round gains a holder or loses a piece, until there is no plan.
-    auto opening = try_to_open(recording, steps, debug_info, world, restoring);
+    auto opening = Opener(recording, steps, restoring).open(debug_info, world);
     if (opening) return std::move(*opening);
   }
+}
+
+os::Duration time_to_open(Recording& recording, StepRange steps) {
+  return Opener(recording, steps, Restoring::kOnDemand).expected_time();
 }
 
 }  // namespace tickrec::rerun

@@ -13,18 +13,23 @@ struct Opening {
   StateHash hash;  // That the world must have.
   Bytes library;
   LogCursor log_cursor;
-  std::unique_ptr<Pager> pager;  // If some of the world is still absent.
+  std::unique_ptr<Pager> pager;              // If some of the world is still absent.
+  std::optional<format::Manifest> manifest;  // Of the checkpoint, if it came from one.
 };
 
 enum class Restoring : uint8_t {
   kWhole,
-  kOnDemand,  // Unless the world is small, or much of it has changed lately.
+  kOnDemand,  // Unless the world is small, much of it has changed lately, or its holders are far.
 };
 
 // Fetches the build, the start of the log and the nearest checkpoint at or before `steps`, all at
-// once, and restores the checkpoint into `world`. If one cannot be had, it falls back on others.
-// Throws as Recording::plan does.
+// once, and restores the checkpoint into `world`. What is still as at step 0 is made again, if that
+// is quicker. If one cannot be had, it falls back on others. Throws as Recording::plan does.
 Opening open_steps(Recording& recording, StepRange steps, format::DebugInfo debug_info,
-                   WorldFile& world, Restoring restoring = Restoring::kWhole);
+                   const std::shared_ptr<WorldFile>& world,
+                   Restoring restoring = Restoring::kWhole);
+
+// About how much processor time that takes on demand, near the recorders and with no cache.
+os::Duration time_to_open(Recording& recording, StepRange steps);
 
 }  // namespace tickrec::rerun

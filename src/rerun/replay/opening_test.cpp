@@ -156,7 +156,7 @@ class OpeningTest : public testing::Test {
   }
 
   MadeUpRecording recording_;
-  WorldFile world_;
+  std::shared_ptr<WorldFile> world_ = std::make_shared<WorldFile>();
 };
 
 TEST_F(OpeningTest, RestoresTheNearestCheckpointInWhateverOrderItArrives) {
@@ -164,7 +164,7 @@ TEST_F(OpeningTest, RestoresTheNearestCheckpointInWhateverOrderItArrives) {
   for (uint64_t first = 40; first < 60; ++first) {
     Opening opening = open(first, 99);
     EXPECT_EQ(opening.step, Step(first < 50 ? 0 : 50));
-    EXPECT_TRUE(world_.view() == MadeUpRecording::world_at(opening.step));
+    EXPECT_TRUE(world_->view() == MadeUpRecording::world_at(opening.step));
     EXPECT_EQ(opening.log_cursor.at(Step(99)).chain, recording_.records[99].chain);
   }
 }
@@ -174,16 +174,16 @@ TEST_F(OpeningTest, OnDemandItRestoresWhatChangedAndThenWhatIsAskedFor) {
   const auto pager = open_on_demand(recording_).pager;
   const Bytes whole = MadeUpRecording::world_at(Step(50));
   EXPECT_EQ(pager->absent().size(), 41);
-  EXPECT_EQ(world_.view().back(), whole.back());
+  EXPECT_EQ(world_->view().back(), whole.back());
   pager->check_the_rest();
-  EXPECT_EQ(world_.view()[7 * format::kChunkBytes], 0);
+  EXPECT_EQ(world_->view()[7 * format::kChunkBytes], 0);
   EXPECT_FALSE(pager->supply(7));
-  EXPECT_EQ(world_.view()[7 * format::kChunkBytes], whole[7 * format::kChunkBytes]);
+  EXPECT_EQ(world_->view()[7 * format::kChunkBytes], whole[7 * format::kChunkBytes]);
 
   size_t chunk = 8;
   while (!pager->supply(chunk)) ++chunk;
   EXPECT_LT(chunk, 30) << "a game that keeps asking is given the rest";
-  EXPECT_TRUE(world_.view() == whole);
+  EXPECT_TRUE(world_->view() == whole);
 }
 
 TEST_F(OpeningTest, AChunkThatDoesNotHaveItsHashIsFoundEvenIfNobodyAsksForIt) {
@@ -211,7 +211,7 @@ TEST_F(OpeningTest, FallsBackOnTheBaseWhenAShortcutIsIncomplete) {
   recording_.add_log(0, 100);
   recording_.lose(Piece::SHORTCUT);
   EXPECT_EQ(open(60, 99).step, Step(0));
-  EXPECT_TRUE(world_.view() == MadeUpRecording::world_at(Step(0)));
+  EXPECT_TRUE(world_->view() == MadeUpRecording::world_at(Step(0)));
 }
 
 TEST_F(OpeningTest, WaitsForALateShortcutOnlyIfItWouldHelp) {

@@ -23,9 +23,12 @@ Replay::Replay(Recording& recording, StepRange steps, const ReplayOptions& optio
       steps_(steps),
       options_(options),
       player_(std::make_unique<Player>(options.player)),
+      first_split_(options.uses_spare_cores ? LaterSegments::first_split(recording, steps, options)
+                                            : std::nullopt),
       opening_(open_steps(recording, steps_to_open(recording, steps, options),
                           options.watch ? format::DebugInfo::kWith : options.debug_info,
-                          player_->file(), options.restoring)),
+                          player_->world().file(),
+                          first_split_ ? Restoring::kWhole : options.restoring)),
       step_(opening_.step),
       ordered_(step_) {
   if (library != nullptr) opening_.library = *library;
@@ -35,6 +38,7 @@ Replay::Replay(Recording& recording, StepRange steps, const ReplayOptions& optio
     fail(Cause::kDamaged, "the checkpoint of step {} does not have that step's hash", step_);
   }
   if (options.uses_spare_cores) later_ = LaterSegments::of(recording, *this, options);
+  first_split_.reset();
   check_the_rest_in_time();
 }
 
@@ -147,6 +151,20 @@ Snapshot Replay::snapshot() {
           .own_answers = own_answers_};
 }
 
+std::vector<Step> Replay::split_steps() const {
+  return later_ ? later_->starts() : std::vector<Step>();
+}
+
+KnownWorld Replay::share_checkpoint() {
+  TICKREC_ASSERT(step_ == opening_.step && opening_.manifest);
+  KnownWorld known{player_->world().save(),
+                   {opening_.manifest->chunks.begin(), opening_.manifest->chunks.end()}};
+  if (is_paged()) {
+    for (const size_t chunk : opening_.pager->absent()) known.chunks[chunk].reset();
+  }
+  return known;
+}
+
 Order Replay::order_for(Order::Kind kind, Step step) const {
   Order order;
   order.set_kind(kind);
@@ -167,7 +185,7 @@ void Replay::run_ahead() {
 void Replay::order_steps() {
   const Step last = options_.wait_at_first_step ? steps_.first
                     : later_                    ? later_->start()
-                                                : steps_.last;
+                                                : first_split_.value_or(steps_.last);
   while (ordered_ < std::min(last, step_ + kStepsAhead)) {
     Order order = order_for(Order::STEP, ++ordered_);
     const StepRecord& live = opening_.log_cursor.at(ordered_);

@@ -76,9 +76,12 @@ class Replay {
   bool at_end() const { return step_ == steps_.last; }
   // Of a watched step. The first of a restored or created world copies nothing.
   Snapshot snapshot();
+  // The world that was restored, which no longer changes. Only once, and before any step.
+  KnownWorld share_checkpoint();
 
   bool is_paged() const { return opening_.pager != nullptr; }
   bool is_segmented() const { return later_ != nullptr; }
+  std::vector<Step> split_steps() const;  // At which another process has taken over.
   Step checkpoint_step() const { return opening_.step; }
   Step step() const { return step_; }
   StepRange steps() const { return steps_; }
@@ -97,6 +100,7 @@ class Replay {
   const format::SessionInfo& session() const { return session_; }
   Player& player() const { return *player_; }
   const LogCursor& log_cursor() const { return opening_.log_cursor; }
+  const std::shared_ptr<const Bytes>& first_answers() const { return first_answers_; }
   const Bytes& library() const { return opening_.library; }
 
  private:
@@ -115,6 +119,7 @@ class Replay {
   const StepRange steps_;
   ReplayOptions options_;
   std::unique_ptr<Player> player_;
+  std::optional<Step> first_split_;  // The game goes no further while later parts may be started.
   Opening opening_;
   mutable std::shared_ptr<const types::Program> program_;
   Step step_;

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <future>
+#include <numeric>
 
 #include "os/thread_pool.hpp"
 #include "sdk/capture/page_hash.hpp"
@@ -16,6 +17,16 @@ using namespace std::chrono_literals;
 constexpr unsigned kMostHelpers = 2;
 constexpr size_t kChunksWorthHelp = 32;
 constexpr size_t kMostChunksWaiting = 8;
+
+size_t size_of(const format::Manifest& manifest, size_t index) {
+  return std::min(format::kChunkBytes, manifest.world_bytes - index * format::kChunkBytes);
+}
+
+uint64_t bytes_of(const std::vector<format::ObjectRef>& objects) {
+  uint64_t bytes = 0;
+  for (const format::ObjectRef& object : objects) bytes += object.size;
+  return bytes;
+}
 
 }  // namespace
 
@@ -54,28 +65,66 @@ class Restorer::Helpers {
   std::optional<os::ThreadPool> pool_;
 };
 
+std::vector<size_t> all_chunks(const format::Manifest& manifest) {
+  std::vector<size_t> chunks(manifest.chunks.size());
+  std::iota(chunks.begin(), chunks.end(), 0);
+  return chunks;
+}
+
+// A delta that both chunks have cancels out, and one that only the known chunk has undoes itself.
+Restorer::Source Restorer::source_of(const format::Manifest& manifest, size_t index,
+                                     const KnownWorld& known) {
+  const format::Chunk& chunk = manifest.chunks[index];
+  Source stored{false, chunk.objects()};
+  if (index >= known.chunks.size() || !known.chunks[index] ||
+      known.chunks[index]->key != chunk.key ||
+      known.file->view().size() < index * format::kChunkBytes + size_of(manifest, index))
+    return stored;
+  Source derived{true, known.chunks[index]->deltas};
+  for (const format::ObjectRef& delta : chunk.deltas) {
+    if (const auto both = std::ranges::find(derived.objects, delta);
+        both != derived.objects.end()) {
+      derived.objects.erase(both);
+    } else {
+      derived.objects.push_back(delta);
+    }
+  }
+  return bytes_of(derived.objects) < bytes_of(stored.objects) ? derived : stored;
+}
+
 Restorer::Restorer(const format::Manifest& manifest, const std::vector<size_t>& chunks,
-                   WorldFile* world)
+                   WorldFile* world, const KnownWorld& known)
     : manifest_(manifest),
-      chunks_(chunks),
       world_(world),
+      known_(known.file),
       helpers_(std::make_unique<Helpers>(
           chunks.size() < kChunksWorthHelp
               ? 0
               : std::min(kMostHelpers, capture::usable_processors() - 1))) {
   for (const size_t index : chunks) {
-    const std::vector<format::ObjectRef> objects = manifest.chunks[index].objects();
-    for (const format::ObjectRef& object : objects) needed_by_[object.id].insert(index);
-    if (objects.empty()) helpers_->run([this, index] { unpack(index, {}); });
+    const Source& source = sources_[index] = source_of(manifest, index, known);
+    for (const format::ObjectRef& object : source.objects) needed_by_[object.id].insert(index);
+    if (source.objects.empty()) restore_if_complete(index);
   }
 }
 
 Restorer::~Restorer() = default;
 
+std::vector<protocol::Wanted> Restorer::wanted_for(const format::Manifest& manifest,
+                                                   const KnownWorld& known) {
+  std::vector<protocol::Wanted> wanted;
+  for (const size_t index : all_chunks(manifest)) {
+    const Source source = source_of(manifest, index, known);
+    for (const format::ObjectRef& object : source.objects)
+      wanted.push_back({object.id, object.size});
+  }
+  return wanted;
+}
+
 std::vector<protocol::Wanted> Restorer::wanted() const {
   std::vector<protocol::Wanted> wanted;
-  for (const size_t index : chunks_) {
-    for (const format::ObjectRef& object : manifest_.chunks[index].objects()) {
+  for (const auto& [index, source] : sources_) {
+    for (const format::ObjectRef& object : source.objects) {
       if (needed_by_.contains(object.id) && !arrived_.contains(object.id))
         wanted.push_back({object.id, object.size});
     }
@@ -91,13 +140,14 @@ void Restorer::take(const format::Object& object) {
 }
 
 void Restorer::restore_if_complete(size_t index) {
-  const std::vector<format::ObjectRef> named = manifest_.chunks[index].objects();
+  const std::vector<format::ObjectRef>& named = sources_.at(index).objects;
+  const bool is_known = sources_.at(index).is_known;
   std::vector<format::Object> objects;
   for (const format::ObjectRef& object : named) {
     if (!arrived_.contains(object.id)) return;
     objects.push_back(arrived_.at(object.id));
   }
-  helpers_->run([=, this] { unpack(index, objects); });
+  helpers_->run([=, this] { is_known ? derive(index, objects) : unpack(index, objects); });
 
   for (const format::ObjectRef& object : named) {
     std::set<size_t>& chunks = needed_by_[object.id];
@@ -113,7 +163,7 @@ void Restorer::restore_if_complete(size_t index) {
 void Restorer::unpack(size_t index, const std::vector<format::Object>& objects) const {
   const uint64_t offset = index * format::kChunkBytes;
   thread_local Bytes chunk;
-  chunk.resize(std::min(format::kChunkBytes, manifest_.world_bytes - offset));
+  chunk.resize(size_of(manifest_, index));
   std::vector<BytesView> contents;
   contents.reserve(objects.size());
   for (const format::Object& object : objects) contents.emplace_back(object.content());
@@ -122,15 +172,36 @@ void Restorer::unpack(size_t index, const std::vector<format::Object>& objects) 
     fail(Cause::kDamaged, "the checkpoint of step {} does not have that step's hash",
          manifest_.step);
   }
-  if (world_ != nullptr && !objects.empty()) world_->write(offset, chunk);
+  if (world_ == nullptr) return;
+  const bool has_zeros =
+      world_ != known_.get() || is_zeroes(world_->view().substr(offset, chunk.size()));
+  if (!objects.empty() || !has_zeros) world_->write(offset, chunk);
 }
 
-void Restorer::finish() {
+// Any thread.
+void Restorer::derive(size_t index, const std::vector<format::Object>& deltas) {
+  const uint64_t offset = index * format::kChunkBytes;
+  const bool is_in_place = world_ == known_.get();
+  std::span<char> chunk = known_->bytes().subspan(offset, size_of(manifest_, index));
+  thread_local Bytes copy;
+  if (!is_in_place && !deltas.empty()) chunk = copy.assign(chunk.data(), chunk.size());
+  for (const format::Object& delta : deltas) format::apply_delta(delta.content(), chunk);
+  const BytesView bytes(chunk.data(), chunk.size());
+  if (hash_chunk(index, bytes) != manifest_.chunks[index].hash) {
+    const std::scoped_lock lock(mutex_);
+    unmatched_.push_back(index);
+  } else if (world_ != nullptr && !is_in_place) {
+    world_->write(offset, bytes);
+  }
+}
+
+std::vector<size_t> Restorer::finish() {
   helpers_->wait_until_left(0);
   if (!needed_by_.empty()) {
     fail(Cause::kDamaged, "the checkpoint of step {} does not name all of its objects",
          manifest_.step);
   }
+  return std::exchange(unmatched_, {});
 }
 
 }  // namespace tickrec::rerun

@@ -1,20 +1,17 @@
 #include "rerun/replay/segment.hpp"
 
-#include <numeric>
-
-#include "rerun/replay/restorer.hpp"
-
 namespace tickrec::rerun {
 namespace {
 
-std::shared_ptr<WorldFile> restore(const format::Manifest& manifest, const Objects& objects) {
+std::shared_ptr<WorldFile> restore(const format::Manifest& manifest, const Objects& objects,
+                                   const KnownWorld& known) {
   auto file = std::make_shared<WorldFile>();
   file->clear(manifest.world_bytes);
-  std::vector<size_t> chunks(manifest.chunks.size());
-  std::iota(chunks.begin(), chunks.end(), 0);
-  Restorer restorer(manifest, chunks, file.get());
+  Restorer restorer(manifest, all_chunks(manifest), file.get(), known);
   for (const auto& [id, object] : objects) restorer.take(object);
-  restorer.finish();
+  if (!restorer.finish().empty())  // The known world has been checked.
+    fail(Cause::kDamaged, "the checkpoint of step {} does not have that step's hash",
+         manifest.step);
   return file;
 }
 
@@ -42,11 +39,15 @@ Segment::~Segment() {
 }
 
 void Segment::play(const format::SessionInfo& session, Start start, const ReplayOptions& options) {
-  Replay replay(session,
-                Snapshot{start.manifest.step, start.manifest.hash(),
-                         restore(start.manifest, std::exchange(start.objects, {})),
-                         std::move(start.library), LogCursor(std::move(start.records))},
-                {start.manifest.step, last_}, options);
+  Replay replay(
+      session,
+      Snapshot{.step = start.manifest.step,
+               .hash = start.manifest.hash(),
+               .world = restore(start.manifest, std::exchange(start.objects, {}), start.known),
+               .library = std::move(start.library),
+               .log_cursor = LogCursor(std::move(start.records)),
+               .first_answers = start.first_answers},
+      {start.manifest.step, last_}, options);
   const auto forget_player = [](Segment* segment) { segment->set_player(nullptr); };
   const std::unique_ptr<Segment, decltype(forget_player)> at_exit(this);
   set_player(&replay.player());

@@ -14,9 +14,11 @@ class Segment {
  public:
   struct Start {
     format::Manifest manifest;
-    Objects objects;                 // All that it names.
+    Objects objects;                 // All that it needs beside `known`.
     std::deque<StepRecord> records;  // From its step to the last of the segment.
     Bytes library;
+    KnownWorld known;
+    std::shared_ptr<const Bytes> first_answers;
   };
 
   // It waits whenever it keeps over `most_bytes`.

@@ -1,6 +1,8 @@
 #include "rerun/source/cluster_recording.hpp"
 
 #include <algorithm>
+#include <bit>
+#include <set>
 
 #include "os/scope.hpp"
 #include "protocol/gateway.pb.h"
@@ -9,6 +11,42 @@ namespace tickrec::rerun {
 namespace {
 
 constexpr os::Duration kDirectoryEvery = std::chrono::milliseconds(400);
+// Beyond reading it from a file: TLS and TCP at both ends, on the quickest of networks.
+constexpr os::Duration kTimeToSendByte = std::chrono::nanoseconds(2);
+// New connections carry about this much in their first round trip, and twice as much in each next.
+constexpr uint64_t kBytesInFirstRound = 64 << 10;
+// An older recorder answers at once, whatever it is asked to wait for.
+constexpr os::Duration kShortestPoll = std::chrono::milliseconds(20);
+
+using FoundSplits = std::optional<std::pair<os::Address, format::Hold>>;
+
+os::Task<FoundSplits> await_splits_at(os::Host& host, os::Address holder, MarkId mark) {
+  protocol::ListHolds question;
+  question.set_mark(mark.bytes());
+  question.set_even_if_unsure(true);
+  question.set_wait_for_splits(true);
+  question.set_shortcut_wait_ms(kDirectoryEvery / std::chrono::milliseconds(1));
+  for (;;) {
+    const auto reply =
+        co_await protocol::call(host, holder, question, 4 * kDirectoryEvery, os::Lane::kBulk);
+    const auto found =
+        std::ranges::find(reply.holds(), format::Hold::SPLITS, &format::Hold::purpose);
+    if (found != reply.holds().end()) co_return std::pair(holder, *found);
+    if (reply.settled()) co_return std::nullopt;
+    co_await os::sleep(host.loop, kShortestPoll);
+  }
+}
+
+os::Task<FoundSplits> await_splits(os::Host& host, std::vector<os::Address> holders, MarkId mark,
+                                   os::Duration patience) {
+  const os::Time deadline = host.loop.now() + patience;
+  os::Group<os::Address, FoundSplits> calls(host.loop);
+  for (const os::Address& holder : holders) calls.add(holder, await_splits_at(host, holder, mark));
+  while (auto listed = co_await calls.next(deadline)) {
+    if (listed->outcome && *listed->outcome) co_return *listed->outcome;
+  }
+  co_return std::nullopt;
+}
 
 // The first reply that has the shortcut, held or arriving, or an empty one once `wait` has passed.
 // It uses the fetcher's connections, which are then open in time.
@@ -68,6 +106,7 @@ void ClusterRecording::take_located(protocol::LocateMark::Reply reply) {
   if (!holds().empty() && std::ssize(holds()) >= reply.holds_size()) return;
   choose_mark({reply.holds().begin(), reply.holds().end()}, {});
   add_holders(reply.holders());
+  if (!reply.holders().empty()) holder_of_splits_ = reply.holders(0).address();
   located_mark_ = std::move(reply);
 }
 
@@ -94,6 +133,47 @@ void ClusterRecording::await_late_shortcut(os::Duration patience) {
     } catch (const Error&) {
       return;  // The window's hold is enough.
     }
+  }
+}
+
+std::optional<format::Hold> ClusterRecording::look_for_splits(os::Duration patience) {
+  FoundSplits found = cluster_.real.run(await_splits(
+      cluster_.real.host(), holders_, MarkId(mark()->id()), patience + 2 * round_trip()));
+  if (!found) return std::nullopt;
+  holder_of_splits_ = found->first;
+  return std::move(found->second);
+}
+
+os::Duration ClusterRecording::round_trip() const {
+  return protocol::round_trip_to(cluster_.real.host(), holders_);
+}
+
+os::Duration ClusterRecording::time_to_fetch(const std::vector<protocol::Wanted>& wanted) const {
+  uint64_t bytes = 0;
+  for (const protocol::Wanted& object : wanted) {
+    if (!cluster_.cache || !cluster_.cache->may_have(object.id)) bytes += object.bytes;
+  }
+  return Recording::time_to_fetch(wanted) + kTimeToSendByte * bytes +
+         round_trip() * std::bit_width(bytes / kBytesInFirstRound);
+}
+
+// The other holders may have some of those objects, for the mark's base or its shortcut.
+void ClusterRecording::name_holder_of_splits(std::vector<protocol::Wanted>& wanted) const {
+  if (splits() == nullptr || wanted.empty()) return;
+  std::set<BytesView> only_there;
+  for (const format::Piece& point : splits()->pieces())
+    only_there.insert(point.objects().begin(), point.objects().end());
+  const auto erase_objects_of = [&](const auto& pieces) {
+    for (const format::Piece& piece : pieces) {
+      for (const Bytes& id : piece.objects()) only_there.erase(id);
+    }
+  };
+  for (const format::Hold& hold : holds()) {
+    if (&hold != splits()) erase_objects_of(hold.pieces());
+    erase_objects_of(hold.hints());
+  }
+  for (protocol::Wanted& object : wanted) {
+    if (only_there.contains(object.id.view())) object.holder = holder_of_splits_;
   }
 }
 
@@ -159,6 +239,7 @@ std::vector<ObjectId> ClusterRecording::fetch(std::vector<protocol::Wanted> want
     if (cache) cache->keep(object);
     take(std::move(object));
   };
+  name_holder_of_splits(wanted);
   if (!fetcher_) {
     const std::chrono::milliseconds age(
         mark() ? cluster_.real.loop().unix_ms() - mark()->made_unix_ms() : 0);

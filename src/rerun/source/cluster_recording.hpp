@@ -34,6 +34,8 @@ class ClusterRecording : public Recording {
 
   std::vector<ObjectId> fetch(std::vector<protocol::Wanted> wanted,
                               const protocol::Fetcher::Take& take, os::Duration patience) override;
+  os::Duration time_to_fetch(const std::vector<protocol::Wanted>& wanted) const override;
+  os::Duration round_trip() const override;
   void await_late_shortcut(os::Duration patience) override;
   // Only gateways know a mark's edits, so this throws kUnavailable if none answers.
   std::vector<format::Fact> facts() const override;
@@ -45,12 +47,15 @@ class ClusterRecording : public Recording {
   void locate_mark(const std::string& mark);
   void take_located(protocol::LocateMark::Reply reply);
   Found look_for(StepRange steps) override;
+  std::optional<format::Hold> look_for_splits(os::Duration patience) override;
+  void name_holder_of_splits(std::vector<protocol::Wanted>& wanted) const;
   Found locate(const std::string& session, StepRange steps);
   bool add_holders(const google::protobuf::RepeatedPtrField<protocol::RecorderInfo>& holders);
 
   Cluster cluster_;
   protocol::LocateMark::Reply located_mark_;
   std::vector<os::Address> holders_;
+  os::Address holder_of_splits_;
   bool wants_every_piece_ = false;
   unsigned silent_recorders_ = 0;
   bool is_unconfirmed_ = false;

@@ -32,6 +32,11 @@ std::optional<format::Object> ObjectCache::find(const ObjectId& id) const {
   return object;
 }
 
+bool ObjectCache::may_have(const ObjectId& id) const {
+  std::error_code unknown;
+  return fs::exists(folder_ / id.hex(), unknown);
+}
+
 void ObjectCache::keep(const format::Object& object) const {
   try {
     // Neither synced nor renamed into place: a partial file fails its check, and is written again.

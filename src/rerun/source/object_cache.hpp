@@ -16,6 +16,7 @@ class ObjectCache {
   explicit ObjectCache(const std::filesystem::path& cache_folder, uint64_t bytes = kDefaultBytes);
 
   std::optional<format::Object> find(const ObjectId& id) const;
+  bool may_have(const ObjectId& id) const;  // With no look at its bytes.
   void keep(const format::Object& object) const;
 
  private:

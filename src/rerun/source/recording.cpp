@@ -17,6 +17,8 @@ constexpr uint64_t kFarSeconds = 45;
 // The reference room's. It stands in for a mark that gives none, and for any less, since falling
 // back on an earlier checkpoint takes some round trips too.
 constexpr uint32_t kUsualStepUs = 2000;
+// From a local file, with its SHA-256 and zstd.
+constexpr os::Duration kTimeToReadByte = std::chrono::nanoseconds(2);
 
 bool names(const format::Piece& piece, const ObjectId& id) {
   return std::ranges::find(piece.objects(), id.view()) != piece.objects().end();
@@ -66,13 +68,46 @@ std::vector<Step> Recording::split_points(StepRange steps) const {
     if (piece.kind() == format::Piece::BASE || piece.kind() == format::Piece::SHORTCUT)
       found.emplace(piece.steps().first());
   }
-  for (const format::Hold& hold : holds_) {
-    for (const uint64_t step : hold.split_steps()) {
-      if (!settled_) found.emplace(step);
-    }
-  }
+  for (const Step step : late_split_points()) found.insert(step);
   std::erase_if(found, [&](Step step) { return step <= steps.first || step >= steps.last; });
   return {found.begin(), found.end()};
+}
+
+const format::Hold* Recording::splits() const {
+  const auto found = std::ranges::find(holds_, format::Hold::SPLITS, &format::Hold::purpose);
+  return found != holds_.end() ? &*found : nullptr;
+}
+
+bool Recording::has_split_points() const {
+  return splits() != nullptr || !late_split_points().empty();
+}
+
+bool Recording::is_split_point(const format::Piece& checkpoint) const {
+  return splits() != nullptr &&
+         std::ranges::any_of(splits()->pieces(), [&](const format::Piece& point) {
+           return !point.objects().empty() && point.objects(0) == checkpoint.objects(0);
+         });
+}
+
+std::vector<Step> Recording::late_split_points() const {
+  std::set<Step> steps;
+  if (settled_ || has_awaited_splits_ || splits() != nullptr) return {};
+  for (const format::Hold& hold : holds_) {
+    for (const uint64_t step : hold.split_steps()) steps.emplace(step);
+  }
+  return {steps.begin(), steps.end()};
+}
+
+void Recording::await_split_points(os::Duration patience) {
+  if (late_split_points().empty()) return;
+  has_awaited_splits_ = true;
+  if (std::optional<format::Hold> hold = look_for_splits(patience)) add_hold(*std::move(hold));
+}
+
+os::Duration Recording::time_to_fetch(const std::vector<protocol::Wanted>& wanted) const {
+  os::Duration time{};
+  for (const protocol::Wanted& object : wanted) time += kTimeToReadByte * object.bytes;
+  return time;
 }
 
 StepRange Recording::window() const {

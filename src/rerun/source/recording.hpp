@@ -60,6 +60,7 @@ class Recording {
   virtual bool is_unconfirmed() const { return false; }
   // Every piece that is known so far, after a look for more of `steps`.
   const std::vector<format::Piece>& pieces_around(StepRange steps);
+  const std::vector<format::Piece>& known_pieces() const { return pieces_; }
   // How to re-run all of `steps`. Throws kRefused and names the steps if there is a gap, and
   // kUnavailable if what is lacking may only be out of reach.
   format::WindowPlan plan(StepRange steps);
@@ -68,6 +69,13 @@ class Recording {
   // The steps strictly inside `steps` that have a checkpoint, in order, as far as is known without
   // asking anyone. A new mark's may still be on their way.
   std::vector<Step> split_points(StepRange steps) const;
+  // Whether its mark has a hold of purpose SPLITS, or expects one.
+  bool has_split_points() const;
+  bool is_split_point(const format::Piece& checkpoint) const;  // Of that hold.
+  // The steps that it is expected to have, until it is known or overdue.
+  std::vector<Step> late_split_points() const;
+  // Takes that hold in, if it comes within `patience`. Otherwise it is overdue.
+  void await_split_points(os::Duration patience);
   // Whether plan() would succeed.
   bool reaches(StepRange steps);
   // As much of the end of `steps` as can be re-run. Throws as plan() does if that is nothing.
@@ -79,6 +87,12 @@ class Recording {
   virtual std::vector<ObjectId> fetch(std::vector<protocol::Wanted> wanted,
                                       const protocol::Fetcher::Take& take,
                                       os::Duration patience) = 0;
+  // About how long that would take at the least, with checking and unpacking them.
+  virtual os::Duration time_to_fetch(const std::vector<protocol::Wanted>& wanted) const;
+  virtual os::Duration round_trip() const { return {}; }
+  // For whoever asks whether the recording is whole: no part of a world is then made again.
+  void want_stored_bytes() { wants_stored_bytes_ = true; }
+  bool wants_stored_bytes() const { return wants_stored_bytes_; }
   // Throws kUnavailable unless all of them arrive. `what` names them, such as "the build".
   void fetch_all(std::vector<protocol::Wanted> wanted, const protocol::Fetcher::Take& take,
                  std::string_view what);
@@ -110,6 +124,10 @@ class Recording {
   };
   // Looks beyond what the mark's holds name.
   virtual Found look_for(StepRange steps) = 0;
+  virtual std::optional<format::Hold> look_for_splits(os::Duration /*patience*/) {
+    return std::nullopt;
+  }
+  const format::Hold* splits() const;  // Null if it is not known.
   void choose_mark(std::vector<format::Hold> holds, std::vector<format::Fact> facts);
   void add_hold(format::Hold hold);
   // The late shortcut, which its holders have begun to receive.
@@ -135,6 +153,8 @@ class Recording {
   std::optional<Bytes> set_up_readings_;
   bool has_read_last_step_ = false;
   bool has_waited_ = false;
+  bool has_awaited_splits_ = false;
+  bool wants_stored_bytes_ = false;
   bool out_of_reach_ = false;
   bool has_missed_steps_ = false;
 };

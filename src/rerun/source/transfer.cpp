@@ -28,6 +28,7 @@ std::vector<Hold> holds_to_move(const Recording& recording, Extent extent) {
   for (Hold& hold : holds) {
     hold.clear_hints();
     hold.clear_late_shortcut();
+    if (std::ranges::count(holds, Hold::SPLITS, &Hold::purpose) == 0) hold.clear_split_steps();
   }
   std::ranges::stable_sort(holds, {}, &Hold::purpose);
   return holds;
@@ -107,6 +108,7 @@ void add_holds(format::ArchiveWriter& archive, Recording& recording,
       archive.add(hold);
     } catch (const Error& error) {
       // A shortcut only saves time: the window's own checkpoint leads to the same world.
+      if (hold.purpose() == Hold::SPLITS && error.cause() == Cause::kUnavailable) continue;
       if (hold.purpose() != Hold::SHORTCUT || error.cause() != Cause::kUnavailable) throw;
       log::warning("the export goes without its nearest checkpoint", "why", error.what());
     }
@@ -198,6 +200,14 @@ Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copie
     hold.mutable_mark()->set_is_from_a_recording(file.archive().kind() !=
                                                  format::ArchiveKind::kExport);
     hold.mutable_session()->set_imported(true);
+    if (hold.purpose() == Hold::SPLITS) {
+      protocol::HoldOrder one{.hold = hold,
+                              .copies = 1,
+                              .candidates = order.candidates,
+                              .up_to_percent = format::kShareForSplitsPercent};
+      cluster.real.run(protocol::hold_or_withdraw(object_sender, one));
+      continue;
+    }
     order.hold = hold;
     const bool is_first = order.candidates.empty();
     const protocol::HoldResult result =

@@ -36,6 +36,7 @@ Report finish(Recording& recording, Runner& original, StageTimes& stage_times) {
   stage_times.end("catch_up");
   play(recording, original, report);
   stage_times.end("play");
+  if (original.replay) report.split_steps = original.replay->split_steps();
   report.original = original.side();
   return report;
 }
@@ -78,6 +79,7 @@ std::optional<Report> run_new_engine(Recording& recording, const Trial& trial,
 }
 
 Report run_restored(Recording& recording, const Trial& trial, StageTimes& stage_times) {
+  if (trial.hash_from_scratch) recording.want_stored_bytes();
   try {
     if (!trial.hash_from_scratch) {
       if (auto report = run(recording, trial, stage_times, Way::kQuick)) return *std::move(report);

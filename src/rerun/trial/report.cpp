@@ -8,6 +8,12 @@
 namespace tickrec::rerun {
 namespace {
 
+Json numbers_of(const std::vector<Step>& steps) {
+  Json numbers = Json::array();
+  for (const Step step : steps) numbers.push_back(step.number());
+  return numbers;
+}
+
 std::string hex(StateHash hash) { return fmt::format("{:016x}", static_cast<uint64_t>(hash)); }
 
 Json to_json(const std::optional<StepDifference>& difference, const char* first = "original",
@@ -300,6 +306,7 @@ Json to_json(const Report& report) {
       {"first_step", report.steps.first.number()},
       {"last_step", report.steps.last.number()},
       {"checkpoint_step", report.checkpoint_step.number()},
+      {"split_steps", numbers_of(report.split_steps)},
       {"unverified_steps", to_json(report.unverified)},
       {"last_matched_step", report.last_matched ? Json(report.last_matched->number()) : Json()},
       {"outlived_live_room", report.outlived_live_room},

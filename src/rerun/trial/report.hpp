@@ -50,6 +50,7 @@ struct Report {
   std::optional<MarkId> mark;
   StepRange steps;
   Step checkpoint_step;
+  std::vector<Step> split_steps;  // Where the parts start that other cores played.
 
   Side original;
   StepSet unverified;                // The live room has no hash of these.

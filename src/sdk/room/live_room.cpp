@@ -6,6 +6,7 @@
 #include "base/log.hpp"
 #include "base/mark_id.hpp"
 #include "base/text.hpp"
+#include "format/create_time.hpp"
 #include "game/io/game_io.hpp"
 #include "game/loader/marked_code.hpp"
 #include "game/runtime/exchange.hpp"
@@ -183,9 +184,17 @@ void LiveRoom::note_start_folders(Bytes& readings) {
 game::Outgoing LiveRoom::create(const shared_memory::SessionStart& start, Bytes* readings) {
   if (readings != nullptr) game_.io().log_to(*readings, limits::kSetUpReadingBytes);
   if (game_.takes_readings()) game_.io().begin_live(opened_);
-  memory_.emplace(memory_for(game_, game_.world_bytes(start.config)));
+  // Of the whole process, since the game may use jobs. Finding memory is no part of it.
+  std::clock_t spent = -std::clock();
+  const uint64_t world_bytes = game_.world_bytes(start.config);
+  spent += std::clock();
+  memory_.emplace(memory_for(game_, world_bytes));
+  spent -= std::clock();
   const game::Outgoing outgoing = game_.create(memory_->bytes().size(), start.seed, start.config);
+  spent += std::clock();
   game_.io().log_to(game::GameIo::Log());
+  static_assert(CLOCKS_PER_SEC == std::micro::den);
+  if (readings != nullptr) format::append_create_time(*readings, std::chrono::microseconds(spent));
   if (follow_growth()) memory_->collapse();
   return outgoing;
 }

@@ -263,7 +263,9 @@ def test_a_doubtful_patch_is_played_from_step_0_or_is_inconclusive(cluster, brow
     browser.expect(".difference .hint", "played from step 0")
     browser.find(".world + .world canvas[data-step]")
 
-    mark = compare(cluster, browser, desk.record_late("hash", game), patch)
+    late = tmp_path / "late.tickrec"
+    cluster.tickrec("export", desk.record_late("hash", game), "--window-only", "-o", late)
+    mark = compare(cluster, browser, late, patch)
     report = cluster.json("rerun", mark, "--build", patch, code=INCONCLUSIVE)
     browser.expect(".difference .badge.warn", "inconclusive")
     for sentence in [report["reason"], report["advice"]]:

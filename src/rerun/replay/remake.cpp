@@ -1,0 +1,92 @@
+#include "rerun/replay/remake.hpp"
+
+#include "base/limits.hpp"
+#include "base/log.hpp"
+#include "format/remakeable.hpp"
+#include "format/stored_readings.hpp"
+#include "rerun/process/player.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using namespace std::chrono_literals;
+
+// For a process, and for the memory of its world. See journal/remaking-step-0.md.
+constexpr os::Duration kTimeToStart = 5ms;
+constexpr os::Duration kTimePerWorldMb = 400us;
+
+void create(Recording& recording, BytesView library, const std::shared_ptr<WorldFile>& file) {
+  constexpr std::string_view kOccasion = "while creating its world";
+  const format::SessionInfo& session = recording.session();
+  Player maker({.start_timeout = 2s + 10 * std::chrono::microseconds(session.create_us()),
+                .may_write_file = true},
+               file);
+  maker.load(library);
+  maker.send_readings(recording.set_up_readings());
+  Order order;
+  order.set_kind(Order::MEASURE);
+  order.set_seed(session.seed());
+  order.set_config(session.config());
+  maker.send(order);
+  file->clear(maker.receive(kOccasion).world_bytes());
+  order.set_kind(Order::CREATE_ONLY);
+  maker.send(order);
+  maker.receive(kOccasion);
+}
+
+}  // namespace
+
+std::vector<protocol::Wanted> objects_of(const format::SessionInfo& session,
+                                         const format::Piece& checkpoint, bool remakeable) {
+  // A piece gives only the size of all its objects, and most of that is usually its keys'.
+  const std::set<ObjectId> keys = format::remakeable_objects(checkpoint);
+  const uint64_t count = checkpoint.objects_size();
+  const uint64_t chunks =
+      std::clamp<uint64_t>(format::chunk_count(session.world_bytes()), keys.size() + 1, count);
+  const uint64_t key_bytes = checkpoint.bytes() / (chunks + (count - chunks) / 8);
+  const uint64_t other_bytes =
+      (checkpoint.bytes() - key_bytes * keys.size()) / (count - keys.size());
+  std::vector<protocol::Wanted> wanted;
+  for (const Bytes& name : checkpoint.objects()) {
+    const ObjectId id(name);
+    if (keys.contains(id) == remakeable)
+      wanted.push_back({id, remakeable ? key_bytes : other_bytes});
+  }
+  return wanted;
+}
+
+std::optional<os::Duration> time_to_remake(Recording& recording, const format::Piece& checkpoint,
+                                           const format::Piece& build) {
+  const format::SessionInfo& session = recording.session();
+  if (session.create_us() == 0 || !session.parent_session().empty() ||
+      recording.wants_stored_bytes())
+    return std::nullopt;
+  os::Duration time = kTimeToStart + std::chrono::microseconds(session.create_us()) +
+                      kTimePerWorldMb * (session.world_bytes() / limits::kMiB);
+  std::vector<protocol::Wanted> files;
+  const std::vector<ObjectId> ids = format::objects_of_readings(session.set_up_readings());
+  files.reserve(ids.size());
+  for (const ObjectId& id : ids) files.push_back({id, build.bytes() / ids.size()});
+  time += recording.time_to_fetch(files);
+  if (time >= recording.time_to_fetch(objects_of(session, checkpoint, true))) return std::nullopt;
+  return time;
+}
+
+KnownWorld remake_step_0(Recording& recording, BytesView library, const format::Piece& checkpoint,
+                         const format::Manifest& manifest, const std::shared_ptr<WorldFile>& file) {
+  try {
+    create(recording, library, file);  // Its process has ended before any byte is checked.
+  } catch (const Error& error) {
+    log::debug("step 0 was not made again", "why", error.what());
+    return {};
+  }
+  const std::set<ObjectId> keys = format::remakeable_objects(checkpoint);
+  KnownWorld made{file};
+  for (const format::Chunk& chunk : manifest.chunks) {
+    const bool is_made = chunk.key && keys.contains(chunk.key->id);
+    made.chunks.push_back(is_made ? std::optional(format::Chunk{.key = chunk.key}) : std::nullopt);
+  }
+  return made;
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,110 @@
+#include "uplink/split_points.hpp"
+
+#include "protocol/hold_maker.hpp"
+#include "uplink/follow_ups.hpp"
+
+namespace tickrec::uplink {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A part costs its player a process and a world, so it should be several times as long as that.
+constexpr os::Duration kShortestPart = 100ms;
+constexpr int64_t kUsualParts = 4;
+// Each point is stored for as long as its mark, so only a long wait is worth more.
+constexpr os::Duration kShortestOfMoreParts = 500ms;
+constexpr int64_t kMostParts = 8;
+constexpr unsigned kMostUnderWay = 8;
+constexpr os::Duration kPatience = 2s;
+constexpr os::Duration kTimeout = 10s;
+
+}  // namespace
+
+std::vector<Step> choose_split_steps(const shared_memory::RoomFeed& room, StepRange steps) {
+  const std::chrono::microseconds step_time(room.step_cpu_us());
+  const os::Duration whole = step_time * steps.count();
+  const int64_t parts = std::max(std::min(whole / kShortestPart, kUsualParts),
+                                 std::min(whole / kShortestOfMoreParts, kMostParts));
+  if (parts < 2) return {};
+  const std::vector<Step> checkpoints = room.checkpoints();
+  const uint64_t part_steps = steps.count() / parts;
+  std::vector<Step> chosen;
+  Step previous = steps.first;
+  for (int64_t part = 1; part < parts && !checkpoints.empty(); ++part) {
+    const Step ideal = steps.first + steps.count() * part / parts;
+    const Step nearest = std::ranges::min(
+        checkpoints, {}, [&](Step step) { return std::max(step, ideal) - std::min(step, ideal); });
+    if (nearest <= previous + part_steps / 2 || nearest + part_steps / 2 >= steps.last) continue;
+    const std::optional<uint64_t> bytes = room.changed_bytes(previous, nearest);
+    if (!bytes || kShortcutTimePerByte * *bytes >
+                      step_time * std::min(nearest - previous, steps.last - nearest))
+      continue;
+    chosen.push_back(previous = nearest);
+  }
+  return chosen;
+}
+
+SplitPoints::SplitPoints(LiveSession& session, History& history, Checkpointer& checkpointer,
+                         protocol::ObjectSender& object_sender)
+    : session_(session),
+      history_(history),
+      checkpointer_(checkpointer),
+      object_sender_(object_sender),
+      packing_(session.loop(), "", 1, SIZE_MAX) {}
+
+bool SplitPoints::is_busy() const { return under_way_ >= kMostUnderWay; }
+
+os::Task<> SplitPoints::pack(const format::Piece& start, const std::vector<Step>& steps,
+                             std::deque<Pin>& points) {
+  if (last_.empty() || last_.front().objects(0) != start.objects(0)) last_ = {start};
+  for (size_t at = 0;; ++at) {
+    Entry* const entry = history_.find(last_[at]);
+    if (entry != nullptr && history_.resident().contains(entry->number)) {
+      points.emplace_back(*entry);
+    } else if (at == 0) {
+      co_return;
+    } else {
+      last_.resize(at--);
+    }
+    if (at == steps.size()) co_return;
+    if (at + 1 < last_.size() && Step(last_[at + 1].steps().first()) == steps[at]) continue;
+    last_.resize(at + 1);
+    std::optional<format::Piece> point = co_await checkpointer_.pack_after(last_[at], steps[at]);
+    if (!point) co_return;
+    last_.push_back(*std::move(point));
+  }
+}
+
+os::Task<> SplitPoints::hold(SpooledMark mark, format::Piece start, std::vector<Step> steps) {
+  ++under_way_;
+  std::deque<Pin> pins;
+  os::Task<> packing = pack(start, steps, pins);
+  co_await packing_.pass(std::move(packing));
+  std::vector<format::Piece> points;
+  for (size_t at = 1; at < pins.size(); ++at) points.push_back(pins[at].entry().piece);
+  if (auto hold = draft_follow_up(format::Hold::SHORTCUT, session_, mark, points)) {
+    protocol::give_fresh_id(*hold, session_.host.random);
+    hold->set_purpose(format::Hold::SPLITS);
+    *hold->add_hints() = start;
+    *hold->mutable_mark() = mark.mark();
+    *hold->mutable_session() = session_.info;
+    protocol::HoldOrder order{.hold = *std::move(hold),
+                              .copies = 1,
+                              .up_to_percent = format::kShareForSplitsPercent,
+                              .urgency = protocol::Urgency::kShortcut,
+                              .timeout = kTimeout,
+                              .patience = kPatience};
+    if (mark.share_percent() > 0)
+      order.up_to_percent = std::min(order.up_to_percent, mark.share_percent());
+    // Marks that share their points get the same holder.
+    std::vector<os::Address> holders(mark.holders().begin(), mark.holders().end());
+    std::ranges::sort(holders);
+    const size_t first = std::hash<ObjectId>()(ObjectId(start.objects(0)));
+    for (size_t turn = 0; turn < holders.size(); ++turn)
+      order.candidates.emplace_back().set_address(holders[(first + turn) % holders.size()]);
+    co_await protocol::make_hold(object_sender_, std::move(order));
+  }
+  --under_way_;
+}
+
+}  // namespace tickrec::uplink

@@ -1,0 +1,42 @@
+// Checkpoints inside a mark's window, from which several cores can play its parts side by side
+// (rule 33). They only save time, so one recorder holds them, and none is ever made a second time.
+#pragma once
+
+#include <deque>
+
+#include "os/turnstile.hpp"
+#include "uplink/checkpointer.hpp"
+#include "uplink/spooled.pb.h"
+#include "uplink/streams.hpp"
+
+namespace tickrec::uplink {
+
+// Where to cut `steps`, which start at a checkpoint, into parts that take about equally long. There
+// is no point where sending one would take longer than playing the part before it.
+std::vector<Step> choose_split_steps(const shared_memory::RoomFeed& room, StepRange steps);
+
+class SplitPoints {
+ public:
+  SplitPoints(LiveSession& session, History& history, Checkpointer& checkpointer,
+              protocol::ObjectSender& object_sender);
+
+  // In a flood of presses, the later ones go without.
+  bool is_busy() const;
+  // Packs those of `steps`, each against the one before and the first against `start`, and has one
+  // of the mark's holders hold them. It gives up at any difficulty.
+  os::Task<> hold(SpooledMark mark, format::Piece start, std::vector<Step> steps);
+
+ private:
+  os::Task<> pack(const format::Piece& start, const std::vector<Step>& steps,
+                  std::deque<Pin>& points);
+
+  LiveSession& session_;
+  History& history_;
+  Checkpointer& checkpointer_;
+  protocol::ObjectSender& object_sender_;
+  os::Turnstile packing_;
+  unsigned under_way_ = 0;
+  std::vector<format::Piece> last_;  // A start and its points, for others who press at that moment.
+};
+
+}  // namespace tickrec::uplink
