@@ -37,13 +37,16 @@ size_t nonzero_words(std::span<const char> bytes) {
   return count;
 }
 
-// Nothing if so much has changed that a delta is not worth trying.
-std::optional<Bytes> make_delta(std::span<const char> bytes, BytesView key) {
-  Bytes difference(bytes.size(), '\0');
-  decompress_into(key, difference);
-  xor_into(difference, bytes);
-  if (nonzero_words(difference) > nonzero_words(bytes) / 2) return std::nullopt;
-  return compress(difference);
+// How large a delta may be, against a new key. A base's is paid for again by each later base. A
+// re-run often has the old key already, so nearly any delta spares it bytes.
+size_t most_for_delta(size_t key_size, Piece::Kind kind) {
+  return kind == Piece::BASE ? key_size / 2 : key_size * 9 / 10;
+}
+
+uint64_t delta_bytes(const Delta& delta) {
+  uint64_t bytes = delta.lines.size();
+  for (const ObjectRef& earlier : delta.basis.deltas) bytes += earlier.size;
+  return bytes;
 }
 
 void write_ref(ByteWriter& out, const std::optional<ObjectRef>& object) {
@@ -75,9 +78,8 @@ StateHash Manifest::hash() const {
 Bytes encode_manifest(const Manifest& manifest) {
   Bytes content;
   ByteWriter out(content);
-  const bool fits_first = std::ranges::all_of(manifest.chunks, [](const Chunk& chunk) {
-    return chunk.deltas.size() <= (chunk.key ? 1 : 0);
-  });
+  const bool fits_first =
+      std::ranges::all_of(manifest.chunks, [](const Chunk& chunk) { return chunk.deltas.empty(); });
   out.fixed(fits_first ? kVersionWithOneDelta : kVersion);
   out.varint(manifest.step.number());
   out.varint(manifest.world_bytes);
@@ -85,7 +87,7 @@ Bytes encode_manifest(const Manifest& manifest) {
     out.fixed(chunk.hash);
     write_ref(out, chunk.key);
     for (const ObjectRef& delta : chunk.deltas) write_ref(out, delta);
-    if (!fits_first || (chunk.key && chunk.deltas.empty())) write_ref(out, std::nullopt);
+    if (!fits_first || chunk.key) write_ref(out, std::nullopt);
   }
   return content;
 }
@@ -135,20 +137,61 @@ void apply_delta(BytesView delta, std::span<char> chunk) {
   xor_into(chunk, difference);
 }
 
-bool CheckpointWriter::add(std::span<const char> bytes, uint64_t hash, const Key* key) {
-  Chunk& chunk = manifest_.chunks.emplace_back(Chunk{.hash = hash});
-  if (is_zeroes({bytes.data(), bytes.size()})) return false;
+void EarlierChunk::restore(const Chunk& chunk, std::span<const BytesView> contents, size_t size) {
+  chunk_ = chunk;
+  key_.resize(size);
+  const size_t keys = chunk.key ? 1 : 0;
+  restore_chunk(contents.first(keys), key_);
+  if (!chunk.deltas.empty()) latest_ = key_;
+  for (const BytesView delta : contents.subspan(keys)) apply_lines(delta, latest_);
+}
 
-  Bytes whole = compress({bytes.data(), bytes.size()});
-  std::optional<Bytes> delta = key ? make_delta(bytes, key->content) : std::nullopt;
-  if (delta && 2 * delta->size() < whole.size() &&
-      key->object.size + delta->size() <= 2 * whole.size()) {
-    chunk.key = key->object;
-    chunk.deltas = {store(std::move(*delta))};
-  } else {
-    chunk.key = store(std::move(whole));
+std::optional<Delta> EarlierChunk::take_delta(std::span<const char> now, Piece::Kind kind) {
+  if (!chunk_.key) return std::nullopt;
+  xor_into(key_, now);
+  size_t words = nonzero_words(key_);
+  bool follows = false;
+  if (!chunk_.deltas.empty() && chunk_.deltas.size() < kMostDeltas) {
+    xor_into(latest_, now);
+    const size_t newer_words = nonzero_words(latest_);
+    follows = newer_words + newer_words / 4 < words;
+    if (follows) words = newer_words;
   }
-  return !chunk.deltas.empty();
+  if (words > most_for_delta(nonzero_words(now), kind)) return std::nullopt;
+  if (!follows) chunk_.deltas.clear();
+  return Delta{std::move(chunk_), encode_lines(follows ? latest_ : key_)};
+}
+
+// The old key can be made from a new one and the deltas, so a new one would have about two thirds
+// of its bytes or more. The old one and the deltas have at most twice that.
+bool CheckpointWriter::add_if_small(uint64_t hash, Delta& delta) {
+  if (3 * delta_bytes(delta) > delta.basis.key.value().size) return false;
+  add_delta(hash, std::move(delta));
+  return true;
+}
+
+bool CheckpointWriter::add(std::span<const char> bytes, uint64_t hash, std::optional<Delta> delta,
+                           Piece::Kind kind) {
+  if (is_zeroes({bytes.data(), bytes.size()})) {
+    manifest_.chunks.push_back({.hash = hash});
+    return false;
+  }
+  if (delta && add_if_small(hash, *delta)) return true;
+  Bytes whole = compress({bytes.data(), bytes.size()});
+  if (delta && delta->lines.size() < most_for_delta(whole.size(), kind) &&
+      delta->basis.key->size + delta_bytes(*delta) <= 2 * whole.size()) {
+    add_delta(hash, std::move(*delta));
+    return true;
+  }
+  manifest_.chunks.push_back({.hash = hash, .key = store(std::move(whole))});
+  return false;
+}
+
+void CheckpointWriter::add_delta(uint64_t hash, Delta delta) {
+  TICKREC_ASSERT(delta.basis.deltas.size() < kMostDeltas);
+  Chunk& chunk = manifest_.chunks.emplace_back(std::move(delta.basis));
+  chunk.hash = hash;
+  chunk.deltas.push_back(store(std::move(delta.lines)));
 }
 
 ObjectRef CheckpointWriter::store(Bytes content) {

@@ -64,22 +64,44 @@ void restore_chunk(std::span<const BytesView> contents, std::span<char> out);
 // XORs the content of one delta into its chunk. Throws kDamaged.
 void apply_delta(BytesView delta, std::span<char> chunk);
 
+// A chunk, as the objects of an earlier one and the lines that have changed since.
+struct Delta {
+  Chunk basis;
+  Bytes lines;
+};
+
+// A chunk of an earlier checkpoint, restored so that deltas can be taken against it.
+class EarlierChunk {
+ public:
+  // `contents` are as for restore_chunk(). Its memory is used again by the next call.
+  void restore(const Chunk& chunk, std::span<const BytesView> contents, size_t size);
+
+  std::span<const char> bytes() const { return chunk_.deltas.empty() ? key_ : latest_; }
+  // It follows the chunk's own deltas, or replaces them if that is little larger. Nothing if so
+  // much has changed that a new key is better for a piece of `kind`. It spoils bytes().
+  std::optional<Delta> take_delta(std::span<const char> now, Piece::Kind kind);
+
+ private:
+  Chunk chunk_;
+  Bytes key_;
+  Bytes latest_;
+};
+
 // Builds one checkpoint, chunk by chunk, in order.
 class CheckpointWriter {
  public:
-  // An earlier version of a chunk, to take a delta against.
-  struct Key {
-    ObjectRef object;
-    Bytes content;
-  };
-
   CheckpointWriter(Step step, uint64_t world_bytes) : manifest_{step, world_bytes, {}} {}
 
   // The next chunk is as it was in an earlier checkpoint.
   void reuse(const Chunk& chunk) { manifest_.chunks.push_back(chunk); }
-  // The next chunk holds `bytes`. It becomes a delta against `key` only if the delta is under half
-  // the size of a new key, and a restore then reads at most twice as much. Returns whether it did.
-  bool add(std::span<const char> bytes, uint64_t hash, const Key* key = nullptr);
+  // The next chunk holds `bytes`. It is stored as `delta` only if that is enough smaller than a new
+  // key for a piece of `kind`, and a restore then reads at most twice as much (rule 7). Returns
+  // whether it was.
+  bool add(std::span<const char> bytes, uint64_t hash, std::optional<Delta> delta = std::nullopt,
+           Piece::Kind kind = Piece::BASE);
+  // The same, for a delta so small that the chunk's bytes are not needed to tell. Otherwise it
+  // returns false, and changes nothing.
+  bool add_if_small(uint64_t hash, Delta& delta);
 
   // The new objects so far, for a caller that has a better place for them.
   std::vector<Object> take_objects() { return std::exchange(objects_, {}); }
@@ -89,6 +111,7 @@ class CheckpointWriter {
   Packed finish(Piece::Kind kind) &&;
 
  private:
+  void add_delta(uint64_t hash, Delta delta);
   ObjectRef store(Bytes content);
 
   Manifest manifest_;

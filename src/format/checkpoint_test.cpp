@@ -23,8 +23,9 @@ class CheckpointTest : public testing::Test {
       if (before != nullptr && before->hash == hash) {
         writer.reuse(*before);
       } else if (before != nullptr && before->key) {
-        const CheckpointWriter::Key key{*before->key, content(before->key)};
-        writer.add(bytes, hash, &key);
+        EarlierChunk chunk;
+        chunk.restore(*before, contents(*before), bytes.size());
+        writer.add(bytes, hash, chunk.take_delta(bytes, kind_), kind_);
       } else {
         writer.add(bytes, hash);
       }
@@ -36,9 +37,6 @@ class CheckpointTest : public testing::Test {
 
   static Manifest manifest_of(const Packed& packed) {
     return decode_manifest(packed.objects.at(0).content());
-  }
-  Bytes content(const std::optional<ObjectRef>& object) {
-    return object ? objects_.at(object->id) : Bytes();
   }
 
   std::vector<BytesView> contents(const Chunk& chunk) {
@@ -55,6 +53,7 @@ class CheckpointTest : public testing::Test {
     return world;
   }
 
+  Piece::Kind kind_ = Piece::BASE;
   std::mt19937_64 random_{1};
   Bytes world_ = Bytes(3 * kChunkBytes + 4099, '\0');
   std::map<ObjectId, Bytes> objects_;
@@ -80,10 +79,26 @@ TEST_F(CheckpointTest, ASmallChangeIsASmallDelta) {
   EXPECT_TRUE(restore(manifest_of(second)) == world_);
 }
 
+TEST_F(CheckpointTest, ADeltaFollowsThoseOfOtherLinesAndReplacesThoseOfItsOwn) {
+  randomise(0, world_.size());
+  Manifest manifest = manifest_of(save());
+  const auto deltas_after_change = [&](size_t at) {
+    randomise(at, 64);
+    manifest = manifest_of(save(&manifest));
+    EXPECT_TRUE(restore(manifest) == world_);
+    return manifest.chunks[0].deltas.size();
+  };
+  EXPECT_EQ(deltas_after_change(0), 1U);
+  for (size_t line = 0; line < kMostDeltas; ++line)
+    EXPECT_EQ(deltas_after_change(64 * line), line + 1);
+  EXPECT_EQ(deltas_after_change(64 * kMostDeltas), 1U);
+}
+
 TEST_F(CheckpointTest, ARestoreNeverReadsMoreThanTwiceAFullCheckpoint) {
   randomise(0, world_.size());
   Manifest manifest = manifest_of(save());
-  for (int round = 0; round < 100; ++round) {
+  for (int round = 0; round < 400; ++round) {
+    if (round == 100) kind_ = Piece::SHORTCUT;
     const size_t at = random_() % world_.size();
     const size_t size = std::min<size_t>(random_() >> (45 + random_() % 12), world_.size() - at);
     if (round % 2 == 0) randomise(at, size);
@@ -121,8 +136,7 @@ TEST_F(CheckpointTest, ACutOrPaddedManifestIsDamaged) {
 TEST_F(CheckpointTest, AnObjectOfTheWrongSizeIsDamaged) {
   world_.back() = 1;
   const Manifest manifest = manifest_of(save());
-  EXPECT_THROW(restore_chunk(contents(manifest.chunks[3]), chunk_of(std::span(world_), 0)),
-               Error);
+  EXPECT_THROW(restore_chunk(contents(manifest.chunks[3]), chunk_of(std::span(world_), 0)), Error);
 }
 
 }  // namespace

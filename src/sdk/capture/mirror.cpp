@@ -143,6 +143,7 @@ void Mirror::take_block(size_t block) {
     block_hashes_[block] += hash - std::exchange(page_hashes_[page], hash);
     changed_at_[page] = transfer_.step;
     if (borrows_transfer_) return;
+    undo.changed |= PageSet{1} << page % kBlockPages;
 
     char* const kept = &copy_.bytes()[page * kPageBytes];
     if (!checkpoints_.empty() && !arrives) return update_page(undo.words, page, kept, bytes);
@@ -249,6 +250,23 @@ bool Mirror::keeps_whole_block(Step step, size_t block, Step base) const {
   bool all_changed = true;
   for_each_page(block, kept_[block], [&](size_t page) { all_changed &= changed_at_[page] > base; });
   return all_changed && has_whole_block(step, block);
+}
+
+std::optional<PageSet> Mirror::read_changes(Step from, Step to, size_t block,
+                                            std::span<char> out) const {
+  if (from > to || std::ranges::count(checkpoints_, from, &Checkpoint::step) == 0)
+    return std::nullopt;
+  std::vector<const Undo*> undos = undos_since(from, block);
+  undos.resize(undos.size() - undos_since(to, block).size());
+  PageSet pages = 0;
+  for (const Undo* undo : undos) {
+    if (undo->arrived != 0) return std::nullopt;
+    pages |= undo->changed;
+  }
+  for_each_page(0, pages,
+                [&](size_t page) { std::memset(&out[page * kPageBytes], 0, kPageBytes); });
+  for (const Undo* undo : undos) apply_undo(undo->words, pages, out);
+  return pages;
 }
 
 bool Mirror::read_block(Step step, size_t block, std::span<char> out) const {

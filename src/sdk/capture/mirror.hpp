@@ -46,6 +46,9 @@ class Mirror {
   // Writes the pages that it keeps of that block over `out`, which is the block's size and should
   // be the block as a base shows it. Returns whether the result has the checkpoint's hash.
   bool read_block(Step step, size_t block, std::span<char> out) const;
+  // Writes the XOR of two checkpoints' versions of a block into `out`, but only the pages that it
+  // returns. The others are the same in both. Nothing if it lacks some of those changes.
+  std::optional<PageSet> read_changes(Step from, Step to, size_t block, std::span<char> out) const;
 
   // The checkpoint of `step` is stored. Once none is older, the pages that have not changed since
   // are let go, and readers must start from this base or a later one.
@@ -58,6 +61,7 @@ class Mirror {
   struct Undo {
     size_t block;
     PageSet arrived;  // They were not kept before.
+    PageSet changed = 0;
     Bytes words;
   };
   struct Checkpoint {

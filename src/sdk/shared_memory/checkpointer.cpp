@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/window_times.hpp"
+#include "format/lines.hpp"
 
 namespace tickrec::shared_memory {
 namespace {
@@ -105,8 +106,8 @@ Checkpointer::Packing Checkpointer::pack(format::Piece::Kind kind, Step step,
       const format::Chunk& chunk = basis.chunks[index];
       if (!chunk.key || chunk.hash == found->second.at(index)) continue;
       if (kind == format::Piece::SHORTCUT && has_outgrown(index, basis.step, step)) continue;
-      basis.keys[index] = store.find(chunk.key->id);
-      if (!chunk.deltas.empty()) basis.deltas[index] = store.find(chunk.deltas[0].id);
+      for (const format::ObjectRef& object : chunk.objects())
+        basis.readers[index].push_back(store.find(object.id));
     }
   }
   lock.unlock();
@@ -225,26 +226,38 @@ std::vector<Step> Checkpointer::take_packed_bases() {
 }
 
 // `bytes` is room for the chunk.
-void Checkpointer::encode_chunk(Step step, size_t index, const Earlier& earlier,
-                                std::span<char> bytes, format::CheckpointWriter& writer) {
-  std::optional<format::CheckpointWriter::Key> key;
-  if (const auto read = earlier.keys.find(index); read != earlier.keys.end())
-    key = {earlier.chunks[index].key.value(), read->second()};
-  if (!mirror_.has_whole_block(step, index)) {
-    const Bytes delta = earlier.deltas.contains(index) ? earlier.deltas.at(index)() : Bytes();
-    std::vector<BytesView> contents;
-    if (key) contents.emplace_back(key->content);
-    if (!delta.empty()) contents.emplace_back(delta);
-    format::restore_chunk(contents, bytes);
+void Checkpointer::encode_chunk(format::Piece::Kind kind, Step step, size_t index,
+                                const Earlier& earlier, std::span<char> bytes,
+                                format::CheckpointWriter& writer) {
+  const uint64_t hash = mirror_.block_hashes(step)[index];
+  const bool has_key = earlier.readers.contains(index);
+  std::optional<format::Delta> delta;
+  if (has_key && earlier.chunks[index].deltas.size() < format::kMostDeltas) {
+    if (const auto pages = mirror_.read_changes(earlier.step, step, index, bytes)) {
+      delta = {earlier.chunks[index], format::encode_lines(bytes, *pages)};
+      if (writer.add_if_small(hash, *delta)) return;
+    }
+  }
+
+  const bool is_whole = mirror_.has_whole_block(step, index);
+  thread_local format::EarlierChunk before;
+  if (has_key && !(delta && is_whole)) {
+    std::vector<Bytes> contents;
+    for (const auto& read : earlier.readers.at(index)) contents.push_back(read());
+    before.restore(earlier.chunks[index], std::vector<BytesView>(contents.begin(), contents.end()),
+                   bytes.size());
+    if (!is_whole) std::ranges::copy(before.bytes(), bytes.begin());
+  } else if (!is_whole) {
+    std::ranges::fill(bytes, 0);
   }
   if (!mirror_.read_block(step, index, bytes)) {
     lacks_pages_ = true;
     want_checkpoint();
     fail(Cause::kUnavailable, "the base that step {} builds on is no longer in memory", step);
   }
-  const bool took_delta =
-      writer.add(bytes, mirror_.block_hashes(step)[index], key ? &*key : nullptr);
-  if (key && !took_delta && mirror_.keeps_whole_block(step, index, earlier.step)) {
+  if (has_key && !delta) delta = before.take_delta(bytes, kind);
+  const bool took_delta = writer.add(bytes, hash, std::move(delta), kind);
+  if (has_key && !took_delta && mirror_.keeps_whole_block(step, index, earlier.step)) {
     const std::lock_guard lock(mutex_);
     outgrown_[index] = {earlier.step, step};
   }
@@ -262,7 +275,7 @@ format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const E
       return writer.reuse(earlier.chunks[index]);
     }
     bytes.resize(std::min(format::kChunkBytes, world_bytes - index * format::kChunkBytes));
-    encode_chunk(step, index, earlier, bytes, writer);
+    encode_chunk(kind, step, index, earlier, bytes, writer);
     objects.push(writer.take_objects());
   };
   size_t next = 0;

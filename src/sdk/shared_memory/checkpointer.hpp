@@ -46,8 +46,8 @@ class Checkpointer {
   struct Earlier {
     Step step;
     std::vector<format::Chunk> chunks;
-    std::map<size_t, RoomFeed::ObjectStore::Read> keys;    // Of the chunks that have changed.
-    std::map<size_t, RoomFeed::ObjectStore::Read> deltas;  // Likewise.
+    // For the objects of each chunk that has changed, and may be needed.
+    std::map<size_t, std::vector<RoomFeed::ObjectStore::Read>> readers;
   };
 
   // A chunk whose every page has changed since a base, and by too much for a delta. Changes add up,
@@ -76,8 +76,8 @@ class Checkpointer {
   std::vector<Step> take_packed_bases();
   format::Packed encode(format::Piece::Kind kind, Step step, const Earlier& earlier,
                         const ObjectQueue::Writer& objects);
-  void encode_chunk(Step step, size_t index, const Earlier& earlier, std::span<char> bytes,
-                    format::CheckpointWriter& writer);
+  void encode_chunk(format::Piece::Kind kind, Step step, size_t index, const Earlier& earlier,
+                    std::span<char> bytes, format::CheckpointWriter& writer);
 
   Shared& shared_;
   const SessionStart start_;

@@ -118,9 +118,9 @@ class SharedFeedTest : public testing::Test {
     Bytes world(manifest.world_bytes, '\0');
     for (size_t index = 0; const format::Chunk& chunk : manifest.chunks) {
       std::vector<BytesView> contents;
-      for (const format::ObjectRef& ref : chunk.objects()) contents.emplace_back(objects_.at(ref.id));
-      format::restore_chunk(contents,
-                            format::chunk_of(std::span(world), index++));
+      for (const format::ObjectRef& ref : chunk.objects())
+        contents.emplace_back(objects_.at(ref.id));
+      format::restore_chunk(contents, format::chunk_of(std::span(world), index++));
     }
     EXPECT_EQ(manifest.hash(), capture::hash_from_scratch(world));
     return manifest.hash();
@@ -327,6 +327,27 @@ TEST_F(SharedFeedTest, EveryCheckpointRestoresToItsStepsHash) {
         << step.number();
   }
   EXPECT_THROW(pack(format::Piece::SHORTCUT, Step(1000), base), Error);
+}
+
+TEST_F(SharedFeedTest, SoDoesEachOfAChainOfShortcuts) {
+  step_that_rewrites_the_world();
+  format::Piece piece = pack(format::Piece::BASE, step_, std::nullopt);
+  for (int round = 0; round < 60; ++round) {
+    if (round < 40) {
+      capture_->begin_step();
+      ++step_;
+      writer_.scatter(100);
+      capture_->end_step();
+      settle();
+    } else {
+      step();
+    }
+    wait_for_checkpoint();
+    const uint64_t bytes_before = piece.bytes();
+    piece = pack(format::Piece::SHORTCUT, step_, piece);
+    ASSERT_EQ(hash_restored(piece), hashes_.at(step_)) << round;
+    ASSERT_TRUE(round >= 40 || piece.bytes() < bytes_before + 3000) << round;
+  }
 }
 
 TEST_F(SharedFeedTest, AShortcutReadsNoChunkOfItsBaseThatAnEarlierOneHadOutgrown) {
