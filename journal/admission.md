@@ -32,6 +32,8 @@ A gateway that is not admitted refuses every release, and not only a purge, sinc
 
 - **A gateway passed over a drill's recorders, but did not tell them why.** A model that had not built this killed the live recorders, started three empty ones and restarted the gateways. The three then took a mark. Gateways now tell them, and they store it.
 - **A thousand recorders that started together founded six ledgers,** and one that was not in use superseded the gateways' after 12 s, with a purge in between. Reports now show which ledger each recorder has joined, so a gateway introduces them at once. One that is in use ranks higher.
+  That only narrowed the time in which a confirmed release could be dropped. So in its first hour, a ledger now takes over another's releases and purges, as marks in the bin that only a person can end.
+  It takes none later, since the other may then be a drill's, whose recorders it does not admit either.
 - **An old and damaged disk took the founder's log back to when it was the only keeper,** and it chose an entry alone, in 1 seed of 600. It no longer stands alone once it knows of later keepers.
 
 ## What no design ends

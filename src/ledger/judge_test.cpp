@@ -368,6 +368,30 @@ TEST_F(Judge, PutsEditsThatARebuildLostBeforeThoseMadeSinceWhateverTheCalendars)
   EXPECT_THAT(history(), ElementsAre("ana", "bo", "cy"));
 }
 
+Change absorbing_a_release(bool purge) {
+  Bench other;
+  other.make(releasing(purge));
+  Change change;
+  change.mutable_absorb()->set_origin(7);
+  for (const BytesView prefix : {kBinRows, kPurgeRows, kMarkRows}) {
+    for (const auto& [key, value] : other.table.scan(prefix, end_of(prefix), SIZE_MAX))
+      *change.mutable_absorb()->add_rows() = to_row(key, value);
+  }
+  return change;
+}
+
+TEST(Absorb, KeepsAReleaseOfALedgerThatWasFoundedApartAndDestroysNothing) {
+  for (const bool purge : {false, true}) {
+    Bench own;
+    own.make(absorbing_a_release(purge));
+    own.pass(2 * kBinTimeMs);
+    EXPECT_TRUE(own.rows.has(bin_key(kMark)));
+    own.make(restoring());
+    own.make(absorbing_a_release(purge));  // Each of its keepers hands it over.
+    EXPECT_FALSE(own.rows.has(bin_key(kMark)) || own.rows.has(purge_key(kMark)));
+  }
+}
+
 TEST_F(Judge, NeverEnrolsAWithdrawnHoldAgain) {
   Change change;
   format::Tombstone& withdrawal = *change.mutable_enrol()->add_withdrawals();
@@ -457,7 +481,8 @@ TEST(OldRecords, GiveOneResultInAnyOrder) {
   } while (std::ranges::next_permutation(order).found);
 }
 
-TEST_F(Judge, TakesAnotherLedgersEditsOnceAndNoneOfItsReleases) {
+TEST_F(Judge, TakesALaterLedgersEditsOnceAndNoneOfItsReleases) {
+  pass(3'600'000);
   Bench other;
   other.context.entry = 5000;
   other.make(setting("owner", "ana"));

@@ -93,6 +93,8 @@ void apply(Judging& judging, const Restore& restore);
 void apply(Judging& judging, const PurgeEarly& early);
 // Purges a mark, or withdraws a hold.
 void end_holds(Judging& judging, const format::Tombstone& tombstone);
+// Puts it in the bin, where only a person can end it, unless this ledger has decided otherwise.
+void presume_released(Judging& judging, const MarkId& id, const std::string& by);
 // Purges what is due. After a rebuild it first restores all, since their restores may be lost.
 void tend_bin(TypedTable& rows, const Context& context);
 // How the key starts of an edit that follows so many others.

@@ -100,12 +100,7 @@ bool recognise(Judging& judging, const MarkRow& found) {
   if (found.has_age_ms() &&
       found.age_ms() + rows.totals().forgotten_through_ms() < judging.context.time_ms)
     return false;
-  BinRow bin;
-  *bin.mutable_released() = judging.stamp();
-  bin.mutable_released()->set_by("someone long ago, it seems");
-  bin.set_purge_time_ms(judging.context.time_ms + kCenturyMs);  // It is on no timetable.
-  bin.set_presumed(true);
-  rows.put(bin_key(id), bin);
+  presume_released(judging, id, "someone long ago, it seems");
   return true;
 }
 
@@ -194,6 +189,18 @@ void end_holds(Judging& judging, const format::Tombstone& tombstone) {
   if (!tombstone.hold().empty()) return withdraw(judging.rows, judging.context, tombstone);
   purge(judging.rows, judging.context, MarkId(tombstone.mark()), tombstone.by(),
         tombstone.unix_ms());
+}
+
+void presume_released(Judging& judging, const MarkId& id, const std::string& by) {
+  TypedTable& rows = judging.rows;
+  if (rows.has(bin_key(id)) || rows.has(purge_key(id)) || row_of(rows, id).restored_version() != 0)
+    return;
+  BinRow bin;
+  *bin.mutable_released() = judging.stamp();
+  bin.mutable_released()->set_by(by);
+  bin.set_purge_time_ms(judging.context.time_ms + kCenturyMs);  // It is on no timetable.
+  bin.set_presumed(true);
+  rows.put(bin_key(id), bin);
 }
 
 void tend_bin(TypedTable& rows, const Context& context) {

@@ -3,9 +3,12 @@
 #include "ledger/judging.hpp"
 
 // Takes over what a superseded ledger knew: one that was founded apart, or from before a rebuild.
-// Its versions and times mean nothing here. Nothing is released or purged on its word.
+// Its versions and times mean nothing here. Nothing is purged on its word.
 namespace tickrec::ledger {
 namespace {
+
+// Recorders that start together may found several ledgers. One that is met later may be a drill's.
+constexpr uint64_t kSetUpMs = std::chrono::milliseconds(std::chrono::hours(1)).count();
 
 void take_member(Judging& judging, const Bytes& key, MemberRow member) {
   const auto has_its_address = [&](const auto& other) {
@@ -71,6 +74,7 @@ std::optional<Row> row_under(BytesView prefix, size_t id_bytes, const protocol::
 void apply(Judging& judging, const Absorb& absorb) {
   constexpr size_t kWithdrawalIdBytes = MarkId::kSize + HoldId::kSize;
   const bool is_own_past = absorb.origin() != 0 && absorb.origin() == judging.context.origin;
+  const bool takes_releases = !is_own_past && judging.context.time_ms < kSetUpMs;
   for (const protocol::LedgerRow& row : absorb.rows()) {
     const Bytes& key = row.key();
     if (auto mark = row_under<MarkRow>(kMarkRows, MarkId::kSize, row)) {
@@ -80,6 +84,10 @@ void apply(Judging& judging, const Absorb& absorb) {
                   : take_edit_made_apart(judging, mark_in(key), std::move(*edit));
     } else if (judging.rows.has(key)) {
       continue;
+    } else if (auto bin = row_under<BinRow>(kBinRows, MarkId::kSize, row)) {
+      if (takes_releases) presume_released(judging, mark_in(key), bin->released().by());
+    } else if (auto purge = row_under<PurgeRow>(kPurgeRows, MarkId::kSize, row)) {
+      if (takes_releases) presume_released(judging, mark_in(key), purge->by());
     } else if (key.starts_with(kAdmissionRows)) {
       // One that was founded apart may be a drill's.
       const std::string address = key.substr(kAdmissionRows.size());
