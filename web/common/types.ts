@@ -155,6 +155,7 @@ export interface Recorder {
   silent_ms: number;
   draining: boolean;
   fenced: boolean;
+  awaits_admission: boolean;
   trouble: string;
   live_sessions: number;
   budget_bytes: number;

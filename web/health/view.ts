@@ -120,7 +120,9 @@ function ticksCard({ ticks }: Status): HTMLElement {
   );
 }
 
-function condition({ up, silent_ms, trouble, fenced, draining }: Recorder): [Tone, string] {
+function condition(recorder: Recorder): [Tone, string] {
+  const { up, silent_ms, trouble, fenced, draining } = recorder;
+  if (recorder.awaits_admission) return ["warn", "not admitted"];
   if (!up) return ["bad", `silent for ${duration(silent_ms)}`];
   if (fenced) return ["bad", "a copy, or moved: it does not count"];
   if (trouble) return ["bad", trouble];

@@ -82,6 +82,7 @@ Json recorder_status_json(const RecorderStatus& status) {
                {"silent_ms", status.silent_ms()},
                {"draining", status.draining()},
                {"fenced", status.fenced()},
+               {"awaits_admission", usage.awaits_admission()},
                {"trouble", usage.trouble()},
                {"slow_disk", usage.has_disk()},
                {"live_sessions", status.live_sessions()},
