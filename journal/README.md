@@ -146,6 +146,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [A load driver that cannot flatter](load-driver.md)
 - [Telling recording's cost from a machine's stalls](tick-gate.md)
 - [The fleet on one-core machines](fleet.md)
+- [Heavy rooms' presses on 100 machines](presses-on-100-machines.md)
 - [The audit](audit.md)
 - [The code against the manuals](reading-the-manuals.md)
 - [Suspicions that did not repeat](suspicions-not-reproduced.md)
