@@ -1,95 +1,40 @@
 #include "sdk/capture/mirror.hpp"
 
-#include <emmintrin.h>
 #include <sys/mman.h>
 
 #include <algorithm>
-#include <numeric>
+#include <utility>
 
-#include "sdk/capture/page_hash.hpp"
+#include "sdk/capture/changed_lines.hpp"
 
 namespace tickrec::capture {
 namespace {
 
-// An undo is a list of lines of eight words. Each has its number in the block (2 bytes), a bit for
-// each word that changed (1 byte), and those words' old values XORed with their new. XOR needs no
-// order, so a page that is copied twice simply gets more lines.
-using Line = std::array<uint64_t, 8>;
-constexpr size_t kPageLines = kPageBytes / sizeof(Line);
+using namespace std::chrono_literals;
 
-bool is_zeroes(const char* page) {
-  static const std::array<char, kPageBytes> zeroes{};
-  return std::memcmp(page, zeroes.data(), kPageBytes) == 0;
-}
+// The room changes a block in microseconds, unless its thread is preempted there, or stopped.
+constexpr Duration kPatienceForBlock = 5s;
+constexpr Duration kRetry = 200us;
 
-bool are_equal_lines(const char* first, const char* second) {
-  const auto same = [&](size_t part) {
-    return _mm_cmpeq_epi8(_mm_loadu_si128(reinterpret_cast<const __m128i*>(first) + part),
-                          _mm_loadu_si128(reinterpret_cast<const __m128i*>(second) + part));
-  };
-  return _mm_movemask_epi8(same(0) & same(1) & same(2) & same(3)) == 0xffff;
-}
-
-// Makes `before` equal to `after`. Only the lines that differ are written, since a heavy room
-// changes a few in nearly every page.
-void update_page(Bytes& undo, size_t page, char* before, const char* after) {
-  std::array<char, kPageLines * (3 + sizeof(Line))> buffer;
-  char* out = buffer.data();
-  for (size_t line = 0; line < kPageLines; ++line) {
-    // The processor's own prefetching stops at the end of a page.
-    __builtin_prefetch(before + kPageBytes + line * sizeof(Line));
-    __builtin_prefetch(after + kPageBytes + line * sizeof(Line));
-    if (are_equal_lines(before + line * sizeof(Line), after + line * sizeof(Line))) continue;
-
-    Line old_words, new_words;
-    std::memcpy(&old_words, before + line * sizeof(Line), sizeof(Line));
-    std::memcpy(&new_words, after + line * sizeof(Line), sizeof(Line));
-    std::memcpy(before + line * sizeof(Line), &new_words, sizeof(Line));
-    const auto number = static_cast<uint16_t>(page % kBlockPages * kPageLines + line);
-    std::memcpy(out, &number, 2);
-    char& changed = out[2];
-    out += 3;
-    unsigned words = 0;
-    for (size_t word = 0; word < 8; ++word) {  // With no branch, since none could be predicted.
-      const uint64_t difference = old_words[word] ^ new_words[word];
-      const unsigned differs = static_cast<unsigned>(difference != 0);
-      std::memcpy(out, &difference, 8);
-      out += size_t{8} * differs;
-      words |= differs << word;
-    }
-    changed = static_cast<char>(words);
-  }
-  undo.append(buffer.data(), out);
-}
-
-void apply_undo(BytesView undo, PageSet pages, std::span<char> block) {
-  for (const char* in = undo.data(); in != undo.end();) {
-    uint16_t number = 0;
-    std::memcpy(&number, in, 2);
-    auto changed = static_cast<uint8_t>(in[2]);
-    if ((pages >> (number / kPageLines) & 1) == 0) {
-      in += 3 + 8 * std::popcount(changed);
-      continue;
-    }
-    for (in += 3; changed != 0; changed &= changed - 1, in += 8) {
-      char* const at = &block[number * sizeof(Line) + std::countr_zero(changed) * 8];
-      uint64_t word = 0, difference = 0;
-      std::memcpy(&word, at, 8);
-      std::memcpy(&difference, in, 8);
-      word ^= difference;
-      std::memcpy(at, &word, 8);
-    }
+// Gives the memory of slots back, with one call for those that are in a row.
+void free_slots(std::span<char> space, std::vector<uint32_t> slots) {
+  std::ranges::sort(slots);
+  for (size_t first = 0, end = 1; first < slots.size(); first = end++) {
+    while (end < slots.size() && slots[end] == slots[end - 1] + 1) ++end;
+    madvise(PageTransfer::slot_in(space, slots[first]), (end - first) * kPageBytes, MADV_REMOVE);
   }
 }
 
 }  // namespace
 
-Mirror::Mirror(PageTransfer& transfer, std::span<const char> space, Limits limits)
-    : transfer_(transfer), space_(space), limits_(limits), copy_(space.size()) {
+Mirror::Mirror(PageTransfer& transfer, std::span<char> space, Limits limits)
+    : transfer_(transfer), space_(space), limits_(limits) {
   if (transfer_.state == PageTransfer::State::kFull && transfer_.has_every_page) return;
   // An earlier mirror may have left it full, of changes to a world that this one lacks.
-  auto full = PageTransfer::State::kFull;
-  transfer_.state.compare_exchange_strong(full, PageTransfer::State::kEmpty);
+  if (transfer_.state == PageTransfer::State::kFull && !transfer_.has_every_page) {
+    take_transfer();
+    transfer_.state = PageTransfer::State::kEmpty;
+  }
   transfer_.wants_every_page = true;
 }
 
@@ -100,7 +45,6 @@ std::optional<Step> Mirror::catch_up() {
       transfer_.wants_every_page = true;
     }
     let_go_of_stored_pages();
-    copy_borrowed_pages();
     has_taken_transfer_ = false;
     transfer_.state = PageTransfer::State::kEmpty;
   }
@@ -110,56 +54,69 @@ std::optional<Step> Mirror::catch_up() {
   return std::nullopt;
 }
 
-void Mirror::grow(size_t pages) {
-  TICKREC_ASSERT(pages >= page_hashes_.size() && pages <= space_.size() / kPageBytes);
-  kept_.resize(block_count(pages));
-  changed_at_.resize(pages);
-  page_hashes_.resize(pages);
-  block_hashes_.resize(block_count(pages));
+void Mirror::for_each_run(PageTransfer::Run run, const auto& visit) const {
+  for (; run.bytes > 0; std::memcpy(&run, &space_[run.offset - sizeof run], sizeof run))
+    visit(BytesView(&space_[run.offset], run.bytes));
 }
 
 bool Mirror::take_transfer() {
-  grow(transfer_.world_pages);
-  borrows_transfer_ = checkpoints_.empty() && pages_kept() == 0;
-  for (size_t block = 0; block < block_hashes_.size(); ++block) take_block(block);
-  if (StateHash{std::reduce(block_hashes_.begin(), block_hashes_.end())} != transfer_.hash)
-    return false;
+  const bool is_whole = !checkpoints_.empty() || transfer_.has_every_page;
+  const size_t pages = transfer_.world_pages;
+  TICKREC_ASSERT(pages >= changed_at_.size() && pages <= kMostPages);
+  kept_.resize(block_count(pages));
+  changed_at_.resize(pages);
+  for (; transfer_.lacks_lines && !checkpoints_.empty(); ++dropped_) drop_oldest();
+  std::vector<uint64_t> block_hashes(kept_.size());
+  for (size_t block = 0; block < kept_.size(); ++block) {
+    take_block(block);
+    block_hashes[block] = transfer_.blocks[block].hash;
+  }
+  if (!is_whole) return false;
 
   const Step step = transfer_.step;
-  if (checkpoints_.empty() || checkpoints_.back().step != step) {
-    checkpoints_.push_back({step, page_hashes_.size(), block_hashes_, {}});
+  if (!checkpoints_.empty() && checkpoints_.back().step == step) {
+    take_same_step();
+  } else {
+    checkpoints_.push_back({step, pages, std::move(block_hashes), {}});
   }
   while (checkpoints_.size() > 1 && step - checkpoints_[1].step >= limits_.steps) drop_oldest();
   return true;
 }
 
+// A paused room has given it again. Any pages that arrived with it are those of the same world.
+void Mirror::take_same_step() {
+  for (const Undo& undo : std::exchange(checkpoints_.back().undo, {})) {
+    undo_bytes_ -= undo.lines.size();
+    if (checkpoints_.size() == 1) continue;
+    std::vector<Undo>& earlier = checkpoints_.end()[-2].undo;
+    auto same = std::ranges::lower_bound(earlier, undo.block, {}, &Undo::block);
+    if (same == earlier.end() || same->block != undo.block)
+      same = earlier.insert(same, {undo.block});
+    same->arrived |= undo.arrived;
+  }
+}
+
 void Mirror::take_block(size_t block) {
-  Undo undo{block, transfer_.pages[block] & ~kept_[block]};
-  for_each_page(block, transfer_.pages[block], [&](size_t page) {
-    const char* const bytes = transferred_page(page);
-    const uint64_t hash = hash_page(bytes, page);
-    const bool arrives = (undo.arrived >> page % kBlockPages & 1) != 0;
-    if (hash == page_hashes_[page] && !arrives) return;
-    block_hashes_[block] += hash - std::exchange(page_hashes_[page], hash);
-    changed_at_[page] = transfer_.step;
-    if (borrows_transfer_) return;
-    undo.changed |= PageSet{1} << page % kBlockPages;
+  PageTransfer::Block& shared = transfer_.blocks[block];
+  const PageSet arrived = shared.kept & ~std::exchange(kept_[block], shared.kept);
+  if ((arrived | shared.changed) == 0) return;
+  // In this order, since the next mirror looks for lines only where pages have changed.
+  const PageTransfer::Run run = std::exchange(shared.lines, {});
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  Undo undo{block, arrived, std::exchange(shared.changed, 0)};
+  for_each_page(block, arrived | undo.changed,
+                [&](size_t page) { changed_at_[page] = transfer_.step; });
+  if (checkpoints_.empty()) return;
 
-    char* const kept = &copy_.bytes()[page * kPageBytes];
-    if (!checkpoints_.empty() && !arrives) return update_page(undo.words, page, kept, bytes);
-    // A page that has only ever held zeroes takes no memory.
-    if (!arrives || !is_zeroes(bytes)) std::memcpy(kept, bytes, kPageBytes);
-  });
-  kept_[block] |= undo.arrived;
-  if (checkpoints_.empty() || (undo.words.empty() && undo.arrived == 0)) return;
-
-  undo.words.shrink_to_fit();
-  undo_bytes_ += undo.words.size();
-  changed_bytes_ += undo.words.size() + std::popcount(undo.arrived) * kQuarterBytes;
+  for_each_run(run, [&](BytesView lines) { undo.lines.append(lines); });
+  undo.lines.shrink_to_fit();
+  undo_bytes_ += undo.lines.size();
+  changed_bytes_ += undo.lines.size() + std::popcount(arrived) * kQuarterBytes;
   checkpoints_.back().undo.push_back(std::move(undo));
-  const uint64_t world_bytes = page_hashes_.size() * kPageBytes;
-  for (; undo_bytes_ > limits_.undo_bytes + limits_.undo_worlds * world_bytes; ++dropped_)
-    drop_oldest();
+  const uint64_t world_bytes = changed_at_.size() * kPageBytes;
+  const uint64_t most =
+      std::min(limits_.undo_bytes + limits_.undo_worlds * world_bytes, limits_.most_undo_bytes);
+  for (; undo_bytes_ > most; ++dropped_) drop_oldest();
 }
 
 void Mirror::let_go_of_stored_pages() {
@@ -168,32 +125,43 @@ void Mirror::let_go_of_stored_pages() {
     base = bases_.front();
     bases_.pop_front();
   }
-  for (size_t block = 0; base && block < kept_.size(); ++block) {
+  if (!base) return;
+  transfer_.has_every_page = false;
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+  std::vector<uint32_t> slots;
+  for (size_t block = 0; block < kept_.size(); ++block) {
     for_each_page(block, kept_[block], [&](size_t page) {
       if (changed_at_[page] > *base) return;
       kept_[block] &= ~(PageSet{1} << page % kBlockPages);
-      // It then reads as zeroes, which take_block() relies on.
-      if (!borrows_transfer_) madvise(&copy_.bytes()[page * kPageBytes], kPageBytes, MADV_DONTNEED);
+      if (transfer_.slots[page] != PageTransfer::kNoSlot) slots.push_back(transfer_.slots[page]);
     });
+    transfer_.blocks[block].kept = kept_[block];
   }
+  free_slots(space_, std::move(slots));
 }
 
-void Mirror::copy_borrowed_pages() {
-  if (!std::exchange(borrows_transfer_, false)) return;
-  for (size_t block = 0; block < kept_.size(); ++block) {
-    for_each_page(block, kept_[block], [&](size_t page) {
-      const char* const bytes = transferred_page(page);
-      if (!is_zeroes(bytes)) std::memcpy(&copy_.bytes()[page * kPageBytes], bytes, kPageBytes);
-    });
+// This races with the room on purpose. tools/tsan-suppressions.txt names it.
+bool Mirror::read_newest(size_t block, PageSet pages, std::span<char> out) const {
+  const PageTransfer::Block& shared = transfer_.blocks[block];
+  for (Duration waited{}; waited < kPatienceForBlock; waited += kRetry) {
+    if (const uint32_t version = shared.version; version % 2 == 0) {
+      const PageTransfer::Run run = shared.lines;
+      for_each_page(block, pages, [&](size_t page) {
+        char* const to = &out[page % kBlockPages * kPageBytes];
+        const uint32_t slot = std::atomic_ref(transfer_.slots[page]);
+        slot == PageTransfer::kNoSlot
+            ? std::memset(to, 0, kPageBytes)
+            : std::memcpy(to, PageTransfer::slot_in(space_, slot), kPageBytes);
+      });
+      std::atomic_thread_fence(std::memory_order_acquire);
+      if (shared.version == version) {
+        for_each_run(run, [&](BytesView lines) { apply_changed_lines(lines, pages, out); });
+        return true;
+      }
+    }
+    std::this_thread::sleep_for(kRetry);
   }
-}
-
-const char* Mirror::transferred_page(size_t page) const {
-  return &space_[transfer_.slots[page] * kPageBytes];
-}
-
-const char* Mirror::kept_page(size_t page) const {
-  return borrows_transfer_ ? transferred_page(page) : &copy_.bytes()[page * kPageBytes];
+  return false;
 }
 
 size_t Mirror::pages_kept() const {
@@ -203,7 +171,7 @@ size_t Mirror::pages_kept() const {
 }
 
 void Mirror::drop_oldest() {
-  for (const Undo& undo : checkpoints_.front().undo) undo_bytes_ -= undo.words.size();
+  for (const Undo& undo : checkpoints_.front().undo) undo_bytes_ -= undo.lines.size();
   checkpoints_.pop_front();
 }
 
@@ -228,9 +196,8 @@ uint64_t Mirror::world_bytes(Step step) const { return find(step)->pages * kPage
 std::vector<const Mirror::Undo*> Mirror::undos_since(Step step, size_t block) const {
   std::vector<const Undo*> undos;
   for (auto checkpoint = find(step); checkpoint != checkpoints_.end(); ++checkpoint) {
-    for (const Undo& undo : checkpoint->undo) {
-      if (undo.block == block) undos.push_back(&undo);
-    }
+    const auto undo = std::ranges::lower_bound(checkpoint->undo, block, {}, &Undo::block);
+    if (undo != checkpoint->undo.end() && undo->block == block) undos.push_back(&*undo);
   }
   return undos;
 }
@@ -265,17 +232,15 @@ std::optional<PageSet> Mirror::read_changes(Step from, Step to, size_t block,
   }
   for_each_page(0, pages,
                 [&](size_t page) { std::memset(&out[page * kPageBytes], 0, kPageBytes); });
-  for (const Undo* undo : undos) apply_undo(undo->words, pages, out);
+  for (const Undo* undo : undos) apply_changed_lines(undo->lines, pages, out);
   return pages;
 }
 
 bool Mirror::read_block(Step step, size_t block, std::span<char> out) const {
   const std::vector<const Undo*> undos = undos_since(step, block);
   const PageSet pages = pages_kept_since(undos, block);
-  for_each_page(block, pages, [&](size_t page) {
-    std::memcpy(&out[page % kBlockPages * kPageBytes], kept_page(page), kPageBytes);
-  });
-  for (const Undo* undo : undos) apply_undo(undo->words, pages, out);
+  if (!read_newest(block, pages, out)) return false;
+  for (const Undo* undo : undos) apply_changed_lines(undo->lines, pages, out);
 
   uint64_t hash = 0;
   for_each_page(block, first_pages(out.size() / kPageBytes), [&](size_t page) {

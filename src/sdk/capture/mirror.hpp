@@ -7,22 +7,21 @@
 
 namespace tickrec::capture {
 
-// A copy of the pages of a live world that have changed lately, from which its recent checkpoints
-// can be read.
+// The uplink's end of a PageTransfer, from which a live world's recent checkpoints can be read.
 //
-// It takes changed pages from a PageTransfer and hashes them itself. Only when its hash equals a
-// step's is there a checkpoint. Earlier checkpoints are kept as the words that have changed since.
-// A page that a stored base shows is not kept at all.
+// The newest is the transfer's copy. Earlier ones are kept as the lines that have changed since. A
+// page that a stored base shows is taken out of the copy.
 class Mirror {
  public:
   struct Limits {
-    uint64_t steps;            // How far back checkpoints reach,
-    uint64_t undo_bytes;       // unless that would take more memory than this,
-    uint64_t undo_worlds = 0;  // and this many times the world's size.
+    uint64_t steps;                         // How far back checkpoints reach,
+    uint64_t undo_bytes;                    // unless that would take more memory than this,
+    uint64_t undo_worlds = 0;               // and this many times the world's size,
+    uint64_t most_undo_bytes = UINT64_MAX;  // or more than this in all.
   };
 
   // `space` is the transfer's.
-  Mirror(PageTransfer& transfer, std::span<const char> space, Limits limits);
+  Mirror(PageTransfer& transfer, std::span<char> space, Limits limits);
 
   // Takes a newly filled transfer, and returns the checkpoint that this made. If there is none, it
   // asks for the transfer to be filled. Until then, one that has every page can be taken by another
@@ -58,44 +57,41 @@ class Mirror {
   size_t pages_kept() const;
 
  private:
+  // What has changed in a block.
   struct Undo {
-    size_t block;
-    PageSet arrived;  // They were not kept before.
+    size_t block = 0;
+    PageSet arrived = 0;  // They were not kept before.
     PageSet changed = 0;
-    Bytes words;
+    Bytes lines;
   };
   struct Checkpoint {
     Step step;
     size_t pages;
     std::vector<uint64_t> block_hashes;
-    std::vector<Undo> undo;  // What has changed between this checkpoint and the next, or now.
+    std::vector<Undo> undo;  // From this checkpoint to the next, in the order of blocks.
   };
 
   std::deque<Checkpoint>::const_iterator find(Step step) const;
-  void grow(size_t pages);
   std::vector<const Undo*> undos_since(Step step, size_t block) const;
   PageSet pages_kept_since(std::span<const Undo* const> undos, size_t block) const;
+  // Calls `visit` with the lines of `run`, and with those before it.
+  void for_each_run(PageTransfer::Run run, const auto& visit) const;
+  // As of the newest checkpoint. Returns false if the room has stopped while changing the block.
+  bool read_newest(size_t block, PageSet pages, std::span<char> out) const;
   bool take_transfer();
+  void take_same_step();
   void take_block(size_t block);
   void drop_oldest();
   void let_go_of_stored_pages();
-  void copy_borrowed_pages();
-  const char* kept_page(size_t page) const;
-  const char* transferred_page(size_t page) const;
 
   PageTransfer& transfer_;
-  const std::span<const char> space_;
+  const std::span<char> space_;
   const Limits limits_;
 
   bool has_taken_transfer_ = false;
-  // The first world is read where the room left it, and most of it is let go before it is copied.
-  bool borrows_transfer_ = false;
-  Mapping copy_;
-  std::vector<PageSet> kept_;
+  std::vector<PageSet> kept_;     // As of the newest checkpoint.
   std::vector<Step> changed_at_;  // For each page, the checkpoint that last took it.
   std::deque<Step> bases_;
-  std::vector<uint64_t> page_hashes_;
-  std::vector<uint64_t> block_hashes_;
 
   std::deque<Checkpoint> checkpoints_;
   uint64_t undo_bytes_ = 0;

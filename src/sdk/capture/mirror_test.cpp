@@ -52,7 +52,7 @@ class MirrorTest : public testing::Test {
   std::unique_ptr<CaptureFeed> capture_feed_ = std::make_unique<CaptureFeed>();
   ScratchWorld world_{kPages * kPageBytes};
   std::unique_ptr<PageTransfer> transfer_ = std::make_unique<PageTransfer>();
-  Mapping space_{MemoryFile("transfer", kPages* kPageBytes), Mapping::Access::kReadWrite};
+  Mapping space_{MemoryFile("transfer", PageTransfer::kSpaceBytes), Mapping::Access::kReadWrite};
   Bell filled_;
   PageSender filler_{world_.bytes(), *capture_feed_, *transfer_, space_.bytes(), filled_, 30};
   Bell scanned_;
@@ -139,7 +139,7 @@ TEST_F(MirrorTest, ANewMirrorIgnoresWhatAnEarlierOneAskedFor) {
 }
 
 TEST_F(MirrorTest, DropsTheOldestWhenMemoryIsShort) {
-  Mirror mirror(*transfer_, space_.bytes(), {.steps = 1000, .undo_bytes = 3000});
+  Mirror mirror(*transfer_, space_.bytes(), {.steps = 1000, .undo_bytes = 4500});
   for (int count = 0; count < 10; ++count) {
     step([&] { writer_.scatter(100); });
     catch_up(mirror);
@@ -162,7 +162,6 @@ TEST_F(MirrorTest, RecoversWhenItMissesAChange) {
   hashes_[step_] = *capture_.settle();
   QuarterSets lost{};
   capture_feed_->take_changed(0, lost);
-  EXPECT_EQ(catch_up(mirror), std::nullopt);
   EXPECT_EQ(catch_up(mirror), Step(1));
   expect_exact_checkpoints(mirror);
 }
@@ -177,6 +176,9 @@ TEST_F(MirrorTest, EachCheckpointShowsOneStepWhileTheGameRunsOn) {
         const std::optional<Step> step = mirror.catch_up();
         if (step && std::exchange(last, step) != step) ++made;
         if (step) made_one.ring();
+        // As the room changes the copy.
+        std::vector<char> block(kBlockBytes);
+        EXPECT_TRUE(!last || mirror.read_block(*last, made % 5, block));
       }
     });
     for (int count = 1; made < 100; ++count) {

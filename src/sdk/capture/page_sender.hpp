@@ -3,13 +3,13 @@
 #include <mutex>
 #include <vector>
 
-#include "sdk/capture/page_transfer.hpp"
+#include "sdk/capture/page_copy.hpp"
 #include "sdk/capture/world_check.hpp"
 
 namespace tickrec::capture {
 
 // The room's end of a PageTransfer: a thread that gives way to hashing, and never holds up a step.
-// When asked, it copies changed pages while the room is idle, over as many steps as it takes to
+// When asked, it updates the copy while the room is idle, over as many steps as it takes to
 // catch up. Now and then it checks the whole world as well, and sends none that fails.
 //
 // A room that runs late has too little idle time for that, so its tick thread helps.
@@ -30,24 +30,21 @@ class PageSender {
   // How much one attempt may do.
   struct Effort {
     Deadline deadline;
-    size_t most_slots = SIZE_MAX;
     size_t least_bytes = 0;  // It copies these whatever the deadline.
+    bool is_help = false;
   };
 
   void work();
   bool is_overdue() const { return steps_waited_ > 2 * steps_before_help_; }
-  // Each returns whether it had copied everything before the next step began or `effort` ran out.
-  bool fill(Effort effort);
-  bool catch_up(Effort effort);
-  // Returns how many bytes that was.
-  size_t copy_suspects(size_t block);
-  void prepare_slots();
-  void free_spare_slots();
+  // Sets copied_, unless the next step begins or `effort` runs out first.
+  void catch_up(Effort effort);
+  void suspect_every_page();
+  // Returns false if the copy does not have the hash of the step that it should show.
+  bool hand_over();
 
   std::span<const char> world_;
   CaptureFeed& capture_feed_;
   PageTransfer& transfer_;
-  const std::span<char> space_;
   Bell& filled_;
   const uint64_t steps_before_help_;
 
@@ -57,8 +54,10 @@ class PageSender {
   WorldCheck check_;
   size_t next_block_ = 0;
   bool is_filling_ = false;
-  size_t slots_used_ = 0;
-  size_t slots_touched_ = 0;
+  PageCopy copy_;
+  std::optional<std::pair<Step, StateHash>> copied_;  // The step that the copy shows.
+  std::optional<Step> mismatched_;                    // The last whose copy had another hash,
+  bool has_mismatched_twice_ = false;                 // and whether it still had with every page.
   Errand errand_;
 };
 

@@ -42,7 +42,7 @@ class WorldCheckTest : public testing::Test {
   std::unique_ptr<CaptureFeed> capture_feed_ = std::make_unique<CaptureFeed>();
   ScratchWorld world_{kPages * kPageBytes};
   std::unique_ptr<PageTransfer> transfer_ = std::make_unique<PageTransfer>();
-  Mapping space_{MemoryFile("transfer", kPages* kPageBytes), Mapping::Access::kReadWrite};
+  Mapping space_{MemoryFile("transfer", PageTransfer::kSpaceBytes), Mapping::Access::kReadWrite};
   Bell filled_;
   PageSender sender_{world_.bytes(), *capture_feed_, *transfer_, space_.bytes(), filled_, 30};
   Capture capture_{world_.memory(), Step(), *capture_feed_, Tracking::kMarks};

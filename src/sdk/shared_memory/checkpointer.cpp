@@ -21,11 +21,12 @@ constexpr int kRestPerCopyTime = 100;
 constexpr capture::Duration kPausedLookInterval = 10ms;
 
 // A room uses only what it writes. At the limit, one that rewrites all of 100 MB every 7 s has
-// shortcuts for its last 15 s.
+// shortcuts for its last 35 s.
 capture::Mirror::Limits mirror_limits(const SessionStart& start) {
   return {.steps = uint64_t{kWindowWithMarginSeconds} * start.steps_per_second,
-          .undo_bytes = 32 * limits::kMiB,
-          .undo_worlds = 1};
+          .undo_bytes = 96 * limits::kMiB,
+          .undo_worlds = 2,
+          .most_undo_bytes = 384 * limits::kMiB};
 }
 
 }  // namespace

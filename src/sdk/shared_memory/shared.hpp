@@ -60,7 +60,7 @@ struct Rescue {
 // Whatever either side needs after a crash of the other is here.
 struct Shared {
   // Change it with any change to this layout, to those descriptors or to messages.hpp.
-  static constexpr uint64_t kVersion = 0x3730'6b6e'696c'7274;  // "trlink07"
+  static constexpr uint64_t kVersion = 0x3830'6b6e'696c'7274;  // "trlink08"
 
   uint64_t version;
 
@@ -105,11 +105,11 @@ struct Shared {
 
   // The transfer's space follows in the same file. Only what is used of it takes memory.
   std::span<char> transfer_space() {
-    return {reinterpret_cast<char*>(this + 1), limits::kWorldBytes};
+    return {reinterpret_cast<char*>(this + 1), capture::PageTransfer::kSpaceBytes};
   }
   // And then what the game read as it made its world.
   std::span<char> set_up_space() {
-    return {transfer_space().data() + limits::kWorldBytes, limits::kSetUpReadingBytes};
+    return {transfer_space().data() + transfer_space().size(), limits::kSetUpReadingBytes};
   }
 };
 
