@@ -5,6 +5,7 @@
 
 #include "base/files.hpp"
 #include "game/elf/displacement.hpp"
+#include "game/loader/larger_cards.hpp"
 #include "game/loader/private_room.hpp"
 #include "sdk/capture/hasher.hpp"
 #include "sdk/capture/threads.hpp"
@@ -30,6 +31,7 @@ Bytes order(BytesView text) {
 
 // Each step's hash, from scratch. With marks, it expects the hash that follows them to be the same.
 std::vector<StateHash> play(const std::string& library, Marks marks, BytesView action, int steps) {
+  steps += steps > 1 ? 40 : 0;
   game::PrivateRoom room(library, marks);
   room.create(1, "");
   std::optional<capture::Hasher> hasher;
@@ -47,6 +49,9 @@ std::vector<StateHash> play(const std::string& library, Marks marks, BytesView a
       ADD_FAILURE() << "a write was missed in step " << step;
       break;
     }
+    // The last steps have each larger size of card in turn.
+    if (const int left = steps - step; left > 0 && left <= 40 && left % 10 == 0)
+      game::LargerCards(13 - left / 10).install();
   }
   return hashes;
 }

@@ -223,6 +223,7 @@ MarkedCode::MarkedCode(const elf::File& library) {
 MarkedCode::~MarkedCode() {
   remove();
   installed = {};
+  cards::card_bits = cards::kCardBits;
   cards::byte_at(cards::kUnseenForGoodAddress) = 0;
 }
 
@@ -267,6 +268,8 @@ bool MarkedCode::follow_suspension(ucontext_t& interrupted) {
 }
 
 void MarkedCode::follow_suspension() { await_swap(); }
+
+std::span<char> MarkedCode::copy() { return {at(installed.copy_address), installed.copy_bytes}; }
 
 bool MarkedCode::has_detours() { return state == State::kMarking; }
 

@@ -2,6 +2,8 @@
 
 #include <ucontext.h>
 
+#include <span>
+
 #include "game/elf/file.hpp"
 
 namespace tickrec::game {
@@ -24,6 +26,8 @@ class MarkedCode {
   static unsigned added_percent(uint64_t address);
 
   static bool has_detours();
+  // Where the marked copy lies.
+  static std::span<char> copy();
 
   // Moves an interrupted game to its original code, where its writes are unseen until resume().
   // False, with nothing changed, if it is in the middle of a mark. Busy job threads are sent

@@ -1,18 +1,23 @@
-// Where marked code says what it has written. A card is 256 bytes of memory, and has one byte in a
-// table, by the low 32 bits of its address. So a write outside the world marks a card too,
-// harmlessly. A mark means that its card, or the next, may have been written.
+// Where marked code says what it has written. A card is 256 bytes of memory, or more, and has one
+// byte in a table, by the low 32 bits of its address. So a write outside the world marks a card
+// too, harmlessly. A mark means that its card, or the 256 bytes after it, may have been written.
 #pragma once
 
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <atomic>
 
 #include "game/runtime/layout.hpp"
 
 namespace tickrec::game::cards {
 
+// As a build has them.
 constexpr unsigned kCardBits = 8;
 constexpr uint64_t kCardBytes = 1 << kCardBits;
+constexpr unsigned kMostCardBits = 12;
+// As this process has them: see game::LargerCards.
+inline std::atomic<unsigned> card_bits = kCardBits;
 
 // Low enough to be an instruction's offset, and between a fixed program and AddressSanitizer's
 // shadow.
@@ -21,7 +26,7 @@ constexpr uint64_t kTableAddress = 0x7000'0000;
 constexpr uint64_t kTableBytes = 2ULL << (32 - kCardBits);
 // Those that have run on start here. They stand for the table's first cards, which are those of a
 // world's second 2 GiB.
-constexpr uint64_t kOverrunAddress = kTableAddress + kTableBytes / 2;
+inline uint64_t overrun_address() { return kTableAddress + (1ULL << (32 - card_bits)); }
 
 // Writes to the stack are not marked. Instead, code that may have moved to another stack sets a
 // byte here, by the high 32 bits of (%rsp + kStackBias). That gives all of the world one byte.
@@ -35,8 +40,8 @@ constexpr uint64_t kUnseenForGoodAddress = kStacksAddress + 1;
 constexpr bool is_in_world(uint64_t address) {
   return address >= ingame::kWorldAddress && address < ingame::kWorldLimitAddress;
 }
-constexpr uint64_t card_address(uint64_t address) {
-  return kTableAddress + (static_cast<uint32_t>(address) >> kCardBits);
+inline uint64_t card_address(uint64_t address, unsigned bits = card_bits) {
+  return kTableAddress + (static_cast<uint32_t>(address) >> bits);
 }
 inline uint8_t& byte_at(uint64_t address) { return *reinterpret_cast<uint8_t*>(address); }
 

@@ -93,6 +93,7 @@ void PageHashes::add_stale(size_t block, PageSet pages, Quarters quarters) {
   const PageSet before = blocks_[block].stale.load(kRelaxed);
   blocks_[block].stale.store(before | pages, kRelaxed);
   stale_pages_ += std::popcount(pages & ~before);
+  if (pages != 0) stale_blocks_.add(block);
 }
 
 void PageHashes::mark_stale(std::span<const WrittenPage> written) {
@@ -105,7 +106,8 @@ void PageHashes::mark_stale(std::span<const WrittenPage> written) {
 }
 
 size_t PageHashes::next_stale(size_t first) const {
-  for (size_t block = first / kBlockPages; block < blocks_.size(); ++block) {
+  for (size_t block = first / kBlockPages; block < blocks_.size();
+       block = stale_blocks_.next(block + 1, blocks_.size())) {
     const size_t start = block * kBlockPages;
     const PageSet pages = stale(block) & ~first_pages(std::max(first, start) - start);
     if (pages != 0) return start + std::countr_zero(pages);
@@ -126,13 +128,14 @@ void PageHashes::refresh_blocks(size_t first, size_t end, Duration& left) {
   size_t ahead = next_stale(first * kBlockPages);
   for (size_t count = 0; count < kPagesToPrefetchAhead; ++count) ahead = next_stale(ahead + 1);
   Clock::time_point last = Clock::now();
-  for (size_t block = first; block < end && stale_pages_ > 0 && left > Duration(); ++block) {
-    if (stale(block) == 0) continue;
+  stale_blocks_.visit_while(first, end, [&](size_t block) {
+    if (left <= Duration()) return false;
     refresh_block(block, ahead);
     first_block_.store(block + 1, kRelaxed);
     const Clock::time_point now = Clock::now();
     left -= std::min(now - std::exchange(last, now), kLongestBlock);
-  }
+    return true;
+  });
 }
 
 void PageHashes::refresh_block(size_t block, size_t& ahead) {
@@ -169,28 +172,35 @@ void PageHashes::start_scan(Step step) {
 void PageHashes::end_scan() {
   if (scan_ % 2 == 0) return;
   const uint32_t scan = scan_++;
-  for (size_t block = 0; block < blocks_.size(); ++block) {
-    if (blocks_[block].offered_in != scan || stale(block) == 0) continue;
+  stale_blocks_.visit_while(0, blocks_.size(), [&](size_t block) {
+    if (blocks_[block].offered_in != scan) return true;
     for_each_page(block, blocks_[block].offered_pages,
                   [&](size_t page) { accept(block, page, offered_[page]); });
     if (blocks_[block].offered_sums)
       for_each_page(block, stale(block), [&](size_t page) { sums_.trust(page); });
     mark_fresh(block);
-  }
+    return true;
+  });
 }
 
 void PageHashes::next_step() {
-  for (Block& block : blocks_) block.changed_before = std::exchange(block.changed, 0);
+  changed_blocks_.visit_while(0, blocks_.size(), [&](size_t block) {
+    blocks_[block].changed_before = std::exchange(blocks_[block].changed, 0);
+    if (changed_before(block) == 0) changed_blocks_.remove(block);
+    return true;
+  });
 }
 
 void PageHashes::accept(size_t block, size_t page, uint64_t hash) {
   sum_.store(sum_.load(kRelaxed) + hash - hashes_[page].load(kRelaxed), kRelaxed);
   hashes_[page].store(hash, kRelaxed);
   blocks_[block].changed |= PageSet{1} << page % kBlockPages;
+  changed_blocks_.add(block);
 }
 
 void PageHashes::mark_fresh(size_t block) {
   stale_pages_ -= std::popcount(stale(block));
+  stale_blocks_.remove(block);
   blocks_[block].stale.store(0, kRelaxed);
   for (std::atomic<PageSet>& set : blocks_[block].stale_quarters) set.store(0, kRelaxed);
 }
@@ -209,12 +219,14 @@ void PageHashes::serve_scans(size_t scanner, size_t scanners, const std::stop_to
     served = scan;
     if (yield_request_.is_owed(Whereabouts::now()))
       std::this_thread::sleep_for(YieldRequest::kLength);
-    const size_t count = blocks_.size();
-    const size_t first = first_block_;
-    for (size_t index = 0; index < count && scan_ == scan; ++index) {
-      const size_t block = (first + index) % count;
+    const auto offer_own = [&](size_t block) {
+      if (scan_ != scan) return false;
       if (block % scanners == scanner) offer(block, scan);
-    }
+      return true;
+    };
+    const size_t first = first_block_;
+    stale_blocks_.visit_while(first, blocks_.size(), offer_own);
+    stale_blocks_.visit_while(0, first, offer_own);
     post_if_complete(scan);
   }
 }
@@ -254,11 +266,12 @@ void PageHashes::offer(size_t block, uint32_t scan) {
 void PageHashes::post_if_complete(uint32_t scan) {
   const Step step = scanned_step_;
   uint64_t sum = sum_;
-  for (const Block& block : blocks_) {
-    if (block.offered_in != scan) return;
-    sum += block.offered_difference;
-  }
-  if (scan_ != scan) return;
+  const bool is_complete = stale_blocks_.visit_while(0, blocks_.size(), [&](size_t block) {
+    if (blocks_[block].offered_in != scan) return false;
+    sum += blocks_[block].offered_difference;
+    return true;
+  });
+  if (!is_complete || scan_ != scan) return;
   capture_feed_.post_hash(CaptureFeed::kScanner, step, StateHash{sum});
   on_scanned_(step);
 }

@@ -3,7 +3,7 @@
 #include <functional>
 #include <vector>
 
-#include "sdk/capture/capture_feed.hpp"
+#include "sdk/capture/block_set.hpp"
 #include "sdk/capture/growing_array.hpp"
 #include "sdk/capture/quarter_sums.hpp"
 #include "sdk/capture/threads.hpp"
@@ -91,6 +91,8 @@ class PageHashes {
   const std::function<void(Step)> on_scanned_;
 
   GrowingArray<Block> blocks_;
+  BlockSet stale_blocks_;
+  BlockSet changed_blocks_;  // In the last step or the one before.
   GrowingArray<std::atomic<uint64_t>> hashes_;
   GrowingArray<uint64_t> offered_;
   std::atomic<uint64_t> sum_ = 0;

@@ -27,6 +27,8 @@ constexpr uint32_t kMostCrowdedSteps = 32;
 // After giving up, in steps. It doubles each time, so that vain attempts cost a scan a minute.
 constexpr uint32_t kFirstWait = 16;
 constexpr uint32_t kLongestWait = 2048;
+// On average, while it is off.
+constexpr size_t kBlocksLookedAtPerStep = 1024;
 // A step must hash all of a range that was being protected as it began.
 constexpr size_t kMostRangePages = kHugePagePages / 2;
 
@@ -142,6 +144,7 @@ bool WorkingSet::is_worth_starting(const PageHashes& hashes, Duration added_by_m
   steps_to_wait_ -= std::min(steps_to_wait_, 1U);
   long_steps_ = added_by_marks >= kDearMarks ? long_steps_ + 1 : 0;
   if (faults_are_slow_ || steps_to_wait_ > 0 || long_steps_ < kLongStepsToStart) return false;
+  steps_to_wait_ = hashes.blocks() / kBlocksLookedAtPerStep;
   size_t open = 0;
   int64_t faults = 0;
   for (size_t block = 0; block < hashes.blocks(); ++block) {

@@ -3,6 +3,7 @@
 #include <emmintrin.h>
 
 #include <algorithm>
+#include <bit>
 #include <cstring>
 #include <utility>
 
@@ -16,7 +17,8 @@ namespace {
 using namespace game::cards;
 
 constexpr size_t kCardsInPage = kPageBytes / kCardBytes;
-static_assert(kCardsInPage == sizeof(__m128i) && kGrainBytes == kQuarterBytes);
+static_assert(kCardsInPage == 16 && 1 << kMostCardBits == kPageBytes &&
+              kGrainBytes == kQuarterBytes);
 // The processor does not prefetch across pages of the table by itself.
 constexpr size_t kTableBytesAhead = 1024;
 
@@ -32,19 +34,42 @@ uint8_t* cards_of(uint64_t world_address, size_t page) {
   return &byte_at(card_address(world_address + page * kPageBytes));
 }
 
-// Whether a line of the table starts here and has no mark, which is true of most.
-bool starts_clear_line(const uint8_t* cards) {
-  if (reinterpret_cast<uint64_t>(cards) % kLineBytes != 0) return false;
-  __builtin_prefetch(cards + kTableBytesAhead);
-  const auto* const parts = reinterpret_cast<const __m128i*>(cards);
-  const __m128i any = parts[0] | parts[1] | parts[2] | parts[3];
-  return _mm_movemask_epi8(_mm_cmpgt_epi8(any, _mm_setzero_si128())) == 0;
+// A bit for each card in a line of the table that has a mark. Most lines have none.
+uint64_t marks_in_line(const uint8_t* line) {
+  __builtin_prefetch(line + kTableBytesAhead);
+  const auto* const parts = reinterpret_cast<const __m128i*>(line);
+  const auto marks_in = [](__m128i bytes) -> uint64_t {
+    return _mm_movemask_epi8(_mm_cmpgt_epi8(bytes, _mm_setzero_si128()));
+  };
+  if (marks_in(parts[0] | parts[1] | parts[2] | parts[3]) == 0) return 0;
+  return marks_in(parts[0]) | marks_in(parts[1]) << 16 | marks_in(parts[2]) << 32 |
+         marks_in(parts[3]) << 48;
 }
 
-// A bit for each of a page's cards that has a mark.
-unsigned marked_cards(const uint8_t* cards) {
-  const __m128i bytes = _mm_load_si128(reinterpret_cast<const __m128i*>(cards));
-  return _mm_movemask_epi8(_mm_cmpgt_epi8(bytes, _mm_setzero_si128()));
+// Clears the marks of a world, and calls `visit` in order with each page that had any. It also
+// gives a bit for each 256 bytes of that page whose card was marked.
+void take_marks(uint64_t world_address, size_t pages, auto&& visit) {
+  const unsigned bits = card_bits;
+  const uint64_t bytes_of_line = kLineBytes << bits;
+  const unsigned cards_in_page = kPageBytes >> bits;
+  const unsigned width = kCardsInPage / cards_in_page;
+  const uint64_t end = world_address + pages * kPageBytes;
+  for (uint64_t at = world_address & -bytes_of_line; at < end; at += bytes_of_line) {
+    uint8_t* const line = &byte_at(card_address(at, bits));
+    for (uint64_t left = marks_in_line(line); left != 0;) {
+      const unsigned first = std::countr_zero(left) & -cards_in_page;
+      const uint64_t page = (at + (first << bits) - world_address) / kPageBytes;
+      const unsigned cards = left >> first & ((1U << cards_in_page) - 1);
+      left ^= uint64_t{cards} << first;
+      if (page >= pages) continue;
+      unsigned marked = width == 1 ? cards : 0;
+      for (unsigned card = 0; width > 1 && card < cards_in_page; ++card)
+        marked |= (cards >> card & 1) * ((1U << width) - 1) << card * width;
+      std::memset(line + first, 0, cards_in_page);
+      visit(static_cast<uint32_t>(page), marked);
+    }
+  }
+  bytes_processed += pages * cards_in_page;
 }
 
 Quarters quarters_of(unsigned cards) {
@@ -57,8 +82,9 @@ Quarters quarters_of(unsigned cards) {
 
 // An instruction's marks are in a row, so those that ran on have no gap before them.
 void wrap_overrun() {
-  for (uint64_t card = 0; card < kTableBytes / 2 && byte_at(kOverrunAddress + card) != 0; ++card)
-    byte_at(kTableAddress + card) = std::exchange(byte_at(kOverrunAddress + card), 0);
+  const uint64_t overrun = overrun_address();
+  for (uint64_t card = 0; card < overrun - kTableAddress && byte_at(overrun + card) != 0; ++card)
+    byte_at(kTableAddress + card) = std::exchange(byte_at(overrun + card), 0);
 }
 
 }  // namespace
@@ -72,10 +98,7 @@ WriteMarks::WriteMarks(std::span<const char> world)
 
 void WriteMarks::forget() {
   wrap_overrun();
-  for (size_t page = 0; page < pages_.size(); ++page) {
-    uint8_t* const cards = cards_of(address_, page);
-    if (marked_cards(cards) != 0) std::memset(cards, 0, kCardsInPage);
-  }
+  take_marks(address_, pages_.size(), [](uint32_t /*page*/, unsigned /*marked*/) {});
   byte_at(kUnseenAddress) = 0;
 }
 
@@ -89,22 +112,16 @@ void WriteMarks::prepare_for(std::span<const char> world) {
 
 std::optional<std::span<const WrittenPage>> WriteMarks::take() {
   wrap_overrun();
-  const size_t pages = pages_.size();
-  bytes_processed += pages * kCardsInPage;
   size_t count = 0;
-  unsigned reached = 1;  // The first card, by a mark in the one before. The world's may always be.
-  for (uint32_t page = 0; page < pages; ++page) {
-    uint8_t* const cards = cards_of(address_, page);
-    if (starts_clear_line(cards) && reached == 0) {
-      page += kLineBytes / kCardsInPage - 1;
-      continue;
-    }
-    const unsigned marked = marked_cards(cards);
-    if ((marked | reached) == 0) continue;
-    pages_[count++] = {page, quarters_of(marked | marked << 1 | reached)};
-    reached = marked >> (kCardsInPage - 1);
-    if (marked != 0) std::memset(cards, 0, kCardsInPage);
-  }
+  const auto add = [&](uint32_t page, Quarters quarters) {
+    if (count == 0 || pages_[count - 1].page != page) pages_[count++] = {page, 0};
+    pages_[count - 1].quarters |= quarters;
+  };
+  add(0, 1);  // A mark before the world may stand for its start.
+  take_marks(address_, pages_.size(), [&](uint32_t page, unsigned marked) {
+    add(page, quarters_of(marked | marked << 1));
+    if (marked >> (kCardsInPage - 1) != 0 && page + 1 < pages_.size()) add(page + 1, 1);
+  });
   if ((std::exchange(byte_at(kUnseenAddress), 0) | byte_at(kUnseenForGoodAddress)) != 0) {
     unseen_debt_ += kCostOfUnseenStep;
     return std::nullopt;

@@ -38,5 +38,19 @@ TEST_F(WriteMarksTest, ThatRunOnPastTheTableStandForItsFirstCards) {
   EXPECT_THAT(take(), testing::ElementsAre(0));
 }
 
+TEST_F(WriteMarksTest, OfLargerCardsStandForThoseAndTheQuarterAfter) {
+  const std::array<Quarters, 4> expected{0b1000, 0b1000, 0b1100, 0b1111};
+  for (card_bits = kCardBits + 1; card_bits <= kMostCardBits; ++card_bits) {
+    marks_.forget();
+    mark(address_of(8) - 300, 1);
+    const std::span<const WrittenPage> pages = marks_.take().value();
+    EXPECT_THAT(std::vector(pages.begin(), pages.end()),
+                testing::ElementsAre(testing::FieldsAre(0, 1),
+                                     testing::FieldsAre(7, expected.at(card_bits - kCardBits - 1)),
+                                     testing::FieldsAre(8, 1)));
+  }
+  card_bits = kCardBits;
+}
+
 }  // namespace
 }  // namespace tickrec::capture

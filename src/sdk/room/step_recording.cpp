@@ -26,6 +26,9 @@ StepRecording::StepRecording(Options options, const capture::Memory& memory, Mes
       link_(options_.start, memory.bytes(), options_.unpaced),
       shared_(link_.shared()),
       writer_(shared_.steps),
+      card_fitter_(options_.tracking == capture::Tracking::kMarks
+                       ? std::make_unique<CardFitter>(memory.bytes().size())
+                       : nullptr),
       capture_(memory, options_.start.first_step, shared_.capture_feed, options_.tracking,
                [this](Step step) {
                  link_.on_settled(step);
@@ -104,6 +107,7 @@ void StepRecording::after_step(MessageDigest messages) {
   if (crash_report_) crash_report_->between_steps();
   std::optional<StateHash> hash = capture_.end_step(by_marks);
   if (mark_allowance_ && !capture_.follows_marks()) do_without_marks();
+  if (mark_allowance_) card_fitter_->fit(shared_.capture_feed.pages() * capture::kPageBytes);
   if (!hash && options_.unpaced) hash = capture_.settle();
   shared_.counters.tracks_writes = capture_.tracks_writes();
   last_step_cost_ = capture_.added_during_step() + (capture::thread_cpu_time() - began);

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "sdk/capture/capture.hpp"
+#include "sdk/room/card_fitter.hpp"
 #include "sdk/room/crash_report.hpp"
 #include "sdk/room/mark_allowance.hpp"
 #include "sdk/room/rescue_writer.hpp"
@@ -71,6 +72,7 @@ class StepRecording {
   shared_memory::Shared& shared_;
   shared_memory::StepWriter writer_;
   capture::Bell scanned_;
+  std::unique_ptr<CardFitter> card_fitter_;  // If the game had marks at first.
   capture::Capture capture_;
   std::optional<MarkAllowance> mark_allowance_;  // While the game has marks.
   std::optional<CrashReport> crash_report_;
