@@ -35,7 +35,7 @@ uint8_t* cards_of(uint64_t world_address, size_t page) {
 }
 
 // A bit for each card in a line of the table that has a mark. Most lines have none.
-uint64_t marks_in_line(const uint8_t* line) {
+[[gnu::always_inline]] inline uint64_t marks_in_line(const uint8_t* line) {
   __builtin_prefetch(line + kTableBytesAhead);
   const auto* const parts = reinterpret_cast<const __m128i*>(line);
   const auto marks_in = [](__m128i bytes) -> uint64_t {

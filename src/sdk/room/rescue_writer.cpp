@@ -17,6 +17,7 @@ using namespace std::chrono_literals;
 constexpr uint64_t kFileBytes = 256 * limits::kKiB;
 // For the room's counts, and for what a step that hangs has read.
 constexpr capture::Duration kLongestRest = 1s;
+constexpr capture::Duration kLongestWatch = 50ms;
 // An unpaced room may step in microseconds, and would have a core spent on waking this thread.
 constexpr capture::Duration kUnpacedRest = 1ms;
 constexpr capture::Duration kRestAfterFailure = 10s;
@@ -63,8 +64,12 @@ RescueWriter::~RescueWriter() {
 }
 
 void RescueWriter::run(const std::stop_token& stop) {
+  // The end of each step wakes it. If the next is late, that one may be running out of memory.
+  const capture::Duration until_late = capture::Duration(1500ms) / start_.steps_per_second;
+  uint32_t news = 0;
   for (capture::Clock::time_point next_try;;) {
-    const uint32_t news = rescue_.news.count();
+    const uint32_t old_news = std::exchange(news, rescue_.news.count());
+    rescue_.will_look_soon = news != old_news;
     const bool is_last = stop.stop_requested();
     try {
       if (capture::Clock::now() >= next_try) rescue_.is_wanted ? write_news() : clear();
@@ -76,7 +81,8 @@ void RescueWriter::run(const std::stop_token& stop) {
     rescue_.note_written(news);
     if (is_last) return;
     if (shared_.unpaced) std::this_thread::sleep_for(kUnpacedRest);
-    rescue_.news.wait(news, kLongestRest);
+    rescue_.news.wait(news,
+                      rescue_.will_look_soon ? std::min(until_late, kLongestWatch) : kLongestRest);
   }
 }
 

@@ -80,7 +80,7 @@ void StepRecording::before_step(Step step, BytesView actions) {
   link_.help_checkpoint(kMostWithHelp - caught_up_in_ - last_step_cost_);
   step_ = step;
   log(actions);
-  shared_.rescue.wake_writer();
+  shared_.rescue.wake_resting_writer();
   shared_.stepping_since = capture::Clock::now();
   game_began_ = capture::thread_cpu_time();
   added_ = std::exchange(caught_up_in_, {}) + (game_began_ - began);

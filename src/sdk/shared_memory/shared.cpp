@@ -9,6 +9,10 @@ void Rescue::wake_writer() {
   if (has_writer) news.ring();
 }
 
+void Rescue::wake_resting_writer() {
+  if (!will_look_soon) wake_writer();
+}
+
 void Rescue::await_writer() {
   constexpr timespec kPause{.tv_nsec = 100'000};
   if (!has_writer) return;

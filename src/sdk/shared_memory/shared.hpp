@@ -39,8 +39,10 @@ struct Rescue {
 
   // Has the room's rescue log brought up to date. It never waits.
   void wake_writer();
-  // The same, but it waits up to a second for that. It is for a room that is ending, whose end may
-  // kill the uplink. A signal handler may call it.
+  // For a step that begins. A writer that will soon look by itself is left asleep.
+  void wake_resting_writer();
+  // As wake_writer(), but it waits up to a second for that. It is for a room that is ending, whose
+  // end may kill the uplink. A signal handler may call it.
   void await_writer();
   // By the writer, once it has written all that came before this count of `news`.
   void note_written(uint32_t count) { news_written = count; }
@@ -52,6 +54,7 @@ struct Rescue {
 
   // ---- Written by the room ----
   std::atomic<bool> has_writer;
+  std::atomic<bool> will_look_soon;
   capture::Bell news;
   std::atomic<uint32_t> news_written;
 };
@@ -94,7 +97,7 @@ struct Shared {
   capture::PageTransfer transfer;
   ClientKeys client_keys;
   PressTable presses;
-  Rescue rescue;  // In what was padding, and either side may leave it all zeroes.
+  Rescue rescue;  // Either side may leave it all zeroes.
   StepRing steps;
 
   // How the room has ended if its process is gone, but for the step.
@@ -112,8 +115,6 @@ struct Shared {
     return {transfer_space().data() + transfer_space().size(), limits::kSetUpReadingBytes};
   }
 };
-
-static_assert(offsetof(Shared, steps) - offsetof(Shared, rescue) < alignof(StepRing));
 
 // Thirty times a usual step. An ending that meets one this old may be a watchdog's answer to it.
 constexpr capture::Duration kStuckAfter = std::chrono::seconds(1);
