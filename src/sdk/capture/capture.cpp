@@ -18,6 +18,8 @@ constexpr size_t kHeavyStepPages = 6000;
 constexpr size_t kPagesAlwaysHashed = WorkingSet::kMostOpenPages + 768;
 // What marks added since they were last estimated is not known, so some time is kept for that.
 constexpr Duration kMostHashingAfterMarks = std::chrono::microseconds(900);
+// With idle time to come, the rest costs only the waking of a scanner.
+constexpr Duration kMostHashingBeforeIdleTime = std::chrono::microseconds(300);
 // What marks added is only an estimate, and with cold caches may be a third of the truth.
 constexpr int kEstimateMargin = 3;
 // Covers 40 MB in about 40 s.
@@ -86,7 +88,8 @@ std::optional<StateHash> Capture::end_step(Duration added_by_marks) {
   added_during_step_ = tracker_ && !marks_ ? tracker_->end_step() : added_by_marks;
   if (working_set_) added_during_step_ += working_set_->end_step();
   const Duration left = allowance_ - added_during_step_ - (kEstimateMargin - 1) * added_by_marks;
-  const Deadline deadline(marks_ ? std::min(left, kMostHashingAfterMarks) : left);
+  const Duration most = short_of_idle_time_ ? kMostHashingAfterMarks : kMostHashingBeforeIdleTime;
+  const Deadline deadline(marks_ ? std::min(left, most) : left);
 
   const bool had_marks = needs_marks();
   marks_ ? collect_marks_or_working_set(added_by_marks, deadline) : collect_faults(deadline);

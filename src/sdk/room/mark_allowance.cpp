@@ -37,7 +37,7 @@ constexpr double kDenseShare = 0.45;
 constexpr double kLooksInDenseCode = 3;
 constexpr Duration kBetweenLooksInDenseCode = 100us;
 // In ordinary code it grows slowly, and one look says little.
-constexpr Rule kOrdinaryRule{1900us, 10, 500us};
+constexpr Rule kOrdinaryRule{MarkAllowance::kMost, 10, 500us};
 // That of a loop of stores. Ordinary code can pass for dense in three looks.
 constexpr double kFloodShare = 0.58;
 // For jobs that only other threads have run. Marks slow a typical game by no more.

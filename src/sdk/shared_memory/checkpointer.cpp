@@ -14,9 +14,9 @@ static_assert(format::kChunkBytes == capture::kBlockBytes);
 
 // On top of the uplink's own. Against one scanner, this gets a tenth of a processor.
 constexpr int kNiceness = 2;
-// Costly checkpoints come up to this many times less often, to stay near 1% of a processor.
+// Costly checkpoints come up to this many times less often, to stay under 0.5% of a processor.
 constexpr uint64_t kMostStretch = 4;
-constexpr int kRestPerCopyTime = 100;
+constexpr int kRestPerCopyTime = 200;
 // A press in this room ends the pause, and should not wait long for that to be seen.
 constexpr capture::Duration kPausedLookInterval = 10ms;
 
@@ -213,8 +213,7 @@ void Checkpointer::copy() {
   }
   const uint64_t rest_steps =
       std::exchange(spent_copying_, {}) * kRestPerCopyTime * start_.steps_per_second / 1s;
-  const uint64_t stretch =
-      shared_.unpaced ? 1 : std::clamp<uint64_t>(rest_steps / interval, 1, kMostStretch);
+  const uint64_t stretch = shared_.unpaced ? 1 : std::min(rest_steps / interval + 1, kMostStretch);
   due_ = Step((step->number() / interval + stretch) * interval);
   shared_.newest_checkpoint = *step;
   shared_.checkpoint_made.ring();
