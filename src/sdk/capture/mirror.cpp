@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 
 // The room changes a block in microseconds, unless its thread is preempted there, or stopped.
 constexpr Duration kPatienceForBlock = 5s;
+// It may be copying all of it.
+constexpr Duration kPatienceForWorld = 60s;
 constexpr Duration kRetry = 200us;
 
 // Gives the memory of slots back, with one call for those that are in a row.
@@ -44,6 +46,9 @@ std::optional<Step> Mirror::catch_up() {
       if (take_transfer()) return checkpoints_.back().step;
       transfer_.wants_every_page = true;
     }
+    if (transfer_.is_lending) return std::nullopt;
+    if (std::exchange(has_borrowed_world_, false) && !transfer_.has_every_page)
+      std::ranges::fill(kept_, 0);
     let_go_of_stored_pages();
     has_taken_transfer_ = false;
     transfer_.state = PageTransfer::State::kEmpty;
@@ -60,6 +65,7 @@ void Mirror::for_each_run(PageTransfer::Run run, const auto& visit) const {
 }
 
 bool Mirror::take_transfer() {
+  has_borrowed_world_ = transfer_.is_lending;
   const bool is_whole = !checkpoints_.empty() || transfer_.has_every_page;
   const size_t pages = transfer_.world_pages;
   TICKREC_ASSERT(pages >= changed_at_.size() && pages <= kMostPages);
@@ -69,6 +75,7 @@ bool Mirror::take_transfer() {
   std::vector<uint64_t> block_hashes(kept_.size());
   for (size_t block = 0; block < kept_.size(); ++block) {
     take_block(block);
+    if (has_borrowed_world_) kept_[block] = first_pages(pages - block * kBlockPages);
     block_hashes[block] = transfer_.blocks[block].hash;
   }
   if (!is_whole) return false;
@@ -140,12 +147,29 @@ void Mirror::let_go_of_stored_pages() {
   free_slots(space_, std::move(slots));
 }
 
+void Mirror::borrow(size_t block) const {
+  size_t wanted = transfer_.wanted_block;
+  if (wanted != PageTransfer::kNoMoreBlocks)
+    transfer_.wanted_block.compare_exchange_strong(wanted, block);
+  transfer_.block_wanted.ring();
+  transfer_.block_lent.wait_until(
+      [&] { return std::atomic_ref(transfer_.blocks[block].kept) != 0 || !transfer_.is_lending; },
+      kPatienceForWorld);
+}
+
+void Mirror::give_back_world() {
+  transfer_.wanted_block = PageTransfer::kNoMoreBlocks;
+  transfer_.block_wanted.ring();
+}
+
 // This races with the room on purpose. tools/tsan-suppressions.txt names it.
 bool Mirror::read_newest(size_t block, PageSet pages, std::span<char> out) const {
   const PageTransfer::Block& shared = transfer_.blocks[block];
+  if (transfer_.is_lending) borrow(block);
   for (Duration waited{}; waited < kPatienceForBlock; waited += kRetry) {
     if (const uint32_t version = shared.version; version % 2 == 0) {
       const PageTransfer::Run run = shared.lines;
+      if ((pages & ~shared.kept) != 0) return false;
       for_each_page(block, pages, [&](size_t page) {
         char* const to = &out[page % kBlockPages * kPageBytes];
         const uint32_t slot = std::atomic_ref(transfer_.slots[page]);

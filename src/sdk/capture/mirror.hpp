@@ -52,6 +52,8 @@ class Mirror {
   // The checkpoint of `step` is stored. Once none is older, the pages that have not changed since
   // are let go, and readers must start from this base or a later one.
   void note_base(Step step) { bases_.push_back(step); }
+  // The first checkpoint is stored, so a room that has lent its world may step. Any thread.
+  void give_back_world();
   // Makes the next checkpoint readable with no base.
   void want_every_page() { transfer_.wants_every_page = true; }
   size_t pages_kept() const;
@@ -78,6 +80,7 @@ class Mirror {
   void for_each_run(PageTransfer::Run run, const auto& visit) const;
   // As of the newest checkpoint. Returns false if the room has stopped while changing the block.
   bool read_newest(size_t block, PageSet pages, std::span<char> out) const;
+  void borrow(size_t block) const;
   bool take_transfer();
   void take_same_step();
   void take_block(size_t block);
@@ -89,6 +92,7 @@ class Mirror {
   const Limits limits_;
 
   bool has_taken_transfer_ = false;
+  bool has_borrowed_world_ = false;
   std::vector<PageSet> kept_;     // As of the newest checkpoint.
   std::vector<Step> changed_at_;  // For each page, the checkpoint that last took it.
   std::deque<Step> bases_;

@@ -106,6 +106,36 @@ TEST_F(MirrorTest, KeepsEachCheckpointOfTheRecentPast) {
   EXPECT_THROW(mirror.block_hashes(Step(75)), Error);
 }
 
+TEST_F(MirrorTest, ALentWorldIsReadByEachMirrorUntilOneGivesItBack) {
+  step([&] { writer_.scatter(5000); });
+  const std::vector<char> base(world_.bytes().begin(), world_.bytes().end());
+  const Mirror::Limits limits{.steps = 20, .undo_bytes = limits::kWorldBytes};
+  filler_.fill_unasked(0);
+  std::jthread room([&] { filler_.finish_lending(); });
+  std::optional<Mirror> mirror;
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_EQ(mirror.emplace(*transfer_, space_.bytes(), limits).catch_up(), Step(1));
+    expect_exact_checkpoints(*mirror);
+  }
+  mirror->note_base(Step(1));
+  mirror->give_back_world();
+  room.join();
+  step([&] { writer_.scatter(10); });
+  EXPECT_EQ(catch_up(*mirror), Step(2));
+  EXPECT_LE(mirror->pages_kept(), 10U);
+  expect_exact_checkpoints(*mirror, base);
+}
+
+TEST_F(MirrorTest, ALentWorldThatNobodyReadsIsCopied) {
+  step([&] { writer_.scatter(5000); });
+  filler_.fill_unasked(0);
+  Mirror mirror(*transfer_, space_.bytes(), {.steps = 20, .undo_bytes = limits::kWorldBytes});
+  EXPECT_EQ(mirror.catch_up(), Step(1));
+  filler_.finish_lending();
+  step([&] { writer_.scatter(5000); });
+  expect_exact_checkpoints(mirror);
+}
+
 TEST_F(MirrorTest, MakesNoCheckpointInMidStep) {
   Mirror mirror(*transfer_, space_.bytes(), {.steps = 20, .undo_bytes = limits::kWorldBytes});
   step([&] {

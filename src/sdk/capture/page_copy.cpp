@@ -130,6 +130,22 @@ void PageCopy::hash_changes(size_t block) {
   });
 }
 
+void PageCopy::hash_in_place(size_t block) {
+  for_each_page(block, first_pages(hashes_.size() - block * kBlockPages), [&](size_t page) {
+    const uint64_t hash = hash_page(&world_[page * kPageBytes], page);
+    transfer_.blocks[block].hash += hash - std::exchange(hashes_[page], hash);
+  });
+}
+
+void PageCopy::drop(size_t block) {
+  PageTransfer::Block& shared = transfer_.blocks[block];
+  ++shared.version;
+  shared.kept = 0;
+  ++shared.version;
+  for_each_page(block, std::exchange(blocks_[block].with_slots, 0),
+                [&](size_t page) { prepared_slots_.push_back(transfer_.slots[page]); });
+}
+
 bool PageCopy::is_prepared_for(size_t block, PageSet pages) const {
   return std::cmp_less_equal(std::popcount(pages & ~blocks_[block].with_slots),
                              prepared_slots_.size()) &&

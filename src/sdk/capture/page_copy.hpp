@@ -25,6 +25,10 @@ class PageCopy {
   void hash_changes(size_t block);
   // Hashes all other changes, and gives the hash of the world that the copy now stands for.
   StateHash hash();
+  // Hashes a block that is not kept, in a world that is standing still.
+  void hash_in_place(size_t block);
+  // Takes the block out of the copy. Its memory is used for the next pages that arrive.
+  void drop(size_t block);
 
   // For a thread that must not wait. It may update a block only if that takes no page fault.
   bool is_prepared_for(size_t block, PageSet pages) const;

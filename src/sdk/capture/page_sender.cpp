@@ -19,6 +19,10 @@ constexpr uint64_t kStepsPerFullHelp = 16;
 // And copies this much even on a slow machine: a quarter of each page of a step that is sure of its
 // hash. That takes about 0.3 ms.
 constexpr size_t kLeastBytesOfFullHelp = 3 * limits::kMiB;
+// Packing takes 2 to 5 ms for each MiB, on a core of its own.
+constexpr Duration kLendingTimePerBlock = std::chrono::microseconds(2500);
+constexpr Duration kLongestPauseInLending = std::chrono::seconds(3);
+constexpr size_t kBlocksLentAtOnce = 16;
 
 }  // namespace
 
@@ -35,10 +39,57 @@ PageSender::PageSender(std::span<const char> world, CaptureFeed& capture_feed,
       copy_(world.data(), transfer, space),
       errand_("tickrec-copy", [this] { work(); }, kNiceness, &transfer.asked) {}
 
-void PageSender::fill_unasked() {
-  transfer_.wants_every_page = true;
-  transfer_.state = PageTransfer::State::kAsked;
-  work();
+void PageSender::fill_unasked(size_t most_copied_bytes) {
+  const std::scoped_lock lock(mutex_);
+  transfer_.is_lending = world_.size() > most_copied_bytes;
+  copy_.grow(world_.size() / kPageBytes);
+  for (size_t block = 0; block < suspect_.size(); ++block) {
+    QuarterSets included{};
+    capture_feed_.take_changed(block, included);
+    transfer_.is_lending ? copy_.hash_in_place(block) : copy_whole_block(block);
+  }
+  copied_ = {capture_feed_.begun(), capture_feed_.hash_of(capture_feed_.begun()).value()};
+  if (!hand_over()) transfer_.is_lending = false;
+}
+
+void PageSender::copy_whole_block(size_t block) {
+  if (transfer_.blocks[block].kept != 0) return;
+  QuarterSets all{};
+  all.fill(first_pages(world_.size() / kPageBytes - block * kBlockPages));
+  copy_.update(block, all);
+  copy_.hash_changes(block);
+}
+
+void PageSender::finish_lending() {
+  if (!transfer_.is_lending) return;
+  const std::scoped_lock lock(mutex_);
+  transfer_.has_every_page = !lend_blocks();
+  for (size_t block = 0; block < suspect_.size(); ++block)
+    transfer_.has_every_page ? copy_whole_block(block) : copy_.drop(block);
+  transfer_.is_lending = false;
+  transfer_.block_lent.ring();
+  filled_.ring();
+}
+
+bool PageSender::lend_blocks() {
+  const Clock::time_point end =
+      Clock::now() + kLongestPauseInLending + kLendingTimePerBlock * std::ssize(suspect_);
+  for (size_t first = 0, wanted = 0; wanted != PageTransfer::kNoMoreBlocks;
+       wanted = transfer_.wanted_block) {
+    for (size_t block = first; block < std::min(first + kBlocksLentAtOnce, suspect_.size());
+         ++block) {
+      if (block - wanted >= kBlocksLentAtOnce) copy_.drop(block);
+    }
+    first = wanted;
+    for (size_t block = first; block < std::min(first + kBlocksLentAtOnce, suspect_.size());
+         ++block)
+      copy_whole_block(block);
+    transfer_.block_lent.ring();
+    const auto has_moved = [&] { return transfer_.wanted_block != wanted; };
+    if (Clock::now() > end || !transfer_.block_wanted.wait_until(has_moved, kLongestPauseInLending))
+      return false;
+  }
+  return true;
 }
 
 void PageSender::work() {
@@ -124,7 +175,7 @@ bool PageSender::hand_over() {
   size_t pages_kept = 0;
   for (const PageTransfer::Block& block : std::span(transfer_.blocks).first(suspect_.size()))
     pages_kept += std::popcount(block.kept);
-  transfer_.has_every_page = pages_kept == transfer_.world_pages;
+  transfer_.has_every_page = pages_kept == transfer_.world_pages || transfer_.is_lending;
   is_filling_ = false;
   steps_waited_ = 0;
   transfer_.state = PageTransfer::State::kFull;

@@ -19,9 +19,15 @@ class PageSender {
   PageSender(std::span<const char> world, CaptureFeed& capture_feed, PageTransfer& transfer,
              std::span<char> space, Bell& filled, uint32_t steps_per_second);
 
+  // A larger world is lent. A copy of it, and its base, would take one and a half times its memory.
+  static constexpr size_t kLargestCopiedWorldBytes = 256 * limits::kMiB;
+
   // Puts the whole world on the transfer, on this thread, before any mirror asks. It must be
-  // hashed.
-  void fill_unasked();
+  // hashed. One of over `most_copied_bytes` is only lent.
+  void fill_unasked(size_t most_copied_bytes = kLargestCopiedWorldBytes);
+  // After that, and before the first step. It serves a mirror that reads a lent world, until that
+  // has done. If it is too slow, the world is copied after all.
+  void finish_lending();
   // Call it on the tick thread before each step, with the processor time that the step can spare.
   // If the transfer has been waiting for seconds, it copies for a part of that. It never waits.
   void help(Duration spare);
@@ -39,6 +45,9 @@ class PageSender {
   // Sets copied_, unless the next step begins or `effort` runs out first.
   void catch_up(Effort effort);
   void suspect_every_page();
+  void copy_whole_block(size_t block);
+  // Returns whether the mirror finished in time.
+  bool lend_blocks();
   // Returns false if the copy does not have the hash of the step that it should show.
   bool hand_over();
 

@@ -46,6 +46,14 @@ struct alignas(kPageBytes) PageTransfer {
   std::atomic<bool> wants_every_page;
   Bell asked;
 
+  // A room with a large world lends it for the first checkpoint, and takes no step meanwhile. It
+  // keeps only a few blocks from the wanted one on, and counts as having every page.
+  static constexpr size_t kNoMoreBlocks = SIZE_MAX;
+  std::atomic<bool> is_lending;
+  std::atomic<size_t> wanted_block;
+  Bell block_wanted;
+  Bell block_lent;
+
   // ---- The room's in kAsked, and the mirror's in kFull ----
   Step step;
   StateHash hash;

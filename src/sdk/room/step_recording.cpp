@@ -56,6 +56,7 @@ StepRecording::StepRecording(Options options, const capture::Memory& memory, Mes
   std::map<int, int> descriptors = link_.descriptors();
   descriptors[shared_memory::kGameFd] = options_.game_fd;
   keeper_.emplace(options_.uplink_command, std::move(descriptors), shared_, options_.folder);
+  link_.finish_first_checkpoint();
   rescue_writer_.emplace(shared_, options_.start);
 }
 

@@ -67,7 +67,9 @@ std::optional<uint64_t> Checkpointer::changed_bytes(Step from, Step to) const {
 }
 
 void Checkpointer::confirm_base(Step step) {
-  if (after_base_.exchange(step + 1) != step + 1) shared_.checkpoint_wanted.ring();
+  if (after_base_.exchange(step + 1) == step + 1) return;
+  mirror_.give_back_world();
+  shared_.checkpoint_wanted.ring();
 }
 
 void Checkpointer::want_checkpoint() {
@@ -75,6 +77,7 @@ void Checkpointer::want_checkpoint() {
 }
 
 bool Checkpointer::read(Step step, const RoomFeed::TakeChunk& take) {
+  if (shared_.transfer.is_lending) return false;  // Its base is made before the room steps.
   Bytes bytes;
   for (size_t index = 0;; ++index) {
     std::shared_lock reading(mirror_mutex_);
@@ -112,12 +115,12 @@ Checkpointer::Packing Checkpointer::pack(format::Piece::Kind kind, Step step,
     }
   }
   lock.unlock();
-  const bool urgent = kind == format::Piece::SHORTCUT;
+  const bool urgent = kind == format::Piece::SHORTCUT || shared_.transfer.is_lending;
   const auto queue = std::make_shared<ObjectQueue>();
   Job job{std::make_unique<ObjectQueue::Writer>(queue)};
-  job.task =
-      std::packaged_task([this, kind, step, basis = std::move(basis), &objects = *job.objects] {
-        return encode(kind, step, basis, objects);
+  job.task = std::packaged_task(
+      [this, kind, step, urgent, basis = std::move(basis), &objects = *job.objects] {
+        return encode(kind, step, basis, urgent, objects);
       });
   return {queue, submit(std::move(job), urgent)};
 }
@@ -264,7 +267,7 @@ void Checkpointer::encode_chunk(format::Piece::Kind kind, Step step, size_t inde
 }
 
 format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const Earlier& earlier,
-                                    const ObjectQueue::Writer& objects) {
+                                    bool is_urgent, const ObjectQueue::Writer& objects) {
   const std::shared_lock reading(mirror_mutex_);
   const std::span<const uint64_t> hashes = mirror_.block_hashes(step);
   const uint64_t world_bytes = mirror_.world_bytes(step);
@@ -288,7 +291,7 @@ format::Packed Checkpointer::encode(format::Piece::Kind kind, Step step, const E
     return std::move(writer).finish(kind);
   };
   // A thread cannot raise its own priority, so it hands the rest over, and keeps the mirror still.
-  while (kind == format::Piece::BASE && next < hashes.size()) {
+  while (!is_urgent && next < hashes.size()) {
     if (base_hurried_.exchange(false))
       return submit({.task = std::packaged_task(finish)}, true).get();
     if (capture::Clock::now() < base_paused_until_.load()) {

@@ -74,7 +74,7 @@ class Checkpointer {
   void copy();
   bool has_outgrown(size_t index, Step base, Step step) const;
   std::vector<Step> take_packed_bases();
-  format::Packed encode(format::Piece::Kind kind, Step step, const Earlier& earlier,
+  format::Packed encode(format::Piece::Kind kind, Step step, const Earlier& earlier, bool is_urgent,
                         const ObjectQueue::Writer& objects);
   void encode_chunk(format::Piece::Kind kind, Step step, size_t index, const Earlier& earlier,
                     std::span<char> bytes, format::CheckpointWriter& writer);

@@ -20,6 +20,8 @@ class RoomEnd {
   void leave_set_up_readings(BytesView readings) const;
   // Call it once the first step has its hash, and before an uplink starts.
   void offer_first_checkpoint() { filler_.fill_unasked(); }
+  // Once an uplink has started, and before the first step. See PageSender::finish_lending().
+  void finish_first_checkpoint() { filler_.finish_lending(); }
 
   // ---- Any thread ----
 

@@ -1,0 +1,37 @@
+"""A world of over 256 MiB has larger cards, and is lent to its uplink for the first base."""
+import os
+import signal
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until
+from recordings import expect_exact
+
+
+@pytest.mark.parametrize("fault", [None, signal.SIGKILL, signal.SIGSTOP])
+def test_it_reruns_from_step_0_whatever_becomes_of_its_first_uplink(cluster, fault):
+    room = cluster.room("--world-mb=280", "--dirty-pattern=scattered", "--unpaced", "--steps=60",
+                        "--mark=60")
+    if fault:
+        tasks = Path(f"/proc/{room.process.pid}/task")
+        wait_until(lambda: any("keeper" in name.read_text() for name in tasks.glob("*/comm")),
+                   "the uplink has said hello")
+        uplink, = room.children()
+        os.kill(uplink, fault)
+    if fault == signal.SIGSTOP:
+        room.wait_for("started")
+        os.kill(uplink, signal.SIGCONT)
+    answer, = room.wait_for("answer")
+    assert (answer["first_step"], answer["last_step"]) == (0, 60)
+    expect_exact(cluster, room, answer["mark"])
+
+
+def test_so_does_one_that_grows_so_large_as_it_plays(serve):
+    server = serve()
+    server.do("play", 5, 0, 0, "toil 10")
+    server.step("toil 70000")
+    server.do("play", 300, 0, 0, "toil 10")
+    server.save()
+    assert server.describe()["unlogged"] == 0
+    server.expect_identical("--full-hash")
