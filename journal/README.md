@@ -138,6 +138,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 
 - [Linking a server twice](linking-a-server.md)
 - [A server's packets, and what they prove](packets-and-proofs.md)
+- [A server's threads as fibres](threads-as-fibres.md)
 
 ## Testing
 
