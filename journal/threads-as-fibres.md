@@ -32,7 +32,7 @@ A timer's signal would need no counting. But a re-run could find that instructio
 
 Three first versions of the policy failed:
 
-- It timed each run alone. A thread that worked for 0.7 ms and slept for 0.1 ms by turns was never stopped, since work takes no virtual time.
+- It timed each run alone. A thread that worked for about a millisecond and slept for 0.1 ms by turns was never stopped, since work takes no virtual time.
 - Ending the foreground at 60% of the step bounded that, but the main loop then got 45 frames in 70 steps. Adding a thread's runs up moves the right thread to the background.
 - Four busy threads each got half a step, which made one of 72 ms. Late ones now get 5%.
 
@@ -59,10 +59,11 @@ What went wrong on the way:
 - So did a patch that changed only a pipe's bytes, or the semaphore that a thread waited for, since the runtime's globals and frames were passed over.
 - The room for a later call's result is read by the function and written by the callee, so it seemed live. That made a harmless stretch of Minetest `inconclusive`.
   Switch tables were the first guess, and were not the cause.
+- A temporary that only a later call reads, as in `fill(wait(), order())`, seemed dead. To count every such object would blame the unused ends of short strings. So it counts only if the thread never goes on.
 
 ## Proofs and files
 
-Any fix to Minetest moved one of its periodic saves by a step within seconds, and the window's play has no simulated disk. So a server's proof now goes on if that happens after the recorded failure,
+In one of two marks, the fix to Minetest changed one of its periodic saves, and the window's play has no simulated disk. So a server's proof now goes on if that happens after the recorded failure,
 and relies on the other play that has the recorded inputs.
 
 With SQLite, the patch's play ends at its first lock after it has written other bytes: 27 steps after the first difference, in one trial. A recording has only the pages that the room read,

@@ -51,7 +51,7 @@ Proof judge_failed_check(Recording& recording, const Report& report) {
           advice};
 }
 
-// Almost any fix to a server moves some thread's next save by a step, and only the disk of the
+// A fix to a server can move or change some thread's periodic save, and only the disk of the
 // other plays can follow that. One of them has the recorded inputs, and must get through.
 bool leaves_the_rest_to_other_plays(Recording& recording, const Report& report) {
   const std::optional<Step> failure = report.original.first_failure();

@@ -87,6 +87,7 @@ class WorldComparer {
   void expect_end() {
     needs_full_walk_ = lua_.expect_end() || has_skipped_walk_;
     swap_comparison_.reset();
+    threads_.expect_end();
   }
 
   std::optional<std::string> unlike_setting() { return find_unlike_setting(walk_, lua_.states()); }

@@ -91,6 +91,9 @@ void ThreadComparer::compare(Both<const Parked*> threads) {
   const uint64_t address = threads[kOriginal]->entry.address;
   const std::string_view name(records[kOriginal].name,
                               strnlen(records[kOriginal].name, sizeof ThreadRecord::name));
+  const std::optional<Block> block = walk_.worlds[kOriginal].blocks().at(address);
+  wait_digest_ =
+      std::hash<BytesView>()(walk_.worlds[kOriginal].bytes(address, block ? block->size : 0));
   thread_name_ = fmt::format("(thread {}{}{})", records[kOriginal].number, name.empty() ? "" : " ",
                              printable(name));
   {
@@ -220,15 +223,32 @@ void ThreadComparer::compare_frame(const Frames& frames, Both<size_t> index, boo
     const auto values =
         for_both([&](Side side) { return walk_.worlds[side].read(at[side]) & mask; });
     if (is_interrupted && !is_same_place(values)) note_other_progress();
-    compare_word(at[kOriginal], values);
+    compare_word(at[kOriginal], without_variables(at[kOriginal], values));
+    if (mask == 0) compare_temporary(ours, at);
   }
 }
 
-void ThreadComparer::compare_word(uint64_t address, Both<uint64_t> values) {
+Both<uint64_t> ThreadComparer::without_variables(uint64_t address, Both<uint64_t> values) const {
   for (uint64_t byte = 0; byte < kWordBytes && values != Both<uint64_t>{}; ++byte) {
     if (local_at(kOriginal, address + byte) == nullptr) continue;
     for (uint64_t& value : values) value &= ~mask_of(1 << byte);
   }
+  return values;
+}
+
+// Only a later call can show whether it is used. So a difference counts if the steps end before the
+// thread has once gone on from there.
+void ThreadComparer::compare_temporary(const Frame& frame, Both<uint64_t> at) {
+  auto values = for_both([&](Side side) { return walk_.worlds[side].read(at[side]); });
+  if (values[kOriginal] == values[kPatched]) return;
+  values = without_variables(at[kOriginal], values);
+  if (is_same_place(values) || !liveness_->lies_in_made_object(frame, at[kOriginal])) return;
+  const auto first =
+      unequal_temporaries_.try_emplace({frame.next, at[kOriginal]}, wait_digest_).first;
+  if (is_last_step_ && first->second == wait_digest_) compare_word(at[kOriginal], values);
+}
+
+void ThreadComparer::compare_word(uint64_t address, Both<uint64_t> values) {
   if (std::ranges::all_of(values, ingame::is_on_thread_stack))
     return compare_pointers_to_stacks(values);
   if (compare_as_addresses(walk_, address, values) || values[kOriginal] == values[kPatched]) return;

@@ -14,6 +14,7 @@ class ThreadComparer {
   bool has_threads() const { return has_threads_; }
   // Before each comparison. Throws kDamaged.
   void begin_step();
+  void expect_end() { is_last_step_ = true; }
   // The one Part of the form kThreads.
   void compare();
   // If set, a thread's long work has got further in one world, which may explain any difference.
@@ -31,6 +32,8 @@ class ThreadComparer {
   bool compare_places(Both<const Parked*> threads);
   void compare_frame(const Frames& frames, Both<size_t> index, bool is_interrupted);
   void compare_local(const Both<Local>& locals);
+  Both<uint64_t> without_variables(uint64_t address, Both<uint64_t> values) const;
+  void compare_temporary(const Frame& frame, Both<uint64_t> at);
   void compare_word(uint64_t address, Both<uint64_t> values);
   void compare_pointers_to_stacks(Both<uint64_t> values);
   bool is_same_place(Both<uint64_t> words);
@@ -46,6 +49,10 @@ class ThreadComparer {
   Both<std::vector<Local>> locals_;  // Those that both have.
   std::map<std::string, const Local*> patched_locals_;
   std::string thread_name_;  // Of the one that is being compared.
+  size_t wait_digest_ = 0;   // The same. It changes whenever that thread has run.
+  // By call and address: that digest when a temporary there first differed.
+  std::map<std::pair<uint64_t, uint64_t>, size_t> unequal_temporaries_;
+  bool is_last_step_ = false;
   std::optional<std::string> other_progress_;
 };
 

@@ -103,6 +103,9 @@ sem_t doors[2];
 long total;
 [[gnu::noipa]] sem_t* choose() { return &doors[0]; }
 [[gnu::noipa]] long bonus() { return 10; }
+struct Order { long size[3]; };
+[[gnu::noipa]] Order order() { return {3}; }
+[[gnu::noipa]] void fill(unsigned, const Order& one) { total = one.size[0]; }
 int ends[2];
 [[gnu::noipa]] void post() { write(ends[1], "halt", 4); }
 int main() {
@@ -110,6 +113,7 @@ int main() {
   std::thread([] { usleep(200'000), post(); }).detach();
   std::thread([] { usleep(200'000), sem_wait(choose()); }).detach();
   std::thread([] { usleep(200'000), total = bonus() + sleep(100); }).detach();
+  std::thread([] { usleep(200'000), fill(sleep(100), order()); }).detach();
   usleep(500'000);
 }
 """
@@ -117,6 +121,7 @@ int main() {
 
 @pytest.mark.parametrize("old, new, place", [("doors[0];", "doors[1];", "(thread 3)"),
                                              ("return 10", "return 11", "(thread 4)"),
+                                             ("{3}", "{4}", "(thread 5)"),
                                              ('"halt"', '"pass"', "descriptor_table")])
 def test_state_that_has_no_name_in_the_server_is_not_equivalent(servers, old, new, place):
     done = servers.record(servers.build_text("recorded/sentry.cpp", SENTRY, "-O2"))
