@@ -11,6 +11,7 @@ from servers import PROGRAMS, ServerDesk
 
 SOURCE = (PROGRAMS / "siege.cpp").read_text()
 FIX = ("gate.times_broken + 1, true}", "gate.times_broken + 1, false}")
+LATER = "gate.times_broken + 1, gate.times_broken > 2}"
 CHECK = """
 function check(world, step)
   for _, blow in each(world["main::castle"].blows) do
@@ -23,7 +24,8 @@ end
 class Siege:
     """A session in which a client breaks the gate, strikes the new one and presses F8."""
 
-    def __init__(self, cluster, desk, compiler):
+    def __init__(self, cluster, desk, compiler, source=SOURCE):
+        self.source = source
         self.cluster, self.desk, self.compiler = cluster, desk, compiler
         self.builds = itertools.count()
         room = cluster.spawn("tickrec", "record", "--", self.build())
@@ -45,8 +47,8 @@ class Siege:
         self.check.write_text(CHECK)
 
     def build(self, old="", new=""):
-        assert not old or SOURCE.count(old) == 1
-        program = self.desk.build_text("siege.cpp", SOURCE.replace(old, new), "-O2",
+        assert not old or self.source.count(old) == 1
+        program = self.desk.build_text("siege.cpp", self.source.replace(old, new), "-O2",
                                        name=f"{next(self.builds)}/siege", compiler=self.compiler)
         run(BIN / "tickrec-link", program, env=self.desk.env)
         return f"{program}.so"
@@ -79,9 +81,20 @@ def test_the_mark_reruns_and_the_fix_is_proved(siege):
 
 
 def test_a_fix_that_only_puts_the_bug_off_is_not_proved(siege):
-    later = siege.build(FIX[0], "gate.times_broken + 1, gate.times_broken > 2}")
+    later = siege.build(FIX[0], LATER)
     report = siege.run("prove", "--build", later, "--check", siege.check)
     assert report["verdict"] == "inconclusive" and "fails the check" in report["reason"]
+
+
+def test_a_proof_goes_on_where_the_fix_saves_and_the_room_did_not(cluster, servers):
+    save = (f'if (!castle.blows.empty() && castle.blows[0].damage > 0) {{'
+            f'  std::fclose(std::fopen("{servers.folder}/draft", "w"));'
+            f'  std::rename("{servers.folder}/draft", "{servers.folder}/saved"); }}')
+    siege = Siege(cluster, servers, "g++",
+                  SOURCE.replace("castle.blows.clear();", save + "  castle.blows.clear();"))
+    for fix, verdict in {FIX[1]: "proved", LATER: "inconclusive"}.items():
+        report = siege.run("prove", "--build", siege.build(FIX[0], fix), "--check", siege.check)
+        assert report["cut_short"] and report["verdict"] == verdict, str(report)
 
 
 def test_what_a_patched_function_leaves_on_a_parked_stack_is_no_difference(siege):
