@@ -32,7 +32,8 @@ def both_ways(command, recording, *words, code=OK):
         done = run("strace", "-f", "--seccomp-bpf", "-e", "trace=execve", "-o", log, *prefix,
                    BIN / "tickrec", command, recording, "--from=0", *words, "--json",
                    env=clean_environment(recording.parent), code=code)
-        return {**json.loads(done.stdout), "times_ms": None}, log.read_text().count('"player"')
+        how = {"times_ms": None, "split_steps": None}
+        return {**json.loads(done.stdout), **how}, log.read_text().count('"player"')
     (alone, one), (together, many) = answer("taskset", "-c", min(os.sched_getaffinity(0))), answer()
     assert together == alone
     assert one == 1 < many
