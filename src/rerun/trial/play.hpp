@@ -1,5 +1,7 @@
 #pragma once
 
+#include <stop_token>
+
 #include "rerun/trial/counters.hpp"
 #include "rerun/trial/trial.hpp"
 
@@ -19,7 +21,11 @@ struct Contender {
   Snapshot start;  // The plays that open no room begin with its world.
   std::function<void(const types::WorldView&)> watch;  // If set, it is shown each checked step.
   std::map<uint64_t, uint64_t> side_globals;           // As a Replay's, for that and for counters.
+  std::stop_token stop;                                // Says that its play is no longer needed.
 };
+
+// It is read once.
+const std::shared_ptr<const types::Program>& program_of(Contender& build);
 
 struct Ending {
   enum class Kind : uint8_t {

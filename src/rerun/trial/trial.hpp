@@ -31,6 +31,9 @@ struct Trial {
   Progress progress;
   std::function<void(const std::string&)> announce;  // Told why a long wait begins, in sentences.
   std::function<void(const Report&)> on_window;      // Told of a proof's first play, at once.
+  // If set, workers play a proof's other plays: see play_proof_task(). It gives their answers in
+  // order, and an empty one for a task that was not played. The longest tasks come first.
+  std::function<std::vector<Bytes>(const std::vector<Bytes>& tasks)> play_elsewhere;
   std::filesystem::path cache;  // A folder for the worlds that patches make from step 0, or empty.
   std::optional<StageTimes> stage_times;  // If the report is to count time from before the trial.
 };

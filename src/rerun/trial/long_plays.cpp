@@ -1,0 +1,183 @@
+// The plays in which the window's inputs come round again and again.
+#include <ranges>
+
+#include "rerun/trial/plays.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using enum Ending::Kind;
+
+// A bug that shows in one play of eight shows twice in one of four such plays 97 times in 100.
+constexpr uint64_t kLaps = 16;
+
+// The actions of that client and kind.
+size_t count_of(const Action& like, const Play& play) {
+  size_t count = 0;
+  for (const StepRecord& record : play.records) {
+    count += std::ranges::count_if(unpack_actions(record.actions), [&](const Action& action) {
+      return action.client == like.client && action.kind == like.kind;
+    });
+  }
+  return count;
+}
+
+}  // namespace
+
+Play Plays::long_play(size_t number, const Meanings& meanings) const {
+  return {nudge_in_laps(window_.records, earlier_joins_, kLaps * window_.steps, number, meanings),
+          meanings.repeated_kinds.empty()
+              ? "when play goes on for longer"
+              : "when play goes on for longer and repeats the actions that set the bug off, even "
+                "one that may be a player's way to leave"};
+}
+
+// Whether the session's log, which may be long, has what could be the game's own joins or leaves.
+bool Plays::learn_own_stays(Recording& recording) {
+  if (std::ranges::all_of(window_.records,
+                          [](const StepRecord& record) { return own_kinds_in(record).empty(); }))
+    return false;
+  StayFinder finder;
+  try {
+    const StepRange kept = recording.runnable_end_of({Step(0), terms_.steps.last});
+    LogCursor log(recording, recording.plan(kept));
+    for (Step step = kept.first; step <= kept.last; ++step) {
+      finder.note(log.at(step));
+      log.forget_before(step);
+      keep_going();
+    }
+  } catch (const Interrupted&) {
+    throw;
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kUnavailable && error.cause() != Cause::kDamaged) throw;
+    return false;
+  }
+  can_play_elsewhere_ = false;
+  own_stays_ = finder.found();
+  return !own_stays_.join_kinds.empty() || !own_stays_.leave_kinds.empty();
+}
+
+// The game's own kinds that set the bug off: those of the failing step, and what looks like an
+// earlier leave, if the bug does not come without it.
+void Plays::learn_triggers(Contenders& lane) {
+  const std::scoped_lock lock(learning_);
+  if (knows_triggers_) return;
+  trigger_kinds_.clear();  // An earlier attempt may have been ended half way.
+  doubtful_kinds_.clear();
+  const size_t index = terms_.failure - window_.records.front().step;
+  if (index < window_.records.size()) trigger_kinds_ = own_kinds_in(window_.records[index]);
+  knows_triggers_ = index == 0;
+  if (knows_triggers_) return;
+  std::set<uint16_t> others;
+  for (const uint16_t kind : guessed_leave_kinds(window_.records)) {
+    if (!trigger_kinds_.contains(kind)) try_without(lane, {kind});
+    if (!trigger_kinds_.contains(kind)) others.insert(kind);
+  }
+  if (others.size() > 1) try_without(lane, others);  // Any one of several may be enough.
+  for (const uint16_t kind : trigger_kinds_) doubtful_kinds_.erase(kind);
+  knows_triggers_ = true;
+}
+
+// A leave may only have moved the dice. A failure in another step is taken for the same bug if
+// the patch gets past it.
+void Plays::try_without(Contenders& lane, const std::set<uint16_t>& leave_kinds) {
+  const auto comes_in = [&](const Play& play) {
+    const Ending ending = run(lane.original, play);
+    if (!shows_the_bug(ending)) return false;
+    if (ending.step == terms_.failure) return true;
+    doubtful_kinds_.insert(leave_kinds.begin(), leave_kinds.end());
+    const Ending patched = run(lane.patched, play);
+    return patched.kind == kFinished || patched.step > ending.step;
+  };
+  const std::deque<StepRecord> records = without_leaves(window_.records, leave_kinds);
+  if (!comes_in({delay(records, window_.steps, 0)}) &&
+      !comes_in({nudge_in_laps(records, earlier_joins_, kLaps * window_.steps, 0)}))
+    trigger_kinds_.insert(leave_kinds.begin(), leave_kinds.end());
+}
+
+// No room has a player join or leave twice running. If the patch fails just where the play may
+// first have done that, by a kind of the game's own, it is given one that does not. But the
+// original must fail at that repeat too, and the kind must not be one that sets the bug off: to
+// fail at its second use is just what half a fix does.
+PlayResult Plays::try_long_play(Contenders& lane, size_t number, Meanings meanings) const {
+  PlayResult result = try_patch(lane, long_play(number, meanings), Excuse::kStopInThatStep);
+  if (!result.ending.is_failure()) return result;
+  OwnStays& taken = meanings.stays;
+  taken.joins = own_stays_.joins;
+  for (const Action& repeat :
+       own_stays_.first_repeats_in(result.play.records, result.ending.step)) {
+    if (taken.is_join(repeat.kind) || taken.is_leave(repeat.kind)) continue;
+    const bool is_leave = own_stays_.is_leave(repeat.kind);
+    if (trigger_kinds_.contains(repeat.kind) ||
+        !(is_leave ? fails_on_second_leave(lane.original, repeat, result.ending.kind)
+                   : fails_if_repeated(lane.original, repeat, kStopped, 1)))
+      continue;
+    if (is_leave) return try_with_comebacks(lane, number, std::move(meanings), {repeat}, result);
+    taken.join_kinds.insert(repeat.kind);
+    return try_long_play(lane, number, std::move(meanings));
+  }
+  return result;
+}
+
+// The player comes back for each lap, so that what its leaves use up still runs out.
+PlayResult Plays::try_with_comebacks(Contenders& lane, size_t number, Meanings meanings,
+                                     const std::vector<Action>& leaves,
+                                     const PlayResult& without) const {
+  meanings.stays.joins = own_stays_.joins;
+  meanings.stays.join_kinds = own_stays_.join_kinds;
+  for (const Action& leave : leaves) meanings.stays.leave_kinds.insert(leave.kind);
+  // It cannot if its join is not known. The last lap may end before one play's leave.
+  const Play play = long_play(number, meanings);
+  for (const Action& leave : leaves) {
+    if (count_of(leave, play) + 1 < count_of(leave, without.play)) return without;
+  }
+  PlayResult with = try_long_play(lane, number, std::move(meanings));
+  return got_through(with.ending, 2) ? with : without;
+}
+
+// A player who has left may linger, and a later repeat may come after the bug. So several are
+// tried.
+bool Plays::fails_on_second_leave(Contender& build, const Action& leave, Ending::Kind how) const {
+  for (uint64_t steps_later = 1; steps_later < 2 * window_.steps; steps_later *= 2) {
+    if (fails_if_repeated(build, leave, how, steps_later)) return true;
+  }
+  return false;
+}
+
+// In the step of the repeat, which is not that of the bug.
+bool Plays::fails_if_repeated(Contender& build, const Action& action, Ending::Kind how,
+                              uint64_t steps_later) const {
+  const Play play{stutter(window_.records, action, steps_later)};
+  if (play.records.empty() || play.records.back().step == terms_.failure) return false;
+  const Ending ending = how == kStopped ? run_unchecked(build, play) : run(build, play);
+  return ending.kind == how && ending.step == play.records.back().step;
+}
+
+// The other long plays leave out what may be a player's own way to leave, and the action that
+// sets the bug off may look like that. If it is one, no room could have this play. Nothing shows
+// that, so a failure stands.
+PlayResult Plays::try_repeating_the_trigger(Contenders& lane, size_t number) const {
+  PlayResult result;
+  if (!trigger_kinds_.empty())
+    result = try_long_play(lane, number, {.repeated_kinds = trigger_kinds_});
+  if (!result.ending.is_failure() && !doubtful_kinds_.empty())
+    result = try_repeating_the_doubtful(lane, number);
+  return result.ending.is_failure() ? result : PlayResult();
+}
+
+// Such an action may be one of two ways to the bug, or a leave that only moved the dice. So the
+// patch must pass with it repeated, but its player may come back each time.
+PlayResult Plays::try_repeating_the_doubtful(Contenders& lane, size_t number) const {
+  Meanings repeating{.repeated_kinds = trigger_kinds_};
+  repeating.repeated_kinds.insert(doubtful_kinds_.begin(), doubtful_kinds_.end());
+  PlayResult result = try_long_play(lane, number, repeating);
+  if (!result.ending.is_failure()) return result;
+  std::vector<Action> leaves;
+  for (const StepRecord& record : window_.records | std::views::drop(1)) {
+    std::ranges::copy_if(unpack_actions(record.actions), std::back_inserter(leaves),
+                         [&](const Action& one) { return doubtful_kinds_.contains(one.kind); });
+  }
+  return try_with_comebacks(lane, number, {.repeated_kinds = trigger_kinds_}, leaves, result);
+}
+
+}  // namespace tickrec::rerun
