@@ -8,6 +8,8 @@
 namespace tickrec::rerun {
 namespace {
 
+constexpr std::string_view kActions = "actions", kMessages = "messages";
+
 void set_field(lua_State* lua, const char* name, uint64_t value) {
   push_unsigned(lua, value);
   lua_setfield(lua, -2, name);
@@ -32,26 +34,41 @@ void set_list(lua_State* lua, const char* name, const std::vector<Item>& items) 
   lua_setfield(lua, -2, name);
 }
 
-// Makes the step that is the first argument a plain table. The upvalue is its packed messages.
-void unpack_into_step(lua_State* lua) {
-  luaL_checktype(lua, 1, LUA_TTABLE);
+BytesView packed_in(lua_State* lua, int upvalue) {
   size_t size = 0;
-  const char* const packed = lua_tolstring(lua, lua_upvalueindex(1), &size);
-  lua_pushvalue(lua, 1);
-  lua_pushnil(lua);
-  lua_setmetatable(lua, -2);
-  set_list(lua, "messages", game::unpack_messages({packed, size}));
-  lua_pop(lua, 1);
+  const char* const packed = lua_tolstring(lua, lua_upvalueindex(upvalue), &size);
+  return {packed, size};
 }
 
-bool is_messages(lua_State* lua, int key) {
+// Into the step that is the first argument, unless it has that list. The upvalues are its packed
+// actions and messages.
+void unpack_list(lua_State* lua, const char* name) {
+  luaL_checktype(lua, 1, LUA_TTABLE);
+  lua_pushstring(lua, name);
+  const bool is_missing = lua_rawget(lua, 1) == LUA_TNIL;
+  lua_pushvalue(lua, 1);
+  if (is_missing && name == kActions) set_list(lua, name, unpack_actions(packed_in(lua, 1)));
+  if (is_missing && name == kMessages)
+    set_list(lua, name, game::unpack_messages(packed_in(lua, 2)));
+  lua_pop(lua, 2);
+}
+
+// Makes it a plain table.
+void unpack_into_step(lua_State* lua) {
+  unpack_list(lua, "actions");
+  unpack_list(lua, "messages");
+  lua_pushnil(lua);
+  lua_setmetatable(lua, 1);
+}
+
+bool names_a_list(lua_State* lua, int key) {
   return lua_type(lua, key) == LUA_TSTRING &&
-         lua_tostring(lua, key) == std::string_view("messages");
+         (lua_tostring(lua, key) == kActions || lua_tostring(lua, key) == kMessages);
 }
 
 int index_step(lua_State* lua) {
-  if (!is_messages(lua, 2)) return 0;
-  unpack_into_step(lua);
+  if (!names_a_list(lua, 2)) return 0;
+  unpack_list(lua, lua_tostring(lua, 2));
   lua_rawget(lua, 1);
   return 1;
 }
@@ -71,7 +88,7 @@ int pairs_of_step(lua_State* lua) {
   return 2;
 }
 
-// If the first argument is a step whose messages wait. No other table has a `__pairs`.
+// If the first argument is a step whose lists wait. No other table has a `__pairs`.
 void unpack_if_step(lua_State* lua) {
   if (luaL_getmetafield(lua, 1, "__pairs") == LUA_TNIL) return;
   lua_pushvalue(lua, 1);
@@ -87,7 +104,7 @@ int next_of_any(lua_State* lua) {
 int rawget_of_any(lua_State* lua) {
   luaL_checktype(lua, 1, LUA_TTABLE);
   luaL_checkany(lua, 2);
-  if (is_messages(lua, 2)) unpack_if_step(lua);
+  if (names_a_list(lua, 2)) unpack_if_step(lua);
   return call_original(lua);
 }
 
@@ -98,18 +115,19 @@ void open_steps(lua_State* lua) {
   replace_function(lua, LUA_GNAME, "rawget", guarded<rawget_of_any>);
 }
 
-// As tables, a step's messages may take more memory than a check has. So they wait to be read.
+// As tables, a step's messages may take more memory than a check has, and its actions more time
+// than the check itself. So they wait to be read.
 void push_step(lua_State* lua, const Sight& sight) {
   lua_createtable(lua, 0, 3);
   set_field(lua, "number", sight.record.step.number());
-  set_list(lua, "actions", unpack_actions(sight.record.actions));
   constexpr luaL_Reg kMethods[] = {
       {"__index", guarded<index_step>}, {"__pairs", guarded<pairs_of_step>}, {}};
   lua_createtable(lua, 0, 3);
   set_field(lua, "__metatable", 0);
   const BytesView packed = sight.messages.value_or("");
+  lua_pushlstring(lua, sight.record.actions.data(), sight.record.actions.size());
   lua_pushlstring(lua, packed.data(), packed.size());
-  luaL_setfuncs(lua, kMethods, 1);
+  luaL_setfuncs(lua, kMethods, 2);
   lua_setmetatable(lua, -2);
 }
 

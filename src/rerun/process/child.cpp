@@ -28,6 +28,8 @@ namespace tickrec::rerun {
 namespace {
 
 constexpr size_t kFlushBytes = 256 << 10;
+// If a patch departs from the live room, the original plays on from the last world that was sent.
+constexpr uint64_t kStepsBetweenWorlds = 64;
 // The sandbox limits addresses, so this cannot reserve room to grow. It lies where nothing is.
 constexpr uint64_t kSentWorldAddress = game::kWorldAddress + 4 * limits::kWorldBytes;
 
@@ -244,7 +246,8 @@ class Child {
       find_changes();
       answer_.set_hash(static_cast<uint64_t>(hasher_->hash()));
     }
-    if (order.kind() == Order::STEP && order.with_world() && repeats_live_room(order))
+    if (order.kind() == Order::STEP && order.with_world() && repeats_live_room(order) &&
+        order.step() % kStepsBetweenWorlds != 0)
       return answer_.set_withholds_world(true);
     for (const uint64_t page : std::exchange(changed_, {})) {
       if (!order.with_world()) break;

@@ -33,6 +33,7 @@ void WatchedWorld::take(const Answer& answer, const std::function<void(std::span
   if (answer.lines_size() != answer.pages_size() || grown > limits::kWorldBytes ||
       grown % kPageBytes != 0)
     throw Channel::Closed();
+  if (look_) look_(answer);
   if (grown > view().size()) copy_ ? copy_->grow(grown) : file_->grow(grown);
   followed_ = view();
   edits_.clear();

@@ -26,6 +26,8 @@ class WatchedWorld {
   // A file with this world, which no longer changes. It is a copy only after leave_file().
   std::shared_ptr<WorldFile> save();
 
+  // `look` is shown each answer while the world is still as it was before that.
+  void before_each_step(std::function<void(const Answer&)> look) { look_ = std::move(look); }
   // A step, whose edits `read` fills. Throws Channel::Closed if the answer makes no sense.
   void take(const Answer& answer, const std::function<void(std::span<char>)>& read);
   // Of the last step. They do not overlap.
@@ -35,6 +37,7 @@ class WatchedWorld {
   std::shared_ptr<WorldFile> file_;
   std::optional<WorldCopy> copy_;
   BytesView followed_;
+  std::function<void(const Answer&)> look_;
   std::vector<std::span<char>> edits_;
 };
 

@@ -13,7 +13,8 @@ class LaterSegments;
 struct ReplayOptions {
   PlayerOptions player;
   bool watch = false;  // Keeps world() and the messages up to date.
-  // With that, only from the first step that lacks the live room's hash or messages. It is quicker.
+  // With that, only now and then until a step lacks the live room's hash or messages. It is
+  // quicker.
   bool watch_once_it_departs = false;
   // The size, by address, of each global outside the world that world() is to show as well.
   std::map<uint64_t, uint64_t> side_globals;

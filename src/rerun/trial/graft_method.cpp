@@ -1,6 +1,7 @@
 #include "rerun/trial/graft_method.hpp"
 
 #include <future>
+#include <variant>
 
 #include "base/text.hpp"
 #include "graft/graft.hpp"
@@ -16,6 +17,7 @@ namespace {
 
 // For so long an engine is first played alone, to see what its statics ask again.
 constexpr uint64_t kSecondsOfAskingAgain = 120;
+constexpr uint64_t kSecondsOfAWindow = 60;
 
 Obstacle obstacle_of(const graft::Obstacle& found) {
   return {std::string(name_of(found.reason)), printable(found.subject), printable(found.what),
@@ -38,23 +40,28 @@ bool are_set_up_alike(const Snapshot& ours, const Snapshot& theirs, const Occasi
   if (ours.hash == theirs.hash) return true;
   // Any changed function that has run leaves other dead words on the stacks of a server's threads.
   if (ours.program->threads() != nullptr &&
-      have_same_values(ours, theirs,
+      have_same_values(ours.view(), theirs.view(),
                        {.ignored_paths = occasion.trial.ignored_paths, .had_same_bytes = true}))
     return true;
   if (!scripts::changes_assets(*ours.program, *occasion.patched)) return false;
   const SwappedWorld swapped = swap_scripts_in(ours, occasion);
   return swapped.obstacles.empty() &&
-         have_same_values(swapped.snapshot, theirs,
+         have_same_values(swapped.snapshot.view(), theirs.view(),
                           {.ignored_paths = occasion.trial.ignored_paths});
 }
 
+using Programs = types::Both<std::shared_ptr<const types::Program>>;
+using Step0 = std::variant<Snapshot, Obstacle>;
+
 // The code that ran before step 1 has left its work in the world, and will not run again. Gives the
-// step 0 that both builds make, or else adds an obstacle to `found`.
-std::optional<Snapshot> shared_step_0(const Bytes& base, const Bytes& grafted, Occasion& occasion,
-                                      std::vector<Obstacle>& found) {
-  auto opening = open_room(base, occasion.recording, occasion.trial.player);
-  const auto theirs = open_room(grafted, occasion.recording, occasion.patch_player).get();
+// step 0 that both builds make.
+Step0 shared_step_0(const Programs& programs, const Occasion& occasion) {
+  const auto& [base, grafted] = programs;
+  auto opening = open_room(Bytes(base->file().bytes()), occasion.recording, occasion.trial.player);
+  auto theirs =
+      open_room(Bytes(grafted->file().bytes()), occasion.recording, occasion.patch_player).get();
   auto ours = opening.get();
+  if (ours && theirs) ours->program = base, theirs->program = grafted;  // To read their types once.
   Obstacle obstacle = obstacle_of(graft::other_set_up());
   if (!ours) {
     obstacle.what = "the recorded build does not open its room again, so set-up cannot be compared";
@@ -62,10 +69,17 @@ std::optional<Snapshot> shared_step_0(const Bytes& base, const Bytes& grafted, O
   } else if (!theirs) {
     obstacle.what = "the patched build cannot open a room as the recorded one did";
   } else if (ours->messages == theirs->messages && are_set_up_alike(*ours, *theirs, occasion)) {
-    return ours;
+    return *std::move(ours);
   }
-  found.push_back(std::move(obstacle));
-  return std::nullopt;
+  return obstacle;
+}
+
+// Whether the patch may play before step 0 is compared. If that differs, the play must have been
+// short, and have shown nothing.
+bool can_play_meanwhile(const Occasion& occasion) {
+  const Trial& trial = occasion.trial;
+  return !trial.check && !trial.player.show_output &&
+         trial.steps.count() <= kSecondsOfAWindow * occasion.recording.session().steps_per_second();
 }
 
 std::optional<Snapshot> take_over(Snapshot world, std::shared_ptr<const types::Program> grafted,
@@ -81,7 +95,12 @@ std::optional<Snapshot> take_over(Snapshot world, std::shared_ptr<const types::P
 }
 
 std::vector<Obstacle> obstacles_behind(const Report& report, const graft::Graft& graft,
-                                       const GraftedPatch& patch, const Occasion& occasion) {
+                                       GraftedPatch patch, const std::shared_future<Step0>& step_0,
+                                       const Occasion& occasion) {
+  if (step_0.valid()) {
+    if (const auto* obstacle = std::get_if<Obstacle>(&step_0.get())) return {*obstacle};
+    patch.step_0 = std::get<Snapshot>(step_0.get());
+  }
   const std::optional<Stop>& stop = report.subject().stop;
   if (const auto obstacle = graft.obstacle_at(stop ? stop->trap : 0))
     return {obstacle_of(*obstacle)};
@@ -138,12 +157,20 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
     swapped = swap_scripts_in(base, occasion);
     found.insert(found.end(), swapped->obstacles.begin(), swapped->obstacles.end());
   }
-  std::optional<Snapshot> step_0;
-  if (graft->obstacles().empty() &&
-      (swapped ? swapped->obstacles.empty() : graft->may_change_step_0()))
-    step_0 = shared_step_0(base.library, graft->library(), occasion, found);
   std::ranges::transform(graft->obstacles_in(base.world->view()), std::back_inserter(found),
                          obstacle_of);
+  std::shared_ptr<const types::Program> grafted;
+  if (graft->obstacles().empty()) grafted = std::make_shared<types::Program>(graft->library());
+  std::shared_future<Step0> step_0;
+  if (grafted && !occasion.trial.has_passed_window &&
+      (swapped ? swapped->obstacles.empty() : graft->may_change_step_0())) {
+    occasion.recording.set_up_readings();  // Only this thread may fetch them.
+    step_0 = std::async(std::launch::async, shared_step_0, Programs{base.program, grafted},
+                        std::cref(occasion));
+    if (!found.empty() || base.world != occasion.recorded.world || !can_play_meanwhile(occasion)) {
+      if (const auto* obstacle = std::get_if<Obstacle>(&step_0.get())) found.push_back(*obstacle);
+    }
+  }
   for (const Obstacle& obstacle : found) occasion.note(obstacle);
   if (!found.empty()) return std::nullopt;
 
@@ -156,18 +183,16 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
     start.started_afresh = std::move(swapped->started_afresh);
   }
   start.patched.library = graft->library();
-  start.patched.program = std::make_shared<types::Program>(graft->library());
+  start.patched.program = grafted;
   for (const std::string& path : graft->new_globals())
     start.started_afresh.push_back(printable(path));
   start.has_side_memory = start.comparing.has_side_memory = !graft->new_globals().empty();
   const GraftedPatch patch{
-      [&occasion, grafted = start.patched.program](const Snapshot& world) {
-        return take_over(world, grafted, occasion);
-      },
-      [graft](const elf::Symbol& variable) { return graft->is_near_a_change(variable); },
-      std::move(step_0)};
-  start.obstacles_behind = [&occasion, graft, patch, program = base.program](const Report& report) {
-    return obstacles_behind(report, *graft, patch, occasion);
+      [&occasion, grafted](const Snapshot& world) { return take_over(world, grafted, occasion); },
+      [graft](const elf::Symbol& variable) { return graft->is_near_a_change(variable); }};
+  start.obstacles_behind = [&occasion, graft, patch, step_0,
+                            program = base.program](const Report& report) {
+    return obstacles_behind(report, *graft, patch, step_0, occasion);
   };
   return start;
 }

@@ -45,6 +45,12 @@ bool has_changed(const Static& one, const Replay& replay, const types::WorldView
   return false;
 }
 
+void follow(const WatchedWorld& world, WorldFile& copy) {
+  if (world.view().size() > copy.view().size()) copy.grow(world.view().size());
+  for (const std::span<char> edit : world.edits())
+    std::ranges::copy(edit, copy.bytes().begin() + (edit.data() - world.view().data()));
+}
+
 Statics take_out(Statics& statics, const std::function<bool(const Static&)>& is_wanted) {
   Statics taken;
   std::erase_if(statics, [&](const Static* one) {
@@ -101,15 +107,10 @@ class LateSetUp {
   }
 
  private:
-  // Is given the worlds before and after a step, and the statics that this has filled.
-  using Judge = std::function<void(const Snapshot&, const Snapshot&, const Statics&)>;
+  // Is given the world before a step, the original after it, and the statics that it has filled.
+  using Judge = std::function<void(const Snapshot&, Replay&, const Statics&)>;
 
   bool is_required(const Static& one) const { return is_strict_ || one.is_functions_own; }
-
-  // Both builds have each symbol at one address, so the recorded one's types suit either's world.
-  types::WorldView view_of(const Snapshot& snapshot) const {
-    return {*recorded_.program, snapshot.world->view()};
-  }
 
   void add(const Statics& statics, fmt::format_string<const std::string&> what,
            std::string advice) {
@@ -129,12 +130,12 @@ class LateSetUp {
                   ? patch_.step_0
                   : open_room(recorded_.library, occasion_.recording, trial_.player).get();
     take_out(untried_, [&](const Static& one) {
-      return step_0_ && one.bytes_in(view_of(*step_0_)) == one.bytes_in(recorded_.view());
+      return step_0_ && one.bytes_in(step_0_->view()) == one.bytes_in(recorded_.view());
     });
   }
 
   BytesView bytes_at_step_0(const Static& one) const {
-    return step_0_ ? one.bytes_in(view_of(*step_0_)) : one.first_bytes;
+    return step_0_ ? one.bytes_in(step_0_->view()) : one.first_bytes;
   }
 
   void try_kept_steps() {
@@ -143,7 +144,8 @@ class LateSetUp {
     Trial plain = trial_;
     plain.check.reset();
     plain.shown = false;
-    const Snapshot start = recorded_at(occasion_.recording, kept, plain);
+    Snapshot start = recorded_at(occasion_.recording, kept, plain);
+    start.program = recorded_.program;  // Its types have been read.
     Statics unfilled = untried_;
     take_out(unfilled, [&](const Static& one) {
       return kept.first != Step(0) && one.bytes_in(start.view()) != bytes_at_step_0(one);
@@ -152,7 +154,7 @@ class LateSetUp {
       return one.bytes_in(start.view()) == one.bytes_in(recorded_.view());
     }));
     play_first_writes(start, kept.last, true, std::move(unfilled),
-                      [this](const Snapshot& before, const Snapshot& after, const Statics& filled) {
+                      [this](const Snapshot& before, Replay& after, const Statics& filled) {
                         try_step(before, after, filled);
                         note_tried(filled);
                       });
@@ -172,21 +174,18 @@ class LateSetUp {
     });
     if (untried_.empty()) return;
     play_first_writes(emptied(), window.step(), false, untried_,
-                      [&](const Snapshot& before, const Snapshot& after, Statics filled) {
+                      [&](const Snapshot& before, Replay& after, Statics filled) {
                         try_step(before, after, filled);
                         note_tried(take_out(filled, [&](const Static& one) {
                           const uint64_t digest = one.digest_in(recorded_.view());
-                          return one.digest_in(after.view()) == digest ||
+                          return one.digest_in(after.world()) == digest ||
                                  one.digest_in(window.world()) != digest;
                         }));
                       });
   }
 
   Snapshot emptied() const {
-    Snapshot start = recorded_;
-    start.world = std::make_shared<WorldFile>();
-    start.world->clear(recorded_.world->view().size());
-    start.world->write(0, recorded_.world->view());
+    Snapshot start = with_own_world(recorded_);
     for (const Static* one : untried_) {
       // A constructor may count on the zeros that a static starts with.
       if (one->value_address != one->address && one->type != nullptr)
@@ -210,59 +209,66 @@ class LateSetUp {
     if (trial_.progress) trial_.progress(replay.step(), trial_.steps);
   }
 
-  // A step shows what it writes only when the world before it is gone. So a second play follows.
+  // A step shows what it writes only when the world before it is gone. So a copy stays a step
+  // behind.
   void play_first_writes(const Snapshot& start, Step last, bool is_as_live, Statics unfilled,
                          const Judge& judge) const {
     const Step opening_end = start.step + kOpeningSeconds * session_.steps_per_second();
     const auto is_sought = [&](const Static* one) { return is_required(*one); };
     if (unfilled.empty()) return;
     Replay leader(session_, start, {start.step, last}, watching(is_as_live));
-    for (Snapshot after = start; !leader.at_end() && !unfilled.empty();) {
+    for (Snapshot before = with_own_world(start); !leader.at_end() && !unfilled.empty();) {
       if (leader.step() >= opening_end && std::ranges::none_of(unfilled, is_sought)) return;
+      before.step = leader.step();
+      before.hash = StateHash{leader.answer().hash()};
       advance(leader);
       const Statics filled = take_out(
           unfilled, [&](const Static& one) { return has_changed(one, leader, start.view()); });
-      if (filled.empty()) continue;
-      Replay follower(session_, after, {leader.step() - 1, leader.step()}, watching(is_as_live));
-      catch_up(follower, trial_);
-      const Snapshot before = follower.snapshot();
-      follower.advance();
-      after = follower.snapshot();
-      judge(before, after, filled);
+      if (!filled.empty()) {
+        before.log_cursor = LogCursor({{.step = before.step}, leader.record()});
+        judge(before, leader, filled);
+      }
+      follow(leader.player().world(), *before.world);
     }
   }
 
-  std::optional<Snapshot> patched_step(const Snapshot& before) const {
-    std::optional<Snapshot> start = patch_.take_over(before), reached;
-    if (!start) return std::nullopt;
-    gets_through([&] {
-      Replay patched(session_, *std::move(start), {before.step, before.step + 1},
-                     {.player = occasion_.patch_player.silent(), .watch = true, .verify = false});
-      patched.advance();
-      reached = patched.snapshot();
-    });
-    return reached;
+  // Null if it does not get through that step.
+  std::unique_ptr<Replay> patched_step(const Snapshot& before) const {
+    std::optional<Snapshot> start = patch_.take_over(before);
+    std::unique_ptr<Replay> patched;
+    const auto play = [&] {
+      patched = std::make_unique<Replay>(
+          session_, *std::move(start), StepRange{before.step, before.step + 1},
+          ReplayOptions{.player = occasion_.patch_player.silent(), .watch = true, .verify = false});
+      patched->advance();
+    };
+    return start && gets_through(play) ? std::move(patched) : nullptr;
   }
 
-  bool are_the_same(const Snapshot& ours, const Snapshot& theirs) const {
-    if (ours.messages != theirs.messages) return false;
-    if (ours.hash == theirs.hash) return true;
-    const std::optional<Snapshot> taken_over = patch_.take_over(ours);
-    return taken_over && have_same_values(*taken_over, theirs,
+  bool are_the_same(Replay& ours, const Replay& theirs) const {
+    if (ours.answer().digest() != theirs.answer().digest()) return false;
+    if (ours.answer().hash() == theirs.answer().hash()) return true;
+    const std::optional<Snapshot> taken_over = patch_.take_over(ours.snapshot());
+    return taken_over && have_same_values(taken_over->view(), theirs.world(),
                                           {.ignored_paths = trial_.ignored_paths,
                                            .had_same_bytes = true,
                                            .has_side_memory = trial_.player.afresh});
   }
 
-  void try_step(const Snapshot& before, const Snapshot& ours, const Statics& filled) {
-    const std::optional<Snapshot> theirs = patched_step(before);
-    if (theirs && (is_strict_ ? are_the_same(ours, *theirs) : ours.hash == theirs->hash)) return;
+  void try_step(const Snapshot& before, Replay& ours, const Statics& filled) {
     Statics lasting = filled;  // Any other has been written again, as state is.
     take_out(lasting, [&](const Static& one) {
-      return one.bytes_in(ours.view()) != one.bytes_in(recorded_.view());
+      return one.bytes_in(ours.world()) != one.bytes_in(recorded_.view());
     });
+    if (lasting.empty() && !is_strict_) return;
+    const std::unique_ptr<Replay> theirs = patched_step(before);
+    if (theirs && (is_strict_ ? are_the_same(ours, *theirs)
+                              : ours.answer().hash() == theirs->answer().hash()))
+      return;
+    // Both builds have each symbol at one address, so the recorded one's types suit either's world.
     const Statics other = take_out(lasting, [&](const Static& one) {
-      return !theirs || one.digest_in(ours.view()) != one.digest_in(view_of(*theirs));
+      return !theirs || one.digest_in(ours.world()) !=
+                            one.digest_in({*recorded_.program, theirs->world().world()});
     });
     if (!other.empty()) {
       add(other, "the patch sets up {} in another way, which was done before the window",

@@ -40,7 +40,7 @@ std::optional<Snapshot> reach(const Snapshot& recorded, const PatchedStart& from
       if (patched.at_end()) break;
     }
     Snapshot reached = patched.snapshot();
-    if (have_same_values(recorded, reached, from_0.comparing)) return reached;
+    if (have_same_values(recorded.view(), reached.view(), from_0.comparing)) return reached;
   } catch (const Stopped&) {
     return std::nullopt;
   } catch (const Unrecorded&) {

@@ -73,6 +73,13 @@ Doubt cannot_start(const Occasion& occasion) {
           "`tickrec rebase`, and try the patch on the new mark."};
 }
 
+Snapshot with_own_world(Snapshot snapshot) {
+  const auto shared = std::exchange(snapshot.world, std::make_shared<WorldFile>());
+  snapshot.world->clear(shared->view().size());
+  snapshot.world->write(0, shared->view());
+  return snapshot;
+}
+
 Snapshot recorded_at(Recording& recording, StepRange steps, const Trial& trial,
                      Step* checkpoint_step) {
   Replay original(recording, steps,

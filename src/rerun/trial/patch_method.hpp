@@ -54,6 +54,8 @@ std::span<const PatchMethod> patch_methods();
 // For an occasion on which none of them gave a start.
 Doubt cannot_start(const Occasion& occasion);
 
+// With a copy of the world, which may be written while nothing plays from it.
+Snapshot with_own_world(Snapshot snapshot);
 // The recorded build, played to `steps.first`. Its log reaches `steps.last`.
 Snapshot recorded_at(Recording& recording, StepRange steps, const Trial& trial,
                      Step* checkpoint_step = nullptr);

@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "base/limits.hpp"
 #include "base/text.hpp"
 #include "rerun/replay/traffic.hpp"
 #include "rerun/trial/runner.hpp"
@@ -12,6 +13,8 @@ namespace {
 
 // A patch that is only compared plays on this long after its first difference, in case it crashes.
 constexpr uint64_t kSecondsAfterDifference = 180;
+// Copying this much of a world takes about as long as a light step.
+constexpr uint64_t kBytesCopiedInAStep = limits::kMiB;
 
 Doubt doubt_about(const Unrecorded& unrecorded) {
   const bool is_a_call = dynamic_cast<const UnrecordableCall*>(&unrecorded) != nullptr;
@@ -27,11 +30,13 @@ Doubt doubt_about(const Unrecorded& unrecorded) {
 class PatchedPair {
  public:
   PatchedPair(Recording& recording, const Trial& trial, const PatchedStart& start,
-              const PatchedStep& on_step)
+              const PatchedStep& on_step, bool shares_steps)
       : recording_(recording),
         trial_(trial),
         start_(start),
         on_step_(on_step),
+        shares_steps_(shares_steps),
+        agreed_(start.original),
         report_(blank_report(recording, trial.steps)),
         original_(trial),
         patched_(trial) {
@@ -63,19 +68,22 @@ class PatchedPair {
     return std::move(report_);
   }
 
+  bool has_shared_steps() const { return agreed_.world != start_.original.world; }
+
  private:
   bool plays_as_live() const { return !trial_.player.still_step; }
 
   // For the original, as long as the patch has its hashes and messages.
   bool log_stands_in() const {
-    return start_.has_recorded_world() && plays_as_live() && !trial_.check && !trial_.list_hashes &&
+    return start_.has_recorded_world() && plays_as_live() && !trial_.list_hashes &&
            !trial_.hash_from_scratch;
   }
 
   void start_original(Step step) {
     has_original_started_ = true;
     original_.replay.emplace(
-        recording_.session(), start_.original, StepRange{step, trial_.steps.last},
+        recording_.session(), has_shared_steps() ? agreed_ : start_.original,
+        StepRange{step, trial_.steps.last},
         ReplayOptions{.player = trial_.player.silent(), .watch = true, .verify = plays_as_live()});
     while (original_.replay && original_.replay->step() < step)
       advance_original(original_, recording_);
@@ -83,12 +91,16 @@ class PatchedPair {
 
   void start_patched(const PlayerOptions& player) {
     try {
-      patched_.replay.emplace(recording_.session(), start_.patched,
-                              StepRange{start_.patched.step, trial_.steps.last},
-                              ReplayOptions{.player = player,
-                                            .watch = true,
-                                            .watch_once_it_departs = log_stands_in(),
-                                            .verify = false});
+      patched_.replay.emplace(
+          recording_.session(), start_.patched, StepRange{start_.patched.step, trial_.steps.last},
+          ReplayOptions{.player = player,
+                        .watch = true,
+                        .watch_once_it_departs = log_stands_in() && !trial_.check,
+                        .verify = false});
+      if (shares_steps_) {
+        patched_.replay->player().world().before_each_step(
+            [this](const Answer& answer) { keep_world_if_it_departs(answer); });
+      }
     } catch (const Unrecorded& unrecorded) {
       report_.doubt = doubt_about(unrecorded);
     } catch (const GameDidNotStart& error) {
@@ -105,7 +117,9 @@ class PatchedPair {
       if (patched_.replay) advance_patched();
       if (original_.replay) {
         advance_original(original_, recording_);
-      } else if (!has_original_started_ && !repeats_live_room(step)) {
+      } else if (!has_original_started_ &&
+                 !(patched_.replay &&
+                   repeats_live_room(patched_.replay->record(), patched_.replay->answer()))) {
         start_original(step);
       }
       if (original_.stop && original_.stop->kind == Stop::Kind::kDiverged) return;
@@ -118,10 +132,36 @@ class PatchedPair {
     }
   }
 
-  bool repeats_live_room(Step step) {
-    if (!patched_.replay || step == stalled_step_) return false;
-    const StepRecord& live = patched_.replay->record();
+  // So far the patch has made the original's worlds, so that can go on from the last one in sight.
+  void keep_world_if_it_departs(const Answer& next) {
+    WatchedWorld& world = patched_.replay->player().world();
+    if (!has_original_started_ && !repeats_live_room(patched_.replay->next_record(), next) &&
+        (agreed_.step - start_.original.step) * kBytesCopiedInAStep >= world.view().size())
+      agreed_.world = world.save();
+  }
+
+  void note_agreement(Step step) {
+    note_live_step(patched_.replay->record(), report_);
     const Answer& answer = patched_.replay->answer();
+    if (answer.withholds_world()) return;
+    show_as_original(*patched_.replay);
+    agreed_.step = step;
+    agreed_.hash = StateHash{answer.hash()};
+    agreed_.log_cursor.at(step);
+    agreed_.log_cursor.forget_before(step);
+  }
+
+  // A check may keep parts of the world from step to step, so it has one view of either process's.
+  void show_as_original(Replay& replay) {
+    if (!original_.check) return;
+    originals_world_ = replay.player().world().view();
+    Sight sight = replay.sight();
+    sight.world = types::WorldView::following(*start_.original.program, originals_world_);
+    original_.check->look_at(sight);
+  }
+
+  bool repeats_live_room(const StepRecord& live, const Answer& answer) const {
+    if (live.step == stalled_step_) return false;
     return live.hash == StateHash{answer.hash()} &&
            live.messages == MessageDigest{answer.digest()} && answer.other_settings().empty();
   }
@@ -160,10 +200,10 @@ class PatchedPair {
       if (trial_.list_hashes)
         report_.hashes.push_back(StateHash{original_.replay->answer().hash()});
       note_live_step(original_.replay->record(), report_);
-      original_.look();
+      show_as_original(*original_.replay);
     }
     if (!patched_.replay) return;
-    if (!has_original_started_) note_live_step(patched_.replay->record(), report_);
+    if (!has_original_started_) note_agreement(step);
     patched_.look();
     const auto& live_messages = patched_.replay->record().messages;
     if (!report_.first_other_messages && step > start_.patched.step && live_messages &&
@@ -260,6 +300,9 @@ class PatchedPair {
   const Trial& trial_;
   const PatchedStart& start_;
   const PatchedStep& on_step_;
+  const bool shares_steps_;
+  Snapshot agreed_;  // Its world is that of the start, until the patch departs.
+  BytesView originals_world_;
   const std::optional<Step> stalled_step_ = stalled_step(recording_, trial_);
   Report report_;
   Runner original_;
@@ -272,7 +315,13 @@ class PatchedPair {
 
 Report play_pair(Recording& recording, const Trial& trial, const PatchedStart& start,
                  const PlayerOptions& patch_player, const PatchedStep& on_step) {
-  return PatchedPair(recording, trial, start, on_step).run(patch_player);
+  // A restored engine builds its statics again.
+  PatchedPair pair(recording, trial, start, on_step,
+                   !start.original.program->definition().owns_its_memory);
+  Report report = pair.run(patch_player);
+  if (report.verdict() != Verdict::kDiverged || !pair.has_shared_steps()) return report;
+  // It may have state outside its world, which only those steps would have made.
+  return PatchedPair(recording, trial, start, on_step, false).run(patch_player.silent());
 }
 
 }  // namespace tickrec::rerun

@@ -81,19 +81,12 @@ Ending play_steps(Replay& replay, const Contender& build, const Play& play, Chec
 
 }  // namespace
 
-const std::shared_ptr<const types::Program>& program_of(Contender& build) {
-  Snapshot& start = build.start;
-  if (!start.program) start.program = std::make_shared<types::Program>(start.library);
-  return start.program;
-}
-
 Ending play_out(const format::SessionInfo& session, const PlayerOptions& player, Contender& build,
                 const Play& play, const CheckSource* source,
                 const std::function<void()>& keep_going) {
   std::optional<Check> check;
   if (source != nullptr) check.emplace(*source);
   const bool counts = build.watch || !play.run_out.empty(), watches = check || counts;
-  if (watches) program_of(build);
   const Step first = play.records.front().step;
   std::unique_ptr<Replay> replay;
   try {

@@ -24,9 +24,6 @@ struct Contender {
   std::stop_token stop;                                // Says that its play is no longer needed.
 };
 
-// It is read once.
-const std::shared_ptr<const types::Program>& program_of(Contender& build);
-
 struct Ending {
   enum class Kind : uint8_t {
     kSaysNothing,

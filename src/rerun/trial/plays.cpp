@@ -23,7 +23,7 @@ constexpr uint64_t kStepsFarAhead = 3'603'600;
 // Each costs a process and a copy of the world. One for each player would all show the same.
 constexpr size_t kMostCounters = 8;
 
-// Each play brings its own log, and each lane reads the program for itself.
+// Each play brings its own log.
 Contender contender_at(Step step, Snapshot start, const format::SessionInfo& session,
                        const PlayerOptions& player, const Trial& trial) {
   if (start.step < step || !start.world) {
@@ -33,7 +33,6 @@ Contender contender_at(Step step, Snapshot start, const format::SessionInfo& ses
     start = replay.snapshot();
   }
   start.log_cursor = LogCursor(std::deque<StepRecord>(1));
-  start.program = nullptr;
   return {std::move(start)};
 }
 
@@ -148,14 +147,9 @@ PlayResult Plays::try_short(Contenders& lane, const PlayTask& task) {
     near_builds_ = {bring_near(builds_.original.start, trial_.player),
                     bring_near(builds_.patched.start, patch_player_)};
   }
+  Contenders near = *near_builds_;
   lock.unlock();
-  const auto move_to = [](Contender& build, const Contender& near) {
-    Contender moved{.start = near.start, .stop = build.stop};
-    moved.start.program = program_of(build);
-    return moved;
-  };
-  Contenders near{move_to(lane.original, near_builds_->original),
-                  move_to(lane.patched, near_builds_->patched)};
+  near.original.stop = near.patched.stop = lane.patched.stop;
 
   Script script{.steps = terms_.failure - terms_.near_start +
                          kShortSeconds * session_.steps_per_second()};

@@ -62,6 +62,7 @@ Bytes play_proof_task(Recording& recording, Trial trial, BytesView task) {
     fail(Cause::kInvalid, "that is no play of a proof");
 
   trial.steps = terms.steps;
+  trial.has_passed_window = true;
   Occasion occasion(recording, trial);
   const std::optional<PatchedStart> start = start_by_graft(occasion);
   if (!start) return {};
@@ -70,8 +71,6 @@ Bytes play_proof_task(Recording& recording, Trial trial, BytesView task) {
       (asked.kind == PlayTask::Kind::kFromStep0 && !plays.add_session(recording)))
     return {};
   Contenders lane = plays.builds();
-  lane.original.start.program = start->original.program;
-  lane.patched.start.program = start->patched.program;
   const Ending ending = plays.play(lane, asked).ending;
   if (!says_enough(asked, ending.kind)) return {};
 

@@ -34,10 +34,9 @@ std::string advice_on(types::Differences::Remedy remedy) {
 
 }  // namespace
 
-bool have_same_values(const Snapshot& original, const Snapshot& patched,
+bool have_same_values(const types::WorldView& original, const types::WorldView& patched,
                       const types::Comparison::Options& options) {
-  const types::Differences found =
-      types::Comparison(original.view(), patched.view(), options).compare();
+  const types::Differences found = types::Comparison(original, patched, options).compare();
   return found.values.empty() && !found.unsettled && found.redefined.empty();
 }
 

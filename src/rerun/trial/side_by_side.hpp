@@ -6,7 +6,7 @@
 namespace tickrec::rerun {
 
 // A constant counts too, since only a comparison from step 0 can tell one from state.
-bool have_same_values(const Snapshot& original, const Snapshot& patched,
+bool have_same_values(const types::WorldView& original, const types::WorldView& patched,
                       const types::Comparison::Options& options);
 
 // Compares the values of two builds whose bytes differ, step after step. It explains a difference,

@@ -24,7 +24,8 @@ struct Trial {
   bool stop_at_failed_check = false;
   bool finish_original = true;       // If not, it ends at the first difference.
   bool may_play_from_step_0 = true;  // If the patch cannot use the recorded world.
-  bool shown = false;  // Someone will look at the patched world, and wants no verdict.
+  bool shown = false;              // Someone will look at the patched world, and wants no verdict.
+  bool has_passed_window = false;  // So the patch's set-up has been tried already.
   bool list_hashes = false;
   bool hash_from_scratch = false;
   PlayerOptions player;
