@@ -3,6 +3,7 @@
 #include "rerun/remote/pieces.hpp"
 #include "rerun/remote/summary.hpp"
 #include "rerun/trial/plain_run.hpp"
+#include "rerun/trial/remote_plays.hpp"
 #include "sdk/capture/threads.hpp"
 
 namespace tickrec::rerun {
@@ -78,14 +79,18 @@ TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster&
   StageTimes times = StageTimes::since_process_start();
   Trial trial = trial_in(request);
   const std::unique_ptr<Recording> recording = open(request, cluster, trial.steps);
+  if (!patched.empty() && !request.is_piece()) trial.patched = std::move(patched);
   TrialResult result;
   if (request.is_piece()) {
     if (request.looks_further()) recording->pieces_around(trial.steps);
     times.end("locate");
     if (auto piece = play_piece(*recording, trial, times))
       *result.mutable_piece() = std::move(*piece);
+  } else if (!request.share().empty()) {
+    result.set_share(
+        despite_interruptions([&] { return play_share(*recording, trial, request.share()); }));
+    times.end("other_plays");
   } else {
-    if (!patched.empty()) trial.patched = std::move(patched);
     trial.stage_times = times;
     const Report report = run_trial(*recording, trial);
     const Summary summary = summarize(report);

@@ -2,6 +2,7 @@
 #include "rerun/replay/opening.hpp"
 
 #include "base/limits.hpp"
+#include "base/text.hpp"
 #include "rerun/remote/pieces.hpp"
 #include "rerun/trial/batch.hpp"
 #include "rerun/trial/runner.hpp"
@@ -17,8 +18,6 @@ using protocol::WorkerLoad;
 constexpr os::Duration kTimeout = 30min;
 // Enough to choose about six pieces' workers from, once four machines are left out.
 constexpr size_t kProbes = 12;
-// A whole proof gets more than its slot, since someone is waiting.
-constexpr unsigned kJobsForAProof = 4;
 constexpr int kPlaysInAProof = 50;
 // Fewer are unlikely to have a checkpoint among them that the mark does not hold.
 constexpr uint64_t kStepsWorthALook = 600;
@@ -74,6 +73,7 @@ std::optional<Summary> Workers::run(ClusterRecording& recording, const Trial& tr
   std::optional<Summary> summary;
   try {
     if (!trial.patched && !trial.check) summary = run_split(recording, trial);
+    if (trial.prove) summary = run_spread(recording, trial);
     if (!summary) summary = run_whole(recording, trial);
   } catch (const Error& error) {
     if (error.cause() != Cause::kUnavailable && error.cause() != Cause::kSystem) throw;
@@ -123,11 +123,39 @@ std::optional<Summary> Workers::run_split(ClusterRecording& recording, const Tri
   return summarize(whole);
 }
 
+std::optional<Summary> Workers::run_spread(ClusterRecording& recording, Trial proof) {
+  size_t slots = 0;
+  for (const WorkerLoad& worker : listed_) slots += worker.slots();
+  slots = std::min(slots, options_.most_pieces);
+  if (slots < 2) return std::nullopt;
+  TrialRequest request = request_for(recording, proof);
+  const auto play = [&](const std::vector<Elsewhere::Share>& shares) {
+    std::vector<Job> jobs;
+    for (const auto& [share, steps] : shares) {
+      request.set_share(share);
+      jobs.push_back(
+          {request, time_to_open(recording, proof.steps) + recording.time_to_play(steps)});
+    }
+    std::vector<Bytes> answers;
+    try {
+      for (const TrialResult& result : real_.run(ask_all(std::move(jobs), proof)))
+        answers.push_back(result.share());
+    } catch (const Error& error) {
+      if (error.cause() != Cause::kUnavailable && error.cause() != Cause::kSystem) throw;
+      if (proof.announce)
+        proof.announce(
+            fmt::format("Some plays are played here, since {}.", printable(error.what())));
+    }
+    return answers;
+  };
+  proof.elsewhere = {slots, play};
+  return summarize(run_trial(recording, proof));
+}
+
 Summary Workers::run_whole(ClusterRecording& recording, const Trial& trial) {
   const int plays = trial.prove ? kPlaysInAProof : trial.patched ? 2 : 1;
   Job job{request_for(recording, trial), time_to_open(recording, trial.steps) +
                                              plays * recording.time_to_play(trial.steps.count())};
-  if (trial.prove) job.request.set_jobs(std::min<size_t>(kJobsForAProof, options_.most_pieces));
   const TrialResult result = real_.run(ask_all({std::move(job)}, trial)).front();
   if (result.conclusion() > static_cast<uint32_t>(Conclusion::kInconclusive))
     fail(Cause::kUnavailable, "the worker is of a later release");

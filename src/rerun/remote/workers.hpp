@@ -21,7 +21,8 @@ class Workers {
   Workers(os::RealHost& real, const protocol::Settings& settings, Options options);
 
   // As run_trial(), with "pieces" added to the JSON. A trial with no patch and no check is split
-  // if that is quicker. Nothing if no worker could run it: trouble() then says why.
+  // if that is quicker. A proof plays its window here, and has its other plays spread, unless the
+  // workers have only one slot. Nothing if no worker could run it: trouble() then says why.
   std::optional<Summary> run(ClusterRecording& recording, const Trial& trial);
   const std::string& trouble() const { return trouble_; }
 
@@ -35,6 +36,7 @@ class Workers {
   os::Task<> find_and_probe();
   void leave_out_busy_machines(const ClusterRecording& recording);
   std::optional<Summary> run_split(ClusterRecording& recording, const Trial& trial);
+  std::optional<Summary> run_spread(ClusterRecording& recording, Trial proof);
   Summary run_whole(ClusterRecording& recording, const Trial& trial);
   // Their results, in order.
   os::Task<std::vector<TrialResult>> ask_all(std::vector<Job> jobs, const Trial& trial);

@@ -8,9 +8,6 @@ namespace {
 
 using enum Ending::Kind;
 
-// A bug that shows in one play of eight shows twice in one of four such plays 97 times in 100.
-constexpr uint64_t kLaps = 16;
-
 // The actions of that client and kind.
 size_t count_of(const Action& like, const Play& play) {
   size_t count = 0;

@@ -51,7 +51,7 @@ Plays::Plays(Recording& recording, const Trial& trial, const PatchedStart& start
       usual_from_step_0_(trial.player.usual_readings),
       builds_{contender_at(terms.start, start.original, session_, trial.player, trial),
               contender_at(terms.start, start.patched, session_, patch_player, trial)},
-      can_play_elsewhere_(trial.play_elsewhere && start.method != Method::kFromStep0) {
+      can_play_elsewhere_(trial.elsewhere.slots > 0 && start.method != Method::kFromStep0) {
   const uint64_t second = session_.steps_per_second();
   const Step first = terms.start;
   const Step last = std::min(terms.steps.last, terms.failure + kSecondsAfterFailure * second);
@@ -68,12 +68,14 @@ Plays::Plays(Recording& recording, const Trial& trial, const PatchedStart& start
 }
 
 bool Plays::add_other_rooms(Recording& recording) {
-  const Step end = std::min(terms_.steps.last, Step(kNewRoomSeconds * session_.steps_per_second()));
+  if (!new_room_.records.empty()) return true;
+  const Step end(steps_of({PlayTask::Kind::kNewRoom}));
   if (auto log = read_first_steps(recording, end)) new_room_ = {*std::move(log), end.number()};
   return !new_room_.records.empty();
 }
 
 bool Plays::add_session(Recording& recording) {
+  if (!whole_session_.records.empty()) return true;
   if (auto log = read_first_steps(recording, terms_.steps.last)) {
     whole_session_ = {*std::move(log), "when it plays the session from step 0", session_.seed(),
                       terms_.steps.first};
@@ -84,6 +86,15 @@ bool Plays::add_session(Recording& recording) {
 size_t Plays::most_at_once() const {
   const uint64_t fitting = kMemoryForPlays / builds_.patched.start.world->view().size();
   return std::max<uint64_t>(std::min<uint64_t>({trial_.jobs, kMostAtOnce, fitting}), 1);
+}
+
+uint64_t Plays::steps_of(const PlayTask& task) const {
+  using enum PlayTask::Kind;
+  const uint64_t second = session_.steps_per_second(), session = terms_.steps.last.number();
+  if (task.kind == kFromStep0) return session;
+  if (task.kind == kNewRoom) return std::min(session, kNewRoomSeconds * second);
+  if (task.kind == kShort) return terms_.failure - terms_.near_start + kShortSeconds * second;
+  return (task.is_long() ? kLaps : 1) * window_.steps;
 }
 
 PlayResult Plays::play(Contenders& lane, const PlayTask& task) {
@@ -151,8 +162,7 @@ PlayResult Plays::try_short(Contenders& lane, const PlayTask& task) {
   lock.unlock();
   near.original.stop = near.patched.stop = lane.patched.stop;
 
-  Script script{.steps = terms_.failure - terms_.near_start +
-                         kShortSeconds * session_.steps_per_second()};
+  Script script{.steps = steps_of(task)};
   std::ranges::copy_if(
       window_.records, std::back_inserter(script.records), [&](const StepRecord& one) {
         return one.step >= terms_.near_start && one.step <= terms_.near_start + script.steps;

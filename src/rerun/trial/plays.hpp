@@ -70,6 +70,8 @@ class Plays {
   const PlayTerms& terms() const { return terms_; }
   const Contenders& builds() const { return builds_; }
   size_t most_at_once() const;
+  // About how many it plays, if it finishes.
+  uint64_t steps_of(const PlayTask& task) const;
   // Whether there are workers, and they would come by the same worlds and plays.
   bool can_play_elsewhere() const { return can_play_elsewhere_; }
   // Progress is told as that part of the steps.
@@ -89,6 +91,10 @@ class Plays {
   bool shows_the_bug(const Ending& ending) const;
 
  private:
+  // Of a long play. A bug that shows in one play of eight shows twice in one of four such plays 97
+  // times in 100.
+  static constexpr uint64_t kLaps = 16;
+
   // What the plays of both builds are made from.
   struct Script {
     std::deque<StepRecord> records;  // From the step at which the plays start.

@@ -6,7 +6,31 @@
 namespace tickrec::rerun {
 namespace {
 
-Bytes request_for(const PlayTerms& terms, const PlayTask& task) {
+using enum PlayTask::Kind;
+
+struct Bundle {
+  std::vector<PlayTask> tasks;
+  uint64_t steps = 0;
+};
+
+// No play is split, and each worker must be sent the build and fetch the world. So it takes only as
+// many as end well before the longest play does.
+std::vector<Bundle> deal(const Plays& plays, std::vector<PlayTask> tasks) {
+  const auto steps_of = [&](const PlayTask& task) { return plays.steps_of(task); };
+  std::ranges::stable_sort(tasks, std::greater(), steps_of);
+  uint64_t all = 0;
+  for (const PlayTask& task : tasks) all += steps_of(task);
+  std::vector<Bundle> bundles(std::min<uint64_t>(
+      {plays.trial().elsewhere.slots, tasks.size(), 2 * all / (steps_of(tasks.front()) + 1) + 1}));
+  for (const PlayTask& task : tasks) {
+    Bundle& lightest = *std::ranges::min_element(bundles, {}, &Bundle::steps);
+    lightest.tasks.push_back(task);
+    lightest.steps += steps_of(task);
+  }
+  return bundles;
+}
+
+Bytes request_for(const PlayTerms& terms, const Bundle& bundle) {
   PlayRequest request;
   request.set_first_step(terms.steps.first.number());
   request.set_last_step(terms.steps.last.number());
@@ -14,52 +38,58 @@ Bytes request_for(const PlayTerms& terms, const PlayTask& task) {
   request.set_start(terms.start.number());
   request.set_near_start(terms.near_start.number());
   request.set_is_a_crash(terms.is_a_crash);
-  request.set_kind(static_cast<uint32_t>(task.kind));
-  request.set_number(task.number);
-  request.set_is_originals(task.is_originals);
+  for (const PlayTask& task : bundle.tasks) {
+    PlayRequest::Task& asked = *request.add_tasks();
+    asked.set_kind(static_cast<uint32_t>(task.kind));
+    asked.set_number(task.number);
+    asked.set_is_originals(task.is_originals);
+  }
   return request.SerializeAsString();
 }
 
-bool says_enough(const PlayTask& task, Ending::Kind kind) {
-  return kind <= (task.is_originals ? Ending::Kind::kCheckErred : Ending::Kind::kFinished);
+void read_endings(const Bytes& answer, const Bundle& bundle, std::map<PlayTask, Ending>& endings) {
+  PlayReply reply;
+  if (!reply.ParseFromString(answer)) return;
+  for (const PlayReply::Played& played : reply.plays()) {
+    if (played.place() >= bundle.tasks.size()) continue;
+    const PlayTask& task = bundle.tasks[played.place()];
+    const Ending::Kind worst =
+        task.is_originals ? Ending::Kind::kCheckErred : Ending::Kind::kFinished;
+    if (played.kind() > static_cast<uint32_t>(worst)) continue;
+    endings[task] = {.kind = static_cast<Ending::Kind>(played.kind()),
+                     .step = Step(played.step()),
+                     .steps_passed = played.steps_passed()};
+    if (played.has_last_tested()) endings[task].last_tested = Step(played.last_tested());
+  }
 }
 
 }  // namespace
 
 std::map<PlayTask, Ending> play_elsewhere(const Plays& plays, std::vector<PlayTask> tasks) {
-  std::ranges::stable_partition(tasks, &PlayTask::is_long);
-  std::vector<Bytes> requests;
-  requests.reserve(tasks.size());
-  for (const PlayTask& task : tasks) requests.push_back(request_for(plays.terms(), task));
-  const std::vector<Bytes> replies = plays.trial().play_elsewhere(requests);
-
+  const std::vector<Bundle> bundles = deal(plays, std::move(tasks));
+  std::vector<Elsewhere::Share> shares;
+  shares.reserve(bundles.size());
+  for (const Bundle& bundle : bundles)
+    shares.push_back({request_for(plays.terms(), bundle), bundle.steps});
+  const std::vector<Bytes> answers = plays.trial().elsewhere.play(shares);
   std::map<PlayTask, Ending> endings;
-  for (size_t index = 0; index < std::min(tasks.size(), replies.size()); ++index) {
-    PlayReply reply;
-    if (!reply.ParseFromString(replies[index]) || !reply.has_steps_passed()) continue;
-    Ending ending{.kind = static_cast<Ending::Kind>(reply.kind()),
-                  .step = Step(reply.step()),
-                  .steps_passed = reply.steps_passed()};
-    if (reply.has_last_tested()) ending.last_tested = Step(reply.last_tested());
-    if (says_enough(tasks[index], ending.kind)) endings[tasks[index]] = ending;
-  }
+  for (size_t place = 0; place < answers.size(); ++place)
+    read_endings(answers[place], bundles.at(place), endings);
   return endings;
 }
 
-Bytes play_proof_task(Recording& recording, Trial trial, BytesView task) {
-  PlayRequest request;
-  const bool is_read = request.ParseFromString(Bytes(task));
-  const PlayTerms terms{{Step(request.first_step()), Step(request.last_step())},
-                        Step(request.failure()),
-                        Step(request.start()),
-                        Step(request.near_start()),
-                        request.is_a_crash()};
-  const PlayTask asked{static_cast<PlayTask::Kind>(request.kind()), request.number(),
-                       request.is_originals()};
-  if (!is_read || asked.kind > PlayTask::Kind::kFromStep0 ||
+Bytes play_share(Recording& recording, Trial trial, BytesView request) {
+  PlayRequest asked;
+  const bool is_read = asked.ParseFromString(Bytes(request));
+  const PlayTerms terms{{Step(asked.first_step()), Step(asked.last_step())},
+                        Step(asked.failure()),
+                        Step(asked.start()),
+                        Step(asked.near_start()),
+                        asked.is_a_crash()};
+  if (!is_read || !trial.patched ||
       !std::ranges::is_sorted(std::array{terms.steps.first, terms.start, terms.near_start,
                                          terms.failure, terms.steps.last}))
-    fail(Cause::kInvalid, "that is no play of a proof");
+    fail(Cause::kInvalid, "that is no share of a proof");
 
   trial.steps = terms.steps;
   trial.has_passed_window = true;
@@ -67,18 +97,23 @@ Bytes play_proof_task(Recording& recording, Trial trial, BytesView task) {
   const std::optional<PatchedStart> start = start_by_graft(occasion);
   if (!start) return {};
   Plays plays(recording, trial, *start, occasion.patch_player, terms);
-  if ((asked.kind == PlayTask::Kind::kNewRoom && !plays.add_other_rooms(recording)) ||
-      (asked.kind == PlayTask::Kind::kFromStep0 && !plays.add_session(recording)))
-    return {};
   Contenders lane = plays.builds();
-  const Ending ending = plays.play(lane, asked).ending;
-  if (!says_enough(asked, ending.kind)) return {};
-
   PlayReply reply;
-  reply.set_kind(static_cast<uint32_t>(ending.kind));
-  reply.set_step(ending.step.number());
-  if (ending.last_tested) reply.set_last_tested(ending.last_tested->number());
-  reply.set_steps_passed(ending.steps_passed);
+  for (int place = 0; place < asked.tasks_size(); ++place) {
+    const PlayRequest::Task& one = asked.tasks(place);
+    const PlayTask task{static_cast<PlayTask::Kind>(one.kind()), one.number(), one.is_originals()};
+    if (one.kind() > static_cast<uint32_t>(kFromStep0) ||
+        (task.kind == kNewRoom && !plays.add_other_rooms(recording)) ||
+        (task.kind == kFromStep0 && !plays.add_session(recording)))
+      continue;
+    const Ending ending = plays.play(lane, task).ending;
+    PlayReply::Played& played = *reply.add_plays();
+    played.set_place(place);
+    played.set_kind(static_cast<uint32_t>(ending.kind));
+    played.set_step(ending.step.number());
+    if (ending.last_tested) played.set_last_tested(ending.last_tested->number());
+    played.set_steps_passed(ending.steps_passed);
+  }
   return reply.SerializeAsString();
 }
 

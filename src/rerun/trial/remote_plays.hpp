@@ -1,4 +1,4 @@
-// Both ends of Trial::play_elsewhere.
+// Both ends of Trial::elsewhere.
 #pragma once
 
 #include "rerun/trial/plays.hpp"
@@ -9,9 +9,8 @@ namespace tickrec::rerun {
 // is left out, since the proof needs that play itself.
 std::map<PlayTask, Ending> play_elsewhere(const Plays& plays, std::vector<PlayTask> tasks);
 
-// On a worker. `trial` has the proof's build, check, ignored paths and player's options. The answer
-// is empty if the proof must play the task itself. Throws kInvalid if the task makes no sense, and
-// otherwise as run_trial() does.
-Bytes play_proof_task(Recording& recording, Trial trial, BytesView task);
+// On a worker. `trial` has the proof's build, check, ignored paths and player's options. Throws
+// kInvalid if the request makes no sense, and otherwise as run_trial() does.
+Bytes play_share(Recording& recording, Trial trial, BytesView request);
 
 }  // namespace tickrec::rerun

@@ -12,6 +12,18 @@ namespace tickrec::rerun {
 // Told of each step that is reached. It may throw, to end the re-run.
 using Progress = std::function<void(Step reached, StepRange steps)>;
 
+// Workers that can play a proof's other plays.
+struct Elsewhere {
+  struct Share {
+    Bytes request;  // For play_share().
+    uint64_t steps = 0;
+  };
+
+  size_t slots = 0;  // How many shares they can play at once. Zero if there are none.
+  // Their answers, in order. None if they could not be had: the proof then plays those itself.
+  std::function<std::vector<Bytes>(const std::vector<Share>&)> play;
+};
+
 // What to find out about some steps.
 struct Trial {
   StepRange steps;
@@ -32,9 +44,7 @@ struct Trial {
   Progress progress;
   std::function<void(const std::string&)> announce;  // Told why a long wait begins, in sentences.
   std::function<void(const Report&)> on_window;      // Told of a proof's first play, at once.
-  // If set, workers play a proof's other plays: see play_proof_task(). It gives their answers in
-  // order, and an empty one for a task that was not played. The longest tasks come first.
-  std::function<std::vector<Bytes>(const std::vector<Bytes>& tasks)> play_elsewhere;
+  Elsewhere elsewhere;
   std::filesystem::path cache;  // A folder for the worlds that patches make from step 0, or empty.
   std::optional<StageTimes> stage_times;  // If the report is to count time from before the trial.
 };

@@ -10,6 +10,7 @@ from duel import DAMAGE_CHECK, build, record_in
 from harness import CHECK_FAILED, COULD_NOT_RUN, DIFFERS, wait_until
 from test_access import connect, issue
 from wire import DENIED
+from workshop import INPUT, Workshop, edited, mark_in, world
 
 
 def findings(report):
@@ -39,12 +40,31 @@ def test_verdicts_checks_and_proofs_are_the_commands_own(make_cluster, tmp_path)
     for code, *command in [(0, "rerun", mark, "--hashes", "--full-hash"),
                            (DIFFERS, "rerun", mark, *fixed), (CHECK_FAILED, "rerun", mark, *check),
                            (0, "prove", mark, *fixed, *check),
-                           (CHECK_FAILED, "prove", mark, "--build", build("crashing"), *check)]:
+                           (0, "prove", mark, *fixed, *check, "--jobs=1"),
+                           (CHECK_FAILED, "prove", mark, "--build", build("crashing"), *check,
+                            "--jobs=1")]:
         there = cluster.json(*command, "--workers", code=code)
         assert there["pieces"] and findings(there) == findings(cluster.json(*command, code=code))
     assert cluster.json("rerun", restless, "--workers", code=DIFFERS)["verdict"] == "diverged"
     assert cluster.tickrec("rerun", mark, "--workers").stdout == \
         cluster.tickrec("rerun", mark).stdout
+
+
+@pytest.mark.parametrize("cure, verdict", [("0", "proved"), ("hits < 5 ? 0 : -5", "inconclusive")])
+def test_a_spread_proof_is_the_same_though_a_worker_dies(make_cluster, tmp_path, cure, verdict):
+    cluster, shop = make_cluster(recorders=3, gateways=1, workers=3), Workshop(tmp_path)
+    game = world("int hits = 0, damage = 0;", """damage = actions.empty() ? 0 : (++hits, -5);
+        for (volatile int work = 0; work < 50'000; work = work + 1) {}""")
+    original, patch = shop.build_all(game, edited(game, "-5", cure))
+    mark = mark_in(cluster, original, 900, [(800, INPUT, 1, "hit")])
+    command = "prove", mark, "--build", patch, *shop.check("expect(w.damage >= 0)")
+    with ThreadPoolExecutor(1) as pool:
+        asked = pool.submit(cluster.json, *command, "--workers", code=None)
+        wait_until(lambda: asked.done() or any(map(has_a_play, cluster.workers)), "one plays")
+        max(cluster.workers, key=has_a_play).kill()
+        there = asked.result()
+    assert there["verdict"] == verdict and len(there["pieces"]) > 1
+    assert findings(there) == findings(cluster.json(*command, code=None))
 
 
 def test_it_needs_no_gateway_and_does_without_workers(make_cluster):
