@@ -10,6 +10,8 @@ namespace tickrec::rerun {
 
 using capture::kPageBytes;
 
+constexpr int kPagesAhead = 4;  // The lines are scattered, so each would wait for memory.
+
 void WatchedWorld::leave_file() {
   TICKREC_ASSERT(!copy_);
   edits_.clear();
@@ -42,6 +44,11 @@ void WatchedWorld::take(const Answer& answer, const std::function<void(std::span
     const uint64_t page = answer.pages(i);
     const bool is_in_order = i == 0 || answer.pages(i - 1) < page;
     if (page >= world.size() / kPageBytes || !is_in_order) throw Channel::Closed();
+    if (const int ahead = i + kPagesAhead;
+        ahead < answer.pages_size() && answer.pages(ahead) < world.size() / kPageBytes) {
+      for_each_run(&world[answer.pages(ahead) * kPageBytes], answer.lines(ahead),
+                   [](std::span<char> run) { __builtin_prefetch(run.data(), 1); });
+    }
     for_each_run(&world[page * kPageBytes], answer.lines(i),
                  [&](std::span<char> run) { read(edits_.emplace_back(run)); });
   }

@@ -18,7 +18,11 @@ namespace {
 using Weight = Finding::Weight;
 
 Changes in_order_and_apart(Changes changes) {
-  std::ranges::sort(changes, {}, &Change::begin);
+  // They are usually one world's and then the other's, each in order.
+  const auto second = std::ranges::is_sorted_until(changes, {}, &Change::begin);
+  if (!std::ranges::is_sorted(second, changes.end(), {}, &Change::begin))
+    std::ranges::sort(second, changes.end(), {}, &Change::begin);
+  std::ranges::inplace_merge(changes, second, {}, &Change::begin);
   Changes merged;
   for (const Change& change : changes) {
     if (merged.empty() || merged.back().end < change.begin) merged.push_back(change);

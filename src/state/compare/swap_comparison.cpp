@@ -45,8 +45,10 @@ void SwapComparison::look_at(Change change) {
   const uint64_t end = std::min(
       {ingame::round_up(change.end, kWordBytes), bytes[kOriginal].size(), bytes[kPatched].size()});
   if (begin >= end) return;
-  differing_.erase(differing_.lower_bound(kWorldAddress + begin),
-                   differing_.lower_bound(kWorldAddress + end));
+  for (auto old = differing_.lower_bound(kWorldAddress + begin);
+       old != differing_.end() && old->first < kWorldAddress + end;)
+    old = differing_.erase(old);
+  if (std::memcmp(&bytes[kOriginal][begin], &bytes[kPatched][begin], end - begin) == 0) return;
   for (uint64_t at = begin; at < end; at += kWordBytes) {
     Both<uint64_t> words{};
     for (const Side side : kSides) std::memcpy(&words[side], &bytes[side][at], kWordBytes);
@@ -58,31 +60,51 @@ void SwapComparison::look_at(Change change) {
 
 bool SwapComparison::are_alike(const std::optional<Changes>& changes,
                                const std::set<Both<uint64_t>>& states) {
-  for (const Change& change : changes.value_or(Changes{kEverything})) look_at(change);
+  for (const Change& change : changes ? std::span(*changes) : std::span(&kEverything, 1))
+    look_at(change);
   if (differing_.size() > kMostDifferingWords ||
       worlds_[kOriginal].world().size() != worlds_[kPatched].world().size())
     return false;
 
   const lua::Reader reader(worlds_[kOriginal]);
-  std::map<uint64_t, uint64_t> threads_by_block;
-  std::set<uint64_t> links;
+  if (!std::ranges::all_of(states, [&](auto state) { return reader.is_state(state[kOriginal]); }))
+    return false;
+  if (are_explained()) return true;
+  survey(states);
+  return are_explained();
+}
+
+void SwapComparison::survey(const std::set<Both<uint64_t>>& states) {
+  threads_by_block_.clear();
+  links_.clear();
   for (const Both<uint64_t>& state : states) {
-    if (!reader.is_state(state[kOriginal])) return false;
-    for (const lua::OwnBlock& block : reader.own_blocks(state[kOriginal])) {
-      if (block.thread != 0) threads_by_block[block.payload] = block.thread;
-      if (block.link != 0 && differing_.contains(block.link)) links.insert(block.link);
+    for (const lua::OwnBlock& block :
+         lua::Reader(worlds_[kOriginal]).own_blocks(state[kOriginal])) {
+      if (block.thread != 0) threads_by_block_[block.payload] = block.thread;
+      if (block.link == 0) continue;
+      if (const auto link = differing_.find(block.link); link != differing_.end())
+        links_.insert(*link);
     }
   }
+}
+
+bool SwapComparison::are_explained() const {
+  const lua::Reader reader(worlds_[kOriginal]);
+  const auto is_among = [](const Words& known, uint64_t address, Both<uint64_t> words) {
+    const auto found = known.find(address);
+    return found != known.end() && found->second == words;
+  };
   HeapBlocks blocks(worlds_[kPatched]);
   std::set<uint64_t> threads;
   for (const auto& [address, words] : differing_) {
-    if (const auto first = swapped_.find(address);
-        first != swapped_.end() && first->second == words)
+    if (is_among(swapped_, address, words) || is_among(links_, address, words) ||
+        moved_closures_.contains(words))
       continue;
-    if (moved_closures_.contains(words) || links.contains(address)) continue;
     const std::optional<Block> block = blocks.target_of(address);
     if (!block) return false;
-    if (const auto owner = threads_by_block.find(block->payload); owner != threads_by_block.end()) {
+    if (const auto owner = threads_by_block_.find(block->payload);
+        owner != threads_by_block_.end() && reader.is_state(owner->second) &&
+        std::ranges::count(reader.blocks_of(owner->second), block->payload) > 0) {
       threads.insert(owner->second);
     } else if (!is_in_new_code(address, block->payload)) {
       return false;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <unordered_map>
 
 #include "state/compare/changes.hpp"
 #include "state/types/both.hpp"
@@ -22,6 +23,8 @@ class SwapComparison {
   using Words = std::map<uint64_t, Both<uint64_t>>;  // By address.
 
   void look_at(Change change);
+  void survey(const std::set<Both<uint64_t>>& states);
+  bool are_explained() const;
   bool is_in_new_code(uint64_t address, uint64_t payload) const;
   bool are_one(lua::Value ours, lua::Value theirs) const;
   bool have_alike_calls(lua::Value thread) const;
@@ -30,6 +33,9 @@ class SwapComparison {
   Words differing_;
   Words swapped_;
   std::set<Both<uint64_t>> moved_closures_;
+  // From the last survey of all Lua's objects, which is made only if these explain too little.
+  std::unordered_map<uint64_t, uint64_t> threads_by_block_;
+  Words links_;
 };
 
 }  // namespace tickrec::types

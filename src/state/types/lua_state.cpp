@@ -149,6 +149,18 @@ std::vector<uint64_t> Reader::objects_from(uint64_t first) const {
   return objects;
 }
 
+std::vector<uint64_t> Reader::blocks_of(uint64_t thread) const {
+  const auto fields = world_.read<layout::Thread>(thread);
+  std::vector<uint64_t> blocks{fields.stack};
+  for (const auto link : {&layout::Call::previous, &layout::Call::next}) {
+    uint64_t call = fields.call;
+    for (size_t i = 0; i < kMostFrames && call != 0;
+         ++i, call = world_.read<layout::Call>(call).*link)
+      blocks.push_back(call);
+  }
+  return blocks;
+}
+
 std::vector<OwnBlock> Reader::own_blocks(uint64_t state) const {
   const auto shared = world_.read<layout::State>(world_.read<layout::Thread>(state).state);
   std::vector<OwnBlock> blocks{{shared.string_chains}};
@@ -156,16 +168,9 @@ std::vector<OwnBlock> Reader::own_blocks(uint64_t state) const {
     for (const uint64_t payload : payloads) blocks.push_back({payload});
   };
   const auto add_thread = [&](uint64_t object) {
-    const auto thread = world_.read<layout::Thread>(object);
     // A word for the game's own use comes before it.
     add({object - sizeof(uint64_t)});
-    blocks.push_back({thread.stack, object});
-    for (const auto link : {&layout::Call::previous, &layout::Call::next}) {
-      uint64_t call = thread.call;
-      for (size_t i = 0; i < kMostFrames && call != 0;
-           ++i, call = world_.read<layout::Call>(call).*link)
-        blocks.push_back({call, object});
-    }
+    for (const uint64_t payload : blocks_of(object)) blocks.push_back({payload, object});
   };
   for (const uint64_t first : {shared.objects, shared.with_finalisers, shared.to_finalise}) {
     for (const uint64_t object : objects_from(first)) {

@@ -89,6 +89,8 @@ class Reader {
   std::vector<uint64_t> objects_from(uint64_t first) const;
   // For a main thread: in no order, and some twice. A userdata's is none.
   std::vector<OwnBlock> own_blocks(uint64_t state) const;
+  // Its stack, and the records of its calls.
+  std::vector<uint64_t> blocks_of(uint64_t thread) const;
 
   // The array's part first, in order. None has a nil value.
   std::vector<Entry> entries(Value table) const;
