@@ -27,7 +27,11 @@ namespace tickrec::ingame {
 
 uint32_t steps_per_second = wire::kUsualStepsPerSecond;
 const char* program_path = tickrec_server_name;
-constinit wire::Ports ports;
+// A check finds the root's fields beside the server's globals, so they must hide none of those.
+constinit struct ServerRoot {
+  wire::Ports tickrec_ports;
+} server_root;
+constinit wire::Ports& ports = server_root.tickrec_ports;
 
 namespace {
 
@@ -55,7 +59,7 @@ void* create(uint64_t /*seed*/, const char* config, size_t config_size) {
   take_config(wire::Config::unpack({config, config_size}));
   start_main_thread(run_program);
   run_threads();
-  return &ports;
+  return &server_root;
 }
 
 void take_action(const tickrec_action& action) {

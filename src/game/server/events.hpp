@@ -5,7 +5,7 @@
 
 namespace tickrec::ingame {
 
-extern wire::Ports ports;
+extern wire::Ports& ports;
 
 void begin_network_step();
 void take_network_event(wire::Event event, uint32_t client, std::string_view data);

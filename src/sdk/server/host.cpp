@@ -137,8 +137,10 @@ void Host::await_next_step() {
 }
 
 void Host::take_answers(StepInput& input) {
-  for (tickrec_answer answer; tickrec_room_next_answer(room_.get(), &answer);)
-    answers_.push_back(answer_for(answer.client, sentence_for(answer)));
+  for (tickrec_answer answer; tickrec_room_next_answer(room_.get(), &answer);) {
+    answers_.push_back(answer_for(pressers_[answer.number], sentence_for(answer)));
+    pressers_.erase(answer.number);
+  }
   for (; !answers_.empty() && input.has_room(); answers_.pop_front())
     input.add(wire::Event::kAnswer, 0, answers_.front());
 }
@@ -169,13 +171,15 @@ void Host::carry_out(BytesView order) {
 void Host::mark(uint32_t player, BytesView texts) {
   const std::string tester(texts.substr(0, texts.find('\0')));
   const std::string note(texts.substr(std::min(texts.size(), tester.size() + 1)));
-  const tickrec_press press{.client = player,
-                            .number = ++press_count_,
+  const tickrec_press press{.number = ++press_count_,
                             .step = room_->step_number().number(),
                             .note = note.c_str(),
                             .tester = tester.c_str()};
-  if (!tickrec_room_mark(room_.get(), &press))
+  if (tickrec_room_mark(room_.get(), &press)) {
+    pressers_[press.number] = player;
+  } else {
     answers_.push_back(answer_for(player, fmt::format("Not saved: {}.", tickrec_room_error())));
+  }
 }
 
 void Host::finish() {

@@ -54,6 +54,8 @@ class Host {
   std::optional<int> exit_code_;
   std::vector<std::pair<uint32_t, Bytes>> presses_;  // Of this step, by player.
   uint64_t press_count_ = 0;
+  // The player of each pending press, by its number. That is no client's number, so no mark has it.
+  std::map<uint64_t, uint32_t> pressers_;
   std::deque<Bytes> answers_;  // For the server, each as Event::kAnswer has it.
   std::set<std::string, std::less<>> refusals_;
 };

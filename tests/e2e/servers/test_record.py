@@ -86,6 +86,7 @@ def test_f8_is_answered_and_a_rerun_sends_nothing(bug):
     assert bug.answer["player"] == 7 and bug.answer["text"].startswith("Saved as")
     assert bug.exit_code == 42 and max(bug.healths) > 100
     bug.desk.expect_exact(bug.file)
+    assert "Client 7" not in bug.desk.tickrec("clients", bug.file).stdout
     assert not bug.player.has_mail()
 
 
@@ -163,9 +164,9 @@ def test_an_unchanged_server_is_marked_on_a_cluster_and_its_crash_is_too(servers
     program = servers.build_text("idle.c", """
         #include <signal.h>
         #include <unistd.h>
-        int frames;
+        int frames, version = 9;
         int* volatile nowhere;
-        static void crash(int number) { *nowhere = number; }
+        static void crash(int number) { *nowhere = number + version; }
         int main(void) { for (signal(SIGUSR1, crash);; ++frames) usleep(100000); }""")
     server = cluster.spawn("tickrec", "record", "--rate", 50, "--room", "idle", "--", program)
     [session] = wait_until(lambda: re.findall(r"recording session (\w+)", server.log.read_text()),
@@ -175,6 +176,7 @@ def test_an_unchanged_server_is_marked_on_a_cluster_and_its_crash_is_too(servers
     [mark] = wait_until(lambda: cluster.json("marks")["marks"], "the mark is listed")
     assert cluster.json("rerun", mark["id"])["verdict"] == "identical"
     assert cluster.json("inspect", mark["id"], "frames")["value"] >= 20
+    assert cluster.json("inspect", mark["id"], "version")["value"] == 9
     server.signal(signal.SIGUSR1)
     assert server.wait() == -signal.SIGSEGV
     [crash] = wait_until(lambda: [one for one in cluster.json("marks")["marks"]
