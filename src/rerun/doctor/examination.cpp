@@ -23,6 +23,8 @@ namespace {
 constexpr uint64_t kRestores = 4;
 constexpr uint64_t kStepsBetweenDrawings = 25;
 constexpr uint64_t kTrapDistance = 512 << 20;  // Nothing is mapped that far above the actions.
+constexpr const char* kRemedyForServersCrash =
+    "Mend any other fault first. `tickrec record --off` shows its output.";
 constexpr auto kThreadPatience = std::chrono::milliseconds(100);
 
 std::vector<std::string> differences(const types::WorldView& first,
@@ -98,7 +100,9 @@ class Examination {
       findings_.push_back(
           {.kind = "crash",
            .what = fmt::format("{}, {}.", occasion_, error.what()),
-           .remedy = "If it cannot take made-up actions, give it real ones with --like."});
+           .remedy = is_server_
+                         ? kRemedyForServersCrash
+                         : "If it cannot take made-up actions, give it real ones with --like."});
       return false;
     }
   }
@@ -394,7 +398,7 @@ std::vector<Finding> examine(const types::Program& program, const Exercise& exer
     if (!is_server(program.file()) || error.cause() != Cause::kRefused) throw;
     return {{.kind = "crash",
              .what = fmt::format("It did not start: {}.", error.what()),
-             .remedy = "Mend any other fault first. `tickrec record --off` shows its output."}};
+             .remedy = kRemedyForServersCrash}};
   }
 }
 

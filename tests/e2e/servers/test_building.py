@@ -150,3 +150,23 @@ def test_a_failed_call_is_logged_and_an_unrecorded_one_spoils_f8(servers):
     servers.expect_exact(done.file)
     answer = servers.record(program, program, "look").stdout
     assert "sysinfo" in answer and "Saved" not in answer
+
+
+def test_a_library_stays_shared_if_one_that_it_needs_has_an_unfit_archive(servers):
+    def make_library(name, text, *options):
+        (servers.folder / f"{name}.c").write_text(text)
+        for command in (["gcc", "-c", "-fPIC", f"{name}.c"],
+                        ["ar", "rc", f"lib{name}.a", f"{name}.o"],
+                        ["gcc", "-shared", f"{name}.o", *options, "-o", f"lib{name}.so"]):
+            run(*command, env=servers.env, cwd=servers.folder)
+
+    here = ["-L.", f"-Wl,-rpath,{servers.folder}"]
+    (servers.folder / "versions").write_text("OLD { global: *; };")
+    make_library("names", 'int encode(void) { return 1; } asm(".symver encode, early@OLD");',
+                 "-Wl,--version-script=versions")
+    make_library("web", "int encode(void); int fetch(void) { return encode(); }", *here, "-lnames")
+    program = servers.build_text("user.c", "int fetch(void); int main(void) { return fetch(); }",
+                                 *here, "-lweb")
+    findings = servers.json("doctor", "--steps", 5, program, code=CHECK_FAILED)["findings"]
+    [[shared]] = [one["places"] for one in findings if one["kind"] == "shared_library"]
+    assert shared.endswith("libweb.so")
