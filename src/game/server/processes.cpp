@@ -69,9 +69,12 @@ clock_t __wrap_times(tms* out) {
   return now_ns() / (1'000'000'000 / kTicksPerSecond);
 }
 
-// The world's heap has no settings.
+// The world's heap has no settings, and a mark keeps whatever a server would lock in memory.
 int __wrap_mallopt() { return 1; }
 int __wrap_malloc_trim() { return 0; }
+ALIAS(mlock, malloc_trim);
+ALIAS(munlock, malloc_trim);
+ALIAS(mlockall, malloc_trim);
 
 ssize_t __wrap_readlink(const char* path, char* to, size_t room) {
   if (!names_program(path)) return __runtime_readlink(path, to, room);

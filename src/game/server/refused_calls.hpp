@@ -29,10 +29,14 @@
   ROW(setgroups, -1)               \
   ROW(initgroups, -1)              \
   ROW(setpgid, -1)                 \
-  ROW(mlockall, -1)                \
   ROW(inotify_add_watch, -1)       \
   ROW(inotify_rm_watch, -1)        \
   ROW(getloadavg, -1)              \
+  ROW(shmget, -1)                  \
+  ROW(shmat, -1)                   \
+  ROW(shmdt, -1)                   \
+  ROW(shmctl, -1)                  \
+  ROW(shm_open, -1)                \
   ROW(mkfifo, -1)                  \
   ROW(inotify_init, -1)            \
   ROW(inotify_init1, -1)           \

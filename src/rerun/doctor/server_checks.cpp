@@ -21,7 +21,7 @@ std::vector<std::string> uses_of_refused_calls(const elf::File& library, const C
     if (symbol == nullptr) continue;
     const std::vector<std::string> users = graph.users_of(symbol->address);
     for (const std::string& user : users) uses.push_back(fmt::format("{} uses {}", user, name));
-    if (users.empty()) uses.push_back("it uses " + name);
+    if (users.empty()) uses.push_back("a table of functions, such as SQLite's, has " + name);
   }
   return uses;
 }
