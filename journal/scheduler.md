@@ -45,6 +45,22 @@ The worker finished 24 re-runs at every niceness, and no step was late. Our firs
 We had reasoned that 10 and 19 would be alike, and were wrong. But by its weight, a session at 19 gets a seventieth of a core that one busy program wants, as on a desk that compiles. So it is 19, and 10 while
 under a fifth of the machine is spare. A worker that does not lead its session, or is in a container that ignores sessions, stays at 10.
 
+## Split windows
+
+Four workers had one idle core each, with the recorders on loopback. These are cold re-runs of 30 s windows, one run each. Cells are seconds, and then the pieces' processor seconds.
+
+| Room | In one piece | Split, at the acknowledgement | Split, once verified |
+|---|--:|--:|--:|
+| The reference room | 1.47, 1.44 | 0.51, 1.60 | 0.49, 1.57 |
+| One that drifts | 1.43, 1.41 | 0.79, 1.89 | 0.54, 1.94 |
+| One that loads its map for 10 s | 1.36, 1.33 | 0.46, 1.54 | 0.43, 1.48 |
+| Scattered writes | 3.31, 3.28 | 1.80, 3.96 | 1.52, 3.49 |
+| A sweep over 100 MB | 2.37, 2.34 | 1.98, 2.67 | 2.02, 2.63 |
+
+A new mark's later pieces waited about 0.5 s for the scattered room's points, which the plan does not foresee. The sweep changes too much to be given points, so it is cut only where it happens to have a checkpoint.
+
+Our first plan put two pieces on one core and called that quicker: it counted the first piece against the second, but not the second against the first.
+
 ## A process for each piece
 
 The page's views run on the worker's threads, since they keep what they have played. A command's play is a process. It takes 3 to 10 ms to start, and can then be killed at once,

@@ -78,6 +78,25 @@ def test_it_needs_no_gateway_and_does_without_workers(make_cluster):
     assert "played here" in cluster.tickrec("rerun", mark, "--workers").stderr
 
 
+@pytest.mark.parametrize("more", [[], ["--dirty-pattern=scattered"], ["--lose-hash-at=100,101"]])
+def test_a_window_is_split_over_workers_and_has_the_live_rooms_hashes(make_cluster, more):
+    cluster = make_cluster(recorders=3, gateways=1, workers=3)
+    room = cluster.spawn("synthetic-room-hooks", "--steps=900", "--mark=600,900", "--unpaced",
+                         "--lead-steps=300", "--step-cpu-ms=3", *more)
+    assert room.wait() == 0
+    command = "rerun", room.events("answer")[-1]["mark"], "--from=0", "--to=900", "--hashes"
+
+    def split():
+        report = cluster.json(*command, "--workers", "--cold")
+        return len(report.get("pieces", [])) > 1 and report
+    report = wait_until(split, "several workers answer their probes")
+    cuts = [piece["first_step"] for piece in report["pieces"]] + [900]
+    assert [0] + [piece["last_step"] for piece in report["pieces"]] == cuts
+    assert all(step["hash"] in (None, report["hashes"][step["step"]])
+               for step in room.events("step"))
+    assert findings(report) == findings(cluster.json(*command, "--jobs=1"))
+
+
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
 def test_the_piece_of_a_lost_or_frozen_worker_starts_again(make_cluster, number):
     cluster = make_cluster(recorders=3, gateways=1, workers=2)
