@@ -72,6 +72,8 @@ def measure(cluster: Cluster, kind: str, options: argparse.Namespace) -> dict[st
         marks.append(await_mark(room, step))
         figures["New mark, all cores: s"].append(rerun(marks[-1], options.cores)[0])
     assert room.process.wait() == 0, room.log.read_text()
+    if options.verbose:
+        print(room.log.read_text(), file=sys.stderr)
     figures["G: s"] = [sum(event.get("cpu_us", 0) + event.get("work_us", 0)
                            for event in room.events("step")[-window:]) / 1e6]
     figures["Sent by the room in all: MB"] = [counter_mb(cluster, "received_bytes")]

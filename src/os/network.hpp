@@ -19,11 +19,12 @@ enum class Lane : uint8_t {
   // For calls that nobody is waiting on. They may wait long for a slow server, so they fail after
   // kDeadPath if its machine does not even take their bytes.
   kUpkeep,
-  // From afar a new connection carries little at first, so a fetch opens more.
-  kSecondBulk,
-  kThirdBulk,
-  kFourthBulk,
 };
+// From afar a new connection carries little at first, so a fetch uses several. The first is kBulk.
+constexpr Lane bulk_lane(unsigned number) {
+  constexpr unsigned kFirstUnnamed = 128;
+  return number == 0 ? Lane::kBulk : Lane{static_cast<uint8_t>(kFirstUnnamed + number)};
+}
 constexpr Duration kDeadPath = std::chrono::seconds(3);
 
 // What answers calls at an address. `waited` is at least how long the peer's bytes lay on this

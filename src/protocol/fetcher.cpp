@@ -1,11 +1,9 @@
 #include "protocol/fetcher.hpp"
 
 #include <algorithm>
-#include <array>
 #include <bit>
 #include <map>
 #include <set>
-#include <span>
 
 #include "base/log.hpp"
 #include "os/scope.hpp"
@@ -22,11 +20,10 @@ constexpr uint64_t kRequestBytes = 512 << 10;
 constexpr size_t kRequestObjects = 256;
 constexpr unsigned kRequestsPerHolder = 2;  // One on the wire while the other is unpacked.
 // A longer round trip needs more bytes on their way, and several connections to get them going.
-constexpr unsigned kMostRequestsPerHolder = 24;
+constexpr unsigned kMostRequestsPerHolder = 48;
 constexpr int kRoundsOfSlowStart = 8;
 constexpr uint64_t kLeastRequestBytes = 16 << 10;
-constexpr std::array kLanes{os::Lane::kBulk, os::Lane::kSecondBulk, os::Lane::kThirdBulk,
-                            os::Lane::kFourthBulk};
+constexpr unsigned kLanes = 8;
 // A holder gets time to reconnect, but a dead one does not keep the fetch from ending.
 constexpr unsigned kFailuresPerHolder = 3;
 // It can be long, since others are asked for the same objects meanwhile.
@@ -71,7 +68,8 @@ class Transfer {
     }
     if (round_trip_ <= kFar) return;
     requests_per_holder_ =
-        std::min<int64_t>(kLanes.size() + round_trip_ / kFar, kMostRequestsPerHolder);
+        std::min<int64_t>(kLanes + 3 * round_trip_ / kFar, kMostRequestsPerHolder);
+    // So that all is asked for at once, and spread evenly.
     uint64_t bytes = 0;
     for (const auto& [place, item] : remaining_) bytes += item.wanted.bytes;
     request_bytes_ = std::clamp(bytes / (holders_.size() * requests_per_holder_) + 1,
@@ -189,7 +187,7 @@ class Transfer {
     }
     if (request.places.empty()) return;
     ++holder.requests;
-    const os::Lane lane = kLanes[round_trip_ > kFar ? holder.requests_ever++ % kLanes.size() : 0];
+    const os::Lane lane = os::bulk_lane(round_trip_ > kFar ? holder.requests_ever++ % kLanes : 0);
     calls_.add(std::move(request), call(host_, holder.address, fetch, kTimeout, lane));
   }
 
@@ -264,10 +262,10 @@ os::Duration round_trip_to(const os::Host& host, const std::vector<os::Address>&
 }
 
 os::Task<> connect_for_fetching(os::Host& host, os::Address holder) {
-  os::Group<os::Lane, Fetch::Reply> calls(host.loop);
+  os::Group<unsigned, Fetch::Reply> calls(host.loop);
   const Fetch nothing;
-  for (const os::Lane lane : std::span(kLanes).subspan(1))
-    calls.add(lane, call(host, holder, nothing, kTimeout, lane));
+  for (unsigned lane = 1; lane < kLanes; ++lane)
+    calls.add(lane, call(host, holder, nothing, kTimeout, os::bulk_lane(lane)));
   while (co_await calls.next()) continue;
 }
 

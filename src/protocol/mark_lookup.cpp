@@ -4,7 +4,9 @@
 #include <map>
 #include <set>
 
+#include "base/limits.hpp"
 #include "base/text.hpp"
+#include "format/compression.hpp"
 #include "format/window.hpp"
 #include "os/scope.hpp"
 #include "protocol/fetcher.hpp"
@@ -108,17 +110,29 @@ class MarkLookup {
       if (!asked_.insert(holder).second) continue;
       ++pending_;
       tasks_.spawn(ask(holder));
-      if (caller_ == Locating::kCommand && round_trip_to(host_, seeds_.addresses()) > kFar)
-        tasks_.spawn(connect_for_fetching(host_, holder));
+      if (is_far()) tasks_.spawn(connect_for_fetching(host_, holder));
     }
   }
 
-  os::Task<> ask(os::Address holder) {
+  bool is_far() const {
+    return caller_ == Locating::kCommand && round_trip_to(host_, seeds_.addresses()) > kFar;
+  }
+
+  os::Task<ListHolds::Reply> list_holds(os::Address holder) {
     ListHolds question;
     question.set_mark(mark_.bytes());
     question.set_even_if_unsure(true);
-    auto answer =
-        co_await os::attempt(call(host_, holder, question, kAnswerTime, lane_of(caller_)));
+    question.set_may_compress(is_far());
+    ListHolds::Reply reply = co_await call(host_, holder, question, kAnswerTime, lane_of(caller_));
+    if (!reply.compressed().empty()) {
+      reply.MergeFrom(format::parse<ListHolds::Reply>(
+          format::decompress(reply.compressed(), limits::kMessageBytes), "a reply"));
+    }
+    co_return reply;
+  }
+
+  os::Task<> ask(os::Address holder) {
+    auto answer = co_await os::attempt(list_holds(holder));
     --pending_;
     changed_.notify();
     if (!answer) {
@@ -173,7 +187,8 @@ class MarkLookup {
   os::Duration time_for_stragglers(const LocateMark::Reply& reply) const {
     if (may_lack_a_window(reply)) return kCrowdedTime;
     if (asked_.size() > seeds_.copies()) return kOtherHoldsTime;
-    const bool lacks_splits = !is_new() && std::ranges::any_of(reply.holds(), announces_splits) &&
+    const bool lacks_splits = (!is_new() || is_far()) &&
+                              std::ranges::any_of(reply.holds(), announces_splits) &&
                               std::ranges::none_of(reply.holds(), is_splits);
     return lacks_splits ? kSplitsTime : kStragglerTime;
   }

@@ -425,7 +425,7 @@ class Recorder::Service {
       if (reply.settled() || (request.arriving_will_do() && reply.has_arriving()) ||
           std::ranges::count(reply.holds(), awaited, &format::Hold::purpose) > 0 ||
           host_.loop.now() >= deadline)
-        co_return reply;
+        co_return request.may_compress() ? compressed(reply) : reply;
       co_await store_->holds.progressed().wait_until(deadline);
     }
   }

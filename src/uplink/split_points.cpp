@@ -1,5 +1,6 @@
 #include "uplink/split_points.hpp"
 
+#include "base/log.hpp"
 #include "protocol/hold_maker.hpp"
 #include "uplink/follow_ups.hpp"
 
@@ -14,6 +15,8 @@ constexpr int64_t kUsualParts = 4;
 // Each point is stored for as long as its mark, so only a long wait is worth more.
 constexpr os::Duration kShortestOfMoreParts = 500ms;
 constexpr int64_t kMostParts = 8;
+// The first part is shorter, since it also checks all of the world that the game does not touch.
+constexpr os::Duration kTimeToCheckByte = 1ns;
 constexpr unsigned kMostUnderWay = 8;
 constexpr os::Duration kPatience = 2s;
 constexpr os::Duration kTimeout = 10s;
@@ -28,10 +31,12 @@ std::vector<Step> choose_split_steps(const shared_memory::RoomFeed& room, StepRa
   if (parts < 2) return {};
   const std::vector<Step> checkpoints = room.checkpoints();
   const uint64_t part_steps = steps.count() / parts;
+  const uint64_t check_steps =
+      std::min<uint64_t>(kTimeToCheckByte * room.world_bytes() / step_time, part_steps / 3);
   std::vector<Step> chosen;
   Step previous = steps.first;
   for (int64_t part = 1; part < parts && !checkpoints.empty(); ++part) {
-    const Step ideal = steps.first + steps.count() * part / parts;
+    const Step ideal = steps.first + ((steps.count() + check_steps) * part / parts - check_steps);
     const Step nearest = std::ranges::min(
         checkpoints, {}, [&](Step step) { return std::max(step, ideal) - std::min(step, ideal); });
     if (nearest <= previous + part_steps / 2 || nearest + part_steps / 2 >= steps.last) continue;
@@ -77,9 +82,11 @@ os::Task<> SplitPoints::pack(const format::Piece& start, const std::vector<Step>
 
 os::Task<> SplitPoints::hold(SpooledMark mark, format::Piece start, std::vector<Step> steps) {
   ++under_way_;
+  const os::Time began = session_.now();
   std::deque<Pin> pins;
   os::Task<> packing = pack(start, steps, pins);
   co_await packing_.pass(std::move(packing));
+  const os::Time packed = session_.now();
   std::vector<format::Piece> points;
   for (size_t at = 1; at < pins.size(); ++at) points.push_back(pins[at].entry().piece);
   if (auto hold = draft_follow_up(format::Hold::SHORTCUT, session_, mark, points)) {
@@ -104,6 +111,8 @@ os::Task<> SplitPoints::hold(SpooledMark mark, format::Piece start, std::vector<
       order.candidates.emplace_back().set_address(holders[(first + turn) % holders.size()]);
     co_await protocol::make_hold(object_sender_, std::move(order));
   }
+  log::debug("split points sent", "count", points.size(), "packing_ms", (packed - began) / 1ms,
+             "holding_ms", (session_.now() - packed) / 1ms);
   --under_way_;
 }
 

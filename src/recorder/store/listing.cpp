@@ -1,6 +1,7 @@
 #include "recorder/store/listing.hpp"
 
 #include <algorithm>
+#include "format/compression.hpp"
 
 namespace tickrec::recorder {
 namespace {
@@ -95,6 +96,12 @@ protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os
     for (format::Hold& hold : *reply.mutable_holds()) hold.clear_split_steps();
   }
   return reply;
+}
+
+protocol::ListHolds::Reply compressed(const protocol::ListHolds::Reply& reply) {
+  protocol::ListHolds::Reply outer;
+  outer.set_compressed(format::compress(reply.SerializeAsString()));
+  return outer;
 }
 
 protocol::HoldEntry describe(const Copy& copy, os::Time now) {

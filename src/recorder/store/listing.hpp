@@ -11,6 +11,7 @@ namespace tickrec::recorder {
 protocol::ListPieces::Reply list_pieces(const Store& store, const SessionId& id, StepRange steps);
 // The copies should have been through Store::verify.
 protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os::Time now);
+protocol::ListHolds::Reply compressed(const protocol::ListHolds::Reply& reply);
 
 protocol::HoldEntry describe(const Copy& copy, os::Time now);
 // Nothing, if nothing of the session is here. It leaves out the report.

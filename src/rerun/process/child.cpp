@@ -174,9 +174,10 @@ class Child {
   }
 
   void resume(const Order& order) {
-    start_from_file(inherited(kWorldFd).size(), order.has_file_hash()
-                                                    ? std::optional(StateHash{order.file_hash()})
-                                                    : std::nullopt);
+    start_from_file(
+        inherited(kWorldFd).size(),
+        order.has_file_hash() ? std::optional(StateHash{order.file_hash()}) : std::nullopt,
+        order.memory());
     if (const auto& absent = order.absent_chunks(); !absent.empty()) {
       absent_.emplace(world_->bytes(), std::span(absent.data(), absent.size()),
                       [this](uint32_t chunk) { return await(chunk); });
@@ -207,10 +208,16 @@ class Child {
   }
 
   // From here on the game's writes are its own.
-  void start_from_file(size_t size, std::optional<StateHash> hash) {
+  void start_from_file(size_t size, std::optional<StateHash> hash,
+                       const google::protobuf::Map<uint64_t, Bytes>& changes = {}) {
     hasher_.reset();
     world_.emplace(kWorldFd, size, game::kWorldAddress);
     sent_.emplace(kWorldFd, size, kSentWorldAddress);
+    for (const auto& [offset, bytes] : changes) {
+      TICKREC_ASSERT(offset + bytes.size() <= size);
+      std::ranges::copy(bytes, &world_->bytes()[offset]);
+      std::ranges::copy(bytes, &sent_->bytes()[offset]);
+    }
     hasher_.emplace(world_->bytes(), sent_->bytes(),
                     hash ? *hash : capture::hash_from_scratch(sent_->bytes()), tracking());
   }

@@ -46,6 +46,8 @@ void WorldFile::grow(uint64_t size) {
   bytes_ = {bytes_.data(), size};
 }
 
+void WorldFile::find_memory() const { madvise(bytes_.data(), bytes_.size(), MADV_POPULATE_READ); }
+
 void WorldFile::follow_size() {
   const uint64_t size = size_of(fd());
   check_size(size);

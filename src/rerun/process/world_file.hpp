@@ -22,6 +22,8 @@ class WorldFile {
   void clear(uint64_t size);
   // Adds zeros. Its bytes stay where they are.
   void grow(uint64_t size);
+  // Only to save the time of doing so later.
+  void find_memory() const;
   // Takes the size that another process has given it.
   void follow_size();
   // Quicker than bytes() for pages that were never touched. Any thread.

@@ -76,8 +76,8 @@ std::unique_ptr<LaterSegments> LaterSegments::of(Recording& recording, Replay& r
   if (options.player.show_output || segments_at_once(replay.player().world().view().size()) == 0)
     return nullptr;
   std::deque<format::Piece> checkpoints;
-  if (const std::optional<Step> split = first_split(recording, steps, options)) {
-    recording.await_split_points(recording.time_to_play(*split - replay.step()));
+  if (first_split(recording, steps, options)) {
+    recording.await_split_points(recording.time_to_play(steps.count() / 2));
     checkpoints =
         checkpoints_among(recording.known_pieces(), steps, shortest_part_of_window(recording));
   } else if (steps.count() >= kFewestSteps) {
@@ -98,13 +98,13 @@ LaterSegments::LaterSegments(Recording& recording, Replay& replay, const ReplayO
       most_at_once_(segments_at_once(known_.file->view().size())),
       log_cursor_(replay.log_cursor()),
       checkpoints_(std::move(checkpoints)),
+      objects_(replay.take_objects_of_split_points()),
       start_(last_) {
   for (const std::optional<format::Chunk>& chunk : known_.chunks) {
     for (const format::ObjectRef& object : chunk.value_or(format::Chunk()).objects())
       in_known_.insert(object.id);
   }
   try {
-    fetch_split_points(replay.step());
     next_ = fetch_next_checkpoint();
   } catch (const Error&) {
     return;  // The replay meets that by itself, if it gets so far.
@@ -138,20 +138,6 @@ void LaterSegments::launch_more() {
   }
 }
 
-// All at once, and for no longer than playing through them would take.
-void LaterSegments::fetch_split_points(Step first) {
-  std::vector<protocol::Wanted> wanted;
-  for (const format::Piece& checkpoint : checkpoints_) {
-    if (recording_.is_split_point(checkpoint)) want_new(checkpoint, wanted);
-  }
-  if (wanted.empty()) return;
-  patience_ = recording_.time_to_play((last_ - first) / 2);
-  if (!fetch(std::move(wanted))) {
-    std::erase_if(checkpoints_,
-                  [&](const format::Piece& piece) { return recording_.is_split_point(piece); });
-  }
-}
-
 std::optional<Segment::Start> LaterSegments::fetch_next_checkpoint() {
   while (!checkpoints_.empty()) {
     const format::Piece checkpoint = std::move(checkpoints_.front());
@@ -161,7 +147,14 @@ std::optional<Segment::Start> LaterSegments::fetch_next_checkpoint() {
     forget_objects_but_for(checkpoint);
     std::vector<protocol::Wanted> wanted;
     want_new(checkpoint, wanted);
-    if (!logged || !fetch(std::move(wanted))) continue;
+    if (!logged) continue;
+    // It may be on its way, and has one copy. The wait is for as long as it would save.
+    const bool is_split_point = recording_.is_split_point(checkpoint);
+    patience_ = is_split_point ? recording_.time_to_play((last_ - step) / 2) : os::Duration();
+    if (!fetch(std::move(wanted))) {
+      if (is_split_point) forget_split_points();  // The later ones build on it.
+      continue;
+    }
     format::Manifest manifest =
         format::decode_manifest(objects_.at(ObjectId(checkpoint.objects(0))).content());
     if (manifest.step == step && manifest.hash() == *logged &&
@@ -169,6 +162,11 @@ std::optional<Segment::Start> LaterSegments::fetch_next_checkpoint() {
       return Segment::Start{std::move(manifest), objects_, {}, library_, known_, first_answers_};
   }
   return std::nullopt;
+}
+
+void LaterSegments::forget_split_points() {
+  std::erase_if(checkpoints_,
+                [this](const auto& piece) { return recording_.is_split_point(piece); });
 }
 
 void LaterSegments::forget_objects_but_for(const format::Piece& checkpoint) {

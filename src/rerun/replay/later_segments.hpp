@@ -30,7 +30,7 @@ class LaterSegments {
 
  private:
   void launch_more();
-  void fetch_split_points(Step first);
+  void forget_split_points();
   std::optional<Segment::Start> fetch_next_checkpoint();
   void want_new(const format::Piece& checkpoint, std::vector<protocol::Wanted>& wanted) const;
   bool fetch(std::vector<protocol::Wanted> wanted);
@@ -48,7 +48,7 @@ class LaterSegments {
   std::deque<format::Piece> checkpoints_;  // Not yet fetched.
   Objects objects_;                        // Of the last that was, and of split points.
   std::optional<Segment::Start> next_;     // It lacks its records, until its end is known.
-  os::Duration patience_{};  // For split points, which may be on their way, and have one copy.
+  os::Duration patience_{};                // For the checkpoint that is being fetched.
   Step start_;
   std::vector<Step> starts_;
   std::deque<Segment> segments_;

@@ -4,6 +4,7 @@
 
 #include "base/limits.hpp"
 #include "base/log.hpp"
+#include "format/stored_readings.hpp"
 #include "rerun/replay/remake.hpp"
 
 namespace tickrec::rerun {
@@ -20,7 +21,8 @@ constexpr int kObjectsForEachChanged = 4;
 constexpr os::Duration kTimeToRestoreMb = 15ms;
 // An uplink gives up packing a shortcut after as long.
 constexpr os::Duration kMostPatience = 10s;
-constexpr os::Duration kTimeToStart = 20ms;  // For a command, its connections and its player.
+constexpr os::Duration kPatienceFromAfar = 2s;  // With the one holder of the split points.
+constexpr os::Duration kTimeToStart = 20ms;     // For a command, its connections and its player.
 // Of objects that wait in memory for a world to put them in.
 constexpr uint64_t kMostBytesKept = 64 << 20;
 
@@ -91,7 +93,7 @@ Bytes unpack_library(Recording& recording, const format::Piece& build, format::D
     if (!objects.contains(id)) wanted.push_back({id, build.bytes() / build.objects_size()});
   }
   const auto keep = [&](format::Object object) { objects.emplace(object.id(), object); };
-  recording.fetch_all(wanted, keep, "the build");
+  if (!wanted.empty()) recording.fetch_all(wanted, keep, "the build");
   return format::unpack_build(manifest, debug_info, [&](const ObjectId& id) -> BytesView {
     return objects.at(id).content();
   });
@@ -106,9 +108,10 @@ class Opener {
         checkpoint_(plan_.checkpoint()),
         step_(checkpoint_.steps().first()),
         is_split_point_(recording.is_split_point(checkpoint_)),
+        restoring_(restoring),
         patience_(patience_for(recording, plan_)),
         time_to_remake_(time_to_remake(recording, checkpoint_, *plan_.build)) {
-    if (restoring == Restoring::kWhole ||
+    if (restoring != Restoring::kOnDemand ||
         (time_to_remake_ && recording.round_trip() > protocol::kFar))
       return;
     std::optional<format::Piece> before = plan_.base;
@@ -134,7 +137,9 @@ class Opener {
   std::optional<Opening> open(format::DebugInfo debug_info,
                               const std::shared_ptr<WorldFile>& world) {
     Opening opening{.step = step_, .log_cursor = LogCursor(recording_, plan_)};
-    if (!fetch_first(opening.log_cursor, *world)) return std::nullopt;
+    if (likely_.empty() && time_to_remake_)
+      remaking_ = remake_step_0(recording_, library_.emplace().get_future(), world);
+    if (!fetch_first(opening, world)) return std::nullopt;
     opening.log_cursor.take_next(objects_);
     opening.library = unpack_library(recording_, *plan_.build, debug_info, objects_);
     if (!restorer_) manifest_ = read_manifest(checkpoint_, objects_.at(root()).content());
@@ -159,20 +164,21 @@ class Opener {
   ObjectId root() const { return ObjectId(checkpoint_.objects(0)); }
 
   bool fetch(std::vector<protocol::Wanted> wanted, const protocol::Fetcher::Take& take) {
-    const std::vector<ObjectId> missing = recording_.fetch(std::move(wanted), take, patience_);
+    std::vector<ObjectId> missing = recording_.fetch(std::move(wanted), take, patience_);
+    std::erase_if(missing, [this](const ObjectId& id) { return optional_.contains(id); });
     if (!missing.empty()) recording_.do_without(missing, plan_.asked);
     return missing.empty();
   }
 
   // All that is known to be needed, in one go. A world that comes whole is unpacked as it arrives.
-  bool fetch_first(const LogCursor& log, WorldFile& world) {
+  bool fetch_first(Opening& opening, const std::shared_ptr<WorldFile>& world) {
     std::vector<protocol::Wanted> wanted{{root(), 1}};
-    std::ranges::copy(log.next_wanted(), std::back_inserter(wanted));
     if (plan_.build->bytes() <= kSmallBuildBytes) {
       protocol::want(wanted, *plan_.build);
     } else {
       wanted.push_back({ObjectId(plan_.build->objects(0)), 1});
     }
+    std::ranges::copy(opening.log_cursor.next_wanted(), std::back_inserter(wanted));
     std::set<ObjectId> to_keep;
     for (const protocol::Wanted& object : wanted) to_keep.insert(object.id);
     const bool comes_whole = likely_.empty() && !time_to_remake_;
@@ -184,14 +190,45 @@ class Opener {
       bytes += object.bytes;
       if (bytes <= kMostBytesKept) wanted.push_back(object);
     }
+    want_split_points(wanted);
     return fetch(std::move(wanted), [&](const format::Object& object) {
+      if (optional_.contains(object.id()))
+        return void(opening.of_split_points.emplace(object.id(), object));
       if (!restorer_ || to_keep.contains(object.id())) objects_.emplace(object.id(), object);
       if (restorer_) return restorer_->take(object);
+      give_library_if_possible();
       if (!comes_whole || object.id() != root()) return;
       manifest_ = read_manifest(checkpoint_, object.content());
-      world.clear(manifest_.world_bytes);
-      start_restorer(all_chunks(manifest_), world, {});
+      world->clear(manifest_.world_bytes);
+      start_restorer(all_chunks(manifest_), *world, {});
     });
+  }
+
+  // From afar, a fetch of their own would cost them several more round trips.
+  void want_split_points(std::vector<protocol::Wanted>& wanted) {
+    if (restoring_ != Restoring::kForSplitting || recording_.round_trip() <= protocol::kFar) return;
+    const std::set<BytesView> own(checkpoint_.objects().begin(), checkpoint_.objects().end());
+    for (const format::Piece& point : recording_.known_pieces()) {
+      const Step step(point.steps().first());
+      if (!recording_.is_split_point(point) || step <= step_ || step >= plan_.asked.last) continue;
+      std::vector<protocol::Wanted> all;
+      protocol::want(all, point);
+      for (const protocol::Wanted& object : all) {
+        if (!own.contains(object.id.view()) && optional_.insert(object.id).second)
+          wanted.push_back(object);
+      }
+      patience_ = std::max(patience_, kPatienceFromAfar);
+    }
+  }
+
+  // While the rest is still arriving.
+  void give_library_if_possible() {
+    const auto has_arrived = [this](BytesView id) { return objects_.contains(ObjectId(id)); };
+    if (library_ && std::ranges::all_of(plan_.build->objects(), has_arrived))
+      give_library(unpack_library(recording_, *plan_.build, format::DebugInfo::kWithout, objects_));
+  }
+  void give_library(const Bytes& library) {
+    if (library_) std::exchange(library_, std::nullopt)->set_value(library);
   }
 
   void start_restorer(const std::vector<size_t>& chunks, WorldFile& world,
@@ -207,14 +244,14 @@ class Opener {
   }
 
   // In the very file that the game will play from.
-  KnownWorld remake(BytesView library, const std::shared_ptr<WorldFile>& world) {
-    KnownWorld made = remake_step_0(recording_, library, checkpoint_, manifest_, world);
-    if (!made.file || world->view().size() > manifest_.world_bytes) {
+  KnownWorld remake(const Bytes& library, const std::shared_ptr<WorldFile>& world) {
+    give_library(library);
+    if (!remaking_.get() || world->view().size() > manifest_.world_bytes) {
       world->clear(manifest_.world_bytes);
       return {};
     }
     world->grow(manifest_.world_bytes);
-    return made;
+    return as_step_0(world, checkpoint_, manifest_);
   }
 
   // The window's first part checks what no part touches, and the others join it by their hashes.
@@ -223,8 +260,12 @@ class Opener {
     if (time_to_remake_) {
       options.remake = [&recording = recording_, library, checkpoint = checkpoint_,
                         manifest = manifest_] {
-        return remake_step_0(recording, library, checkpoint, manifest,
-                             std::make_shared<WorldFile>());
+        const auto file = std::make_shared<WorldFile>();
+        std::promise<Bytes> given;
+        given.set_value(library);
+        return remake_step_0(recording, given.get_future(), file).get()
+                   ? as_step_0(file, checkpoint, manifest)
+                   : KnownWorld();
       };
     }
     world.clear(manifest_.world_bytes);
@@ -236,10 +277,14 @@ class Opener {
   const format::Piece& checkpoint_;
   const Step step_;
   const bool is_split_point_;
-  const os::Duration patience_;
+  const Restoring restoring_;
+  os::Duration patience_;
   const std::optional<os::Duration> time_to_remake_;
   std::vector<protocol::Wanted> likely_;  // If there are any, the world is restored on demand.
+  std::set<ObjectId> optional_;           // Fetched along, for later parts of the window.
   Objects objects_;
+  std::future<bool> remaking_;
+  std::optional<std::promise<Bytes>> library_;  // That waits for it, so it must be destroyed first.
   format::Manifest manifest_;
   std::optional<Restorer> restorer_;
 };

@@ -15,10 +15,12 @@ struct Opening {
   LogCursor log_cursor;
   std::unique_ptr<Pager> pager;              // If some of the world is still absent.
   std::optional<format::Manifest> manifest;  // Of the checkpoint, if it came from one.
+  Objects of_split_points;                   // Any that have been fetched along.
 };
 
 enum class Restoring : uint8_t {
   kWhole,
+  kForSplitting,  // Whole, for the later parts of a window to build on.
   kOnDemand,  // Unless the world is small, much of it has changed lately, or its holders are far.
 };
 

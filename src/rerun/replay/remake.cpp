@@ -15,20 +15,23 @@ using namespace std::chrono_literals;
 constexpr os::Duration kTimeToStart = 5ms;
 constexpr os::Duration kTimePerWorldMb = 400us;
 
-void create(Recording& recording, BytesView library, const std::shared_ptr<WorldFile>& file) {
+void create(const format::SessionInfo& session, BytesView readings, std::future<Bytes>& library,
+            const std::shared_ptr<WorldFile>& file) {
   constexpr std::string_view kOccasion = "while creating its world";
-  const format::SessionInfo& session = recording.session();
   Player maker({.start_timeout = 2s + 10 * std::chrono::microseconds(session.create_us()),
                 .may_write_file = true},
                file);
-  maker.load(library);
-  maker.send_readings(recording.set_up_readings());
+  file->clear(session.world_bytes());
+  file->find_memory();
+  maker.load(library.get());
+  maker.send_readings(readings);
   Order order;
   order.set_kind(Order::MEASURE);
   order.set_seed(session.seed());
   order.set_config(session.config());
   maker.send(order);
-  file->clear(maker.receive(kOccasion).world_bytes());
+  const uint64_t world_bytes = maker.receive(kOccasion).world_bytes();
+  if (world_bytes != session.world_bytes()) file->clear(world_bytes);  // It grew as it was made.
   order.set_kind(Order::CREATE_ONLY);
   maker.send(order);
   maker.receive(kOccasion);
@@ -72,16 +75,33 @@ std::optional<os::Duration> time_to_remake(Recording& recording, const format::P
   return time;
 }
 
-KnownWorld remake_step_0(Recording& recording, BytesView library, const format::Piece& checkpoint,
-                         const format::Manifest& manifest, const std::shared_ptr<WorldFile>& file) {
-  try {
-    create(recording, library, file);  // Its process has ended before any byte is checked.
-  } catch (const Error& error) {
-    log::debug("step 0 was not made again", "why", error.what());
-    return {};
-  }
+std::future<bool> remake_step_0(Recording& recording, std::future<Bytes> library,
+                                std::shared_ptr<WorldFile> file) {
+  const auto succeeds = [](const auto& work) {
+    try {
+      work();
+      return true;
+    } catch (const Error& error) {
+      log::debug("step 0 was not made again", "why", error.what());
+      return false;
+    } catch (const std::future_error&) {
+      return false;
+    }
+  };
+  BytesView readings;
+  const bool has_readings = succeeds([&] { readings = recording.set_up_readings(); });
+  // Its process has ended before any byte is checked.
+  return std::async(
+      std::launch::async, [=, session = recording.session(), library = std::move(library),
+                           file = std::move(file)]() mutable {
+        return has_readings && succeeds([&] { create(session, readings, library, file); });
+      });
+}
+
+KnownWorld as_step_0(std::shared_ptr<WorldFile> file, const format::Piece& checkpoint,
+                     const format::Manifest& manifest) {
   const std::set<ObjectId> keys = format::remakeable_objects(checkpoint);
-  KnownWorld made{file};
+  KnownWorld made{std::move(file)};
   for (const format::Chunk& chunk : manifest.chunks) {
     const bool is_made = chunk.key && keys.contains(chunk.key->id);
     made.chunks.push_back(is_made ? std::optional(format::Chunk{.key = chunk.key}) : std::nullopt);

@@ -2,6 +2,8 @@
 // build, seed, config and set-up files, which may be far quicker than fetching it (rule 32).
 #pragma once
 
+#include <future>
+
 #include "rerun/replay/restorer.hpp"
 #include "rerun/source/recording.hpp"
 
@@ -15,9 +17,13 @@ std::optional<os::Duration> time_to_remake(Recording& recording, const format::P
 std::vector<protocol::Wanted> objects_of(const format::SessionInfo& session,
                                          const format::Piece& checkpoint, bool remakeable);
 
-// Has a sandboxed process make step 0 in `file`, and tells which keys of `checkpoint` that should
-// be. Nothing is checked yet. If the game fails, the result has no file, and `file` has any bytes.
-KnownWorld remake_step_0(Recording& recording, BytesView library, const format::Piece& checkpoint,
-                         const format::Manifest& manifest, const std::shared_ptr<WorldFile>& file);
+// Has a sandboxed process make step 0 in `file`, while the caller goes on. The process and its
+// memory are got ready while the library is still on its way. The result is false if the game fails
+// or no library comes, and `file` then has any bytes. The recording must outlive it.
+std::future<bool> remake_step_0(Recording& recording, std::future<Bytes> library,
+                                std::shared_ptr<WorldFile> file);
+// Tells which keys of `checkpoint` such a file should have. Nothing is checked yet.
+KnownWorld as_step_0(std::shared_ptr<WorldFile> file, const format::Piece& checkpoint,
+                     const format::Manifest& manifest);
 
 }  // namespace tickrec::rerun

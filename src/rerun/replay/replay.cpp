@@ -28,7 +28,7 @@ Replay::Replay(Recording& recording, StepRange steps, const ReplayOptions& optio
       opening_(open_steps(recording, steps_to_open(recording, steps, options),
                           options.watch ? format::DebugInfo::kWith : options.debug_info,
                           player_->world().file(),
-                          first_split_ ? Restoring::kWhole : options.restoring)),
+                          first_split_ ? Restoring::kForSplitting : options.restoring)),
       step_(opening_.step),
       ordered_(step_) {
   if (library != nullptr) opening_.library = *library;
@@ -61,7 +61,8 @@ Replay::Replay(const format::SessionInfo& session, Snapshot snapshot, StepRange 
   player_->world().leave_file();
   first_answers_ = std::move(snapshot.first_answers);
   own_answers_ = std::move(snapshot.own_answers);
-  resume();
+  TICKREC_ASSERT(snapshot.changes.empty() || !options.watch);
+  resume(std::move(snapshot.changes));
   was_played_ = snapshot.messages.has_value();
   if (snapshot.messages) answer_.set_messages(*snapshot.messages);
 }
@@ -98,11 +99,12 @@ void Replay::offer_first_answers() {
   for (const auto& [asker, readings] : *own_answers_) offer(asker, readings);
 }
 
-void Replay::resume() {
+void Replay::resume(std::map<uint64_t, Bytes> changes) {
   player_->load(opening_.library);
   offer_first_answers();
   Order resume = order_for(Order::RESUME, step_);
   resume.set_file_hash(static_cast<uint64_t>(opening_.hash));
+  for (auto& [offset, bytes] : changes) (*resume.mutable_memory())[offset] = std::move(bytes);
   if (Pager* const pager = opening_.pager.get()) {
     TICKREC_ASSERT(!options_.watch);
     for (const size_t chunk : pager->absent()) resume.add_absent_chunks(chunk);

@@ -44,6 +44,8 @@ struct Snapshot {
   std::shared_ptr<const Bytes> first_answers;  // If it has any. A patch's player is given none.
   // What that is given instead, by game::Asker: see note_what_statics_ask().
   std::shared_ptr<const std::map<uint64_t, Bytes>> own_answers;
+  // What the step has in place of some bytes of `world`, by offset. It can then not be watched.
+  std::map<uint64_t, Bytes> changes;
 
   // It must have a world and a program.
   types::WorldView view() const { return {*program, world->view()}; }
@@ -79,6 +81,7 @@ class Replay {
   Snapshot snapshot();
   // The world that was restored, which no longer changes. Only once, and before any step.
   KnownWorld share_checkpoint();
+  Objects take_objects_of_split_points() { return std::exchange(opening_.of_split_points, {}); }
 
   bool is_paged() const { return opening_.pager != nullptr; }
   bool is_segmented() const { return later_ != nullptr; }
@@ -105,7 +108,7 @@ class Replay {
   const Bytes& library() const { return opening_.library; }
 
  private:
-  void resume();
+  void resume(std::map<uint64_t, Bytes> changes = {});
   void offer_first_answers();
   void create(uint64_t seed);
   Order order_for(Order::Kind kind, Step step) const;

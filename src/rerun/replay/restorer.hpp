@@ -16,7 +16,7 @@ uint64_t hash_chunk(size_t index, BytesView chunk);
 
 // A world that is at hand. Any chunk with the same key follows from it by deltas alone.
 struct KnownWorld {
-  std::shared_ptr<const WorldFile> file;  // Null if there is none.
+  std::shared_ptr<WorldFile> file;  // Null if there is none.
   // The objects that each chunk of the file is believed to be the XOR of.
   std::vector<std::optional<format::Chunk>> chunks;
 };
@@ -56,7 +56,7 @@ class Restorer {
 
   const format::Manifest& manifest_;
   WorldFile* const world_;
-  const std::shared_ptr<const WorldFile> known_;
+  const std::shared_ptr<WorldFile> known_;
   std::map<size_t, Source> sources_;
   std::map<ObjectId, format::Object> arrived_;
   std::map<ObjectId, std::set<size_t>> needed_by_;  // Chunks that are not yet restored.

@@ -3,16 +3,41 @@
 namespace tickrec::rerun {
 namespace {
 
-std::shared_ptr<WorldFile> restore(const format::Manifest& manifest, const Objects& objects,
-                                   const KnownWorld& known) {
-  auto file = std::make_shared<WorldFile>();
+// Up to so many chunks, sending them to the player costs less than a world of its own.
+constexpr size_t kMostChunksSent = 32;
+constexpr size_t kChunksForEachSent = 6;
+
+Snapshot restore(Segment::Start start, bool is_watched) {
+  const format::Manifest& manifest = start.manifest;
+  const KnownWorld& known = start.known;
+  std::vector<size_t> chunks = all_chunks(manifest);
+  if (known.file->view().size() == manifest.world_bytes && !is_watched) {
+    std::erase_if(chunks, [&](size_t index) {
+      return known.chunks[index] && known.chunks[index]->hash == manifest.chunks[index].hash;
+    });
+  }
+  const bool shares_file =
+      chunks.size() <= std::min(kMostChunksSent, manifest.chunks.size() / kChunksForEachSent);
+  if (!shares_file) chunks = all_chunks(manifest);
+
+  const auto file = std::make_shared<WorldFile>();
   file->clear(manifest.world_bytes);
-  Restorer restorer(manifest, all_chunks(manifest), file.get(), known);
-  for (const auto& [id, object] : objects) restorer.take(object);
+  Restorer restorer(manifest, chunks, file.get(), known);
+  for (const auto& [id, object] : start.objects) restorer.take(object);
   if (!restorer.finish().empty())  // The known world has been checked.
     fail(Cause::kDamaged, "the checkpoint of step {} does not have that step's hash",
          manifest.step);
-  return file;
+  Snapshot snapshot{.step = manifest.step,
+                    .hash = manifest.hash(),
+                    .world = shares_file ? known.file : file,
+                    .library = std::move(start.library),
+                    .log_cursor = LogCursor(std::move(start.records)),
+                    .first_answers = start.first_answers};
+  for (const size_t index : shares_file ? chunks : std::vector<size_t>()) {
+    const uint64_t offset = index * format::kChunkBytes;
+    snapshot.changes[offset] = file->view().substr(offset, format::kChunkBytes);
+  }
+  return snapshot;
 }
 
 }  // namespace
@@ -39,15 +64,8 @@ Segment::~Segment() {
 }
 
 void Segment::play(const format::SessionInfo& session, Start start, const ReplayOptions& options) {
-  Replay replay(
-      session,
-      Snapshot{.step = start.manifest.step,
-               .hash = start.manifest.hash(),
-               .world = restore(start.manifest, std::exchange(start.objects, {}), start.known),
-               .library = std::move(start.library),
-               .log_cursor = LogCursor(std::move(start.records)),
-               .first_answers = start.first_answers},
-      {start.manifest.step, last_}, options);
+  const StepRange steps{start.manifest.step, last_};
+  Replay replay(session, restore(std::move(start), options.watch), steps, options);
   const auto forget_player = [](Segment* segment) { segment->set_player(nullptr); };
   const std::unique_ptr<Segment, decltype(forget_player)> at_exit(this);
   set_player(&replay.player());

@@ -11,8 +11,11 @@ namespace tickrec::rerun {
 namespace {
 
 constexpr os::Duration kDirectoryEvery = std::chrono::milliseconds(400);
-// Beyond reading it from a file: TLS and TCP at both ends, on the quickest of networks.
-constexpr os::Duration kTimeToSendByte = std::chrono::nanoseconds(2);
+// Beyond reading it from a file: TLS and TCP at both ends within one machine, or else a gigabit
+// link.
+constexpr os::Duration kTimeToPassByte = std::chrono::nanoseconds(3);
+constexpr os::Duration kTimeToSendByte = std::chrono::nanoseconds(8);
+constexpr os::Duration kLongestLocalRoundTrip = std::chrono::microseconds(80);
 // New connections carry about this much in their first round trip, and twice as much in each next.
 constexpr uint64_t kBytesInFirstRound = 64 << 10;
 // An older recorder answers at once, whatever it is asked to wait for.
@@ -153,7 +156,9 @@ os::Duration ClusterRecording::time_to_fetch(const std::vector<protocol::Wanted>
   for (const protocol::Wanted& object : wanted) {
     if (!cluster_.cache || !cluster_.cache->may_have(object.id)) bytes += object.bytes;
   }
-  return Recording::time_to_fetch(wanted) + kTimeToSendByte * bytes +
+  const os::Duration per_byte =
+      round_trip() > kLongestLocalRoundTrip ? kTimeToSendByte : kTimeToPassByte;
+  return Recording::time_to_fetch(wanted) + per_byte * bytes +
          round_trip() * std::bit_width(bytes / kBytesInFirstRound);
 }
 
@@ -175,6 +180,8 @@ void ClusterRecording::name_holder_of_splits(std::vector<protocol::Wanted>& want
   for (protocol::Wanted& object : wanted) {
     if (only_there.contains(object.id.view())) object.holder = holder_of_splits_;
   }
+  // That holder then leaves the rest to the others.
+  std::ranges::stable_partition(wanted, [](const auto& object) { return !object.holder.empty(); });
 }
 
 std::unique_ptr<ClusterRecording> ClusterRecording::of_session(const Cluster& cluster,

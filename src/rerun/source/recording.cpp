@@ -14,6 +14,8 @@ namespace {
 constexpr uint64_t kNearSeconds = 600;
 // A session has a checkpoint about every 30 s, so asking it then saves at least a third.
 constexpr uint64_t kFarSeconds = 45;
+// With dear steps, even the chance of a nearer one is worth a look.
+constexpr os::Duration kLongCatchUp = std::chrono::seconds(2);
 // The reference room's. It stands in for a mark that gives none, and for any less, since falling
 // back on an earlier checkpoint takes some round trips too.
 constexpr uint32_t kUsualStepUs = 2000;
@@ -264,8 +266,9 @@ format::WindowPlan Recording::plan(StepRange steps) {
   format::WindowPlan plan = format::plan_window(pieces_, steps);
   if (!plan.whole()) {
     plan = format::plan_window(pieces_around(steps), steps);
-  } else if (steps.first - Step(plan.checkpoint().steps().first()) >
-                 kFarSeconds * session_.steps_per_second() &&
+  } else if (const uint64_t before = steps.first - Step(plan.checkpoint().steps().first());
+             (before > kFarSeconds * session_.steps_per_second() ||
+              time_to_play(before) > kLongCatchUp) &&
              !late_shortcut()) {
     // A hold keeps one checkpoint, however long its log is.
     plan = format::plan_window(pieces_around({steps.first, steps.first}), steps);
