@@ -115,6 +115,9 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Not playing the original in a patched re-run](mimicking-the-original.md)
 - [A heavy room's patched re-run](withheld-worlds.md)
 - [One copy of the live world](one-live-world.md)
+- [Making step 0 again](remaking-step-0.md)
+- [Points at which a window can be split](split-points.md)
+- [A re-run from 80 ms away](distant-engineers.md)
 - [Beating the game's own time](segments.md)
 - [Handing a world to a patched build](hand-over.md)
 - [Refusing a hand-over that is in doubt](doubtful-hand-overs.md)

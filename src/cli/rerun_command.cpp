@@ -46,7 +46,7 @@ struct Rerun {
     declare_patch_options(arguments, target.ignored_paths, target.afresh);
     placement.declare(arguments);
     arguments.flag("--hashes", hashes, "With --json, list the hash of every step");
-    arguments.flag("--full-hash", full_hash, "With --json, hash the last step from scratch too");
+    arguments.flag("--full-hash", full_hash, "Read all stored bytes, and hash the last step anew");
     arguments.flag("--serve", serve,
                    "Replay the steps in SERVER, outside the sandbox, for clients to watch");
     arguments.flag("--take-over", take_over, "Let clients of SERVER play on, as a new session");
