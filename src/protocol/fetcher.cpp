@@ -68,7 +68,7 @@ class Transfer {
     }
     if (round_trip_ <= kFar) return;
     requests_per_holder_ =
-        std::min<int64_t>(kLanes + 3 * round_trip_ / kFar, kMostRequestsPerHolder);
+        std::min<int64_t>(kLanes + 15 * round_trip_ / kFar, kMostRequestsPerHolder);
     // So that all is asked for at once, and spread evenly.
     uint64_t bytes = 0;
     for (const auto& [place, item] : remaining_) bytes += item.wanted.bytes;

@@ -18,8 +18,8 @@ struct Wanted {
 // Appends the piece's objects.
 void want(std::vector<Wanted>& wanted, const format::Piece& piece);
 
-// A round trip that is longer than this leaves the site.
-constexpr os::Duration kFar = std::chrono::milliseconds(5);
+// A round trip that is longer than this leaves the site. Less may be a busy machine.
+constexpr os::Duration kFar = std::chrono::milliseconds(30);
 // Opens the further connections that a fetch from afar uses. They outlast the task.
 os::Task<> connect_for_fetching(os::Host& host, os::Address holder);
 // To the nearest of those with which there is a connection, or else 0.

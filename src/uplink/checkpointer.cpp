@@ -15,6 +15,7 @@ constexpr os::Duration kHoldsHeadStart = std::chrono::milliseconds(150);
 // A mark whose shortcut finds no room plays from its base, so that may be only so many intervals
 // old.
 constexpr uint64_t kMostIntervalsSpared = 4;
+constexpr uint64_t kUsualAfterSeconds = 10;
 
 uint64_t new_bytes(const format::Packed& packed) {
   uint64_t bytes = 0;
@@ -226,7 +227,10 @@ os::Task<std::optional<Checkpointer::Made>> Checkpointer::pack(Kind kind, Step s
   }
   for (const ObjectId& id : staged) history_.unstage(id);
   if (!packed) co_return std::nullopt;
-  co_return Made{packed->piece, staged_bytes + new_bytes(*packed)};
+  const uint64_t added = staged_bytes + new_bytes(*packed);
+  if (earlier && step >= Step(earlier->steps().first()) + session_.steps_in(kUsualAfterSeconds))
+    usual_new_bytes_ = added;
+  co_return Made{packed->piece, added};
 }
 
 }  // namespace tickrec::uplink

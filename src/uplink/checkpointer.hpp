@@ -38,6 +38,8 @@ class Checkpointer {
   os::Task<Shortcut> shortcut_for(Step step, format::Piece base, os::Time deadline);
   // The same, of those that a recorder already has.
   std::optional<format::Piece> waypoint_for(Step step, const format::Piece& base) const;
+  // What the last checkpoint that came at least 10 s after its base added to that.
+  std::optional<uint64_t> usual_new_bytes() const { return usual_new_bytes_; }
   // A shortcut for `step`, as its changes since a resident checkpoint. Nothing if it has left
   // memory.
   os::Task<std::optional<format::Piece>> pack_after(format::Piece earlier, Step step);
@@ -68,6 +70,7 @@ class Checkpointer {
   bool base_failed_ = false;                    // The last one.
   std::map<Step, os::Time> packing_shortcuts_;  // With when each is to begin.
   uint64_t last_shortcut_bytes_ = 0;            // Those that its base lacked.
+  std::optional<uint64_t> usual_new_bytes_;
   os::Signal shortcut_awaited_;
   os::Scope tasks_;
 };

@@ -210,10 +210,10 @@ std::optional<Hold> MarkJob::draft_window() {
 
 void MarkJob::choose_splits(const format::WindowPlan& window) {
   split_steps_.clear();
-  if (context_.splits.is_busy() || context_.holds.has_backlog() || context_.streams.tight()) return;
+  if (context_.holds.has_backlog() || context_.streams.tight()) return;
   const Piece& ready = record_.has_shortcut() ? record_.shortcut() : window.checkpoint();
   const Step start = late_shortcut_.value_or(Step(ready.steps().first()));
-  split_steps_ = choose_split_steps(session_.room, {start, window.runnable->last});
+  split_steps_ = context_.splits.choose({start, window.runnable->last});
   std::erase_if(split_steps_, [&](Step split) { return split <= window.runnable->first; });
 }
 

@@ -17,37 +17,35 @@ constexpr os::Duration kShortestOfMoreParts = 500ms;
 constexpr int64_t kMostParts = 8;
 // The first part is shorter, since it also checks all of the world that the game does not touch.
 constexpr os::Duration kTimeToCheckByte = 1ns;
-constexpr unsigned kMostUnderWay = 8;
+// The room's core is full, and every later part fetches them from one recorder. Larger points
+// overloaded both: see journal/split-points.md.
+constexpr uint64_t kMostBytes = 12'000'000;
+constexpr int kPlayForEachSending = 6;
+constexpr double kBytesPerSecond = 1'000'000;
+constexpr unsigned kMostUnderWay = 4;
 constexpr os::Duration kPatience = 2s;
 constexpr os::Duration kTimeout = 10s;
 
-}  // namespace
-
-std::vector<Step> choose_split_steps(const shared_memory::RoomFeed& room, StepRange steps) {
-  const std::chrono::microseconds step_time(room.step_cpu_us());
-  const os::Duration whole = step_time * steps.count();
-  const int64_t parts = std::max(std::min(whole / kShortestPart, kUsualParts),
-                                 std::min(whole / kShortestOfMoreParts, kMostParts));
-  if (parts < 2) return {};
+// The checkpoints in memory that cut `steps` most evenly.
+std::vector<Step> cut(const shared_memory::RoomFeed& room, StepRange steps, uint64_t parts) {
+  const std::chrono::microseconds step_time(room.step_cpu_us() + 1);
   const std::vector<Step> checkpoints = room.checkpoints();
   const uint64_t part_steps = steps.count() / parts;
   const uint64_t check_steps =
       std::min<uint64_t>(kTimeToCheckByte * room.world_bytes() / step_time, part_steps / 3);
   std::vector<Step> chosen;
   Step previous = steps.first;
-  for (int64_t part = 1; part < parts && !checkpoints.empty(); ++part) {
+  for (uint64_t part = 1; part < parts && !checkpoints.empty(); ++part) {
     const Step ideal = steps.first + ((steps.count() + check_steps) * part / parts - check_steps);
     const Step nearest = std::ranges::min(
         checkpoints, {}, [&](Step step) { return std::max(step, ideal) - std::min(step, ideal); });
-    if (nearest <= previous + part_steps / 2 || nearest + part_steps / 2 >= steps.last) continue;
-    const std::optional<uint64_t> bytes = room.changed_bytes(previous, nearest);
-    if (!bytes || kShortcutTimePerByte * *bytes >
-                      step_time * std::min(nearest - previous, steps.last - nearest))
-      continue;
-    chosen.push_back(previous = nearest);
+    if (nearest > previous + part_steps / 2 && nearest + part_steps / 2 < steps.last)
+      chosen.push_back(previous = nearest);
   }
   return chosen;
 }
+
+}  // namespace
 
 SplitPoints::SplitPoints(LiveSession& session, History& history, Checkpointer& checkpointer,
                          protocol::ObjectSender& object_sender)
@@ -55,9 +53,34 @@ SplitPoints::SplitPoints(LiveSession& session, History& history, Checkpointer& c
       history_(history),
       checkpointer_(checkpointer),
       object_sender_(object_sender),
-      packing_(session.loop(), "", 1, SIZE_MAX) {}
+      packing_(session.loop(), "", 1, SIZE_MAX),
+      bytes_(kBytesPerSecond, kMostBytes) {}
 
-bool SplitPoints::is_busy() const { return under_way_ >= kMostUnderWay; }
+// The room counts each rewrite of a byte again, so what it has lately packed may say more.
+std::optional<uint64_t> SplitPoints::bytes_of(Step start, const std::vector<Step>& points) const {
+  uint64_t bytes = 0;
+  for (const Step point : points) {
+    const std::optional<uint64_t> changed =
+        session_.room.changed_bytes(std::exchange(start, point), point);
+    if (!changed) return std::nullopt;
+    bytes += std::min(*changed, checkpointer_.usual_new_bytes().value_or(*changed));
+  }
+  return bytes;
+}
+
+std::vector<Step> SplitPoints::choose(StepRange steps) const {
+  if (under_way_ >= kMostUnderWay || bytes_.ready_at() > session_.now()) return {};
+  const os::Duration whole = std::chrono::microseconds(session_.room.step_cpu_us()) * steps.count();
+  const uint64_t most_bytes =
+      std::min<uint64_t>(whole / kPlayForEachSending / kShortcutTimePerByte, kMostBytes);
+  for (int64_t parts = std::max(std::min(whole / kShortestPart, kUsualParts),
+                                std::min(whole / kShortestOfMoreParts, kMostParts));
+       parts > 1; --parts) {
+    std::vector<Step> points = cut(session_.room, steps, parts);
+    if (bytes_of(steps.first, points).value_or(UINT64_MAX) <= most_bytes) return points;
+  }
+  return {};
+}
 
 os::Task<> SplitPoints::pack(const format::Piece& start, const std::vector<Step>& steps,
                              std::deque<Pin>& points) {
@@ -76,6 +99,8 @@ os::Task<> SplitPoints::pack(const format::Piece& start, const std::vector<Step>
     last_.resize(at + 1);
     std::optional<format::Piece> point = co_await checkpointer_.pack_after(last_[at], steps[at]);
     if (!point) co_return;
+    bytes_.spend(session_.now(),
+                 bytes_of(Step(last_[at].steps().first()), {steps[at]}).value_or(0));
     last_.push_back(*std::move(point));
   }
 }

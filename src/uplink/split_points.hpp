@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "os/allowance.hpp"
 #include "os/turnstile.hpp"
 #include "uplink/checkpointer.hpp"
 #include "uplink/spooled.pb.h"
@@ -11,22 +12,20 @@
 
 namespace tickrec::uplink {
 
-// Where to cut `steps`, which start at a checkpoint, into parts that take about equally long. There
-// is no point where sending one would take longer than playing the part before it.
-std::vector<Step> choose_split_steps(const shared_memory::RoomFeed& room, StepRange steps);
-
 class SplitPoints {
  public:
   SplitPoints(LiveSession& session, History& history, Checkpointer& checkpointer,
               protocol::ObjectSender& object_sender);
 
-  // In a flood of presses, the later ones go without.
-  bool is_busy() const;
+  // Where to cut `steps`, which start at a checkpoint, into parts that take about equally long.
+  // There are fewer points, or none, if they would be large or the room has sent many lately.
+  std::vector<Step> choose(StepRange steps) const;
   // Packs those of `steps`, each against the one before and the first against `start`, and has one
   // of the mark's holders hold them. It gives up at any difficulty.
   os::Task<> hold(SpooledMark mark, format::Piece start, std::vector<Step> steps);
 
  private:
+  std::optional<uint64_t> bytes_of(Step start, const std::vector<Step>& points) const;
   os::Task<> pack(const format::Piece& start, const std::vector<Step>& steps,
                   std::deque<Pin>& points);
 
@@ -35,6 +34,7 @@ class SplitPoints {
   Checkpointer& checkpointer_;
   protocol::ObjectSender& object_sender_;
   os::Turnstile packing_;
+  os::Allowance bytes_;
   unsigned under_way_ = 0;
   std::vector<format::Piece> last_;  // A start and its points, for others who press at that moment.
 };

@@ -82,7 +82,6 @@ protocol::ListHolds::Reply list_holds(const Store& store, const MarkId& mark, os
   for (const HoldId& id : store.holds.of_mark(mark)) {
     const Copy& copy = *store.holds.find(id);
     if (copy.reserved()) {
-      if (copy.purpose == format::Hold::SPLITS) *reply.add_holds() = copy.hold();
       if (copy.purpose != format::Hold::SHORTCUT) continue;
       format::Hold hold = copy.hold();
       if (!hold.pieces().empty()) *reply.mutable_arriving() = std::move(*hold.mutable_pieces(0));

@@ -89,6 +89,7 @@ std::optional<Summary> Workers::run(ClusterRecording& recording, const Trial& tr
 // Nothing if one piece is quickest, or if the pieces show anything but an exact re-run.
 std::optional<Summary> Workers::run_split(ClusterRecording& recording, const Trial& trial) {
   if (choice_.probed.empty() || options_.most_pieces == 1) return std::nullopt;
+  recording.await_split_points(trial.steps);
   const bool looks_further =
       trial.steps.count() >= kStepsWorthALook &&
       (recording.split_points(trial.steps).empty() || recording.mark() == nullptr ||

@@ -64,7 +64,8 @@ std::optional<Step> LaterSegments::first_split(const Recording& recording, StepR
       segments_at_once(recording.session().world_bytes()) == 0)
     return std::nullopt;
   const uint64_t shortest = shortest_part_of_window(recording);
-  for (const Step step : recording.split_points(steps)) {
+  const std::vector<Step> late = recording.late_split_points();
+  for (const Step step : late.empty() ? recording.split_points(steps) : late) {
     if (step >= steps.first + shortest && step + shortest <= steps.last) return step;
   }
   return std::nullopt;
@@ -77,7 +78,7 @@ std::unique_ptr<LaterSegments> LaterSegments::of(Recording& recording, Replay& r
     return nullptr;
   std::deque<format::Piece> checkpoints;
   if (first_split(recording, steps, options)) {
-    recording.await_split_points(recording.time_to_play(steps.count() / 2));
+    recording.await_split_points(steps);
     checkpoints =
         checkpoints_among(recording.known_pieces(), steps, shortest_part_of_window(recording));
   } else if (steps.count() >= kFewestSteps) {
@@ -148,7 +149,7 @@ std::optional<Segment::Start> LaterSegments::fetch_next_checkpoint() {
     std::vector<protocol::Wanted> wanted;
     want_new(checkpoint, wanted);
     if (!logged) continue;
-    // It may be on its way, and has one copy. The wait is for as long as it would save.
+    // It has one copy, so the wait is only for as long as it would save.
     const bool is_split_point = recording_.is_split_point(checkpoint);
     patience_ = is_split_point ? recording_.time_to_play((last_ - step) / 2) : os::Duration();
     if (!fetch(std::move(wanted))) {

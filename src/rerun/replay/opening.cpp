@@ -21,8 +21,8 @@ constexpr int kObjectsForEachChanged = 4;
 constexpr os::Duration kTimeToRestoreMb = 15ms;
 // An uplink gives up packing a shortcut after as long.
 constexpr os::Duration kMostPatience = 10s;
-constexpr os::Duration kPatienceFromAfar = 2s;  // With the one holder of the split points.
-constexpr os::Duration kTimeToStart = 20ms;     // For a command, its connections and its player.
+constexpr os::Duration kPatienceWithOneHolder = 3s;  // That of the split points.
+constexpr os::Duration kTimeToStart = 20ms;  // For a command, its connections and its player.
 // Of objects that wait in memory for a world to put them in.
 constexpr uint64_t kMostBytesKept = 64 << 20;
 
@@ -33,7 +33,7 @@ os::Duration patience_for(const Recording& recording, const format::WindowPlan& 
   // It has one copy, so this also ends the wait for a holder that has frozen.
   if (recording.is_split_point(*plan.shortcut)) {
     const uint64_t steps = Step(plan.shortcut->steps().first()) - recording.window().first;
-    return std::min(recording.time_to_play(steps + 1), kMostPatience);
+    return std::clamp(recording.time_to_play(steps), kPatienceWithOneHolder, kMostPatience);
   }
   if (!recording.is_on_its_way(*plan.shortcut)) return {};
   const std::set<BytesView> shared(plan.shortcut->objects().begin(),
@@ -52,15 +52,6 @@ void await_late_shortcut(Recording& recording, StepRange steps) {
   const Step nearest(recording.plan(steps).checkpoint().steps().first());
   if (nearest < *late)
     recording.await_late_shortcut(std::min(recording.time_to_play(*late - nearest), kMostPatience));
-}
-
-// A part of a split window may start at a point that its room is still packing.
-void await_split_point(Recording& recording, StepRange steps) {
-  std::vector<Step> late = recording.late_split_points();
-  std::erase_if(late, [&](Step point) { return point > steps.first; });
-  if (late.empty()) return;
-  recording.await_split_points(
-      std::min(recording.time_to_play(late.back() - recording.window().first), kMostPatience));
 }
 
 // The manifest, and the objects that are newer than the checkpoint before. Nothing if paging is not
@@ -217,7 +208,7 @@ class Opener {
         if (!own.contains(object.id.view()) && optional_.insert(object.id).second)
           wanted.push_back(object);
       }
-      patience_ = std::max(patience_, kPatienceFromAfar);
+      patience_ = std::max(patience_, kPatienceWithOneHolder);
     }
   }
 
@@ -293,7 +284,7 @@ class Opener {
 
 Opening open_steps(Recording& recording, StepRange steps, format::DebugInfo debug_info,
                    const std::shared_ptr<WorldFile>& world, Restoring restoring) {
-  await_split_point(recording, steps);
+  recording.await_split_points({steps.first, steps.first + 1});
   await_late_shortcut(recording, steps);
   for (;;) {  // Each round gains a holder or loses a piece, until there is no plan.
     auto opening = Opener(recording, steps, restoring).open(debug_info, world);

@@ -144,6 +144,11 @@ std::optional<format::Hold> ClusterRecording::look_for_splits(os::Duration patie
       cluster_.real.host(), holders_, MarkId(mark()->id()), patience + 2 * round_trip()));
   if (!found) return std::nullopt;
   holder_of_splits_ = found->first;
+  *located_mark_.add_holds() = found->second;
+  auto& holders = *located_mark_.mutable_holders();
+  for (int place = 1; place < holders.size(); ++place) {
+    if (holders[place].address() == holder_of_splits_) holders.SwapElements(0, place);
+  }
   return std::move(found->second);
 }
 

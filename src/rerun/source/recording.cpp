@@ -14,6 +14,7 @@ namespace {
 constexpr uint64_t kNearSeconds = 600;
 // A session has a checkpoint about every 30 s, so asking it then saves at least a third.
 constexpr uint64_t kFarSeconds = 45;
+constexpr os::Duration kLongestSplitWait = std::chrono::milliseconds(600);
 // With dear steps, even the chance of a nearer one is worth a look.
 constexpr os::Duration kLongCatchUp = std::chrono::seconds(2);
 // The reference room's. It stands in for a mark that gives none, and for any less, since falling
@@ -70,7 +71,6 @@ std::vector<Step> Recording::split_points(StepRange steps) const {
     if (piece.kind() == format::Piece::BASE || piece.kind() == format::Piece::SHORTCUT)
       found.emplace(piece.steps().first());
   }
-  for (const Step step : late_split_points()) found.insert(step);
   std::erase_if(found, [&](Step step) { return step <= steps.first || step >= steps.last; });
   return {found.begin(), found.end()};
 }
@@ -100,9 +100,12 @@ std::vector<Step> Recording::late_split_points() const {
   return {steps.begin(), steps.end()};
 }
 
-void Recording::await_split_points(os::Duration patience) {
-  if (late_split_points().empty()) return;
+void Recording::await_split_points(StepRange steps) {
+  const auto is_of_use = [&](Step point) { return point < steps.last; };
+  if (std::ranges::none_of(late_split_points(), is_of_use)) return;
   has_awaited_splits_ = true;
+  // A re-run would have spent much of that waiting for the shortcut.
+  const os::Duration patience = std::min(time_to_play(window().count()) / 4, kLongestSplitWait);
   if (std::optional<format::Hold> hold = look_for_splits(patience)) add_hold(*std::move(hold));
 }
 

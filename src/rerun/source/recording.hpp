@@ -67,15 +67,15 @@ class Recording {
   // Those of `steps` that can be re-run, but that the live room left unhashed.
   StepSet unhashed(StepRange steps);
   // The steps strictly inside `steps` that have a checkpoint, in order, as far as is known without
-  // asking anyone. A new mark's may still be on their way.
+  // asking anyone. A new mark's split points count only once all their bytes are held.
   std::vector<Step> split_points(StepRange steps) const;
   // Whether its mark has a hold of purpose SPLITS, or expects one.
   bool has_split_points() const;
   bool is_split_point(const format::Piece& checkpoint) const;  // Of that hold.
   // The steps that it is expected to have, until it is known or overdue.
   std::vector<Step> late_split_points() const;
-  // Takes that hold in, if it comes within `patience`. Otherwise it is overdue.
-  void await_split_points(os::Duration patience);
+  // Takes that hold in, if it is of use for `steps` and comes soon. Otherwise it is overdue.
+  void await_split_points(StepRange steps);
   // Whether plan() would succeed.
   bool reaches(StepRange steps);
   // As much of the end of `steps` as can be re-run. Throws as plan() does if that is nothing.
