@@ -19,11 +19,23 @@ So a mark loses its points with that one copy, and then plays in one piece. They
 
 ## How many points
 
-A part should play for at least 100 ms, and there are four at most, or up to eight if each still plays for half a second. A point is left out if 30 ns for each of its new bytes is more than
-the time that it saves, which rules out the sweep. The room must tell that before it packs anything, since the window's hold announces the points, and a re-run that waits in vain is slower than one that never split.
+A part should play for at least 100 ms, and there are four at most, or up to eight if each still plays for half a second. Together they may have 12 MB, and at 30 ns a byte may cost the room a sixth of the
+window's play. A room sends at most 1 MB/s of them. Past those limits it makes fewer, or none.
+
+## What failed on 100 machines
+
+At first each point only had to cost less than the part that it saved, and re-runs were split at points that the window's hold had merely announced. On one computer that looked well: see the next table.
+In `playtest-30s.toml` on 100 one-core machines, scattered rooms' F8-to-rerun went from 6.5 s at the median to 29, and their recording from 5.4% of a core to 11.2. A re-run's pieces took up to 121 s of processor time, for a G of 4.
+That run had other changes too, and the causes below were reasoned, not isolated.
+
+- Each press sent 44 MB more through the room's full core, and its pieces fetched 224 MB, much of it from one recorder.
+- A piece whose point was late caught up by itself, which made others later.
+
+Hence the limits above. And a point now counts only once its holder has all of it. The command waits for that once, for at most a quarter of the window's play or 0.6 s.
 
 ## What it gains and costs
 
+This was before those limits, which leave the scattered room no points.
 `bench/reruns/opening.py` at a9fd78e3 or just after, on a shared computer at a load of 40 to 100. The first three have windows of 10 s, and the others of 30.
 "Apart" is each part in a command of its own with no cache, as on separate workers.
 
@@ -40,7 +52,7 @@ A recorder's memory for them is about 10 kB a mark and an entry for each new obj
 
 - **Later parts fetch only what they touch.** That is why the slow loader's four parts take 26 MB and not 84.
 - **Parts on one machine share the first one's world,** and their players are sent only the chunks that differ. With the other changes of that commit, the reference room's processor time went from 0.90 s to 0.82.
-- **The first wait was too short.** A new scattered mark waited for its points only as long as its first part played, gave up, and took 4.4 s. Waiting for half the window's time, and starting each part as its bytes come, took 2.5.
+- **The first wait was too short.** A new scattered mark waited for its points only as long as its first part played, gave up, and took 4.4 s. Waiting for half the window's time, and starting each part as its bytes come, took 2.5. That went with the large points.
 
 ## Why Brawl's marks had no shortcut
 
@@ -52,5 +64,5 @@ evicted. That memory is now larger, and they catch up for 0.1 s. A mark that sti
 | Option | Why not |
 |---|---|
 | Play a heavy world while it streams in, in the order of first touch | A scattered room touches every chunk in its first step. The sweep would gain at most its restore, which was 0.15 to 0.25 s of 3.5 here. Chunks that are asked for in order are read ahead |
-| Send each point as soon as it is packed | It needs a hold for each. A new scattered mark waits about 1.1 s for its worlds, and a drifting one 0.3, so this is the next thing to try |
+| Send each point as soon as it is packed | It needs a hold for each. It might let a scattered room have them, at a low priority and for old marks alone |
 | Copy the points when their mark moves | They would have to be listed to be ordered |
