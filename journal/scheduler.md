@@ -61,6 +61,23 @@ A new mark's later pieces waited about 0.5 s for the scattered room's points, wh
 
 Our first plan put two pieces on one core and called that quicker: it counted the first piece against the second, but not the second against the first.
 
+## What 100 real machines showed
+
+The first run of `playtest-30s.toml` was far worse than ff0cc037's. Loopback had hidden what a world costs to send.
+
+| F8-to-rerun of ordinary presses: median and p99, s | ff0cc037 | The first scheduler |
+|---|--:|--:|
+| Light rooms | 2.5, 4.9 | 1.9, 23 |
+| Scattered writes | 6.5, 11.7 | 29, 88 |
+
+Up to eight pieces each fetched a whole world from the same three recorders. Those fell behind, so the room's points came late. Each piece then caught up from an earlier checkpoint,
+and the pieces of one re-run took up to 121 s of processor time, for a window of 4 s. That load made the next points later still.
+
+Now a later piece never catches up, and the extra pieces may cost only an eighth of the play to open. If one piece gives up, the window is played whole at once.
+
+Late steps rose from 9,000 to 30,900. Three quarters of the rise was on the 40 recorders' machines, so we blame the bytes more than the workers' priority, but have not shown it.
+Workers also took the gateways' idle cores, so those machines now have none.
+
 ## A process for each piece
 
 The page's views run on the worker's threads, since they keep what they have played. A command's play is a process. It takes 3 to 10 ms to start, and can then be killed at once,

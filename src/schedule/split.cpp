@@ -7,6 +7,10 @@ namespace {
 
 // Every piece's world comes from the same few recorders, whose work is about a piece's own.
 constexpr int kSenders = 3;
+// What the second and later pieces may cost to open, in all. The recorders' load is not known here,
+// and eight worlds for each press in a busy room overwhelmed them (journal/scheduler.md).
+constexpr int kPartForOpening = 8;
+constexpr os::Duration kCheapOpening = std::chrono::milliseconds(200);
 // Each deadline that is tried is a twentieth less than the last, down to a 500th of the first.
 constexpr int kDeadlines = 120;
 
@@ -65,7 +69,9 @@ std::vector<PlannedPiece> plan_pieces(const Window& window,
                                       const std::vector<WorkerLoad>& workers) {
   TICKREC_ASSERT(!workers.empty() && window.most_pieces > 0);
   const size_t worth_opening =
-      1 + window.time_to_play / std::max(window.time_to_open, os::Duration(1));
+      1 + std::min(std::max(window.time_to_play / kPartForOpening, kCheapOpening),
+                   window.time_to_play) /
+              std::max(window.time_to_open, os::Duration(1));
   const size_t most = std::min(window.most_pieces, worth_opening);
   Plan best = plan_within(os::Duration::max(), window, workers, 1).value();
   os::Duration deadline = best.finish;

@@ -21,7 +21,7 @@ struct PlannedPiece {
 };
 
 // The pieces that these workers are expected to finish soonest. They cover the window, and the
-// second and later ones cost less to open than it does to play. There must be a worker.
+// second and later ones cost little to open. There must be a worker.
 std::vector<PlannedPiece> plan_pieces(const Window& window, const std::vector<WorkerLoad>& workers);
 
 }  // namespace tickrec::schedule

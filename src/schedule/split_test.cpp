@@ -47,6 +47,11 @@ TEST_F(Split, GivesMoreToAQuickerWorkerAndNothingToOneThatWouldEndLast) {
   EXPECT_EQ(pieces[1].worker, "1");
 }
 
+TEST_F(Split, FetchesFewDearWorldsHoweverManyWorkersAreIdle) {
+  window.time_to_open = 300ms;
+  EXPECT_EQ(plan(workers_with({1, 1, 1, 1, 1, 1, 1, 1})).size(), 2);
+}
+
 TEST_F(Split, LeavesWholeWhatGainsNothingOrMayNotBeSplit) {
   const std::vector<WorkerLoad> idle = workers_with({1, 1, 1, 1});
   EXPECT_EQ(plan(workers_with({1})).size(), 1);

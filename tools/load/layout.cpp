@@ -58,6 +58,7 @@ Layout::Layout(const Workload& workload, std::vector<os::HostAndPort> hosts,
       spare && separate() ? kFewestIdle + machines() / kMachinesForEachIdleOne : 0;
   const bool gateways_are_idle = idle >= gateways_.size() && machines() <= kMachinesForIdleGateways;
   safe_ = range(0, spare && !gateways_are_idle ? gateways_.front() : machines());
+  workers_ = safe_;
   room_machines_ = range(0, safe_.size() - idle);
   while (rooms_dealt_ < workload.room_count()) {
     room_homes_.push_back(room_machines_[rooms_dealt_++ % room_machines_.size()]);

@@ -46,6 +46,8 @@ class Layout {
   // The recorders that every settings file names, as an operator would have written it.
   std::vector<Machine> seeds() const;
   const std::vector<Machine>& gateways() const { return gateways_; }
+  // All but those that are kept for a gateway alone.
+  const std::vector<Machine>& workers() const { return workers_; }
   const std::vector<Machine>& room_machines() const { return room_machines_; }
   // `unit` is a machine for a server, and a rank for a room or an uplink.
   Machine machine_of(Role role, uint64_t unit) const;
@@ -90,6 +92,7 @@ class Layout {
   std::vector<Machine> recorders_;
   std::vector<Machine> gateways_;
   std::vector<Machine> room_machines_;
+  std::vector<Machine> workers_;
   std::vector<Machine> safe_;
   std::vector<Machine> idle_;
   std::map<size_t, std::vector<Machine>> doomed_;

@@ -101,7 +101,8 @@ os::Task<Reruns::Result> Reruns::verify(std::string subject, Window window, bool
 
 void Reruns::tally_pieces(const Finished& finished, const Scratch& scratch, Tally& tally) {
   const Json pieces = finished.json().value("pieces", Json::array());
-  double cpu_ms = 1000 * finished.cpu_s;
+  double cpu_ms = 1000 * finished.cpu_s + finished.json().value("abandoned_ms", 0.0);
+  if (finished.json().contains("abandoned_ms")) tally.add("splits_abandoned");
   std::vector<std::optional<Machine>> machines;
   for (const Json& piece : pieces) {
     cpu_ms += piece.at("cpu_ms").get<double>() * piece.at("tries").get<double>();

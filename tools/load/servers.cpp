@@ -119,7 +119,7 @@ Servers::Servers(Run& run) : run_(run), scope_(run.loop()) {
   if (!run.options.recorded) return;
   add(Role::kGateway, run.layout.gateways());
   add(Role::kRecorder, run.layout.recorders());
-  if (run.options.workers) add(Role::kWorker, run.layout.local_machines());
+  if (run.options.workers) add(Role::kWorker, run.layout.workers());
 }
 
 os::Task<> Servers::start() {

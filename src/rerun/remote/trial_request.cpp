@@ -38,9 +38,21 @@ std::unique_ptr<Recording> open(const TrialRequest& request, const Cluster& clus
 }
 
 // Why it went wrong is left to a play of the whole window.
-std::optional<PlayedPiece> play_piece(Recording& recording, const Trial& trial, StageTimes& times) {
+std::optional<PlayedPiece> play_piece(Recording& recording, Trial trial, bool follows_another,
+                                      StageTimes& times) {
+  struct WouldCatchUp : std::exception {};
+  if (follows_another) {
+    if (Step(recording.plan(trial.steps).checkpoint().steps().first()) != trial.steps.first)
+      return std::nullopt;
+    // That checkpoint may yet prove to be out of reach.
+    trial.progress = [](Step reached, StepRange steps) {
+      if (reached < steps.first) throw WouldCatchUp();
+    };
+  }
   try {
     return as_piece(despite_interruptions([&] { return run_plain(recording, trial, times); }));
+  } catch (const WouldCatchUp&) {
+    return std::nullopt;
   } catch (const PastLiveRoomsDeath&) {
     return std::nullopt;
   }
@@ -84,7 +96,7 @@ TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster&
   if (request.is_piece()) {
     if (request.looks_further()) recording->pieces_around(trial.steps);
     times.end("locate");
-    if (auto piece = play_piece(*recording, trial, times))
+    if (auto piece = play_piece(*recording, trial, request.follows_another(), times))
       *result.mutable_piece() = std::move(*piece);
   } else if (!request.share().empty()) {
     result.set_share(

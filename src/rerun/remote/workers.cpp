@@ -82,6 +82,7 @@ std::optional<Summary> Workers::run(ClusterRecording& recording, const Trial& tr
   }
   times.end("workers");
   summary->json["times_ms"] = times.json();
+  if (abandoned_ > 0s) summary->json["abandoned_ms"] = abandoned_ / 1ms;
   for (auto& [first_step, piece] : pieces_) summary->json["pieces"].push_back(std::move(piece));
   return summary;
 }
@@ -111,13 +112,17 @@ std::optional<Summary> Workers::run_split(ClusterRecording& recording, const Tri
         trial.hash_from_scratch && (jobs.empty() || piece.steps.last == trial.steps.last);
     jobs.push_back({request_for(recording, part), piece.work, piece.worker});
     jobs.back().request.set_is_piece(true);
+    jobs.back().request.set_follows_another(jobs.size() > 1);
     jobs.back().request.set_looks_further(looks_further);
   }
   const std::vector<TrialResult> results = real_.run(ask_all(std::move(jobs), trial));
 
   Report whole = blank_report(recording, trial.steps);
   for (size_t place = 0; place < plan.size(); ++place) {
-    if (!join_piece(whole, plan[place].steps, results[place].piece())) return std::nullopt;
+    if (join_piece(whole, plan[place].steps, results[place].piece())) continue;
+    for (const schedule::PlannedPiece& piece : plan) abandoned_ += piece.work;
+    pieces_.clear();
+    return std::nullopt;
   }
   if (whole.last_matched <= whole.checkpoint_step) return std::nullopt;
   if (!trial.list_hashes) whole.hashes.clear();
@@ -164,12 +169,15 @@ Summary Workers::run_whole(ClusterRecording& recording, const Trial& trial) {
 }
 
 os::Task<std::vector<TrialResult>> Workers::ask_all(std::vector<Job> jobs, const Trial& trial) {
+  const bool are_pieces = !jobs.empty() && jobs.front().request.is_piece();
   os::Group<size_t, TrialResult> asked(real_.loop());
   for (size_t place = 0; place < jobs.size(); ++place)
     asked.add(place, ask(std::move(jobs[place]), trial));
   std::vector<TrialResult> results(jobs.size());
-  while (auto finished = co_await asked.next())
+  while (auto finished = co_await asked.next()) {
     results[finished->key] = std::move(*finished->outcome);
+    if (are_pieces && !results[finished->key].has_piece()) break;
+  }
   choice_.probed.clear();
   co_return results;
 }

@@ -38,7 +38,7 @@ class Workers {
   std::optional<Summary> run_split(ClusterRecording& recording, const Trial& trial);
   std::optional<Summary> run_spread(ClusterRecording& recording, Trial proof);
   Summary run_whole(ClusterRecording& recording, const Trial& trial);
-  // Their results, in order.
+  // Their results, in order. Once a piece has failed, the rest are not waited for.
   os::Task<std::vector<TrialResult>> ask_all(std::vector<Job> jobs, const Trial& trial);
   os::Task<TrialResult> ask(Job job, const Trial& trial);
 
@@ -49,6 +49,7 @@ class Workers {
   std::vector<protocol::WorkerLoad> listed_;
   schedule::WorkerChoice choice_;
   std::multimap<uint64_t, Json> pieces_;  // All that were played, by first step.
+  os::Duration abandoned_{};              // The work that was planned for a split that failed.
   std::string trouble_ = "no worker is up";
   os::Group<bool> finding_;
 };

@@ -14,7 +14,8 @@ from workshop import INPUT, Workshop, edited, mark_in, world
 
 
 def findings(report):
-    return {key: value for key, value in report.items() if key not in ("times_ms", "pieces")}
+    return {key: value for key, value in report.items()
+            if key not in ("times_ms", "pieces", "abandoned_ms")}
 
 
 def long_mark(cluster):
