@@ -102,8 +102,8 @@ void apply_body(BytesView body, std::span<char> chunk) {
   const auto pages = in.fixed<uint64_t>();
   std::array<uint64_t, kMostPages> line_masks{};
   size_t lines = 0;
-  for_each_bit(pages,
-               [&](size_t page) { lines += std::popcount(line_masks[page] = in.fixed<uint64_t>()); });
+  for_each_bit(
+      pages, [&](size_t page) { lines += std::popcount(line_masks[page] = in.fixed<uint64_t>()); });
   const BytesView word_masks = in.raw(lines);
   const BytesView values = in.rest();
   size_t next_mask = 0, next_value = 0;

@@ -4,8 +4,8 @@
 
 #include "base/bytes.hpp"
 
-// The XOR of two versions of a chunk, as its 64-byte lines that are not zero. Its size, and the time
-// to apply it, follow what has changed. See docs/formats/checkpoint.md.
+// The XOR of two versions of a chunk, as its 64-byte lines that are not zero. Its size, and the
+// time to apply it, follow what has changed. See docs/formats/checkpoint.md.
 namespace tickrec::format {
 
 // `difference` has at most 256 KiB. Only those of its 4 KiB pages that have a bit in `pages` are
