@@ -36,4 +36,6 @@ after the first lap, and a server may time them out. An input that carries a tim
   plays knew nothing of any file. A room now logs where a link leads, if that is a plain file with one name, and only those names are in doubt.
 - Adding bots makes nine long steps in a row, each of which escapes its write marks. The room then gave the marks up for good, and scanned most of its world after every step:
   20% of a core, against 5% once a large world keeps them.
+- With three clients the fix was proved. With 16, one nudged play hung each time, in ioquake3's reader of messages. The verdict was `inconclusive`,
+  and blamed the patch. Such a play is now repeated without the packets from that step on. To drop them from the first difference was the other way, but then no client could join or acknowledge anything.
 - The first check read the wrong element of `stats`, failed on both builds, and was rightly answered `still_fails`.

@@ -3,7 +3,9 @@
 #include <numeric>
 
 #include "base/limits.hpp"
+#include "game/server/config.hpp"
 #include "rerun/trial/later_readings.hpp"
+#include "rerun/trial/server_inputs.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -39,6 +41,12 @@ Contender contender_at(Step step, Snapshot start, const format::SessionInfo& ses
 // If a play threw within these braces, GCC 12 would destroy the other member twice.
 PlayResult result_of(Ending ending) { return {.ending = std::move(ending)}; }
 
+// Rule 36.
+std::deque<StepRecord> to_vary(const format::SessionInfo& session, std::deque<StepRecord> records) {
+  if (!server_wire::Config::is_a_servers(session.config())) return records;
+  return with_inputs_as_actions(std::move(records));
+}
+
 }  // namespace
 
 Plays::Plays(Recording& recording, const Trial& trial, const PatchedStart& start,
@@ -63,6 +71,7 @@ Plays::Plays(Recording& recording, const Trial& trial, const PatchedStart& start
   }
   window_ = {log.take({first, last}), last - first + kTailSeconds * second};
   player_.usual_readings = std::make_shared<Bytes>(usual_readings(window_.records, recording));
+  window_.records = to_vary(session_, std::move(window_.records));
   player_.allowed_imports = patch_player.allowed_imports;
   builds_.patched.side_globals = side_globals_of(*start.patched.program, start.started_afresh);
 }
@@ -70,7 +79,8 @@ Plays::Plays(Recording& recording, const Trial& trial, const PatchedStart& start
 bool Plays::add_other_rooms(Recording& recording) {
   if (!new_room_.records.empty()) return true;
   const Step end(steps_of({PlayTask::Kind::kNewRoom}));
-  if (auto log = read_first_steps(recording, end)) new_room_ = {*std::move(log), end.number()};
+  if (auto log = read_first_steps(recording, end))
+    new_room_ = {to_vary(session_, *std::move(log)), end.number()};
   return !new_room_.records.empty();
 }
 
@@ -185,6 +195,12 @@ PlayResult Plays::try_patch(Contenders& lane, const Play& play, Excuse excuse) c
   const Ending ending = run(lane.patched, play);
   const bool may_be_the_bug = terms_.is_a_crash && ending.step != play.records.front().step;
   if (ending.kind == kStopped && !may_be_the_bug && excuse != Excuse::kNone) {
+    // Rule 36: in such a play a server may read the recorded packets as garbage.
+    if (auto records = without_packets_from(ending.step, play.records)) {
+      Play silent = play;
+      silent.records = *std::move(records);
+      return try_patch(lane, silent, excuse);
+    }
     const Ending theirs = run_unchecked(lane.original, play);
     if (theirs.kind == kStopped && (theirs.step == ending.step ||
                                     (excuse == Excuse::kStopByThen && theirs.step < ending.step)))

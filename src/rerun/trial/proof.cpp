@@ -248,6 +248,20 @@ std::optional<Proof> judge_raw_packets(const Report& report) {
                kAdvice};
 }
 
+// Rule 36 again: even a server that takes decoded inputs still reads the recorded packets.
+std::optional<Proof> judge_servers_new_stop(const Recording& recording, const Report& report) {
+  const std::optional<Step>& differs = report.first_other_messages;
+  if (!server_wire::Config::is_a_servers(recording.session().config()) || !report.proof ||
+      report.proof->verdict != kCrashed || report.original.stop || !differs ||
+      report.patched->first_failure() <= differs)
+    return std::nullopt;
+  return Proof{kInconclusive,
+               fmt::format("the patched build does not finish step {}. It sends other packets from "
+                           "step {}, so it may only have misread the recorded clients' answers.",
+                           report.patched->stop->step, *differs),
+               "Look at where it stops. If that is in its decoder, have it reject such a packet."};
+}
+
 Attempt attempt(Recording& recording, const Trial& trial, StageTimes& stage_times) {
   PatchRun run = run_patch(recording, trial, stage_times);
   Report& report = run.report;
@@ -259,6 +273,7 @@ Attempt attempt(Recording& recording, const Trial& trial, StageTimes& stage_time
     raw.lacks_decoded_inputs = true;
     return raw;
   }
+  if (const auto doubt = judge_servers_new_stop(recording, report)) report.proof = doubt;
   if (!report.proof) return exclude_luck(recording, trial, std::move(run), stage_times);
   const bool patch_failed = report.patched && report.patched->first_failure();
   return {std::move(run), patch_failed};

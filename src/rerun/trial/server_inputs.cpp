@@ -76,4 +76,27 @@ std::deque<StepRecord> with_packets_as_actions(std::deque<StepRecord> records) {
   return records;
 }
 
+std::optional<std::deque<StepRecord>> without_packets_from(Step step,
+                                                           std::deque<StepRecord> records) {
+  bool had_packet = false;
+  for (StepRecord& record : records) {
+    if (record.step < step) continue;
+    Bytes readings;
+    for (Reading reading : unpack_readings(record.readings)) {
+      Bytes kept;
+      if (is_about(reading, kPacketsSubject)) {
+        for (const Action& action : unpack_actions(reading.answer)) {
+          if (action.kind != TICKREC_ACTION_INPUT) append_action(kept, action);
+        }
+        had_packet = had_packet || kept != reading.answer;
+        reading.answer = kept;
+      }
+      append_reading(readings, reading);
+    }
+    if (!had_packet) break;
+    record.readings = std::move(readings);
+  }
+  return had_packet ? std::optional(std::move(records)) : std::nullopt;
+}
+
 }  // namespace tickrec::rerun

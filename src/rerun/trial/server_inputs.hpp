@@ -17,5 +17,9 @@ bool has_only_raw_packets(const std::deque<StepRecord>& records);
 std::deque<StepRecord> with_inputs_as_actions(std::deque<StepRecord> records);
 // The reverse, for the server to play. Any other steps are given back as they are.
 std::deque<StepRecord> with_packets_as_actions(std::deque<StepRecord> records);
+// Of steps that have inputs as actions: the same, with every client silent from `step` on. Nothing
+// if no client sent a packet in that step, as in any other game.
+std::optional<std::deque<StepRecord>> without_packets_from(Step step,
+                                                           std::deque<StepRecord> records);
 
 }  // namespace tickrec::rerun

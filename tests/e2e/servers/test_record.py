@@ -124,6 +124,19 @@ def test_raw_packets_prove_nothing_after_the_first_that_differs(servers):
         assert bug.prove("NOTHING", code=CHECK_FAILED)["verdict"] == "still_fails"
 
 
+def test_a_stop_on_garbled_packets_is_not_held_against_a_fix(servers):
+    bug = Bug(servers, "-DFRAGILE")
+    with bug.player:
+        assert "misread" in bug.prove("FIXED", code=INCONCLUSIVE)["proof"]["explanation"]
+
+
+def test_another_play_goes_on_without_the_packets_that_it_garbles(servers):
+    bug = Bug(servers, "-DFRAGILE", "-DSHOWN=heals")
+    with bug.player:
+        assert bug.prove("FIXED")["verdict"] == "proved"
+        assert "fails the check" in bug.prove("LUCKY", code=INCONCLUSIVE)["proof"]["explanation"]
+
+
 def test_a_watcher_gets_what_the_recorded_client_did(bug):
     server = bug.desk.start("rerun", bug.file, "--serve", "--trust", "--", "tickrec", "record")
     wait_until(lambda: "waiting" in server.log.read_text(), "it waits for a watcher")

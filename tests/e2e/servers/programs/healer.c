@@ -6,8 +6,13 @@
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <tickrec/server.h>
 #include <unistd.h>
+
+#ifndef SHOWN
+#define SHOWN health
+#endif
 
 int health = 50;
 int heals;
@@ -34,6 +39,9 @@ __attribute__((noinline)) static void run_frame(int udp) {
   const int has_packet = recvfrom(udp, &input, 1, 0, (struct sockaddr*)&peer, &size) == 1;
   input ^= key;
   if (has_packet && input == 'm') tickrec_mark(7, "ana", "I have too much health");
+#ifdef FRAGILE
+  if (has_packet && strchr(".hwm", input) == NULL) abort();
+#endif
 #ifdef RAW
   if (has_packet) apply(input);
 #else
@@ -41,8 +49,8 @@ __attribute__((noinline)) static void run_frame(int udp) {
   while (tickrec_take_input(NULL, &input, 1) > 0) apply(input);
 #endif
   if (!has_packet) return;
-  key = key * 31 + health;
-  const unsigned char reply[] = {health, key};
+  key = key * 31 + SHOWN;
+  const unsigned char reply[] = {SHOWN, key};
   sendto(udp, reply, sizeof reply, 0, (struct sockaddr*)&peer, size);
 }
 
