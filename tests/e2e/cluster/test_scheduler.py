@@ -9,7 +9,7 @@ import pytest
 from duel import DAMAGE_CHECK, build, record_in
 from harness import CHECK_FAILED, COULD_NOT_RUN, DIFFERS, wait_until
 from test_access import connect, issue
-from wire import DENIED
+from wire import ANSWERED, DENIED, message, varint
 from workshop import INPUT, Workshop, edited, mark_in, world
 
 
@@ -109,6 +109,24 @@ def test_the_piece_of_a_lost_or_frozen_worker_starts_again(make_cluster, number)
         there = asked.result()
     assert any(piece["tries"] > 1 for piece in there["pieces"]), json.dumps(there["pieces"])
     assert findings(there) == findings(cluster.json("rerun", mark, "--hashes", "--jobs", 1))
+
+
+def test_a_later_piece_gives_up_rather_than_catch_up(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1, workers=1)
+    report = cluster.json("rerun", record_in(cluster).mark, "--from=151", "--to=160")
+    assert report["checkpoint_step"] < 151
+    token = issue(cluster, "engineer")["token"]
+
+    def answer(follows_another):
+        """src/rerun/remote/trial_request.proto has the fields."""
+        numbers = {3: 1, 4: 151, 5: 200, 15: 10_000, 19: follows_another}
+        play = message({2: bytes.fromhex(report["session"])})
+        play += b"".join(varint(field << 3) + varint(value) for field, value in numbers.items())
+        cause, text = connect(cluster.workers[0], token).call(
+            "Query", {10: play, 11: token.encode()})
+        assert cause == ANSWERED, text
+        return text
+    assert '"catch_up"' in answer(0) and '"catch_up"' not in answer(1)
 
 
 def test_a_play_is_refused_anothers_token_and_options_that_cannot_work(make_cluster, tmp_path):
