@@ -38,16 +38,26 @@ void add_renumberings(const types::Program& base, const types::Program& patched,
 // Another script leaves other bytes, so the swap must give the values that loading it does.
 bool are_set_up_alike(const Snapshot& ours, const Snapshot& theirs, const Occasion& occasion) {
   if (ours.hash == theirs.hash) return true;
-  // Any changed function that has run leaves other dead words on the stacks of a server's threads.
-  if (ours.program->threads() != nullptr &&
-      have_same_values(ours.view(), theirs.view(),
-                       {.ignored_paths = occasion.trial.ignored_paths, .had_same_bytes = true}))
-    return true;
   if (!scripts::changes_assets(*ours.program, *occasion.patched)) return false;
   const SwappedWorld swapped = swap_scripts_in(ours, occasion);
   return swapped.obstacles.empty() &&
          have_same_values(swapped.snapshot.view(), theirs.view(),
                           {.ignored_paths = occasion.trial.ignored_paths});
+}
+
+// Any changed function that has run leaves other dead words on the stacks of a server's threads, so
+// its set-up is compared by value. Gives the first difference, as a clause.
+std::optional<std::string> servers_other_set_up(const Snapshot& ours, const Snapshot& theirs,
+                                                const Occasion& occasion) {
+  const types::Differences found =
+      types::Comparison(ours.view(), theirs.view(),
+                        {.ignored_paths = occasion.trial.ignored_paths, .had_same_bytes = true})
+          .compare();
+  if (!found.values.empty()) {
+    const auto& [path, original, patched] = found.values.front();
+    return fmt::format("{} is {} in the original and {} in the patch", path, original, patched);
+  }
+  return found.redefined.empty() ? found.unsettled : found.redefined.front() + " is redefined";
 }
 
 using Programs = types::Both<std::shared_ptr<const types::Program>>;
@@ -70,6 +80,10 @@ Step0 shared_step_0(const Programs& programs, const Occasion& occasion) {
     obstacle.what = "the patched build cannot open a room as the recorded one did";
   } else if (ours->messages == theirs->messages && are_set_up_alike(*ours, *theirs, occasion)) {
     return *std::move(ours);
+  } else if (ours->messages == theirs->messages && base->threads() != nullptr) {
+    const std::optional<std::string> difference = servers_other_set_up(*ours, *theirs, occasion);
+    if (!difference) return *std::move(ours);
+    obstacle.what += ": " + *difference;
   }
   return obstacle;
 }
