@@ -4,6 +4,7 @@
 
 #include "game/loader/code_map.hpp"
 #include "game/loader/marks_header.hpp"
+#include "state/types/decoder.hpp"
 
 namespace tickrec::graft {
 namespace {
@@ -64,6 +65,7 @@ class MarkMover {
     }
     for (const auto& [function, entry] : placement_.entries())
       put(entry, linked(entry, kJumpBytes));
+    keep_tables();
     for (const auto& [address, target] : short_jumps_) finish_short_jump(address, target);
 
     const auto& [last_address, last] = *linked_.rbegin();
@@ -179,12 +181,51 @@ class MarkMover {
                           elf::entry_at<uint32_t>(bytes, field) + moved_from_copy);
     }
     if (!is_jump_[at] && old_detours_.substr(at, bytes.size()) == bytes) put(place, detour);
+    if (const auto field = operand_within(patch_.piece(*id), address, bytes))
+      add_to_distance(copy_, in_copy + *field, moved_from_copy);
+  }
+
+  // The offset of a field that leads into the instruction's own piece, as to a table there, and
+  // that the assembler has settled.
+  std::optional<uint64_t> operand_within(const elf::Piece& piece, uint64_t address,
+                                         BytesView bytes) {
+    constexpr uint64_t kLongestInstructionBytes = 15;
+    bytes = bytes.substr(0, kLongestInstructionBytes);
+    for (uint64_t field = 1; field + kDistanceBytes <= bytes.size(); ++field) {
+      // An immediate of up to four bytes may follow.
+      const uint64_t near = address + field + kDistanceBytes + elf::entry_at<int32_t>(bytes, field);
+      if ((bytes[field - 1] & 0xc7) != 0x05 || !(piece.holds(near) || piece.holds(near + 4)) ||
+          !patch_.references_in(address + field, kDistanceBytes).empty())
+        continue;
+      const cs_insn* const decoded = decoder_.decode(address, bytes);
+      require(decoded != nullptr);
+      if (!decoder_.is_in(CS_GRP_JUMP) &&
+          decoder_.target() == address + decoded->size + elf::entry_at<int32_t>(bytes, field))
+        return field;
+    }
+    return std::nullopt;
+  }
+
+  // Assembly may have data among its code, which the old detours have left as it is.
+  void keep_tables() {
+    for (PieceId id = 0; id < patch_.piece_count(); ++id) {
+      const elf::Piece& piece = patch_.piece(id);
+      const uint64_t first = piece.address - header_.code_address;
+      if (first >= code_.size()) continue;
+      const uint64_t place = piece.address + addresses_.moved_by(id);
+      for (uint64_t offset = 0; offset < std::min(piece.size, code_.size() - first); ++offset) {
+        const uint64_t at = first + offset;
+        if (old_detours_[at] == code_[at] && !is_jump_[at] && is_free(place + offset, 1))
+          put(place + offset, linked(place + offset, 1));
+      }
+    }
   }
 
   const Placement& placement_;
   const Patch& patch_;
   const Addresses& addresses_;
   const std::map<uint64_t, BytesView> linked_;
+  types::Decoder decoder_;
   game::MarksHeader header_;
   BytesView code_, old_detours_;
   Bytes copy_;

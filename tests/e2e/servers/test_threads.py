@@ -145,3 +145,31 @@ def test_the_room_for_a_later_calls_result_is_no_state(servers):
     done = servers.record(servers.build_text("recorded/herald.cpp", HERALD, "-O2"))
     patched = servers.build_text("patched/herald.cpp", HERALD.replace("one = 1", "one = 2"), "-O2")
     assert servers.json("rerun", done.file, "--build", patched)["verdict"] == "equivalent"
+
+
+SMITH = r"""
+#include <stdio.h>
+#include <unistd.h>
+asm(".text; .type weigh, @function; weigh: lea weights(%rip), %rax; mov (%rax), %rax;"
+    "add weights + 8(%rip), %rax; ret; .size weigh, . - weigh;"
+    ".balign 64; .type weights, @object; weights: .quad 0x428a2f9806060001, 0x71374491b5c0fbcf");
+long weigh(void), weight, first = 1;
+__attribute__((noipa)) void set_up(void) { first = 2; }
+__attribute__((noipa)) void complain(void) { puts("never"); }
+int main(void) {
+  set_up();
+  for (int round = 0; round < 6; ++round, usleep(50000)) weight = weigh() + round;
+  if (weight == 0) complain();
+}
+"""
+
+
+def test_a_graft_keeps_a_table_among_the_code_and_names_other_set_up(servers):
+    done = servers.record(servers.build_text("recorded/smith.c", SMITH))
+    assert "no write marks" not in done.stderr
+    harmless = servers.build_text("a/smith.c", SMITH.replace('"never");', '"never"), sleep(1);'))
+    report = servers.json("rerun", done.file, "--build", harmless, code=None)
+    assert (report["verdict"], report["method"]) == ("identical", "graft")
+    other = servers.build_text("b/smith.c", SMITH.replace("first = 2", "first = 3"))
+    report = servers.json("rerun", done.file, "--build", other, code=None)
+    assert "first is 2 in the original and 3 in the patch" in str(report["obstacles"])
