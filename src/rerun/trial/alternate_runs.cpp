@@ -222,6 +222,10 @@ bool OtherPlays::exclude_luck() const {
   return !failure && escapes >= kEscapesNeeded && bug_recurs();
 }
 
+Step last_step_of_other_plays(Recording& recording, Step failure) {
+  return failure + kLeadSeconds * recording.session().steps_per_second();
+}
+
 bool can_replay_from_step_0(Recording& recording, Step last) {
   return last <= Step(kLongestReplaySeconds * recording.session().steps_per_second()) &&
          recording.reaches({Step(0), last});

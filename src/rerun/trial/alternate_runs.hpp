@@ -62,4 +62,7 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Pa
 bool fails_again(Recording& recording, const Trial& trial, const PatchRun& run,
                  const FailedPlay& failed);
 
+// They have no recorded input from after it.
+Step last_step_of_other_plays(Recording& recording, Step failure);
+
 }  // namespace tickrec::rerun

@@ -52,11 +52,13 @@ Proof judge_failed_check(Recording& recording, const Report& report) {
 }
 
 // A fix to a server can move or change some thread's periodic save, and only the disk of the
-// other plays can follow that. One of them has the recorded inputs, and must get through.
+// other plays can follow that. One of them has the recorded inputs, and must get through the whole
+// window.
 bool leaves_the_rest_to_other_plays(Recording& recording, const Report& report) {
   const std::optional<Step> failure = report.original.first_failure();
   return server_wire::Config::is_a_servers(recording.session().config()) && failure &&
-         *failure < report.cut_short.value().step;
+         *failure < report.cut_short.value().step &&
+         report.steps.last <= last_step_of_other_plays(recording, *failure);
 }
 
 // Nothing if the original fails and the patch does not.
