@@ -68,3 +68,7 @@ and relies on the other play that has the recorded inputs.
 
 With SQLite, the patch's play ends at its first lock after it has written other bytes: 27 steps after the first difference, in one trial. A recording has only the pages that the room read,
 so no play can be given the rest. A cure needs the database's file in the mark. The benchmark's proof therefore uses Minetest's in-memory back ends.
+
+At first a proof went on however long its window was. A fix that limits how far Minetest's players look down was then called proved, from step 0, in 15 minutes.
+But the other plays end 30 s after the first failure, so most of that session was never played. A proof now goes on only if they cover the window.
+On its window alone that fix is `inconclusive`: the original fails at once in all 96 plays, so at only 4 different steps. The benchmark now has a fix to a newcomer's health.

@@ -1,14 +1,16 @@
--- Nobody turns their head to more than 60 degrees up or down.
-local pitches = {}
+-- A newcomer starts with half of the full health.
+local known
 
 function check(world, step)
   local server = world["run_dedicated_server::server"]  -- A variable of the main thread.
   if not server or not server.m_env then return end
+  local here = {}
   for _, player in each(server.m_env.m_players) do
-    local name, pitch = player.m_name, player.m_sao and player.m_sao.m_pitch
-    if pitch and pitches[name] and pitch ~= pitches[name] then
-      expect(math.abs(pitch) <= 60, "%s looks at %.1f degrees", name, pitch)
+    local name, body = player.m_name, player.m_sao
+    here[name] = body ~= nil
+    if body and known and not known[name] then
+      expect(2 * body.m_hp <= body.m_prop.hp_max, "%s starts with %d health", name, body.m_hp)
     end
-    pitches[name] = pitch
   end
+  known = here
 end

@@ -20,8 +20,8 @@ CLIENT = {"video_driver": "null", "enable_sound": "false", "enable_shaders": "fa
           "viewing_range": 50, "serverlist_url": "", "contentdb_url": "",
           "update_information_url": "", "enable_remote_media_server": "false",
           "enable_client_modding": "true"}
-# Its window is then all play.
-TESTERS_MOD = 'minetest.after(35, minetest.send_chat_message, "/mark I can look at my own feet")\n'
+# Its window then has its own join.
+TESTERS_MOD = 'minetest.after(15, minetest.send_chat_message, "/mark I began with full health")\n'
 LEFT_OUT = "CURL CURSES GETTEXT LEVELDB LUAJIT POSTGRESQL PROMETHEUS REDIS SPATIAL".split()
 
 
