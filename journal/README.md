@@ -109,6 +109,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [A second reading of the verdicts](second-reading-of-verdicts.md)
 - [What a cached world may answer](cached-worlds.md)
 - [Set-up that runs at first use](late-set-up.md)
+- [Playing each step once](sharing-plays.md)
 - [A graft is the patch, linked again](graft-by-linking-again.md)
 - [The re-run's hot path](re-run-pipeline.md)
 - [Starting a re-run before its world is whole](restoring-on-demand.md)

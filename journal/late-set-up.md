@@ -29,6 +29,12 @@ The reference room and Ashfall have no globals, and Brawl's one was written in s
 If the steps are gone and the window does not fill a static again, nothing tells a table that is built once from a flag that an event has set. Such a harmless patch used to be
 `identical`, and is now `inconclusive` until `--from` is given. The same goes for a rebased mark, which has no earlier steps.
 
+## What went wrong
+
+- The first version kept a second play a step behind, and copied the world twice for each such step. That took 7.5 s of a patch to OpenArena. One play, with one copy that follows its edits, takes 3.0 s. Both are single runs on a busy machine.
+- A model tester filled a cache entry by entry, and a patch to its second entry was `identical`. An array or a container is now followed through its first 64 changes. Each costs a process,
+  so with no bound a C game's array of entities would cost one for every step of the session. Letting the graft itself lead, against the live hashes, would lift the bound at the price of `--from 0`. That is not built.
+
 ## What is not set-up
 
-A table that is a member of the world, or a Lua table, is state. So is a static's second entry, and memory that is filled behind an unchanged pointer. A patch to how those were filled is a patch to earlier steps, and the report says that it did not play them.
+A table that is a member of the world, or a Lua table, is state. So is memory that is filled behind an unchanged pointer. A patch to how those were filled is a patch to earlier steps, and the report says that it did not play them.

@@ -19,7 +19,13 @@ using Statics = std::vector<const Static*>;
 
 // Most statics are filled in a room's first moments, where it costs little to look for them all.
 constexpr uint64_t kOpeningSeconds = 10;
+// A cache gains its entries one by one. A table that changes in more steps is taken for state.
+constexpr size_t kMostFills = 64;
 constexpr size_t kMostNamed = 8;
+
+bool has_entries(const Static& one) {
+  return one.type != nullptr && (one.type->kind == types::Kind::kArray || one.type->is_container());
+}
 
 std::string names_of(const Statics& statics) {
   std::set<std::string> paths;
@@ -217,17 +223,22 @@ class LateSetUp {
     const auto is_sought = [&](const Static* one) { return is_required(*one); };
     if (unfilled.empty()) return;
     Replay leader(session_, start, {start.step, last}, watching(is_as_live));
+    std::map<const Static*, size_t> fills;
     for (Snapshot before = with_own_world(start); !leader.at_end() && !unfilled.empty();) {
       if (leader.step() >= opening_end && std::ranges::none_of(unfilled, is_sought)) return;
       before.step = leader.step();
       before.hash = StateHash{leader.answer().hash()};
       advance(leader);
       const Statics filled = take_out(
-          unfilled, [&](const Static& one) { return has_changed(one, leader, start.view()); });
+          unfilled, [&](const Static& one) { return has_changed(one, leader, before.view()); });
       if (!filled.empty()) {
         before.log_cursor = LogCursor({{.step = before.step}, leader.record()});
         judge(before, leader, filled);
       }
+      std::ranges::copy_if(filled, std::back_inserter(unfilled), [&](const Static* one) {
+        return is_strict_ && has_entries(*one) && ++fills[one] < kMostFills &&
+               one->bytes_in(leader.world()) != one->bytes_in(recorded_.view());
+      });
       follow(leader.player().world(), *before.world);
     }
   }

@@ -202,6 +202,24 @@ def test_a_static_that_would_be_set_up_otherwise_is_not_identical(shop, case, fi
     assert shop.json(*rerun, harmless)["verdict"] == "identical"
 
 
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/late-set-up.md")
+
+
+@pytest.mark.parametrize("cache, key", [
+    ("int costs[99]", 3), ("std::map<int, int> costs", 3),
+    pytest.param("int costs[99]", 80, marks=UNSEEN),
+    pytest.param("int* costs = new int[99]()", 3, marks=UNSEEN)])
+def test_nor_is_a_later_entry_of_a_cache(shop, cache, key):
+    game = world("long sum = 0;", f"sum += cost(n < 990 ? n / 10 : {key});", f"""
+        int cost(int key) {{
+          static {cache};
+          if (!costs[key]) costs[key] = key == {key} ? 41 : 7;
+          return costs[key];
+        }}""", ["map"])
+    report = shop.try_patch(game, "41", "42", steps=LATE)
+    assert report["verdict"] == "differs" and report["first_difference"]["step"] == 10 * key
+
+
 def without_start(shop, build):
     return shop.without_start(shop.play(build, OLD, lead=50))
 
