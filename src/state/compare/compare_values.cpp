@@ -277,6 +277,15 @@ void compare_array(Walk& walk, const Match& match, Both<uint64_t> at) {
 
 // Nothing says which member is in use. If the patch changes any, all must agree.
 void compare_union(Walk& walk, const Match& match, Both<uint64_t> at) {
+  const Type& type = match.original();
+  const auto is_another_name = [&](const Field& member) {
+    return member.type->kind == Kind::kFloat && member.type->size == type.size;
+  };
+  // As a vector's x and u are. Its bytes would read as the elements of an array.
+  if (match.same_bytes && !type.fields.empty() &&
+      std::ranges::all_of(type.fields, is_another_name) &&
+      !match.is_new(type.fields.front(), kOriginal))
+    return compare_struct(walk, match, at);
   if (match.same_bytes) return compare_storage(walk, at, sizes_of(match));
   const Walk::Within doubtful(walk, std::max(walk.standing(), Standing::kDoubtful));
   compare_struct(walk, match, at);

@@ -148,3 +148,10 @@ def test_a_class_that_is_only_renamed_is_no_difference(shop):
         struct Runner : Creep { int speed() override { return 2; } };""")
     report = shop.try_patch(game, "Runner", "Sprint")
     assert report["verdict"] == "equivalent", report
+
+
+def test_a_float_with_two_names_differs_as_a_float(shop):
+    game = world("struct { union { float x, u; }; union { float y, v; }; } at{};",
+                 "if (n == 80) at.y = 2.5;")
+    assert shop.try_patch(game, "2.5", "3.5")["first_difference"]["fields"] == [
+        {"path": "at.y", "original": "2.5", "patched": "3.5"}]
