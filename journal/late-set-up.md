@@ -32,7 +32,7 @@ If the steps are gone and the window does not fill a static again, nothing tells
 ## What went wrong
 
 - The first version kept a second play a step behind, and copied the world twice for each such step. That took 7.5 s of a patch to OpenArena. One play, with one copy that follows its edits, takes 3.0 s. Both are single runs on a busy machine.
-- A model tester filled a cache entry by entry, and a patch to its second entry was `identical`. An array or a container is now followed through its first 64 changes. Each costs a process,
+- A model tester filled a cache entry by entry, and a patch to its second entry was `identical`. An array or a container that changed code uses is now followed through its first 64 changes. Each costs a process,
   so with no bound a C game's array of entities would cost one for every step of the session. Letting the graft itself lead, against the live hashes, would lift the bound at the price of `--from 0`. That is not built.
 
 ## What is not set-up

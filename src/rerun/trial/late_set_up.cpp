@@ -236,7 +236,8 @@ class LateSetUp {
         judge(before, leader, filled);
       }
       std::ranges::copy_if(filled, std::back_inserter(unfilled), [&](const Static* one) {
-        return is_strict_ && has_entries(*one) && ++fills[one] < kMostFills &&
+        return is_strict_ && has_entries(*one) && patch_.is_near_a_change(*one->symbol) &&
+               ++fills[one] < kMostFills &&
                one->bytes_in(leader.world()) != one->bytes_in(recorded_.view());
       });
       follow(leader.player().world(), *before.world);
