@@ -69,4 +69,6 @@ The play from step 0 runs the code with write marks, though nothing watches it u
 
 ## What went wrong
 
+Moving the plays to new files lost the step that varies a server's decoded inputs, and a lucky fix was proved until its test showed that. Servers get no short plays.
+
 With `return {.ending = play()}`, a play that threw corrupted the heap. GCC 12 seems to destroy the other member twice. Plays began to throw only once the pool could end them.

@@ -1,5 +1,6 @@
 #include "rerun/trial/alternate_runs.hpp"
 
+#include "game/server/config.hpp"
 #include "rerun/trial/play_pool.hpp"
 
 namespace tickrec::rerun {
@@ -235,7 +236,10 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Pa
                               Step failure, Search search,
                               const std::vector<std::string>& new_state) {
   const Report& report = run.report;
-  const PlayTerms terms = terms_of(run, failure, recording.session().steps_per_second());
+  PlayTerms terms = terms_of(run, failure, recording.session().steps_per_second());
+  // A server's window is kept only in the form that is varied, which cannot lead to a later start.
+  if (server_wire::Config::is_a_servers(recording.session().config()))
+    terms.near_start = terms.start;
   Plays plays(recording, trial, run.start.value(), run.patch_player, terms);
   const bool has_new_rooms = search != Search::kForFailures && plays.add_other_rooms(recording);
   const bool tries_step_0 = report.untried && !trial.first_step_is_chosen &&
