@@ -21,6 +21,14 @@ def changes_and_reads_are_linearizable(evidence: Evidence) -> Cases:
 
 @check
 @met_only_in("changes")
+def no_contested_mark_runs_out_of_edits(evidence: Evidence) -> Cases:
+    """A record of nothing but refusals would be linearizable too."""
+    for edit in evidence.all_by("triage", "act")["edit"]:
+        yield edit, unless("a mark takes up to" not in edit.get("error", ""), "it was refused")
+
+
+@check
+@met_only_in("changes")
 def a_repeat_gets_the_first_answer(evidence: Evidence) -> Cases:
     for repeat in evidence["repeat"]:
         if NO_ANSWER < repeat["status"] < 500:

@@ -29,6 +29,7 @@ CHANGE_LIES = [
         ("loser", {"effect": True}),
         ("by status", {"effect": True}),
         ("by id", {"effect": False}))),
+    ("no_contested_mark_runs_out_of_edits", "loser", {"error": "a mark takes up to 1000 edits"}),
     ("a_repeat_gets_the_first_answer", "repeat", {"status": 200}),
     ("a_mark_comes_back_whole_from_the_bin", "restored", None),
     ("a_mark_comes_back_whole_from_the_bin", "restored", {"code": 2, "error": ""}),

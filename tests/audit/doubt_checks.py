@@ -8,7 +8,7 @@ from plan import NO_ROOM, TICK_LIMIT_US
 from record import UNHASHED, Event
 
 # For each edit of doubts.py: its true verdict, exit code and first difference.
-TRUTH = {"fewer drones": ("differs", DIFFERS, 0), "a comment": ("identical", OK, None)}
+TRUTH = {"fewer drones": ("differs", DIFFERS, 0), "a comment": ("equivalent", OK, None)}
 DEVIATIONS = 3.1  # Chance goes this far once in 1,000 times.
 
 

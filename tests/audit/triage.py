@@ -12,7 +12,9 @@ from upkeep_rooms import patiently, upgrade
 from web import NO_ANSWER, Web
 
 ROOM = "contested"
-STEPS = (20, 40, 60)
+AT_ONCE = 3
+TURN_S = 30  # Then three others are contested, since a mark takes only 1,000 edits.
+STEPS = range(20, 68, 2)
 SCRIPTS = 3  # On each gateway's machine.
 SCRIPT_PATIENCE_S = 3  # Shorter than many faults, so that requests outlive their senders.
 THINK_S = 0.1
@@ -33,7 +35,7 @@ class Triager:
 
     def find_marks(self) -> list[str] | None:
         listing, _ = self.machine.tickrec("marks", "--room", ROOM, "--state", "any")
-        marks = [mark["id"] for mark in listing.get("marks", [])]
+        marks = sorted(mark["id"] for mark in listing.get("marks", []))
         return marks if len(marks) == len(STEPS) else None
 
     def fetch(self, mark: str) -> tuple[Event, Event]:
@@ -60,10 +62,20 @@ class Triager:
         is_sure = done in answer or outcome["error"].startswith("tickrec: nothing was changed")
         return {**outcome, "was": None, "effect": bool(answer.get(done)) if is_sure else None}
 
+    def look_back_at(self, mark: str) -> None:
+        """No later fault may undo its edits. It is restored, since a full bin may purge it."""
+        seen = self.read(mark)
+        if seen and seen["state"] == "released":
+            self.machine.note("triage", act="restore", mark=mark,
+                              **self.change("restore", mark, seen, next(self.names), ""))
+
     def work(self) -> None:
         marks = patiently(self.find_marks)
         while self.machine.under_load():
-            mark = self.dice.choice(marks)
+            first = int(max(self.machine.now(), 0) / TURN_S) * AT_ONCE % len(marks)
+            mark = self.dice.choice(marks[first:first + AT_ONCE])
+            if first and self.dice.random() < 0.2:
+                self.look_back_at(self.dice.choice(marks[:first]))
             seen = self.read(mark) if self.dice.random() < 0.7 else None
             time.sleep(self.dice.expovariate(1 / THINK_S))
             # The last release's servers would destroy the mark.
