@@ -143,6 +143,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Linking a server twice](linking-a-server.md)
 - [A server's packets, and what they prove](packets-and-proofs.md)
 - [A server's threads as fibres](threads-as-fibres.md)
+- [A third server, by the manual](a-third-server.md)
 
 ## Testing
 
@@ -153,6 +154,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [The fleet on one-core machines](fleet.md)
 - [Heavy rooms' presses on 100 machines](presses-on-100-machines.md)
 - [The audit](audit.md)
+- [Auditing contested changes](audit-of-changes.md)
 - [The code against the manuals](reading-the-manuals.md)
 - [Suspicions that did not repeat](suspicions-not-reproduced.md)
 - [What fixing the bugs of e554561 cost](cost-of-the-fixes.md)
