@@ -42,6 +42,11 @@ TEST_F(Splits, GoWhenTheirMarkMovesAway) {
   EXPECT_EQ(holds_on(machines()[0]), 0);
 }
 
+TEST_F(Splits, AreNotListedUntilAllTheirBytesHaveCome) {
+  EXPECT_EQ(ask(machines()[1], splits).answer(), Keep::Reply::MISSING);
+  EXPECT_EQ(holds_on(machines()[1]), 1);
+}
+
 TEST_F(Splits, GoWithAPurge) {
   ask(machines()[0], release_of(window));
   EXPECT_EQ(holds_on(machines()[0]), 0);

@@ -95,6 +95,13 @@ def test_a_window_is_played_in_parts_that_follow_it_into_a_file_and_back(make_cl
     wait_until(lambda: rerun(cluster, room, imported)["split_steps"] == splits, "so has its import")
 
 
+def test_a_room_that_rewrites_its_world_sends_no_split_points(make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    room, mark = press(cluster, "--world-mb", 40, "--step-cpu-ms", 5, "--dirty-pattern", "sweep",
+                       "--dirty-kb-per-step", 300)
+    assert rerun(cluster, room, mark, "--step", 440)["checkpoint_step"] <= 150
+
+
 @several_cores
 def test_a_mark_needs_none_of_its_split_points(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)

@@ -26,8 +26,10 @@ def test_a_real_crash_is_not_taken_for_an_absent_chunk(desk):
 
 
 def test_a_chunk_that_the_game_never_touches_is_still_fetched(make_cluster, tmp_path):
+    """This room loads slowly, so its step 0 is not made again."""
     cluster = make_cluster(recorders=3, gateways=1)
-    room = cluster.room("--unpaced", "--players", 2, "--world-mb", 16, "--steps", 60, "--mark", 60)
+    room = cluster.room("--unpaced", "--players", 2, "--world-mb", 16, "--steps", 60, "--mark", 60,
+                        "--load-s", 1, "--map-folder", tmp_path)
     assert room.wait() == 0
     rerun = ["rerun", room.events("answer")[0]["mark"], "--cache", tmp_path / "cache"]
     assert cluster.json(*rerun)["verdict"] == "identical"
