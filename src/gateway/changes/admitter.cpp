@@ -7,6 +7,7 @@
 #include "gateway/index/timing.hpp"
 #include "ledger/admission.hpp"
 #include "ledger/change_form.hpp"
+#include "ledger/keepers.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -71,7 +72,11 @@ bool Admitter::must_wait(const protocol::Inventory& inventory) const {
 void Admitter::put_right(const protocol::Inventory& inventory) {
   ledger::Client& client = proposer_.feed().client();
   const uint64_t origin = inventory.fenced() ? 0 : inventory.usage().admitted_to();
-  if (must_wait(inventory) || (origin != 0 && origin != client.keepers().lineage().origin()))
+  // A keeper's address is asked anyway. If all of them have new disks, word of the ledger that is
+  // gone would keep them from founding one.
+  const bool is_apart = origin != 0 && origin != client.keepers().lineage().origin() &&
+                        ledger::seat_of(client.keepers(), inventory.recorder()) < 0;
+  if (must_wait(inventory) || is_apart)
     tasks_.spawn(client.compare_with({inventory.recorder().address()}, must_wait(inventory)));
 }
 

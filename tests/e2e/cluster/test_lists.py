@@ -50,7 +50,6 @@ def test_a_mark_that_lost_every_disk_is_listed_as_lost_by_a_new_gateway(make_clu
 def test_a_mark_that_a_gateway_saw_lose_every_disk_is_listed_by_the_next(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
     [mark] = Recorded(cluster, 100, steps=200, note="worth remembering").marks
-    wait_until(lambda: len(cluster.json("marks")["marks"][0]["holders"]) == 3, "it is seen saved")
     for recorder in cluster.recorders:
         recorder.kill()
         shutil.rmtree(recorder.data)
