@@ -12,7 +12,7 @@ The targets for `playtest-30s.toml` are set for 100 machines, which is also the 
 
 ## The runs
 
-One run each, with `--scale 0.1`. The first two had the same machines, and the third had others, whose G was 4 to 10% longer. The second is 3144dc25 with the changes for quick acknowledgements.
+One run each, with `--scale 0.1`. The first two had the same machines, and the third had others, whose G was 4 to 10% longer. The second is 3144dc25 with changes for quick acknowledgements, which the third lacks.
 Each build had its own driver. The later ones also verify every mark, and re-run some a second time. Pairs are the median and p99, of ordinary presses.
 
 | | ff0cc037 | First try | 96d3a2d1 |
@@ -32,4 +32,4 @@ Every re-run was exact, and no mark was lost.
 A later piece now gives up where it would have to catch up, a world that is dear to fetch gets one or two pieces, and a room sends no points that are dear.
 
 So heavy rooms are hardly split at all, and miss their target. Recording costs more than it did, and acknowledgements are slower. We have not traced either. The tick thread slept for up to 1.6 ms, where it never had.
-These runs do not answer the second question, since all the changes were in each.
+These runs do not answer the second question, since each had many changes.
