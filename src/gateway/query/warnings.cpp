@@ -135,8 +135,8 @@ void warn_of_slow_disks(GetStatus::Reply& status, const Fleet& fleet) {
   });
   if (slow.empty()) return;
   status.add_warnings(fmt::format(
-      "the disk of the recorder at {} takes {} ms to sync{}; rooms use others where they can, and "
-      "F8 is slow where they cannot; check or replace it",
+      "the disk of the recorder at {} takes {} ms to sync{}; F8 is slow in rooms that use it; "
+      "check or replace it",
       slow.front()->info.address(), slow.front()->usage.disk().sync_ms(),
       slow.size() > 1 ? fmt::format(", and {} more are slow", slow.size() - 1) : ""));
 }

@@ -8,8 +8,7 @@
 
 namespace tickrec::recorder {
 
-// Times a disk's syncs, and tells one that has become slow from one that has had a hiccup
-// (journal/slow-disks.md).
+// Times a disk's syncs, and tells one that has become slow from one that has had a hiccup.
 class SyncTimer {
  public:
   explicit SyncTimer(os::Loop& loop) : loop_(loop), doubted_(loop) {}
