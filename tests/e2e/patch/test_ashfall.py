@@ -2,28 +2,30 @@
 import pytest
 
 from ashfall import BUILDS, CHECKS, start_bots, start_room
-from harness import CHECK_FAILED, DIFFERS, OK, wait_until
+from harness import CHECK_FAILED, DIFFERS, OK
 
 STORM_STEP = 20 * 30
+LEAD_S = 15
 
 
-def first_answer_after(step, room, bots):
-    """Stops both. A bot can be mistaken, and complain before there is a bug."""
-    answers = wait_until(lambda: [one for one in bots.events("answered") if one["step"] > step],
-                         "a bot has pressed F8")
+def play_until_a_complaint(cluster):
+    room = start_room(cluster, "--fast", "--first-storm-s", STORM_STEP // 30, "--messages-per-s", 5)
+    bots = start_bots(cluster, room, "--players", 64, "--lead-s", LEAD_S, "--complain", "combat")
+    answer = bots.wait_for("answered")[0]
     bots.stop()
     assert room.stop() == 0
-    return answers[0]
+    return {**answer, "session": room.session, "hashes": hashes_of(room)}
 
 
 @pytest.fixture(scope="module")
 def report(shared_cluster):
-    """The answer to a bot's F8, with the session and the live hash of each step."""
-    room = start_room(shared_cluster, "--fast", "--first-storm-s", STORM_STEP // 30,
-                      "--messages-per-s", 5)
-    bots = start_bots(shared_cluster, room, "--players", 64, "--lead-s", 15)
-    answer = first_answer_after(STORM_STEP + 60, room, bots)
-    return {**answer, "session": room.session, "hashes": hashes_of(room)}
+    """The answer to a bot's F8, with the session and the live hash of each step. A bot can be
+    mistaken, and complain before there is a bug, so matches go on until a mark holds the storm."""
+    for _ in range(8):
+        answer = play_until_a_complaint(shared_cluster)
+        if STORM_STEP + 60 < answer["step"] < STORM_STEP + LEAD_S * 30:
+            return answer
+    pytest.fail("no bot complained soon after the storm")
 
 
 def hashes_of(room):
@@ -62,7 +64,7 @@ def test_the_fix_first_differs_in_a_shield_once_the_storm_has_come(shared_cluste
 def test_a_watcher_sees_the_bug_again_through_the_testers_eyes(shared_cluster, report):
     steps = ["--from", report["step"] - 150, "--to", report["step"]]
     room = serve(shared_cluster, report, ["--serve", *steps])
-    watcher = start_bots(shared_cluster, room, "--players", 1)
+    watcher = start_bots(shared_cluster, room, "--players", 1, "--complain", "combat")
     assert room.wait() == 0 and watcher.wait() == 0
     assert [press["step"] for press in watcher.events("pressed")] == [report["step"]]
     assert len(hashes_of(room)) == 151
