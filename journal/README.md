@@ -50,6 +50,8 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [What splitting a huge page costs](split-huge-pages.md)
 - [Slow steps on the whole system](slow-steps.md)
 - [Checkpoints that the room never sees](checkpoints.md)
+- [Checkpoints from changed lines](changed-lines.md)
+- [A large world's steps and memory](large-worlds.md)
 
 ## The uplink
 
