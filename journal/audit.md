@@ -38,7 +38,7 @@ They ran once, with seed 1 and 30 cores. `forge` caught all 196 forged records. 
 | Outage | 17 to 52 | 18,863 | 6,045 | 0 of 49,058 | Failed on finding 29: 136 of Brawl's 2,700 steps were 2 ms slower, and 49 faster. The p99 was 3.2 ms. Also on a mistake of the audit's |
 | Engines | 17 to 43 | 7,174 | 2,083 | 0 of 13,739 | Passed |
 
-| The brief's promise | Cases | Broken |
+| The product's promise | Cases | Broken |
 |---|---|--:|
 | A mark re-runs to the live room's hashes, with its actions in order | 67,210 re-runs compared, and 62,688 held to what was acknowledged | 0 |
 | A re-run across a gap is refused | 131 | 0 |

@@ -21,5 +21,5 @@ The `strto` stand-ins read `0b` as C23's do. The `scanf` ones are C99's. The lis
 The doctor blamed a game for `pthread_cond_wait`, which libgcc's unwinder has for code that another thread registers, and for `strfromf128` and `nl_langinfo`, which `std::format` brings in.
 It now knows these. A game's own call of the first is still a fault.
 
-This was tried with conda-forge's g++ 13.4 and 14.4 and its glibc 2.39 headers. That libgcc and libstdc++ are built for a much older glibc, so they also import `dl_iterate_phdr`,
+This was tried with relocatable builds of g++ 13.4 and 14.4, not Debian's, and their glibc 2.39 headers. That libgcc and libstdc++ are built for a much older glibc, so they also import `dl_iterate_phdr`,
 and `__xstat` for `std::filesystem`. The doctor still names those. No distribution's own g++ 13 or 14 was tried.

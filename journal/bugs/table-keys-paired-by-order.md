@@ -10,7 +10,7 @@ Kind: verdict. State: fixed.
 **Fix.** A hash table's keys get a print that takes them in, four levels deep. A union counts by its words, but for those that may be addresses.
 Two trees keep the short print, since their order already pairs them, and so do the other users of prints.
 Open: keys that differ only in a union which the patch changes, or in a union's pointer, are still paired by order. Nothing says which member is in use, so no print of them is the same in both builds.
-So are `optional` pointers to equal values, which a second model tester found: only a key that is itself a pointer is told apart by its target's identity. There was no time to try that.
+So are `optional` pointers to equal values, which a second model tester found: only a key that is itself a pointer is told apart by its target's identity. That was not tried.
 
 **Cost.** Such keys are read once more in a step in which two tables' orders differ.
 

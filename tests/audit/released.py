@@ -265,6 +265,7 @@ def upgrade_a_studio(machine: Machine) -> None:
     home.mkdir()
     old, new = Version(machine.released, home), Version(machine.todays, home)
     news = (new.source / "CHANGELOG.md").read_text().split("\n## ")[1]
+    news += (new.source / "docs/upgrading.md").read_text()
     machine.note("changelog", words=re.findall(r"`([\w-]+)`", news))
     manual = "".join(page.read_text() for page in (old.source / "docs").glob("*.md"))
     for command in ["", *sorted(set(re.findall(r"[`$] ?tickrec ([a-z]+)", manual)))]:
