@@ -72,6 +72,8 @@ void Meter::watch_machine() {
   run_.findings.cluster.sample(
       has_gateway ? "gateway_machine_busy_percent" : "machine_busy_percent",
       100 - 100 * (now.idle - before.idle) / (now.all - before.all));
+  run_.findings.cluster.sample("machine_stolen_percent",
+                               100 * (now.stolen - before.stolen) / (now.all - before.all));
 }
 
 os::Task<> Meter::time_searches() {

@@ -117,7 +117,7 @@ ProcessorTime processor_time() {
   // User, nice, system, idle, waiting for a disk, two kinds of interrupt, and stolen.
   std::array<double, 8> ticks{};
   for (double& kind : ticks) stat >> kind;
-  return {ticks[3] + ticks[4], std::accumulate(ticks.begin(), ticks.end(), 0.0)};
+  return {ticks[3] + ticks[4], std::accumulate(ticks.begin(), ticks.end(), 0.0), ticks[7]};
 }
 
 uint64_t disk_bytes(const fs::path& folder) {

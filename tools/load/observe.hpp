@@ -23,6 +23,7 @@ uint64_t memory_bytes_of(const std::vector<pid_t>& pids);
 struct ProcessorTime {
   double idle = 0;
   double all = 0;
+  double stolen = 0;  // A virtual machine wanted to run, and its host ran something else.
 };
 ProcessorTime processor_time();
 
