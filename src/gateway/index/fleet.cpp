@@ -70,11 +70,14 @@ void Fleet::describe(Recorder& recorder, const protocol::RecorderInfo& info,
 
 std::vector<const Recorder*> Fleet::neighbours_of(const Recorder& recorder, size_t machines) const {
   std::vector<const Recorder*> neighbours;
+  // Folders that have moved together must find each other. Any other recorder would name a fenced
+  // one to later gateways, which would wait for it.
+  const bool names_fenced = recorder.fenced && !recorder.usage.awaits_admission();
   auto next = recorders_.find(recorder.id);
   for (Spread spread; spread.machines() < machines && neighbours.size() < kMostInARow;) {
     if (++next == recorders_.end()) next = recorders_.begin();
     if (next->first == recorder.id) break;
-    if (next->second.fenced && !recorder.fenced) continue;  // A later gateway would wait for it.
+    if (next->second.fenced && !names_fenced) continue;
     neighbours.push_back(&next->second);
     spread.add(next->second.info);
   }

@@ -243,6 +243,19 @@ TEST_F(IndexTest, NeighboursTellAnEmptyIndexWhomItIsMissing) {
   EXPECT_GE(empty.fleet().silent(), 2);
 }
 
+// Once admitted it would name the clone to every new gateway, long after that was deleted.
+TEST_F(IndexTest, ARecorderThatAwaitsAdmissionIsNotToldOfAClone) {
+  recorders[0].next.set_fenced(true);
+  report(0);
+  protocol::Inventory inventory = recorders[1].take_inventory();
+  inventory.set_fenced(true);
+  inventory.mutable_usage()->set_awaits_admission(true);
+  const protocol::Inventory::Reply told = index.hear(inventory, true);
+  EXPECT_EQ(told.neighbours_size(), 3);
+  for (const protocol::RecorderInfo& neighbour : told.neighbours())
+    EXPECT_NE(neighbour.id(), recorders[0].info.id());
+}
+
 TEST_F(IndexTest, AWindowIsNewOnlyFromItsRecordersThirdReport) {
   Index fresh(process.host().loop, 3);
   FakeRecorder recorder(random, "late");
