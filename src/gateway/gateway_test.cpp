@@ -86,6 +86,18 @@ TEST_F(GatewayTest, RecordersThatNeverReportedMayHaveOtherCopiesOfStepsThatSeemW
   EXPECT_EQ(located->silent_holders(), 2);
 }
 
+TEST_F(GatewayTest, AHolderThatComesUpDuringALookUpMayHaveTheMissingSteps) {
+  LocateSteps request;
+  request.set_session(to_hex(store_history({"a", "b", "c"}).session().id()));
+  *request.mutable_steps() = format::to_steps({Step(5), Step(9)});
+  running.erase("c");
+  universe.run_for(2 * kSilence);
+  running.at("d").pause();  // The survey waits for it.
+  const os::Timer late = user.host().loop.after(100ms, [this] { start_recorder("c"); });
+  auto located = ask(request);
+  EXPECT_EQ(located->silent_holders(), 1);
+}
+
 TEST_F(GatewayTest, ALookUpOfEveryPieceWaitsForALateRecordersScreenshot) {
   Store store = store_history({"a", "b", "c"});
   store.add_objects("picture");

@@ -208,14 +208,20 @@ os::Task<LocateSteps::Reply> Locator::locate(LocateSteps request) {
   protocol::Seeds seeds = any_recorders();
   Findings found = co_await find(seeds, protocol::subject_of(request.session(), Subject::SESSION));
   const SessionId id(found.matches(0).id());
+  const os::Time began = host_.loop.now();
+  std::set<os::Address> asked(found.matches(0).holders().begin(), found.matches(0).holders().end());
   LocateSteps::Reply reply =
       co_await protocol::look_up_steps(seeds, std::move(found), request, Locating::kGateway);
 
   // Nothing is known of what a recorder has until it has listed it, and the session may have moved
   // to others since they fell silent. That matters even if all is here, as a piece may prove
-  // rotten.
+  // rotten. One that came up during the look-up may not have been asked.
+  for (const protocol::RecorderInfo& holder : reply.holders()) asked.insert(holder.address());
   const unsigned unheard = std::ranges::count_if(index_.fleet().all(), [&](const auto& entry) {
-    return entry.second.sessions.contains(id) ? !entry.second.up() : !entry.second.listed;
+    const Recorder& recorder = entry.second;
+    if (!recorder.sessions.contains(id)) return !recorder.listed;
+    return !recorder.up() ||
+           (recorder.up_since >= began && !asked.contains(recorder.info.address()));
   });
   reply.set_silent_holders(
       std::max({reply.silent_holders(), unheard, readiness_.could_hide_steps()}));
