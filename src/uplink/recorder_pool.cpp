@@ -128,7 +128,8 @@ os::Task<Placement> RecorderPool::ask(std::vector<RecorderInfo> known, os::Durat
   co_return Placement();
 }
 
-// Those that have the stream if there are any, since their connections are open.
+// Those that have the stream if there are any, since their connections are open. Otherwise every
+// one that is known, since a spare may be the last that is alive.
 std::vector<os::Address> RecorderPool::seeds() const {
   std::vector<os::Address> seeds;
   for (const RecorderInfo& recorder : used_) {
@@ -137,8 +138,8 @@ std::vector<os::Address> RecorderPool::seeds() const {
   }
   if (!seeds.empty()) return seeds;
   seeds = session_.options.recorders;
-  const Placement remembered = cached(os::Duration::max());
-  for (const RecorderInfo& recorder : remembered.recorders()) {
+  const std::vector<RecorderInfo> remembered = recorders_of(cached(os::Duration::max()));
+  for (const RecorderInfo& recorder : merged(remembered, all(), SIZE_MAX)) {
     if (std::ranges::count(seeds, recorder.address()) == 0) seeds.push_back(recorder.address());
   }
   return seeds;

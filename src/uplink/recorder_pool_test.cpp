@@ -59,5 +59,31 @@ TEST_F(SlowGateways, ARoomIsRecordedIfTheyNeverAnswer) {
   EXPECT_THAT(pieces_on(options.recorders), testing::Not(testing::IsEmpty()));
 }
 
+os::Task<Place::Reply> placement_of(std::vector<os::Address> addresses) {
+  Place::Reply reply;
+  for (const os::Address& address : addresses) reply.add_recorders()->set_address(address);
+  co_return reply;
+}
+
+TEST(RecorderPool, AsksASpareThatNeitherItsSettingsNorItsCacheName) {
+  TestRig rig;
+  const std::vector<os::Address> living{"p0:1", "p1:1", "p2:1"};
+  for (const os::Address& address : living) rig.start_recorder(address);
+  const auto place_on = [](sim::Process& by, const os::Address& at,
+                           const std::vector<os::Address>& named) {
+    by.start<protocol::Server>(by.host(), by.gatekeeper(), at)
+        .on<Place>(protocol::kAnyone, [named](auto, auto) { return placement_of(named); });
+  };
+  sim::Process gateway(rig.universe, "gateway");
+  sim::Process spare(rig.universe, "spare");
+  place_on(gateway, "gateway:1", {"spare:1"});
+  place_on(spare, "spare:1", living);
+  rig.options.gateways = {"gateway:1"};
+  rig.options.recorders = {"dead:1"};
+  rig.start_uplink();
+  rig.play(5s);
+  EXPECT_THAT(rig.answer_to(rig.press()).holders, testing::UnorderedElementsAreArray(living));
+}
+
 }  // namespace
 }  // namespace tickrec::uplink
