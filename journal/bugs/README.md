@@ -347,6 +347,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A pointer to another global passed as the same, if the patch added or dropped one](pointer-to-another-global.md)
 - [Five seeds of the simulation of changes failed](failing-seeds-of-changes.md)
 - [More seeds of the simulation of changes fail](more-failing-seeds-of-changes.md): **open**
+- [A recorder was left unasked, or waited for in vain](recorders-left-unasked.md)
 - [A confirmed list had a mark that had just been purged](confirmed-list-has-purged-mark.md)
 - [A press from the playable client was saved in the room's next session](press-lands-in-the-next-session.md): **partly fixed**
 - [A proof and a batch did not test the hand-over](proof-skips-the-hand-over-test.md)
