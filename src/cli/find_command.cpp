@@ -2,16 +2,12 @@
 
 #include "cli/placement.hpp"
 #include "cli/table.hpp"
+#include "rerun/remote/search.hpp"
 
 namespace tickrec::cli {
 namespace {
 
 using Outcome = rerun::CheckResult::Outcome;
-
-std::string_view verdict_of(Outcome outcome) {
-  if (outcome == Outcome::kNeverExercised) return name_of(outcome);
-  return outcome == Outcome::kFailed ? "found" : "not_found";
-}
 
 void print_finding(const rerun::Report& report) {
   const rerun::CheckResult& check = *report.original.check;
@@ -68,7 +64,7 @@ struct Find {
     }
     if (context.json()) {
       Json json = to_json(report);
-      json["verdict"] = verdict_of(outcome);
+      json["verdict"] = rerun::verdict_of_search(outcome);
       json["step"] = found ? Json(found->number()) : Json();
       Context::print(json);
     } else {

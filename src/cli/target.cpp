@@ -84,10 +84,7 @@ rerun::Trial Target::trial(rerun::Recording& recording, const std::string& build
                      .jobs = job_count({}),
                      .player = player(),
                      .progress = progress_line(),
-                     .announce = [](const std::string& sentences) {
-                       Context::progress("");
-                       fmt::print(stderr, "{}\n", sentences);
-                     }};
+                     .announce = announce};
   if (!build_path.empty()) trial.patched = read_build(build_path);
   if (!check_path.empty()) trial.check = rerun::CheckSource::read(check_path);
   return trial;
@@ -144,6 +141,11 @@ unsigned job_count(std::optional<uint64_t> asked) {
   cpu_set_t cores{};
   sched_getaffinity(0, sizeof cores, &cores);
   return asked.value_or(std::max(CPU_COUNT(&cores), 2));
+}
+
+void announce(const std::string& sentences) {
+  Context::progress("");
+  fmt::print(stderr, "{}\n", sentences);
 }
 
 rerun::Progress progress_line() {

@@ -46,6 +46,8 @@ constexpr unsigned kMostJobs = 256;
 // What --jobs asked for, or else the cores that this process may use, and at least two.
 unsigned job_count(std::optional<uint64_t> asked);
 
+// A line on standard error, in place of any progress.
+void announce(const std::string& sentences);
 // Shows progress on a terminal. Clear it with Context::progress("").
 rerun::Progress progress_line();
 // As Replay::catch_up(), with that line.

@@ -118,6 +118,7 @@ protocol::WorkerLoad Worker::load_for(schedule::Urgency urgency) const {
   load.set_address(address_);
   load.set_machine(machine_);
   load.set_rules(rerun::kVerdictRules);
+  load.set_searches(true);
   return load;
 }
 

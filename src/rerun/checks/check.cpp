@@ -5,6 +5,7 @@
 #include "base/text.hpp"
 #include "rerun/checks/lua_source.hpp"
 #include "rerun/checks/lua_values.hpp"
+#include "rerun/checks/lua_variables.hpp"
 #include "state/scripts/function.hpp"
 
 namespace tickrec::rerun {
@@ -76,6 +77,18 @@ Check::~Check() = default;
 void Check::look_at(const Sight& sight) {
   step_ = sight.record.step;
   run(guarded<call_check>, &sight, fmt::format("could not be run on step {}", step_));
+}
+
+std::optional<Bytes> Check::digest() {
+  std::optional<Bytes> digest;
+  const lua_CFunction take_digest = [](lua_State* lua) {
+    *static_cast<std::optional<Bytes>*>(lua_touserdata(lua, 1)) = digest_of_variables(lua);
+    return 0;
+  };
+  lua_pushcfunction(lua_.get(), take_digest);
+  lua_pushlightuserdata(lua_.get(), &digest);
+  lua_pcall(lua_.get(), 1, 0, 0);  // If memory runs out, there is none.
+  return digest;
 }
 
 void Check::run(lua_CFunction function, const void* argument, std::string_view occasion) {

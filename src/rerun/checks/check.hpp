@@ -51,6 +51,10 @@ class Check {
   void look_at(const Sight& sight);
   void forget_passes() { result_.exercised = result_.failures; }
   const CheckResult& result() const { return result_; }
+  // The next result is then of later steps alone.
+  CheckResult take_result() { return std::exchange(result_, {}); }
+  // Of what it keeps from earlier steps: see digest_of_variables().
+  std::optional<Bytes> digest();
 
  private:
   static Check& of(lua_State* lua);

@@ -1,6 +1,7 @@
 #include "rerun/remote/trial_request.hpp"
 
 #include "rerun/remote/pieces.hpp"
+#include "rerun/remote/search.hpp"
 #include "rerun/remote/summary.hpp"
 #include "rerun/trial/plain_run.hpp"
 #include "rerun/trial/remote_plays.hpp"
@@ -61,14 +62,19 @@ std::optional<PlayedPiece> play_piece(Recording& recording, Trial trial, bool fo
 }  // namespace
 
 TrialRequest request_for(const ClusterRecording& recording, const Trial& trial) {
-  TrialRequest request;
+  TrialRequest request = request_for(recording.session(), trial);
   if (recording.mark() != nullptr) {
     // In one order, so that two callers' requests are equal whichever holder answered first.
     protocol::LocateMark::Reply located = recording.located();
     std::ranges::sort(*located.mutable_holders(), {}, &protocol::RecorderInfo::address);
     request.set_located_mark(located.SerializeAsString());
   }
-  request.set_session(recording.session().id());
+  return request;
+}
+
+TrialRequest request_for(const format::SessionInfo& session, const Trial& trial) {
+  TrialRequest request;
+  request.set_session(session.id());
   request.set_first_step(trial.steps.first.number());
   request.set_last_step(trial.steps.last.number());
   if (trial.check) {
@@ -98,6 +104,9 @@ TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster&
     times.end("locate");
     if (auto piece = play_piece(*recording, trial, request.follows_another(), times))
       *result.mutable_piece() = std::move(*piece);
+  } else if (request.has_search_from()) {
+    *result.mutable_searched() = search_piece(*recording, trial, Step(request.search_from()));
+    times.end("play");
   } else if (!request.share().empty()) {
     result.set_share(
         despite_interruptions([&] { return play_share(*recording, trial, request.share()); }));

@@ -9,6 +9,7 @@ namespace tickrec::rerun {
 
 // It lacks the patched build.
 TrialRequest request_for(const ClusterRecording& recording, const Trial& trial);
+TrialRequest request_for(const format::SessionInfo& session, const Trial& trial);
 
 // Throws as run_trial() does. `patched` is empty if there is none.
 TrialResult carry_out(const TrialRequest& request, Bytes patched, const Cluster& cluster);

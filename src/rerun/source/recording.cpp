@@ -17,9 +17,6 @@ constexpr uint64_t kFarSeconds = 45;
 constexpr os::Duration kLongestSplitWait = std::chrono::milliseconds(600);
 // With dear steps, even the chance of a nearer one is worth a look.
 constexpr os::Duration kLongCatchUp = std::chrono::seconds(2);
-// The reference room's. It stands in for a mark that gives none, and for any less, since falling
-// back on an earlier checkpoint takes some round trips too.
-constexpr uint32_t kUsualStepUs = 2000;
 // From a local file, with its SHA-256 and zstd.
 constexpr os::Duration kTimeToReadByte = std::chrono::nanoseconds(2);
 

@@ -10,6 +10,11 @@
 
 namespace tickrec::rerun {
 
+// A step's time.
+// The reference room's. It stands in for a mark that gives none, and for any less, since falling
+// back on an earlier checkpoint takes some round trips too.
+constexpr uint32_t kUsualStepUs = 2000;
+
 // What the clients saw at a step is told from their uploads this far around it.
 inline uint64_t shown_reach_steps(const format::SessionInfo& session) {
   constexpr uint64_t kSeconds = 10;

@@ -19,6 +19,7 @@ void play(Recording& recording, Runner& original, Report& report) {
     if (trial.list_hashes) report.hashes.push_back(StateHash{replay.answer().hash()});
     note_live_step(replay.record(), report);
     original.look();
+    if (trial.on_checked) trial.on_checked(replay.record(), original.check.value());
     if (replay.at_end() && trial.hash_from_scratch) report.full_hash = replay.hash_from_scratch();
     if (trial.stop_at_failed_check && original.check->result().failures > 0)
       report.steps.last = replay.step();

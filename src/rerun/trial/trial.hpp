@@ -44,6 +44,8 @@ struct Trial {
   Progress progress;
   std::function<void(const std::string&)> announce;  // Told why a long wait begins, in sentences.
   std::function<void(const Report&)> on_window;      // Told of a proof's first play, at once.
+  // Without a patch, told of each step that the check has seen. The steps may start over.
+  std::function<void(const StepRecord&, Check&)> on_checked;
   Elsewhere elsewhere;
   std::filesystem::path cache;  // A folder for the worlds that patches make from step 0, or empty.
   std::optional<StageTimes> stage_times;  // If the report is to count time from before the trial.

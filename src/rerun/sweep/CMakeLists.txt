@@ -1,0 +1,1 @@
+tickrec_library(sweep LINKS tickrec_remote)
