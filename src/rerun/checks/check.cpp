@@ -36,6 +36,8 @@ void open_harmless_libraries(lua_State* lua) {
     luaL_requiref(lua, library.name, library.func, 1);
     lua_pop(lua, 1);
   }
+  // Lua would seed it from the clock, and no two plays of a check would agree.
+  if (luaL_dostring(lua, "math.randomseed(0)")) lua_error(lua);
   // The first four reach outside. With the rest, code could outlast the time limit.
   for (const char* name :
        {"dofile", "loadfile", "load", "print", "pcall", "xpcall", "setmetatable"}) {

@@ -26,7 +26,15 @@ std::optional<Bytes> spell_scalar(lua_State* lua, int index) {
       if (const EnumValue* value = enum_at(lua, index))
         return fmt::format("e{}={};", value->type->name, value->number);
       if (const auto number = large_unsigned(lua, index)) return fmt::format("u{};", *number);
-      return std::nullopt;
+      if (lua_getmetatable(lua, index) != 0) {
+        lua_pop(lua, 1);
+        return std::nullopt;
+      }
+      if (lua_type(lua, index) != LUA_TUSERDATA) return std::nullopt;
+      // A library's own state, such as that of math.random.
+      return fmt::format("r{};",
+                         to_hex(BytesView(static_cast<const char*>(lua_touserdata(lua, index)),
+                                          lua_rawlen(lua, index))));
   }
 }
 

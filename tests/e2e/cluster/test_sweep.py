@@ -53,8 +53,9 @@ def studio(shop, tmp_path_factory):
         cluster.close()
 
 
-@pytest.mark.parametrize("where, played_here", [([], 0), (["--here"], 12), (["--jobs=1"], 0)])
-def test_it_finds_the_planted_incidents_across_pieces(shop, studio, where, played_here):
+@pytest.mark.parametrize("where, work", [([], (12, 0)), (["--here"], (12, 12)),
+                                         (["--jobs=1"], (8, 0))])
+def test_it_finds_the_planted_incidents_across_pieces(shop, studio, where, work):
     cluster, (one, _, three, four) = studio
     check = shop.check("expect(not w.broken, 'broken at %d', step.number)")
     found = cluster.json("sweep", *check, *where, code=CHECK_FAILED)
@@ -67,7 +68,7 @@ def test_it_finds_the_planted_incidents_across_pieces(shop, studio, where, playe
     assert found["complete"] and found["verdict"] == "found"
     assert [(each["covered"], each["exercised"]) for each in found["sessions"]] == \
         [([[0, STEPS]], STEPS + 1)] * 4
-    assert (found["work"]["pieces"], found["work"]["played_here"]) == (12, played_here)
+    assert (found["work"]["pieces"], found["work"]["played_here"]) == work
     assert cluster.json("find", three, "--from=0", "--to", STEPS, *check,
                         code=CHECK_FAILED)["step"] == 1800
 
@@ -82,6 +83,7 @@ def test_it_finds_the_planted_incidents_across_pieces(shop, studio, where, playe
      "if w.count == 9 then f = function() return 4000 end end expect(w.count ~= f())", 4000, 4),
     ("local f = math.min",
      "if w.count == 9 then f = math.max end expect(w.count ~= f(-1, 4000))", 4000, 4),
+    ("", "math.random() expect(w.count ~= 4000)", 4000, 4),
     ("", "kept = w expect(w.count ~= 4000)", 4000, 4)])
 def test_a_check_remembers_as_in_one_play(shop, studio, before, body, step, pieces):
     cluster, (_, session, *_) = studio
@@ -106,9 +108,9 @@ def test_only_a_check_that_saw_everything_passes(shop, studio):
 def test_filters_choose_sessions(shop, studio):
     cluster, _ = studio
     sweep = "sweep", *shop.check("expect(true)")
-    build = cluster.json(*sweep, "--game=small", "--newer-than=1d")["sessions"][0]["build"]
-    assert len(cluster.json(*sweep, "--build", build[:8].upper(), "--text=sma")["sessions"]) == 4
-    for flag in ["--game=sma", "--room=x", "--map=x", "--text=zzz", "--newer-than=1ms",
+    build = cluster.json(*sweep, "--game=game", "--newer-than=1d")["sessions"][0]["build"]
+    assert len(cluster.json(*sweep, "--build", build[:8].upper(), "--text=gam")["sessions"]) == 4
+    for flag in ["--game=gam", "--room=x", "--map=x", "--text=zzz", "--newer-than=1ms",
                  f"--build={build}0"]:
         assert "no session matches" in cluster.tickrec(*sweep, flag, code=COULD_NOT_RUN).stderr
 
