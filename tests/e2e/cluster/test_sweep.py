@@ -1,12 +1,15 @@
 """`sweep` finds exactly the planted incidents, whatever fails, or names what it could not see."""
+import contextlib
+import os
 import signal
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from duel import record_in
 from harness import CHECK_FAILED, COULD_NOT_RUN, INCONCLUSIVE, OK, Cluster, wait_until
-from test_scheduler import has_a_play
 from workshop import INPUT, Workshop, mark_in, world
 
 STEPS = 5399  # Three pieces, which start at steps 0, 1800 and 3600.
@@ -20,7 +23,8 @@ PLANTED = [[(1, 1), (1790, 1810), (3599, 3599)], [], [(1800, 1800), (2000, 4000)
 def wait_for_steps(cluster, sessions, last):
     def has_all():
         listed = cluster.json("sessions", "--limit=0")["sessions"]
-        return sessions == sum(kept["last"] >= last for each in listed for kept in each["kept"])
+        return sessions == sum(kept[0]["first"] == 0 and kept[-1]["last"] >= last
+                               for each in listed if (kept := each["kept"]))
     wait_until(has_all, "every step is listed")
 
 
@@ -130,33 +134,52 @@ def test_marks_show_the_incidents_and_are_made_once(shop, studio):
         cluster.tickrec("rerun", each["mark"], *check, code=CHECK_FAILED)
 
 
-@pytest.mark.parametrize("number, victims", [(signal.SIGKILL, 2), (signal.SIGSTOP, 1),
-                                             (signal.SIGKILL, 3)])
-def test_lost_workers_change_nothing(shop, make_cluster, number, victims):
+def catch_playing(workers):
+    """One of them whose play is now frozen before its answer, or None."""
+    for worker in workers:
+        with contextlib.suppress(OSError):
+            for pid in worker.children():
+                if Path(f"/proc/{pid}/cmdline").read_bytes().endswith(b"\0play\0"):
+                    os.kill(pid, signal.SIGSTOP)
+                    # It answers only after its game's process is gone.
+                    if any(map(Path.read_text, Path(f"/proc/{pid}").glob("task/*/children"))):
+                        return worker
+                    os.kill(pid, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("fault, victims", [("kill", 2), ("freeze", 1), ("kill", 3)])
+def test_lost_workers_change_nothing(shop, make_cluster, fault, victims):
     cluster = make_cluster(recorders=3, gateways=1, workers=3)
     rooms = [cluster.room("--steps=3599", "--unpaced", "--step-cpu-ms=0.5") for _ in range(3)]
     assert [room.wait() for room in rooms] == [0] * 3
     wait_for_steps(cluster, 3, 3599)
     wait_for_workers(cluster)
-    check = shop.check("expect(step.number % 1795 > 9)")
+    check, all_are_hit = shop.check("expect(step.number % 1795 > 9)"), threading.Event()
+
+    def keep_sweeping():
+        while not all_are_hit.is_set():
+            yield cluster.json("sweep", *check, "--jobs=2", code=CHECK_FAILED)
+
     with ThreadPoolExecutor(1) as pool:
-        asked = pool.submit(cluster.json, "sweep", *check, "--jobs=2", code=CHECK_FAILED)
-        alive = list(cluster.workers)
-        for _ in range(victims):
-            victim = wait_until(lambda: next(filter(has_a_play, alive), None), "one plays")
-            victim.signal(number)
-            alive.remove(victim)
-        found = asked.result()
-    assert ranges(found["incidents"]) == sorted(
-        (each["session"], first, first + 9) for each in found["sessions"]
-        for first in (0, 1795, 3590))
-    assert [each["exercised"] for each in found["sessions"]] == [3600] * 3
-    assert found["complete"] and found["work"]["retries"] > 0
+        sweeps, alive = pool.submit(list, keep_sweeping()), list(cluster.workers)
+        try:
+            for _ in range(victims):
+                victim = wait_until(lambda: catch_playing(alive), "one plays")
+                victim.kill() if fault == "kill" else victim.signal(signal.SIGSTOP)
+                alive.remove(victim)
+        finally:
+            all_are_hit.set()
+    for found in sweeps.result():
+        assert ranges(found["incidents"]) == sorted(
+            (each["session"], first, first + 9) for each in found["sessions"]
+            for first in (0, 1795, 3590))
+        assert [each["exercised"] for each in found["sessions"]] == [3600] * 3 and found["complete"]
+    assert sum(found["work"]["retries"] for found in sweeps.result()) > 0
 
 
 def test_gaps_unhashed_steps_and_crashes_are_told_apart(shop, make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
-    cluster.spawn("synthetic-room-hooks", "--steps=400", "--steps-per-s=200", "--crash-at=400",
+    cluster.spawn("synthetic-room-hooks", "--steps=400", "--unpaced", "--crash-at=400",
                   "--checkpoint-steps=50", "--lose-log-at=120", "--lose-hash-at=20,21").wait()
     wait_for_steps(cluster, 1, 399)
     found = cluster.json("sweep", *shop.check("expect(step.number % 379 ~= 20)"), code=CHECK_FAILED)
@@ -172,9 +195,12 @@ def test_steps_after_a_divergence_are_not_judged(shop, make_cluster):
     wait_until(lambda: cluster.tickrec("show", mark, code=None).returncode == OK, "it is listed")
     wait_for_steps(cluster, 1, cluster.json("show", mark)["step"])
     found = cluster.json("sweep", *shop.check("expect(false)"), code=None)
-    [uncovered] = found["uncovered"]
+    [uncovered], [session] = found["uncovered"], found["sessions"]
     assert "not deterministic" in uncovered["why"] and not found["complete"]
-    assert [each["last_step"] + 1 for each in found["incidents"]] == [uncovered["first_step"]]
+    assert uncovered["first_step"] == 120 and session["covered"][0] == [0, 119]
+    # A piece that starts from a later checkpoint plays as the room did, and counts.
+    assert all(first > uncovered["last_step"] for first, _ in session["covered"][1:])
+    assert [steps for _, *steps in ranges(found["incidents"])] == session["covered"]
 
 
 def test_steps_on_silent_recorders_are_named(shop, make_cluster):
