@@ -21,7 +21,7 @@ install(EXPORT tickrec NAMESPACE tickrec:: FILE tickrec-targets.cmake DESTINATIO
 include(CMakePackageConfigHelpers)
 configure_package_config_file(cmake/tickrec-config.cmake.in tickrec-config.cmake
   INSTALL_DESTINATION ${package_folder})
-write_basic_package_version_file(tickrec-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(tickrec-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES ${PROJECT_BINARY_DIR}/tickrec-config.cmake
   ${PROJECT_BINARY_DIR}/tickrec-config-version.cmake
   cmake/tickrec_add_game.cmake cmake/game_exports.ld cmake/game_sections.ld cmake/function_entry.specs

@@ -30,6 +30,17 @@ def test_the_installed_package_does_the_main_job_and_serves_the_page(studio):
         studio.run("tickrec", "down")
 
 
+def test_the_release_has_the_changelogs_number_and_serves_projects_of_an_earlier_one(studio):
+    number = re.search(r"^## (.*)", (SOURCE / "CHANGELOG.md").read_text(), re.MULTILINE)[1]
+    assert studio.run("tickrec", "--version").stdout == f"tickrec {number}\n"
+    assert list(studio.folder.rglob(f"tickrec_{number}_*.deb"))
+
+    lists = studio.source / "CMakeLists.txt"
+    lists.write_text(lists.read_text().replace("(tickrec REQUIRED)", "(tickrec 0.1 REQUIRED)")
+                     + 'message(STATUS "found ${tickrec_VERSION}")\n')
+    assert f"found {number}" in studio.run("cmake", "-S", studio.source, "-B", "build").stdout
+
+
 def test_the_unit_is_sound_and_the_shell_completes(studio, lan):
     machine = lan.add("server")
     machine.shell(f"mount --bind {studio.folder}/installed /usr/local")
