@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "format/window.hpp"
-#include "uplink/checkpointer.hpp"
+#include "uplink/checkpoint_picker.hpp"
 #include "uplink/hold_queue.hpp"
 #include "uplink/log_writer.hpp"
 #include "uplink/split_points.hpp"
@@ -18,14 +18,14 @@ struct MarkContext {
   History& history;
   Reporter& reporter;
   LogWriter& log;
-  Checkpointer& checkpointer;
+  CheckpointPicker& checkpoints;
   RecorderPool& pool;
   Streams& streams;
   protocol::ObjectSender& object_sender;
   const ClientSink& clients;
   os::Signal polled{session.loop()};  // The room was looked at.
   HoldQueue holds{session.loop()};
-  SplitPoints splits{session, history, checkpointer, object_sender};
+  SplitPoints splits{session, history, checkpoints, object_sender};
   // Holds of clients' pieces go one at a time. They are large, and each has most of the next one's.
   std::deque<MarkId> clients_queue;
   os::Signal clients_queue_moved{session.loop()};

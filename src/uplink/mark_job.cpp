@@ -58,7 +58,7 @@ os::Task<> MarkJob::run() {
 bool MarkJob::has_waited(os::Duration time) const {
   const bool is_logged = !record_.unfinished_run().empty() || context_.history.has_logged(step());
   return !is_answered() && session_.now() >= started_ + time && is_logged &&
-         !context_.checkpointer.restarting_log();
+         !context_.checkpoints.restarting_log();
 }
 
 bool MarkJob::is_awaited() const {
@@ -68,7 +68,7 @@ bool MarkJob::is_awaited() const {
 // Packing a base takes about as long as sending its copies.
 double MarkJob::progress() const {
   if (!has_waited_for_base_) return attempts_.part_sent();
-  if (!context_.checkpointer.restarting_log()) return (1 + attempts_.part_sent()) / 2;
+  if (!context_.checkpoints.restarting_log()) return (1 + attempts_.part_sent()) / 2;
   const double chunks = std::max<size_t>(1, format::chunk_count(session_.room.world_bytes()));
   return std::min(1.0, context_.history.staged_objects() / chunks) / 2;
 }
@@ -149,10 +149,10 @@ os::Task<> MarkJob::wait_for_history() {
          session_.now() < regular_run_due)
     co_await context_.history.grew().wait_until(regular_run_due);
   if (!context_.history.has_logged(step())) context_.log.flush();
-  context_.checkpointer.poll();
-  has_waited_for_base_ = context_.checkpointer.restarting_log();
+  context_.checkpoints.poll();
+  has_waited_for_base_ = context_.checkpoints.restarting_log();
   if (has_waited_for_base_) session_.room.hurry_base();
-  while (context_.checkpointer.restarting_log()) co_await context_.history.grew().wait();
+  while (context_.checkpoints.restarting_log()) co_await context_.history.grew().wait();
   packed_ = session_.now();
   context_.pool.hurry();
   while (!context_.pool.ready()) co_await context_.pool.changed().wait();
@@ -175,11 +175,11 @@ os::Task<> MarkJob::recall_distant_past() {
 os::Task<> MarkJob::find_shortcut(os::Duration wait) {
   const format::WindowPlan window = plan();
   if (record_.has_shortcut() || !window.runnable || !window.base) co_return;
-  const Checkpointer::Shortcut shortcut = co_await context_.checkpointer.shortcut_for(
+  const CheckpointPicker::Shortcut shortcut = co_await context_.checkpoints.shortcut_for(
       window.runnable->first, *window.base, session_.now() + wait);
   late_shortcut_ = shortcut.late;
   if (shortcut.late && phase() == MarkPhase::kSaving) {
-    stand_in_ = context_.checkpointer.waypoint_for(window.runnable->first, *window.base);
+    stand_in_ = context_.checkpoints.waypoint_for(window.runnable->first, *window.base);
   } else if (shortcut.piece) {
     *record_.mutable_shortcut() = *shortcut.piece;
   }

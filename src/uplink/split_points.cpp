@@ -47,11 +47,11 @@ std::vector<Step> cut(const shared_memory::RoomFeed& room, StepRange steps, uint
 
 }  // namespace
 
-SplitPoints::SplitPoints(LiveSession& session, History& history, Checkpointer& checkpointer,
+SplitPoints::SplitPoints(LiveSession& session, History& history, CheckpointPicker& checkpoints,
                          protocol::ObjectSender& object_sender)
     : session_(session),
       history_(history),
-      checkpointer_(checkpointer),
+      checkpoints_(checkpoints),
       object_sender_(object_sender),
       packing_(session.loop(), "", 1, SIZE_MAX),
       bytes_(kBytesPerSecond, kMostBytes) {}
@@ -63,7 +63,7 @@ std::optional<uint64_t> SplitPoints::bytes_of(Step start, const std::vector<Step
     const std::optional<uint64_t> changed =
         session_.room.changed_bytes(std::exchange(start, point), point);
     if (!changed) return std::nullopt;
-    bytes += std::min(*changed, checkpointer_.usual_new_bytes().value_or(*changed));
+    bytes += std::min(*changed, checkpoints_.usual_new_bytes().value_or(*changed));
   }
   return bytes;
 }
@@ -97,7 +97,7 @@ os::Task<> SplitPoints::pack(const format::Piece& start, const std::vector<Step>
     if (at == steps.size()) co_return;
     if (at + 1 < last_.size() && Step(last_[at + 1].steps().first()) == steps[at]) continue;
     last_.resize(at + 1);
-    std::optional<format::Piece> point = co_await checkpointer_.pack_after(last_[at], steps[at]);
+    std::optional<format::Piece> point = co_await checkpoints_.pack_after(last_[at], steps[at]);
     if (!point) co_return;
     bytes_.spend(session_.now(),
                  bytes_of(Step(last_[at].steps().first()), {steps[at]}).value_or(0));

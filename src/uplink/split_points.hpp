@@ -6,7 +6,7 @@
 
 #include "os/allowance.hpp"
 #include "os/turnstile.hpp"
-#include "uplink/checkpointer.hpp"
+#include "uplink/checkpoint_picker.hpp"
 #include "uplink/spooled.pb.h"
 #include "uplink/streams.hpp"
 
@@ -14,7 +14,7 @@ namespace tickrec::uplink {
 
 class SplitPoints {
  public:
-  SplitPoints(LiveSession& session, History& history, Checkpointer& checkpointer,
+  SplitPoints(LiveSession& session, History& history, CheckpointPicker& checkpoints,
               protocol::ObjectSender& object_sender);
 
   // Where to cut `steps`, which start at a checkpoint, into parts that take about equally long.
@@ -31,7 +31,7 @@ class SplitPoints {
 
   LiveSession& session_;
   History& history_;
-  Checkpointer& checkpointer_;
+  CheckpointPicker& checkpoints_;
   protocol::ObjectSender& object_sender_;
   os::Turnstile packing_;
   os::Allowance bytes_;

@@ -95,7 +95,7 @@ void UnsentKeeper::remove() try {
 os::Task<> UnsentKeeper::run() {
   co_await keep_while_marks_wait();
   // No room is left to start another uplink, or to keep the spool if this one is killed.
-  while (context_.checkpointer.restarting_log()) co_await context_.history.grew().wait();
+  while (context_.checkpoints.restarting_log()) co_await context_.history.grew().wait();
   if (context_.streams.flowing() || !context_.streams.established()) {
     const os::Duration grace = has_unsaved_marks() ? kGraceWithMarks : kGraceWithoutMarks;
     co_await os::sleep(session_.loop(), grace);

@@ -108,8 +108,8 @@ class Uplink::Parts {
     // Whatever became of the room comes after all of its log.
     if (!read_log()) state = {.step = state.step};
     if (state.phase != shared_memory::RoomState::Phase::kRunning) log_.flush();
-    checkpointer_.set_sparing(streams_.tight());
-    checkpointer_.poll();
+    checkpoints_.set_sparing(streams_.tight());
+    checkpoints_.poll();
     marker_.poll(state);
     // Once the room has ended, that is up to the sender of the unsent folder.
     if (!session_.ended || unsent_.has_only_copy()) marker_.try_put_off_again();
@@ -144,7 +144,7 @@ class Uplink::Parts {
       if (unsent_.has_only_copy()) deadline = session_.now() + session_.options.linger;
       // The last report counts every screenshot, so it waits for them.
       if (clients_.drained()) reporter_.flush();
-      const bool is_idle = marker_.idle() && checkpointer_.idle();
+      const bool is_idle = marker_.idle() && checkpoints_.idle();
       const bool is_drained = clients_.drained() && streams_.drained();
       if (is_idle && is_drained && marker_.put_off().empty()) {
         rescue_.remove();
@@ -238,15 +238,15 @@ class Uplink::Parts {
   Reporter reporter_;
   RescueKeeper rescue_{session_, history_};
   LogWriter log_{session_, history_, reporter_};
-  Checkpointer checkpointer_{session_, history_};
+  CheckpointPicker checkpoints_{session_, history_};
   RecorderPool pool_{session_};
   protocol::ObjectSender object_sender_{session_.host, std::bind_front(&Parts::read_objects, this),
                                         session_.key()};
   Streams streams_{session_, history_, pool_, object_sender_};
   ClientPieces clients_{session_, history_, reporter_, streams_, object_sender_};
-  Waypoints waypoints_{session_, history_, checkpointer_, streams_, object_sender_};
+  Waypoints waypoints_{session_, history_, checkpoints_, streams_, object_sender_};
   Retention retention_{session_, history_, reporter_, streams_, clients_};
-  MarkContext marks_{session_, history_, reporter_,      log_,    checkpointer_,
+  MarkContext marks_{session_, history_, reporter_,      log_,    checkpoints_,
                      pool_,    streams_, object_sender_, clients_};
   Marker marker_{marks_};
   UnsentKeeper unsent_{marks_, marker_, clients_, rescue_};

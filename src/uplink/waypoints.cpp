@@ -10,11 +10,11 @@ constexpr os::Duration kPackingWait = 10s;
 
 }  // namespace
 
-Waypoints::Waypoints(LiveSession& session, History& history, Checkpointer& checkpointer,
+Waypoints::Waypoints(LiveSession& session, History& history, CheckpointPicker& checkpoints,
                      Streams& streams, protocol::ObjectSender& object_sender)
     : session_(session),
       history_(history),
-      checkpointer_(checkpointer),
+      checkpoints_(checkpoints),
       streams_(streams),
       object_sender_(object_sender),
       spacing_steps_(session.steps_in(session.options.waypoint_interval_s)),
@@ -43,15 +43,14 @@ std::optional<Step> Waypoints::due() const {
   if (base == nullptr || !log || !streams_.flowing() || streams_.tight()) return std::nullopt;
   const Step step =
       std::max({earliest_, base->steps().first + spacing_steps_, log->last - spacing_steps_ / 2});
-  if (step > log->last || step + spacing_steps_ / 4 > checkpointer_.next_base())
-    return std::nullopt;
+  if (step > log->last || step + spacing_steps_ / 4 > checkpoints_.next_base()) return std::nullopt;
   return step;
 }
 
 os::Task<> Waypoints::send(Step step) {
   const Piece base = history_.latest(Piece::BASE)->piece;
-  const Checkpointer::Shortcut shortcut =
-      co_await checkpointer_.shortcut_for(step, base, session_.now() + kPackingWait);
+  const CheckpointPicker::Shortcut shortcut =
+      co_await checkpoints_.shortcut_for(step, base, session_.now() + kPackingWait);
   Entry* entry = shortcut.piece ? history_.find(*shortcut.piece) : nullptr;
   const std::vector<os::Address> recorders = streams_.current();
   if (entry == nullptr || entry->stored || recorders.empty()) co_return;

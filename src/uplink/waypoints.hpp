@@ -1,6 +1,6 @@
 #pragma once
 
-#include "uplink/checkpointer.hpp"
+#include "uplink/checkpoint_picker.hpp"
 #include "uplink/streams.hpp"
 
 namespace tickrec::uplink {
@@ -10,7 +10,7 @@ namespace tickrec::uplink {
 // cannot be sent is skipped.
 class Waypoints {
  public:
-  Waypoints(LiveSession& session, History& history, Checkpointer& checkpointer, Streams& streams,
+  Waypoints(LiveSession& session, History& history, CheckpointPicker& checkpoints, Streams& streams,
             protocol::ObjectSender& object_sender);
 
  private:
@@ -20,7 +20,7 @@ class Waypoints {
 
   LiveSession& session_;
   History& history_;
-  Checkpointer& checkpointer_;
+  CheckpointPicker& checkpoints_;
   Streams& streams_;
   protocol::ObjectSender& object_sender_;
   const uint64_t spacing_steps_;

@@ -22,7 +22,7 @@ os::Task<uint64_t> send(ledger::Client& client, const Bytes& recorder_id, ledger
 
 os::Task<uint64_t> import_records(Store& store, ledger::Client& client, Bytes recorder_id) {
   for (Bytes next = MarkId().bytes(); !next.empty();) {
-    const Archive::Found found =
+    const TombstoneArchive::Found found =
         co_await store.tombstones.list(MarkId(next), last_mark_id(), kMarksInPage);
     next = found.next();
     ledger::Import page;

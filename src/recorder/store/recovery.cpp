@@ -58,7 +58,7 @@ void adopt_marks(Tombstones& tombstones, Holds& holds, Records& records) {
 os::Task<> apply_archive(Tombstones& tombstones, Holds& holds) {
   std::vector<MarkId> marks = tombstones.marks_with_facts();
   for (const HoldId& id : holds.ids()) marks.push_back(holds.find(id)->mark);
-  const Archive::Found found = co_await tombstones.archive.find(std::move(marks));
+  const TombstoneArchive::Found found = co_await tombstones.archive.find(std::move(marks));
   for (const format::Tombstone& tombstone : found.tombstones()) {
     const MarkId mark(tombstone.mark());
     if (tombstone.hold().empty()) tombstones.forget_facts(mark);

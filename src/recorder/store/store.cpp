@@ -267,7 +267,7 @@ os::Task<> Store::seek_room(Attempt& attempt, uint64_t bytes) {
 os::Task<> Store::consult_archive(Attempt& attempt) {
   attempt.archive_generation = tombstones.archive.generation();
   std::vector<MarkId> marks(1, MarkId(attempt.hold.mark().id()));
-  const Archive::Found found = co_await tombstones.archive.find(std::move(marks));
+  const TombstoneArchive::Found found = co_await tombstones.archive.find(std::move(marks));
   protocol::Append ending;
   for (const format::Tombstone& tombstone : found.tombstones()) {
     if (tombstone.hold().empty() || tombstone.hold() == attempt.hold.id())

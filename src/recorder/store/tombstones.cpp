@@ -169,19 +169,19 @@ bool Tombstones::ends(const MarkId& mark, const HoldId& hold) const {
          records_.contains(tombstone_key(mark.view(), hold.view()));
 }
 
-os::Task<Archive::Found> Tombstones::find(std::vector<MarkId> marks) const {
-  Archive::Found recent;
+os::Task<TombstoneArchive::Found> Tombstones::find(std::vector<MarkId> marks) const {
+  TombstoneArchive::Found recent;
   for (const MarkId& mark : marks) {
     for (const TombstoneRow& row : recent_rows(mark, mark, 1))
       *recent.add_tombstones() = row.tombstone();
   }
-  Archive::Found found = co_await archive.find(std::move(marks));
+  TombstoneArchive::Found found = co_await archive.find(std::move(marks));
   found.MergeFrom(recent);
   co_return found;
 }
 
 // One mark more than the limit tells the archive where the next page starts.
-os::Task<Archive::Found> Tombstones::list(MarkId first, MarkId last, size_t limit) const {
+os::Task<TombstoneArchive::Found> Tombstones::list(MarkId first, MarkId last, size_t limit) const {
   co_return co_await archive.list(first, last, limit, recent_rows(first, last, limit + 1));
 }
 

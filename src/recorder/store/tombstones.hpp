@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "format/records.hpp"
-#include "recorder/store/archive.hpp"
 #include "recorder/store/changes.hpp"
+#include "recorder/store/tombstone_archive.hpp"
 
 namespace tickrec::recorder {
 
@@ -34,7 +34,7 @@ class Tombstones {
   // Lists in published() all that has been synced. Returns the marks that it has tombstones for.
   std::vector<MarkId> publish();
   // Moves the tombstones that were published before `time` to the archive. Throws as
-  // Archive::add().
+  // TombstoneArchive::add().
   os::Task<> archive_before(os::Time time);
 
   // For recovery.
@@ -47,8 +47,8 @@ class Tombstones {
   // Of recent tombstones only, and true as soon as one is added.
   bool ends(const MarkId& mark, const HoldId& hold) const;
   // These two give all that are synced, recent or not.
-  os::Task<Archive::Found> find(std::vector<MarkId> marks) const;
-  os::Task<Archive::Found> list(MarkId first, MarkId last, size_t limit) const;
+  os::Task<TombstoneArchive::Found> find(std::vector<MarkId> marks) const;
+  os::Task<TombstoneArchive::Found> list(MarkId first, MarkId last, size_t limit) const;
 
   // The synced records that are in memory.
   const Published& published() const { return published_; }
@@ -59,7 +59,7 @@ class Tombstones {
   uint64_t old_bytes() const { return archive.bytes() + unarchived_bytes_; }
   const std::set<std::string>& revoked_tokens() const { return revoked_tokens_; }
 
-  Archive archive;
+  TombstoneArchive archive;
 
  private:
   struct Noted : Record {

@@ -1,7 +1,7 @@
 #include "rerun/doctor/races.hpp"
 
 #include "base/text.hpp"
-#include "state/types/locator.hpp"
+#include "state/types/address_namer.hpp"
 
 namespace tickrec::doctor {
 
@@ -20,15 +20,15 @@ std::optional<Finding> shared_write(const GameProcess& backwards, Step step) {
   const uint64_t address = backwards.race_address();
   if (address == 0) return std::nullopt;
   const types::WorldView world = backwards.world();
-  return Finding{
-      true,
-      "shared_write",
-      fmt::format("Two jobs of step {} write the same place.", step),
-      {address < ingame::kWorldAddress ? "a local variable of the step"
-                                       : printable(types::Locator(world).locate(address).name)},
-      "Two threads may lose a write there. Use a mutex, or give each job a place of its "
-      "own. If it is an atomic whose order does not matter, add --allow shared_write.",
-      Finding::Risk::kOpen};
+  return Finding{true,
+                 "shared_write",
+                 fmt::format("Two jobs of step {} write the same place.", step),
+                 {address < ingame::kWorldAddress
+                      ? "a local variable of the step"
+                      : printable(types::AddressNamer(world).locate(address).name)},
+                 "Two threads may lose a write there. Use a mutex, or give each job a place of its "
+                 "own. If it is an atomic whose order does not matter, add --allow shared_write.",
+                 Finding::Risk::kOpen};
 }
 
 }  // namespace tickrec::doctor

@@ -4,7 +4,7 @@
 #include "base/text.hpp"
 #include "rerun/trial/graft_method.hpp"
 #include "sdk/capture/hasher.hpp"
-#include "state/hand_over/births.hpp"
+#include "state/hand_over/new_field_defaults.hpp"
 #include "state/scripts/retuning.hpp"
 
 namespace tickrec::rerun {
@@ -34,8 +34,8 @@ std::deque<StepRecord> steps_for_new_room(const Snapshot& recorded, const Occasi
 
 // Debug information has no default values, so the build shows them in a room of its own.
 types::FirstValues learn_first_values(const Snapshot& recorded, const Occasion& occasion) {
-  types::Births births(*recorded.program, *occasion.patched);
-  if (births.has_seen_enough()) return {};
+  types::NewFieldDefaults defaults(*recorded.program, *occasion.patched);
+  if (defaults.has_seen_enough()) return {};
   const format::SessionInfo& session = occasion.recording.session();
   std::deque<StepRecord> steps = steps_for_new_room(recorded, occasion);
   const StepRange all{Step(0), steps.back().step};
@@ -46,19 +46,19 @@ types::FirstValues learn_first_values(const Snapshot& recorded, const Occasion& 
                  .program = occasion.patched,
                  .seed = session.seed()},
                 all, {.player = occasion.patch_player.silent(), .watch = true, .verify = false});
-    births.look(room.world().world());
-    while (!room.at_end() && !births.has_seen_enough()) {
+    defaults.look(room.world().world());
+    while (!room.at_end() && !defaults.has_seen_enough()) {
       room.advance();
-      births.look(room.world().world());
+      defaults.look(room.world().world());
     }
   } catch (const Stopped&) {
-    return births.first_values();  // What it made until then still counts.
+    return defaults.first_values();  // What it made until then still counts.
   } catch (const Unrecorded&) {
-    return births.first_values();
+    return defaults.first_values();
   } catch (const Error& error) {
     if (error.cause() != Cause::kRefused) throw;
   }
-  return births.first_values();
+  return defaults.first_values();
 }
 
 size_t retune(std::span<char> converted, const Snapshot& recorded, const Occasion& occasion) {

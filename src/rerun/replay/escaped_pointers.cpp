@@ -8,8 +8,8 @@
 #include "base/files.hpp"
 #include "base/text.hpp"
 #include "game/runtime/exchange.hpp"
+#include "state/types/address_namer.hpp"
 #include "state/types/heap_blocks.hpp"
-#include "state/types/locator.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -65,7 +65,7 @@ EscapedPointers escaped_pointers(const types::WorldView& world, std::optional<pi
                                    "an action or the config, which lasts for one call"});
   const uint64_t actions_end = actions + most_actions * sizeof(tickrec_action);
   const uint64_t input = kExchangeAddress + offsetof(Exchange, input);
-  const types::Locator places(world);
+  const types::AddressNamer places(world);
   EscapedPointers found;
   types::for_each_word(
       world, kWorldAddress, world.world().size(), [&](uint64_t address, uint64_t value) {

@@ -306,7 +306,7 @@ std::vector<Difference> locate_differences(const WorldView& first, const WorldVi
   } catch (const Error&) {
     found.clear();  // A damaged header hides every value; the bytes below still tell where.
   }
-  const Locator places(first);
+  const AddressNamer places(first);
   const auto text_of_word = [](const WorldView& world, uint64_t address) {
     const uint64_t word = world.read(address / 8 * 8);
     const elf::Symbol* symbol = world.program().file().symbol_at(word);

@@ -59,7 +59,7 @@ void Walk::begin(bool explains) {
   reported_.clear();
   fibre_memory.clear();
   difference_count_ = 0;
-  for (std::optional<Locator>& locator : locators_) locator.reset();
+  for (std::optional<AddressNamer>& namer : namers_) namer.reset();
 }
 
 void Walk::begin_part(PartGraph::Id id) {
@@ -244,8 +244,8 @@ std::string Walk::text_of_pointer(Side side, uint64_t pointer, const Type* targe
       (target != nullptr && target->is_character) || worlds[side].program().literal_at(pointer);
   if (const auto text = is_text ? worlds[side].text_at(pointer) : std::nullopt)
     return fmt::format("\"{:.200}\"", printable(*text));
-  if (!locators_[side]) locators_[side].emplace(worlds[side]);
-  return "&" + printable(locators_[side]->name_of_target(pointer, target));
+  if (!namers_[side]) namers_[side].emplace(worlds[side]);
+  return "&" + printable(namers_[side]->name_of_target(pointer, target));
 }
 
 std::string Walk::text_of_word(Side side, uint64_t word) {

@@ -9,7 +9,7 @@
 #include "state/compare/findings.hpp"
 #include "state/compare/late_constants.hpp"
 #include "state/compare/part_graph.hpp"
-#include "state/types/locator.hpp"
+#include "state/types/address_namer.hpp"
 #include "state/types/typed_world.hpp"
 
 namespace tickrec::types {
@@ -127,7 +127,7 @@ class Walk {
   std::set<uint64_t> redefined_constants_;
   std::optional<std::string> renumbering_;
   size_t difference_count_ = 0;
-  Both<std::optional<Locator>> locators_;
+  Both<std::optional<AddressNamer>> namers_;
 
   PartGraph::Id id_ = PartGraph::kNone;
   bool is_part_equal_ = true;

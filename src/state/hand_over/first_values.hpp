@@ -10,7 +10,7 @@
 namespace tickrec::types {
 
 // What a patch gives one of its new fields when it makes a value. Debug information does not have
-// that, so it is learnt by watching the patch play: see births.hpp.
+// that, so it is learnt by watching the patch play: see new_field_defaults.hpp.
 struct FirstValue {
   Bytes bytes;                    // As portable_copy() gives them.
   bool has_unused_zeros = false;  // Values that are all zeros are spare, and stay so.

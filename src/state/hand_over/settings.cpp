@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "state/hand_over/refusal.hpp"
+#include "state/types/address_namer.hpp"
 #include "state/types/address_search.hpp"
-#include "state/types/locator.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -121,7 +121,7 @@ class Settings {
           std::ranges::count(globals, world.program().file().symbol_at(address)) > 0)
         return;
       refuse_hand_over(fmt::format("{} points into {}, which the patch changes",
-                                   Locator(world).locate(address).name, display_name(*owner)));
+                                   AddressNamer(world).locate(address).name, display_name(*owner)));
     });
   }
 

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "state/hand_over/refusal.hpp"
+#include "state/types/address_namer.hpp"
 #include "state/types/address_search.hpp"
-#include "state/types/locator.hpp"
 
 namespace tickrec::types {
 namespace {
@@ -181,7 +181,7 @@ std::optional<uint64_t> Transplant::relocated(uint64_t address, uint64_t pointer
   if (literal && (use.kind == Use::kPointer || original_.read<char>(pointer - 1) == '\0')) {
     refuse_hand_over(
         fmt::format("{} points to the text \"{:.40}\", which the patch edits or removes",
-                    Locator(original_).locate(address).name, *literal));
+                    AddressNamer(original_).locate(address).name, *literal));
   }
   return std::nullopt;
 }
@@ -224,7 +224,7 @@ void Transplant::check_hidden_pointer(uint64_t address, uint64_t pointer, uint64
 
 void Transplant::refuse(uint64_t address, uint64_t pointer, std::string_view verb,
                         std::string_view reason) const {
-  const Locator places(original_);
+  const AddressNamer places(original_);
   refuse_hand_over(fmt::format("{} {} {}, {}", places.locate(address).name, verb,
                                places.name_of_target(pointer, nullptr), reason));
 }

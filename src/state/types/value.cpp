@@ -5,8 +5,8 @@
 
 #include "base/error.hpp"
 #include "base/text.hpp"
+#include "state/types/address_namer.hpp"
 #include "state/types/fingerprint.hpp"
-#include "state/types/locator.hpp"
 #include "state/types/path_check.hpp"
 #include "state/types/threads.hpp"
 #include "state/types/typed_world.hpp"
@@ -61,7 +61,7 @@ std::string as_utf8(BytesView bytes) {
 struct Value::Shared {
   explicit Shared(const WorldView& view) : world(view) {}
 
-  const Locator& places() { return locator ? *locator : locator.emplace(world); }
+  const AddressNamer& places() { return namer ? *namer : namer.emplace(world); }
 
   // Whether the block fits a struct whose first member is an array of these.
   bool may_be_a_holder(const Block& block, const Type& element) {
@@ -75,7 +75,7 @@ struct Value::Shared {
   }
 
   TypedWorld world;
-  std::optional<Locator> locator;
+  std::optional<AddressNamer> namer;
   std::map<const Type*, std::vector<uint64_t>> holder_sizes;
   std::map<std::pair<const Type*, uint64_t>, Type> arrays;  // That pointers start, by their length.
   // Of containers that take a walk, and a word for each element. Many values may be of one.
@@ -426,7 +426,7 @@ TypedWorld& Value::world() const { return shared_->world; }
 
 void Value::forget_step() const {
   shared_->scattered.clear();
-  shared_->locator.reset();
+  shared_->namer.reset();
   shared_->world.blocks() = HeapBlocks(shared_->world);
 }
 

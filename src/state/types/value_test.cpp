@@ -6,7 +6,7 @@
 #include <random>
 
 #include "state/compare/comparison.hpp"
-#include "state/types/locator.hpp"
+#include "state/types/address_namer.hpp"
 #include "state/types/zoo_fixture.hpp"
 
 namespace tickrec::types {
@@ -19,7 +19,7 @@ class ZooWorld : public testing::Test {
  protected:
   std::string text(std::string_view path) const { return zoo::text_at(world, path); }
   uint64_t address(std::string_view path) const { return Value::root(world).find(path)->address(); }
-  std::string name(uint64_t at) const { return Locator(world).locate(at).name; }
+  std::string name(uint64_t at) const { return AddressNamer(world).locate(at).name; }
 
   const Bytes bytes = zoo::world_at(200);
   const WorldView world{zoo::program("original"), bytes};
@@ -80,7 +80,7 @@ TEST_F(ZooWorld, AFlippedBitAnywhereIsLocated) {
   for (int i = 0; i < 100; ++i) offsets.push_back(random() % bytes.size());
 
   Bytes flipped = bytes;
-  const Locator places(world);
+  const AddressNamer places(world);
   for (const uint64_t offset : offsets) {
     flipped[offset] ^= static_cast<char>(1 << random() % 8);
     const auto found = locate_differences(world, WorldView(world.program(), flipped));

@@ -1,4 +1,4 @@
-#include "state/types/locator.hpp"
+#include "state/types/address_namer.hpp"
 
 #include "base/error.hpp"
 #include "state/types/census.hpp"
@@ -31,7 +31,7 @@ bool has_member(const Type& holder, uint64_t offset, const Type& member) {
 
 }  // namespace
 
-class Locator::Index {
+class AddressNamer::Index {
  public:
   explicit Index(const WorldView& view)
       : world(view), census(world, starts(), [this](const Type& type, uint64_t) {
@@ -110,33 +110,33 @@ class Locator::Index {
   Census census;
 };
 
-Locator::Locator(const WorldView& world) : index_(std::make_unique<Index>(world)) {}
-Locator::~Locator() = default;
+AddressNamer::AddressNamer(const WorldView& world) : index_(std::make_unique<Index>(world)) {}
+AddressNamer::~AddressNamer() = default;
 
-Place Locator::locate(uint64_t address) const { return {index_->name(address, nullptr)}; }
+Place AddressNamer::locate(uint64_t address) const { return {index_->name(address, nullptr)}; }
 
-const Type* Locator::type_at(uint64_t address) const {
+const Type* AddressNamer::type_at(uint64_t address) const {
   const Match* match = index_->census.leaf_at(address).match;
   const bool is_known = match != nullptr && !match->original().is_storage() &&
                         match->original().kind != Kind::kStruct;
   return is_known ? &match->original() : nullptr;
 }
 
-std::string Locator::name_of_target(uint64_t address, const Type* target) const {
+std::string AddressNamer::name_of_target(uint64_t address, const Type* target) const {
   if (const std::optional<Run> object = index_->world.object_at(address);
       object && (target == nullptr || target->is_polymorphic))
     return index_->name(object->address, object->type);
   return index_->name(address, target != nullptr ? target : &Census::kVoid);
 }
 
-bool Locator::is_a_member(uint64_t address, const Type& type) const {
+bool AddressNamer::is_a_member(uint64_t address, const Type& type) const {
   const Region* region = index_->census.leaf_at(address).region;
   return region != nullptr && region->match != nullptr && region->stride() > 0 &&
          has_member(region->match->original(), (address - region->address) % region->stride(),
                     type);
 }
 
-bool Locator::is_first_route(uint64_t pointer_address) const {
+bool AddressNamer::is_first_route(uint64_t pointer_address) const {
   const uint64_t target = index_->world.read(pointer_address);
   const Region* region = index_->census.leaf_at(target).region;
   if (region == nullptr) return false;

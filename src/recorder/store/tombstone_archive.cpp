@@ -1,4 +1,4 @@
-#include "recorder/store/archive.hpp"
+#include "recorder/store/tombstone_archive.hpp"
 
 #include <charconv>
 
@@ -25,7 +25,7 @@ constexpr int kMostRoomPauses = 20;
 
 }  // namespace
 
-void Archive::open() {
+void TombstoneArchive::open() {
   for (const std::string& name : host_.disk.list(folder_)) {
     uint64_t number = 0;
     std::from_chars(name.data(), name.data() + name.size(), number, 16);
@@ -40,17 +40,17 @@ void Archive::open() {
   generation_ = files_.size();
 }
 
-os::Path Archive::path_of(SegmentId id, std::string_view suffix) const {
+os::Path TombstoneArchive::path_of(SegmentId id, std::string_view suffix) const {
   return folder_ / fmt::format("{:016x}.{}", static_cast<uint64_t>(id), suffix);
 }
 
-os::Task<> Archive::add(std::vector<TombstoneRow> rows) {
+os::Task<> TombstoneArchive::add(std::vector<TombstoneRow> rows) {
   TICKREC_ASSERT(std::ranges::is_sorted(rows, {}, &TombstoneRow::mark));
   co_await write({}, std::move(rows));
   ++generation_;
 }
 
-os::Task<> Archive::tidy() {
+os::Task<> TombstoneArchive::tidy() {
   co_await remove_unwanted();
   for (const TombstoneFile& file : files_) {
     if (file.file->is_removed()) damaged_.insert(file.id);
@@ -67,7 +67,7 @@ os::Task<> Archive::tidy() {
 }
 
 // The smallest, for as long as the next is not much larger than those together.
-std::vector<TombstoneFile> Archive::files_to_merge() const {
+std::vector<TombstoneFile> TombstoneArchive::files_to_merge() const {
   const uint64_t most_bytes =
       std::min(volume_.capacity().bytes() / kMergedPartOfBudget, kMostMergedBytes);
   std::vector<TombstoneFile> files = files_;
@@ -87,7 +87,8 @@ std::vector<TombstoneFile> Archive::files_to_merge() const {
 }
 
 // A file gets its name only once it is synced, so every file that has one is whole.
-os::Task<> Archive::write(std::vector<TombstoneFile> inputs, std::vector<TombstoneRow> rows) {
+os::Task<> TombstoneArchive::write(std::vector<TombstoneFile> inputs,
+                                   std::vector<TombstoneRow> rows) {
   co_await take_room(kFileOverheadBytes);
   TombstoneFile file{SegmentId{host_.random()}};
   const auto packer = std::make_shared<std::optional<TombstonePacker>>();
@@ -110,8 +111,8 @@ os::Task<> Archive::write(std::vector<TombstoneFile> inputs, std::vector<Tombsto
   (file.pages > 0 ? files_ : unwanted_).push_back(std::move(file));
 }
 
-os::Task<> Archive::fill(TombstoneFile& file,
-                         std::shared_ptr<std::optional<TombstonePacker>> packer) {
+os::Task<> TombstoneArchive::fill(TombstoneFile& file,
+                                  std::shared_ptr<std::optional<TombstonePacker>> packer) {
   const uint64_t chunk_bytes = std::min(kChunkBytes, volume_.capacity().segment_bytes());
   const auto pack = [packer, chunk_bytes] { return (*packer)->next_pages(chunk_bytes); };
   for (;;) {
@@ -125,7 +126,7 @@ os::Task<> Archive::fill(TombstoneFile& file,
   }
 }
 
-os::Task<> Archive::take_room(uint64_t bytes) {
+os::Task<> TombstoneArchive::take_room(uint64_t bytes) {
   for (int pauses = 0; !volume_.has_room_for_other_file(bytes); ++pauses) {
     if (pauses == kMostRoomPauses) fail(Cause::kDiskFull, "{}", volume_.why_full());
     co_await os::sleep(host_.loop, kRoomPause);
@@ -133,7 +134,7 @@ os::Task<> Archive::take_room(uint64_t bytes) {
   volume_.count_other_file(bytes);
 }
 
-os::Task<> Archive::remove_unwanted() {
+os::Task<> TombstoneArchive::remove_unwanted() {
   if (unwanted_.empty()) co_return;
   for (const TombstoneFile& file : unwanted_) {
     for (const std::string_view suffix : {kWholeSuffix, kUnfinishedSuffix})
@@ -144,7 +145,7 @@ os::Task<> Archive::remove_unwanted() {
     volume_.uncount_other_file(file.bytes() + kFileOverheadBytes);
 }
 
-os::Task<uint64_t> Archive::scrub() {
+os::Task<uint64_t> TombstoneArchive::scrub() {
   std::ranges::sort(files_, {}, &TombstoneFile::id);
   const auto next = std::ranges::find_if(files_, [&](const TombstoneFile& file) {
     return std::pair(file.id, file.pages) > next_scrubbed_ && file.pages > 0;
@@ -173,7 +174,7 @@ os::Task<uint64_t> Archive::scrub() {
   co_return bytes;
 }
 
-os::Task<Archive::Found> Archive::find(std::vector<MarkId> marks) const {
+os::Task<TombstoneArchive::Found> TombstoneArchive::find(std::vector<MarkId> marks) const {
   if (files_.empty() || marks.empty()) co_return Found();
   auto work = [files = files_, marks = std::move(marks)]() mutable {
     std::ranges::sort(marks);
@@ -192,8 +193,8 @@ os::Task<Archive::Found> Archive::find(std::vector<MarkId> marks) const {
   co_return co_await os::offload(host_.loop, std::move(work));
 }
 
-os::Task<Archive::Found> Archive::list(MarkId first, MarkId last, size_t limit,
-                                       std::vector<TombstoneRow> recent) const {
+os::Task<TombstoneArchive::Found> TombstoneArchive::list(MarkId first, MarkId last, size_t limit,
+                                                         std::vector<TombstoneRow> recent) const {
   auto work = [files = files_, first, last, limit, recent = std::move(recent)]() mutable {
     TombstoneMerger rows(files, std::move(recent), first);
     Found found;
@@ -211,7 +212,7 @@ os::Task<Archive::Found> Archive::list(MarkId first, MarkId last, size_t limit,
   co_return co_await os::offload(host_.loop, std::move(work));
 }
 
-uint64_t Archive::bytes() const {
+uint64_t TombstoneArchive::bytes() const {
   uint64_t bytes = 0;
   for (const TombstoneFile& file : files_) bytes += file.bytes();
   return bytes;

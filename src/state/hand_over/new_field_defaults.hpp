@@ -10,10 +10,10 @@ namespace tickrec::types {
 
 // Learns the first values of a build's new fields, from a new room that it plays. Each is what the
 // first struct that has the field is first seen with.
-class Births {
+class NewFieldDefaults {
  public:
   // Both must outlive it.
-  Births(const Program& original, const Program& patched);
+  NewFieldDefaults(const Program& original, const Program& patched);
 
   // At the room's world of each step in turn.
   void look(BytesView world);

@@ -1,4 +1,4 @@
-#include "uplink/checkpointer.hpp"
+#include "uplink/checkpoint_picker.hpp"
 
 #include <algorithm>
 #include <set>
@@ -25,7 +25,7 @@ uint64_t new_bytes(const format::Packed& packed) {
 
 }  // namespace
 
-Checkpointer::Checkpointer(LiveSession& session, History& history)
+CheckpointPicker::CheckpointPicker(LiveSession& session, History& history)
     : session_(session),
       history_(history),
       interval_steps_(session.steps_in(session.options.base_interval_s)),
@@ -35,7 +35,7 @@ Checkpointer::Checkpointer(LiveSession& session, History& history)
   interval_steps_ -= session_.host.random.below(interval_steps_ / 4 + 1);
 }
 
-void Checkpointer::poll() {
+void CheckpointPicker::poll() {
   if (packing_base_) return;
   if (const Entry* base = history_.latest(format::Piece::BASE))
     session_.room.confirm_base(base->steps().first);
@@ -48,32 +48,32 @@ void Checkpointer::poll() {
   tasks_.spawn(pack_base(*step, std::move(earlier), !has_base_for_log()));
 }
 
-bool Checkpointer::has_base_for_log() const {
+bool CheckpointPicker::has_base_for_log() const {
   const Entry* base = history_.latest(format::Piece::BASE);
   const std::optional<StepRange> log = history_.unbroken_log();
   return base != nullptr && (!log || base->steps().first >= log->first);
 }
 
-Step Checkpointer::next_base() const {
+Step CheckpointPicker::next_base() const {
   const Entry* base = history_.latest(format::Piece::BASE);
   TICKREC_ASSERT(base != nullptr);
   return base->steps().first + interval_steps_;
 }
 
 // Otherwise a full buffer would shed the log between a mark's window and the last base before it.
-bool Checkpointer::log_outgrows_base() const {
+bool CheckpointPicker::log_outgrows_base() const {
   const Step base = history_.latest(format::Piece::BASE)->steps().first;
   return history_.resident_log_bytes_after(base) > session_.options.log_buffer_bytes / 2;
 }
 
 // A new base lets recorders evict the log before it. That gains room only if the log is the larger.
-bool Checkpointer::can_base_wait() const {
+bool CheckpointPicker::can_base_wait() const {
   const Entry& base = *history_.latest(format::Piece::BASE);
   return !history_.has_logged(base.steps().first + kMostIntervalsSpared * interval_steps_) &&
          history_.resident_log_bytes_after(base.steps().first) < base.piece.bytes();
 }
 
-std::optional<Step> Checkpointer::base_due() {
+std::optional<Step> CheckpointPicker::base_due() {
   const std::optional<StepRange> log = history_.unbroken_log();
   Step from = log ? log->first : session_.first_step();
   const bool has_base = has_base_for_log();
@@ -97,7 +97,8 @@ std::optional<Step> Checkpointer::base_due() {
 }
 
 // An uplink that was frozen may read several gaps at once, and the log after each needs a base.
-std::optional<Step> Checkpointer::start_between_gaps(const std::vector<Step>& checkpoints) const {
+std::optional<Step> CheckpointPicker::start_between_gaps(
+    const std::vector<Step>& checkpoints) const {
   const Entry* base = history_.latest(format::Piece::BASE);
   std::optional<StepRange> stretch;
   for (const auto& [number, entry] : history_.resident()) {
@@ -115,8 +116,8 @@ std::optional<Step> Checkpointer::start_between_gaps(const std::vector<Step>& ch
   return std::nullopt;
 }
 
-os::Task<Checkpointer::Shortcut> Checkpointer::shortcut_for(Step step, format::Piece base,
-                                                            os::Time deadline) {
+os::Task<CheckpointPicker::Shortcut> CheckpointPicker::shortcut_for(Step step, format::Piece base,
+                                                                    os::Time deadline) {
   const Step worthwhile = worthwhile_after(base);
   const std::vector<Step> steps = session_.room.checkpoints();
   const auto after = std::ranges::upper_bound(steps, step);
@@ -143,7 +144,7 @@ os::Task<Checkpointer::Shortcut> Checkpointer::shortcut_for(Step step, format::P
 
 // Testers often press within seconds of each other. If shortcuts are large, a re-run plays those
 // seconds sooner than it could have one of its own, and the machine is spared a world's work.
-std::optional<Step> Checkpointer::shared_shortcut(Step ideal, Step worthwhile) const {
+std::optional<Step> CheckpointPicker::shared_shortcut(Step ideal, Step worthwhile) const {
   const std::chrono::microseconds step_time(session_.room.step_cpu_us());
   if (step_time.count() == 0) return std::nullopt;
   const uint64_t steps_as_slow = kShortcutTimePerByte * last_shortcut_bytes_ / step_time;
@@ -155,8 +156,8 @@ std::optional<Step> Checkpointer::shared_shortcut(Step ideal, Step worthwhile) c
   return best > worthwhile && best >= ideal - steps_as_slow ? best : std::nullopt;
 }
 
-std::optional<format::Piece> Checkpointer::waypoint_for(Step step,
-                                                        const format::Piece& base) const {
+std::optional<format::Piece> CheckpointPicker::waypoint_for(Step step,
+                                                            const format::Piece& base) const {
   const Entry* best = nullptr;
   for (const History::Entries* entries : {&history_.remembered(), &history_.resident()}) {
     for (const auto& [number, entry] : *entries) {
@@ -168,11 +169,11 @@ std::optional<format::Piece> Checkpointer::waypoint_for(Step step,
   return best != nullptr ? std::optional(best->piece) : std::nullopt;
 }
 
-Step Checkpointer::worthwhile_after(const format::Piece& base) const {
+Step CheckpointPicker::worthwhile_after(const format::Piece& base) const {
   return Step(base.steps().first()) + session_.room.start().checkpoint_steps;
 }
 
-os::Task<> Checkpointer::pack_shortcut(Step step, format::Piece base) {
+os::Task<> CheckpointPicker::pack_shortcut(Step step, format::Piece base) {
   while (session_.now() < packing_shortcuts_.at(step))
     co_await shortcut_awaited_.wait_until(packing_shortcuts_.at(step));
   const auto made = co_await pack(format::Piece::SHORTCUT, step, std::move(base), false);
@@ -180,23 +181,23 @@ os::Task<> Checkpointer::pack_shortcut(Step step, format::Piece base) {
   if (made) last_shortcut_bytes_ = made->new_bytes;
 }
 
-os::Task<> Checkpointer::pack_base(Step step, std::optional<format::Piece> earlier,
-                                   bool essential) {
+os::Task<> CheckpointPicker::pack_base(Step step, std::optional<format::Piece> earlier,
+                                       bool essential) {
   const auto made = co_await pack(format::Piece::BASE, step, std::move(earlier), essential);
   packing_base_ = false;
   base_failed_ = !made;
   if (made) poll();
 }
 
-os::Task<std::optional<format::Piece>> Checkpointer::pack_after(format::Piece earlier, Step step) {
+os::Task<std::optional<format::Piece>> CheckpointPicker::pack_after(format::Piece earlier,
+                                                                    Step step) {
   auto made = co_await pack(format::Piece::SHORTCUT, step, std::move(earlier), false);
   if (!made) co_return std::nullopt;
   co_return std::move(made->piece);
 }
 
-os::Task<std::optional<Checkpointer::Made>> Checkpointer::pack(Kind kind, Step step,
-                                                               std::optional<format::Piece> earlier,
-                                                               bool essential) {
+os::Task<std::optional<CheckpointPicker::Made>> CheckpointPicker::pack(
+    Kind kind, Step step, std::optional<format::Piece> earlier, bool essential) {
   // The new piece will name objects of the earlier one, so those must stay until it is added.
   std::optional<Pin> pin;
   Entry* entry = earlier ? history_.find(*earlier) : nullptr;

@@ -1,4 +1,4 @@
-#include "state/hand_over/births.hpp"
+#include "state/hand_over/new_field_defaults.hpp"
 
 #include "base/error.hpp"
 #include "state/hand_over/survey.hpp"
@@ -14,7 +14,8 @@ constexpr Side kOurs = kOriginal;
 
 }  // namespace
 
-Births::Births(const Program& original, const Program& patched) : builds_(patched, original) {
+NewFieldDefaults::NewFieldDefaults(const Program& original, const Program& patched)
+    : builds_(patched, original) {
   for (const BuildPair::Change& change : builds_.changes()) {
     for (const Field& field : change.match->original().fields) {
       if (change.match->is_new(field, kOurs))
@@ -23,7 +24,7 @@ Births::Births(const Program& original, const Program& patched) : builds_(patche
   }
 }
 
-void Births::look(BytesView bytes) {
+void NewFieldDefaults::look(BytesView bytes) {
   TypedWorld world(WorldView(builds_.program(kOurs), bytes));
   const Census census = survey(builds_, world, {});
   looks_ += census.regions().size();
@@ -38,16 +39,17 @@ void Births::look(BytesView bytes) {
   }
 }
 
-bool Births::has_seen_enough() const { return unseen_.empty() || looks_ > kMostLooks; }
+bool NewFieldDefaults::has_seen_enough() const { return unseen_.empty() || looks_ > kMostLooks; }
 
-FirstValues Births::first_values() const {
+FirstValues NewFieldDefaults::first_values() const {
   FirstValues values = values_;
   for (auto& [key, value] : values) value.has_unused_zeros = with_spare_slots_.contains(key);
   return values;
 }
 
 // A slot is there before the game puts it to use, and between uses.
-void Births::visit(TypedWorld& world, const Match& match, uint64_t address, bool is_slot) {
+void NewFieldDefaults::visit(TypedWorld& world, const Match& match, uint64_t address,
+                             bool is_slot) {
   const Type& type = match.original();
   if (match.same_bytes || !match.is_compatible || type.kind == Kind::kUnion) return;
   ++looks_;

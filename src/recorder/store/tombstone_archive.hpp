@@ -12,11 +12,11 @@ namespace tickrec::recorder {
 // Tombstones that are on disk alone (rule 12), in a few sorted files. Memory and the time to open
 // it depend on how many files there are, which grows as the logarithm of the tombstones. Only one
 // task may write, with add() and tidy().
-class Archive {
+class TombstoneArchive {
  public:
   using Found = protocol::ListTombstones::Reply;
 
-  Archive(os::Host& host, os::Path folder, Volume& volume)
+  TombstoneArchive(os::Host& host, os::Path folder, Volume& volume)
       : host_(host), folder_(std::move(folder)), volume_(volume) {}
   void open();
 

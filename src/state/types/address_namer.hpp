@@ -13,10 +13,10 @@ struct Place {
 };
 
 // Names any address in a world or its library. Valid until the game next runs.
-class Locator {
+class AddressNamer {
  public:
-  explicit Locator(const WorldView& world);
-  ~Locator();
+  explicit AddressNamer(const WorldView& world);
+  ~AddressNamer();
 
   Place locate(uint64_t address) const;
   // The value without parts that holds the byte, if its type is known.

@@ -14,9 +14,9 @@ constexpr os::Duration kShortcutTimePerByte = std::chrono::nanoseconds(30);
 
 // Decides which of the room's in-memory checkpoints become pieces: a base now and then, a base
 // after each gap, and a shortcut when a mark wants one.
-class Checkpointer {
+class CheckpointPicker {
  public:
-  Checkpointer(LiveSession& session, History& history);
+  CheckpointPicker(LiveSession& session, History& history);
 
   // Starts a base if one is due.
   void poll();
