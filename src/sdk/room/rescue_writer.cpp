@@ -49,6 +49,8 @@ RescueWriter::RescueWriter(shared_memory::Shared& shared, shared_memory::Session
   static std::once_flag once;
   std::call_once(once, [] { pthread_atfork(nullptr, nullptr, drop_lock); });
   own_lock = lock.release();
+  // Without the log's start a sender can use none of the room's files, and a new thread may be late.
+  look();
   rescue_.has_writer = true;
   thread_ = capture::start_background_thread("tickrec-rescue", 0,
                                              [this](const std::stop_token& stop) { run(stop); });
@@ -66,24 +68,25 @@ RescueWriter::~RescueWriter() {
 void RescueWriter::run(const std::stop_token& stop) {
   // The end of each step wakes it. If the next is late, that one may be running out of memory.
   const capture::Duration until_late = capture::Duration(1500ms) / start_.steps_per_second;
-  uint32_t news = 0;
-  for (capture::Clock::time_point next_try;;) {
+  for (uint32_t news = 0;;) {
     const uint32_t old_news = std::exchange(news, rescue_.news.count());
     rescue_.will_look_soon = news != old_news;
     const bool is_last = stop.stop_requested();
-    try {
-      if (capture::Clock::now() >= next_try) rescue_.is_wanted ? write_news() : clear();
-    } catch (const Error& error) {
-      log::warning("the rescue log could not be written", "why", error.what());
-      clear();
-      next_try = capture::Clock::now() + kRestAfterFailure;
-    }
+    look();
     rescue_.note_written(news);
     if (is_last) return;
     if (shared_.unpaced) std::this_thread::sleep_for(kUnpacedRest);
     rescue_.news.wait(news,
                       rescue_.will_look_soon ? std::min(until_late, kLongestWatch) : kLongestRest);
   }
+}
+
+void RescueWriter::look() try {
+  if (capture::Clock::now() >= next_try_) rescue_.is_wanted ? write_news() : clear();
+} catch (const Error& error) {
+  log::warning("the rescue log could not be written", "why", error.what());
+  clear();
+  next_try_ = capture::Clock::now() + kRestAfterFailure;
 }
 
 void RescueWriter::write_news() {

@@ -12,12 +12,14 @@ namespace tickrec::room {
 // One to a process.
 class RescueWriter {
  public:
-  // Call it after the uplink's hello. It does nothing if that has made no files.
+  // Call it after the uplink's hello. It does nothing if that has made no files. Otherwise
+  // it writes the log's start and the first step before it returns.
   RescueWriter(shared_memory::Shared& shared, shared_memory::SessionStart start);
   ~RescueWriter();
 
  private:
   void run(const std::stop_token& stop);
+  void look();
   void write_news();
   void clear();
   void begin_other_file();
@@ -37,6 +39,7 @@ class RescueWriter {
   std::optional<shared_memory::RescueState> state_;  // As this file has it.
   uint64_t states_ = 0;
   capture::Clock::time_point stats_due_;
+  capture::Clock::time_point next_try_;
   std::jthread thread_;
 };
 
