@@ -39,6 +39,13 @@ Nothing is synced. Throwing the files away after a reboot would have been simple
 The first version began to protect a session only once its first base was compressed. A model tester lost a press at step 2 that way, and one at step 100 while other rooms' presses had paused that base.
 The first world is now written as it is before the room steps, and removed when its base is there.
 
+## Two later losses
+
+- **A late thread lost a whole session.** The room's thread also wrote the log's start, without which a sender takes the files for torn. A test that kills a room 100 steps after it opened failed now and then.
+  With that thread's writes delayed by up to 150 ms, it failed 16 times in 60. The room now writes the start itself as it opens, and it failed in none of 60.
+- **The sender shed what it had come to save.** It read the whole log, and then trimmed it to a live uplink's 256 MiB. Of 360 MiB of levels, the recorders got 246, and a waiting press was lost. 150 MiB came through whole.
+  Nothing is shed now once a room is gone, since its log only moves from the ring or the disk, and cannot grow.
+
 ## Tests
 
 `tests/e2e/record/test_killed_together.py`, which also freezes the disk under a stepping room.

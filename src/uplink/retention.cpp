@@ -21,15 +21,14 @@ constexpr os::Duration kStalledAfter = 10s;
 
 }  // namespace
 
-void Retention::trim(const Wants& wants) {
+void Retention::trim(const Wants& wants, bool is_room_alive) {
   const std::optional<StepRange> log = history_.unbroken_log();
   if (!log) return;
   const Step recent = session_.window_start(log->last);
   free_what_is_safe(history_.start_for(std::min(recent, wants.from)));
   forget_used_shortcuts(wants.shortcuts);
   forget_the_distant_past(std::min(log->last, wants.from));
-  // A copy that was made between two trims is over the limits, but grows no more.
-  if (session_.options.is_from_unsent_file) return;
+  if (!is_room_alive) return;
   shed_checkpoints(history_.start_for(recent));
   shed_log();
 }

@@ -28,7 +28,8 @@ class Retention {
         streams_(streams),
         clients_(clients) {}
 
-  void trim(const Wants& wants);
+  // Once the room is gone nothing is shed: its log only moves here, and can grow no more.
+  void trim(const Wants& wants, bool is_room_alive);
   // Whether more log could soon make it shed some that the recorders are about to take.
   bool needs_time_for_log();
 

@@ -200,7 +200,7 @@ class Uplink::Parts {
   }
 
   void trim() {
-    retention_.trim(marker_.wants());
+    retention_.trim(marker_.wants(), !has_ended(session_.room.state()));
     marker_.note_steps_that_left();
   }
 

@@ -49,7 +49,7 @@ RescueWriter::RescueWriter(shared_memory::Shared& shared, shared_memory::Session
   static std::once_flag once;
   std::call_once(once, [] { pthread_atfork(nullptr, nullptr, drop_lock); });
   own_lock = lock.release();
-  // Without the log's start a sender can use none of the room's files, and a new thread may be late.
+  // A new thread may be late, and without the log's start a sender can use none of these files.
   look();
   rescue_.has_writer = true;
   thread_ = capture::start_background_thread("tickrec-rescue", 0,

@@ -125,6 +125,34 @@ def test_so_is_a_session_that_no_recorder_has_heard_of(make_cluster, start):
     assert cluster.json("rerun", kill["id"], "--from", 0)["verdict"] == "identical"
 
 
+@pytest.mark.parametrize("uplinks_end", [signal.SIGKILL, signal.SIGTERM], ids=["killed", "stopped"])
+def test_so_is_a_backlog_that_is_larger_than_the_uplinks_buffer(make_cluster, start, uplinks_end):
+    cluster = make_cluster(recorders=3, budget="2GB")
+    server = start(cluster)
+    server.do("play", 100)
+    server.save()
+    await_copies(server)
+    server.signal_uplink(signal.SIGSTOP)
+    for number in range(9):
+        level = server.home / f"level{number}"
+        level.write_bytes(os.urandom(30 << 20))
+        server.step(f"read {level}")
+        level.unlink()
+    server.press()
+    for order in ("one-more", "last-step"):  # The writer looks for presses after steps.
+        server.step(order)
+        wait_until(lambda: is_in_rescue_log(cluster.unsent, order.encode()), "it is written")
+    os.kill(server.process.pid, signal.SIGKILL)
+    server.process.wait()
+    for number in (uplinks_end, signal.SIGCONT):
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(server.uplinks[-1], number)
+    server.wait()
+    send_unsent(server)
+    _, pressed, _ = marks_of(cluster, server.session, 3)
+    assert cluster.json("rerun", pressed["id"], "--from", 0)["verdict"] == "identical"
+
+
 def test_so_is_one_whose_first_base_was_not_yet_compressed(make_cluster):
     cluster = make_cluster(recorders=3)
     room = cluster.room("--world-mb", 40, "--mark", 2, "--note", "too young")
