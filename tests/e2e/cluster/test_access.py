@@ -12,6 +12,7 @@ import time
 
 import pytest
 
+from access import connect, issue
 from harness import COULD_NOT_RUN, wait_until
 from recordings import Recorded, wait_for_step
 from wire import ANSWERED, DENIED, Caller, endpoint
@@ -46,19 +47,6 @@ ALLOWED = {
 @pytest.fixture
 def cluster(make_cluster):
     return make_cluster(workers=1)
-
-
-def issue(cluster, role, *flags, name="someone"):
-    return cluster.json("token", name, "--role", role, "--dir", cluster.folder, *flags)
-
-
-def connect(server, token, **options):
-    def attempt():
-        try:
-            return Caller(server.listen, token, **options)
-        except ConnectionRefusedError:
-            return None
-    return wait_until(attempt, f"{server.name} listens")
 
 
 def test_each_role_may_make_its_own_calls_and_no_other(cluster):

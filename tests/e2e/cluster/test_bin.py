@@ -3,9 +3,9 @@ import time
 
 import pytest
 
+from api_client import Client
 from harness import COULD_NOT_RUN, REFUSED, wait_until
 from recordings import Recorded
-from test_api import Client
 
 WEEK_MS = 7 * 24 * 3600 * 1000
 

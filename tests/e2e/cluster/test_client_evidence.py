@@ -2,10 +2,10 @@
 import os
 import signal
 
+from api_client import Client
 from ashfall import start_bots, start_room
 from harness import BIN, wait_until
 from recordings import Recorded
-from test_api import Client
 
 
 def test_a_list_of_screenshots_says_that_a_recorder_is_silent(make_cluster):

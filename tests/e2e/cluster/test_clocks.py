@@ -4,9 +4,9 @@ import tomllib
 
 import pytest
 
+from access import connect
 from harness import COULD_NOT_RUN, Cluster, wait_until
 from recordings import Recorded
-from test_access import connect
 
 FAKETIME = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
 

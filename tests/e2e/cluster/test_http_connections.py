@@ -6,8 +6,8 @@ import urllib.parse
 
 import pytest
 
+from api_client import Client
 from harness import wait_until
-from test_api import Client
 from test_worker_views import COUNTER, send, verified_mark
 from wire import endpoint
 from workshop import Workshop

@@ -10,8 +10,8 @@ from pathlib import Path
 
 import pytest
 
+from api_client import Client
 from harness import BIN, COULD_NOT_RUN, DIFFERS, OK, PATIENCE_S, Program, run, wait_until
-from test_api import Client
 from workshop import Workshop, edited, mark_in, world
 
 # It cannot leave step 50 until its output has been read, which is more than a pipe holds.

@@ -2,7 +2,7 @@
 import json
 from urllib.parse import urlencode
 
-from test_api import Client
+from api_client import Client
 from workshop import Workshop, edited, mark_in, world
 
 GAME = world("int hp = 100;", "if (n == 80) hp -= 200;")

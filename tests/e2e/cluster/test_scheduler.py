@@ -6,9 +6,9 @@ from pathlib import Path
 
 import pytest
 
+from access import connect, issue
 from duel import DAMAGE_CHECK, build, record_in
 from harness import CHECK_FAILED, COULD_NOT_RUN, DIFFERS, wait_until
-from test_access import connect, issue
 from wire import ANSWERED, DENIED, message, varint
 from workshop import INPUT, Workshop, edited, mark_in, world
 

@@ -4,9 +4,9 @@ import tomllib
 
 import pytest
 
+from access import connect, issue
 from harness import BIN, COULD_NOT_RUN, REFUSED, clean_environment, run, wait_until
 from recordings import Recorded
-from test_access import connect, issue
 from wire import ANSWERED, DENIED
 
 

@@ -1,9 +1,9 @@
 """An unhashed step narrows what a mark guarantees, but never what it opens (rule 9)."""
 import pytest
 
+from api_client import Client
 from harness import INCONCLUSIVE, wait_until
 from recordings import wait_until_kept
-from test_api import Client
 from test_worker import proof_of
 
 FIRST, MARKED, END = 110, 200, 230

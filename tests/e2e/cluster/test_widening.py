@@ -1,10 +1,10 @@
 """A mark's window has its step, and widening only adds to it."""
 from concurrent.futures import ThreadPoolExecutor
 
+from access import connect, issue
 from duel import record_in
 from harness import BUILD, wait_until
 from recordings import Recorded, wait_until_kept
-from test_access import connect, issue
 from wire import ANSWERED
 
 

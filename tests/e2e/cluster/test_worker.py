@@ -5,9 +5,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from api_client import Client
 from duel import DAMAGE_CHECK, build, record_in
 from harness import BUILD, CANNOT_BE_TESTED, CHECK_FAILED, wait_until
-from test_api import Client
 
 
 @pytest.fixture

@@ -7,9 +7,9 @@ from urllib.parse import quote
 
 import pytest
 
+from api_client import Client
 from harness import BIN, DIFFERS, OK, Program, wait_until
 from recordings import wait_until_kept
-from test_api import Client
 from workshop import Workshop, edited, mark_in, world
 
 COUNTER = world("int steps = 0, hp = 100;", "++steps; if (n == 60) hp -= 10;")

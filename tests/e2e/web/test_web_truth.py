@@ -7,12 +7,12 @@ import pytest
 from selenium.webdriver import Keys
 
 import test_web
+from api_client import Client
 from ashfall import start_room
 from browser import sign_in
 from duel import Desk, build, record_in
 from harness import BUILD, DIFFERS, wait_until
 from recordings import Recorded
-from cluster.test_api import Client
 from record.test_endings import Server
 from test_web import compare, drive_and_press_f8, mark_in, shows_step, step_on_screen
 from workshop import LUA_HOST, Workshop, edited, world
