@@ -92,6 +92,35 @@ TEST_F(LateChanges, AnEditUndoesNoLaterOneWithOrWithoutWas) {
   EXPECT_EQ(summary().facts().at("status"), "fixed");
 }
 
+// The ledger's time stands still meanwhile, so counting back makes the later edit seem the older.
+TEST_F(LateChanges, AnEditThatWaitedForAQuorumIsNotPutBeforeAnOlderOne) {
+  const auto all = {"a", "b", "c", "d", "e", "f"};
+  is_held_back = [](const auto&, const auto& change) { return !change.request().empty(); };
+  const auto edit = [this](const char* gateway, const char* status, os::Duration timeout) {
+    return protocol::call(user.host(), gateway, setting(status), timeout);
+  };
+  ASSERT_FALSE(user.run(os::attempt(edit("west:1", "older", 50ms))));
+  for (const char* name : all) running.erase(name);
+  universe.run_for(500ms);
+  os::Group<bool, EditMark::Reply> later(user.host().loop);
+  later.add(true, edit("east:1", "later", 10s));
+  universe.run_for(500ms);
+  held_back.clear();
+  bool has_older = false;
+  for (const char* name : all) start_recorder(name);
+  hold_back([&](const std::string& from, const ledger::Change& change) {
+    return from == "east" && !change.request().empty();
+  });
+  for (int turn = 0; turn < 30 && !has_older; ++turn) {
+    universe.run_for(100ms);
+    has_older = summary().facts().at("status") == "older";
+  }
+  ASSERT_TRUE(has_older);
+  deliver_held_back();
+  const bool is_acknowledged = static_cast<bool>(user.run(later.next())->outcome);
+  EXPECT_EQ(summary().facts().at("status"), is_acknowledged ? "later" : "older");
+}
+
 TEST_F(LateChanges, AnEditIsNotAcknowledgedOnceAReleaseByFilterHasTakenItsMark) {
   os::Group<bool, EditMark::Reply> reopening(user.host().loop);
   reopening.add(true, protocol::call(user.host(), "west:1", setting("open", "fixed"), 10s));

@@ -32,6 +32,11 @@ Follower::Follower(os::Host& host, Client& client, std::vector<Bytes> prefixes, 
   tasks_.spawn(keep_confirming());
 }
 
+uint64_t Follower::most_time_ms_at(os::Time moment) const {
+  if (confirmed_at_ == os::Time::min()) return UINT64_MAX;
+  return confirmed_time_ms_ + (std::max(moment, confirmed_at_) - confirmed_at_) / 1ms;
+}
+
 os::Task<> Follower::confirm(os::Duration timeout) {
   const os::Time deadline = host_.loop.now() + timeout;
   for (const uint64_t question = questions_ + 1; answered_ < question;) {
@@ -152,6 +157,7 @@ os::Task<> Follower::ask_leader() {
   }
   co_await reach(newest.clock().entry(), kPeriod);
   if (newest.clock().time_ms() > clock_.time_ms()) clock_ = newest.clock();
+  confirmed_time_ms_ = newest.clock().time_ms();
 }
 
 }  // namespace tickrec::ledger

@@ -32,6 +32,9 @@ class Follower {
   int64_t unix_ms() const { return clock_.unix_ms(); }
   // The owner has every change that was acknowledged before this. It is renewed every second.
   os::Time confirmed_at() const { return confirmed_at_; }
+  // What the ledger's time is at `moment`, unless it has stood still since confirmed_at().
+  // UINT64_MAX until it has been confirmed.
+  uint64_t most_time_ms_at(os::Time moment) const;
 
   // Returns once confirmed_at() is no earlier than the call. Calls share their questions to the
   // leader. Throws kUnavailable, with the reason.
@@ -52,6 +55,7 @@ class Follower {
   Pull position_;
   protocol::LedgerClock clock_;
   os::Time confirmed_at_ = os::Time::min();
+  uint64_t confirmed_time_ms_ = 0;
   uint64_t questions_ = 0;  // That have been put to the leader.
   uint64_t answered_ = 0;   // The last of them that was confirmed.
   uint64_t awaited_ = 0;    // The last that anyone has waited for.

@@ -48,7 +48,7 @@ os::Task<EditMark::Reply> Editor::edit(Receipt receipt, EditMark request) {
   change.mutable_edit()->set_mark(mark->id.bytes());
   proposer_.sign(change, receipt.caller, request.nonce());
   change.set_seen(seen.version());
-  if (!request.has_version() && request.was().empty() && seen.is_exact())
+  if (!request.has_version() && request.was().empty() && seen.is_exact() && seen.is_timed())
     change.mutable_edit()->set_blind_since_ms(seen.received_by_ms());
 
   const std::vector<MarkRef> marks(1, mark);

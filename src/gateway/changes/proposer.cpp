@@ -43,6 +43,7 @@ SeenVersion::SeenVersion(const os::Loop& clock, const LedgerFeed& feed, const Re
   const uint64_t now_ms = feed.clock().time_ms() + 1;
   received_by_ms_ =
       now_ms - std::min<uint64_t>(now_ms, (clock.now() - receipt.arrived - doubt) / 1ms);
+  is_timed_ = receipt.most_time_ms <= received_by_ms_ + kMostDoubt / 1ms;
 }
 
 void SeenVersion::consider(uint64_t version, uint64_t time_ms) {
@@ -53,7 +54,8 @@ void SeenVersion::consider(uint64_t version, uint64_t time_ms) {
 
 Receipt Proposer::receive(const protocol::Caller& caller) const {
   const os::Time now = host_.loop.now();
-  return {caller, std::min(caller.arrived, now), now};
+  const os::Time arrived = std::min(caller.arrived, now);
+  return {caller, arrived, now, feed_.most_time_ms_at(arrived)};
 }
 
 void Proposer::sign(ledger::Change& change, const protocol::Caller& caller, uint64_t nonce) const {

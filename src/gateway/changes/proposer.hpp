@@ -12,6 +12,7 @@ struct Receipt {
   protocol::Caller caller;
   os::Time arrived;
   os::Time taken_up;
+  uint64_t most_time_ms;  // The ledger's time at the arrival, counted on from before it.
 };
 
 // Works out the version that a request has seen (rule 27). One that names none has seen all that
@@ -28,12 +29,16 @@ class SeenVersion {
   uint64_t received_by_ms() const { return received_by_ms_; }
   // Whether no change that was considered may be from before the receipt, and yet count as unseen.
   bool is_exact() const { return newest_in_doubt_ <= version_; }
+  // Whether received_by_ms() is about right. It is too early if the ledger's time stood still, as
+  // it does with no quorum, or if news of it came late.
+  bool is_timed() const { return is_timed_; }
 
  private:
   uint64_t version_;
   uint64_t first_later_;
   uint64_t newest_in_doubt_ = 0;
   uint64_t received_by_ms_ = 0;  // In ledger time.
+  bool is_timed_ = false;
 };
 
 template <typename Request>
