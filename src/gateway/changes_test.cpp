@@ -640,6 +640,18 @@ TEST_F(Widening, ThatOneGatewayHasShownIsKnownToEveryOther) {
   EXPECT_EQ(shown_by("west").holds_size(), 2);
 }
 
+TEST_F(Widening, WhoseHoldersAreUnheardMakesItsMarkShortAtOnce) {
+  grow_to_nine();
+  cut_from("west", {"g", "h", "i"});
+  universe.run_for(kSettle);
+  for (const char* holder : {"g", "h", "i"}) ASSERT_TRUE(ask(keep, holder));
+  universe.run_for(5ms);
+  ASSERT_EQ(shown_by("east").holds_size(), 2);
+  const protocol::MarkSummary shown = shown_by("west").summary();
+  EXPECT_EQ(shown.steps().last(), narrow);
+  EXPECT_EQ(shown.state(), protocol::MarkSummary::SHORT);
+}
+
 TEST_F(Changes, OfTwoEditsThatWaitForStalledHoldersAtMostOneWins) {
   for (os::Duration stall = 1500ms; stall < 4s; stall += 100ms) {
     const std::string mark = settled_mark();

@@ -95,6 +95,8 @@ std::optional<MarkState> Mark::assess(unsigned copies) const {
   const StepRange left = joined_window(*this).steps;
   const auto is_short = [&](const KnownHold& hold) {
     const bool wider = hold.is_shown_window() && hold.steps.spanning(left) != left;
+    // Its copies may be about to be reported, but until then the mark is shown without its steps.
+    if (wider && hold.saved && hold.copies.empty()) return true;
     return !hold.ended && !hold.being_made && (wider || reach_of(hold) == Summary::HELD) &&
            hold.spread().machines() < copies;
   };
