@@ -280,6 +280,16 @@ TEST_F(Judge, TakesReleasesWhenItIsFull) {
   EXPECT_EQ(refusal_of(releasing(true)), Answer::NONE);
 }
 
+TEST_F(Judge, TakesWideningsWhenItIsFull) {
+  context.is_full = true;
+  Change change = enrolling();
+  EXPECT_EQ(refusal_of(change), Answer::FULL);
+  MarkRow& mark = *change.mutable_enrol()->mutable_marks(0);
+  mark.mutable_windows(0)->mutable_hold()->set_purpose(format::Hold::WIDENED);
+  EXPECT_EQ(refusal_of(change), Answer::NONE);
+  EXPECT_TRUE(rows.has(mark_key(kMark)));
+}
+
 // A full ledger forgets after a thousand what another forgets after a million.
 TEST_F(Judge, NeverEnrolsAMarkThatWasPurgedLongAgo) {
   make(releasing(true));

@@ -137,6 +137,16 @@ bool require_room(Judging& judging) {
   return false;
 }
 
+// A full ledger takes these too, or a mark that lost its widening would pass for whole (rule 25).
+bool is_of_widenings(const Enrol& enrol) {
+  const auto is_widened = [](const MarkRow& mark) {
+    return std::ranges::any_of(mark.windows(), [](const MarkRow::Window& window) {
+      return window.hold().purpose() == format::Hold::WIDENED;
+    });
+  };
+  return !enrol.marks().empty() && std::ranges::all_of(enrol.marks(), is_widened);
+}
+
 bool require_unreleased(Judging& judging, const MarkId& id) {
   const std::optional<BinRow> bin = judging.rows.get<BinRow>(bin_key(id));
   const std::optional<PurgeRow> purged = judging.rows.get<PurgeRow>(purge_key(id));
@@ -236,7 +246,7 @@ void add_edit(Judging& judging, const MarkId& id, const Bytes& key, const EditRo
 }
 
 void apply(Judging& judging, const Enrol& enrol) {
-  if (!require_room(judging)) return;
+  if (!is_of_widenings(enrol) && !require_room(judging)) return;
   TypedTable& rows = judging.rows;
   for (const format::Tombstone& withdrawal : enrol.withdrawals())
     withdraw(rows, judging.context, withdrawal);

@@ -92,8 +92,11 @@ os::Task<> Enroller::keep_enrolling() {
     std::erase_if(widened_, [&](const MarkId& id) { return !waiting_.contains(id); });
     const std::vector<MarkId> marks(waiting_.begin(), waiting_.end());
     const os::Outcome<> enrolled = co_await os::attempt(enrol(marks));
-    is_refused_ = !enrolled && enrolled.error().cause() == Cause::kRefused;
     if (enrolled) continue;
+    if (enrolled.error().cause() == Cause::kRefused) {  // It is full, but has room for these.
+      const std::vector<MarkId> widened(widened_.begin(), widened_.end());
+      co_await os::attempt(enrol(widened));
+    }
     log::warning("could not enrol marks", "why", enrolled.error().what());
     co_await os::sleep(host_.loop, kHeartbeat);
   }
@@ -128,11 +131,10 @@ os::Task<> Enroller::introduce(std::vector<MarkRef> marks) {
 }
 
 os::Task<protocol::AsOf> Enroller::confirm_widenings(protocol::AsOf as_of) {
-  // A full ledger must go on confirming lists, since a release by filter needs one.
-  if (!as_of.confirmed() || widened_.empty() || is_refused_) co_return as_of;
+  if (!as_of.confirmed() || widened_.empty()) co_return as_of;
   const std::vector<MarkId> marks(widened_.begin(), widened_.end());
   const os::Outcome<> enrolled = co_await os::attempt(enrol(marks));
-  as_of.set_confirmed(enrolled || enrolled.error().cause() == Cause::kRefused);
+  as_of.set_confirmed(static_cast<bool>(enrolled));
   co_return as_of;
 }
 

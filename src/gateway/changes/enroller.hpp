@@ -29,7 +29,6 @@ class Enroller {
   Proposer& proposer_;
   std::set<MarkId> waiting_;
   std::set<MarkId> widened_;  // Those of them whose news has a widening.
-  bool is_refused_ = false;   // The ledger is full.
   os::Scope tasks_;
 };
 
