@@ -202,7 +202,8 @@ os::Task<> Engineer::mark_steps(const FakeRoom& room, StepRange steps,
     co_return;
   }
   if (says(shortfall, "evicted")) referee_.reach("a mark met an eviction");
-  const bool excused = says(shortfall, "cannot be heard") || says(shortfall, "for marks is full");
+  const bool excused = says(shortfall, "cannot be heard") || says(shortfall, "for marks is full") ||
+                       says(shortfall, "room for marks is on too few machines");
   const bool only_unhashed =
       marked && format::to_range(marked->hold.window()) == steps && !room.flawless(steps);
   referee_.require(
