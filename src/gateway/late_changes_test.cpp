@@ -121,6 +121,30 @@ TEST_F(LateChanges, AnEditThatWaitedForAQuorumIsNotPutBeforeAnOlderOne) {
   EXPECT_EQ(summary().facts().at("status"), is_acknowledged ? "later" : "older");
 }
 
+// Keepers that restart count on from their last entry, so the two edits may get the same time.
+TEST_F(LateChanges, NorIsOneThatCameJustAfterTheKeepersRestarted) {
+  const auto all = {"a", "b", "c", "d", "e", "f"};
+  const auto edit = [this](const char* gateway, const char* status, os::Duration timeout) {
+    return protocol::call(user.host(), gateway, setting(status), timeout);
+  };
+  universe.run_for(2500ms);
+  ASSERT_FALSE(user.run(os::attempt(edit("west:1", "older", 50ms))));
+  for (const char* name : all) running.erase(name);
+  universe.run_for(500ms);
+  held_back.clear();
+  for (const char* name : all) start_recorder(name);
+  hold_back([](const auto&, const auto& change) { return !change.request().empty(); });
+  for (int turn = 0; !ask(about<protocol::DescribeMark>(mark), "east")->as_of().confirmed(); ++turn)
+    ASSERT_LT(turn, 10);
+  os::Group<bool, EditMark::Reply> later(user.host().loop);
+  later.add(true, edit("east:1", "later", 10s));
+  universe.run_for(50ms);
+  deliver_held_back();
+  const os::Outcome<EditMark::Reply> outcome = user.run(later.next())->outcome;
+  ASSERT_EQ(summary().facts().at("status"), "older");
+  EXPECT_FALSE(outcome);
+}
+
 TEST_F(LateChanges, AnEditIsNotAcknowledgedOnceAReleaseByFilterHasTakenItsMark) {
   os::Group<bool, EditMark::Reply> reopening(user.host().loop);
   reopening.add(true, protocol::call(user.host(), "west:1", setting("open", "fixed"), 10s));

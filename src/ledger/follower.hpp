@@ -30,6 +30,8 @@ class Follower {
   // The ledger's clocks as they were last heard, about a second ago. 0 until then.
   uint64_t time_ms() const { return clock_.time_ms(); }
   int64_t unix_ms() const { return clock_.unix_ms(); }
+  // The entry from which they had been counted on.
+  uint64_t timed_at() const { return clock_.entry(); }
   // The owner has every change that was acknowledged before this. It is renewed every second.
   os::Time confirmed_at() const { return confirmed_at_; }
   // What the ledger's time is at `moment`, unless it has stood still since confirmed_at().

@@ -163,6 +163,17 @@ TEST_F(Judge, RefusesAVersionThatItNeverMade) {
   EXPECT_EQ(refusal_of(setting("status", "fixed"), context.entry + 2), Answer::CHANGED);
 }
 
+TEST_F(Judge, PutsNoEditBeforeOneThatAnotherLeaderTimed) {
+  const uint64_t seen = context.entry;
+  Change first = blindly(setting("status", "open"));
+  first.mutable_edit()->set_timed_at(seen);
+  make(first);
+  context.steady_since = seen;
+  EXPECT_EQ(refusal_of(blindly(setting("status", "fixed")), seen), Answer::NONE);
+  context.steady_since = seen + 1;
+  EXPECT_EQ(refusal_of(blindly(setting("status", "closed")), seen), Answer::CHANGED);
+}
+
 TEST_F(Judge, PutsABlindEditBeforeAnotherThatOvertookIt) {
   const uint64_t seen = context.entry;
   make(blindly(setting("status", "open")));

@@ -158,18 +158,20 @@ bool require_unreleased(Judging& judging, const MarkId& id) {
 
 // The place of the first edit since `seen` that sets any of this one's keys, if that is blind too
 // and sets them all. Nobody can tell that this one did not come just before it.
-std::optional<Bytes> place_before_overtaker(const EditRows& edits, const Edit& edit,
-                                            uint64_t seen) {
+std::optional<Bytes> place_before_overtaker(const Judging& judging, const EditRows& edits,
+                                            const Edit& edit) {
   const size_t place_bytes = kEditRows.size() + MarkId::kSize + 1 + sizeof(uint64_t);
   std::optional<Bytes> place;
   std::set<std::string_view> covered;
   for (const auto& [key, row] : edits) {
-    if (row.stamp().version() <= seen ||
+    if (row.stamp().version() <= judging.change.seen() ||
         std::ranges::count(edit.values(), row.key(), &Edit::Value::key) == 0)
       continue;
     if (!place) place = key.substr(0, place_bytes);
-    const bool is_no_older =
-        row.has_blind_since_ms() && row.blind_since_ms() + kAtOnceMs >= edit.blind_since_ms();
+    // If time may have stood still since the other was received, that may be of any age.
+    const bool is_no_older = row.has_blind_since_ms() &&
+                             row.timed_at() >= judging.context.steady_since &&
+                             row.blind_since_ms() + kAtOnceMs >= edit.blind_since_ms();
     if (is_no_older && key.starts_with(*place + big_endian(kLastTurn))) covered.insert(row.key());
   }
   return std::ssize(covered) == edit.values_size() ? place : std::nullopt;
@@ -285,7 +287,7 @@ void apply(Judging& judging, const Edit& edit) {
   if (edits.size() + edit.values_size() > kEditsOnMark)
     return judging.refuse(Answer::TOO_MANY_EDITS, "a mark takes up to {} edits", kEditsOnMark);
   std::optional<Bytes> place;
-  if (edit.has_blind_since_ms()) place = place_before_overtaker(edits, edit, judging.change.seen());
+  if (edit.has_blind_since_ms()) place = place_before_overtaker(judging, edits, edit);
   if (!place && !require_unchanged(judging, edits, edit)) return;
 
   const Bytes rank =
@@ -297,6 +299,7 @@ void apply(Judging& judging, const Edit& edit) {
     *row.mutable_stamp() = judging.stamp();
     row.set_nonce(edit.nonce());
     if (edit.has_blind_since_ms()) row.set_blind_since_ms(edit.blind_since_ms());
+    row.set_timed_at(edit.timed_at());
     add_edit(judging, id, rank + row.key(), row);
   }
 }

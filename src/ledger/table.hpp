@@ -71,6 +71,8 @@ struct Context {
   // The ledger was rebuilt after this entry, so a row of that version or less may have had later
   // changes that are lost. 0 if it never was.
   uint64_t rebuilt_after = 0;
+  // Ledger time has run on one steady clock since this entry. Before it, it may have stood still.
+  uint64_t steady_since = 0;
   bool is_full = false;  // The table has outgrown some keeper's room for it.
   uint64_t origin = 0;   // These two are as in Keepers.
   bool is_in_use = false;

@@ -48,8 +48,10 @@ os::Task<EditMark::Reply> Editor::edit(Receipt receipt, EditMark request) {
   change.mutable_edit()->set_mark(mark->id.bytes());
   proposer_.sign(change, receipt.caller, request.nonce());
   change.set_seen(seen.version());
-  if (!request.has_version() && request.was().empty() && seen.is_exact() && seen.is_timed())
+  if (!request.has_version() && request.was().empty() && seen.is_exact() && seen.timed_at()) {
     change.mutable_edit()->set_blind_since_ms(seen.received_by_ms());
+    change.mutable_edit()->set_timed_at(*seen.timed_at());
+  }
 
   const std::vector<MarkRef> marks(1, mark);
   co_await enroller_.introduce(marks);

@@ -36,14 +36,16 @@ Cause cause_of(Answer::Refusal refusal) {
 
 SeenVersion::SeenVersion(const os::Loop& clock, const LedgerFeed& feed, const Receipt& receipt,
                          std::optional<uint64_t> named, uint64_t first_later)
-    : version_(named.value_or(feed.version_at(receipt.arrived))), first_later_(first_later) {
+    : version_(named.value_or(feed.version_at(receipt.arrived))),
+      // What a confirmed feed lacks is later, even if a new leader gives it an earlier time.
+      first_later_(std::min(first_later, feed.version() + 1)) {
   if (named) return;
   // Ledger time never runs fast, so what it calls older than the receipt is.
   const os::Duration doubt = std::min(clock.now() - receipt.taken_up, kMostDoubt);
   const uint64_t now_ms = feed.clock().time_ms() + 1;
   received_by_ms_ =
       now_ms - std::min<uint64_t>(now_ms, (clock.now() - receipt.arrived - doubt) / 1ms);
-  is_timed_ = receipt.most_time_ms <= received_by_ms_ + kMostDoubt / 1ms;
+  if (receipt.most_time_ms <= received_by_ms_ + kMostDoubt / 1ms) timed_at_ = feed.timed_at();
 }
 
 void SeenVersion::consider(uint64_t version, uint64_t time_ms) {

@@ -29,16 +29,16 @@ class SeenVersion {
   uint64_t received_by_ms() const { return received_by_ms_; }
   // Whether no change that was considered may be from before the receipt, and yet count as unseen.
   bool is_exact() const { return newest_in_doubt_ <= version_; }
-  // Whether received_by_ms() is about right. It is too early if the ledger's time stood still, as
-  // it does with no quorum, or if news of it came late.
-  bool is_timed() const { return is_timed_; }
+  // The entry from whose clock received_by_ms() was counted back. Absent if that is too early, as
+  // it is if the ledger's time stood still, or if news of it came late.
+  std::optional<uint64_t> timed_at() const { return timed_at_; }
 
  private:
   uint64_t version_;
   uint64_t first_later_;
   uint64_t newest_in_doubt_ = 0;
   uint64_t received_by_ms_ = 0;  // In ledger time.
-  bool is_timed_ = false;
+  std::optional<uint64_t> timed_at_;
 };
 
 template <typename Request>

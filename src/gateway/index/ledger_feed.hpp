@@ -45,6 +45,7 @@ class LedgerFeed {
   uint64_t version_at(os::Time time) const { return versions_.last_by(time); }
   // Its calendar is this gateway's own while that agrees with the keepers', or they are unheard.
   protocol::LedgerClock clock() const;
+  uint64_t timed_at() const { return follower_.timed_at(); }
   uint64_t most_time_ms_at(os::Time moment) const { return follower_.most_time_ms_at(moment); }
   // By most of the keepers' calendars, or 0 if they have not lately been heard.
   int64_t agreed_unix_ms() const { return is_in_touch() ? clock().unix_ms() : 0; }

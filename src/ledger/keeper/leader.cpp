@@ -142,6 +142,7 @@ os::Task<> Leader::stand() {
 os::Task<bool> Leader::settle(const Batch& batch, Recruiter& recruiter) {
   if (!is_in_step()) co_return false;
   const bool ticks = host_.loop.now() >= next_tick_;
+  if (replica_.head().hash() != last_made_) steady_since_ = replica_.entry() + 1;
   const Entry entry = make_entry(batch, recruiter, ticks);
   if (!ticks && entry.rows().empty() &&
       entry.head().keepers().since() == replica_.head().keepers().since()) {
@@ -149,6 +150,7 @@ os::Task<bool> Leader::settle(const Batch& batch, Recruiter& recruiter) {
     co_return result.agreed;
   }
   const bool is_chosen = co_await choose(entry, given_up_by_first(batch));
+  if (is_chosen) last_made_ = entry.head().hash();
   if (is_about_members(entry)) recruiter.review_soon();
   co_return is_chosen;
 }
@@ -173,6 +175,7 @@ Entry Leader::make_entry(const Batch& batch, const Recruiter& recruiter, bool ti
       .copies = copies_,
       .bin_time_ms = static_cast<uint64_t>(options_.bin_time / std::chrono::milliseconds(1)),
       .rebuilt_after = head.keepers().lineage().rebuilt_after(),
+      .steady_since = steady_since_,
       .is_full = replica_.rows().bytes() > canvasser_.room_bytes(),
       .origin = head.keepers().lineage().origin(),
       .is_in_use = head.keepers().in_use(),

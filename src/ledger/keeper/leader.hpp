@@ -56,7 +56,9 @@ class Leader {
   const Client& client_;
   Canvasser canvasser_;
   Ballot ballot_;
-  Bytes led_from_;  // The hash of the head at which `ballot_` may propose.
+  Bytes led_from_;             // The hash of the head at which `ballot_` may propose.
+  Bytes last_made_;            // The hash of the last entry that it made and saw chosen.
+  uint64_t steady_since_ = 0;  // The first of the entries that it has made in a row.
   os::Time next_tick_;
   os::Time next_attempt_ = os::Time::min();
   std::string why_no_quorum_;
