@@ -297,6 +297,9 @@ TEST_F(Judge, TakesWideningsWhenItIsFull) {
   EXPECT_EQ(refusal_of(change), Answer::FULL);
   MarkRow& mark = *change.mutable_enrol()->mutable_marks(0);
   mark.mutable_windows(0)->mutable_hold()->set_purpose(format::Hold::WIDENED);
+  context.is_overfull = true;
+  EXPECT_EQ(refusal_of(change), Answer::FULL);
+  context.is_overfull = false;
   EXPECT_EQ(refusal_of(change), Answer::NONE);
   EXPECT_TRUE(rows.has(mark_key(kMark)));
 }

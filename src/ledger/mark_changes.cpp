@@ -248,7 +248,8 @@ void add_edit(Judging& judging, const MarkId& id, const Bytes& key, const EditRo
 }
 
 void apply(Judging& judging, const Enrol& enrol) {
-  if (!is_of_widenings(enrol) && !require_room(judging)) return;
+  const bool has_reserve = is_of_widenings(enrol) && !judging.context.is_overfull;
+  if (!has_reserve && !require_room(judging)) return;
   TypedTable& rows = judging.rows;
   for (const format::Tombstone& withdrawal : enrol.withdrawals())
     withdraw(rows, judging.context, withdrawal);

@@ -93,7 +93,7 @@ os::Task<> Enroller::keep_enrolling() {
     const std::vector<MarkId> marks(waiting_.begin(), waiting_.end());
     const os::Outcome<> enrolled = co_await os::attempt(enrol(marks));
     if (enrolled) continue;
-    if (enrolled.error().cause() == Cause::kRefused) {  // It is full, but has room for these.
+    if (enrolled.error().cause() == Cause::kRefused) {  // It is full, but keeps room for these.
       const std::vector<MarkId> widened(widened_.begin(), widened_.end());
       co_await os::attempt(enrol(widened));
     }
@@ -134,7 +134,8 @@ os::Task<protocol::AsOf> Enroller::confirm_widenings(protocol::AsOf as_of) {
   if (!as_of.confirmed() || widened_.empty()) co_return as_of;
   const std::vector<MarkId> marks(widened_.begin(), widened_.end());
   const os::Outcome<> enrolled = co_await os::attempt(enrol(marks));
-  as_of.set_confirmed(static_cast<bool>(enrolled));
+  // A ledger with no room even for these must confirm lists, since a release by filter needs one.
+  as_of.set_confirmed(enrolled || enrolled.error().cause() == Cause::kRefused);
   co_return as_of;
 }
 

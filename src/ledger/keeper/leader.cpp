@@ -177,6 +177,7 @@ Entry Leader::make_entry(const Batch& batch, const Recruiter& recruiter, bool ti
       .rebuilt_after = head.keepers().lineage().rebuilt_after(),
       .steady_since = steady_since_,
       .is_full = replica_.rows().bytes() > canvasser_.room_bytes(),
+      .is_overfull = replica_.rows().bytes() / 2 > canvasser_.room_bytes(),
       .origin = head.keepers().lineage().origin(),
       .is_in_use = head.keepers().in_use(),
       .ends_kept = options_.ends_kept};
