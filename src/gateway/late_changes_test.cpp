@@ -127,18 +127,29 @@ TEST_F(LateChanges, NorIsOneThatCameJustAfterTheKeepersRestarted) {
   const auto edit = [this](const char* gateway, const char* status, os::Duration timeout) {
     return protocol::call(user.host(), gateway, setting(status), timeout);
   };
+  ledger::Change older;
+  const auto is_edit = [&](const std::string& from, const ledger::Change& change) {
+    if (from == "west" && change.has_edit()) older = change;
+    return from != "elsewhere" && change.has_edit();
+  };
+  is_held_back = is_edit;
   universe.run_for(2500ms);
   ASSERT_FALSE(user.run(os::attempt(edit("west:1", "older", 50ms))));
+  running.erase("west");
   for (const char* name : all) running.erase(name);
   universe.run_for(500ms);
   held_back.clear();
   for (const char* name : all) start_recorder(name);
-  hold_back([](const auto&, const auto& change) { return !change.request().empty(); });
+  hold_back(is_edit);
   for (int turn = 0; !ask(about<protocol::DescribeMark>(mark), "east")->as_of().confirmed(); ++turn)
     ASSERT_LT(turn, 10);
   os::Group<bool, EditMark::Reply> later(user.host().loop);
   later.add(true, edit("east:1", "later", 10s));
   universe.run_for(50ms);
+  ASSERT_FALSE(held_back.empty());
+  sim::Process server(universe, "elsewhere");
+  ledger::Client client(server.host(), [] { return std::vector<os::Address>{"a:1"}; });
+  server.run(client.change(older.SerializeAsString()));
   deliver_held_back();
   const os::Outcome<EditMark::Reply> outcome = user.run(later.next())->outcome;
   ASSERT_EQ(summary().facts().at("status"), "older");
