@@ -60,6 +60,25 @@ TEST_F(PurgedMarks, AreListedInPagesAfterTheRecentOnes) {
   EXPECT_EQ(listed, released);
 }
 
+TEST_F(PurgedMarks, AreListedWithNoQuorumInAnAnswerThatSaysSo) {
+  const std::string mark = old_release();
+  SearchMarks search;
+  search.mutable_filter()->add_states(MarkSummary::RELEASED);
+  search.set_limit(4);
+  for (const auto& silent : {std::array{"a", "b", "c"}, std::array{"d", "e", "f"}}) {
+    for (const char* name : silent) universe.wires.isolate(name);
+    for (int look = 0; look < 20; ++look, universe.run_for(1s)) {
+      auto page = ask(search);
+      ASSERT_TRUE(page) << look << ": " << page.error().what();
+      EXPECT_FALSE(page->as_of().confirmed());
+      ASSERT_EQ(page->marks_size(), 1);
+      EXPECT_EQ(to_hex(page->marks(0).mark().id()), mark);
+    }
+    for (const char* name : silent) universe.wires.rejoin(name);
+    universe.run_for(30s);
+  }
+}
+
 TEST_F(PurgedMarks, WinOverAllHoldersComingBackToNewGateways) {
   grow_to_nine();
   const std::string mark = save_mark({"a", "b", "c"});
