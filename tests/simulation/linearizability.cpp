@@ -19,12 +19,14 @@ struct Prefix {
   Registers state;
 };
 
-// Goes on from the prefix that explains the most answers in a row, by as few operations as will do.
-// One that needs more unanswered operations than another to reach the same place can explain no
-// more.
+// Which to try first, of two prefixes that explain as many answers in a row.
+enum class Preference { kFewestOperations, kMostAnswers };
+
+// Goes on from the prefix that explains the most answers in a row. One that needs more unanswered
+// operations than another to reach the same place can explain no more.
 class Search {
  public:
-  explicit Search(std::vector<Operation> history) {
+  Search(std::vector<Operation> history, Preference preference) : preference_(preference) {
     std::ranges::stable_sort(history, {}, &Operation::ended);
     for (Operation& operation : history)
       (operation.answered ? answered_ : unanswered_).push_back(std::move(operation));
@@ -46,8 +48,11 @@ class Search {
     const std::chrono::duration<double> time = stuck.ended.time_since_epoch();
     return fmt::format("\"{}\" at {:.3f} s cannot follow{}{}", stuck.text, time.count(),
                        state.empty() ? " the start" : state,
-                       waiting_.empty() ? "" : ", in the orders that there was time for");
+                       gave_up() ? ", in the orders that there was time for" : "");
   }
+
+  // After a run that found no order: whether some were left untried.
+  bool gave_up() const { return !waiting_.empty(); }
 
  private:
   size_t explained(const Prefix& prefix) const {
@@ -56,8 +61,11 @@ class Search {
   const Operation& first_to_end(const Prefix& prefix) const { return answered_[explained(prefix)]; }
 
   void queue(Prefix prefix) {
-    const std::pair turn(answered_.size() - explained(prefix),
-                         prefix.answered.count() + prefix.unanswered.count());
+    const size_t answers = prefix.answered.count();
+    const size_t cost = preference_ == Preference::kFewestOperations
+                            ? prefix.unanswered.count() + answers
+                            : (prefix.unanswered.count() + 1) * answered_.size() - answers;
+    const std::pair turn(answered_.size() - explained(prefix), cost);
     waiting_.emplace(turn, std::move(prefix));
   }
 
@@ -74,7 +82,17 @@ class Search {
       if (after.answered[index]) continue;
       for (const auto& [key, value] : answered_[index].needs) {
         if (before[key] == value && after.state[key] != value) return true;
+        if (before[key] != value && after.state[key] == value &&
+            is_replaced_before(answered_[index].began, key, after))
+          return true;
       }
+    }
+    return false;
+  }
+
+  bool is_replaced_before(os::Time time, const std::string& key, const Prefix& prefix) const {
+    for (size_t index = 0; index < answered_.size() && answered_[index].ended < time; ++index) {
+      if (!prefix.answered[index] && answered_[index].replaces.contains(key)) return true;
     }
     return false;
   }
@@ -110,6 +128,7 @@ class Search {
     return longer;
   }
 
+  const Preference preference_;
   std::vector<Operation> answered_;  // Both in the order of their ends.
   std::vector<Operation> unanswered_;
   std::multimap<std::pair<size_t, size_t>, Prefix> waiting_;
@@ -119,7 +138,11 @@ class Search {
 }  // namespace
 
 std::optional<std::string> find_unexplained(std::vector<Operation> history) {
-  return Search(std::move(history)).run();
+  Search search(history, Preference::kFewestOperations);
+  std::optional<std::string> unexplained = search.run();
+  if (!unexplained || !search.gave_up()) return unexplained;
+  // When an outage ends, the first change to be answered may have to follow twenty others.
+  return Search(std::move(history), Preference::kMostAnswers).run();
 }
 
 }  // namespace tickrec::simulation

@@ -27,9 +27,10 @@ struct Operation {
   // of that is one which it would undo.
   std::string kind;
   std::set<std::string> would_undo;
-  // These two only shorten the search. The first has values that it needs, and that never come back
-  // once they are replaced.
+  // These three only shorten the search. The first has values that it needs, and that never come
+  // back once they are replaced. The second has the keys that it always gives a new value.
   Registers needs;
+  std::set<std::string> replaces;
   bool only_reads = false;
 };
 

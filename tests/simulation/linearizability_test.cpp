@@ -50,6 +50,16 @@ TEST(Linearizability, OverlappingRequestsMayTakeEffectInEitherOrder) {
   EXPECT_FALSE(find_unexplained({write(0, 5, "a"), write(1, 2, "b"), read(6, 7, "b")}));
 }
 
+TEST(Linearizability, FindsWhichOfManyOverlappingWritesCameLast) {
+  std::vector<Operation> history{read(200, 201, "0")};
+  history.back().needs = {{"x", "0"}};
+  for (uint64_t number = 0; number < 18; ++number)
+    history.emplace_back(write(0, 100 + number, std::to_string(number))).replaces = {"x"};
+  EXPECT_FALSE(find_unexplained(history));
+  history.emplace_back(write(150, 151, "later")).replaces = {"x"};
+  EXPECT_TRUE(find_unexplained({history[0], history[1], history.back()}));
+}
+
 TEST(Linearizability, FindsAStaleRead) {
   EXPECT_THAT(find_unexplained({write(0, 1, "a"), write(2, 3, "b"), read(4, 5, "a")}),
               Optional(HasSubstr("\"read a\" at 5.000 s cannot follow x=b")));

@@ -195,6 +195,7 @@ os::Task<> Triager::edit(MarkId mark, Seen seen) {
   };
   if (outcome || !edit.answered) {
     if (seen.owner) edit.needs["owner"] = *seen.owner;
+    edit.replaces = {"owner"};
     edit.apply = [is_as_seen, owner, status](Registers& state) {
       if (is_released(state) || !is_as_seen(state)) return false;
       state = {{"owner", owner}, {"status", status}};
