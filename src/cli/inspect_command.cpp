@@ -1,7 +1,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/text.hpp"
-#include "cli/target.hpp"
+#include "cli/shown_target.hpp"
 #include "rerun/replay/traffic.hpp"
 
 namespace tickrec::cli {
@@ -39,7 +39,7 @@ void print_value(const std::string& path, const Value& value, uint64_t limit) {
 }
 
 struct Inspect {
-  Target target;
+  ShownTarget target;
   std::string path;
   std::optional<uint64_t> limit;
   bool actions = false;
@@ -48,6 +48,7 @@ struct Inspect {
   void declare(Arguments& arguments) {
     target.declare_with_step(arguments);
     arguments.optional("PATH", path, "Such as 'enemies[412].health'; without it, an overview");
+    target.declare_build(arguments);
     arguments.optional("--limit", limit, "Elements to list (default: 50; 10,000 values as JSON)");
     arguments.flag("--actions", actions, "List the step's actions, as an overview does");
     arguments.flag("--messages", messages, "List its outgoing messages, as an overview does");
@@ -57,13 +58,12 @@ struct Inspect {
     const auto recording = target.open(context);
     const Step step =
         recording->one_step_of(recording->finished_steps(target.choice), target.choice);
-    std::optional<rerun::Replay> replay;
-    rerun::despite_interruptions([&] {
-      catch_up(replay.emplace(
-          *recording, StepRange{step, step},
-          rerun::ReplayOptions{.player = target.player(), .watch = true, .play_first_step = true}));
-    });
+    rerun::ShownBuild build = target.shown(*recording, {step, step});
+    const auto replay = rerun::despite_interruptions(
+        [&] { return build.replay({step, step}, {.play_first_step = true}); });
+    Context::progress("");
     rerun::Sight sight = replay->sight();
+    sight.is_patched = build.is_patched();
     sight.unfinished = recording->unfinished_step_after(step);
     if (context.json()) {
       Context::print(sight.json(path, limit.value_or(10'000)));

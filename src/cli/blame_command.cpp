@@ -1,0 +1,111 @@
+#include <nlohmann/json.hpp>
+
+#include "base/text.hpp"
+#include "cli/shown_target.hpp"
+#include "cli/table.hpp"
+#include "rerun/causes/blame.hpp"
+
+namespace tickrec::cli {
+namespace {
+
+constexpr uint64_t kUsualSteps = 100;
+
+std::string text_of(const rerun::SourceFrame& frame) {
+  if (frame.file.empty()) return printable(frame.function);
+  return printable(fmt::format("{}:{}, in {}", frame.file,
+                               frame.line != 0 ? fmt::to_string(frame.line) : "?", frame.function));
+}
+
+void print_write(const rerun::ValueWrite& write, bool with_stack) {
+  fmt::print("step {}: {} -> {}", write.step, write.before, write.after);
+  if (write.stack.empty()) {
+    fmt::print(
+        ", by no write that could be seen. Look at what holds it: a pointer, a container, an "
+        "optional or a variant.\n");
+    return;
+  }
+  const rerun::SourceFrame* const culprit = write.culprit();
+  fmt::print(" {}\n",
+             culprit != nullptr ? "at " + text_of(*culprit) : "in code without debug information");
+  if (write.has_moved)
+    fmt::print(
+        "  The path led to other memory before this step: the value was moved, or is another "
+        "object's.\n");
+  if (!with_stack) return;
+  for (size_t i = 0; i < write.stack.size(); ++i)
+    fmt::print("  #{} {}\n", i, text_of(write.stack[i]));
+}
+
+struct Blame {
+  ShownTarget target;
+  std::string path;
+  bool all = false;
+  std::optional<uint64_t> limit;
+
+  void declare(Arguments& arguments) {
+    target.declare_with_steps(arguments);
+    arguments.required("PATH", path, "One value, such as 'enemies[412].shield_steps'");
+    target.declare_build(arguments);
+    arguments.flag("--all", all, "List each write that changed it, and not only the last");
+    arguments.optional("--limit", limit, "With --all: the latest steps to list (default: 100)");
+  }
+
+  rerun::Blame search(rerun::Recording& recording) const {
+    StepRange steps = recording.finished_steps(target.choice);
+    if (target.choice.step && !target.build.empty())
+      steps.first = target.patch_start(recording, steps);
+    rerun::ShownBuild build = target.shown(recording, steps);
+    const auto search_in = [&](StepRange range) {
+      return rerun::despite_interruptions([&] {
+        return rerun::blame(build, range, path, all ? limit.value_or(kUsualSteps) : 1,
+                            progress_line());
+      });
+    };
+    rerun::Blame found = search_in(steps);
+    if (!found.writes.empty() || target.choice.from || build.is_patched()) return found;
+    const Step earliest = recording.with_lead_up(steps).first;
+    // Each look goes back twice as far, so the cost follows the write's age.
+    for (uint64_t reach = 30ULL * recording.session().steps_per_second() + 1;
+         found.writes.empty() && earliest < found.searched.first; reach *= 2) {
+      const Step last = found.searched.first;
+      found = search_in({all ? earliest : last - std::min<uint64_t>(reach, last - earliest), last});
+    }
+    found.searched.last = steps.last;
+    found.unverified = recording.unhashed(found.searched);
+    return found;
+  }
+
+  Exit run(Context& context) const {
+    if (limit && (*limit == 0 || !all))
+      fail(Cause::kInvalid, "--limit needs --all, and must be at least 1");
+    const auto recording = target.open(context);
+    rerun::Blame found = search(*recording);
+    Context::progress("");
+    if (found.writes.empty() && recording->has_missed_steps())
+      warn_of_silence(std::max(recording->silent_recorders(), 1U));
+    if (found.writes.empty() && !found.value)
+      fail(Cause::kNotFound, "in {} there is no {}", found.searched, printable(path));
+    if (!all && !found.writes.empty())
+      found.writes.erase(found.writes.begin(), found.writes.end() - 1);
+    if (context.json()) {
+      Json json = to_json(found);
+      json["path"] = path;
+      Context::print(json);
+      return Exit::kOk;
+    }
+    if (found.writes.empty())
+      fmt::print("It is {} in all of {}.\n", found.value.value_or(""), found.searched);
+    if (const uint64_t listed = limit.value_or(kUsualSteps); all && found.changed_steps > listed)
+      fmt::print("It changed in {} earlier steps too; raise --limit to see them.\n",
+                 found.changed_steps - listed);
+    for (const rerun::ValueWrite& write : found.writes) print_write(write, !all);
+    fmt::print("{}", rerun::unverified_lines(found.unverified));
+    return Exit::kOk;
+  }
+};
+
+const Registered<Blame> kBlame(Topic::kReruns, "blame", "Name the line that last changed a value",
+                               "tickrec blame 3fa9c2 'enemies[412].shield_steps'");
+
+}  // namespace
+}  // namespace tickrec::cli

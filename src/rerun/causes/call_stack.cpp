@@ -1,0 +1,166 @@
+#include "rerun/causes/call_stack.hpp"
+
+#include <dwarf.h>
+#include <elfutils/libdwfl.h>
+#include <sys/uio.h>
+
+#include <fstream>
+#include <span>
+
+#include "base/error.hpp"
+#include "game/runtime/layout.hpp"
+#include "rerun/causes/lua_stack.hpp"
+#include "rerun/process/child.hpp"
+#include "state/types/program.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+constexpr size_t kMostCalls = 128;
+// Those that a call preserves, as DWARF numbers them.
+constexpr unsigned kKeptRegisters[] = {3, 6, 12, 13, 14, 15};
+
+// Nothing is looked for outside the files themselves.
+const Dwfl_Callbacks kCallbacks{.find_debuginfo = [](Dwfl_Module*, void**, const char*, Dwarf_Addr,
+                                                     const char*, const char*, GElf_Word,
+                                                     char**) { return -1; }};
+
+struct NativeCall {
+  uint64_t instruction = 0;
+  std::vector<uint64_t> registers;
+};
+
+int add_call(Dwfl_Frame* frame, void* list) {
+  auto& calls = *static_cast<std::vector<NativeCall>*>(list);
+  Dwarf_Addr next = 0;
+  if (!dwfl_frame_pc(frame, &next, nullptr)) return DWARF_CB_ABORT;
+  calls.push_back({next - 1});
+  for (const unsigned number : kKeptRegisters) {
+    if (Dwarf_Word value = 0; dwfl_frame_reg(frame, number, &value) == 0)
+      calls.back().registers.push_back(value);
+  }
+  return calls.size() < kMostCalls ? DWARF_CB_OK : DWARF_CB_ABORT;
+}
+
+bool is_in_game(uint64_t instruction) {
+  return instruction >= ingame::kLibraryAddress && instruction < ingame::kRuntimeAddress;
+}
+
+std::string or_empty(const char* text) { return text != nullptr ? text : ""; }
+
+SourceFrame call_site(Dwarf_Die* unit, Dwarf_Die* inlined) {
+  const auto number = [&](unsigned name) {
+    Dwarf_Attribute attribute;
+    Dwarf_Word value = 0;
+    dwarf_formudata(dwarf_attr(inlined, name, &attribute), &value);
+    return value;
+  };
+  Dwarf_Files* files = nullptr;
+  if (dwarf_getsrcfiles(unit, &files, nullptr) != 0) return {};
+  return {.file = or_empty(dwarf_filesrc(files, number(DW_AT_call_file), nullptr, nullptr)),
+          .line = static_cast<int>(number(DW_AT_call_line))};
+}
+
+// Innermost first. dwarf_getscopes() misses a lambda, whose entry is within another function's.
+bool find_scopes(Dwarf_Die* parent, uint64_t address, size_t depth,
+                 std::vector<Dwarf_Die>& scopes) {
+  Dwarf_Die child;
+  for (bool more = depth < kMostCalls && dwarf_child(parent, &child) == 0; more;
+       more = dwarf_siblingof(&child, &child) == 0) {
+    const bool is_within = find_scopes(&child, address, depth + 1, scopes);
+    const bool covers = dwarf_haspc(&child, address) == 1;
+    if (covers) scopes.push_back(child);
+    if (is_within || covers) return true;
+  }
+  return false;
+}
+
+// The last has no function yet: its symbol has the fuller name.
+std::vector<SourceFrame> frames_in(Dwarf_Die* unit, uint64_t address) {
+  std::vector<SourceFrame> frames(1);
+  if (Dwarf_Line* const row = dwarf_getsrc_die(unit, address)) {
+    frames[0].file = or_empty(dwarf_linesrc(row, nullptr, nullptr));
+    dwarf_lineno(row, &frames[0].line);
+  }
+  std::vector<Dwarf_Die> scopes;
+  find_scopes(unit, address, 0, scopes);
+  for (Dwarf_Die& scope : scopes) {
+    if (dwarf_tag(&scope) != DW_TAG_inlined_subroutine) continue;
+    frames.back().function = or_empty(dwarf_diename(&scope));
+    frames.push_back(call_site(unit, &scope));
+  }
+  return frames;
+}
+
+}  // namespace
+
+Bytes read_memory(pid_t pid, uint64_t address, size_t size) {
+  Bytes bytes(size, '\0');
+  const iovec here{bytes.data(), size}, there{reinterpret_cast<void*>(address), size};
+  process_vm_readv(pid, &here, 1, &there, 1, 0);
+  return bytes;
+}
+
+CallStackReader::CallStackReader(pid_t player)
+    : player_(player), modules_(dwfl_begin(&kCallbacks), dwfl_end) {
+  const std::string library = fmt::format("/proc/{}/fd/{}", player, int{kLibraryFd});
+  dwfl_report_elf(modules_.get(), "game", library.c_str(), -1, 0, true);
+  std::ifstream maps(fmt::format("/proc/{}/maps", player));
+  for (std::string row; std::getline(maps, row);) {
+    const size_t path = row.find('/');
+    if (row.find(" 00000000 ") == std::string::npos || row.find(".so", path) == std::string::npos)
+      continue;
+    dwfl_report_elf(modules_.get(), &row[row.rfind('/') + 1], &row[path], -1,
+                    std::stoull(row, nullptr, 16), false);
+  }
+  dwfl_report_end(modules_.get(), nullptr, nullptr);
+  if (dwfl_linux_proc_attach(modules_.get(), player, true) != 0)
+    fail(Cause::kSystem, "could not read the game's stack: {}", dwfl_errmsg(-1));
+}
+
+const std::vector<SourceFrame>& CallStackReader::frames_at(uint64_t instruction) {
+  const auto [known, is_new] = known_.try_emplace(instruction, 1);
+  std::vector<SourceFrame>& frames = known->second;
+  Dwfl_Module* const module = is_new ? dwfl_addrmodule(modules_.get(), instruction) : nullptr;
+  if (module == nullptr) return frames;
+  Dwarf_Addr bias = 0;
+  // Each is tried, since clang writes no table of their addresses.
+  for (Dwarf_Die* unit = dwfl_module_nextcu(module, nullptr, &bias); unit != nullptr;
+       unit = dwfl_module_nextcu(module, unit, &bias)) {
+    if (dwarf_haspc(unit, instruction - bias) != 1) continue;
+    frames = frames_in(unit, instruction - bias);
+    break;
+  }
+  for (SourceFrame& frame : frames) {
+    frame.is_library =
+        !is_in_game(instruction) || frame.file.find("src/game/runtime/") != std::string::npos ||
+        frame.file.starts_with("/usr/include/") || frame.file.starts_with("/usr/lib/") ||
+        frame.file.find("/include/c++/") != std::string::npos;
+  }
+  const char* const symbol = dwfl_module_addrname(module, instruction);
+  frames.back().function =
+      symbol != nullptr
+          ? types::display_name({.name = symbol, .kind = elf::Symbol::Kind::kFunction})
+          : dwfl_module_info(module, nullptr, nullptr, nullptr, nullptr, nullptr, nullptr, nullptr);
+  return frames;
+}
+
+std::vector<SourceFrame> CallStackReader::read(uint64_t instruction) {
+  std::vector<NativeCall> calls;
+  dwfl_getthread_frames(modules_.get(), player_, add_call, &calls);
+  if (calls.empty()) calls.emplace_back();
+  calls.front().instruction = instruction;
+  while (calls.size() > 1 && !is_in_game(calls.back().instruction)) calls.pop_back();
+  std::vector<SourceFrame> stack;
+  bool has_lua = false;
+  for (const NativeCall& call : calls) {
+    const std::vector<SourceFrame>& frames = frames_at(call.instruction);
+    if (frames.back().function.starts_with("luaV_execute") && !std::exchange(has_lua, true))
+      std::ranges::move(lua_stack(player_, call.registers, stack.empty()),
+                        std::back_inserter(stack));
+    stack.insert(stack.end(), frames.begin(), frames.end());
+  }
+  return stack;
+}
+
+}  // namespace tickrec::rerun

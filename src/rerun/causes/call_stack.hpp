@@ -1,0 +1,44 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/bytes.hpp"
+
+struct Dwfl;
+
+namespace tickrec::rerun {
+
+struct SourceFrame {
+  std::string function;
+  std::string file;  // Empty for code without debug information.
+  int line = 0;      // Zero if it is not known.
+  bool is_lua = false;
+  bool is_library = false;  // The system's or tickrec's.
+};
+
+// A child's memory. What cannot be read is zeros.
+Bytes read_memory(pid_t pid, uint64_t address, size_t size);
+
+// Reads the calls in progress of a player that this thread traces.
+class CallStackReader {
+ public:
+  explicit CallStackReader(pid_t player);
+
+  // Innermost first, with Lua's calls before its interpreter. The player must be stopped.
+  // `instruction` is any address within the one that the innermost call is to be shown at.
+  std::vector<SourceFrame> read(uint64_t instruction);
+
+ private:
+  const std::vector<SourceFrame>& frames_at(uint64_t instruction);
+
+  const pid_t player_;
+  const std::unique_ptr<Dwfl, void (*)(Dwfl*)> modules_;
+  std::map<uint64_t, std::vector<SourceFrame>> known_;
+};
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,18 @@
+#include "rerun/causes/shown_build.hpp"
+
+namespace tickrec::rerun {
+
+ShownBuild::ShownBuild(Recording& recording, Trial trial)
+    : recording_(recording), trial_(std::move(trial)) {
+  if (!trial_.patched) return;
+  patch_ = despite_interruptions([&] { return start_to_show(recording_, trial_); });
+  if (const auto& doubt = patch_->report.doubt)
+    fail(Cause::kRefused, "{} {}", doubt->reason, doubt->advice);
+}
+
+std::unique_ptr<Replay> ShownBuild::replay(StepRange steps, const ReplayOptions& options) {
+  trial_.steps = steps;
+  return replay_to_show(recording_, trial_, patch_ ? &*patch_ : nullptr, options);
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,24 @@
+#pragma once
+
+#include "rerun/trial/patch_run.hpp"
+
+namespace tickrec::rerun {
+
+// The build whose world someone looks at: a trial's patch, or else the recorded one.
+class ShownBuild {
+ public:
+  // A patch takes over at the trial's first step. Throws kRefused if it cannot. `recording` must
+  // outlive this.
+  ShownBuild(Recording& recording, Trial trial);
+
+  bool is_patched() const { return patch_.has_value(); }
+  // A watched replay at `steps.first`. A patch's steps must be among the trial's.
+  std::unique_ptr<Replay> replay(StepRange steps, const ReplayOptions& options);
+
+ private:
+  Recording& recording_;
+  Trial trial_;
+  std::optional<PatchRun> patch_;
+};
+
+}  // namespace tickrec::rerun
