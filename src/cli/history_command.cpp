@@ -1,30 +1,32 @@
 #include <nlohmann/json.hpp>
 
-#include "cli/target.hpp"
+#include "cli/shown_target.hpp"
 
 namespace tickrec::cli {
 namespace {
 
 struct History {
-  Target target;
+  ShownTarget target;
   std::string path;
 
   void declare(Arguments& arguments) {
     target.declare_with_steps(arguments);
     arguments.required("PATH", path, "Such as 'enemies[412].shield_steps'");
+    target.declare_build(arguments);
   }
 
   Exit run(Context& context) const {
     const auto recording = target.open(context);
     const StepRange steps = recording->finished_steps(target.choice);
     Json changes = Json::array();
-    rerun::Follower follower(path);
+    rerun::ShownBuild build = target.shown(*recording, steps);
+    rerun::Follower follower(path, build.is_patched());
     const rerun::Progress progress = progress_line();
     Step next = steps.first;  // A new try goes on from here, so that no change is listed twice.
     rerun::despite_interruptions([&] {
-      rerun::Replay replay(*recording, {next, steps.last},
-                           {.player = target.player(), .watch = true, .uses_spare_cores = true});
-      for (catch_up(replay);; replay.advance()) {
+      const auto played = build.replay({next, steps.last}, {.uses_spare_cores = true});
+      rerun::Replay& replay = *played;
+      for (;; replay.advance()) {
         const bool has_changed = follower.has_changed(replay.world(), replay.record());
         if (has_changed && context.json()) {
           changes.push_back(follower.json(replay.record()));

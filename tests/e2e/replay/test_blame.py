@@ -76,3 +76,5 @@ def test_a_patch_is_looked_at(shop, file):
     check(shop, file, text, "twice", 60, "1", "3", flags=flags)
     seen = shop.json("inspect", file, "twice", *flags)
     assert (seen["value"], seen["verified"]) == (3, False)
+    changes = shop.json("history", file, "twice", *flags)["changes"]
+    assert [change["value"] for change in changes] == [0, 3]
