@@ -188,7 +188,8 @@ void Replay::order_steps() {
   const Step last = options_.wait_at_first_step ? steps_.first
                     : later_                    ? later_->start()
                                                 : first_split_.value_or(steps_.last);
-  while (ordered_ < std::min(last, step_ + kStepsAhead)) {
+  const Step asked_for = options_.runs_ahead ? last : std::max(steps_.first, step_ + 1);
+  while (ordered_ < std::min({last, asked_for, step_ + kStepsAhead})) {
     Order order = order_for(Order::STEP, ++ordered_);
     const StepRecord& live = opening_.log_cursor.at(ordered_);
     order.set_actions(live.actions);

@@ -22,6 +22,7 @@ struct ReplayOptions {
   // Starts a step early if it can, so as to have that one's messages.
   bool play_first_step = false;
   bool wait_at_first_step = false;  // The game runs no further until go_on().
+  bool runs_ahead = true;           // If not, each step after the first waits for its advance().
   bool verify = true;               // Stops at a step that is not as the log has it.
   bool uses_spare_cores = false;    // For the later steps of a long replay.
   format::DebugInfo debug_info = format::DebugInfo::kWithout;  // A watched world always has it.

@@ -1,4 +1,4 @@
-#include "rerun/replay/debugger.hpp"
+#include "rerun/debug/attached_gdb.hpp"
 
 #include <sys/mman.h>
 
@@ -65,12 +65,7 @@ static_assert(sizeof(ingame::SavedRegisters) == 8 * sizeof(uint64_t));
 // gdb reads it as /proc/PID/fd/NUMBER.
 Fd script_for_threads() {
   Fd file(memfd_create("threads.gdb", MFD_CLOEXEC), "make a script for gdb");
-  std::string text(kThreadCommands);
-  for (const char* const resumes : {"continue", "step", "next", "stepi", "nexti", "finish", "until",
-                                    "advance", "signal", "detach"})
-    text +=
-        fmt::format("define hook-{}\n  if $tickrec_is_lent\n    fibre 0\n  end\nend\n", resumes);
-  write_all(file.get(), text);
+  write_all(file.get(), thread_commands());
   return file;
 }
 
@@ -120,7 +115,18 @@ void feed_steps(Replay& replay, pid_t game) {
 
 }  // namespace
 
-ProcessEnd run_debugger(Replay& replay, const std::vector<std::string>& commands) {
+std::string thread_commands() {
+  std::string text(kThreadCommands);
+  for (const char* const resumes :
+       {"continue", "step", "next", "stepi", "nexti", "finish", "until", "advance", "signal",
+        "detach", "reverse-continue", "reverse-step", "reverse-next", "reverse-stepi",
+        "reverse-nexti", "reverse-finish"})
+    text +=
+        fmt::format("define hook-{}\n  if $tickrec_is_lent\n    fibre 0\n  end\nend\n", resumes);
+  return text;
+}
+
+ProcessEnd attach_gdb(Replay& replay, const std::vector<std::string>& commands) {
   const pid_t game = replay.player().pid();
   const bool is_server = replay.program().threads() != nullptr;
   const Fd script = is_server ? script_for_threads() : Fd();

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "rerun/debug/tracee.hpp"
+#include "rerun/replay/seeker.hpp"
+
+namespace tickrec::rerun {
+
+// A replay that moves forwards from trap to trap, within its steps.
+class TracedReplay {
+ public:
+  struct Outcome {
+    Traps hit;
+    bool begins_step = false;
+    bool has_ended = false;  // It can run no further. With none of the three, it was paused.
+  };
+
+  // At the first instruction of `step`. `step_pointer` is where the game's definition has that.
+  TracedReplay(Seeker& seeker, Step step, uint64_t step_pointer);
+  ~TracedReplay();
+
+  // To the first of `traps`, or to the start of the next step.
+  Outcome run(const Traps& traps);
+  Step step() const { return step_; }
+  pid_t pid() const { return replay_->player().pid(); }
+  Tracee& process() { return tracee_; }
+
+  // These two are for one that has ended. The text is empty if all its steps were played.
+  const std::string& failure() const { return failure_; }
+  bool is_gone() const { return is_gone_; }
+
+ private:
+  void feed_steps();
+
+  const std::unique_ptr<Replay> replay_;
+  Tracee tracee_;
+  const Trap step_entry_;
+  Step step_;
+  bool is_gone_ = false;
+  std::string failure_;
+  std::atomic<bool> is_fed_ = false;
+  std::jthread feeder_;
+};
+
+}  // namespace tickrec::rerun
