@@ -19,18 +19,14 @@ std::string text_of(const rerun::SourceFrame& frame) {
 void print_write(const rerun::ValueWrite& write, bool with_stack) {
   fmt::print("step {}: {} -> {}", write.step, write.before, write.after);
   if (write.stack.empty()) {
-    fmt::print(
-        ", by no write that could be seen. Look at what holds it: a pointer, a container, an "
-        "optional or a variant.\n");
+    fmt::print(", by no write that could be seen. Look at what holds it.\n");
     return;
   }
   const rerun::SourceFrame* const culprit = write.culprit();
   fmt::print(" {}\n",
              culprit != nullptr ? "at " + text_of(*culprit) : "in code without debug information");
-  if (write.has_moved)
-    fmt::print(
-        "  The path led to other memory before this step: the value was moved, or is another "
-        "object's.\n");
+  if (write.is_on_path)
+    fmt::print("  That changed a pointer, a container or a table on the way to the value.\n");
   if (!with_stack) return;
   for (size_t i = 0; i < write.stack.size(); ++i)
     fmt::print("  #{} {}\n", i, text_of(write.stack[i]));

@@ -1,20 +1,10 @@
 // Which code changed a value. journal/blame.md
 #pragma once
 
-#include "rerun/causes/call_stack.hpp"
 #include "rerun/causes/shown_build.hpp"
+#include "rerun/causes/step_writes.hpp"
 
 namespace tickrec::rerun {
-
-struct ValueWrite {
-  Step step;
-  std::string before, after;       // Safe for a terminal.
-  std::vector<SourceFrame> stack;  // Empty if no write to the value itself explains the change.
-  bool has_moved = false;          // The path led to other memory after the step than before.
-
-  // The innermost frame of the game's own source, or null.
-  const SourceFrame* culprit() const;
-};
 
 struct Blame {
   StepRange searched;

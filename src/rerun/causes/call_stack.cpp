@@ -4,6 +4,7 @@
 #include <elfutils/libdwfl.h>
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <fstream>
 #include <span>
 
@@ -19,6 +20,7 @@ namespace {
 constexpr size_t kMostCalls = 128;
 // Those that a call preserves, as DWARF numbers them.
 constexpr unsigned kKeptRegisters[] = {3, 6, 12, 13, 14, 15};
+constexpr unsigned kStackPointer = 7;
 
 // Nothing is looked for outside the files themselves.
 const Dwfl_Callbacks kCallbacks{.find_debuginfo = [](Dwfl_Module*, void**, const char*, Dwarf_Addr,
@@ -27,6 +29,8 @@ const Dwfl_Callbacks kCallbacks{.find_debuginfo = [](Dwfl_Module*, void**, const
 
 struct NativeCall {
   uint64_t instruction = 0;
+  uint64_t return_address = 0;
+  Dwarf_Word stack_pointer = 0;
   std::vector<uint64_t> registers;
 };
 
@@ -34,7 +38,8 @@ int add_call(Dwfl_Frame* frame, void* list) {
   auto& calls = *static_cast<std::vector<NativeCall>*>(list);
   Dwarf_Addr next = 0;
   if (!dwfl_frame_pc(frame, &next, nullptr)) return DWARF_CB_ABORT;
-  calls.push_back({next - 1});
+  calls.push_back({next - 1, next});
+  dwfl_frame_reg(frame, kStackPointer, &calls.back().stack_pointer);
   for (const unsigned number : kKeptRegisters) {
     if (Dwarf_Word value = 0; dwfl_frame_reg(frame, number, &value) == 0)
       calls.back().registers.push_back(value);
@@ -44,6 +49,15 @@ int add_call(Dwfl_Frame* frame, void* list) {
 
 bool is_in_game(uint64_t instruction) {
   return instruction >= ingame::kLibraryAddress && instruction < ingame::kRuntimeAddress;
+}
+
+bool is_library_source(const std::string& file) {
+  constexpr std::string_view kOfLua =
+      " lapi.c lauxlib.c lbaselib.c ldo.c lfunc.c lgc.c lmem.c ltable.c ltablib.c ltm.c lvm.c ";
+  const auto has = [&](const char* part) { return file.find(part) != std::string::npos; };
+  return has("src/game/runtime/") || has("include/tickrec/") || has("/include/c++/") ||
+         file.starts_with("/usr/include/") || file.starts_with("/usr/lib/") ||
+         kOfLua.find(' ' + file.substr(file.rfind('/') + 1) + ' ') != std::string_view::npos;
 }
 
 std::string or_empty(const char* text) { return text != nullptr ? text : ""; }
@@ -101,8 +115,8 @@ Bytes read_memory(pid_t pid, uint64_t address, size_t size) {
   return bytes;
 }
 
-CallStackReader::CallStackReader(pid_t player)
-    : player_(player), modules_(dwfl_begin(&kCallbacks), dwfl_end) {
+CallStackReader::CallStackReader(pid_t player, const TailCalls& tail_calls)
+    : player_(player), tail_calls_(tail_calls), modules_(dwfl_begin(&kCallbacks), dwfl_end) {
   const std::string library = fmt::format("/proc/{}/fd/{}", player, int{kLibraryFd});
   dwfl_report_elf(modules_.get(), "game", library.c_str(), -1, 0, true);
   std::ifstream maps(fmt::format("/proc/{}/maps", player));
@@ -131,12 +145,8 @@ const std::vector<SourceFrame>& CallStackReader::frames_at(uint64_t instruction)
     frames = frames_in(unit, instruction - bias);
     break;
   }
-  for (SourceFrame& frame : frames) {
-    frame.is_library =
-        !is_in_game(instruction) || frame.file.find("src/game/runtime/") != std::string::npos ||
-        frame.file.starts_with("/usr/include/") || frame.file.starts_with("/usr/lib/") ||
-        frame.file.find("/include/c++/") != std::string::npos;
-  }
+  for (SourceFrame& frame : frames)
+    frame.is_library = !is_in_game(instruction) || is_library_source(frame.file);
   const char* const symbol = dwfl_module_addrname(module, instruction);
   frames.back().function =
       symbol != nullptr
@@ -150,7 +160,15 @@ std::vector<SourceFrame> CallStackReader::read(uint64_t instruction) {
   dwfl_getthread_frames(modules_.get(), player_, add_call, &calls);
   if (calls.empty()) calls.emplace_back();
   calls.front().instruction = instruction;
-  while (calls.size() > 1 && !is_in_game(calls.back().instruction)) calls.pop_back();
+  calls.front().return_address = 0;
+  for (size_t i = calls.size() - 1; i > 0; --i) {
+    const auto jumps = tail_calls_.jumps(calls[i].return_address, calls[i].stack_pointer);
+    for (const uint64_t jump : jumps.last(std::min(jumps.size(), kMostCalls)))
+      calls.insert(calls.begin() + static_cast<ptrdiff_t>(i), {jump});
+  }
+  if (std::ranges::any_of(calls, is_in_game, &NativeCall::instruction)) {
+    while (!is_in_game(calls.back().instruction)) calls.pop_back();
+  }
   std::vector<SourceFrame> stack;
   bool has_lua = false;
   for (const NativeCall& call : calls) {
@@ -159,6 +177,7 @@ std::vector<SourceFrame> CallStackReader::read(uint64_t instruction) {
       std::ranges::move(lua_stack(player_, call.registers, stack.empty()),
                         std::back_inserter(stack));
     stack.insert(stack.end(), frames.begin(), frames.end());
+    stack[stack.size() - frames.size()].return_address = call.return_address;
   }
   return stack;
 }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/bytes.hpp"
+#include "rerun/causes/tail_calls.hpp"
 
 struct Dwfl;
 
@@ -18,7 +19,10 @@ struct SourceFrame {
   std::string file;  // Empty for code without debug information.
   int line = 0;      // Zero if it is not known.
   bool is_lua = false;
-  bool is_library = false;  // The system's or tickrec's.
+  bool is_library = false;  // The system's or tickrec's, or Lua's interpreter.
+  uint64_t return_address = 0;  // Of the call that it is making. Zero for the innermost, and Lua's.
+
+  bool is_games_own() const { return is_lua || (line != 0 && !is_library); }
 };
 
 // A child's memory. What cannot be read is zeros.
@@ -27,7 +31,8 @@ Bytes read_memory(pid_t pid, uint64_t address, size_t size);
 // Reads the calls in progress of a player that this thread traces.
 class CallStackReader {
  public:
-  explicit CallStackReader(pid_t player);
+  // `tail_calls` must outlive this.
+  CallStackReader(pid_t player, const TailCalls& tail_calls);
 
   // Innermost first, with Lua's calls before its interpreter. The player must be stopped.
   // `instruction` is any address within the one that the innermost call is to be shown at.
@@ -37,6 +42,7 @@ class CallStackReader {
   const std::vector<SourceFrame>& frames_at(uint64_t instruction);
 
   const pid_t player_;
+  const TailCalls& tail_calls_;
   const std::unique_ptr<Dwfl, void (*)(Dwfl*)> modules_;
   std::map<uint64_t, std::vector<SourceFrame>> known_;
 };

@@ -16,6 +16,7 @@ namespace {
 
 using Arrival = ReversibleRun::Arrival;
 
+constexpr uint64_t kMostWatchedBytes = 64 << 10;
 // How long Ctrl-C waits for the step to end.
 constexpr auto kStepPatience = std::chrono::seconds(1);
 
@@ -192,18 +193,17 @@ class Server {
     const uint64_t address = packet.number();
     const uint64_t size = packet.number();
     if (type == kRead || type > kAccess) return {};  // gdb makes do with kAccess.
-    if (size > 8 * kDebugRegisters || (adds && run_.process().read(address, 1).empty()))
+    if (size > kMostWatchedBytes || (adds && run_.process().read(address, 1).empty()))
       return kFailed;
     std::multiset<Trap> traps = traps_;
-    for (const Trap& trap :
-         type < kWrite ? std::vector{Trap{Trap::Kind::kBreakpoint, address}}
-                       : watches_over(type == kWrite ? Trap::Kind::kChange : Trap::Kind::kAccess,
-                                      address, size)) {
+    for (const Trap& trap : type < kWrite    ? std::vector{Trap{Trap::Kind::kBreakpoint, address}}
+                            : type == kWrite ? std::vector{Trap{Trap::Kind::kChange, address, size}}
+                                             : watches_over(Trap::Kind::kAccess, address, size)) {
       adds ? void(traps.insert(trap)) : void(traps.extract(trap));
     }
-    const size_t watches =
-        std::ranges::count_if(Traps(traps.begin(), traps.end()), &Trap::is_watch);
-    if (watches > ReversibleRun::kMostWatches) return kFailed;
+    const size_t registers =
+        std::ranges::count(Traps(traps.begin(), traps.end()), Trap::Kind::kAccess, &Trap::kind);
+    if (registers > (has_debug_registers() ? ReversibleRun::kMostAccessWatches : 0)) return kFailed;
     traps_ = std::move(traps);
     return "OK";
   }

@@ -1,9 +1,5 @@
 #include "rerun/debug/reversible_run.hpp"
 
-#include <cstddef>
-
-#include "tickrec/game.h"
-
 namespace tickrec::rerun {
 namespace {
 
@@ -15,13 +11,6 @@ constexpr uint64_t kShortWalk = 1500;
 
 struct SearchInterrupted {};
 
-uint64_t step_pointer_of(const Bytes& library) {
-  const elf::File file(library);
-  const elf::Symbol* const definition = file.symbol_named("tickrec_game_definition");
-  if (definition == nullptr) fail(Cause::kInvalid, "the build does not define a game");
-  return definition->address + offsetof(tickrec_game, step);
-}
-
 // Where the instruction that has just run may start, the likeliest first: just before this one, or
 // at the call that the top of the stack returns to.
 std::vector<uint64_t> guesses_at_last_instruction(const Tracee& process) {
@@ -31,6 +20,15 @@ std::vector<uint64_t> guesses_at_last_instruction(const Tracee& process) {
                                 pc - 1, pc - 10, top - 2, top - 3, top - 6, pc - 11, pc - 9};
   std::erase_if(guesses, [&](uint64_t address) { return process.read(address, 1).empty(); });
   return guesses;
+}
+
+// The instruction that has just run, if it wrote to a guarded page or may have been a plain call to
+// here. Otherwise zero.
+uint64_t likely_last_instruction(const Tracee& process) {
+  if (process.last_store() != 0) return process.last_store();
+  const uint64_t top = process.read_word(process.registers().general.rsp);
+  const auto distance = static_cast<int32_t>(process.read_word(top - 4));
+  return process.read(top - 5, 1) == "\xe8" && top + distance == process.pc() ? top - 5 : 0;
 }
 
 Traps among(const Traps& hit, const Traps& sought) {
@@ -65,7 +63,7 @@ std::optional<Trap> ReversibleRun::Moment::take_last() {
 }
 
 ReversibleRun::ReversibleRun(Seeker& seeker, Step step)
-    : seeker_(seeker), step_pointer_(step_pointer_of(seeker.start().library)) {
+    : seeker_(seeker) {
   go_to(step);
 }
 
@@ -79,7 +77,7 @@ void ReversibleRun::go_to(Step step) {
 }
 
 void ReversibleRun::restart(Step step) {
-  replay_ = std::make_unique<TracedReplay>(seeker_, step, step_pointer_);
+  replay_ = std::make_unique<TracedReplay>(seeker_.replay_at(step - 1), program());
   pid_ = replay_->pid();
   place_ = Place::kExact;
 }
@@ -231,14 +229,20 @@ std::optional<ReversibleRun::Hit> ReversibleRun::play_steps(StepRange steps, con
 // The process is at `moment`. Stepping there from the stop before would always find the answer, but
 // may take millions of instructions. Probes only find a nearer start, so a wrong guess is harmless.
 std::optional<ReversibleRun::Moment> ReversibleRun::instruction_before(Moment moment) {
-  const std::vector<uint64_t> guesses = guesses_at_last_instruction(process());
+  std::vector<Trap> guesses;
+  if (const uint64_t likely = likely_last_instruction(process()))
+    guesses.push_back({Kind::kBreakpoint, likely});
+  if (has_debug_registers()) {
+    for (const uint64_t guess : guesses_at_last_instruction(process()))
+      guesses.push_back({Kind::kProbe, guess});
+  }
   const std::optional<Trap> goal = moment.take_last();
   if (!goal) return std::nullopt;
   if (goal == kInstruction) return moment;
   for (size_t next = 0; next < guesses.size();) {
     Traps traps{*goal};
     while (traps.size() < kDebugRegisters && next < guesses.size())
-      traps.insert({Kind::kProbe, guesses[next++]});
+      traps.insert(guesses[next++]);
     play_to(moment);
     std::map<Trap, uint64_t> times;
     std::optional<Trap> nearest;

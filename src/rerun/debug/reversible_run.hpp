@@ -3,6 +3,7 @@
 #include <variant>
 
 #include "rerun/debug/traced_replay.hpp"
+#include "rerun/replay/seeker.hpp"
 
 namespace tickrec::rerun {
 
@@ -12,7 +13,7 @@ namespace tickrec::rerun {
 class ReversibleRun {
  public:
   // One debug register is kept for finding a moment again.
-  static constexpr size_t kMostWatches = kDebugRegisters - 1;
+  static constexpr size_t kMostAccessWatches = kDebugRegisters - 1;
 
   struct Arrival {
     enum class Kind : uint8_t { kTrap, kInterrupted, kStart, kEnd };
@@ -81,7 +82,6 @@ class ReversibleRun {
   bool walk_up_to(Moment& from, const Trap& goal, uint64_t most_instructions);
 
   Seeker& seeker_;
-  const uint64_t step_pointer_;
   std::unique_ptr<TracedReplay> replay_;
   Moment now_;
   // Where the process is: at now_, somewhere after it, or after the whole of its step.

@@ -1,14 +1,26 @@
 #include "rerun/debug/traced_replay.hpp"
 
-namespace tickrec::rerun {
+#include "tickrec/game.h"
 
-TracedReplay::TracedReplay(Seeker& seeker, Step step, uint64_t step_pointer)
-    : replay_(seeker.replay_at(step - 1)),
+namespace tickrec::rerun {
+namespace {
+
+// Where the game's definition has the address of its step function.
+uint64_t step_pointer_of(const types::Program& program) {
+  const elf::Symbol* const definition = program.file().symbol_named("tickrec_game_definition");
+  if (definition == nullptr) fail(Cause::kInvalid, "the build does not define a game");
+  return definition->address + offsetof(tickrec_game, step);
+}
+
+}  // namespace
+
+TracedReplay::TracedReplay(std::unique_ptr<Replay> replay, const types::Program& program)
+    : replay_(std::move(replay)),
       tracee_(pid()),
-      step_entry_{Trap::Kind::kBreakpoint, tracee_.read_word(step_pointer)},
-      step_(step - 1),
+      step_entry_{Trap::Kind::kBreakpoint, tracee_.read_word(step_pointer_of(program))},
+      step_(replay_->step()),
       feeder_([this] { feed_steps(); }) {
-  while (step_ < step) {
+  for (const Step step = step_ + 1; step_ < step;) {
     if (run({}).has_ended) fail(Cause::kSystem, "step {} did not begin: {}", step, failure_);
   }
 }

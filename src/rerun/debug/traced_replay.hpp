@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "rerun/debug/tracee.hpp"
-#include "rerun/replay/seeker.hpp"
+#include "rerun/replay/replay.hpp"
 
 namespace tickrec::rerun {
 
@@ -17,8 +17,8 @@ class TracedReplay {
     bool has_ended = false;  // It can run no further. With none of the three, it was paused.
   };
 
-  // At the first instruction of `step`. `step_pointer` is where the game's definition has that.
-  TracedReplay(Seeker& seeker, Step step, uint64_t step_pointer);
+  // At the first instruction of the next step of `replay`, which is debuggable and waits before it.
+  TracedReplay(std::unique_ptr<Replay> replay, const types::Program& program);
   ~TracedReplay();
 
   // To the first of `traps`, or to the start of the next step.

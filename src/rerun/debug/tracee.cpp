@@ -1,13 +1,16 @@
 #include "rerun/debug/tracee.hpp"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/ptrace.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 #include <cstddef>
+#include <fstream>
 #include <optional>
 #include <utility>
 
@@ -19,11 +22,8 @@ namespace {
 using Kind = Trap::Kind;
 
 constexpr char kInt3 = '\xcc';
-constexpr size_t kStatusRegister = 6;
-constexpr size_t kControlRegister = 7;
+constexpr uint64_t kPageBytes = 4096;
 constexpr size_t kPcOffset = offsetof(user, regs.rip);
-
-size_t debug_register(size_t number) { return offsetof(user, u_debugreg) + number * 8; }
 
 // The bits of the control register that put `trap` in that slot.
 uint64_t control_bits(const Trap& trap, size_t slot) {
@@ -46,6 +46,29 @@ bool is_fault(int signal) {
          signal == SIGABRT || signal == SIGTRAP;
 }
 
+// The start and end of each of the process's mappings that has that access, such as "r-x".
+std::vector<std::pair<uint64_t, uint64_t>> mappings(pid_t pid, std::string_view access) {
+  std::vector<std::pair<uint64_t, uint64_t>> found;
+  std::ifstream maps(fmt::format("/proc/{}/maps", pid));
+  for (std::string row; std::getline(maps, row);) {
+    if (row.substr(row.find(' ') + 1).starts_with(access))
+      found.emplace_back(std::stoull(row, nullptr, 16),
+                         std::stoull(row.substr(row.find('-') + 1), nullptr, 16));
+  }
+  return found;
+}
+
+// It looks in the system's libraries first, which lie highest.
+uint64_t find_system_call(const Tracee& process, pid_t pid) {
+  auto code = mappings(pid, "r-x");
+  std::ranges::reverse(code);
+  for (const auto& [begin, end] : code) {
+    if (const size_t at = process.read(begin, end - begin).find("\x0f\x05"); at != Bytes::npos)
+      return begin + at;
+  }
+  fail(Cause::kSystem, "could not read the code of the game's process");
+}
+
 }  // namespace
 
 std::vector<Trap> watches_over(Kind kind, uint64_t address, uint64_t size) {
@@ -63,7 +86,7 @@ std::vector<Trap> watches_over(Kind kind, uint64_t address, uint64_t size) {
 Tracee::Tracee(pid_t pid) : pid_(pid) {
   if (ptrace(PTRACE_SEIZE, pid, nullptr, PTRACE_O_EXITKILL) != 0 ||
       ptrace(PTRACE_INTERRUPT, pid, nullptr, nullptr) != 0 || !wait_for_signal(pid))
-    fail_errno("trace the game's process");
+    fail_errno("trace the game's process with ptrace, as a debugger does");
   memory_ = Fd(open(fmt::format("/proc/{}/mem", pid).c_str(), O_RDWR | O_CLOEXEC),
                "open the game's memory");
 }
@@ -83,14 +106,15 @@ Tracee::Outcome Tracee::run(const Traps& traps) {
       traps.contains({Kind::kInstruction});
   for (;; armed = traps, one_instruction = false) {
     set_breakpoints(armed);
-    set_debug_registers(armed);
+    set_watches(armed);
+    if (std::exchange(owes_pause_, false)) return {Halt::kPaused};
     Outcome outcome = resume(traps, one_instruction);
     if (outcome.halt != Halt::kTrapped || !outcome.hit.empty()) return outcome;
   }
 }
 
 Tracee::Outcome Tracee::resume(const Traps& traps, bool one_instruction) {
-  for (;;) {
+  for (last_store_ = 0;;) {
     ptrace(one_instruction ? PTRACE_SINGLESTEP : PTRACE_CONT, pid_, nullptr,
            intptr_t{std::exchange(signal_, 0)});
     const std::optional<siginfo_t> info = wait_for_signal(pid_);
@@ -103,13 +127,23 @@ Tracee::Outcome Tracee::resume(const Traps& traps, bool one_instruction) {
         break;
       }
     }
+    // The write is let through, and run() then guards the page again.
+    if (const uint64_t page = reinterpret_cast<uint64_t>(info->si_addr) & -kPageBytes;
+        info->si_signo == SIGSEGV && info->si_code == SEGV_ACCERR && guarded_pages_.erase(page) > 0) {
+      protect(page, PROT_READ | PROT_WRITE);
+      last_store_ = pc();
+      one_instruction = true;
+      continue;
+    }
     signal_ = info->si_signo;
     if (is_fault(signal_)) return {Halt::kTrapped, {Trap{Kind::kFault}}};
   }
   Traps hit = hit_watches();
   const uint64_t here = pc();
   for (const Trap& trap : traps) {
-    if (trap.kind == Kind::kInstruction || (trap.is_place() && trap.address == here))
+    // A `rep` instruction that has more to write has not come to its place again.
+    if (trap.kind == Kind::kInstruction ||
+        (trap.is_place() && trap.address == here && here != last_store_))
       hit.insert(trap);
   }
   return {Halt::kTrapped, std::move(hit)};
@@ -117,14 +151,15 @@ Tracee::Outcome Tracee::resume(const Traps& traps, bool one_instruction) {
 
 Traps Tracee::hit_watches() {
   Traps hit;
-  if (std::ranges::none_of(in_registers_, &Trap::is_watch)) return hit;
+  for (const auto& [trap, bytes] : watched_bytes_) {
+    if (read(trap.address, trap.size) != bytes) hit.insert(trap);
+  }
+  if (std::ranges::count(in_registers_, Kind::kAccess, &Trap::kind) == 0) return hit;
   const uint64_t status = ptrace(PTRACE_PEEKUSER, pid_, debug_register(kStatusRegister), nullptr);
   ptrace(PTRACE_POKEUSER, pid_, debug_register(kStatusRegister), nullptr);
   for (size_t slot = 0; slot < in_registers_.size(); ++slot) {
-    const Trap& trap = in_registers_[slot];
-    if ((status >> slot & 1) == 0 || !trap.is_watch()) continue;
-    if (trap.kind == Kind::kAccess || read(trap.address, trap.size) != watched_bytes_.at(trap))
-      hit.insert(trap);
+    if ((status >> slot & 1) != 0 && in_registers_[slot].kind == Kind::kAccess)
+      hit.insert(in_registers_[slot]);
   }
   return hit;
 }
@@ -143,11 +178,75 @@ void Tracee::set_breakpoints(const Traps& traps) {
   }
 }
 
-void Tracee::set_debug_registers(const Traps& traps) {
-  std::vector<Trap> wanted;
-  std::ranges::copy_if(traps, std::back_inserter(wanted), [](const Trap& trap) {
-    return trap.is_watch() || trap.kind == Kind::kProbe;
+void Tracee::set_watches(const Traps& traps) {
+  std::vector<Trap> in_registers;
+  std::ranges::copy_if(traps, std::back_inserter(in_registers), [](const Trap& trap) {
+    return trap.kind == Kind::kAccess || trap.kind == Kind::kProbe;
   });
+  std::set<uint64_t> pages;
+  for (const Trap& trap : traps) {
+    if (trap.kind != Kind::kChange) continue;
+    if (trap.size <= 8 * kDebugRegisters && has_debug_registers()) {
+      const std::vector<Trap> parts = watches_over(trap.kind, trap.address, trap.size);
+      if (in_registers.size() + parts.size() <= kDebugRegisters) {
+        in_registers.insert(in_registers.end(), parts.begin(), parts.end());
+        continue;
+      }
+    }
+    for (uint64_t page = trap.address & -kPageBytes; page < trap.address + trap.size;
+         page += kPageBytes)
+      pages.insert(page);
+  }
+  set_debug_registers(std::move(in_registers));
+  set_guarded_pages(pages);
+}
+
+void Tracee::set_guarded_pages(const std::set<uint64_t>& wanted) {
+  std::erase_if(guarded_pages_, [&](uint64_t page) {
+    if (!wanted.contains(page)) protect(page, PROT_READ | PROT_WRITE);
+    return !wanted.contains(page);
+  });
+  for (const uint64_t page : wanted) {
+    const auto [is_writable, is_new] = is_writable_.try_emplace(page);
+    if (is_new) {
+      is_writable->second = std::ranges::any_of(mappings(pid_, "rw-"), [&](const auto& range) {
+        return page >= range.first && page < range.second;
+      });
+    }
+    if (is_writable->second && guarded_pages_.insert(page).second) protect(page, PROT_READ);
+  }
+}
+
+// Has the process call mprotect, and then puts its registers back.
+void Tracee::protect(uint64_t page, int access) {
+  user_regs_struct own{};
+  if (ptrace(PTRACE_GETREGS, pid_, nullptr, &own) != 0) return;  // It has ended.
+  if (system_call_ == 0) system_call_ = find_system_call(*this, pid_);
+  user_regs_struct call = own;
+  call.rip = system_call_;
+  call.orig_rax = UINT64_MAX;  // No interrupted call is to be restarted.
+  call.rax = SYS_mprotect;
+  call.rdi = page;
+  call.rsi = kPageBytes;
+  call.rdx = access;
+  ptrace(PTRACE_SETREGS, pid_, nullptr, &call);
+  for (;;) {
+    ptrace(PTRACE_SINGLESTEP, pid_, nullptr, nullptr);
+    const std::optional<siginfo_t> info = wait_for_signal(pid_);
+    if (!info) return;
+    if (is_fault(info->si_signo)) break;  // As the step's own SIGTRAP is.
+    if (info->si_signo == SIGSTOP) {
+      owes_pause_ = true;
+    } else {
+      signal_ = info->si_signo;
+    }
+  }
+  if (ptrace(PTRACE_GETREGS, pid_, nullptr, &call) != 0) return;
+  ptrace(PTRACE_SETREGS, pid_, nullptr, &own);
+  if (call.rax != 0) fail(Cause::kSystem, "could not watch the game's memory at {:#x}", page);
+}
+
+void Tracee::set_debug_registers(std::vector<Trap> wanted) {
   if (wanted == in_registers_) return;
   TICKREC_ASSERT(wanted.size() <= kDebugRegisters);
   const auto set = [&](size_t number, uint64_t value) {

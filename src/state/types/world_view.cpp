@@ -26,6 +26,7 @@ BytesView WorldView::outside_from(uint64_t address) const {
 }
 
 std::optional<std::string_view> WorldView::text_at(uint64_t address) const {
+  for (uint64_t at = address; fetch_ != nullptr && has(at) && read<char>(at) != '\0';) ++at;
   const BytesView rest =
       has(address) ? world().substr(address - ingame::kWorldAddress) : outside_from(address);
   const size_t end = rest.find('\0');

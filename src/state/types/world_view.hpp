@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstring>
+#include <functional>
 #include <map>
 
 #include "game/runtime/layout.hpp"
@@ -31,14 +32,25 @@ class WorldView {
     return view;
   }
 
+  // For a world whose bytes come on demand: `fetch` is called with each range before it is read,
+  // except through world(). It must outlive the result.
+  using Fetch = std::function<void(uint64_t address, uint64_t size)>;
+  WorldView fetching(const Fetch& fetch) const {
+    WorldView view = *this;
+    view.fetch_ = &fetch;
+    return view;
+  }
+
   const Program& program() const { return *program_; }
   BytesView world() const { return followed_ != nullptr ? *followed_ : world_; }
   ingame::WorldHeader header() const;
 
   // `address` is the game's own, in the world, on a thread's stack or in the library's constants.
   BytesView bytes(uint64_t address, uint64_t size) const {
-    return has(address, size) ? BytesView(&world()[address - ingame::kWorldAddress], size)
-                              : constant_bytes(address, size);
+    if (!has(address, size)) return constant_bytes(address, size);
+    if (fetch_ != nullptr) [[unlikely]]
+      (*fetch_)(address, size);
+    return {&world()[address - ingame::kWorldAddress], size};
   }
   // Whether these bytes are in the world itself.
   bool has(uint64_t address, uint64_t size = 1) const {
@@ -68,6 +80,7 @@ class WorldView {
   BytesView world_;
   const BytesView* followed_ = nullptr;
   const SideMemory* side_ = nullptr;
+  const Fetch* fetch_ = nullptr;
 };
 
 }  // namespace tickrec::types
