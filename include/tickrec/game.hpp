@@ -99,6 +99,13 @@ inline void text(float x, float y, float height, uint32_t rgba, const std::strin
 
 }  // namespace draw
 
+// This is no lambda, since gcc writes no debug information for what it inlines into one that is
+// used as a plain function.
+template <typename World>
+void step_game(void* state, uint64_t number, const tickrec_action* actions, size_t count) {
+  static_cast<World*>(state)->step(number, Actions(actions, count));
+}
+
 template <typename World>
 constexpr tickrec_game define_game(const char* name, uint32_t steps_per_second) {
   tickrec_game game{};
@@ -113,9 +120,7 @@ constexpr tickrec_game define_game(const char* name, uint32_t steps_per_second) 
   game.create = [](uint64_t seed, const char* config, size_t size) -> void* {
     return new World(seed, std::string_view(config, size));
   };
-  game.step = [](void* world, uint64_t number, const tickrec_action* actions, size_t count) {
-    static_cast<World*>(world)->step(number, Actions(actions, count));
-  };
+  game.step = step_game<World>;
   if constexpr (requires(const World& world) { world.draw(); }) {
     game.draw = [](const void* world) { static_cast<const World*>(world)->draw(); };
   } else {

@@ -147,7 +147,7 @@ PathState follow_path(const WorldView& world, Value start, std::span<const PathP
     } else {
       watch_way_into(world, *value, part, state.route);
     }
-    state.stands_alone = slot == 0 && value->type().kind != Kind::kBits;
+    state.stands_alone = value->form() != Value::Form::kTable && value->type().kind != Kind::kBits;
     value = part.is_index() ? value->element(part.index) : value->field(part.name);
     if (!value) return state;
     state.places.emplace_back(value->address(), &value->type());

@@ -83,7 +83,7 @@ def after_jump() -> int:
 def find_world() -> str:
     """Sets $world, at a step's first instruction. Returns its class if that has step()."""
     names = quietly("info symbol $pc") + quietly(f"info symbol {after_jump():#x}")
-    wrapper = re.search(r"tickrec::define_game<(.+?) ?>\(char const\*", names)
+    wrapper = re.search(r"tickrec::(?:step|define)_game<(.+?) ?>\((?:void|char const)\*", names)
     state = gdb.newest_frame().read_register("rdi")
     for name in [wrapper[1]] if wrapper else [kind + ask("where")["world_type"]
                                               for kind in ("struct ", "")]:

@@ -63,6 +63,11 @@ def file(shop, game):
     return shop.play(game, 100, lead=50)
 
 
+@pytest.fixture(params=["0", "1"], ids=["as the machine is", "without debug registers"])
+def any_machine(shop, request, monkeypatch):
+    monkeypatch.setitem(shop.env, "TICKREC_NO_DEBUG_REGISTERS", request.param)
+
+
 def debug(shop, file, *commands, flags=()):
     """All that gdb printed."""
     done = run(BIN / "tickrec", "debug", file, *flags, *[f"--ex={c}" for c in commands],
@@ -104,7 +109,7 @@ def test_it_goes_to_any_step(shop, file):
     assert "step 101 is not among steps 51 to 100" in printed
 
 
-def test_going_back_meets_the_breakpoints_of_going_forwards(shop, file):
+def test_going_back_meets_the_breakpoints_of_going_forwards(shop, file, any_machine):
     look = "print world.now * 10 + slot"
     printed = debug(shop, file, "break hurt", *["continue", look] * 8,
                     *["reverse-continue", look] * 9, flags=["--step", 60])
@@ -118,7 +123,7 @@ def test_going_back_heeds_a_condition(shop, file):
     assert values(printed) == [str(1000 - 2 * 97)], printed
 
 
-def test_going_back_stops_on_the_line_that_changed_a_watched_value(shop, file):
+def test_going_back_stops_on_the_line_that_changed_a_value(shop, file, any_machine):
     printed = debug(shop, file, "tickrec watch enemies[1].health",
                     *["reverse-continue", "print enemy.health"] * 2, "backtrace 1", "continue",
                     "print $_step()", "tickrec print enemies[1].health")
@@ -126,7 +131,7 @@ def test_going_back_stops_on_the_line_that_changed_a_watched_value(shop, file):
     assert re.search(rf"#0 .*hurt .*{line('HURT')}\n", printed) and "health = 804" in printed
 
 
-def test_going_back_finds_a_stray_write_and_passes_those_that_change_nothing(shop, file):
+def test_going_back_finds_a_stray_write_and_passes_idle_ones(shop, file, any_machine):
     printed = debug(shop, file, "watch -l world.percent", "reverse-continue", "print $_step()",
                     "print world.percent", "backtrace", "reverse-continue", "print $_step()")
     assert values(printed) == ["70", "100", "51"], printed
@@ -134,7 +139,7 @@ def test_going_back_finds_a_stray_write_and_passes_those_that_change_nothing(sho
     assert "This is the start of step 51." in printed
 
 
-def test_it_steps_back_by_instructions_and_out_of_a_call(shop, file):
+def test_it_steps_back_by_instructions_and_out_of_a_call(shop, file, any_machine):
     printed = debug(shop, file, "break hurt", "continue", "continue", "delete",
                     *["print/x $pc", "stepi"] * 5, *["reverse-stepi", "print/x $pc"] * 5,
                     "reverse-finish", "print slot", "backtrace 1")
