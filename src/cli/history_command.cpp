@@ -1,6 +1,8 @@
 #include <nlohmann/json.hpp>
 
+#include "base/text.hpp"
 #include "cli/shown_target.hpp"
+#include "rerun/causes/path_pattern.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -15,26 +17,42 @@ struct History {
     target.declare_build(arguments);
   }
 
+  void show(const rerun::PatternFollower::Change& change, const StepRecord& record,
+            Json* changes) const {
+    constexpr uint64_t kMostValues = 256;
+    const auto& [its_path, value] = change;
+    if (changes != nullptr) {
+      changes->push_back({{"step", record.step.number()},
+                          {"verified", record.hash && target.build.empty()},
+                          {"absent", !value},
+                          {"value", value ? value->json(kMostValues) : Json()}});
+      if (rerun::is_pattern(path)) changes->back()["path"] = its_path;
+      return;
+    }
+    Context::progress("");
+    fmt::print("step {}{}: {}{}\n", record.step, record.hash ? "" : " (unverified)",
+               rerun::is_pattern(path) ? printable(its_path) + " = " : "",
+               value ? value->text() : "(absent)");
+  }
+
   Exit run(Context& context) const {
     const auto recording = target.open(context);
     const StepRange steps = recording->finished_steps(target.choice);
     Json changes = Json::array();
     rerun::ShownBuild build = target.shown(*recording, steps);
-    rerun::Follower follower(path, build.is_patched());
+    rerun::PatternFollower follower(path);
+    StepSet unverified;
     const rerun::Progress progress = progress_line();
     Step next = steps.first;  // A new try goes on from here, so that no change is listed twice.
     rerun::despite_interruptions([&] {
       const auto played = build.replay({next, steps.last}, {.uses_spare_cores = true});
       rerun::Replay& replay = *played;
       for (;; replay.advance()) {
-        const bool has_changed = follower.has_changed(replay.world(), replay.record());
-        if (has_changed && context.json()) {
-          changes.push_back(follower.json(replay.record()));
-        } else if (has_changed) {
-          Context::progress("");
-          fmt::print("step {}{}: {}\n", replay.step(), replay.record().hash ? "" : " (unverified)",
-                     follower.value() ? follower.value()->text() : "(absent)");
-        }
+        auto changed = follower.changes(replay.world());
+        if (changed.empty() && replay.step() == steps.first) changed.emplace_back(path, std::nullopt);
+        for (const auto& change : changed)
+          show(change, replay.record(), context.json() ? &changes : nullptr);
+        if (!replay.record().hash) unverified.add({replay.step(), replay.step()});
         progress(replay.step(), steps);
         if (replay.at_end()) return;
         next = replay.step() + 1;
@@ -45,10 +63,10 @@ struct History {
       Context::print({{"path", path},
                       {"first_step", steps.first.number()},
                       {"last_step", steps.last.number()},
-                      {"unverified_steps", rerun::to_json(follower.unverified())},
+                      {"unverified_steps", rerun::to_json(unverified)},
                       {"changes", std::move(changes)}});
     } else {
-      fmt::print("{}", rerun::unverified_lines(follower.unverified()));
+      fmt::print("{}", rerun::unverified_lines(unverified));
     }
     return Exit::kOk;
   }

@@ -28,12 +28,16 @@ void warn_of_obstacle(const rerun::Recording& recording) {
 
 }  // namespace
 
-void Target::declare_with_step(Arguments& arguments) {
+void Target::declare_without_steps(Arguments& arguments) {
   arguments.required("TARGET", name, "A mark's id, a session's id, or a .tickrec file");
-  arguments.optional("--step", choice.step, "One step, in place of the mark's");
   arguments.optional("--mark", mark_in_file, "Which of a file's marks (default: its last)");
   arguments.optional("--step-timeout", step_timeout, "When a step counts as hung (default: 10s)");
   arguments.flag("--game-output", game_output, "Show what the game prints, on standard error");
+}
+
+void Target::declare_with_step(Arguments& arguments) {
+  declare_without_steps(arguments);
+  arguments.optional("--step", choice.step, "One step, in place of the mark's");
 }
 
 void Target::declare_with_steps(Arguments& arguments) {

@@ -20,6 +20,7 @@ struct Target {
   bool afresh = false;
 
   // Call one of these before declaring other positional arguments.
+  void declare_without_steps(Arguments& arguments);
   void declare_with_step(Arguments& arguments);
   void declare_with_steps(Arguments& arguments);
 

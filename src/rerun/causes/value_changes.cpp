@@ -1,0 +1,161 @@
+#include "rerun/causes/value_changes.hpp"
+
+#include <algorithm>
+#include <deque>
+#include <set>
+
+#include "base/error.hpp"
+#include "base/text.hpp"
+#include "rerun/causes/path_pattern.hpp"
+#include "state/types/path.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using types::Kind;
+using types::Value;
+using Form = Value::Form;
+
+constexpr uint64_t kValuesInALine = 16;
+
+struct Pair {
+  std::string path;
+  std::optional<Value> before, after;
+};
+
+// By name, in the order in which they first come.
+std::vector<Pair> paired(const std::vector<Value::Named>& before,
+                         const std::vector<Value::Named>& after) {
+  std::vector<Pair> pairs;
+  std::multimap<std::string_view, size_t> unpaired;
+  for (const auto& [name, value] : before) {
+    unpaired.emplace(name, pairs.size());
+    pairs.push_back({name, value});
+  }
+  for (const auto& [name, value] : after) {
+    if (const auto [match, end] = unpaired.equal_range(name); match != end) {
+      pairs[unpaired.extract(match).mapped()].after = value;
+    } else {
+      pairs.push_back({name, {}, value});
+    }
+  }
+  return pairs;
+}
+
+// It keeps its own stack, since a linked list may be of any length.
+class Differ {
+ public:
+  Differ(const types::WorldView& before, const types::WorldView& after, uint64_t most_listed)
+      : before_(before), after_(after), most_listed_(most_listed) {}
+
+  ValueChanges run(std::vector<Pair> starts) {
+    std::ranges::reverse(left_ = std::move(starts));
+    while (!left_.empty() || !tables_.empty()) {
+      const bool is_tables_turn = left_.empty();
+      Pair pair = std::move(is_tables_turn ? tables_.front() : left_.back());
+      is_tables_turn ? tables_.pop_front() : left_.pop_back();
+      if (!is_tables_turn && pair.after && pair.after->form() == Form::kTable) {
+        tables_.push_back(std::move(pair));
+        continue;
+      }
+      const auto older = std::ssize(left_);
+      try {
+        compare(pair);
+      } catch (const Error& error) {
+        if (error.cause() != Cause::kDamaged) throw;
+        fail(Cause::kDamaged, "{} cannot be read ({}); give a path that leaves it out",
+             printable(types::finish_path(pair.path)), error.what());
+      }
+      std::reverse(left_.begin() + older, left_.end());
+    }
+    return std::move(found_);
+  }
+
+ private:
+  void compare(const Pair& pair) {
+    if (!pair.before || !pair.after || pair.before->form() != pair.after->form())
+      return report(pair);
+    const Value &before = *pair.before, &after = *pair.after;
+    if (before.form() != Form::kList && &before.type() != &after.type()) return report(pair);
+    if (before.form() == Form::kScalar) {
+      if (differ(before, after)) report(pair);
+    } else if (before.form() == Form::kPointer) {
+      if (differ(before, after)) report(pair);
+      if (before.leads_first() && after.leads_first())
+        left_.push_back({pair.path, before.target(), after.target()});
+    } else if (before.type().kind == Kind::kUnion) {
+      if (!have_same_bytes(before.address(), after.address(), before.type())) report(pair);
+    } else if (seen_.emplace(before.address(), after.address(), &before.type()).second) {
+      before.form() == Form::kList ? add_elements(pair.path, before, after)
+                                   : add_fields(pair.path, before, after);
+    }
+  }
+
+  bool differ(const Value& before, const Value& after) const {
+    if (before.type().is_pointer() && !before.is_text() && !after.is_text())
+      return types::pointer_at(before_, before.type(), before.address()) !=
+             types::pointer_at(after_, after.type(), after.address());
+    return before.digest() != after.digest();
+  }
+
+  void add_fields(const std::string& path, const Value& before, const Value& after) {
+    for (Pair& pair : paired(before.fields(), after.fields())) {
+      pair.path = path + (pair.path.starts_with('[') ? "" : ".") + pair.path;
+      left_.push_back(std::move(pair));
+    }
+  }
+
+  void add_elements(const std::string& path, const Value& before, const Value& after) {
+    const types::Type* const element = before.type().element;
+    const bool can_skip =
+        before.type().kind != Kind::kBits && element == after.type().element && is_flat(*element);
+    const types::Elements old_ones = types::elements_of(before_, before.type(), before.address());
+    const types::Elements new_ones = types::elements_of(after_, after.type(), after.address());
+    for (uint64_t i = 0; i < std::max(old_ones.count, new_ones.count); ++i) {
+      if (can_skip && i < std::min(old_ones.count, new_ones.count) &&
+          have_same_bytes(old_ones.address(i), new_ones.address(i), *element))
+        continue;
+      left_.push_back({fmt::format("{}[{}]", path, i), before.element(i), after.element(i)});
+    }
+  }
+
+  bool have_same_bytes(uint64_t before, uint64_t after, const types::Type& type) const {
+    return before_.bytes(before, type.size) == after_.bytes(after, type.size);
+  }
+
+  // Whether its own bytes are all that there is to it.
+  static bool is_flat(const types::Type& type) {
+    if (type.kind == Kind::kArray) return is_flat(*type.element);
+    if (type.kind == Kind::kStruct)
+      return std::ranges::all_of(type.fields, [](const auto& field) { return is_flat(*field.type); });
+    return type.is_number() || type.kind == Kind::kText || type.kind == Kind::kOpaque ||
+           type.kind == Kind::kUnion;
+  }
+
+  void report(const Pair& pair) {
+    const auto text = [](const std::optional<Value>& value) {
+      return value ? value->text(kValuesInALine) : "(absent)";
+    };
+    if (++found_.count <= most_listed_)
+      found_.first.push_back({types::finish_path(pair.path), text(pair.before), text(pair.after)});
+  }
+
+  const types::WorldView &before_, &after_;
+  const uint64_t most_listed_;
+  std::vector<Pair> left_;
+  std::deque<Pair> tables_;  // Lua's wait in line, so that each gets its shortest path.
+  std::set<std::tuple<uint64_t, uint64_t, const types::Type*>> seen_;
+  ValueChanges found_;
+};
+
+}  // namespace
+
+ValueChanges changes_between(const types::WorldView& before, const types::WorldView& after,
+                             std::string_view path, uint64_t most_listed) {
+  std::vector<Pair> starts = paired(values_at(before, path), values_at(after, path));
+  if (starts.empty() && !is_pattern(path))
+    fail(Cause::kNotFound, "at neither step is there a {}", printable(path));
+  return Differ(before, after, most_listed).run(std::move(starts));
+}
+
+}  // namespace tickrec::rerun

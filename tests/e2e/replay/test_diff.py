@@ -1,0 +1,72 @@
+"""`diff` lists what changed between two steps. Its paths and `history`'s take `[]`."""
+import pytest
+
+from workshop import Workshop, edited, world
+
+GAME = world("""
+    struct Unit { int hp = 5, xp = 0; };
+    struct Link { int value; Link* next; };
+    Unit units[3]; Unit* chosen = units; std::vector<std::string> names{"ann"};
+    Link* chain = new Link{1, new Link{2}}; std::vector<bool> bits{false, false};""", """
+    if (n == 1) chain->next->next = chain;
+    if (n == 60) units[0].hp = 4, units[2].hp = 3, units[2].xp = 1;
+    if (n == 61) names[0] = "bob", names.push_back("cy"), chain->next->value = 7, bits[1] = true;
+    if (n == 62) chosen = units + 1, names.pop_back();""", headers=["string", "vector"])
+SCRIPT = """foes = { { hp = 1 }, { hp = 2 } }
+    foes[1].friend, foes[2].friend = foes[2], foes[1]
+    function on_step(n) if n == 60 then foes[2].hp, boss = 0, "ogre" end end"""
+
+
+@pytest.fixture(scope="module")
+def shop(tmp_path_factory):
+    return Workshop(tmp_path_factory.mktemp("shop"))
+
+
+@pytest.fixture(scope="module")
+def file(shop):
+    return shop.play(shop.build(GAME), 100, lead=60)
+
+
+def diff(shop, *arguments):
+    return shop.tickrec("diff", *arguments).stdout.splitlines()
+
+
+def test_each_changed_value_is_listed_once(shop, file):
+    assert diff(shop, file, 59, 61) == [
+        "units[0].hp: 5 -> 4", "units[2].hp: 5 -> 3", "units[2].xp: 0 -> 1",
+        'names[0]: "ann" -> "bob"', 'names[1]: (absent) -> "cy"', "chain.next.value: 2 -> 7",
+        "bits[1]: false -> true"]
+    assert diff(shop, file, 61, 62) == [
+        "chosen: &units[0] -> &units[1]", 'names[1]: "cy" -> (absent)']
+    assert diff(shop, file, 62, 100) == ["No value differs."]
+
+
+def test_a_path_a_limit_and_a_patch(shop, file):
+    assert diff(shop, file, 0, 100, "units[].hp", "--limit", 1) == [
+        "units[0].hp: 5 -> 4", "and 1 more; raise --limit to see them"]
+    patch = shop.build(edited(GAME, "xp = 1", "xp = 2"))
+    found = shop.json("diff", file, 59, 60, "units[].xp", "--build", patch)
+    assert found["changes"] == [{"path": "units[2].xp", "old": "0", "new": "2"}]
+
+
+def test_a_scripts_tables_are_compared(shop):
+    file = shop.play(shop.build_scripts(SCRIPT)[0], 100, lead=60)
+    assert diff(shop, file, 59, 60) == ['lua.boss: (absent) -> "ogre"', "lua.foes[2].hp: 2 -> 0"]
+    assert diff(shop, file, 59, 60, "lua.foes[].hp") == ["lua.foes[2].hp: 2 -> 0"]
+
+
+@pytest.mark.parametrize("arguments, message", [
+    ([61, 60], "earlier step first"), (["x", 60], "not a step"), ([60, 999], "999"),
+    ([60, 61, "units[].mana"], "mana"), ([60, 61, "names[7]"], "neither step")])
+def test_diff_names_what_is_wrong(shop, file, arguments, message):
+    done = shop.tickrec("diff", file, *arguments, code=None)
+    assert done.returncode != 0 and message in done.stderr and done.stdout == ""
+
+
+def test_history_follows_every_element(shop, file):
+    assert shop.tickrec("history", file, "names[]").stdout.splitlines() == [
+        'step 40: names[0] = "ann"', 'step 61: names[0] = "bob"', 'step 61: names[1] = "cy"',
+        "step 62: names[1] = (absent)"]
+    changes = shop.json("history", file, "units[].hp")["changes"]
+    assert [(c["step"], c["path"], c["value"]) for c in changes[3:]] == [
+        (60, "units[0].hp", 4), (60, "units[2].hp", 3)]
