@@ -179,6 +179,12 @@ std::vector<SourceFrame> CallStackReader::read(uint64_t instruction) {
     stack.insert(stack.end(), frames.begin(), frames.end());
     stack[stack.size() - frames.size()].return_address = call.return_address;
   }
+  if (std::ranges::any_of(stack, &SourceFrame::is_games_own)) {
+    while (stack.back().is_library || stack.back().function.starts_with("tickrec_")) {
+      if (stack.back().is_games_own()) break;
+      stack.pop_back();
+    }
+  }
   return stack;
 }
 
