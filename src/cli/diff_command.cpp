@@ -40,7 +40,8 @@ struct Diff {
       fail(Cause::kNotFound, "the last step that the room finished is {}", finished);
     rerun::ShownBuild build = target.shown(*recording, steps);
     const auto world_of = [&](Step step) {
-      return rerun::despite_interruptions([&] { return build.replay({step, step}, {})->snapshot(); });
+      return rerun::despite_interruptions(
+          [&] { return build.replay({step, step}, {})->snapshot(); });
     };
     const rerun::Snapshot before = world_of(steps.first), after = world_of(steps.last);
     // One program for both, so that they have the same types.
@@ -71,7 +72,8 @@ struct Diff {
   }
 };
 
-const Registered<Diff> kDiff(Topic::kReruns, "diff", "List the values that differ between two steps",
+const Registered<Diff> kDiff(Topic::kReruns, "diff",
+                             "List the values that differ between two steps",
                              "tickrec diff 3fa9c2 5399 5400 'enemies[].shield_steps'");
 
 }  // namespace

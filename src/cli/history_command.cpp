@@ -49,7 +49,8 @@ struct History {
       rerun::Replay& replay = *played;
       for (;; replay.advance()) {
         auto changed = follower.changes(replay.world());
-        if (changed.empty() && replay.step() == steps.first) changed.emplace_back(path, std::nullopt);
+        if (changed.empty() && replay.step() == steps.first)
+          changed.emplace_back(path, std::nullopt);
         for (const auto& change : changed)
           show(change, replay.record(), context.json() ? &changes : nullptr);
         if (!replay.record().hash) unverified.add({replay.step(), replay.step()});

@@ -100,7 +100,7 @@ def debug(machine: Machine, mark: Event, steps: list[int]) -> None:
     began, output = round(machine.now(), 3), ""
     process = machine.spawn("operator", "tickrec", "debug", mark["mark"], "--step", steps[0],
                             "--to", steps[-1], "--ex", PRINT_EACH_STEP, "--ex", "continue",
-                            "--json", stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+                            "--attach", "--json", stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
                             process_group=0)
     watchdog = Timer(PATIENCE_S, os.killpg, [process.pid, signal.SIGKILL])
     watchdog.start()

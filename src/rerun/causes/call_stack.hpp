@@ -19,7 +19,7 @@ struct SourceFrame {
   std::string file;  // Empty for code without debug information.
   int line = 0;      // Zero if it is not known.
   bool is_lua = false;
-  bool is_library = false;  // The system's or tickrec's, or Lua's interpreter.
+  bool is_library = false;      // The system's or tickrec's, or Lua's interpreter.
   uint64_t return_address = 0;  // Of the call that it is making. Zero for the innermost, and Lua's.
 
   bool is_games_own() const { return is_lua || (line != 0 && !is_library); }

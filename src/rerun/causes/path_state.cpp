@@ -124,8 +124,8 @@ void describe(const WorldView& world, const Value& value, Targets targets, PathS
   } else {
     state.identity = type.kind == Kind::kFunction ? Bytes(world.bytes(value.address(), type.size))
                      : type.is_number()           ? value.text()
-                     : state.is_text ? '"' + std::get<std::string>(value.scalar())
-                                     : fmt::format("#{}", value.digest());
+                     : state.is_text              ? '"' + std::get<std::string>(value.scalar())
+                                                  : fmt::format("#{}", value.digest());
     state.text = value.text();
     // A float's text may be rounded.
     if (type.kind == Kind::kFloat) state.identity += world.bytes(value.address(), type.size);

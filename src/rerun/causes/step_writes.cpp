@@ -31,9 +31,8 @@ uint64_t storing_instruction(const Tracee& process, const Trap& watch) {
   const Bytes next = process.read(registers.rip, 3);
   for (const char* const repeats :
        {"\xf3\xa4", "\xf3\xa5", "\xf3\xaa", "\xf3\xab", "\xf3\x48\xa5", "\xf3\x48\xab"}) {
-    if (next.starts_with(repeats) &&
-        ((registers.eflags & kResumeFlag) != 0 ||
-         registers.rdi - watch.address - 1 < ingame::kPageBytes))
+    if (next.starts_with(repeats) && ((registers.eflags & kResumeFlag) != 0 ||
+                                      registers.rdi - watch.address - 1 < ingame::kPageBytes))
       return registers.rip;
   }
   return registers.rip - 1;

@@ -127,7 +127,8 @@ class Differ {
   static bool is_flat(const types::Type& type) {
     if (type.kind == Kind::kArray) return is_flat(*type.element);
     if (type.kind == Kind::kStruct)
-      return std::ranges::all_of(type.fields, [](const auto& field) { return is_flat(*field.type); });
+      return std::ranges::all_of(type.fields,
+                                 [](const auto& field) { return is_flat(*field.type); });
     return type.is_number() || type.kind == Kind::kText || type.kind == Kind::kOpaque ||
            type.kind == Kind::kUnion;
   }

@@ -102,6 +102,33 @@ def connect(socket: str) -> None:
 @command("enter")
 def enter(_: str) -> None:
     """Go from a step's first instruction into the game's own code."""
+    enter_step()
+    gdb.set_convenience_variable("tickrec_has_just_entered", True)
+
+
+def before_continue() -> None:
+    """Lets `break World::step` and `continue` stop in the step that the user asked for."""
+    if not gdb.convenience_variable("tickrec_has_just_entered") or \
+            gdb.parameter("exec-direction") != "forward":
+        return
+    here = gdb.newest_frame().pc()
+    if any(place.address == here for point in gdb.breakpoints() for place in point.locations):
+        restart(ask("where")["step"])
+
+
+def forget_entry(_: object) -> None:
+    gdb.set_convenience_variable("tickrec_has_just_entered", False)
+
+
+def restart(step: int) -> None:
+    if gdb.convenience_variable("tickrec_is_lent"):
+        quietly("fibre 0")
+    ask(f"goto {step}")
+    quietly("maintenance flush register-cache")
+    quietly("maintenance flush dcache")
+
+
+def enter_step() -> None:
     with gdb.with_parameter("language", "c++"), gdb.with_parameter("confirm", False):
         world_class = find_world()
         # Only there are a server's threads' stacks in place.
@@ -121,13 +148,8 @@ def go_to(step: str) -> None:
     """Go to the start of any step, earlier or later: tickrec goto 5400."""
     if not step:
         raise gdb.GdbError("give a step, as in: tickrec goto 5400")
-    number = int(step) if step.isdigit() else int(gdb.parse_and_eval(step))
-    if gdb.convenience_variable("tickrec_is_lent"):
-        quietly("fibre 0")
-    ask(f"goto {number}")
-    quietly("maintenance flush register-cache")
-    quietly("maintenance flush dcache")
-    enter("")
+    restart(int(step) if step.isdigit() else int(gdb.parse_and_eval(step)))
+    enter_step()
 
 
 @command("when")
@@ -183,7 +205,8 @@ class LogPoint(gdb.Breakpoint):  # type: ignore
     """Reports each time that it is passed. It stops only at its limit, or for an error."""
 
     def __init__(self, request: Any) -> None:
-        super().__init__(source=request["file"], line=request["line"], internal=True)
+        # At an internal one, gdb would hide an inlined function that begins there.
+        super().__init__(source=request["file"], line=request["line"])
         self.request, self.count = request, 0
         self.outcome: dict[str, object] = {}
 
@@ -235,6 +258,9 @@ def on_stop(_: object) -> None:
 
 
 gdb.events.stop.connect(on_stop)
+for event in (gdb.events.stop, gdb.events.memory_changed, gdb.events.register_changed):
+    event.connect(forget_entry)
+gdb.execute("define hook-continue\npython before_continue()\nend")
 gdb.events.before_prompt.connect(offer_world)
 for selects in ("up", "down", "frame"):
     gdb.execute(f"define hookpost-{selects}\npython offer_world()\nend")

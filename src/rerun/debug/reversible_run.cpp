@@ -62,10 +62,7 @@ std::optional<Trap> ReversibleRun::Moment::take_last() {
   return trap;
 }
 
-ReversibleRun::ReversibleRun(Seeker& seeker, Step step)
-    : seeker_(seeker) {
-  go_to(step);
-}
+ReversibleRun::ReversibleRun(Seeker& seeker, Step step) : seeker_(seeker) { go_to(step); }
 
 void ReversibleRun::go_to(Step step) {
   if (!steps().contains(step)) {
@@ -241,8 +238,7 @@ std::optional<ReversibleRun::Moment> ReversibleRun::instruction_before(Moment mo
   if (goal == kInstruction) return moment;
   for (size_t next = 0; next < guesses.size();) {
     Traps traps{*goal};
-    while (traps.size() < kDebugRegisters && next < guesses.size())
-      traps.insert(guesses[next++]);
+    while (traps.size() < kDebugRegisters && next < guesses.size()) traps.insert(guesses[next++]);
     play_to(moment);
     std::map<Trap, uint64_t> times;
     std::optional<Trap> nearest;

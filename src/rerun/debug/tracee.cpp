@@ -129,7 +129,8 @@ Tracee::Outcome Tracee::resume(const Traps& traps, bool one_instruction) {
     }
     // The write is let through, and run() then guards the page again.
     if (const uint64_t page = reinterpret_cast<uint64_t>(info->si_addr) & -kPageBytes;
-        info->si_signo == SIGSEGV && info->si_code == SEGV_ACCERR && guarded_pages_.erase(page) > 0) {
+        info->si_signo == SIGSEGV && info->si_code == SEGV_ACCERR &&
+        guarded_pages_.erase(page) > 0) {
       protect(page, PROT_READ | PROT_WRITE);
       last_store_ = pc();
       one_instruction = true;

@@ -254,6 +254,14 @@ def test_log_prints_each_time_that_a_line_runs(shop, file):
     assert not logged["reached_limit"] and logged["stopped"] is None
 
 
+def test_log_sees_the_variables_of_an_inlined_function(shop):
+    source = world("volatile long sum = 0;", "sum = 1;\nadd(sum, n);",
+                   "static void add(volatile long& to, long more) { to = to + more; }")
+    file = shop.play(shop.build(source, options=["-O2"]), 10)
+    assert shop.tickrec("log", file, "game.cpp:2", "more", "--step", 7).stdout == \
+        "step 7: more = 7\n"
+
+
 def test_log_has_a_condition_and_a_limit(shop, file):
     done = shop.tickrec("log", file, line("HURT"), "slot", "enemy", "--limit", 2,
                         "--if", "slot == 1 && world.percent == 0")
