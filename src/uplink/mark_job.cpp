@@ -121,8 +121,8 @@ os::Task<> MarkJob::acknowledge() {
              (session_.now() - started_) / 1ms, "holders",
              fmt::to_string(fmt::join(answer.holders, ",")));
   if (session_.now() - started_ >= kSlowAnswer) {
-    log::info("mark was slow", "mark", id(), "packing_ms", (packed_ - started_) / 1ms,
-              "preparing_ms", (prepared - packed_) / 1ms, "holding_ms",
+    log::info("mark was slow", "mark", id(), "step", step(), "packing_ms",
+              (packed_ - started_) / 1ms, "preparing_ms", (prepared - packed_) / 1ms, "holding_ms",
               (session_.now() - prepared) / 1ms, "asked",
               result ? fmt::to_string(fmt::join(result->asked, ",")) : "");
   }

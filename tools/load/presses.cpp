@@ -10,6 +10,8 @@ namespace {
 
 constexpr int kRestoreDraws = 8;
 constexpr double kSlowPressMs = 2000;
+// Until then a room's first base may be on its way, and a press has to send the rest.
+constexpr double kNewRoomS = 20;
 
 }  // namespace
 
@@ -93,6 +95,8 @@ os::Task<> Presses::follow(PlannedPress press, std::shared_ptr<LiveRoom> room, P
   tally.add("acknowledged");
   const double ack_ms = answer.at("ack_us").get<double>() / 1000;
   sample(press, ending, "ack_ms", verdict.shortened ? kInfinitelySlow : ack_ms);
+  const bool is_new = marked.number() < room->plan().shape.steps_in(kNewRoomS);
+  if (ending.empty()) tally.sample(is_new ? "new_room_ack_ms" : "older_room_ack_ms", ack_ms);
   if (verdict.shortened)
     run_.findings.fault(tally, "shortened", mark.id + ": " + answer.value("text", ""));
   if (verdict.breach)

@@ -33,7 +33,7 @@ constexpr std::array kCounts{"presses",
                              "screenshots.mismatched"};
 constexpr std::array kSpreads{"patched_rerun_ms", "old_mark_rerun_ms", "unmarked_restore_ms",
                               "added_cpu_us",     "added_wall_us",     "priced_us",
-                              "slept_us"};
+                              "slept_us",         "new_room_ack_ms",   "older_room_ack_ms"};
 constexpr std::array kPressSpreads{"ack_ms", "f8_to_rerun_ms"};
 constexpr std::array kPressClasses{"", "_all", "_at_fault", "_in_burst", "_at_start"};
 constexpr std::array kByteKinds{"log", "checkpoints", "builds", "clients", "screenshots"};
