@@ -175,6 +175,25 @@ TEST_F(Fencing, ADrillThatOnlyAGatewayHasMetStillWaitsOnceThatHasRestarted) {
   for (const char* name : drill) EXPECT_FALSE(takes_marks(name));
 }
 
+TEST_F(Fencing, ADeletedDrillThatAGatewayHeardBeforeTheLedgerIsNotWaitedForByTheNext) {
+  begin_use();
+  for (os::Duration heard = 200ms; heard < 3s; heard += 200ms) {
+    stop({"east", "west"});
+    const auto live = {"a", "b", "c", "d", "e", "f"};
+    stop(live);
+    wipe("drill");
+    start_gateway("east");
+    start_recorder("drill");
+    universe.run_for(kHeartbeat);
+    for (const char* name : live) start_recorder(name);
+    universe.run_for(heard);
+    stop({"drill"});
+    for (const char* name : {"east", "west"}) start_gateway(name);
+    universe.run_for(kGrace);
+    ASSERT_EQ(status().recorders_size(), 6) << heard / 1ms << " ms";
+  }
+}
+
 TEST_F(Fencing, AnAddedRecorderIsAdmittedWithNoGatewayAndNoQuorum) {
   begin_use();
   start_with("g", "east", "a");

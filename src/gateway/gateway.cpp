@@ -89,6 +89,7 @@ Inventory::Reply Gateway::hear(const Inventory& inventory) {
   const std::optional<Inventory> amended = admitter_.amend(inventory);
   Inventory::Reply reply = index_.hear(amended ? *amended : inventory, caught_up());
   admitter_.put_right(inventory);
+  admitter_.omit_strangers(reply);
   reply.set_admitted_to(admitter_.admitted_to(inventory));
   reply.set_agreed_unix_ms(feed_.agreed_unix_ms());
   gatekeeper_.hear_agreed_time(reply.agreed_unix_ms());

@@ -56,6 +56,36 @@ TEST_F(LostCopies, AreReplacedWithinAMinuteWithNoGatewayAndKeepTheirEdits) {
   EXPECT_EQ(ask(about<protocol::DescribeMark>(mark))->summary().facts().at("owner"), "ana");
 }
 
+// To the gateways it looks like a press that failed (journal/bugs/recorders-left-unasked.md).
+TEST_F(LostCopies, ThatWereNeverReportedLeaveTheLastDiskWaitedForUntilItIsGivenUp) {
+  grow_to_nine();
+  cut({"b", "c"}, {"east", "west"});
+  std::map<std::string, sim::Storage> backups;
+  for (const char* name : {"b", "c"}) backups[name] = universe.storage(name).copy();
+  const std::string mark = save_mark({"a", "b", "c"});
+  protocol::Drain give_up;
+  give_up.set_recorder(to_hex(ask(protocol::Ping(), "a")->recorder().id()));
+  give_up.set_change(protocol::Drain::LOST);
+  cut({"a"}, {"b", "c", "d", "e", "f", "g", "h", "i"});
+  universe.run_for(2 * kHeartbeat);
+  stop({"b", "c"});
+  wipe({"a"});
+  universe.run_for(kGrace);
+  universe.wires.heal();
+  for (auto& [name, backup] : backups) {
+    universe.storage(name) = std::move(backup);
+    start_recorder(name);
+  }
+  universe.run_for(2min);
+  auto described = ask(about<protocol::DescribeMark>(mark));
+  ASSERT_TRUE(described);
+  EXPECT_EQ(described->summary().state(), MarkSummary::UNREACHABLE);
+  EXPECT_EQ(ask(protocol::GetStatus())->recorders_size(), 10);
+  ASSERT_TRUE(ask(give_up));
+  universe.run_for(kGrace);
+  EXPECT_EQ(ask(protocol::GetStatus())->recorders_size(), 9);
+}
+
 TEST_F(LostCopies, TakeNoEditOfAMarkThatHasMoved) {
   const protocol::Keep keep = keep_of_new_mark();
   for (const char* holder : {"a", "b", "c"}) ASSERT_TRUE(ask(keep, holder));

@@ -72,6 +72,7 @@ bool Admitter::must_wait(const protocol::Inventory& inventory) const {
 void Admitter::put_right(const protocol::Inventory& inventory) {
   ledger::Client& client = proposer_.feed().client();
   const uint64_t origin = inventory.fenced() ? 0 : inventory.usage().admitted_to();
+  has_heard_member_ = has_heard_member_ || origin != 0;
   // A keeper's address is asked anyway. If all of them have new disks, word of the ledger that is
   // gone would keep them from founding one.
   const bool is_apart = origin != 0 && origin != client.keepers().lineage().origin() &&
@@ -86,6 +87,18 @@ std::optional<protocol::Inventory> Admitter::amend(const protocol::Inventory& in
   amended.set_fenced(true);
   ledger::note_awaited_admission(*amended.mutable_usage(), inventory.recorder().address());
   return amended;
+}
+
+void Admitter::omit_strangers(protocol::Inventory::Reply& reply) const {
+  const ledger::Keepers& keepers = proposer_.feed().keepers();
+  const auto may_be_stranger = [&](const protocol::RecorderInfo& neighbour) {
+    const protocol::Usage& usage = index_.fleet().find(RecorderId(neighbour.id()))->usage;
+    if (!keepers.has_lineage())
+      return has_heard_member_ && usage.has_admitted_to() && usage.admitted_to() == 0;
+    return ledger::is_stranger(keepers, usage) && !is_admitted(neighbour.address());
+  };
+  auto& named = *reply.mutable_neighbours();
+  named.erase(std::remove_if(named.begin(), named.end(), may_be_stranger), named.end());
 }
 
 uint64_t Admitter::admitted_to(const protocol::Inventory& inventory) const {

@@ -21,6 +21,9 @@ class Admitter {
   std::optional<protocol::Inventory> amend(const protocol::Inventory& inventory) const;
   // Tells such a recorder so, and compares ledgers with one that has joined another.
   void put_right(const protocol::Inventory& inventory);
+  // Takes out of a reply's neighbours those that may turn out to wait. They would be named to later
+  // gateways, which would miss them once their drill is over.
+  void omit_strangers(protocol::Inventory::Reply& reply) const;
   // As in Inventory.Reply.
   uint64_t admitted_to(const protocol::Inventory& inventory) const;
 
@@ -43,6 +46,7 @@ class Admitter {
   Gateways gateways_;
   const std::vector<os::Address> configured_;
   os::Time set_up_ends_ = os::kNever;
+  bool has_heard_member_ = false;
   os::Scope tasks_;
 };
 
