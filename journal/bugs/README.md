@@ -348,6 +348,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Five seeds of the simulation of changes failed](failing-seeds-of-changes.md)
 - [More seeds of the simulation of changes fail](more-failing-seeds-of-changes.md): **open**
 - [A recorder was left unasked, or waited for in vain](recorders-left-unasked.md)
+- [An ended room's backlog kept live rooms from having a base](backlog-starves-live-rooms.md)
 - [A confirmed list had a mark that had just been purged](confirmed-list-has-purged-mark.md)
 - [A press from the playable client was saved in the room's next session](press-lands-in-the-next-session.md): **partly fixed**
 - [A proof and a batch did not test the hand-over](proof-skips-the-hand-over-test.md)

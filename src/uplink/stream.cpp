@@ -24,6 +24,9 @@ constexpr os::Duration kAllowedLag = 2s;
 constexpr os::Duration kAllowedLagPerByte = 200ns;  // 5 MB/s.
 // To a recorder that had no room for any base. An offer that it passes over costs one small call.
 constexpr os::Duration kBaseOfferInterval = 20s;
+// After an ended room's backlog found no room. The recorder meanwhile takes the session for silent,
+// and so lets live rooms' bases have its space.
+constexpr os::Duration kBacklogRest = 1min;
 
 }  // namespace
 
@@ -43,6 +46,7 @@ os::Task<> Stream::run() {
   while (true) {
     Batch batch = next_batch();
     const bool tells_end = batch.request.ended();
+    const bool is_backlog = batch.request.backlog();
     sent_at_ = session_.now();
     sent_bytes_ = batch.bytes;
     auto delivery = object_sender_.deliver(recorder_.address(), std::move(batch.request),
@@ -50,7 +54,10 @@ os::Task<> Stream::run() {
     auto reply = co_await os::attempt(std::move(delivery));
     sent_at_ = os::kNever;
     if (!reply) {
+      const bool is_full = reply.error().cause() == Cause::kDiskFull;
+      has_been_full_ = has_been_full_ || is_full;
       co_await back_off(reply.error().what());
+      if (is_full && is_backlog) co_await os::sleep(session_.loop(), kBacklogRest);
       continue;
     }
     failing_ = false;
@@ -78,6 +85,8 @@ Stream::Batch Stream::next_batch() {
   Batch batch;
   *batch.request.mutable_session() = session_.info;
   batch.request.set_borrow(replacement_);
+  batch.request.set_backlog(session_.ended &&
+                            (has_been_full_ || session_.options.is_from_unsent_file));
   if (const std::optional<StepRange> log = history_.unbroken_log())
     batch.request.set_press_base(history_.start_for(session_.window_start(log->last)).number());
   for (const Kind kind : kStreamed) {
@@ -93,6 +102,7 @@ Stream::Batch Stream::next_batch() {
     }
   }
   batch.complete = true;
+  batch.request.clear_backlog();
   batch.request.set_ended(session_.is_known_to_have_ended());
   return batch;
 }

@@ -69,6 +69,7 @@ class Stream {
   bool caught_up_ = false;
   bool troubled_ = false;
   bool told_end_ = false;
+  bool has_been_full_ = false;
   bool failing_ = false;
   bool tight_ = false;
   os::Time offer_bases_at_ = os::kNever;  // Again, to a recorder that has none.

@@ -294,6 +294,25 @@ TEST_F(Evicting, APowerLossNeverBringsBackSoMuchThatTheBudgetIsExceeded) {
     EXPECT_TRUE(machine.storage.names.contains(path)) << path << " would come back";
 }
 
+TEST_F(Evicting, AnEndedRoomsBacklogTakesOldHistoryButNoLiveRoomsBase) {
+  flood(machine, 10 * kMB);
+  Room live = new_room();
+  store(machine, live, play(live, 20, kMB));
+  const Room ended = new_room();
+  uint64_t step = 0;
+  for (;; ++step) {
+    protocol::Store request = store_of(ended, {piece(Piece::LOG, step, step, 100'000)});
+    request.set_backlog(true);
+    const auto stored = client.run(os::attempt(object_sender.deliver(machine.address(), request)));
+    if (stored && step < 200) continue;
+    EXPECT_EQ(stored.error().cause(), Cause::kDiskFull);
+    break;
+  }
+  EXPECT_GT(step, 60);
+  EXPECT_THAT(kept_on(machine, live), ElementsAre(seconds(0, 20)));
+  EXPECT_FALSE(machine.usage().tight());
+}
+
 TEST_F(Evicting, MakesRoomForAnObjectOfManySegments) {
   flood(machine, 15 * kMB);
   const Piece build = piece(Piece::BUILD, 0, 0, 4 * kMB);

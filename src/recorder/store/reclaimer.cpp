@@ -126,6 +126,11 @@ bool Reclaimer::admit_base(uint64_t bytes, bool is_first) {
   return false;
 }
 
+void Reclaimer::admit_backlog(uint64_t bytes) {
+  if (bytes <= budget_.live_target()) evict_down_to(budget_.live_target() - bytes, Tier::kOldLog);
+  if (must_evict_for(bytes)) fail_for_room(bytes);
+}
+
 bool Reclaimer::is_tight() const { return loop_.now() < tight_until_; }
 
 uint64_t Reclaimer::spare_bytes() const {

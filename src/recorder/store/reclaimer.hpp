@@ -31,6 +31,8 @@ class Reclaimer {
   // Whether a base of `bytes` fits, once all that is worth less has been evicted. It `is_first` if
   // no other here leads to its step. Its objects still need make_room() as they come.
   bool admit_base(uint64_t bytes, bool is_first);
+  // For an ended room's unsent history. It evicts only old history, and else throws kDiskFull.
+  void admit_backlog(uint64_t bytes);
 
   // What can be added before eviction starts. The little that it has just freed does not count.
   uint64_t spare_bytes() const;

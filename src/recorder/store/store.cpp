@@ -95,6 +95,7 @@ os::Task<std::set<ObjectId>> Store::store(protocol::Store request) {
   const std::vector<format::Object> offered = take_objects(*request.mutable_objects());
   const uint64_t bytes =
       objects.cost(offered) + (request.pieces().empty() ? 0 : request.ByteSizeLong());
+  if (request.backlog()) reclaimer.admit_backlog(bytes);
   const os::Outcome<> room =
       co_await os::attempt(reclaimer.make_room(bytes, Reclaimer::Writer::kStream));
   if (!room) {
