@@ -32,9 +32,36 @@ If the steps are gone and the window does not fill a static again, nothing tells
 ## What went wrong
 
 - The first version kept a second play a step behind, and copied the world twice for each such step. That took 7.5 s of a patch to OpenArena. One play, with one copy that follows its edits, takes 3.0 s. Both are single runs on a busy machine.
-- A model tester filled a cache entry by entry, and a patch to its second entry was `identical`. An array or a container that changed code uses is now followed through its first 64 changes. Each costs a process,
-  so with no bound a C game's array of entities would cost one for every step of the session. Letting the graft itself lead, against the live hashes, would lift the bound at the price of `--from 0`. That is not built.
+- A model tester filled a cache entry by entry, and a patch to its second entry was `identical`. An array or a container that changed code uses was then followed through its first 64 changes. Each costs a process,
+  so with no bound a C game's array of entities would cost one for every step of the session. That missed later entries, and is replaced by what follows.
+
+## Caches
+
+A patch to a cache's entry was still `identical` past 64 changes, behind a pointer, with a value passed in from afar, or if the start was gone and the window added to the cache.
+Each came from choosing which writes to try. Now none is chosen: **the patch plays the earlier steps, and must itself make the statics that it took over.**
+18 cases in `test_statics.py` fail on the older code and pass on this. Only the last option was built.
+
+| Option | Outcome |
+|---|---|
+| Raise the bound, and follow pointers | A process for each step, and still a bound |
+| Go to step 0 at any earlier difference | One counter would turn each question about the window into one about the session |
+| Note which entries the window reads | Rooms mark writes, not reads |
+| **Play on through earlier differences, and compare only the statics at the window** | Chosen. It is skipped if each static still is as its first write left it |
+
+A static's memory is every block that its words lead to, and the root's do not. Addresses are replaced by the order of the visit, since an earlier difference moves blocks.
+Padding counts, so a patch may be sent to step 0 needlessly, which costs time and gives a true answer.
+
+The price is that of `--from 0`, for a harmless patch to a game that keeps writing a global. It has not been timed. A patch that changes the window pays nothing more.
+
+### What no test can decide
+
+Once the start is gone, two sessions can have the same recording: in one the lost steps called `fill(41)` from the patched line, and in the other from a line that is as it was.
+The patch changes the static in the first alone. Any test sees the same input for both, so it must refuse both or pass both.
+
+Tables are refused, unless one step of the window fills them whole. Single values that the window overwrites are passed, since refusing them would refuse every game with a counter.
+They are first emptied, and both builds must play the window alike, which finds a cache of one entry. If the original stops without them, they are no cache.
+What is left is a running value, such as a total, of which the report says what it says of any state: the earlier steps were not tried.
 
 ## What is not set-up
 
-A table that is a member of the world, or a Lua table, is state. So is memory that is filled behind an unchanged pointer. A patch to how those were filled is a patch to earlier steps, and the report says that it did not play them.
+A table that is a member of the world, or a Lua table, is state. So is a block that the world points to as well as a static. A patch to how those were filled is a patch to earlier steps, and the report says that it did not play them.

@@ -7,9 +7,10 @@
 #include "base/text.hpp"
 #include "graft/obstacle.hpp"
 #include "rerun/trial/graft_method.hpp"
+#include "rerun/trial/intervals.hpp"
 #include "rerun/trial/side_by_side.hpp"
 #include "sdk/capture/hasher.hpp"
-#include "state/types/statics.hpp"
+#include "state/types/static_memory.hpp"
 
 namespace tickrec::rerun {
 namespace {
@@ -19,12 +20,11 @@ using Statics = std::vector<const Static*>;
 
 // Most statics are filled in a room's first moments, where it costs little to look for them all.
 constexpr uint64_t kOpeningSeconds = 10;
-// A cache gains its entries one by one. A table that changes in more steps is taken for state.
-constexpr size_t kMostFills = 64;
 constexpr size_t kMostNamed = 8;
 
 bool has_entries(const Static& one) {
-  return one.type != nullptr && (one.type->kind == types::Kind::kArray || one.type->is_container());
+  if (one.type == nullptr) return one.size > sizeof(uint64_t);
+  return one.type->kind == types::Kind::kArray || one.type->is_container();
 }
 
 std::string names_of(const Statics& statics) {
@@ -65,6 +65,21 @@ Statics take_out(Statics& statics, const std::function<bool(const Static&)>& is_
     return true;
   });
   return taken;
+}
+
+Statics with_other_memory(const Statics& statics, const types::WorldView& one,
+                          const types::WorldView& other) {
+  const auto ours = types::memory_of(statics, one), theirs = types::memory_of(statics, other);
+  Statics found;
+  for (size_t index = 0; index < statics.size(); ++index) {
+    if (ours[index] != theirs[index]) found.push_back(statics[index]);
+  }
+  return found;
+}
+
+void remove_from(Statics& statics, const Statics& unwanted) {
+  const std::set<const Static*> set(unwanted.begin(), unwanted.end());
+  std::erase_if(statics, [&](const Static* one) { return set.contains(one); });
 }
 
 // False if a build stops or wants what is not recorded, or if unmarked history has just gone.
@@ -125,18 +140,22 @@ class LateSetUp {
                           fmt::format(what, names), std::move(advice)});
   }
 
-  void note_tried(const Statics& statics) {
-    const std::set<const Static*> tried(statics.begin(), statics.end());
-    take_out(untried_, [&](const Static& one) { return tried.contains(&one); });
-  }
+  void note_tried(const Statics& statics) { remove_from(untried_, statics); }
 
   // The graft has compared that step already.
   void leave_out_step_0() {
     step_0_ = patch_.step_0
                   ? patch_.step_0
                   : open_room(recorded_.library, occasion_.recording, trial_.player).get();
-    take_out(untried_, [&](const Static& one) {
-      return step_0_ && one.bytes_in(step_0_->view()) == one.bytes_in(recorded_.view());
+    if (step_0_) untried_ = written_between(untried_, step_0_->view(), recorded_.view());
+  }
+
+  Statics written_between(Statics statics, const types::WorldView& earlier,
+                          const types::WorldView& later) const {
+    const Statics other = is_strict_ ? with_other_memory(statics, earlier, later) : Statics();
+    const std::set<const Static*> written(other.begin(), other.end());
+    return take_out(statics, [&](const Static& one) {
+      return written.contains(&one) || one.bytes_in(earlier) != one.bytes_in(later);
     });
   }
 
@@ -152,36 +171,93 @@ class LateSetUp {
     plain.shown = false;
     Snapshot start = recorded_at(occasion_.recording, kept, plain);
     start.program = recorded_.program;  // Its types have been read.
+    const Statics written = written_between(untried_, start.view(), recorded_.view());
+    Statics lost;  // Steps that are gone have written these.
+    if (kept.first != Step(0) && step_0_) {
+      lost = written_between(untried_, step_0_->view(), start.view());
+    } else if (kept.first != Step(0)) {
+      std::ranges::copy_if(untried_, std::back_inserter(lost), [&](const Static* one) {
+        return one->bytes_in(start.view()) != one->first_bytes;
+      });
+    }
     Statics unfilled = untried_;
-    take_out(unfilled, [&](const Static& one) {
-      return kept.first != Step(0) && one.bytes_in(start.view()) != bytes_at_step_0(one);
-    });
+    remove_from(unfilled, lost);
     note_tried(take_out(unfilled, [&](const Static& one) {
       return one.bytes_in(start.view()) == one.bytes_in(recorded_.view());
     }));
+    Statics rewritten = written;
+    bool is_each_filled_once = is_strict_;
     play_first_writes(start, kept.last, true, std::move(unfilled),
-                      [this](const Snapshot& before, Replay& after, const Statics& filled) {
+                      [&](const Snapshot& before, Replay& after, const Statics& filled) {
                         try_step(before, after, filled);
                         note_tried(filled);
+                        is_each_filled_once =
+                            is_each_filled_once &&
+                            with_other_memory(filled, after.world(), recorded_.view()).empty();
+                        if (is_each_filled_once) remove_from(rewritten, filled);
                       });
+    if (is_strict_ && obstacles_.empty() && !rewritten.empty())
+      try_all_writes(start, written, plain);
+  }
+
+  // The patch plays every kept step before the window, and must itself make the statics that it has
+  // taken over. What else it changes in those steps is not asked.
+  void try_all_writes(const Snapshot& earliest, const Statics& written, const Trial& plain) {
+    std::optional<Statics> other;
+    gets_through([&] {
+      std::optional<Snapshot> start = patch_.take_over(earliest);
+      if (start && start->world == earliest.world && !trial_.player.afresh &&
+          !start->first_answers) {
+        const Step agreed =
+            last_step_like_live_room(occasion_, {earliest.step, recorded_.step}, start->library);
+        if (agreed == recorded_.step) {
+          other.emplace();
+          return;
+        }
+        start = patch_.take_over(recorded_at(occasion_.recording, {agreed, recorded_.step}, plain));
+      }
+      if (!start) return;
+      const StepRange only_the_last{recorded_.step, recorded_.step};
+      Replay patched(session_, *std::move(start), only_the_last, watching_the_patch());
+      catch_up(patched, trial_);
+      other = with_other_memory(written, recorded_.view(),
+                                {*recorded_.program, patched.world().world()});
+    });
+    if (!other) {
+      add(written, "the patch does not get through the earlier steps that wrote {}",
+          graft::other_set_up().advice);
+    } else if (!other->empty()) {
+      add(*other, "the patch fills {} in another way, which was done before the window",
+          graft::other_set_up().advice);
+    }
   }
 
   // For those whose steps are gone. They are emptied in the window's first world. If the original
   // then fills one as it was, that step can stand in for the lost one.
   void try_filling_again() {
     Replay window(session_, recorded_, {recorded_.step, trial_.steps.last}, watching(true));
-    // What the window itself writes is state like any other. It may end in a crash.
+    // What the window itself overwrites is state like any other. It may end in a crash.
+    Statics unwritten = is_strict_ ? single_values() : untried_, state;
     gets_through([&] {
-      while (!window.at_end() && window.next_record().messages && !untried_.empty()) {
+      while (!window.at_end() && window.next_record().messages &&
+             (is_strict_ || !unwritten.empty())) {
         advance(window);
-        take_out(untried_,
-                 [&](const Static& one) { return has_changed(one, window, recorded_.view()); });
+        std::ranges::copy(
+            take_out(unwritten,
+                     [&](const Static& one) { return has_changed(one, window, recorded_.view()); }),
+            std::back_inserter(state));
       }
     });
+    if (!is_strict_ || state.empty() || play_alike_without(state, window.step())) note_tried(state);
     if (untried_.empty()) return;
-    play_first_writes(emptied(), window.step(), false, untried_,
+    Statics tables = untried_;
+    remove_from(tables, state);
+    play_first_writes(emptied(tables), window.step(), false, tables,
                       [&](const Snapshot& before, Replay& after, Statics filled) {
                         try_step(before, after, filled);
+                        if (is_strict_)
+                          remove_from(filled,
+                                      with_other_memory(filled, after.world(), recorded_.view()));
                         note_tried(take_out(filled, [&](const Static& one) {
                           const uint64_t digest = one.digest_in(recorded_.view());
                           return one.digest_in(after.world()) == digest ||
@@ -190,14 +266,45 @@ class LateSetUp {
                       });
   }
 
-  Snapshot emptied() const {
+  // Of the untried. A write to any other may leave its older entries in use.
+  Statics single_values() const {
+    const auto memory = types::memory_of(untried_, recorded_.view());
+    Statics found;
+    for (size_t index = 0; index < untried_.size(); ++index) {
+      if (!memory[index].has_blocks && !has_entries(*untried_[index]))
+        found.push_back(untried_[index]);
+    }
+    return found;
+  }
+
+  // Single values may be a cache of one entry. Once they are emptied, each build has to fill it.
+  bool play_alike_without(const Statics& statics, Step last) const {
+    const Snapshot start = emptied(statics);
+    std::optional<Snapshot> taken_over = patch_.take_over(start);
+    if (!taken_over) return false;
+    Replay ours(session_, start, {start.step, last}, watching(false));
+    Replay theirs(session_, *std::move(taken_over), {start.step, last}, watching_the_patch());
+    for (bool has_same_bytes = true; !ours.at_end();) {
+      if (!gets_through([&] { advance(ours); })) return true;  // A game can do without a cache.
+      if (!gets_through([&] { theirs.advance(); }) ||
+          ours.answer().digest() != theirs.answer().digest())
+        return false;
+      // Comparing values is slow, so it is done where the bytes part and at the end.
+      const bool had_same_bytes =
+          std::exchange(has_same_bytes, ours.answer().hash() == theirs.answer().hash());
+      if ((had_same_bytes || ours.at_end()) && !are_the_same(ours, theirs)) return false;
+    }
+    return true;
+  }
+
+  Snapshot emptied(const Statics& statics) const {
     Snapshot start = with_own_world(recorded_);
-    for (const Static* one : untried_) {
+    for (const Static* one : statics) {
       // A constructor may count on the zeros that a static starts with.
       if (one->value_address != one->address && one->type != nullptr)
         start.world->write(one->value_address - ingame::kWorldAddress, Bytes(one->type->size, 0));
     }
-    for (const Static* one : untried_) {
+    for (const Static* one : statics) {
       Bytes bytes(bytes_at_step_0(*one));
       bytes.resize(one->size);
       start.world->write(one->address - ingame::kWorldAddress, bytes);
@@ -208,6 +315,10 @@ class LateSetUp {
 
   ReplayOptions watching(bool is_as_live) const {
     return {.player = trial_.player.silent(), .watch = true, .verify = is_as_live};
+  }
+
+  ReplayOptions watching_the_patch() const {
+    return {.player = occasion_.patch_player.silent(), .watch = true, .verify = false};
   }
 
   void advance(Replay& replay) const {
@@ -223,7 +334,6 @@ class LateSetUp {
     const auto is_sought = [&](const Static* one) { return is_required(*one); };
     if (unfilled.empty()) return;
     Replay leader(session_, start, {start.step, last}, watching(is_as_live));
-    std::map<const Static*, size_t> fills;
     for (Snapshot before = with_own_world(start); !leader.at_end() && !unfilled.empty();) {
       if (leader.step() >= opening_end && std::ranges::none_of(unfilled, is_sought)) return;
       before.step = leader.step();
@@ -235,11 +345,6 @@ class LateSetUp {
         before.log_cursor = LogCursor({{.step = before.step}, leader.record()});
         judge(before, leader, filled);
       }
-      std::ranges::copy_if(filled, std::back_inserter(unfilled), [&](const Static* one) {
-        return is_strict_ && has_entries(*one) && patch_.is_near_a_change(*one->symbol) &&
-               ++fills[one] < kMostFills &&
-               one->bytes_in(leader.world()) != one->bytes_in(recorded_.view());
-      });
       follow(leader.player().world(), *before.world);
     }
   }
@@ -249,9 +354,9 @@ class LateSetUp {
     std::optional<Snapshot> start = patch_.take_over(before);
     std::unique_ptr<Replay> patched;
     const auto play = [&] {
-      patched = std::make_unique<Replay>(
-          session_, *std::move(start), StepRange{before.step, before.step + 1},
-          ReplayOptions{.player = occasion_.patch_player.silent(), .watch = true, .verify = false});
+      patched =
+          std::make_unique<Replay>(session_, *std::move(start),
+                                   StepRange{before.step, before.step + 1}, watching_the_patch());
       patched->advance();
     };
     return start && gets_through(play) ? std::move(patched) : nullptr;

@@ -18,7 +18,8 @@ struct GraftedPatch {
 // world before it. Gives an obstacle for each that it plays otherwise, and one for the statics
 // whose steps cannot be had (rule 22).
 //
-// If `is_to_be_called_the_same`, that is every such step, and all of it must be the same. Any other
+// If `is_to_be_called_the_same`, that is every such step, and all of it must be the same. Statics
+// that were written again must also be as the patch makes them in all earlier steps. Any other
 // verdict is true of the recorded world anyway. Then only statics near a change are tried, and only
 // their own values count.
 std::vector<Obstacle> try_late_set_up(const Occasion& occasion, const GraftedPatch& patch,

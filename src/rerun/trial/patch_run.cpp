@@ -2,6 +2,7 @@
 
 #include "base/text.hpp"
 #include "rerun/trial/instruction_doubts.hpp"
+#include "rerun/trial/intervals.hpp"
 #include "rerun/trial/patched_pair.hpp"
 #include "rerun/trial/plain_run.hpp"
 #include "rerun/trial/runner.hpp"
@@ -43,36 +44,6 @@ void describe_start(const Occasion& occasion, PatchRun& run) {
   }
 }
 
-// Plays the intervals between checkpoints side by side. Each ends in the world from which the next
-// began, so up to the step that this gives, the graft does as the live room did (rule 21).
-Step last_step_like_live_room(const Occasion& occasion, const PatchedStart& start,
-                              const PatchedStep& on_step) {
-  const Trial& trial = occasion.trial;
-  const Step stalled = stalled_step(occasion.recording, trial).value_or(trial.steps.last);
-  Step agreed = trial.steps.first;
-  try {
-    Replay patched(occasion.recording, {agreed, stalled - 1},
-                   {.player = occasion.patch_player, .uses_spare_cores = true},
-                   &start.patched.library);
-    while (!patched.at_end()) {
-      patched.advance();
-      // What it leaves outside its world would not reach the next interval.
-      const Answer& answer = patched.answer();
-      if (!patched.record().hash || !answer.other_settings().empty() ||
-          answer.has_left_other_files())
-        break;
-      on_step(patched);
-      agreed = patched.step();
-      if (trial.progress) trial.progress(agreed, trial.steps);
-    }
-  } catch (const Stopped&) {
-    return agreed;
-  } catch (const GameDidNotStart&) {
-    return agreed;
-  }
-  return agreed;
-}
-
 bool can_play_intervals(const Occasion& occasion, const PatchedStart& start) {
   const Trial& trial = occasion.trial;
   return start.has_recorded_world() && !start.has_side_memory && !start.patched.first_answers &&
@@ -89,7 +60,9 @@ Report play(const Occasion& occasion, const PatchedStart& start) {
   const PatchedStep note = [&](const Replay& patched) { instructions.note(patched); };
   PatchedStart later = start;
   if (can_play_intervals(occasion, start)) {
-    const Step agreed = last_step_like_live_room(occasion, start, note);
+    const Step stalled = stalled_step(occasion.recording, trial).value_or(trial.steps.last);
+    const Step agreed = last_step_like_live_room(occasion, {trial.steps.first, stalled - 1},
+                                                 start.patched.library, note);
     later.original = later.patched =
         recorded_at(occasion.recording, {agreed, trial.steps.last}, trial);
     later.patched.library = start.patched.library;

@@ -202,22 +202,75 @@ def test_a_static_that_would_be_set_up_otherwise_is_not_identical(shop, case, fi
     assert shop.json(*rerun, harmless)["verdict"] == "identical"
 
 
-UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/late-set-up.md")
+CACHES = {"array": "static int costs[99];", "map": "static std::map<int, int> costs;",
+          "pointer": "static int* costs = new int[99]();",
+          "untyped": "static void* kept = new int*(new int[99]()); int* costs = *(int**)kept;",
+          "made_in_step_0": "int* costs = g_costs;",
+          "thread_local": "thread_local std::vector<int> costs(99);"}
 
 
-@pytest.mark.parametrize("cache, key", [
-    ("int costs[99]", 3), ("std::map<int, int> costs", 3),
-    pytest.param("int costs[99]", 80, marks=UNSEEN),
-    pytest.param("int* costs = new int[99]()", 3, marks=UNSEEN)])
-def test_nor_is_a_later_entry_of_a_cache(shop, cache, key):
-    game = world("long sum = 0;", f"sum += cost(n < 990 ? n / 10 : {key});", f"""
-        int cost(int key) {{
-          static {cache};
-          if (!costs[key]) costs[key] = key == {key} ? 41 : 7;
+def cache_game(cache, key, later_key=None):
+    """Entry k is filled in step 10 k, with a value that comes from afar."""
+    return world("long sum = 0, early = 0;", f"""
+        const int key = n < 900 ? n / 10 : {later_key or key};
+        sum += relay(key, price(key)); sum += n == 9999; early += n == 15;""", f"""
+        int* g_costs = new int[99]();
+        {APART} price(int key) {{ return key == {key} ? 41 : 7; }}
+        {APART} cost(int key, int price) {{
+          {CACHES[cache]}
+          if (!costs[key]) costs[key] = price;
           return costs[key];
-        }}""", ["map"])
-    report = shop.try_patch(game, "41", "42", steps=LATE)
+        }}
+        {APART} pass(int key, int price) {{ return cost(key, price) + 1; }}
+        {APART} relay(int key, int price) {{ return pass(key, price) + 1; }}""", ["map", "vector"])
+
+
+@pytest.mark.parametrize("key", [3, 80])
+@pytest.mark.parametrize("cache", CACHES)
+def test_nor_is_a_later_entry_of_a_cache(shop, cache, key):
+    report = shop.try_patch(cache_game(cache, key), "41", "42", steps=LATE)
     assert report["verdict"] == "differs" and report["first_difference"]["step"] == 10 * key
+    assert [one["kind"] for one in report["obstacles"]] == ["static_set_up"]
+
+
+@pytest.mark.parametrize("cache", CACHES)
+def test_patches_that_leave_a_cache_alone_are_answered_for_the_window(shop, cache):
+    game = cache_game(cache, 80)
+    original, harmless, earlier, fix = shop.build_all(
+        game, edited(game, "9999", "9998"),
+        edited(game, "early += n == 15", "if (n == 15) early = (long)new int[9]"),
+        edited(game, "9999", str(LATE)))
+    rerun = "rerun", shop.play(original, LATE, lead=50), "--build"
+    for patch, verdict in (harmless, "identical"), (earlier, "identical"), (fix, "differs"):
+        report = shop.json(*rerun, patch, code=None)
+        assert (report["verdict"], report["method"]) == (verdict, "graft"), report
+
+
+LAST_ANSWER = world("long sum = 0;", f"""
+    sum += cost(n < 500 ? 1 : n < {OLD - 9} ? 2 : 3);
+    sum += n == 99999;""", APART + """ cost(int key) {
+      static int last_key, last_cost;
+      if (key != last_key) last_key = key, last_cost = key == 2 ? 41 : 7;
+      return last_cost;
+    }""")
+
+
+def test_a_cache_of_one_entry_is_tried_too(shop):
+    original, patch, harmless = shop.build_all(LAST_ANSWER, edited(LAST_ANSWER, "41", "42"),
+                                               edited(LAST_ANSWER, "99999", "99998"))
+    report = shop.json("rerun", shop.play(original, LATE, lead=50), "--build", patch, code=DIFFERS)
+    assert report["first_difference"]["step"] == 500
+    rerun = "rerun", without_start(shop, original), "--build"
+    assert "last_cost" in shop.json(*rerun, patch, code=INCONCLUSIVE)["obstacles"][0]["subject"]
+    assert shop.json(*rerun, harmless)["verdict"] == "identical"
+
+
+@pytest.mark.parametrize("cache", CACHES)
+def test_a_cache_from_lost_steps_is_not_trusted_because_the_window_adds_to_it(shop, cache):
+    game = cache_game(cache, 3, f"n < {OLD - 20} ? 5 : n < {OLD - 9} ? 3 : 95")
+    original, patch = shop.build_all(game, edited(game, "41", "42"))
+    report = shop.json("rerun", without_start(shop, original), "--build", patch, code=INCONCLUSIVE)
+    assert {one["kind"] for one in report["obstacles"]} == {"static_set_up"}
 
 
 def without_start(shop, build):
