@@ -1,5 +1,7 @@
 #include "rerun/rebase/conversion.hpp"
 
+#include <ranges>
+
 #include "base/readings.hpp"
 #include "base/text.hpp"
 #include "rerun/trial/graft_method.hpp"
@@ -74,6 +76,29 @@ size_t retune(std::span<char> converted, const Snapshot& recorded, const Occasio
 
 }  // namespace
 
+bool has_name(const types::Program& program, const std::string& type, const std::string& name) {
+  return std::ranges::any_of(program.types().records(), [&](const auto& record) {
+    types::Type copy = *record.second;
+    return types::Rename{type, name, name}.apply_to(copy);
+  });
+}
+
+Snapshot with_new_names(Snapshot recorded, const std::vector<std::string>& renames,
+                        const types::Program& later) {
+  if (renames.empty()) return recorded;
+  const auto program = std::make_shared<types::Program>(recorded.library);
+  for (const std::string& text : renames) {
+    const types::Rename rename = types::Rename::parse(text);
+    if (!program->rename(rename))
+      fail(Cause::kInvalid, "the recorded build has no {}",
+           printable(rename.type + "::" + rename.from));
+    if (!rename.to.empty() && !has_name(later, rename.type, rename.to))
+      fail(Cause::kInvalid, "the new build has no {}", printable(rename.type + "::" + rename.to));
+  }
+  recorded.program = program;
+  return recorded;
+}
+
 Snapshot convert_world(const Snapshot& recorded, const std::vector<std::string>& renames,
                        const Occasion& occasion, std::vector<std::string>& notes) {
   const BytesView world = recorded.world->view();
@@ -120,6 +145,28 @@ Snapshot convert_world(const Snapshot& recorded, const std::vector<std::string>&
   snapshot.world->clear(converted.size());
   snapshot.world->write(0, converted);
   return snapshot;
+}
+
+std::vector<std::string> other_set_up(const Snapshot& recorded, const Occasion& occasion,
+                                      const std::vector<std::string>& notes) {
+  constexpr size_t kMostNoted = 8;
+  auto opening = open_room(recorded.library, occasion.recording, occasion.trial.player);
+  const auto theirs =
+      open_room(*occasion.trial.patched, occasion.recording, occasion.patch_player).get();
+  const auto ours = opening.get();
+  if (!ours || !theirs) return {"the two builds' new rooms could not be compared"};
+  const types::Differences found =
+      types::Comparison({*recorded.program, ours->world->view()}, theirs->view()).compare();
+  std::vector<std::string> clauses;
+  for (const types::Difference& one : found.values | std::views::take(kMostNoted)) {
+    if (std::ranges::count(notes, fmt::format("the global {} has its new first value", one.path)) >
+        0)
+      continue;
+    clauses.push_back(
+        fmt::format("{} keeps its recorded value, though a new room starts it at {} in place of {}",
+                    one.path, one.patched, one.original));
+  }
+  return clauses;
 }
 
 }  // namespace tickrec::rerun

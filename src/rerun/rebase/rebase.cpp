@@ -1,39 +1,15 @@
 #include "rerun/rebase/rebase.hpp"
 
-#include <ranges>
-
 #include "base/text.hpp"
 #include "rerun/rebase/conversion.hpp"
 #include "rerun/rebase/new_session.hpp"
 #include "rerun/source/file_recording.hpp"
-#include "rerun/trial/graft_method.hpp"
 #include "rerun/trial/patched_pair.hpp"
 
 namespace tickrec::rerun {
 namespace {
 
 using Evidence = Rebased::Evidence;
-
-// The check and the comparison then know both builds' fields by their new names.
-Snapshot with_new_names(Snapshot recorded, const std::vector<std::string>& renames,
-                        const types::Program& later) {
-  if (renames.empty()) return recorded;
-  const auto program = std::make_shared<types::Program>(recorded.library);
-  for (const std::string& text : renames) {
-    const types::Rename rename = types::Rename::parse(text);
-    const auto has_new_name = [&](const auto& record) {
-      types::Type copy = *record.second;
-      return types::Rename{rename.type, rename.to, rename.to}.apply_to(copy);
-    };
-    if (!program->rename(rename))
-      fail(Cause::kInvalid, "the recorded build has no {}",
-           printable(rename.type + "::" + rename.from));
-    if (!rename.to.empty() && std::ranges::none_of(later.types().records(), has_new_name))
-      fail(Cause::kInvalid, "the new build has no {}", printable(rename.type + "::" + rename.to));
-  }
-  recorded.program = program;
-  return recorded;
-}
 
 Snapshot play_from_step_0(const Occasion& occasion) {
   const Trial& trial = occasion.trial;
@@ -51,28 +27,6 @@ Snapshot play_from_step_0(const Occasion& occasion) {
        .verify = false});
   catch_up(room, trial);
   return room.snapshot();
-}
-
-// A converted world has what the recorded build's set-up made, though the new one would make
-// another.
-void note_other_set_up(const Snapshot& recorded, const Occasion& occasion,
-                       std::vector<std::string>& notes) {
-  constexpr size_t kMostNoted = 8;
-  auto opening = open_room(recorded.library, occasion.recording, occasion.trial.player);
-  const auto theirs =
-      open_room(*occasion.trial.patched, occasion.recording, occasion.patch_player).get();
-  const auto ours = opening.get();
-  if (!ours || !theirs) return notes.push_back("the two builds' new rooms could not be compared");
-  const types::Differences found =
-      types::Comparison({*recorded.program, ours->world->view()}, theirs->view()).compare();
-  for (const types::Difference& one : found.values | std::views::take(kMostNoted)) {
-    if (std::ranges::count(notes, fmt::format("the global {} has its new first value", one.path)) >
-        0)
-      continue;
-    notes.push_back(
-        fmt::format("{} keeps its recorded value, though a new room starts it at {} in place of {}",
-                    one.path, one.patched, one.original));
-  }
 }
 
 std::optional<Step> first_failure_of(const Side& side) {
@@ -179,7 +133,9 @@ Rebased rebase(Recording& recording, const Trial& trial, const std::vector<std::
     world = try_world([&] { return convert_world(recorded, renames, occasion, result.notes); },
                       "With the world converted", recorded, occasion, result);
     result.is_converted = world.has_value();
-    if (world) note_other_set_up(recorded, occasion, result.notes);
+    if (world)
+      std::ranges::move(other_set_up(recorded, occasion, result.notes),
+                        std::back_inserter(result.notes));
   }
   if (!world && recording.reaches({Step(0), trial.steps.last})) {
     if (trial.announce && !result.explanation.empty())

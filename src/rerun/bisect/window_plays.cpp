@@ -1,0 +1,108 @@
+#include "rerun/bisect/window_plays.hpp"
+
+#include "rerun/rebase/conversion.hpp"
+#include "rerun/trial/graft_method.hpp"
+#include "rerun/trial/patched_pair.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+Report unless_diverged(Report report) {
+  if (report.verdict() == Verdict::kDiverged) throw Stopped(*report.original.stop);
+  return report;
+}
+
+}  // namespace
+
+WindowPlays::WindowPlays(Recording& recording, Trial trial, std::vector<std::string> renames)
+    : recording_(recording), trial_(std::move(trial)), renames_(std::move(renames)) {
+  // A slip should not wait for the first build.
+  for (const std::string& text : renames_) types::Rename::parse(text);
+  if (trial_.check) const Check check(*trial_.check);
+}
+
+WindowPlay WindowPlays::play(const Bytes& library) const {
+  Trial trial = trial_of(library);
+  trial.may_play_from_step_0 = false;
+  if (renames_in(library).empty()) {
+    Report report = unless_diverged(run_trial(recording_, trial));
+    if (!report.doubt || report.doubt->kind != Doubt::Kind::kCannotStart)
+      return {std::move(report)};
+  }
+  if (auto played = despite_interruptions([&] { return play_converted(trial); }))
+    return *std::move(played);
+  trial.may_play_from_step_0 = true;
+  return {unless_diverged(run_trial(recording_, trial))};
+}
+
+std::optional<Report> WindowPlays::play_on(const Snapshot& converted, const Bytes& library) const {
+  const Trial trial = trial_of(library);
+  return despite_interruptions([&]() -> std::optional<Report> {
+    Occasion occasion(recording_, trial);
+    const std::optional<PatchedStart> start = graft_onto(converted, occasion);
+    if (!start) return std::nullopt;
+    Report report = play_from(*start, occasion);
+    if (report.subject().stop && report.subject().stop->trap != 0) return std::nullopt;
+    return report;
+  });
+}
+
+Trial WindowPlays::trial_of(const Bytes& library) const {
+  Trial trial = trial_;
+  trial.patched = library;
+  return trial;
+}
+
+std::vector<std::string> WindowPlays::renames_in(const Bytes& library) const {
+  std::vector<std::string> found;
+  const types::Program program(library);
+  for (const std::string& text : renames_) {
+    const auto [type, from, to] = types::Rename::parse(text);
+    if (!has_name(program, type, from) && (to.empty() || has_name(program, type, to)))
+      found.push_back(text);
+  }
+  return found;
+}
+
+std::optional<WindowPlay> WindowPlays::play_converted(const Trial& trial) const {
+  const Occasion occasion(recording_, trial);
+  const std::vector<std::string> renames = renames_in(*trial.patched);
+  const Snapshot recorded = with_new_names(occasion.recorded, renames, *occasion.patched);
+  WindowPlay played;
+  Snapshot start{.library = *trial.patched,
+                 .log_cursor = recorded.log_cursor,
+                 .program = occasion.patched,
+                 .seed = recording_.session().seed()};
+  if (recorded.step != Step(0)) {  // There it opens a room of its own.
+    try {
+      std::vector<std::string> notes;
+      played.converted = start = convert_world(recorded, renames, occasion, notes);
+      played.other_set_up = other_set_up(recorded, occasion, notes);
+    } catch (const Stopped&) {
+      return std::nullopt;
+    } catch (const Unrecorded&) {
+      return std::nullopt;
+    } catch (const Error& error) {
+      if (error.cause() != Cause::kRefused) throw;
+      return std::nullopt;
+    }
+  }
+  played.report = play_from(occasion.start(Method::kFromStep0, occasion.recorded, start), occasion);
+  return played;
+}
+
+Report WindowPlays::play_from(PatchedStart start, const Occasion& occasion) const {
+  if (const auto renames = renames_in(*occasion.trial.patched); !renames.empty()) {
+    const auto program = std::make_shared<types::Program>(start.patched.library);
+    for (const std::string& text : renames) {
+      const auto [type, from, to] = types::Rename::parse(text);
+      if (!to.empty()) program->rename({type, to, from});
+    }
+    start.patched.program = program;
+  }
+  Report report = play_pair(recording_, occasion.trial, start, occasion.patch_player);
+  report.method = start.method;
+  return unless_diverged(std::move(report));
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "rerun/trial/patch_method.hpp"
+
+namespace tickrec::rerun {
+
+struct WindowPlay {
+  Report report;
+  // The world that it began in, if that had to be converted. The report is then no verdict (rule
+  // 23).
+  std::optional<Snapshot> converted;
+  // Clauses on what that world has from the recorded set-up, and this build would make otherwise.
+  std::vector<std::string> other_set_up;
+};
+
+// Plays one window with builds of any layout. The check knows fields by their recorded names.
+// Throws as run_trial() does, and Stopped if the original diverges.
+class WindowPlays {
+ public:
+  // `recording` must outlive this. Each of `renames` is like "Enemy::hp=health", and holds for the
+  // builds that have only the second name.
+  WindowPlays(Recording& recording, Trial trial, std::vector<std::string> renames);
+
+  // By a graft, or else on a converted world, or else from step 0.
+  WindowPlay play(const Bytes& library) const;
+  // By a graft onto the world that was converted for another build. Nothing if that is not safe.
+  std::optional<Report> play_on(const Snapshot& converted, const Bytes& library) const;
+
+  StepRange steps() const { return trial_.steps; }
+
+ private:
+  Trial trial_of(const Bytes& library) const;
+  std::vector<std::string> renames_in(const Bytes& library) const;
+  std::optional<WindowPlay> play_converted(const Trial& trial) const;
+  Report play_from(PatchedStart start, const Occasion& occasion) const;
+
+  Recording& recording_;
+  const Trial trial_;
+  const std::vector<std::string> renames_;
+};
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,217 @@
+"""`tickrec bisect` names the commit that brought a bug, or says why it cannot."""
+import json
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from harness import BIN, COULD_NOT_RUN, INCONCLUSIVE, OK, REFUSED, run, wait_until
+from workshop import INPUT, Workshop, edited, world
+
+GAME = world("int hits = 0; int damage = 5; int armour = 1; long wind = 0;", """
+    wind += 1;
+    for (const auto& action : actions) ++hits, damage = strength(hits) - armour;""",
+             "[[gnu::noipa]] int strength(int hits) { return 6; }")
+HITS = [(step, INPUT, 1, "hit") for step in (20, 160, 170, 180)]
+BUG = "return 6;", "return hits == 3 ? 1 : 6;"
+CRASH = "return 6;", "if (hits == 3) __builtin_trap(); return 6;"
+FIELD = "int hits = 0;", "short kills = 0; int hits = 0;"
+TUNING = "wind += 1", "wind += 2"
+BREAK = "struct World", "#error unfinished\nstruct World"
+MAKE = f"{BIN / 'tickrec-cc'} g++ -std=c++20 -O1 -w game.cpp -o game.so"
+Edit = tuple[str, ...]
+
+
+class Project:
+    """A repository whose commit N has the subject and the tag cN. An empty edit adds a comment."""
+
+    def __init__(self, folder: Path, *edits: Edit) -> None:
+        self.shop = Workshop(folder)
+        self.folder = self.shop.new_folder()
+        self.env = {**self.shop.env, "GIT_CONFIG_GLOBAL": "/dev/null", "GIT_CONFIG_NOSYSTEM": "1"}
+        self.check = self.shop.check("expect(w.damage > 0)")
+        self.sources: list[str] = []
+        self.git("init", "--initial-branch=main")
+        self.git("config", "user.name", "Zoë")
+        self.git("config", "user.email", "zoe@studio.example")
+        (self.folder / "game.cpp").write_text(GAME)
+        for edit in (), *edits:
+            self.commit(edit)
+
+    def git(self, *words: str) -> str:
+        return run("git", *words, env=self.env, cwd=self.folder).stdout.strip()
+
+    def commit(self, edit: Edit) -> None:
+        name, file = f"c{len(self.sources)}", self.folder / "game.cpp"
+        self.sources.append(edited(file.read_text(), *edit) + ("" if edit else f"\n// {name}"))
+        file.write_text(self.sources[-1])
+        self.git("add", "game.cpp")
+        self.git("commit", "-m", name)
+        self.git("tag", name)
+
+    def record(self, commit: int = -1, crashes: bool = False) -> "Project":
+        self.mark = self.shop.play(self.shop.build(self.sources[commit]), 200, HITS, 50, crashes)
+        return self
+
+    def command(self, good: str = "c0", bad: str = "main", make: str = MAKE) -> list[Any]:
+        return [BIN / "tickrec", "bisect", self.mark, f"--good={good}", f"--bad={bad}",
+                "--make", make, "--build", "game.so"]
+
+    def run(self, *flags: Any, code: int = OK, **options: str) -> Any:
+        before = self.git("status", "--branch", "--porcelain=2", "--untracked-files=no")
+        done = run(*self.command(**options), *flags, env=self.env, cwd=self.folder, code=code)
+        assert self.git("status", "--branch", "--porcelain=2", "--untracked-files=no") == before
+        return done
+
+    def bisect(self, *flags: Any, code: int = OK, **options: str) -> dict[str, Any]:
+        return json.loads(self.run("--json", *flags, code=code, **options).stdout)
+
+
+def column(report: dict[str, Any], key: str) -> dict[str, Any]:
+    return {row["subject"]: row[key] for row in report["tried"]}
+
+
+def answer(report: dict[str, Any]) -> tuple[str, str, list[str]]:
+    return report["first_bad"]["subject"], report["symptom"], report["caveats"]
+
+
+@pytest.mark.parametrize("place", [1, 6, 10])
+def test_it_halves_ten_commits_by_grafts(tmp_path: Path, place: int) -> None:
+    edits: list[Edit] = [(), (), TUNING, (), (), (), (), (), ()]
+    edits.insert(place - 1, BUG)
+    project = Project(tmp_path, *edits).record()
+    report = project.bisect(*project.check)
+    assert answer(report) == (f"c{place}", "fails_check", [])
+    assert report["first_bad"]["commit"] == project.git("rev-parse", f"c{place}")
+    assert set(column(report, "method").values()) == {"graft"} and len(report["tried"]) <= 2 + 4
+
+
+def test_its_text_gives_each_commits_evidence_and_it_keeps_a_detached_head(tmp_path: Path) -> None:
+    project = Project(tmp_path, BUG, ()).record()
+    project.git("checkout", "--detach", "c1")
+    text = project.run(*project.check).stdout
+    assert "first at step 170" in text and "The check passed" in text
+    assert text.endswith(f"First bad commit: {project.git('rev-parse', 'c1')[:10]} c1 (Zoë)\n")
+
+
+def test_commits_of_other_layouts_play_a_converted_world(tmp_path: Path) -> None:
+    project = Project(tmp_path, (), BUG, TUNING, FIELD).record()
+    report = project.bisect(*project.check)
+    assert answer(report) == ("c2", "fails_check", [])
+    assert [column(report, "method")[name] for name in ("c1", "c2", "c4")] == [
+        "converted", "converted", "graft"]
+
+
+def test_a_guilty_commit_that_changes_the_layout_is_sure_only_from_step_0(tmp_path: Path) -> None:
+    project = Project(tmp_path, (), BUG + FIELD, ()).record()
+    subject, _, (caveat,) = answer(project.bisect(*project.check))
+    assert subject == "c2" and "cannot play from the same world" in caveat
+    assert answer(project.bisect(*project.check, "--from", 0)) == ("c2", "fails_check", [])
+
+
+def test_a_world_that_cannot_be_converted_is_played_from_step_0(tmp_path: Path) -> None:
+    project = Project(tmp_path, BUG, ("long wind", "double wind", *TUNING)).record()
+    report = project.bisect(*project.check)
+    assert report["first_bad"]["subject"] == "c1"
+    assert column(report, "method")["c1"] == "from_step_0"
+    assert "may only miss the moment" in report["caveats"][0]
+
+
+@pytest.mark.parametrize("flags", [(), ("--from", 0)], ids=["window", "session"])
+def test_the_check_follows_a_renamed_field(tmp_path: Path, flags: tuple[Any, ...]) -> None:
+    project = Project(tmp_path, BUG, (), ("damage", "harm")).record()
+    check = *project.shop.check("expect(w.harm > 0)"), *flags
+    assert "harm" in column(project.bisect(*check, code=INCONCLUSIVE), "reason")["c0"]
+    report = project.bisect(*check, "--renamed", "World::harm=damage")
+    assert answer(report) == ("c1", "fails_check", [])
+
+
+def test_a_bug_in_set_up_needs_step_0_and_it_says_so(tmp_path: Path) -> None:
+    project = Project(tmp_path, (), ("armour = 1", "armour = 6"), ()).record()
+    report = project.bisect(*project.check, code=INCONCLUSIVE)
+    assert report["first_bad"] is None and "--from 0" in report["reason"]
+    assert answer(project.bisect(*project.check, "--from", 0)) == ("c2", "fails_check", [])
+
+
+def test_it_names_recorded_set_up_that_may_have_framed_a_commit(tmp_path: Path) -> None:
+    project = Project(tmp_path, ("return 6;", "return hits == 3 ? 2 : 6;"),
+                      ("armour = 1", "armour = 2")).record()
+    assert "armour keeps its recorded value" in project.bisect(*project.check)["caveats"][0]
+    assert answer(project.bisect(*project.check, "--from", 0)) == ("c2", "fails_check", [])
+
+
+def test_a_crash_needs_no_check(tmp_path: Path) -> None:
+    project = Project(tmp_path, TUNING, CRASH, ()).record(crashes=True)
+    assert answer(project.bisect()) == ("c2", "stops", [])
+
+
+@pytest.mark.parametrize("recorded, symptom", [(0, "differs"), (-1, "plays_as_recorded")])
+def test_with_no_check_it_finds_where_play_changed(tmp_path: Path, recorded: int,
+                                                   symptom: str) -> None:
+    assert answer(Project(tmp_path, (), TUNING, ()).record(recorded).bisect()) == ("c2", symptom, [])
+
+
+@pytest.mark.parametrize("trouble", [BREAK, CRASH], ids=["no_build", "another_bug"])
+def test_it_goes_around_commits_that_cannot_be_judged(tmp_path: Path, trouble: Edit) -> None:
+    project = Project(tmp_path, (), trouble, (), (), trouble[::-1], BUG).record()
+    report = project.bisect(*project.check)
+    assert answer(report) == ("c6", "fails_check", [])
+    assert column(report, "outcome")["c3"] == "skipped"
+
+
+def test_it_lists_the_suspects_that_skipped_commits_leave(tmp_path: Path) -> None:
+    project = Project(tmp_path, (), BREAK, BUG, BREAK[::-1], ()).record()
+    report = project.bisect(*project.check, code=INCONCLUSIVE)
+    assert report["first_bad"] is None
+    assert sorted(one["subject"] for one in report["suspects"]) == ["c2", "c3", "c4"]
+
+
+def test_a_check_that_never_applies_makes_no_commit_good(tmp_path: Path) -> None:
+    project = Project(tmp_path, BUG).record()
+    check = project.shop.check("if w.damage == 0 then expect(false) end")
+    assert column(project.bisect(*check, code=INCONCLUSIVE), "outcome")["c0"] == "skipped"
+
+
+def test_it_looks_inside_a_merged_branch(tmp_path: Path) -> None:
+    project = Project(tmp_path, (), ())
+    project.git("checkout", "-b", "side", "c0")
+    project.commit(BUG)
+    project.commit(TUNING)
+    project.git("checkout", "main")
+    project.git("merge", "side", "-m", "merged")
+    assert answer(project.record().bisect(*project.check)) == ("c3", "fails_check", [])
+
+
+def test_ends_that_the_mark_does_not_tell_apart_name_no_commit(tmp_path: Path) -> None:
+    project = Project(tmp_path, (), BUG, TUNING).record()
+    for options, reason in [({"bad": "c1"}, "does not show the bug"), ({"good": "c2"}, "bad too"),
+                            ({"make": "true"}, "the same library")]:
+        assert reason in project.bisect(*project.check, code=INCONCLUSIVE, **options)["reason"]
+    done = project.run(code=INCONCLUSIVE, make="echo no compiler; exit 7")
+    assert "no compiler" in done.stderr and "--make exited with code 7" in done.stdout
+
+
+def test_a_slip_is_refused_before_anything_is_built(tmp_path: Path) -> None:
+    project = Project(tmp_path, BUG).record()
+    for flags, options, complaint in [
+            ([], {"good": "--all"}, "no commit '--all'"), ([], {"good": "c1"}, "ancestor"),
+            ([], {"good": "c1", "bad": "c0"}, "ancestor"), (["--renamed", "harm"], {}, "harm"),
+            (project.shop.check("expect("), {}, "could not be loaded")]:
+        assert complaint in project.run(*flags, code=COULD_NOT_RUN, **options).stderr
+    (project.folder / "game.cpp").write_text("unsaved work")
+    assert "stash" in project.run(code=REFUSED).stderr
+    assert (project.folder / "game.cpp").read_text() == "unsaved work"
+    assert not (project.folder / "game.so").exists()
+
+
+def test_a_signal_ends_the_build_and_puts_the_branch_back(tmp_path: Path) -> None:
+    project = Project(tmp_path, BUG).record()
+    with subprocess.Popen(project.command(make="touch building; sleep 600"), env=project.env,
+                          cwd=project.folder) as bisect:
+        try:
+            wait_until((project.folder / "building").exists, "it builds")
+        finally:
+            bisect.terminate()
+    assert bisect.returncode == COULD_NOT_RUN
+    assert project.git("branch", "--show-current") == "main"
