@@ -41,6 +41,14 @@ class Search {
                                         : "The bad commit could not be judged.";
       return false;
     }
+    const Step first = plays_.steps().first;
+    if (first != Step(0) && bad_.play.report.original.first_failure() == first) {
+      result_.reason = fmt::format(
+          "The check already fails in the recorded world of step {}, from which every commit "
+          "starts. Give --from 0, or any step in which it holds.",
+          first);
+      return false;
+    }
     const Bytes bad_library = bad_.library;
     const auto outcome = try_commit(good);
     if (outcome == kSkipped) {

@@ -188,6 +188,8 @@ def test_ends_that_the_mark_does_not_tell_apart_name_no_commit(tmp_path: Path) -
     for options, reason in [({"bad": "c1"}, "does not show the bug"), ({"good": "c2"}, "bad too"),
                             ({"make": "true"}, "the same library")]:
         assert reason in project.bisect(*project.check, code=INCONCLUSIVE, **options)["reason"]
+    late = project.bisect(*project.check, "--from", 175, code=INCONCLUSIVE)
+    assert "already fails in the recorded world of step 175" in late["reason"]
     done = project.run(code=INCONCLUSIVE, make="echo no compiler; exit 7")
     assert "no compiler" in done.stderr and "--make exited with code 7" in done.stdout
 
