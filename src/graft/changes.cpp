@@ -101,4 +101,37 @@ bool Changes::may_affect_step_0() const {
   return false;
 }
 
+Bytes Changes::recorded_with_traps() const {
+  constexpr char kTrap = '\xcc';
+  std::vector<bool> is_touched(patch_.piece_count());
+  std::vector<PieceId> touched;
+  for (PieceId id = 0; id < patch_.piece_count(); ++id) {
+    if (placement_.is_changed(id)) touched.push_back(id);
+  }
+  while (!touched.empty()) {
+    const PieceId id = touched.back();
+    touched.pop_back();
+    if (is_touched[id] || is_runtimes(patch_, id)) continue;
+    is_touched[id] = true;
+    if (patch_.region(id) != Region::kCode)
+      std::ranges::copy(patch_.users_of(id), std::back_inserter(touched));
+  }
+  Ranges alike;
+  for (PieceId id = 0; id < patch_.piece_count(); ++id) {
+    if (patch_.region(id) == Region::kCode && !is_touched[id] && placement_.home(id) != 0)
+      alike.add(placement_.home(id), patch_.piece(id).size);
+  }
+  const elf::File& recorded = placement_.recorded().file();
+  Bytes library(recorded.bytes());
+  for (const elf::Symbol& symbol : recorded.symbols()) {
+    if (symbol.kind != elf::Symbol::Kind::kFunction || elf::is_runtimes(symbol) ||
+        alike.overlaps(symbol.address))
+      continue;
+    const BytesView code = recorded.from(symbol.address).substr(0, symbol.size);
+    if (!code.empty())
+      library.replace(code.data() - recorded.bytes().data(), code.size(), code.size(), kTrap);
+  }
+  return library;
+}
+
 }  // namespace tickrec::graft

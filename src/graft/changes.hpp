@@ -18,6 +18,9 @@ class Changes {
   bool may_affect_step_0() const;
   // Whether only the constructors and create() call it.
   bool is_only_for_set_up(PieceId id) const { return is_only_for_set_up_[id]; }
+  // The recorded library, with traps in place of each function that the patch changes or drops, or
+  // that names changed data. Whatever runs without meeting one, the patch would do alike.
+  Bytes recorded_with_traps() const;
 
  private:
   std::vector<PieceId> set_up_functions() const;

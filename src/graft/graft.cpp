@@ -63,7 +63,7 @@ struct Graft::Parts {
   Ranges near_a_change;
   bool changes_anything = true;
   bool may_change_step_0 = true;
-  Bytes library;
+  Bytes library, load_probe;
 };
 
 Graft::Parts::Parts(const types::Program& recorded_program, const types::Program& patched,
@@ -102,6 +102,7 @@ Graft::Parts::Parts(const types::Program& recorded_program, const types::Program
     near_a_change = variables_near_a_change(*placement, changes);
     find_retired_symbols(*placement, findings);
     find_changed_coroutines(*placement, findings);
+    if (patched.definition().owns_its_memory) load_probe = changes.recorded_with_traps();
   }
   findings.obstacles = in_order(std::move(findings.obstacles));
   try {
@@ -129,6 +130,7 @@ Graft::~Graft() = default;
 const std::vector<Obstacle>& Graft::obstacles() const { return parts_->findings.obstacles; }
 bool Graft::depends_on_world() const { return parts_->placement && parts_->changes_anything; }
 const Bytes& Graft::library() const { return parts_->library; }
+const Bytes& Graft::load_probe() const { return parts_->load_probe; }
 bool Graft::may_change_step_0() const { return parts_->may_change_step_0; }
 const std::vector<std::string>& Graft::new_globals() const { return parts_->findings.new_globals; }
 

@@ -45,6 +45,10 @@ class Graft {
   // Whether the constructors or create() can reach anything that the patch changes. If so, the
   // caller must have library() make step 0, and report other_set_up() unless it has the live hash.
   bool may_change_step_0() const;
+  // Empty unless an engine that owns its memory is changed. It is the recorded library, but crashes
+  // in any code that the patch changes. The caller must have it load the world, and report
+  // other_load() if it cannot.
+  const Bytes& load_probe() const;
   // Whether a function that names this variable of the recorded build uses anything that the patch
   // changes, or is called by a changed one.
   bool is_near_a_change(const elf::Symbol& variable) const;

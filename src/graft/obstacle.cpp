@@ -15,4 +15,10 @@ Obstacle other_set_up() {
           "To try the rest of it from the recorded world, leave out the change to set-up."};
 }
 
+Obstacle other_load() {
+  return {Reason::kLayout, "load",
+          "the patch changes code that loads the saved state, and so may misread it",
+          "To try the rest of it from the recorded world, leave that code as it was."};
+}
+
 }  // namespace tickrec::graft

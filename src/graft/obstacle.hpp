@@ -31,5 +31,7 @@ struct Obstacle {
 
 // For a grafted build whose step 0 does not have the live room's hash.
 Obstacle other_set_up();
+// For an engine whose load() runs code that the patch changes.
+Obstacle other_load();
 
 }  // namespace tickrec::graft

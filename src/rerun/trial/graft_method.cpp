@@ -96,6 +96,20 @@ bool can_play_meanwhile(const Occasion& occasion) {
          trial.steps.count() <= kSecondsOfAWindow * occasion.recording.session().steps_per_second();
 }
 
+// Only an engine's own code knows what its saved bytes mean.
+bool loads_alike(Snapshot world, const graft::Graft& graft, const Occasion& occasion) {
+  if (graft.load_probe().empty()) return true;
+  const StepRange none{world.step, world.step};
+  world.library = graft.load_probe();
+  try {
+    const Replay loaded(occasion.recording.session(), std::move(world), none,
+                        {.player = occasion.trial.player.silent(), .verify = false});
+    return true;
+  } catch (const GameDidNotStart&) {
+    return false;
+  }
+}
+
 std::optional<Snapshot> take_over(Snapshot world, std::shared_ptr<const types::Program> grafted,
                                   const Occasion& occasion) {
   if (scripts::changes_assets(*world.program, *occasion.patched)) {
@@ -173,6 +187,7 @@ std::optional<PatchedStart> graft_onto(const Snapshot& base, Occasion& occasion)
   }
   std::ranges::transform(graft->obstacles_in(base.world->view()), std::back_inserter(found),
                          obstacle_of);
+  if (!loads_alike(base, *graft, occasion)) found.push_back(obstacle_of(graft::other_load()));
   std::shared_ptr<const types::Program> grafted;
   if (graft->obstacles().empty()) grafted = std::make_shared<types::Program>(graft->library());
   std::shared_future<Step0> step_0;

@@ -55,10 +55,14 @@ void Occasion::note(const Obstacle& obstacle) {
 PatchedStart Occasion::start(Method method, Snapshot original, Snapshot patched) const {
   const bool has_parked_code =
       std::ranges::count(obstacles, name_of(graft::Reason::kParkedCode), &Obstacle::kind) > 0;
+  const bool has_other_load =
+      std::ranges::count(obstacles, graft::other_load().what, &Obstacle::what) > 0;
   return {method,
           std::move(original),
           std::move(patched),
-          {.ignored_paths = trial.ignored_paths, .has_parked_code = has_parked_code}};
+          {.ignored_paths = trial.ignored_paths,
+           .has_parked_code = has_parked_code,
+           .has_other_load = has_other_load}};
 }
 
 std::span<const PatchMethod> patch_methods() { return kMethods; }

@@ -55,6 +55,7 @@ class BuildPair {
   bool changes_coroutine(const elf::Symbol& code);
   // Whether an engine that owns its memory may now save other things, or in another order.
   bool changes_save();
+  void assume_other_save() { changes_save_ = true; }
   // For values of the type `element` that were only inferred to fill a block: whether the patch
   // changes a type that the block may hold instead.
   bool may_be_taken_for(const Match& element, uint64_t block_bytes) const;

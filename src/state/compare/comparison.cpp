@@ -52,6 +52,7 @@ class WorldComparer {
         compares_unreached_(std::ranges::count(options.ignored_paths, kUnreachedPath) == 0),
         are_alike_(!options.had_same_bytes) {
     walk_.may_have_other_fibres = options.has_parked_code;
+    if (options.has_other_load) builds_.assume_other_save();
     if (options.had_same_bytes || options.had_scripts_swapped) builds_.assume_same_addresses();
     if (options.had_scripts_swapped) swap_comparison_.emplace(worlds);
   }

@@ -59,6 +59,7 @@ struct ComparisonOptions {
   // is const or a script's function.
   bool had_same_bytes = false;
   bool has_parked_code = false;  // A fibre waits in a function that the patch changes.
+  bool has_other_load = false;   // An engine loads by changed code, and so may save by it too.
   bool has_side_memory = false;  // The patch has globals outside its world, which may own blocks.
   // They had the same bytes until then, so a Lua function and its new body have one prototype.
   bool had_scripts_swapped = false;
