@@ -49,7 +49,7 @@ Each came from choosing which writes to try. Now none is chosen: **the patch pla
 | **Play on through earlier differences, and compare only the statics at the window** | Chosen. It is skipped if each static still is as its first write left it |
 
 A static's memory is every block that its words lead to, and the root's do not. Addresses are replaced by the order of the visit, since an earlier difference moves blocks.
-Padding counts, so a patch may be sent to step 0 needlessly, which costs time and gives a true answer.
+Padding counts in that, and at first sent a harmless patch to step 0 for the dead bytes of an empty `optional`. So other bytes are excused if the whole world has the recorded values.
 
 The price is that of `--from 0`, for a harmless patch to a game that keeps writing a global. It has not been timed. A patch that changes the window pays nothing more.
 

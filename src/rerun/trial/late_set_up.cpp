@@ -222,6 +222,8 @@ class LateSetUp {
       catch_up(patched, trial_);
       other = with_other_memory(written, recorded_.view(),
                                 {*recorded_.program, patched.world().world()});
+      // Padding and what an empty optional holds are other memory, but no other value.
+      if (!other->empty() && has_values_of(recorded_, patched)) other->clear();
     });
     if (!other) {
       add(written, "the patch does not get through the earlier steps that wrote {}",
@@ -365,7 +367,11 @@ class LateSetUp {
   bool are_the_same(Replay& ours, const Replay& theirs) const {
     if (ours.answer().digest() != theirs.answer().digest()) return false;
     if (ours.answer().hash() == theirs.answer().hash()) return true;
-    const std::optional<Snapshot> taken_over = patch_.take_over(ours.snapshot());
+    return has_values_of(ours.snapshot(), theirs);
+  }
+
+  bool has_values_of(const Snapshot& ours, const Replay& theirs) const {
+    const std::optional<Snapshot> taken_over = patch_.take_over(ours);
     return taken_over && have_same_values(taken_over->view(), theirs.world(),
                                           {.ignored_paths = trial_.ignored_paths,
                                            .had_same_bytes = true,

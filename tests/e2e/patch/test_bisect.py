@@ -149,7 +149,8 @@ def test_a_crash_needs_no_check(tmp_path: Path) -> None:
 @pytest.mark.parametrize("recorded, symptom", [(0, "differs"), (-1, "plays_as_recorded")])
 def test_with_no_check_it_finds_where_play_changed(tmp_path: Path, recorded: int,
                                                    symptom: str) -> None:
-    assert answer(Project(tmp_path, (), TUNING, ()).record(recorded).bisect()) == ("c2", symptom, [])
+    project = Project(tmp_path, (), TUNING, ()).record(recorded)
+    assert answer(project.bisect()) == ("c2", symptom, [])
 
 
 @pytest.mark.parametrize("trouble", [BREAK, CRASH], ids=["no_build", "another_bug"])
