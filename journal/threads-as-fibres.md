@@ -72,3 +72,18 @@ so no play can be given the rest. A cure needs the database's file in the mark. 
 At first a proof went on however long its window was. A fix that limits how far Minetest's players look down was then called proved, from step 0, in 15 minutes.
 But the other plays end 30 s after the first failure, so most of that session was never played. A proof now goes on only if they cover the window.
 On its window alone that fix is `inconclusive`: the original fails at once in all 96 plays, so at only 4 different steps. The benchmark now has a fix to a newcomer's health.
+
+## Both games in full
+
+`bench/servers/run` passed for each, with 16 real clients for ten minutes, on ten cores of a virtual machine at a load of 100 to 230. No step was unhashed, and no `--ignore` was given.
+
+| | OpenArena | Minetest, with no SQLite |
+|---|--:|--:|
+| Share of a core, without the uplink: plain; recorded | 10.5%; 10.0% | 18.0%; 22.3% |
+| Processor ms in 33 ms, p50 and p99: plain; recorded | 4.0, 8.8; 3.3, 7.4 | 5.4, 18.4; 5.1, 29.3 |
+| Added to a step, ms: p50; p99.9; worst | 0.53; 1.7; 2.5 | 0.70; 2.2; 3.6 |
+| Steps; those with over 2 ms added; late | 18,351; 11; 51 | 18,675; 78; 1,566 |
+| Stored in three copies, MB | 134 | 570 |
+| Re-run; the fix's verdict; its proof, s | 1.8; 8.8; 150 | 6.2; 283; 348 |
+
+Minetest's verdict is slow. The two worlds' bytes differed for 460 steps before a value did, and a profile of the same play was nearly all in comparing them by value. It took 6.5 GB.
