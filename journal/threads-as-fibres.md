@@ -87,3 +87,8 @@ On its window alone that fix is `inconclusive`: the original fails at once in al
 | Re-run; the fix's verdict; its proof, s | 1.8; 8.8; 150 | 6.2; 283; 348 |
 
 Minetest's verdict is slow. The two worlds' bytes differed for 460 steps before a value did, and a profile of the same play was nearly all in comparing them by value. It took 6.5 GB.
+
+A run of 30 s had 7 steps over 2 ms, so most of OpenArena's belong to its start, the joins and the change of map.
+
+That run also found a wrong verdict. A module's first data, which a second `dlopen` needs, was kept as a string in the heap. It holds addresses, so a patch that moved any and played from step 0 was called `differs`
+at the first `dlopen`, in a field of tickrec's own. The link now sets space aside for that copy, which is not compared. The globals themselves are, by their types.

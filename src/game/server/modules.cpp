@@ -27,6 +27,9 @@ struct Module {
   const Call* calls;   // Two lists: its constructors, and its destructors.
   const void* handle;  // What it gives to __cxa_atexit().
   char *data_begin, *data_end, *zeros_begin, *zeros_end;
+  // Whether it has been opened, and then its data as that first was. The copy has addresses with no
+  // types, so it is kept out of the heap, where it would count as a difference between builds.
+  bool* first_data;
 };
 extern "C" const Module tickrec_modules[];
 
@@ -35,7 +38,6 @@ namespace {
 struct ModuleUse {
   int opens = 0;
   bool is_global = false;
-  std::string first_data;  // Empty until it is first opened.
 };
 
 Lasting<std::map<const Module*, ModuleUse>> module_uses;
@@ -75,11 +77,12 @@ void* export_of(const Module& module, std::string_view name) {
   return next->address;
 }
 
-void start(const Module& module, ModuleUse& use) {
-  if (use.first_data.empty()) {
-    use.first_data.assign(module.data_begin, module.data_end);
+void start(const Module& module) {
+  const size_t data_bytes = module.data_end - module.data_begin;
+  if (!std::exchange(*module.first_data, true)) {
+    std::memcpy(module.first_data + 1, module.data_begin, data_bytes);
   } else {
-    std::ranges::copy(use.first_data, module.data_begin);
+    std::memcpy(module.data_begin, module.first_data + 1, data_bytes);
     std::fill(module.zeros_begin, module.zeros_end, '\0');
   }
   for (const Module::Call construct : list_at(module.calls)) construct();
@@ -106,7 +109,7 @@ const void* __wrap_dlopen(const char* path, int flags) {
   if (use.opens == 0 && (flags & RTLD_NOLOAD) != 0) return nullptr;
   use.is_global = (use.is_global && use.opens > 0) || (flags & RTLD_GLOBAL) != 0;
   if (std::exchange(use.opens, use.opens + ((flags & RTLD_NODELETE) != 0 ? 2 : 1)) == 0)
-    start(*module, use);
+    start(*module);
   return module;
 }
 

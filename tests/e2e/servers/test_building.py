@@ -1,7 +1,9 @@
 """A server is built by its own build system, and the doctor says what stands in its way."""
 import shutil
 
-from harness import CHECK_FAILED, COULD_NOT_RUN, INCONCLUSIVE, run
+import pytest
+
+from harness import BIN, CHECK_FAILED, COULD_NOT_RUN, INCONCLUSIVE, run
 
 PROJECT = {
     "CMakeLists.txt": """
@@ -87,6 +89,32 @@ def test_make_and_a_patch_to_a_module(servers):
     # The library alone is enough on a machine that has no compiler.
     shutil.copy(source / "arena.so", servers.folder)
     assert "Linking" not in servers.record(servers.folder / "arena.so", module).stderr
+
+
+@pytest.mark.parametrize("compiler", ["g++", "clang++-19"])
+def test_a_modules_first_values_are_compared_as_values(servers, compiler):
+    rules = """
+        #include <cstdio>
+        const char* names[] = {"ana", "bo"};
+        int turn = 1, *last = &turn;
+        extern "C" void play() { std::puts(names[++*last % 2]); }"""
+    moved = 'const char* spare[40] = {"moves the other texts"};\n' + rules
+
+    def build(name, text):
+        module = servers.build_text(f"{name}/rules.cpp", text, "-shared", name=f"{name}/rules.so",
+                                    compiler=compiler)
+        server = servers.build("module_user.cpp", name=f"{name}/server", compiler=compiler)
+        run(BIN / "tickrec-link", server, module, env=servers.env)
+        return server
+
+    def verdict_on(name, text):
+        return servers.json("rerun", file, "--from", 0, "--build", build(name, text), code=None)
+
+    file = servers.record(build("original", rules), "rules.so", "rules.so").file
+    harmless = verdict_on("harmless", moved.replace("int turn", "long turn"))
+    assert (harmless["verdict"], harmless["method"]) == ("equivalent", "from_step_0"), harmless
+    other = verdict_on("other", moved.replace("turn = 1", "turn = 3"))
+    assert [field["path"] for field in other["first_difference"]["fields"]] == ["turn"]
 
 
 def test_lost_objects_are_named(servers):
