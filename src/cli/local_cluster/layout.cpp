@@ -2,6 +2,7 @@
 
 #include <netinet/in.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 
 #include <algorithm>
 #include <charconv>
@@ -33,6 +34,19 @@ bool is_free(unsigned port) {
   return ::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0;
 }
 
+// A free port stays free until its server has started, so two clusters could choose the same. The
+// claim is a socket's name, which lasts until this process ends.
+bool claim(unsigned port) {
+  static std::vector<Fd> claims;
+  Fd socket(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), "open a socket");
+  sockaddr_un address{AF_UNIX};
+  fmt::format_to(&address.sun_path[1], "tickrec-up-port-{}", port);
+  if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0)
+    return errno != EADDRINUSE;
+  claims.push_back(std::move(socket));
+  return true;
+}
+
 // That of the first gateway, when the folder was last started.
 std::optional<unsigned> last_first_port(const std::filesystem::path& server_settings) {
   if (!exists(server_settings)) return std::nullopt;
@@ -58,7 +72,8 @@ unsigned choose_first_port(std::optional<uint64_t> asked, std::optional<unsigned
       std::ranges::all_of(std::views::iota(*last, *last + needed), is_free))
     return *last;
   for (unsigned first = kLowestPort, port = first; port < kHighestPort; ++port) {
-    if (!is_free(port)) first = port + 1;
+    // Another claim may have ended, with its server listening, since the first look.
+    if (!is_free(port) || !claim(port) || !is_free(port)) first = port + 1;
     if (port + 1 - first == needed) return first;
   }
   fail(Cause::kSystem, "found no {} free ports in a row; choose some with --port", needed);
