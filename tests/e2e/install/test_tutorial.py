@@ -7,17 +7,19 @@ import re
 import shlex
 import subprocess
 
-from harness import BUILD, PATIENCE_S, SOURCE, Program, clean_environment, run, wait_until
+from harness import (BUILD, CHECK_FAILED, OK, PATIENCE_S, SOURCE, Program, clean_environment, run,
+                     wait_until)
 
 TUTORIAL = (SOURCE / "docs/tutorial.md").read_text()
+SHIELD_PART, LIMPET_PART = TUTORIAL.split('## "My car blew up')
 # What differs from run to run, and the pattern for any other of its kind.
-VARYING = [r"[0-9a-f]{20,}", r"(?:vehicles|limpets)\[\d+\]", r"^[a-z]+-\d+", r"\d+"]
+VARYING = [r"[0-9a-f]{20,}", r"(?:vehicles|limpets|enemies)\[\d+\]", r"^[a-z]+-\d+", r"\d+"]
 TOKEN = re.compile("(" + "|".join([re.escape("..."), *VARYING]) + ")")
 
 
-def transcript():
+def transcript(part):
     """Each command, and the lines shown under it."""
-    for block in re.findall(r"```console\n(.*?)```", TUTORIAL, re.DOTALL):
+    for block in re.findall(r"```console\n(.*?)```", part, re.DOTALL):
         for entry in re.split(r"^\$ ", block, flags=re.MULTILINE)[1:]:
             command, *shown = entry.splitlines()
             yield command, [line for line in shown if line != "..."]
@@ -56,13 +58,23 @@ def test_the_tutorial_shows_the_check_as_it_is():
     assert shown in (SOURCE / "games/ashfall/checks/limpets_are_shown.lua").read_text()
 
 
-def test_every_command_of_the_tutorial_prints_what_it_shows(tmp_path, monkeypatch):
+def test_the_shield_bug_is_traced_as_shown(tmp_path_factory, monkeypatch):
+    """As the tutorial says, a mistaken bot means another match."""
+    assert any(follow(SHIELD_PART, tmp_path_factory.mktemp("match"), monkeypatch) for _ in range(8))
+
+
+def test_the_limpet_bug_is_fixed_as_shown(tmp_path, monkeypatch):
+    assert follow(LIMPET_PART, tmp_path, monkeypatch)
+
+
+def follow(part, tmp_path, monkeypatch):
+    """Returns False if the mark holds no failure to find."""
     monkeypatch.chdir(tmp_path)
     (tmp_path / "build").symlink_to(BUILD)
     (tmp_path / "games").symlink_to(SOURCE / "games")
     env, reader, job = clean_environment(tmp_path), Reader(), None
     try:
-        for command, shown in transcript():
+        for command, shown in transcript(part):
             command = reader.retype(command)
             if command.endswith("&"):
                 job = Program(tmp_path, "job", shlex.split(command[:-1]), env).start()
@@ -71,8 +83,12 @@ def test_every_command_of_the_tutorial_prints_what_it_shows(tmp_path, monkeypatc
                 assert job.stop() == 0
             else:
                 done = run("bash", "-c", command, env=env, code=None, stdin=subprocess.DEVNULL)
+                if command.startswith("tickrec find") and done.returncode in (OK, CHECK_FAILED) \
+                        and "first fails" not in done.stdout:
+                    return False
                 assert reader.recognises(shown, done.stdout), \
                     f"$ {command}\n{done.stdout}{done.stderr}"
+        return True
     finally:
         if job:
             job.kill()

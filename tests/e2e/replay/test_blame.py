@@ -133,6 +133,16 @@ def test_all_none_and_wrong_paths(shop, file):
     assert "nope" in shop.tickrec("blame", file, "nope", code=2).stderr
 
 
+def test_a_step_that_is_too_slow_to_watch_is_given_up(shop, monkeypatch):
+    """Each of its five million writes to the guarded page stops the game several times."""
+    source = world("alignas(8) volatile int busy = 0; int quiet = 0;",
+                   "if (n == 5) { while (busy < 5'000'000) busy = busy + 1; quiet = 1; }")
+    file = shop.play(shop.build(source), 10)
+    monkeypatch.setitem(shop.env, "TICKREC_NO_DEBUG_REGISTERS", "1")
+    done = shop.tickrec("blame", file, "quiet", "--step-timeout", "1s", code=3)
+    assert "watching step 5 took too long" in done.stderr
+
+
 def test_a_patch_is_looked_at(shop, file):
     text = "\n\n" + edited(GAME, "twice = 2", "twice = 3")
     flags = ["--build", shop.build(text)]
