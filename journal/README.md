@@ -73,6 +73,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [A thousand presses after a partition](press-backlog.md)
 - [Keeping chunks shared when a build shifts the heap](sharing-across-builds.md)
 - [Client recordings: small, clock-free, and never lost in silence](client-recordings.md)
+- [The client library on Windows](windows-client.md)
 - [Whose mark is it?](whose-mark.md)
 
 ## Recorders and gateways

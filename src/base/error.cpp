@@ -9,7 +9,10 @@ namespace tickrec {
 
 void fail_errno(std::string_view doing) {
   const int code = errno;
-  const Cause cause = code == ENOSPC || code == EDQUOT ? Cause::kDiskFull : Cause::kSystem;
+  Cause cause = code == ENOSPC ? Cause::kDiskFull : Cause::kSystem;
+#ifdef EDQUOT  // Windows has none.
+  if (code == EDQUOT) cause = Cause::kDiskFull;
+#endif
   fail(cause, "could not {}: {}", doing, std::generic_category().message(code));
 }
 

@@ -93,8 +93,9 @@ void check_text(std::string_view what, std::string_view text, uint64_t limit) {
 
 uint64_t parse_whole_number(std::string_view text, std::string_view what) {
   uint64_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error == std::errc() && end == text.end()) return value;
+  const char* const last = text.data() + text.size();
+  const auto [end, error] = std::from_chars(text.data(), last, value);
+  if (error == std::errc() && end == last) return value;
   fail(Cause::kInvalid, "{}: '{}' is not a whole number", what, printable(text));
 }
 

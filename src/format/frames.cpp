@@ -5,13 +5,9 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "base/limits.hpp"
-#include "format/compression.hpp"
 
 namespace tickrec::format {
 namespace {
-
-constexpr uint8_t kVersion = 1;
 
 // Numbers are stored as signed differences from a near one, so nearly all take one byte.
 void put_difference(ByteWriter& out, uint64_t value, uint64_t from) {
@@ -22,13 +18,6 @@ void put_difference(ByteWriter& out, uint64_t value, uint64_t from) {
 uint64_t get_difference(ByteReader& in, uint64_t from) {
   const uint64_t coded = in.varint();
   return from + (coded >> 1 ^ (0 - (coded & 1)));
-}
-
-void check_version(ByteReader& in) {
-  const auto version = in.fixed<uint8_t>();
-  if (version != kVersion)
-    fail(Cause::kDamaged, "a client's recording has version {}; this tickrec reads version {}",
-         version, kVersion);
 }
 
 }  // namespace
@@ -88,44 +77,6 @@ std::vector<Frame> decode_frames(BytesView bytes) {
 StepRange steps_shown(std::span<const Frame> frames) {
   const auto [first, last] = std::ranges::minmax_element(frames, {}, &Frame::shown);
   return {first->shown, last->shown};
-}
-
-Bytes encode_batches(std::span<const FrameBatch> batches) {
-  Bytes raw;
-  ByteWriter out(raw);
-  for (const FrameBatch& batch : batches) {
-    out.varint(batch.client);
-
-    out.sized(batch.frames);
-  }
-  return static_cast<char>(kVersion) + compress(raw);
-}
-
-std::vector<FrameBatch> decode_batches(BytesView object) {
-  ByteReader header(object);
-  check_version(header);
-  const Bytes raw = decompress(header.rest(), limits::kObjectBytes);
-  std::vector<FrameBatch> batches;
-  for (ByteReader in(raw); !in.done();)
-    batches.push_back({static_cast<uint32_t>(in.varint()), Bytes(in.sized())});
-  return batches;
-}
-
-Bytes encode_label(const ScreenshotLabel& label) {
-  Bytes bytes;
-  ByteWriter out(bytes);
-  out.fixed(kVersion);
-  out.varint(label.client);
-  out.varint(label.number);
-  out.varint(label.step.number());
-  out.varint(label.for_mark ? 1 : 0);
-  return bytes;
-}
-
-ScreenshotLabel decode_label(BytesView object) {
-  ByteReader in(object);
-  check_version(in);
-  return {static_cast<uint32_t>(in.varint()), in.varint(), Step(in.varint()), in.varint() != 0};
 }
 
 }  // namespace tickrec::format

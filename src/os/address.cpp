@@ -2,6 +2,7 @@
 
 #include <charconv>
 
+#include "base/error.hpp"
 #include "base/text.hpp"
 
 namespace tickrec::os {
@@ -13,9 +14,9 @@ HostAndPort split_address(std::string_view address) {
   HostAndPort parts{std::string(host)};
   if (colon != std::string_view::npos && !host.empty() &&
       host.find_first_of("/;,") == std::string_view::npos) {
-    const auto [end, error] =
-        std::from_chars(address.begin() + colon + 1, address.end(), parts.port);
-    if (error == std::errc() && end == address.end()) return parts;
+    const char* const last = address.data() + address.size();
+    const auto [end, error] = std::from_chars(address.data() + colon + 1, last, parts.port);
+    if (error == std::errc() && end == last) return parts;
   }
   fail(Cause::kInvalid, "'{}' is not an address; write it as HOST:PORT", printable(address));
 }

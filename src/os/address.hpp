@@ -2,10 +2,12 @@
 
 #include <cstdint>
 #include <string>
-
-#include "os/network.hpp"
+#include <string_view>
 
 namespace tickrec::os {
+
+// "host:port".
+using Address = std::string;
 
 struct HostAndPort {
   std::string host;

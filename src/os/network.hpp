@@ -4,13 +4,11 @@
 #include <string>
 
 #include "base/bytes.hpp"
+#include "os/address.hpp"
 #include "os/loop.hpp"
 #include "os/task.hpp"
 
 namespace tickrec::os {
-
-// "host:port".
-using Address = std::string;
 
 // Each lane to a peer is a connection of its own, so a mark never queues behind a checkpoint.
 enum class Lane : uint8_t {

@@ -1,1 +1,1 @@
-tickrec_library(client LINKS tickrec_format tickrec_room_end tickrec_os)
+tickrec_library(client LINKS tickrec_format tickrec_room_end tickrec_os EXCLUDE socket_windows.cpp)

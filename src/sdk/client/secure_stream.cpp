@@ -1,20 +1,16 @@
 #include "sdk/client/secure_stream.hpp"
 
-#include <netdb.h>
-#include <netinet/tcp.h>
 #include <openssl/err.h>
 
 #include <array>
 #include <charconv>
 
-#include "os/address.hpp"
+#include "base/error.hpp"
 
 namespace tickrec::client {
 namespace {
 
 constexpr size_t kReadBytes = 64 << 10;
-// The kernel holds little that is unsent, so that a slow link backs up where it can be dropped.
-constexpr int kKernelBacklogBytes = 32 << 10;
 
 // One for the process, never freed, so that a client may outlive static destructors.
 SSL_CTX* shared_context() {
@@ -30,8 +26,6 @@ SSL_CTX* shared_context() {
   return context;
 }
 
-bool would_wait() { return errno == EAGAIN || errno == EINTR; }
-
 unsigned copy_key(const std::optional<shared_memory::ClientKey>& key, unsigned char* out,
                   unsigned room) {
   if (!key || key->size() > room) return 0;
@@ -41,33 +35,10 @@ unsigned copy_key(const std::optional<shared_memory::ClientKey>& key, unsigned c
 
 }  // namespace
 
-std::vector<SocketAddress> SocketAddress::resolve(std::string_view address) {
-  const os::HostAndPort parts = os::split_address(address);
-  const addrinfo hints{.ai_socktype = SOCK_STREAM};
-  addrinfo* found = nullptr;
-  const int error =
-      ::getaddrinfo(parts.host.c_str(), std::to_string(parts.port).c_str(), &hints, &found);
-  if (error != 0) fail(Cause::kUnavailable, "could not find {}: {}", address, gai_strerror(error));
-  std::vector<SocketAddress> resolved;
-  for (const addrinfo* each = found; each != nullptr; each = each->ai_next) {
-    resolved.push_back({.size = each->ai_addrlen});
-    std::memcpy(&resolved.back().storage, each->ai_addr, each->ai_addrlen);
-  }
-  ::freeaddrinfo(found);
-  return resolved;
-}
-
-Fd SocketAddress::open_socket() const {
-  return {::socket(storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
-          "open a socket"};
-}
-
 SecureStream::SecureStream(SocketAddress upload_receiver, const shared_memory::Ticket& ticket)
-    : socket_(upload_receiver.open_socket()),
+    : socket_(upload_receiver),
       find_key_([key = ticket.key](uint32_t) { return key; }),
       client_(ticket.client) {
-  if (::connect(fd(), upload_receiver.get(), upload_receiver.size) != 0 && errno != EINPROGRESS)
-    fail(Cause::kUnavailable, "could not connect to {}", ticket.address);
   start_tls();
   SSL_set_psk_client_callback(tls_.get(), offer_key);
   // No authority is trusted, so an impostor cannot answer with a certificate instead of the key.
@@ -75,18 +46,17 @@ SecureStream::SecureStream(SocketAddress upload_receiver, const shared_memory::T
   SSL_connect(tls_.get());
 }
 
+#ifndef _WIN32
 SecureStream::SecureStream(Fd socket, FindKey find_key)
     : socket_(std::move(socket)), find_key_(std::move(find_key)) {
   start_tls();
   SSL_set_psk_server_callback(tls_.get(), look_up_key);
   SSL_set_accept_state(tls_.get());
 }
+#endif
 
 // OpenSSL works on memory, since its own socket writes would raise SIGPIPE in the game.
 void SecureStream::start_tls() {
-  const int on = 1;
-  ::setsockopt(fd(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
-  ::setsockopt(fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kKernelBacklogBytes, sizeof(int));
   tls_.reset(SSL_new(shared_context()));
   os::openssl::check(tls_ != nullptr, "start a TLS session");
   SSL_set_bio(tls_.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
@@ -104,15 +74,15 @@ unsigned SecureStream::look_up_key(SSL* tls, const char* identity, unsigned char
                                    unsigned key_room) {
   auto& self = *static_cast<SecureStream*>(SSL_get_app_data(tls));
   const std::string_view digits = identity != nullptr ? identity : "";
-  if (std::from_chars(digits.begin(), digits.end(), self.client_).ec != std::errc()) return 0;
+  if (std::from_chars(digits.data(), digits.data() + digits.size(), self.client_).ec != std::errc())
+    return 0;
   return copy_key(self.find_key_(self.client_), key, key_room);
 }
 
 size_t SecureStream::receive(Bytes& stream) {
   std::array<char, kReadBytes> buffer;
-  const ssize_t size = ::recv(fd(), buffer.data(), buffer.size(), 0);
-  if (size < 0 && would_wait()) return 0;
-  if (size <= 0) fail(Cause::kUnavailable, "the connection has ended");
+  const size_t size = socket_.receive(buffer);
+  if (size == 0) return 0;
   BIO_write(SSL_get_rbio(tls_.get()), buffer.data(), static_cast<int>(size));
   ERR_clear_error();
   int plain = 0;
@@ -136,10 +106,8 @@ size_t SecureStream::flush() {
     (void)BIO_reset(encrypted);
   }
   while (sent_bytes_ < unsent_.size()) {
-    const ssize_t size =
-        ::send(fd(), &unsent_[sent_bytes_], unsent_.size() - sent_bytes_, MSG_NOSIGNAL);
-    if (size < 0 && would_wait()) return unsent_.size() - sent_bytes_;
-    if (size < 0) fail(Cause::kUnavailable, "the connection has ended");
+    const size_t size = socket_.send(BytesView(unsent_).substr(sent_bytes_));
+    if (size == 0) return unsent_.size() - sent_bytes_;
     sent_bytes_ += size;
   }
   unsent_.clear();

@@ -1,28 +1,13 @@
 #pragma once
 
-#include <sys/socket.h>
-
 #include <functional>
 #include <optional>
-#include <vector>
 
-#include "base/fd.hpp"
 #include "os/openssl.hpp"
+#include "sdk/client/socket.hpp"
 #include "sdk/shared_memory/messages.hpp"
 
 namespace tickrec::client {
-
-struct SocketAddress {
-  sockaddr_storage storage{};
-  socklen_t size = sizeof storage;
-
-  // Every address of "host:port", best first. It waits unless the host is a number. Throws
-  // kUnavailable if there is none.
-  static std::vector<SocketAddress> resolve(std::string_view address);
-  sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
-  // A non-blocking TCP socket of this address's family.
-  Fd open_socket() const;
-};
 
 // TLS 1.3 over a non-blocking socket. The key in a client's ticket is the pre-shared key, so each
 // end proves to the other that it knows the ticket, and a room needs no certificate.
@@ -33,11 +18,14 @@ class SecureStream {
 
   // The client's end, which starts connecting.
   SecureStream(SocketAddress upload_receiver, const shared_memory::Ticket& ticket);
+#ifndef _WIN32
   // The receiver's end of a socket that it has accepted.
   SecureStream(Fd socket, FindKey find_key);
+  int fd() const { return socket_.fd(); }
+#endif
   SecureStream(const SecureStream&) = delete;
 
-  int fd() const { return socket_.get(); }
+  const Socket& socket() const { return socket_; }
   bool established() const { return SSL_is_init_finished(tls_.get()) != 0; }
   // Who the client is. At the receiver's end, it is proven only once established.
   uint32_t client() const { return client_; }
@@ -57,7 +45,7 @@ class SecureStream {
   static unsigned look_up_key(SSL* tls, const char* identity, unsigned char* key,
                               unsigned key_room);
 
-  Fd socket_;
+  Socket socket_;
   FindKey find_key_;
   uint32_t client_ = 0;
   os::openssl::Owned<SSL> tls_;

@@ -1,8 +1,7 @@
 #include "sdk/client/uploader.hpp"
 
-#include <poll.h>
-
 #include <random>
+#include <thread>
 
 #include "base/log.hpp"
 
@@ -22,7 +21,7 @@ constexpr auto kSilence = 30s;
 constexpr auto kFirstConnectPatience = 1s;
 // Of every address. A restart of the uplink takes fewer.
 constexpr size_t kRoundsBeforeWarning = 3;
-constexpr int kFinishPollMs = 5;
+constexpr auto kFinishPoll = 5ms;
 
 // Random high bits tell this start of the client from any other. The low bits count.
 uint64_t random_base() { return uint64_t{std::random_device()()} << 24; }
@@ -140,9 +139,11 @@ void Uploader::disconnect(std::string_view why) {
 
 void Uploader::poll_until(Clock::time_point deadline) {
   for (poll(); !outbox_.empty() && Clock::now() < deadline; poll()) {
-    pollfd socket{.fd = stream_ ? stream_->fd() : -1, .events = POLLIN};
-    if (backlog_bytes_ > 0) socket.events |= POLLOUT;
-    ::poll(&socket, 1, kFinishPollMs);
+    if (stream_) {
+      stream_->socket().wait(backlog_bytes_ > 0, kFinishPoll);
+    } else {
+      std::this_thread::sleep_for(kFinishPoll);
+    }
   }
 }
 

@@ -1,0 +1,1 @@
+tickrec_program(scripted-client SOURCES scripted_client.cpp LINKS tickrec_client)
