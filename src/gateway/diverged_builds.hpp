@@ -27,6 +27,12 @@ class DivergedBuilds {
     }
   }
 
+  size_t mark_count() const {
+    size_t count = 0;
+    for (const auto& [build, marks] : marks_) count += marks.size();
+    return count;
+  }
+
   void name_in(protocol::Inventory::Reply& reply) {
     if (newest_.empty()) {
       for (const auto& [build, marks] : marks_) {

@@ -76,6 +76,7 @@ class Gateway {
 
   // What GetStatus says, at once, even if the gateway has not caught up.
   protocol::GetStatus::Reply status() const;
+  size_t diverged_marks() const { return workers_.diverged_marks(); }
 
  private:
   template <typename... Requests>

@@ -31,6 +31,7 @@ class Workers {
   bool any_expected() const;
   void review(const Mark& mark);
   DivergedBuilds& diverged_builds() { return diverged_builds_; }
+  size_t diverged_marks() const { return diverged_builds_.mark_count(); }
 
  private:
   // Newest first.

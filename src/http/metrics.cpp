@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <utility>
 
 #include "base/text.hpp"
@@ -30,11 +31,24 @@ void Metrics::counter(std::string_view name, std::string_view help, double value
   add(fmt::format("tickrec_{}_total", name), "counter", help, value, labels);
 }
 
+void Metrics::histogram(std::string_view name, std::string_view help,
+                        const std::map<double, uint64_t>& counts, double sum) {
+  const std::string family = fmt::format("tickrec_{}", name);
+  double so_far = 0;
+  for (const auto& [bound, count] : counts) {
+    so_far += static_cast<double>(count);
+    const Labels labels{{"le", std::isinf(bound) ? "+Inf" : fmt::format("{}", bound)}};
+    add(family, "histogram", help, so_far, labels, "_bucket");
+  }
+  add(family, "histogram", help, sum, {}, "_sum");
+  add(family, "histogram", help, so_far, {}, "_count");
+}
+
 void Metrics::add(const std::string& name, std::string_view type, std::string_view help,
-                  double value, const Labels& labels) {
+                  double value, const Labels& labels, std::string_view ending) {
   std::string& family = families_[name];
   if (family.empty()) family = fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, help, type);
-  family += name;
+  family.append(name).append(ending);
   char separator = '{';
   for (const auto& [label, text] : labels) {
     family += fmt::format("{}{}={}", std::exchange(separator, ','), label, as_label_value(text));

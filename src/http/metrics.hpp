@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 #include <string>
 #include <string_view>
@@ -15,12 +16,16 @@ class Metrics {
   // The name is given the ending _total.
   void counter(std::string_view name, std::string_view help, double value,
                const Labels& labels = {});
+  // `counts` has the values past the bound before and up to each bound, of which the last is
+  // infinity.
+  void histogram(std::string_view name, std::string_view help,
+                 const std::map<double, uint64_t>& counts, double sum);
 
   std::string text() const;
 
  private:
   void add(const std::string& name, std::string_view type, std::string_view help, double value,
-           const Labels& labels);
+           const Labels& labels, std::string_view ending = "");
 
   std::map<std::string, std::string> families_;
 };

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 namespace tickrec::http {
 namespace {
 
@@ -17,6 +19,19 @@ tickrec_calls_total 3
 # TYPE tickrec_used_bytes gauge
 tickrec_used_bytes{machine="a\"\\n",zone="z"} 500000000000
 tickrec_used_bytes{machine="b"} 0.5
+)");
+}
+
+TEST(Metrics, AHistogramsBucketsAddUp) {
+  Metrics metrics;
+  metrics.histogram("wait_seconds", "Waits", {{0.025, 2}, {1, 0}, {INFINITY, 1}}, 7.5);
+  EXPECT_EQ(metrics.text(), R"(# HELP tickrec_wait_seconds Waits
+# TYPE tickrec_wait_seconds histogram
+tickrec_wait_seconds_bucket{le="0.025"} 2
+tickrec_wait_seconds_bucket{le="1"} 2
+tickrec_wait_seconds_bucket{le="+Inf"} 3
+tickrec_wait_seconds_sum 7.5
+tickrec_wait_seconds_count 3
 )");
 }
 

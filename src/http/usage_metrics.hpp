@@ -14,6 +14,10 @@ inline void measure_usage(Metrics& metrics, const protocol::Usage& usage,
   metrics.gauge("recorder_held_bytes", "What marks fill", usage.held_bytes(), labels);
   metrics.gauge("recorder_history_start_seconds", "When its oldest unheld log arrived",
                 usage.oldest_unix_ms() / 1e3, labels);
+  if (usage.oldest_unix_ms() != 0 && usage.unix_ms() != 0) {
+    metrics.gauge("recorder_history_seconds", "The age of its oldest unheld log",
+                  std::max<int64_t>(0, usage.unix_ms() - usage.oldest_unix_ms()) / 1e3, labels);
+  }
   for (const auto& [name, count] : usage.counters()) {
     metrics.counter("recorder_" + name, "Since the recorder started", count, labels);
   }

@@ -29,6 +29,10 @@ constexpr os::Duration kRunInterval = 1s;
 // Clients upload their frames every two seconds.
 constexpr os::Duration kClientDelay = 4s;
 
+bool is_of_failure(const format::MarkInfo& mark) {
+  return mark.origin() == format::MarkInfo::CRASH || mark.origin() == format::MarkInfo::HANG;
+}
+
 }  // namespace
 
 MarkJob::MarkJob(MarkContext& context, SpooledMark record)
@@ -100,9 +104,10 @@ os::Task<> MarkJob::acknowledge() {
       result ? answer_for(record_, *result)
              : answer_for_missing_step(record_, reason_for(plan()), plan().shortfall);
   const bool is_released = result && result->answer == Result::Answer::kEnded;
+  const auto earlier = recall_saved(session_.spool, id());
   if (result && result->held()) {
     remember_saved(session_.spool, id(), answer);
-  } else if (const auto earlier = recall_saved(session_.spool, id()); earlier && !is_released) {
+  } else if (earlier && !is_released) {
     record_.set_answer(shared_memory::encode(*earlier));
     record_.clear_attempt();
     co_return attempts_.save();
@@ -117,6 +122,8 @@ os::Task<> MarkJob::acknowledge() {
   if (result) record_.set_share_used(result->share_used);
   record_.clear_attempt();
   attempts_.save();
+  if (!earlier && !is_of_failure(record_.mark()))
+    context_.reporter.count_press(answer.outcome, session_.now() - started_);
   log::debug("mark answered", "mark", id(), "step", step(), "took_ms",
              (session_.now() - started_) / 1ms, "holders",
              fmt::to_string(fmt::join(answer.holders, ",")));
@@ -133,9 +140,7 @@ os::Task<> MarkJob::acknowledge() {
 bool MarkJob::must_put_off(const Result& result) const {
   const bool may_pass =
       result.answer == Result::Answer::kDenied || result.answer == Result::Answer::kShareFull;
-  const bool nobody_hears = record_.mark().origin() == format::MarkInfo::CRASH ||
-                            record_.mark().origin() == format::MarkInfo::HANG ||
-                            !session_.room.hears_answers();
+  const bool nobody_hears = is_of_failure(record_.mark()) || !session_.room.hears_answers();
   return may_pass && nobody_hears && !session_.options.unsent.empty();
 }
 

@@ -2,6 +2,7 @@
 
 #include "base/log.hpp"
 #include "format/missing_log.hpp"
+#include "format/press_counts.hpp"
 
 namespace tickrec::uplink {
 namespace {
@@ -97,6 +98,16 @@ format::Drop& Reporter::drop_for(Kind kind, uint32_t client, StepRange steps,
   drop.set_cause(std::string(cause));
   *drop.mutable_steps() = format::to_steps(steps);
   return drop;
+}
+
+void Reporter::count_press(shared_memory::Answer::Outcome outcome, os::Duration wait) {
+  using Outcome = shared_memory::Answer::Outcome;
+  format::PressCounts& presses = *report_.mutable_presses();
+  if (outcome == Outcome::kSaved) presses.set_saved(presses.saved() + 1);
+  if (outcome == Outcome::kShortened) presses.set_shortened(presses.shortened() + 1);
+  if (outcome == Outcome::kRefused) presses.set_refused(presses.refused() + 1);
+  format::add_wait(presses, std::chrono::ceil<std::chrono::microseconds>(wait));
+  save();
 }
 
 void Reporter::count_stored_screenshot() {

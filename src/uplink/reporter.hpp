@@ -16,6 +16,7 @@ class Reporter {
 
   void count_drop(Kind kind, uint32_t client, StepRange steps, uint64_t count,
                   std::string_view cause);
+  void count_press(shared_memory::Answer::Outcome outcome, os::Duration wait);
   void count_stored_screenshot();
   // A client's piece that was counted as stored.
   void count_out_of_reach(const format::Piece& piece);

@@ -1,3 +1,6 @@
+#include <cmath>
+
+#include "format/press_counts.hpp"
 #include "gateway/api/json.hpp"
 #include "gateway/api/routes.hpp"
 #include "http/usage_metrics.hpp"
@@ -35,6 +38,20 @@ void measure_rooms(http::Metrics& metrics, const GetStatus::Reply& status) {
                 ticks.added_p999_us() / 1e6);
 }
 
+void measure_presses(http::Metrics& metrics, const format::PressCounts& presses) {
+  for (const auto& [outcome, count] : {std::pair{"saved", presses.saved()},
+                                       {"shortened", presses.shortened()},
+                                       {"refused", presses.refused()}}) {
+    metrics.counter("presses", "Presses of F8 that were answered", count, {{"outcome", outcome}});
+  }
+  std::map<double, uint64_t> counts;
+  size_t entry = 0;
+  for (const int ms : format::kPressWaitsMs) counts[ms / 1e3] = count_by_wait(presses, entry++);
+  counts[INFINITY] = count_by_wait(presses, entry);
+  metrics.histogram("press_seconds", "How long F8 waited for its answer", counts,
+                    presses.waited_us() / 1e6);
+}
+
 void measure(const gateway::Gateway& gateway, http::Metrics& metrics) {
   const GetStatus::Reply status = gateway.status();
   metrics.gauge("ledger_confirmed", "Whether it hears a quorum of the ledger",
@@ -43,6 +60,8 @@ void measure(const gateway::Gateway& gateway, http::Metrics& metrics) {
   metrics.gauge("gateways", "Gateways that are up", status.gateways_size());
   metrics.gauge("workers", "Workers that are up", status.workers_size());
   measure_marks(metrics, status);
+  metrics.gauge("diverged_marks", "Kept marks whose re-run diverged", gateway.diverged_marks());
+  measure_presses(metrics, gateway.index().sessions().presses());
   measure_rooms(metrics, status);
   for (const protocol::RecorderStatus& recorder : status.recorders()) {
     const http::Metrics::Labels labels{{"recorder", to_hex(recorder.recorder().id())},

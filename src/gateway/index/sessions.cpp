@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "format/press_counts.hpp"
+
 namespace tickrec::gateway {
 namespace {
 
@@ -64,6 +66,8 @@ StepSet Sessions::put(Recorder& recorder, const protocol::SessionEntry& entry, o
   // A recorder that the room has left keeps an old report.
   format::Report report;
   if (report.ParseFromString(entry.report()) && report.number() > session.report.number()) {
+    // A full listing tells of presses that may be weeks old.
+    if (recorder.listed) format::add_growth(presses_, session.report.presses(), report.presses());
     session.report = std::move(report);
   }
   return lost;

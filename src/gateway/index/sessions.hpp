@@ -65,11 +65,14 @@ class Sessions {
   const ByStart& by_start() const { return by_start_; }
   // Each once, in order of id.
   std::vector<const KnownSession*> live(const Fleet& fleet) const;
+  // Those that rooms have reported while this gateway was listening.
+  const format::PressCounts& presses() const { return presses_; }
 
  private:
   std::map<SessionId, KnownSession> sessions_;
   std::unordered_map<SessionId, KnownSession*> by_id_;  // Much faster, where order does not matter.
   ByStart by_start_;
+  format::PressCounts presses_;
 };
 
 }  // namespace tickrec::gateway

@@ -1,0 +1,96 @@
+"""The metrics, and the alert rules and dashboard of packaging/monitoring, with a real Prometheus."""
+import json
+import re
+import shutil
+import urllib.parse
+import urllib.request
+
+import pytest
+
+from duel import record_in
+from harness import SOURCE, run, wait_until
+from recordings import Recorded
+from test_api import Client
+from test_recorder import press
+
+MONITORING = SOURCE / "packaging/monitoring"
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(recorders=3, gateways=1, workers=1, budget="100MB", mark_share=0.1)
+
+
+def scrape(api):
+    lines = api.send("GET", "/metrics").text.splitlines()
+    samples = [line.removeprefix("tickrec_").rsplit(" ", 1) for line in lines if line[0] != "#"]
+    return {name: float(value) for name, value in samples}
+
+
+def presses(api):
+    found = scrape(api)
+    return [found[f'presses_total{{outcome="{outcome}"}}']
+            for outcome in ["saved", "shortened", "refused"]]
+
+
+def test_each_press_counts_once_and_not_again_after_a_restart(cluster):
+    api = Client(cluster)
+    assert presses(api) == [0, 0, 0]
+    Recorded(cluster, 100, 200, steps=300)
+    torn = cluster.spawn("synthetic-room-hooks", "--steps", 100, "--unpaced", "--mark", 90,
+                         "--lose-hash-at", 90)
+    assert torn.wait_for("answer")[0]["shortened"] and torn.wait() == 0
+    assert press(cluster)["mark"] and press(cluster)["mark"]
+    assert press(cluster)["refused"] == "share_full"
+    api = Client(cluster)
+    wait_until(lambda: sum(presses(api)) >= 6, "every room has reported")
+    assert presses(api) == [4, 1, 1]
+    assert scrape(api)["press_seconds_count"] == 6 and scrape(api)["press_seconds_sum"] > 0
+
+    cluster.gateways[0].kill()
+    cluster.gateways[0].start()
+    cluster.wait_ready()
+    assert presses(Client(cluster)) == [0, 0, 0]
+
+
+def test_a_diverged_mark_counts_until_it_is_released(cluster):
+    record_in(cluster)
+    bad, api = record_in(cluster, "nondeterministic"), Client(cluster)
+    wait_until(lambda: scrape(api)["diverged_marks"] == 1, "it is counted")
+    cluster.tickrec("release", bad.mark)
+    wait_until(lambda: scrape(api)["diverged_marks"] == 0, "it is not")
+
+
+def test_the_alert_rules_pass_their_tests():
+    run("promtool", "test", "rules", "alerts_test.yml", env=None, cwd=MONITORING)
+
+
+def start_prometheus(cluster):
+    """With the manual's own settings. Returns a function that asks it a query."""
+    folder, address = cluster.folder, f"{cluster.ip}:20990"
+    settings, = re.findall(r"```yaml\n(.*?)```", (SOURCE / "docs/monitoring.md").read_text(), re.S)
+    settings = re.sub(r"targets: .*", f'targets: ["{cluster.gateways[0].http}"]', settings)
+    (folder / "prometheus.yml").write_text(settings.replace("15s", "2s"))
+    (folder / "tickrec-token").write_text(Client(cluster).token)
+    shutil.copy(MONITORING / "alerts.yml", folder)
+    server = cluster.spawn(shutil.which("prometheus"), f"--config.file={folder}/prometheus.yml",
+                           f"--storage.tsdb.path={folder}/series",
+                           f"--web.listen-address={address}")
+    wait_until(lambda: "Server is ready" in server.log.read_text(), "Prometheus has started")
+    direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+    def ask(query):
+        with direct.open(f"http://{address}/api/v1/query?query={urllib.parse.quote(query)}") as got:
+            return json.load(got)["data"]["result"]
+    return ask
+
+
+def test_prometheus_finds_all_that_the_rules_and_the_dashboard_ask_for(cluster):
+    Recorded(cluster, 100, steps=3000)
+    ask = start_prometheus(cluster)
+    series = set(re.findall(r"tickrec_\w+(?:{.*?})?", (MONITORING / "alerts.yml").read_text()))
+    panels = json.loads((MONITORING / "dashboard.json").read_text())["panels"]
+    assert series and panels
+    for query in [*series, *(target["expr"] for panel in panels for target in panel["targets"])]:
+        wait_until(lambda: ask(query), f"{query} has a value")
+    assert all(0 <= float(age["value"][1]) < 3600 for age in ask("tickrec_recorder_history_seconds"))
