@@ -13,6 +13,8 @@ MinGW's C++ runtime, and would clash with an engine's own OpenSSL. Moving the st
 | A binary package for MinGW | Debian 12 has none |
 | Windows' own TLS, or a smaller library | Not tried. The handshake with a ticket's key would be written and checked twice |
 
+That download, and the minutes of compiling, are why `./run windows` is a command of its own. `./run test` runs the same cases on Linux.
+
 ## What differs in Winsock
 
 - `recv` and `send` fail while a socket is still connecting. The socket asks `select` until the connection is made or refused.

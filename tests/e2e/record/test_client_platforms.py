@@ -16,7 +16,9 @@ import pytest
 from ashfall import start_room
 from harness import BIN, BUILD, PATIENCE_S, SOURCE, clean_environment, run, wait_until
 
-WINDOWS = BUILD / "windows"  # From `packaging/windows/build build/windows tests`.
+WINDOWS = BUILD / "windows"
+windows_only = pytest.mark.skipif("TICKREC_TEST_WINDOWS" not in os.environ,
+                                  reason="./run windows runs it")
 HELLO, INPUT, WELCOME, MESSAGE = 1, 2, 6, 7  # See games/ashfall/wire/packet.hpp.
 MAX_IMAGE_BYTES = 4 << 20
 
@@ -61,7 +63,7 @@ class Client:
         return self.process.returncode
 
 
-@pytest.fixture(params=["linux", "windows"])
+@pytest.fixture(params=["linux", pytest.param("windows", marks=windows_only)])
 def open_client(request, tmp_path):
     command, env, clients = [BIN / "scripted-client"], None, []
     if request.param == "windows":
@@ -204,10 +206,12 @@ def test_a_malformed_ticket_opens_nothing(open_client):
         assert client.close() == 2 and "the ticket is malformed" in client.log.read_text()
 
 
+@windows_only
 def test_the_unit_tests_pass_on_windows(wine):
     assert re.search(r"PASSED  \] [1-9]", run("wine", WINDOWS / "client_test.exe", env=wine).stdout)
 
 
+@windows_only
 def test_the_dll_exports_just_the_header_and_needs_only_windows():
     table = run("x86_64-w64-mingw32-objdump", "-p", WINDOWS / "tickrec_client.dll", env=None).stdout
     header = (SOURCE / "include/tickrec/client.h").read_text()
