@@ -47,7 +47,7 @@ bool is_sealed(BytesView sealed, uint64_t offset) {
 Archive::Archive(ReadAt read_at, uint64_t file_bytes) : read_at_(std::move(read_at)) {
   read_header(file_bytes);
   const bool ended = read_entries(file_bytes);
-  if (session_.id().empty() || (kind_ == ArchiveKind::kExport && !ended)) cut_short(file_bytes);
+  if (session_.id().empty() || (kind_ != ArchiveKind::kRecording && !ended)) cut_short(file_bytes);
   if (ended && intact_bytes_ != file_bytes) damaged_at(intact_bytes_);
   if (first_damage_) forget_what_lacks_objects();
   for (const Hold& hold : holds_) {

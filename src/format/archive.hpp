@@ -17,6 +17,7 @@ namespace tickrec::format {
 enum class ArchiveKind : uint32_t {
   kExport = 1,     // Whole or refused: it must end as its writer ended it.
   kRecording = 2,  // Grows while a room runs, so it may be cut short or have holes.
+  kBackup = 3,     // As an export, but its objects are in the folder of its backup.
 };
 
 // Reads an archive. Everything but the objects' bytes is kept in memory.

@@ -66,9 +66,9 @@ Step first_logged_step(const format::Archive& archive) {
 }
 
 // Damage counts as a loss, so that a re-run can do without a checkpoint that has a hole.
-std::optional<format::Object> intact_object(const format::Archive& archive, const ObjectId& id) {
+std::optional<format::Object> intact_object(const FileRecording& file, const ObjectId& id) {
   try {
-    return archive.object(id);
+    return file.object(id);
   } catch (const Error& error) {
     if (error.cause() != Cause::kDamaged) throw;
     log::warning("an object is left out", "why", error.what());
@@ -84,6 +84,8 @@ FileRecording::FileRecording(const std::filesystem::path& path, const std::strin
     log::warning("part of the recording is damaged, as by a power cut, and is left out", "file",
                  printable(path.string()), "from_byte", *offset);
   }
+  if (archive_.kind() == format::ArchiveKind::kBackup)
+    backup_.emplace(canonical(path).parent_path().parent_path());
   const Bytes id = mark_named(archive_, mark);
   std::vector<format::Hold> holds = archive_.holds();
   std::vector<format::Fact> facts = archive_.facts();
@@ -96,8 +98,13 @@ FileRecording::FileRecording(const std::filesystem::path& path, const std::strin
   pieces_around({Step(0), Step(UINT64_MAX)});
 }
 
+std::optional<format::Object> FileRecording::object(const ObjectId& id) const {
+  return backup_ ? backup_->find(id) : archive_.object(id);
+}
+
 bool FileRecording::is_an_excerpt() const {
-  return archive_.kind() == format::ArchiveKind::kExport && first_logged_step(archive_) > Step(0);
+  return archive_.kind() != format::ArchiveKind::kRecording &&
+         first_logged_step(archive_) > Step(0);
 }
 
 std::vector<ObjectId> FileRecording::fetch(std::vector<protocol::Wanted> wanted,
@@ -107,7 +114,7 @@ std::vector<ObjectId> FileRecording::fetch(std::vector<protocol::Wanted> wanted,
   std::vector<ObjectId> missing;
   for (const protocol::Wanted& object : wanted) {
     if (!seen.insert(object.id).second) continue;
-    if (std::optional<format::Object> found = intact_object(archive_, object.id)) {
+    if (std::optional<format::Object> found = intact_object(*this, object.id)) {
       take(std::move(*found));
     } else {
       missing.push_back(object.id);

@@ -17,23 +17,6 @@ using format::Piece;
 
 bool is_window(const Hold& hold) { return format::is_window(hold.purpose()); }
 
-// Windows first. Hints name what may never have arrived, so they are left behind.
-std::vector<Hold> holds_to_move(const Recording& recording, Extent extent) {
-  if (recording.mark() == nullptr) fail(Cause::kInvalid, "this recording has no mark");
-  recording.window();
-  std::vector<Hold> holds = recording.holds();
-  std::erase_if(holds, [&](const Hold& hold) {
-    return extent == Extent::kWindow && !is_window(hold) && hold.purpose() != Hold::SHORTCUT;
-  });
-  for (Hold& hold : holds) {
-    hold.clear_hints();
-    hold.clear_late_shortcut();
-    if (std::ranges::count(holds, Hold::SPLITS, &Hold::purpose) == 0) hold.clear_split_steps();
-  }
-  std::ranges::stable_sort(holds, {}, &Hold::purpose);
-  return holds;
-}
-
 // Those of `pieces` that none of the mark's holds has, each once.
 std::vector<Piece> unheld(const Recording& recording, std::vector<Piece> pieces) {
   std::set<Bytes> known;
@@ -139,11 +122,10 @@ std::vector<Hold> holds_to_import(FileRecording& file) {
   return holds;
 }
 
-os::Task<std::vector<Bytes>> read_objects(const format::Archive& archive,
-                                          std::vector<ObjectId> ids) {
+os::Task<std::vector<Bytes>> read_objects(const FileRecording& file, std::vector<ObjectId> ids) {
   std::vector<Bytes> contents;
   for (const ObjectId& id : ids) {
-    const std::optional<format::Object> object = archive.object(id);
+    const std::optional<format::Object> object = file.object(id);
     contents.push_back(object ? object->content() : "");
   }
   co_return contents;
@@ -153,16 +135,40 @@ void restore_edits(std::vector<format::Fact> facts, const MarkId& mark, const Cl
   protocol::EditMark edit;
   edit.set_mark(mark.hex());
   edit.set_nonce(cluster.real.host().random());
-  std::ranges::sort(facts, {},
-                    [](const auto& fact) { return std::pair(fact.counter(), fact.id()); });
-  for (const format::Fact& fact : facts) {
-    // This cluster's workers prove it for themselves.
-    if (!fact.key().starts_with("proof")) (*edit.mutable_facts())[fact.key()] = fact.value();
-  }
+  for (const auto& [key, value] : latest_values(std::move(facts)))
+    (*edit.mutable_facts())[key] = value;
   if (!edit.facts().empty()) cluster.real.run(cluster.gateways.call(edit));
 }
 
 }  // namespace
+
+std::vector<Hold> holds_to_move(const Recording& recording, Extent extent) {
+  if (recording.mark() == nullptr) fail(Cause::kInvalid, "this recording has no mark");
+  recording.window();
+  std::vector<Hold> holds = recording.holds();
+  std::erase_if(holds, [&](const Hold& hold) {
+    return extent == Extent::kWindow && !is_window(hold) && hold.purpose() != Hold::SHORTCUT;
+  });
+  for (Hold& hold : holds) {
+    hold.clear_hints();
+    hold.clear_late_shortcut();
+    if (std::ranges::count(holds, Hold::SPLITS, &Hold::purpose) == 0) hold.clear_split_steps();
+  }
+  std::ranges::stable_sort(holds, {}, &Hold::purpose);
+  return holds;
+}
+
+bool moves_with_its_mark(const format::Fact& edit) { return !edit.key().starts_with("proof"); }
+
+std::map<std::string, std::string> latest_values(std::vector<format::Fact> edits) {
+  std::ranges::sort(edits, {},
+                    [](const auto& edit) { return std::pair(edit.counter(), edit.id()); });
+  std::map<std::string, std::string> values;
+  for (const format::Fact& edit : edits) {
+    if (moves_with_its_mark(edit)) values[edit.key()] = edit.value();
+  }
+  return values;
+}
 
 Exported export_mark(Recording& recording, Extent extent, const std::filesystem::path& path) {
   const std::vector<Hold> holds = holds_to_move(recording, extent);
@@ -185,9 +191,8 @@ Exported export_mark(Recording& recording, Extent extent, const std::filesystem:
 
 Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copies) {
   os::Host& host = cluster.real.host();
-  protocol::ObjectSender object_sender(host, [&](std::vector<ObjectId> ids) {
-    return read_objects(file.archive(), std::move(ids));
-  });
+  protocol::ObjectSender object_sender(
+      host, [&](std::vector<ObjectId> ids) { return read_objects(file, std::move(ids)); });
   Imported imported{host.random.id<MarkId>()};
   protocol::HoldOrder order{.copies = copies,
                             .more = protocol::placed_by(cluster.gateways, file.session())};
@@ -197,8 +202,8 @@ Imported import_mark(FileRecording& file, const Cluster& cluster, unsigned copie
     hold.mutable_mark()->clear_salt();
     if (hold.mark().origin() == format::MarkInfo::HANG) hold.mutable_mark()->set_was_a_hang(true);
     hold.mutable_mark()->set_origin(format::MarkInfo::IMPORT);
-    hold.mutable_mark()->set_is_from_a_recording(file.archive().kind() !=
-                                                 format::ArchiveKind::kExport);
+    hold.mutable_mark()->set_is_from_a_recording(file.archive().kind() ==
+                                                 format::ArchiveKind::kRecording);
     hold.mutable_session()->set_imported(true);
     if (hold.purpose() == Hold::SPLITS) {
       protocol::HoldOrder one{.hold = hold,

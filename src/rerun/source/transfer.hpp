@@ -8,6 +8,13 @@ namespace tickrec::rerun {
 
 enum class Extent : uint8_t { kWindow, kEverything };
 
+// Windows first. Hints name what may never have arrived, so they are left behind.
+std::vector<format::Hold> holds_to_move(const Recording& recording, Extent extent);
+// False for a proof: each cluster's workers prove a mark for themselves.
+bool moves_with_its_mark(const format::Fact& edit);
+// By key, of the edits that do. A key that was cleared has an empty value.
+std::map<std::string, std::string> latest_values(std::vector<format::Fact> edits);
+
 struct Exported {
   uint64_t bytes = 0;
   bool has_start = false;        // Of kEverything: it plays from the session's first step.

@@ -1,12 +1,11 @@
 #include "rerun/sweep/searchers.hpp"
 
-#include <atomic>
 #include <deque>
-#include <future>
 
 #include "base/text.hpp"
 #include "os/scope.hpp"
 #include "rerun/remote/search.hpp"
+#include "rerun/source/cluster_threads.hpp"
 #include "schedule/roster.hpp"
 
 namespace tickrec::rerun {
@@ -136,27 +135,17 @@ void Searchers::search_here(const std::vector<Job*>& jobs) {
     options_.trial.announce(fmt::format("{} of {} pieces are played here, since {}.", jobs.size(),
                                         work_.pieces, printable(trouble_)));
   }
-  std::atomic<size_t> next = 0;
-  const auto work = [&] {
-    os::RealHost real(settings_.credentials);
-    protocol::Gateways gateways(real.host(), settings_.gateways);
-    protocol::Directory directory(real.host(), gateways, settings_);
-    for (size_t place = next++; place < jobs.size(); place = next++) {
-      SearchedPiece answer;
-      try {
-        answer =
-            carry_out(request_of(jobs[place]->piece), {}, {real, gateways, directory}).searched();
-      } catch (const Error& error) {
-        if (error.cause() == Cause::kDenied) throw;
-        answer = unsearched_piece(error);
-      }
-      finish(*jobs[place], std::move(answer), work_.here);
+  const auto search = [&](const Cluster& cluster, size_t place) {
+    SearchedPiece answer;
+    try {
+      answer = carry_out(request_of(jobs[place]->piece), {}, cluster).searched();
+    } catch (const Error& error) {
+      if (error.cause() == Cause::kDenied) throw;
+      answer = unsearched_piece(error);
     }
+    finish(*jobs[place], std::move(answer), work_.here);
   };
-  std::vector<std::future<void>> threads;
-  while (threads.size() < std::min(jobs.size(), options_.most_here))
-    threads.push_back(std::async(std::launch::async, work));
-  for (std::future<void>& thread : threads) thread.get();
+  on_cluster_threads(settings_, options_.most_here, jobs.size(), search);
 }
 
 void Searchers::finish(Job& job, SearchedPiece answer, uint64_t& count) {

@@ -141,6 +141,8 @@ def catch_playing(workers):
             for pid in worker.children():
                 if Path(f"/proc/{pid}/cmdline").read_bytes().endswith(b"\0play\0"):
                     os.kill(pid, signal.SIGSTOP)
+                    stat = Path(f"/proc/{pid}/stat")
+                    wait_until(lambda: stat.read_text().rpartition(") ")[2][0] in "TZX", "it stops")
                     # It answers only after its game's process is gone.
                     if any(map(Path.read_text, Path(f"/proc/{pid}").glob("task/*/children"))):
                         return worker

@@ -1,0 +1,156 @@
+#include <nlohmann/json.hpp>
+
+#include "base/files.hpp"
+#include "base/text.hpp"
+#include "cli/mark_choice.hpp"
+#include "cli/table.hpp"
+#include "cli/target.hpp"
+#include "rerun/backup/back_up.hpp"
+#include "rerun/backup/restore.hpp"
+
+namespace tickrec::cli {
+namespace {
+
+using rerun::BackupFolder;
+
+constexpr uint64_t kUsualJobs = 4;
+
+rerun::MarkJobs mark_jobs(Context& context, uint64_t jobs, std::string_view doing) {
+  allow_many_files();
+  return {context.settings(), job_count(jobs), [doing](size_t done, size_t all) {
+            Context::progress(fmt::format("{}: {} of {} marks", doing, done, all));
+          }};
+}
+
+Exit report(const Context& context, Json json, const std::string& sentences,
+            const rerun::MarkJobs& jobs) {
+  Context::progress("");
+  json["problems"] = Json::array();
+  for (const auto& [mark, why] : jobs.problems) {
+    json["problems"].push_back({{"mark", mark.hex()}, {"why", why}});
+    if (!context.json()) fmt::print("Mark {}: {}\n", mark.hex(), printable(why));
+  }
+  context.json() ? Context::print(json) : fmt::print("{}\n", sentences);
+  return jobs.problems.empty() ? Exit::kOk : Exit::kRefused;
+}
+
+// Only a release moves a mark aside. One that the cluster merely lacks is what a backup is for.
+uint64_t set_released_aside(Context& context, const BackupFolder& folder) {
+  protocol::MarkFilter filter;
+  filter.add_states(protocol::MarkSummary::RELEASED);
+  const protocol::SearchMarks::Reply released = search_marks(context, filter);
+  if (!released.as_of().confirmed()) return 0;
+  return std::ranges::count_if(released.marks(), [&](const protocol::MarkSummary& summary) {
+    return folder.move_to(BackupFolder::Shelf::kReleased, MarkId(summary.mark().id()));
+  });
+}
+
+struct Backup {
+  std::string path;
+  MarkChoice choice;
+  bool verifies = false;
+  bool prunes = false;
+  uint64_t at_once = kUsualJobs;
+
+  void declare(Arguments& arguments) {
+    arguments.required("FOLDER", path, "An earlier backup, or an empty or new folder");
+    choice.declare(arguments);
+    arguments.flag("--verify", verifies, "Read the whole backup, and mend what is damaged");
+    arguments.flag("--prune", prunes, "Delete the backup's copies of released marks");
+    arguments.optional("--jobs", at_once, "Marks at once (default: 4)");
+  }
+
+  Exit run(Context& context) const {
+    if (prunes && !choice.empty()) fail(Cause::kInvalid, "--prune takes no filter");
+    rerun::MarkJobs jobs = mark_jobs(context, at_once, "Backing up");
+    const protocol::SearchMarks::Reply found = search_marks(context, choice.filter());
+    warn_of_silence(found.silent_recorders());
+    std::vector<MarkId> marks;
+    for (const protocol::MarkSummary& summary : found.marks())
+      marks.emplace_back(summary.mark().id());
+    // Neighbours in time share a world, which several jobs would then fetch at once.
+    std::ranges::sort(marks);
+
+    BackupFolder folder(path, BackupFolder::Use::kWrite);
+    const uint64_t damaged = verifies ? remove_damaged_objects(folder) : 0;
+    rerun::BackupCounts counts;
+    back_up(marks, folder, jobs, counts);
+    const uint64_t released = set_released_aside(context, folder);
+    if (verifies) find_incomplete_marks(folder, jobs);
+    const bool is_confirmed = found.as_of().confirmed();
+    // Otherwise a mark that has been taken out of the bin could still be among the released.
+    const bool may_prune = is_confirmed && jobs.problems.empty();
+    const uint64_t pruned = prunes && may_prune ? prune(folder) : 0;
+
+    const size_t total = folder.marks().size();
+    std::string sentences = fmt::format(
+        "Marks: {} added, {} updated, {} unchanged, {} released, {} failed. Copied {}. The backup "
+        "has {} in all.",
+        counts.added.load(), counts.updated.load(), counts.unchanged.load(), released,
+        jobs.problems.size(), format_size(counts.bytes), total);
+    if (verifies) sentences += fmt::format(" Damaged objects: {}.", damaged);
+    if (prunes) sentences += fmt::format(" Pruned: {}.", pruned);
+    if (!is_confirmed)
+      sentences += "\nThe ledger is out of reach, so new marks and edits may be missing.";
+    const Exit exit = report(context,
+                             {{"marks", total},
+                              {"added", counts.added.load()},
+                              {"updated", counts.updated.load()},
+                              {"unchanged", counts.unchanged.load()},
+                              {"released", released},
+                              {"pruned", pruned},
+                              {"copied_bytes", counts.bytes.load()},
+                              {"damaged_objects", damaged},
+                              {"confirmed", is_confirmed}},
+                             sentences, jobs);
+    return is_confirmed ? exit : Exit::kRefused;
+  }
+};
+
+struct Recover {
+  std::string path;
+  std::vector<std::string> prefixes;
+  uint64_t at_once = kUsualJobs;
+
+  void declare(Arguments& arguments) {
+    arguments.required("FOLDER", path, "A backup");
+    arguments.optional("MARKS", prefixes, "Their ids, or the first few digits (default: all)");
+    arguments.optional("--jobs", at_once, "Marks at once (default: 4)");
+  }
+
+  std::vector<MarkId> chosen_of(const std::vector<MarkId>& all) const {
+    if (prefixes.empty()) return all;
+    std::set<MarkId> chosen;
+    for (const std::string& prefix : prefixes) {
+      const auto matches = [&](const MarkId& mark) { return mark.hex().starts_with(prefix); };
+      if (const auto count = std::ranges::count_if(all, matches); count != 1)
+        fail(Cause::kNotFound, "{} of the backup's marks start with {}", count, printable(prefix));
+      chosen.insert(*std::ranges::find_if(all, matches));
+    }
+    return {chosen.begin(), chosen.end()};
+  }
+
+  Exit run(Context& context) const {
+    rerun::MarkJobs jobs = mark_jobs(context, at_once, "Recovering");
+    BackupFolder folder(path, BackupFolder::Use::kRead);
+    const std::vector<MarkId> marks = chosen_of(folder.marks());
+    context.ask(protocol::GetVersion());  // Or each mark would wait for gateways that are down.
+    const rerun::RestoreCounts counts = restore(marks, folder, jobs);
+    return report(
+        context,
+        {{"restored", counts.restored}, {"present", counts.present}, {"released", counts.released}},
+        fmt::format("Marks: {} restored, {} already there, {} released since, {} failed.",
+                    counts.restored, counts.present, counts.released, jobs.problems.size()),
+        jobs);
+  }
+};
+
+const Registered<Backup> kBackup(Topic::kCluster, "backup",
+                                 "Copy marks and their edits to a folder, or bring it up to date",
+                                 "tickrec backup /mnt/backups/tickrec");
+const Registered<Recover> kRecover(Topic::kCluster, "recover",
+                                   "Put a backup's marks into the cluster, under their own ids",
+                                   "tickrec recover /mnt/backups/tickrec");
+
+}  // namespace
+}  // namespace tickrec::cli

@@ -1,0 +1,1 @@
+tickrec_library(backup LINKS tickrec_rerun)

@@ -1,0 +1,157 @@
+#include "rerun/backup/back_up.hpp"
+
+#include <algorithm>
+#include <unordered_set>
+
+#include "rerun/source/transfer.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using format::Fact;
+using format::Hold;
+using Shelf = BackupFolder::Shelf;
+
+// Each object of a batch is an open file.
+constexpr size_t kBatchObjects = 64;
+
+// Empty if there is none. One that is damaged is made anew.
+BackedUpMark earlier_copy(const std::filesystem::path& file) {
+  try {
+    return BackedUpMark::read(file);
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kNotFound && error.cause() != Cause::kDamaged) throw;
+    return {};
+  }
+}
+
+bool has_objects(BackupFolder& folder, const BackedUpMark& mark) {
+  return std::ranges::all_of(mark.objects(),
+                             [&](const ObjectId& id) { return folder.objects().has(id); });
+}
+
+// A key keeps its edits in `older` unless `newer` has some: a restore may not have reached it yet.
+std::vector<Fact> merged(const std::vector<Fact>& newer, std::vector<Fact> older) {
+  std::erase_if(older, [&](const Fact& edit) {
+    return std::ranges::count(newer, edit.key(), &Fact::key) > 0;
+  });
+  std::ranges::copy_if(newer, std::back_inserter(older), moves_with_its_mark);
+  std::ranges::stable_sort(older, {}, &Fact::key);
+  return older;
+}
+
+void copy_objects(Recording& recording, const Hold& hold, ObjectFolder& objects,
+                  BackupCounts& counts) {
+  std::vector<protocol::Wanted> wanted;
+  for (const format::Piece& piece : hold.pieces()) protocol::want(wanted, piece);
+  // The disk is not waited for inside a fetch, where that would count against the holders.
+  std::vector<protocol::Wanted> batch;
+  std::unordered_set<ObjectId> seen;
+  for (const protocol::Wanted& object : wanted) {
+    if (seen.insert(object.id).second && !objects.has(object.id)) batch.push_back(object);
+    if (batch.empty() || (batch.size() < kBatchObjects && &object != &wanted.back())) continue;
+    std::vector<format::Object> fetched;
+    recording.fetch_all(
+        std::exchange(batch, {}), [&](format::Object each) { fetched.push_back(std::move(each)); },
+        fmt::format("what it holds of {}", format::window_of(hold)));
+    std::erase_if(fetched, [&](const format::Object& each) { return objects.has(each.id()); });
+    objects.add(fetched);
+    for (const format::Object& each : fetched) counts.bytes += each.size();
+  }
+}
+
+// Copies all that it can, and returns why it could not copy the rest.
+std::optional<Error> copy_holds(Recording& recording, BackedUpMark& copy, ObjectFolder& objects,
+                                BackupCounts& counts) {
+  std::optional<Error> trouble;
+  for (Hold& hold : holds_to_move(recording, Extent::kEverything)) {
+    // They only save time, and the cluster itself keeps but one copy.
+    if (hold.purpose() == Hold::SPLITS) continue;
+    hold.clear_split_steps();
+    try {
+      copy_objects(recording, hold, objects, counts);
+    } catch (const Error& error) {
+      if (error.cause() != Cause::kUnavailable || copy.holds.empty()) throw;
+      trouble = error;
+      continue;
+    }
+    std::erase_if(copy.holds, [&](const Hold& other) { return keep_the_same(hold, other); });
+    copy.holds.push_back(std::move(hold));
+  }
+  std::ranges::stable_sort(copy.holds, {}, &Hold::purpose);
+  return trouble;
+}
+
+void back_up_mark(const Cluster& cluster, const MarkId& mark, BackupFolder& folder,
+                  BackupCounts& counts) {
+  protocol::DescribeMark request;
+  request.set_mark(mark.hex());
+  const auto described = cluster.real.run(cluster.gateways.call(request));
+  if (described.summary().state() == protocol::MarkSummary::RELEASED) return;
+  folder.move_to(Shelf::kMarks, mark);
+  const BackedUpMark earlier = earlier_copy(folder.file_of(mark));
+  const std::vector<Fact> edits(described.edits().begin(), described.edits().end());
+  BackedUpMark copy{earlier.holds, described.as_of().confirmed() || earlier.edits.empty()
+                                       ? merged(edits, earlier.edits)
+                                       : earlier.edits};
+
+  const auto is_copied = [&](const protocol::DescribeMark::Hold& hold) {
+    return std::ranges::count(earlier.holds, hold.id(), &Hold::id) > 0;
+  };
+  const bool was_whole = !earlier.holds.empty() && has_objects(folder, earlier);
+  const bool has_every_hold = was_whole && std::ranges::all_of(described.holds(), is_copied);
+  std::optional<Error> trouble;
+  if (!has_every_hold) {
+    const auto recording = ClusterRecording::of_mark(cluster, mark.hex());
+    trouble = copy_holds(*recording, copy, folder.objects(), counts);
+  }
+
+  const auto bytes_of = [](const Fact& edit) { return edit.SerializeAsString(); };
+  const bool is_edited = !std::ranges::equal(copy.edits, earlier.edits, {}, bytes_of, bytes_of);
+  if (is_edited || !has_every_hold) copy.write(folder.file_of(mark));
+  if (trouble) fail(Cause::kUnavailable, "only part of it is copied: {}", trouble->what());
+  const bool has_changed = is_edited || !was_whole || copy.holds.size() > earlier.holds.size();
+  ++(earlier.holds.empty() ? counts.added : has_changed ? counts.updated : counts.unchanged);
+}
+
+}  // namespace
+
+void back_up(const std::vector<MarkId>& marks, BackupFolder& folder, MarkJobs& jobs,
+             BackupCounts& counts) {
+  jobs.run(marks, [&](const Cluster& cluster, const MarkId& mark) {
+    back_up_mark(cluster, mark, folder, counts);
+  });
+}
+
+uint64_t remove_damaged_objects(BackupFolder& folder) {
+  uint64_t count = 0;
+  for (const ObjectId& id : folder.objects().ids()) {
+    if (folder.objects().find(id)) continue;
+    folder.objects().remove(id);
+    ++count;
+  }
+  return count;
+}
+
+void find_incomplete_marks(BackupFolder& folder, MarkJobs& jobs) {
+  jobs.run(folder.marks(), [&](const Cluster& /*cluster*/, const MarkId& mark) {
+    if (!has_objects(folder, BackedUpMark::read(folder.file_of(mark))))
+      fail(Cause::kDamaged, "the backup has lost part of it");
+  });
+}
+
+uint64_t prune(BackupFolder& folder) {
+  std::unordered_set<ObjectId> named;
+  for (const MarkId& mark : folder.marks()) {
+    for (const ObjectId& id : BackedUpMark::read(folder.file_of(mark)).objects()) named.insert(id);
+  }
+  const std::vector<MarkId> released = folder.marks(Shelf::kReleased);
+  for (const MarkId& mark : released)
+    std::filesystem::remove(folder.file_of(mark, Shelf::kReleased));
+  for (const ObjectId& id : folder.objects().ids()) {
+    if (!named.contains(id)) folder.objects().remove(id);
+  }
+  return released.size();
+}
+
+}  // namespace tickrec::rerun

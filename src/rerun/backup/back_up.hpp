@@ -1,0 +1,33 @@
+#pragma once
+
+#include <atomic>
+
+#include "rerun/backup/backup_folder.hpp"
+#include "rerun/backup/mark_jobs.hpp"
+
+// Keeps a backup up to date. Whenever one of these is cut short, every mark's file is still whole.
+namespace tickrec::rerun {
+
+struct BackupCounts {
+  std::atomic<uint64_t> added = 0;
+  std::atomic<uint64_t> updated = 0;
+  std::atomic<uint64_t> unchanged = 0;
+  std::atomic<uint64_t> bytes = 0;  // Of new objects.
+};
+
+// Copies what the marks hold, and their edits. It drops no hold that the backup already has.
+void back_up(const std::vector<MarkId>& marks, BackupFolder& folder, MarkJobs& jobs,
+             BackupCounts& counts);
+
+// Reads every object and deletes the damaged ones, so that back_up() fetches them again. Returns
+// how many those were.
+uint64_t remove_damaged_objects(BackupFolder& folder);
+
+// Gives `jobs` a problem for each mark whose file is damaged or lacks an object.
+void find_incomplete_marks(BackupFolder& folder, MarkJobs& jobs);
+
+// Deletes the released marks, and the objects that no other names. Returns how many marks. If some
+// mark's file is damaged, it throws kDamaged and deletes nothing.
+uint64_t prune(BackupFolder& folder);
+
+}  // namespace tickrec::rerun

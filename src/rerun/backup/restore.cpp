@@ -1,0 +1,159 @@
+#include "rerun/backup/restore.hpp"
+
+#include <algorithm>
+
+#include "protocol/change_requests.hpp"
+#include "protocol/hold_maker.hpp"
+#include "protocol/mark_maker.hpp"
+#include "rerun/source/transfer.hpp"
+
+namespace tickrec::rerun {
+namespace {
+
+using format::Hold;
+using Described = protocol::DescribeMark::Reply;
+
+// How far one mark has come.
+struct MarkProgress {
+  bool is_released = false;
+  bool has_changed = false;
+  std::vector<protocol::RecorderInfo> holders;  // Of its window.
+  std::vector<size_t> holds_left;               // Their places in its file.
+};
+
+// Empty if the cluster has never had it.
+Described describe(const Cluster& cluster, const MarkId& mark) {
+  protocol::DescribeMark request;
+  request.set_mark(mark.hex());
+  try {
+    return cluster.real.run(cluster.gateways.call(request));
+  } catch (const Error& error) {
+    if (error.cause() != Cause::kNotFound) throw;
+    return {};
+  }
+}
+
+// One with fewer copies may be from a restore that was cut short, and was never acknowledged.
+std::vector<Hold> holds_with_all_copies(const Cluster& cluster, const Described& described,
+                                        unsigned copies) {
+  std::set<Bytes> ids;
+  for (const protocol::DescribeMark::Hold& hold : described.holds()) {
+    if (std::cmp_greater_equal(hold.holders_size(), copies)) ids.insert(hold.id());
+  }
+  if (ids.empty() || described.summary().holders().empty()) return {};
+  std::vector<Hold> holds =
+      ClusterRecording::of_mark(cluster, to_hex(described.summary().mark().id()))->holds();
+  std::erase_if(holds, [&](const Hold& hold) { return !ids.contains(hold.id()); });
+  return holds;
+}
+
+os::Task<std::vector<Bytes>> read_objects(const ObjectFolder& objects, std::vector<ObjectId> ids) {
+  std::vector<Bytes> contents;
+  for (const ObjectId& id : ids) {
+    const std::optional<format::Object> object = objects.find(id);
+    contents.push_back(object ? object->content() : "");
+  }
+  co_return contents;
+}
+
+class Restorer {
+ public:
+  Restorer(const Cluster& cluster, const MarkId& mark, BackupFolder& folder, unsigned copies,
+           MarkProgress& state)
+      : cluster_(cluster),
+        mark_(mark),
+        copy_(BackedUpMark::read(folder.file_of(mark))),
+        copies_(copies),
+        state_(state),
+        sender_(cluster.real.host(), std::bind_front(read_objects, std::cref(folder.objects()))) {}
+
+  void put_windows_and_edits() {
+    const Described described = describe(cluster_, mark_);
+    state_.is_released = described.summary().state() == protocol::MarkSummary::RELEASED;
+    if (state_.is_released) return;
+    const auto& holders = described.summary().holders();
+    state_.holders.assign(holders.begin(), holders.end());
+    const std::vector<Hold> there = holds_with_all_copies(cluster_, described, copies_);
+    for (size_t place = 0; place < copy_.holds.size(); ++place) {
+      const Hold& hold = copy_.holds[place];
+      if (std::ranges::any_of(there, std::bind_front(keep_the_same, std::cref(hold)))) continue;
+      format::is_window(hold.purpose()) ? put(hold) : state_.holds_left.push_back(place);
+    }
+    put_edits(described);
+  }
+
+  void put_the_rest() {
+    for (const size_t place : state_.holds_left) put(copy_.holds.at(place));
+  }
+
+ private:
+  void put(const Hold& hold) {
+    protocol::HoldOrder order{.hold = hold,
+                              .copies = copies_,
+                              .candidates = state_.holders,
+                              .more = protocol::placed_by(cluster_.gateways, hold.session())};
+    order.hold.mutable_session()->set_imported(true);  // A folder can claim to be anything.
+    const auto result = cluster_.real.run(protocol::hold_or_withdraw(sender_, order));
+    if (result.answer == protocol::HoldResult::Answer::kObjectsGone)
+      fail(Cause::kDamaged, "the backup has lost part of {}", format::window_of(hold));
+    result.require_held();
+    state_.has_changed = true;
+    if (!format::is_window(hold.purpose())) return;
+    state_.holders = result.holders;
+    cluster_.real.run(protocol::note_saved(cluster_.gateways, order.hold, result.holders));
+  }
+
+  // A key that has been set or cleared in this cluster stays as it is.
+  void put_edits(const Described& described) {
+    std::map<std::string, std::string> values = latest_values(copy_.edits);
+    for (const format::Fact& edit : described.edits()) values.erase(edit.key());
+    protocol::EditMark request;
+    request.set_mark(mark_.hex());
+    for (const auto& [key, value] : values) {
+      if (value.empty()) continue;
+      (*request.mutable_facts())[key] = value;
+      (*request.mutable_was())[key] = "";
+    }
+    if (request.facts().empty()) return;
+    cluster_.real.run(
+        protocol::ChangeRequests(cluster_.real.host(), cluster_.gateways).send(request));
+    state_.has_changed = true;
+  }
+
+  const Cluster& cluster_;
+  const MarkId mark_;
+  const BackedUpMark copy_;
+  const unsigned copies_;
+  MarkProgress& state_;
+  protocol::ObjectSender sender_;
+};
+
+}  // namespace
+
+// Every window goes first, so that no mark's lead-up takes the room of another's window.
+RestoreCounts restore(const std::vector<MarkId>& marks, BackupFolder& folder, MarkJobs& jobs) {
+  std::map<MarkId, MarkProgress> states;
+  for (const MarkId& mark : marks) states[mark];
+  jobs.run(marks, [&](const Cluster& cluster, const MarkId& mark) {
+    Restorer(cluster, mark, folder, jobs.settings.copies, states.at(mark)).put_windows_and_edits();
+  });
+  std::vector<MarkId> unfinished;
+  for (const auto& [mark, state] : states) {
+    if (!state.holds_left.empty() && !jobs.problems.contains(mark)) unfinished.push_back(mark);
+  }
+  jobs.run(unfinished, [&](const Cluster& cluster, const MarkId& mark) {
+    try {
+      Restorer(cluster, mark, folder, jobs.settings.copies, states.at(mark)).put_the_rest();
+    } catch (const Error& error) {
+      fail(error.cause(), "its window is restored, but not all the rest: {}", error.what());
+    }
+  });
+  RestoreCounts counts;
+  for (const auto& [mark, state] : states) {
+    if (jobs.problems.contains(mark)) continue;
+    ++(state.is_released ? counts.released : state.has_changed ? counts.restored : counts.present);
+  }
+  return counts;
+}
+
+}  // namespace tickrec::rerun

@@ -1,0 +1,224 @@
+"""`backup` and `recover`: marks outlive every recorder's disk, with their ids and edits."""
+import fcntl
+import shutil
+
+import pytest
+
+from harness import COULD_NOT_RUN, OK, REFUSED, wait_until
+from recordings import Recorded, session_of
+
+KEPT_KEYS = ["id", "session", "step", "note", "tester", "tags", "origin", "room", "window", "facts",
+             "made_unix_ms"]
+
+
+@pytest.fixture
+def make_small(make_cluster):
+    return lambda **more: make_cluster(recorders=3, gateways=1, **more)
+
+
+@pytest.fixture
+def folder(tmp_path):
+    return tmp_path / "backup"
+
+
+def record(cluster, *steps, seed=1):
+    """Marks made by command, which gain no hold later."""
+    session = Recorded(cluster, steps=300, more=["--seed", seed, "--world-mb", 4,
+                                                 "--unique-percent", 100]).session
+    return [cluster.json("mark", session, "--step", step, "--before=1s", "--tag=t")["id"]
+            for step in steps]
+
+
+def listed(cluster):
+    marks = cluster.json("marks", "--limit=0")["marks"]
+    return {mark["id"]: {key: mark[key] for key in KEPT_KEYS} for mark in marks}
+
+
+def wait_for_ledger(cluster):
+    wait_until(lambda: cluster.json("marks", code=None).get("ledger", {}).get("confirmed"),
+               "the ledger answers")
+
+
+def wait_for_copies(cluster, *marks):
+    def has_all(mark):
+        holds = cluster.json("show", mark, code=None).get("holds")
+        return holds and all(len(hold["holders"]) >= 3 for hold in holds)
+    wait_until(lambda: all(map(has_all, marks)), "each hold has its copies")
+
+
+def back_up(cluster, folder, *flags, code=OK):
+    wait_for_ledger(cluster)
+    return cluster.json("backup", folder, *flags, code=code)
+
+
+def recover(cluster, folder, *marks, code=OK):
+    wait_for_ledger(cluster)
+    return cluster.json("recover", folder, *marks, code=code)
+
+
+def counts(report):
+    return {key: count for key in ["added", "updated", "unchanged", "released", "pruned",
+                                   "restored", "present"] if (count := report.get(key))}
+
+
+def objects_in(folder):
+    return sorted(folder.glob("objects/??/*"))
+
+
+def reruns(cluster, target):
+    return cluster.json("rerun", target)["verdict"] == "identical"
+
+
+def destroy_disks(cluster, recorders):
+    for recorder in recorders:
+        recorder.kill()
+        shutil.rmtree(recorder.data)
+    for recorder in recorders:
+        recorder.start()
+
+
+@pytest.mark.parametrize("into", ["a new cluster", "the emptied one"])
+def test_marks_come_back_with_their_ids_and_edits(make_small, folder, into):
+    old = make_small()
+    pressed, (widened, cleared) = Recorded(old, 100, 200, steps=300).marks, record(old, 150, 250)
+    old.spawn("synthetic-room-hooks", "--steps=90", "--unpaced", "--crash-at=90").wait()
+    wait_until(lambda: len(listed(old)) == 5, "the crash is marked")
+    old.tickrec("edit", pressed[0], "--owner=ana", "--status=open", "--ticket=http://t/1")
+    old.tickrec("edit", cleared, "--owner=bo", "--status=open")
+    assert counts(back_up(old, folder)) == {"added": 5}
+    old.tickrec("edit", pressed[0], "--status=fixed")
+    old.tickrec("edit", cleared, "--owner", "")
+    old.tickrec("mark", widened, "--before=4s", "--after=2s")
+    before = listed(old)
+    assert back_up(old, folder)["updated"] >= 3
+
+    if into == "a new cluster":
+        old.close()
+        shutil.rmtree(old.folder)
+        new = make_small()
+    else:
+        destroy_disks(old, old.recorders)
+        new = old
+        new.gateways[0].kill()
+        shutil.rmtree(new.gateways[0].data, ignore_errors=True)
+        new.gateways[0].start()
+        new.wait_ready()
+    assert counts(recover(new, folder)) == {"restored": 5}
+    wait_until(lambda: listed(new) == before, "each is listed as it was")
+    assert all(reruns(new, mark) for mark in before)
+
+
+def test_a_backup_copies_only_what_is_new_and_needs_no_cluster(make_small, folder):
+    cluster = make_small()
+    first, = record(cluster, 100)
+    whole = back_up(cluster, folder)["copied_bytes"]
+    assert whole == sum(path.stat().st_size for path in objects_in(folder))
+    again = back_up(cluster, folder)
+    assert (counts(again), again["copied_bytes"]) == ({"unchanged": 1}, 0)
+    second = cluster.json("mark", listed(cluster)[first]["session"], "--step=200")["id"]
+    assert counts(back_up(cluster, folder, "--tag=t")) == {"unchanged": 1}
+    more = back_up(cluster, folder)
+    assert counts(more) == {"added": 1, "unchanged": 1} and more["copied_bytes"] < whole / 10
+    assert folder.stat().st_mode & 0o077 == 0
+    assert reruns(cluster, cluster.json("import", folder / f"marks/{first}.tickrec")["mark"])
+    cluster.close()
+    assert reruns(cluster, folder / f"marks/{second}.tickrec")
+
+
+def test_recovering_undoes_nothing_and_backing_up_forgets_nothing(make_small, folder):
+    old, new = make_small(), make_small()
+    edited, binned, purged, waiting = marks = record(old, 50, 100, 150, 200)
+    for mark in marks:
+        old.tickrec("edit", mark, "--owner=ana", "--status=open")
+    back_up(old, folder)
+    assert counts(recover(new, folder, edited[:12], binned, purged)) == {"restored": 3}
+    wait_for_copies(new, edited, binned, purged)
+    assert back_up(new, folder, "--prune")["marks"] == 4
+
+    new.tickrec("edit", edited, "--owner", "", "--status=fixed")
+    new.tickrec("release", binned)
+    new.tickrec("release", purged, "--now", "--yes")
+    assert counts(recover(new, folder)) == {"restored": 1, "present": 1, "released": 2}
+    assert {mark: each["facts"] for mark, each in listed(new).items()} == {
+        edited: {"status": "fixed"}, waiting: {"owner": "ana", "status": "open"}}
+    assert reruns(new, waiting)
+
+
+def test_a_released_mark_stays_until_it_is_pruned(make_small, folder):
+    cluster = make_small()
+    (kept, sibling), (alone,) = record(cluster, 100, 200), record(cluster, 100, seed=2)
+    back_up(cluster, folder)
+    all_objects = objects_in(folder)
+    cluster.tickrec("release", kept, sibling, alone, "--yes")
+    assert counts(back_up(cluster, folder)) == {"released": 3}
+    assert reruns(cluster, folder / f"released/{alone}.tickrec")
+    cluster.tickrec("release", "--undo", kept)
+    assert counts(back_up(cluster, folder, "--prune")) == {"unchanged": 1, "pruned": 2}
+    assert set(objects_in(folder)) < set(all_objects)
+    assert counts(back_up(cluster, folder, "--verify")) == {"unchanged": 1}
+
+
+def test_damage_is_mended_or_named_and_costs_no_other_mark(make_small, folder):
+    old, new = make_small(), make_small()
+    sound, = record(old, 100)
+    back_up(old, folder)
+    shared = set(objects_in(folder))
+    hurt, = record(old, 100, seed=2)
+    back_up(old, folder)
+
+    def damage():
+        own = set(objects_in(folder)) - shared
+        for path in own:
+            path.write_bytes(path.read_bytes()[:-1])
+        return len(own)
+
+    damaged = damage()
+    file = folder / f"marks/{sound}.tickrec"
+    file.write_bytes(file.read_bytes()[:-1])
+    mended = back_up(old, folder, "--verify")
+    assert (mended["damaged_objects"], counts(mended)) == (damaged, {"added": 1, "updated": 1})
+    damage()
+    recovered = recover(new, folder, code=REFUSED)
+    verified = back_up(new, folder, "--verify", code=REFUSED)
+    assert [[each["mark"] for each in report["problems"]] for report in (recovered, verified)] == \
+        [[hurt], [hurt]]
+    assert list(listed(new)) == [sound] and reruns(new, sound)
+
+
+def test_runs_that_are_killed_carry_on_beside_a_live_room(make_small, folder):
+    old, new = make_small(), make_small()
+    marks = [mark for seed in range(3) for mark in record(old, 100, 200, seed=seed)]
+    session_of(old.room())
+
+    def cut_short(cluster, command, has_begun):
+        wait_for_ledger(cluster)
+        running = cluster.spawn("tickrec", command, folder, "--jobs=1",
+                                TICKREC_CONFIG=str(cluster.config))
+        wait_until(has_begun, f"{command} has begun")
+        running.kill()
+
+    cut_short(old, "backup", lambda: objects_in(folder))
+    assert back_up(old, folder)["marks"] == 6
+    cut_short(new, "recover", lambda: listed(new))
+    recover(new, folder)
+    assert all(reruns(new, mark) for mark in marks)
+
+
+def test_a_full_share_is_named(make_small, folder):
+    old, new = make_small(), make_small(budget="30MB", mark_share=0.03)
+    record(old, 100)
+    back_up(old, folder)
+    problem, = recover(new, folder, code=REFUSED)["problems"]
+    assert "share" in problem["why"]
+
+
+def test_a_wrong_or_busy_folder_is_left_alone(make_small, folder):
+    cluster = make_small()
+    for command in "backup", "recover":
+        assert "a backup" in cluster.tickrec(command, cluster.folder, code=COULD_NOT_RUN).stderr
+    assert not (cluster.folder / "marks").exists()
+    back_up(cluster, folder)
+    assert "0 of" in cluster.tickrec("recover", folder, "abc", code=COULD_NOT_RUN).stderr
+    with open(folder / "tickrec-backup-1") as label:
+        fcntl.flock(label, fcntl.LOCK_SH)
+        assert "is using" in cluster.tickrec("backup", folder, code=REFUSED).stderr
