@@ -13,7 +13,7 @@ MinGW's C++ runtime, and would clash with an engine's own OpenSSL. Moving the st
 | A binary package for MinGW | Debian 12 has none |
 | Windows' own TLS, or a smaller library | Not tried. The handshake with a ticket's key would be written and checked twice |
 
-That download, and the minutes of compiling, are why `./run windows` is a command of its own. `./run test` runs the same cases on Linux.
+That download, and the minutes of compiling, are why `./run windows` is a command of its own. It runs each case on Linux too, as a control.
 
 ## What differs in Winsock
 
