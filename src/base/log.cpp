@@ -18,6 +18,7 @@ void write_to_stderr(std::string_view line) {
   const std::tm utc = fmt::gmtime(std::chrono::system_clock::to_time_t(now));
   // Not fmt::print, which throws: a full disk must not stop the process that logs to it.
   std::fputs(fmt::format("time={:%FT%T}.{:03}Z {}\n", utc, ms, line).c_str(), stderr);
+  std::fflush(stderr);  // Windows buffers it, unless it is a console.
 }
 
 std::string text_of(fmt::format_args::format_arg field) { return fmt::vformat("{}", {&field, 1}); }

@@ -1,4 +1,4 @@
-"""The metrics, and the alert rules and dashboard of packaging/monitoring, with a real Prometheus."""
+"""The metrics, and the alerts and dashboard of packaging/monitoring, with a real Prometheus."""
 import json
 import re
 import shutil

@@ -24,7 +24,7 @@ HELLO, INPUT, WELCOME, MESSAGE = 1, 2, 6, 7  # See games/ashfall/wire/packet.hpp
 MAX_IMAGE_BYTES = 4 << 20
 
 
-@pytest.fixture(scope="module")
+@pytest.fixture(scope="module", autouse=True)  # Before any player joins: it takes seconds.
 def wine():
     """The environment for a Wine of its own."""
     with tempfile.TemporaryDirectory() as home:
