@@ -151,9 +151,10 @@ os::Task<> Reporter::add_sessions(Inventory& inventory) {
       continue;
     }
     protocol::SessionEntry& added_entry = *inventory.add_sessions() = std::move(*entry);
-    if (const auto report = report_changed ? newest_report(store_, id) : std::nullopt) {
+    if (!report_changed) continue;
+    for (const ObjectId& report : newest_reports(store_, id)) {
       with_report.push_back(&added_entry);
-      reports.push_back(*report);
+      reports.push_back(report);
     }
   }
   if (!backlog_.sessions.empty()) {
@@ -164,7 +165,7 @@ os::Task<> Reporter::add_sessions(Inventory& inventory) {
   os::Outcome<std::vector<Bytes>> contents =
       co_await os::attempt(store_.objects.read(std::move(reports)));
   for (size_t i = 0; contents && i < with_report.size(); ++i) {
-    with_report[i]->set_report(std::move((*contents)[i]));
+    keep_newer_report(*with_report[i]->mutable_report(), std::move((*contents)[i]));
   }
 }
 

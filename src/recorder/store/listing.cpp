@@ -135,23 +135,39 @@ std::optional<protocol::SessionEntry> describe(const Store& store, const Session
   return entry;
 }
 
-std::optional<ObjectId> newest_report(const Store& store, const SessionId& id) {
+std::vector<ObjectId> newest_reports(const Store& store, const SessionId& id) {
+  std::vector<ObjectId> ids;
   const StoredSession* session = store.history.find(id);
-  if (session == nullptr || session->shelf(Piece::REPORT).empty()) return std::nullopt;
+  if (session == nullptr) return ids;
   const auto newness = [](const auto& report) {
     return std::pair(report.first.last, report.second.arrived_unix_ms);
   };
-  const auto newest = std::ranges::max_element(session->shelf(Piece::REPORT), {}, newness);
-  return store.objects.at(newest->first.root).id;
+  const auto& shelf = session->shelf(Piece::REPORT);
+  const auto newest = std::ranges::max_element(shelf, {}, newness);
+  for (auto report = newest; report != shelf.end(); ++report) {
+    if (newness(*report) == newness(*newest))
+      ids.push_back(store.objects.at(report->first.root).id);
+  }
+  return ids;
+}
+
+void keep_newer_report(Bytes& kept, Bytes other) {
+  const auto number_of = [](const Bytes& bytes) {
+    format::Report report;
+    return report.ParseFromString(bytes) ? report.number() : 0;
+  };
+  if (kept.empty() || number_of(other) > number_of(kept)) kept = std::move(other);
 }
 
 os::Task<format::Report> read_report(Store& store, SessionId id) {
   format::Report report;
-  const std::optional<ObjectId> newest = newest_report(store, id);
-  if (!newest) co_return report;
-  std::vector<ObjectId> ids(1, *newest);
+  std::vector<ObjectId> ids = newest_reports(store, id);
+  if (ids.empty()) co_return report;
   auto contents = co_await os::attempt(store.objects.read(std::move(ids)));
-  if (!contents || !report.ParseFromString(contents->front())) report.Clear();
+  if (!contents) co_return report;
+  Bytes newest;
+  for (Bytes& content : *contents) keep_newer_report(newest, std::move(content));
+  if (!report.ParseFromString(newest)) report.Clear();
   co_return report;
 }
 

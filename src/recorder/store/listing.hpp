@@ -16,7 +16,9 @@ protocol::ListHolds::Reply compressed(const protocol::ListHolds::Reply& reply);
 protocol::HoldEntry describe(const Copy& copy, os::Time now);
 // Nothing, if nothing of the session is here. It leaves out the report.
 std::optional<protocol::SessionEntry> describe(const Store& store, const SessionId& id);
-std::optional<ObjectId> newest_report(const Store& store, const SessionId& id);
+// Several, if they end at one step and arrived together. Only their contents tell them apart.
+std::vector<ObjectId> newest_reports(const Store& store, const SessionId& id);
+void keep_newer_report(Bytes& kept, Bytes other);
 // Empty if there is none, or it cannot be read.
 os::Task<format::Report> read_report(Store& store, SessionId id);
 // With the counters that the store keeps.
