@@ -33,17 +33,18 @@ Described describe(const Cluster& cluster, const MarkId& mark) {
   }
 }
 
-// One with fewer copies may be from a restore that was cut short, and was never acknowledged.
-std::vector<Hold> holds_with_all_copies(const Cluster& cluster, const Described& described,
-                                        unsigned copies) {
-  std::set<Bytes> ids;
+// A window with fewer copies may be from a restore that was cut short, and was never acknowledged.
+std::vector<Hold> holds_in(const Cluster& cluster, const Described& described, unsigned copies) {
+  if (described.summary().holders().empty()) return {};
+  std::set<Bytes> with_all_copies;
   for (const protocol::DescribeMark::Hold& hold : described.holds()) {
-    if (std::cmp_greater_equal(hold.holders_size(), copies)) ids.insert(hold.id());
+    if (std::cmp_greater_equal(hold.holders_size(), copies)) with_all_copies.insert(hold.id());
   }
-  if (ids.empty() || described.summary().holders().empty()) return {};
   std::vector<Hold> holds =
       ClusterRecording::of_mark(cluster, to_hex(described.summary().mark().id()))->holds();
-  std::erase_if(holds, [&](const Hold& hold) { return !ids.contains(hold.id()); });
+  std::erase_if(holds, [&](const Hold& hold) {
+    return format::is_window(hold.purpose()) && !with_all_copies.contains(hold.id());
+  });
   return holds;
 }
 
@@ -73,7 +74,7 @@ class Restorer {
     if (state_.is_released) return;
     const auto& holders = described.summary().holders();
     state_.holders.assign(holders.begin(), holders.end());
-    const std::vector<Hold> there = holds_with_all_copies(cluster_, described, copies_);
+    const std::vector<Hold> there = holds_in(cluster_, described, copies_);
     for (size_t place = 0; place < copy_.holds.size(); ++place) {
       const Hold& hold = copy_.holds[place];
       if (std::ranges::any_of(there, std::bind_front(keep_the_same, std::cref(hold)))) continue;

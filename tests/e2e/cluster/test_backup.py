@@ -97,7 +97,7 @@ def test_marks_come_back_with_their_ids_and_edits(make_small, folder, into):
 
     if into == "a new cluster":
         old.close()
-        shutil.rmtree(old.folder)
+        shutil.rmtree(old.folder, ignore_errors=True)
         new = make_small()
     else:
         destroy_disks(old, old.recorders)

@@ -71,8 +71,11 @@ class Program:
 
     def children(self):
         """The pids of its children, such as a room's uplink."""
-        lists = Path(f"/proc/{self.process.pid}/task").glob("*/children")
-        return [int(pid) for path in lists for pid in path.read_text().split()]
+        pids = []
+        for path in Path(f"/proc/{self.process.pid}/task").glob("*/children"):
+            with contextlib.suppress(OSError):  # That thread has just ended.
+                pids += map(int, path.read_text().split())
+        return pids
 
     def kill(self):
         """SIGKILL for it and all that it started, as when its machine is lost."""
