@@ -86,8 +86,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const BytesView damage(reinterpret_cast<const char*>(data) + 3, size - 3);
   const size_t cut = std::min<size_t>(data[2], damage.size());
   Cluster cluster;
-  send_one_of<Keep, Store, Append, Fetch, ListPieces, ListHolds, WeighMarks, ListWorkers>(
-      cluster, "recorder:1", data[0], damage.substr(0, cut));
+  send_one_of<Keep, Store, Append, Fetch, ListPieces, ListHolds, WeighMarks, ListWorkers,
+              ReadLedger, GetStanding, ledger::FindLedger, ledger::ConfirmMove, ledger::AdmitServer,
+              ledger::Rebuild>(cluster, "recorder:1", data[0], damage.substr(0, cut));
   send_one_of<Place, LocateMark, LocateSteps, SearchMarks, DescribeMark, SearchSessions,
               DescribeSession, ReleaseMarks, ReleaseMatching, RestoreMarks, GetVersion, NoteSaved,
               Find, EditMark, GetStatus, Drain, RevokeToken, ListWorkers>(
