@@ -8,6 +8,7 @@ import tempfile
 from collections.abc import Iterable
 from pathlib import Path
 
+import bank_rooms
 import engine_rooms
 import heavy_rooms
 import isolation
@@ -59,6 +60,10 @@ def be_a_machine(options: argparse.Namespace) -> int | None:
             threads += outage_rooms.start(machine, desk)
         if plan.is_engines:
             threads += engine_rooms.start(machine, desk)
+        if plan.is_servers:
+            threads.append(bank_rooms.start(machine))
+        if plan.is_servers and machine.index == plan.room_machines[0]:
+            threads.append(machine.thread(heavy_rooms.keep_rerunning_slow_windows, machine, desk))
         if machine.index in plan.heavy_machines:
             threads.append(machine.thread(heavy_rooms.keep_running, machine, desk))
         if machine.index in plan.marked_heavy_machines:
@@ -100,7 +105,7 @@ def judge_records(folders: Iterable[Path], timing: bool) -> int:
 def run_locally(options: argparse.Namespace) -> int:
     if options.isolate:
         isolation.enter_own_namespaces()
-    elif options.size in ("upkeep", "outage", "engines", "changes"):
+    elif options.size not in ("short", "long"):
         sys.exit(f"The faults of --size {options.size} need --isolate")
     if options.size in ("upkeep", "changes") and not servers.FAKETIME.exists():
         sys.exit(f"The wrong clocks of --size {options.size} need Debian's libfaketime")
@@ -117,7 +122,7 @@ def run_everything(options: argparse.Namespace) -> int:
     """The long run has the computer to itself, since it judges the 2 ms."""
     folder = options.folder or Path(tempfile.mkdtemp(prefix="tickrec-audit-"))
     codes = {"forge": forge(options)}
-    for sizes in (["long"], ["upkeep", "outage"], ["engines", "changes"]):
+    for sizes in (["long"], ["upkeep", "outage"], ["engines", "changes"], ["servers"]):
         runs = {size: subprocess.Popen(
             [sys.executable, "-B", Path(__file__).parent, "local", "--isolate", "--size", size,
              "--seed", str(options.seed), "--programs", options.programs, "--folder", folder / size,

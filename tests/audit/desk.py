@@ -37,7 +37,8 @@ class Desk:
         self.sessions, self.to_release_again = set(), collections.deque()
         self.released, self.veteran, self.old_exports = [], None, []
         # With --full-hash a world is restored whole, and without it on demand.
-        self.ways_to_rerun = itertools.cycle((["--full-hash"], []))
+        self.places = [["--workers"], ["--workers", "--cold"]] * machine.plan.is_servers
+        self.ways_to_rerun = itertools.cycle((["--full-hash"], [], *self.places))
         self.rebuilt = itertools.cycle((True, True, not machine.plan.is_upkeep))
         for event in machine.record.earlier:
             if event["kind"] == "room":
@@ -58,13 +59,15 @@ class Desk:
 
     def rerun(self, why: str, *arguments: object, **context: object) -> int:
         way = next(self.ways_to_rerun)
+        if isinstance(arguments[0], Path) and way in self.places:
+            way = []
         report, outcome = self.machine.tickrec("rerun", *arguments, "--hashes", *way)
         got = {key: report[key] for key in ("verdict", "session", "first_step", "last_step",
-                                            "unverified_steps", "outlived_live_room")
+                                            "unverified_steps", "outlived_live_room", "pieces")
                if key in report}
         if report.get("hashes"):
             got["hashes"] = pack_hashes(report["hashes"])
-        if report.get("hashes") and way:
+        if report.get("hashes") and "--full-hash" in way:
             got["full_hash"] = pack_hashes([report.get("full_hash")])
         if stop := (report.get("original") or {}).get("stop"):
             got["stop_step"] = stop["step"]

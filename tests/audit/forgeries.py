@@ -1,4 +1,5 @@
 """Small honest records, and for each check at least one lie that it must catch."""
+from bank_forgeries import BANK_LIES, HONEST_BANK, PIECES
 from change_forgeries import CHANGE_LIES, HONEST_CHANGES
 from engine_forgeries import ENGINE_LIES, HONEST_ENGINES
 
@@ -344,7 +345,16 @@ HONEST_WITH_CHANGES = {
     **HONEST, **HONEST_CHANGES, "restored": {**RERUN, "why": "restored"},
     "boot": {"plan": {"size_name": "changes", "machines": 12, "seed": 1}, "hosts": HOSTS}}
 
+HONEST_SERVERS = {**HONEST, **HONEST_BANK,
+                  "split": {**RERUN, "why": "mark", "got": {**IDENTICAL, "pieces": PIECES}}}
+SERVER_LIES = [
+    *BANK_LIES,
+    *(("the_pieces_of_a_placed_rerun_play_every_step", "split",
+       {"got": {**IDENTICAL, "pieces": pieces}})
+      for pieces in (PIECES[:1], PIECES[1:], [PIECES[0], {**PIECES[1], "first_step": 46}]))]
+
 RECORDS = [(HONEST, LIES), (HONEST_UPKEEP, UPKEEP_LIES), (HONEST_REVIEW, REVIEW_LIES),
            (HONEST_ACCESS, ACCESS_LIES), (HONEST_OUTAGE, OUTAGE_LIES),
-           (HONEST_ENGINES, ENGINE_LIES), (HONEST_WITH_CHANGES, CHANGE_LIES)]
+           (HONEST_ENGINES, ENGINE_LIES), (HONEST_WITH_CHANGES, CHANGE_LIES),
+           (HONEST_SERVERS, SERVER_LIES)]
 FORGERIES = [(honest, *lie) for honest, lies in RECORDS for lie in lies]

@@ -124,3 +124,14 @@ def keep_playtesting(machine: Machine, desk: Desk) -> None:
                       added_us=[own - twin for own, twin in zip(room.costs_us, twin_us)])
         rest_s = PLAYTEST_STEPS / STEPS_PER_S  # Or their marks would fill the shares.
         machine.sleep_until(min(machine.now() + rest_s, machine.plan.size.seconds))
+
+
+def keep_rerunning_slow_windows(machine: Machine, desk: Desk) -> None:
+    """They take long enough to be split over workers."""
+    room = Room(machine, desk, "synthetic", "--world-mb", 1, "--players", 2, "--step-cpu-ms", 2,
+                "--steps", 610, "--mark", "450,600", keeps_marks=True, is_light=False)
+    room.wait()
+    marks = [answer for answer in room.answers.values() if "mark" in answer]
+    while marks and machine.under_load():
+        for mark in marks:
+            desk.rerun_mark(mark)

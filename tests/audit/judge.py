@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 
 import checks, upkeep_checks, history_checks, review_checks, access_checks  # noqa: E401, F401
+import bank_checks
 import change_checks
 import doubt_checks
 import engine_checks
@@ -109,6 +110,7 @@ def figures(evidence: Evidence) -> list[str]:
         *(f"Added to {len(added_us)} steps of {game}, {shape.split()[1]} MB: median "
           f"{percentile(added_us, 0.5)} us, p99 {percentile(added_us, 0.99)} us"
           for (game, shape), added_us in doubt_checks.added_by_shape(evidence).items()),
+        *(bank_checks.figures(evidence) if evidence.plan.is_servers else ()),
         *(change_checks.figures(evidence) if evidence.plan.is_changes else ()),
         *(outage_checks.figures(evidence) if evidence.plan.is_outage else ())]
 

@@ -36,7 +36,8 @@ SIZES = {"short": Size(24, 30, 3, 4, False, 6, 0.4, 0.5, 50),
          "upkeep": Size(240, 400, 2, 20, True, 16, 0.8, 0.2, 5_000),
          "outage": Size(180, 300, 2, 20, False, 16, 0.5, 0.4, 5_000),
          "engines": Size(120, 250, 1, 20, False, 16, 0.8, 0.4, 2_000),
-         "changes": Size(240, 250, 1, 20, False, 16, 1.6, 1, 1_000)}
+         "changes": Size(240, 250, 1, 20, False, 16, 1.6, 1, 1_000),
+         "servers": Size(120, 250, 1, 20, False, 16, 0.8, 0.4, 1_000)}
 
 
 @dataclass(frozen=True)
@@ -96,6 +97,10 @@ class Plan:
     @property
     def is_changes(self) -> bool:
         return self.size_name == "changes"
+
+    @property
+    def is_servers(self) -> bool:
+        return self.size_name == "servers"
 
     @property
     def victims(self) -> list[int]:

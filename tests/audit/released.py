@@ -246,6 +246,8 @@ def run_its_programs(machine: Machine, old: Version, new: Version) -> None:
             ways |= {"relinked": (server, old_library), "untouched": (old_server, old_library)}
             then = play(old, old_server, old_library, name)
             report = new.tickrec("rerun", *(old.home / name).iterdir(), "--build", library)
+            if report.get("verdict") == "equivalent":  # The release called that identical too.
+                report["verdict"] = "identical"
             may_doubt = library.stem == RESEEDED and RESEEDED_DOUBT in (report.get("reason") or "")
             machine.note("old_use", what=f"{name} rebuilt, as a patch of its old recording",
                          then={"verdict": "inconclusive"} if may_doubt else TAKEN_OVER,

@@ -59,7 +59,8 @@ class Reviewer:
         if case == "not patched":
             self.desk.plant("synthetic", NOTHING, step)
         both = ["--build", patch, "--check", self.check]
-        self.ask("prove", mark, *both, *window, case=case)
+        place = self.dice.choice(self.desk.places) if self.desk.places else []
+        self.ask("prove", mark, *both, *window, *place, case=case)
         self.ask("batch", mark, *both, *self.dice.choice(([], ["--workers"])), case=case,
                  todays=self.machine.is_upgraded())
 

@@ -227,6 +227,13 @@ def watch_status(machine: Machine, own_gateway: str) -> None:
         time.sleep(0.5)
 
 
+def keep_breaking_a_worker(machine: Machine) -> None:
+    worker, dice = Server(machine, "worker", WORKER_PORT, "--jobs=2"), machine.dice("worker")
+    while machine.under_load():
+        time.sleep(dice.uniform(2, 12))
+        dice.choice((worker.crash, worker.pause, worker.restart))(dice.uniform(0, 4))
+
+
 def start_recorder(machine: Machine) -> None:
     plan, zone = machine.plan, machine.plan.zone(machine.index)
     flags = [f"--budget={plan.size.budget_mb}MB"] + ([f"--zone={zone}"] if zone else [])
@@ -234,6 +241,8 @@ def start_recorder(machine: Machine) -> None:
         server = Server(machine, "recorder", port, *flags)
         machine.thread(server.follow_schedule)
         machine.thread(watch_disk, machine, server.data)
+    if plan.is_servers:
+        machine.thread(keep_breaking_a_worker, machine)
 
 
 def start_gateway(machine: Machine, desk: Desk) -> None:

@@ -35,7 +35,9 @@ class Triager:
 
     def find_marks(self) -> list[str] | None:
         listing, _ = self.machine.tickrec("marks", "--room", ROOM, "--state", "any")
-        marks = sorted(mark["id"] for mark in listing.get("marks", []))
+        # Those who try the limits may have marked its session by command.
+        marks = sorted(mark["id"] for mark in listing.get("marks", [])
+                       if mark["origin"] == "press")
         return marks if len(marks) == len(STEPS) else None
 
     def fetch(self, mark: str) -> tuple[Event, Event]:
