@@ -1,5 +1,7 @@
 #include "format/checkpoint.hpp"
 
+#include <emmintrin.h>
+
 #include <algorithm>
 #include <functional>
 #include <unordered_set>
@@ -15,26 +17,27 @@ namespace {
 constexpr uint8_t kVersionWithOneDelta = 1;
 constexpr uint8_t kVersion = 2;
 
+__m128i two_words_at(const char* bytes) {
+  return _mm_loadu_si128(reinterpret_cast<const __m128i*>(bytes));
+}
+
 void xor_into(std::span<char> bytes, std::span<const char> other) {
   size_t at = 0;
-  for (; at + 8 <= bytes.size(); at += 8) {
-    uint64_t word = 0, mask = 0;
-    std::memcpy(&word, &bytes[at], 8);
-    std::memcpy(&mask, &other[at], 8);
-    word ^= mask;
-    std::memcpy(&bytes[at], &word, 8);
+  for (; at + 16 <= bytes.size(); at += 16) {
+    _mm_storeu_si128(reinterpret_cast<__m128i*>(&bytes[at]),
+                     two_words_at(&bytes[at]) ^ two_words_at(&other[at]));
   }
   for (; at < bytes.size(); ++at) bytes[at] ^= other[at];
 }
 
+// Only zero has its top bit clear both as it is and negated.
 size_t nonzero_words(std::span<const char> bytes) {
-  size_t count = 0;
-  for (size_t at = 0; at + 8 <= bytes.size(); at += 8) {
-    uint64_t word = 0;
-    std::memcpy(&word, &bytes[at], 8);
-    count += word != 0 ? 1 : 0;
+  __m128i counts{};
+  for (size_t at = 0; at + 16 <= bytes.size(); at += 16) {
+    const __m128i words = two_words_at(&bytes[at]);
+    counts += _mm_srli_epi64(words | _mm_sub_epi64(__m128i{}, words), 63);
   }
-  return count;
+  return counts[0] + counts[1];
 }
 
 // How large a delta may be, against a new key. A base's is paid for again by each later base. A

@@ -98,7 +98,7 @@ LargerCards::LargerCards(unsigned bits) : bits_(bits) {
       mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (place == MAP_FAILED) fail_errno("copy the game's code");
   code_ = {static_cast<char*>(place), Unmap{size}};
-  std::ranges::copy(old, code_.get());
+  std::memcpy(place, old.data(), old.size());
   rewrite_marks({static_cast<uint8_t*>(place), old.size()}, card_bits, bits);
   if (mprotect(place, size, PROT_READ | PROT_EXEC) != 0)
     fail_errno("run a copy of the game's code");

@@ -87,7 +87,7 @@ bool Checkpointer::read(Step step, const RoomFeed::TakeChunk& take) {
     const uint64_t hash = hashes[index];
     bytes.resize(
         std::min(format::kChunkBytes, mirror_.world_bytes(step) - index * format::kChunkBytes));
-    if (!mirror_.has_whole_block(step, index)) std::ranges::fill(bytes, 0);
+    if (!mirror_.has_whole_block(step, index)) std::memset(bytes.data(), 0, bytes.size());
     if (!mirror_.read_block(step, index, bytes)) return false;
     reading.unlock();
     take(bytes, hash);
@@ -249,9 +249,9 @@ void Checkpointer::encode_chunk(format::Piece::Kind kind, Step step, size_t inde
     for (const auto& read : earlier.readers.at(index)) contents.push_back(read());
     before.restore(earlier.chunks[index], std::vector<BytesView>(contents.begin(), contents.end()),
                    bytes.size());
-    if (!is_whole) std::ranges::copy(before.bytes(), bytes.begin());
+    if (!is_whole) std::memcpy(bytes.data(), before.bytes().data(), bytes.size());
   } else if (!is_whole) {
-    std::ranges::fill(bytes, 0);
+    std::memset(bytes.data(), 0, bytes.size());
   }
   if (!mirror_.read_block(step, index, bytes)) {
     lacks_pages_ = true;
