@@ -75,9 +75,13 @@ class HoldMaker : public testing::Test {
   HoldMaker() {
     order.hold.set_id(universe.random().id<HoldId>().bytes());
     order.hold.mutable_mark()->set_id(universe.random().id<MarkId>().bytes());
+    add_piece(1);
+  }
+
+  void add_piece(size_t least_object_bytes) {
     format::Piece& piece = *order.hold.add_pieces();
     for (int i = 0; i < 100; ++i) {
-      const format::Object object(fmt::format("object {}", i));
+      const format::Object object(fmt::format("object {:{}}", i, least_object_bytes));
       objects[object.id()] = object.content();
       piece.add_objects(object.id().bytes());
       piece.set_bytes(piece.bytes() + 10'000);  // Several messages' worth in all.
@@ -127,6 +131,8 @@ TEST_F(HoldMaker, AsksNoMoreRecordersThanItNeeds) {
 TEST_F(HoldMaker, CountsProgressOnlyForTheCopiesThatAreOnTheirWay) {
   for (const char* name : {"a", "b"}) add(name);
   add("c").process.pause();
+  order.hold.clear_pieces();
+  add_piece(10'000);
   double most = 0;
   order.on_progress = [&](double part) { most = std::max(most, part); };
   EXPECT_FALSE(make().held());

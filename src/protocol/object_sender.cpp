@@ -4,6 +4,7 @@
 #include <optional>
 #include <ranges>
 #include <set>
+#include <unordered_map>
 
 #include "base/limits.hpp"
 #include "os/signal.hpp"
@@ -39,10 +40,12 @@ size_t object_bytes(const Request& request) {
 const auto& pieces_of(const Store& request) { return request.pieces(); }
 const auto& pieces_of(const Keep& request) { return request.hold().pieces(); }
 
+using Sizes = std::unordered_map<ObjectId, size_t>;
+
 // A piece gives only the size of all its objects together.
 template <typename Request>
-std::map<ObjectId, size_t> guess_sizes(const Request& request) {
-  std::map<ObjectId, size_t> sizes;
+Sizes guess_sizes(const Request& request) {
+  Sizes sizes;
   for (const format::Piece& piece : pieces_of(request)) {
     for (const Bytes& id : piece.objects()) sizes.emplace(id, piece.bytes() / piece.objects_size());
   }
@@ -50,7 +53,7 @@ std::map<ObjectId, size_t> guess_sizes(const Request& request) {
 }
 
 template <typename Ids>
-size_t total_of(const Ids& ids, const std::map<ObjectId, size_t>& sizes) {
+size_t total_of(const Ids& ids, const Sizes& sizes) {
   size_t bytes = 0;
   for (const Bytes& id : ids) {
     if (const auto size = sizes.find(ObjectId(id)); size != sizes.end()) bytes += size->second;
@@ -62,8 +65,8 @@ size_t total_of(const Ids& ids, const std::map<ObjectId, size_t>& sizes) {
 // than was guessed are left for the next.
 template <typename Request>
 void attach(std::vector<Bytes> contents, const std::vector<ObjectId>& ids, Request& request,
-            std::map<ObjectId, size_t>& sendable) {
-  size_t bytes = 0;
+            Sizes& sendable) {
+  size_t bytes = object_bytes(request);
   for (size_t i = 0; i < ids.size(); ++i) {
     if (contents[i].empty()) {
       sendable.erase(ids[i]);
@@ -82,7 +85,7 @@ struct ObjectSender::Traffic {
 
   std::set<ObjectId> in_flight;
   uint64_t landings = 0;
-  std::map<ObjectId, uint64_t> landed_at;  // The value of `landings` when each last arrived.
+  std::unordered_map<ObjectId, uint64_t> landed_at;  // `landings`, when each last arrived.
   os::Signal landed;
 };
 
@@ -109,6 +112,8 @@ class ObjectSender::Claim {
     ids_.push_back(id);
     bytes_ += bytes;
   }
+  // In place of the guesses so far.
+  void set_bytes(size_t bytes) { bytes_ = bytes; }
   bool fills(size_t bytes) const { return bytes_ >= bytes || ids_.size() >= kMessageObjects; }
   const std::vector<ObjectId>& ids() const { return ids_; }
 
@@ -177,7 +182,7 @@ os::Task<typename Request::Reply> ObjectSender::converse(os::Address to, Request
   typename Request::Reply reply = co_await send(to, request);
   if (reply.missing().empty()) co_return reply;
 
-  std::map<ObjectId, size_t> sendable = guess_sizes(request);
+  Sizes sendable = guess_sizes(request);
   const size_t bytes = total_of(reply.missing(), sendable);
   if (may_borrow && bytes >= kLargeBytes) pacer_.probe();
   const auto can_send = [&](const Bytes& id) { return sendable.contains(ObjectId(id)); };
@@ -201,17 +206,24 @@ os::Task<typename Request::Reply> ObjectSender::converse(os::Address to, Request
     co_await turn->wait();
     Claim claim(*traffic, asked_at);
     put_in_order(*reply.mutable_missing(), urgency);
-    for (const Bytes& id : reply.missing() | std::views::filter(can_send)) {
-      if (!claim.fills(pacer_.turn_bytes(urgency)))
-        claim.offer(ObjectId(id), sendable[ObjectId(id)]);
+    const size_t turn_bytes = pacer_.turn_bytes(urgency);
+    // A checkpoint's new objects may be far smaller than its average, and each turn repeats its
+    // list.
+    for (auto next = reply.missing().begin(); !claim.fills(turn_bytes / 2);) {
+      const ptrdiff_t before = std::ssize(claim.ids());
+      for (; next != reply.missing().end() && !claim.fills(turn_bytes); ++next) {
+        if (can_send(*next)) claim.offer(ObjectId(*next), sendable[ObjectId(*next)]);
+      }
+      const std::vector<ObjectId> ids(claim.ids().begin() + before, claim.ids().end());
+      if (ids.empty()) break;
+      std::vector<Bytes> contents = co_await source_(ids);
+      TICKREC_ASSERT(contents.size() == ids.size());
+      attach(std::move(contents), ids, request, sendable);
+      claim.set_bytes(object_bytes(request));
     }
     if (claim.ids().empty()) {
       turn.reset();
       if (asked_at == traffic->landings) co_await traffic->landed.wait();
-    } else {
-      std::vector<Bytes> contents = co_await source_(claim.ids());
-      TICKREC_ASSERT(contents.size() == claim.ids().size());
-      attach(std::move(contents), claim.ids(), request, sendable);
     }
     request.set_borrow(may_borrow && pacer_.is_slow_for(total_of(reply.missing(), sendable)));
     const bool brings_objects = !request.objects().empty();
