@@ -73,8 +73,9 @@ void RoomEnd::on_begun(Step step) const {
   if (shared().steps.after_dropped.load() == step) shared().transfer.wants_every_page = true;
 }
 
-void RoomEnd::on_settled(Step step) const {
-  shared().rescue.wake_writer();
+void RoomEnd::on_settled(Step step) {
+  // Both a scanner and the tick thread report a step that was hashed in the idle time.
+  if (last_settled_.exchange(step) != step) shared().rescue.wake_writer();
   if (step <= newest_pressed_.load()) wake_uplink();
 }
 

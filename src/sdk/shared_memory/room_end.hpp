@@ -29,8 +29,8 @@ class RoomEnd {
   void press(const Press& press);
   std::optional<std::pair<Press, Answer>> take_answer();
   int answer_fd() const { return room_socket_.get(); }
-  // Wakes the uplink if a press is waiting for this step's record.
-  void on_settled(Step step) const;
+  // Wakes the rescue log's writer, and the uplink if a press is waiting for this step's record.
+  void on_settled(Step step);
   void wake_uplink() const { ring_doorbell(room_socket_.get()); }
   void end(RoomState::Phase phase) const;
 
@@ -53,6 +53,7 @@ class RoomEnd {
   Fd room_socket_;
   Fd uplink_socket_;
   std::atomic<Step> newest_pressed_;
+  std::atomic<Step> last_settled_;
   PressTable::Pressers pressers_;
 };
 
