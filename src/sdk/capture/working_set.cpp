@@ -10,8 +10,8 @@ using namespace std::chrono_literals;
 
 // Below this, marks are the cheaper: listing and protecting pages takes about as long.
 constexpr Duration kDearMarks = 250us;
-// In a row. One alone may be a level that loads.
-constexpr uint32_t kLongStepsToStart = 2;
+// On top of that, for each page that a step opens: its fault, protecting it, and hashing it whole.
+constexpr Duration kCostOfOpenedPage = 5us;
 // A step's faults and the escape that ends them. The rest of 2 ms is for the log and the alarm.
 constexpr Duration kMostWithEscape = 1850us;
 // Even where that leaves no time for them. A room whose steps would have more keeps its marks.
@@ -142,8 +142,9 @@ void WorkingSet::collect(PageHashes& hashes, Duration added_by_marks, Deadline d
 
 bool WorkingSet::is_worth_starting(const PageHashes& hashes, Duration added_by_marks) {
   steps_to_wait_ -= std::min(steps_to_wait_, 1U);
-  long_steps_ = added_by_marks >= kDearMarks ? long_steps_ + 1 : 0;
-  if (faults_are_slow_ || steps_to_wait_ > 0 || long_steps_ < kLongStepsToStart) return false;
+  // In two steps in a row. One alone may be a level that loads.
+  const Duration by_marks = std::min(std::exchange(last_by_marks_, added_by_marks), added_by_marks);
+  if (faults_are_slow_ || steps_to_wait_ > 0 || by_marks < kDearMarks) return false;
   steps_to_wait_ = hashes.blocks() / kBlocksLookedAtPerStep;
   size_t open = 0;
   int64_t faults = 0;
@@ -152,7 +153,8 @@ bool WorkingSet::is_worth_starting(const PageHashes& hashes, Duration added_by_m
     open += std::popcount(later | earlier);
     faults += std::popcount(later & ~earlier);
   }
-  return open <= kMostOpenPages && faults <= kFaultsAlwaysAllowed;
+  return open <= kMostOpenPages && faults <= kFaultsAlwaysAllowed &&
+         by_marks >= kDearMarks + kCostOfOpenedPage * faults;
 }
 
 void WorkingSet::start(const PageHashes& hashes) {
@@ -234,7 +236,8 @@ void WorkingSet::plan_to_protect(const PageHashes& hashes) {
 void WorkingSet::give_up() {
   faults_.rest();
   is_on_ = replaces_marks_ = false;
-  long_steps_ = crowded_steps_ = 0;
+  last_by_marks_ = 0s;
+  crowded_steps_ = 0;
   steps_to_wait_ = std::exchange(next_wait_, std::min(2 * next_wait_, kLongestWait));
 }
 

@@ -79,7 +79,7 @@ class WorkingSet {
   uint32_t step_ = 0;
   bool is_on_ = false;
   bool replaces_marks_ = false;
-  uint32_t long_steps_ = 0;     // In a row, while it is off.
+  Duration last_by_marks_{};    // Added to the last step, while it is off.
   uint32_t crowded_steps_ = 0;  // In a row, with too many pages open.
   uint32_t steps_to_wait_ = 0;
   uint32_t next_wait_;

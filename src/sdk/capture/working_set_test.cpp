@@ -92,6 +92,16 @@ class WorkingSetTest : public testing::Test {
   uint64_t seed_ = 0;
 };
 
+TEST_F(WorkingSetTest, ASweepKeepsMarksThatCostLessThanItsFaultsWould) {
+  LongSteps room(1);
+  for (size_t next = 0; next < 3 * kPages;) {
+    room.check([&] {
+      for (int count = 0; count < 120; ++count) room.write(next++ % kPages);
+    });
+    ASSERT_TRUE(room.capture.needs_marks());
+  }
+}
+
 // Idle time of every length, so that scans and protection are cut off at random places.
 TEST_F(WorkingSetTest, AnyHashThatItGivesEqualsOneFromScratch) {
   for (int rooms = 0; rooms < 6; ++rooms) {
