@@ -157,6 +157,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Telling recording's cost from a machine's stalls](tick-gate.md)
 - [The fleet on one-core machines](fleet.md)
 - [Heavy rooms' presses on 100 machines](presses-on-100-machines.md)
+- [Why recording came to cost more](what-recording-came-to-cost.md)
 - [The fleet, with placed and split re-runs](fleet-with-placed-reruns.md)
 - [The audit](audit.md)
 - [Auditing contested changes](audit-of-changes.md)

@@ -32,7 +32,6 @@ Brawl's last 40 s now fit, since the limit is 96 MiB and two worlds. A sweep thr
 
 A scattered 400 MB world's F8-to-rerun took up to 17 s. An upload's turns were sized by a piece's average object, 20 times the size of its new deltas, and each turn repeats the whole list.
 With true sizes it took at most 4.3 s. Then a fifth of the packing was `std::ranges::copy` between spans, which GCC 12 compiles to a loop of bytes. Without that it took 4.1 s, which is still over the 4 s that we aimed for.
-Both were trials: neither change is in the product yet.
 
 ## Not built
 
