@@ -164,10 +164,8 @@ os::Task<> MarkJob::wait_for_history() {
 }
 
 os::Task<> MarkJob::recall_distant_past() {
-  const std::vector<Piece> runs = context_.history.pieces({Piece::LOG});
-  const bool remembers_all =
-      !runs.empty() && Step(runs.front().steps().first()) <= session_.first_step();
-  if (remembers_all || plan().whole()) co_return;
+  // Pieces are not forgotten in order, so knowing the first run does not show that all are known.
+  if (plan().whole()) co_return;
   const TakeRecalled take = [this](const protocol::ListPieces::Reply& listed) {
     for (const Piece& piece : listed.pieces()) {
       if (piece.kind() == Piece::LOG || piece.kind() == Piece::BASE) recalled_.push_back(piece);

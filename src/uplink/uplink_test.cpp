@@ -549,6 +549,25 @@ TEST_F(Streaming, SuchMarksDoNotWaitInTurnForASilentRecorder) {
   EXPECT_EQ(sizes_of_held_screenshots().count(200), 8);
 }
 
+TEST_F(Streaming, ALongWindowIsWholeWhileItsFirstPiecesAreBeingForgotten) {
+  options.lead_up_s = 0;
+  options.base_interval_s = 20;
+  const uint32_t remembered_s =
+      options.window_s + options.aftermath_s + 2 * options.base_interval_s;
+  start_all();
+  play(std::chrono::seconds(remembered_s - 1));
+  for (int count = 0; count < 10; ++count) {
+    press(2 * remembered_s);
+    play(500ms);
+  }
+  play(10s);
+  ASSERT_EQ(answers.size(), 10);
+  for (const auto& [mark, answer] : answers) {
+    EXPECT_EQ(answer.steps.first, Step(0)) << answer.text;
+    expect_saved(mark);
+  }
+}
+
 TEST_F(Streaming, ALongWindowHasItsOldScreenshotsAndItsNewOnesOnce) {
   start_all();
   play(5s);
