@@ -75,6 +75,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Client recordings: small, clock-free, and never lost in silence](client-recordings.md)
 - [The client library on Windows](windows-client.md)
 - [Whose mark is it?](whose-mark.md)
+- [Backups](backups.md)
 - [Counting presses](counting-presses.md)
 
 ## Recorders and gateways
