@@ -7,10 +7,10 @@ import urllib.request
 
 import pytest
 
+from api_client import Client
 from duel import record_in
 from harness import SOURCE, run, wait_until
 from recordings import Recorded
-from test_api import Client
 from test_recorder import press
 
 MONITORING = SOURCE / "packaging/monitoring"
