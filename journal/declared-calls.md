@@ -2,7 +2,7 @@
 
 ## The problem
 
-One class of 1,179 lines and 37 fields recorded, replayed and invented a game's answers. A model reviewer counted 50 lines that asked which of these it was doing.
+One class of 1,179 lines and 37 fields recorded, replayed and invented a game's answers. By a model's count, 50 of its lines asked which of these it was doing.
 Sockets and threads were about to be added to it.
 
 In a proof's other plays, any change to a file was taken to work unless something was known against it. Each wrong proof had added knowledge: the play's own files, then
