@@ -3,18 +3,39 @@ Kind: verdict. State: open.
 
 **Found by** `tickrec-simulate SEED --changes` at 5545acf1: 15 of the first 6,610 seeds. At a later commit each has another history.
 
-| Seeds | How it showed | What is known |
-|---|---|---|
-| 5383 | No order explains a read of a mark's owner (rule 27) | The ledger's time stood still with no quorum, so three edits seemed older than one that had been given up. An edit whose time is in doubt is now refused if it is overtaken. A stall that ends just before its receipt may still mislead |
-| 1071, 2002, 5548 | A window shrank (rule 25) | A full ledger had not enrolled the widening, whose disks were then destroyed. It now takes widenings |
-| 5962 | A window shrank (rule 25) | A gateway had just learned of the widening, had not heard its holders, and called the mark held. It now calls it short |
-| 3360 | With three recorders left and no gateway, a press was not saved in 10 s (rule 24) | The room kept trying dead recorders. It probably knew of too few live ones |
-| 508, 863, 1910 | A gateway goes on waiting for a deleted clone | Probably a recorder that awaits admission is told of fenced neighbours, and names them later |
-| 5196, 6354, 6569 | No order was found for an edit (rule 27) | The search reaches its limit, so they are undecided. Pruning by the values that later edits replace did not help |
-| 6495 | Steps that a mark holds could not be marked again (rule 15) | A holder came up during the look-up, and was taken to have answered |
-| 292, 5601 | A command's mark was refused for uneven shares | The checker excused only the wording for full ones. It now excuses both |
+| Seeds | How it showed | Cause | Fix |
+|---|---|---|---|
+| 5383 | Three acknowledged edits were hidden by one that had been given up | Ledger time stood still with no quorum, so they seemed the older | An overtaken edit is refused if either time is in doubt |
+| 1071, 2002, 5548 | A window shrank | A full ledger had not enrolled the widening, whose disks were then destroyed | It takes widenings until it is twice as full |
+| 5962 | A window shrank | A gateway had learned of the widening, had not heard its holders, and called the mark held | It calls it short |
+| 5196, 6354, 6569 | No order was found for an edit | The search gave up. Each has an order | A second search, below |
+| 292, 5601 | A mark was refused for uneven shares | The checker knew only one wording of that refusal | It knows both |
+| 508, 863, 1910, 3360, 6495 | | [Recorders were left unasked](recorders-left-unasked.md) | That page also has seed 20320, which still fails |
 
-Seed 20320 at e98f2486 also fails: a gateway waits for a destroyed disk that had the only copy of a mark which was never acknowledged. Why its withdrawal was lost is not known.
+The ten seeds of the first five rows passed with their fixes applied to 5545acf1, though a fix to a server may change a history. The bound on widenings came later.
 
-**Test.** `LateChanges.AnEditThatWaitedForAQuorumIsNotPutBeforeAnOlderOne`, `Judge.TakesWideningsWhenItIsFull` and `Widening.WhoseHoldersAreUnheardMakesItsMarkShortAtOnce`.
-Seeds 5383, 1071, 2002, 5548, 5962, 292 and 5601 pass with their fixes applied to 5545acf1, though a fix may change a history.
+## Edits across a stall
+
+The first fix had a gateway notice that time had stood still while its edit waited. That missed a stall which ends just before the edit: keepers that restart
+count on from their last entry, so ledger time can even go back. Now an edit names the entry by which it was timed, and a leader compares times only within its own run of entries.
+The keepers' calendars could have bridged a stall, but they may be wrong.
+
+The price is refusals. With two to five of five keepers killed or frozen, 8 of 12 rival edits got a 409, and the other four stood. An edit with no rival is not affected.
+
+## The search for an order
+
+When an outage ended, 9 to 13 edits and five or six restores were answered within milliseconds, and the first edit to be answered was the one that stood.
+The search tried every subset of the others before it. Pruning orders in which a needed value is sure to be replaced did not help by itself.
+With it, a second search that takes as many answers as it can finds all three orders. It runs only if the first gives up, and giving up is still a failure.
+
+## A rebuild that did nothing
+
+Seed 100643 failed in a later run. Eight of nine keepers lost their disks and founded a ledger within 0.2 s. A second later, `rebuild` asked the survivor for a confirmed read.
+The new ledger answered from the old keepers' addresses, so nothing was rebuilt. The survivor's ledger then outranked it, and had no quorum.
+A rebuild now counts a read only if it has the survivor's newest entry. The seed then passes.
+
+**Still open:** other requests take such an answer too. We tried refusing every answer from an outranked ledger. In seed 13, with no survivor, recorders that had heard of the old ledger
+then never joined the new one, and a gateway stopped answering. That fix needs a surer way to forget a ledger that is gone.
+
+**Test.** `LateChanges.AnEditThatWaitedForAQuorumIsNotPutBeforeAnOlderOne` and the one after it, `Judge.TakesWideningsWhenItIsFull`, `Widening.WhoseHoldersAreUnheardMakesItsMarkShortAtOnce`,
+`Linearizability.FindsWhichOfManyOverlappingWritesCameLast` and `Membership.ARebuildIsNotPutOffByALedgerThatEmptiedKeepersHaveJustFounded`. `test_open_bugs.py` has what is open.

@@ -518,5 +518,51 @@ TEST_F(Membership, RecordersWithFullDisksAreStillPlacedSoThatAPressIsRefused) {
   EXPECT_EQ(ask(keep_of_new_mark(), "a")->answer(), protocol::Keep::Reply::SHARE_FULL);
 }
 
+TEST_F(Membership, ARebuildIsNotPutOffByALedgerThatEmptiedKeepersHaveJustFounded) {
+  save_mark({"d", "e", "f"});
+  universe.run_for(10min);
+  const std::string survivor = ask(protocol::GetStatus())->keepers(0).substr(0, 1);
+  universe.wires.isolate(survivor);
+  std::set<std::string> emptied{"a", "b", "c", "d", "e", "f"};
+  emptied.erase(survivor);
+  for (const std::string& name : emptied) {
+    running.erase(name);
+    universe.storage(name) = {};
+  }
+  stop({"east", "west"});
+  universe.run_for(kSettle);
+  start_gateway("east");
+  for (const std::string& name : emptied) start_recorder(name);
+  universe.run_for(20s);
+  ASSERT_TRUE(ask(protocol::ReadLedger(), *emptied.begin())->confirmed());
+  // Its reads get through before its word of the old ledger does.
+  for (auto& [address, receiver] : universe.wires.receivers) {
+    receiver = [survivor, deliver = receiver](const auto& request, const auto& respond) {
+      if (request.from != survivor || protocol::request_in<ledger::Submit>(request.payload))
+        deliver(request, respond);
+    };
+  }
+  universe.wires.rejoin(survivor);
+  const auto sign = [](BytesView order) { return os::sign(order, sim::authority().private_key); };
+  const ledger::RebuildResult result =
+      user.run(ledger::rebuild_ledger(user.host(), {"operator/desk", sign}, {survivor + ":1"}));
+  EXPECT_TRUE(result.was_needed);
+  EXPECT_EQ(result.source.address(), survivor + ":1");
+}
+
+// An open bug: journal/bugs/more-failing-seeds-of-changes.md.
+TEST_F(Membership, DISABLED_ALedgerThatIsOutrankedConfirmsNothingToWhoeverKnowsThat) {
+  universe.run_for(kSettle);
+  sim::Process server(universe, "elsewhere");
+  ledger::Client client(server.host(), [] { return std::vector<os::Address>{"a:1"}; });
+  ASSERT_TRUE(server.run(client.read({})).confirmed());
+  ledger::Keepers elder = client.keepers();
+  elder.mutable_lineage()->set_origin(elder.lineage().origin() + 2);
+  elder.set_age_ms(24h / 1ms);
+  elder.set_in_use(true);
+  client.learn(elder);
+  EXPECT_FALSE(server.run(os::attempt(client.read({}))));
+}
+
 }  // namespace
 }  // namespace tickrec::gateway::testing

@@ -68,10 +68,11 @@ os::Task<Replies> ask_around(os::Host& host, std::vector<os::Address> seeds) {
   co_return replies;
 }
 
-os::Task<bool> has_quorum(os::Host& host, os::Address recorder) {
+// Emptied keepers may answer for a ledger that they have just founded, which lacks `entry`.
+os::Task<bool> has_quorum(os::Host& host, os::Address recorder, uint64_t entry) {
   const protocol::ReadLedger nothing;
-  const auto read = co_await os::attempt(protocol::call(host, recorder, nothing, Client::kTimeout));
-  co_return static_cast<bool>(read);
+  auto read = co_await os::attempt(protocol::call(host, recorder, nothing, Client::kTimeout));
+  co_return read && read->clock().entry() >= entry;
 }
 
 // Every acknowledged entry has a quorum's votes, so one more than the rest is sure to have it.
@@ -157,7 +158,7 @@ os::Task<RebuildResult> rebuild_ledger(os::Host& host, KeyHolder holder,
                       found.second.whole(), head.clock().entry());
   };
   const auto [source, best] = *std::ranges::max_element(replies, {}, worth);
-  const bool is_alive = co_await has_quorum(host, source);
+  const bool is_alive = co_await has_quorum(host, source, best.head().clock().entry());
   if (is_alive) co_return RebuildResult();
   for (const auto& [address, reply] : replies) {
     if (!reply.has_fenced()) continue;
@@ -178,7 +179,7 @@ os::Task<RebuildResult> rebuild_ledger(os::Host& host, KeyHolder holder,
   *order.mutable_replaces() = keepers.lineage();
   const auto request = signed_request<Rebuild>(order, holder);
   co_await protocol::call(host, source, request, kTimeout);
-  co_await has_quorum(host, source);
+  co_await has_quorum(host, source, result.as_of.entry());
   co_return result;
 }
 
