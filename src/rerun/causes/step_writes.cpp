@@ -62,7 +62,14 @@ class PathWatcher {
     rest_ = path.subspan(depth);
     std::string prefix;
     for (const types::PathPart& part : path.first(depth)) types::append(prefix, part);
-    unless_damaged([&] { start_ = Value::root(world_.view()).find(types::finish_path(prefix)); });
+    unless_damaged([&] {
+      // The way to it may lead over a thread's stack, which cannot be read within a step.
+      const auto& [address, type] = before.places[depth];
+      const bool is_plain = type->is_number() || type->kind == types::Kind::kStruct;
+      start_ = depth > 0 && is_plain && world_.view().has(address)
+                   ? Value(world_.view(), *type, address)
+                   : Value::root(world_.view()).find(types::finish_path(prefix));
+    });
     watch(before);
   }
 
@@ -104,7 +111,8 @@ class PathWatcher {
 
   void watch(const PathState& state) {
     watches_ = own_ = state.own;
-    if (own_.empty() || own_ != before_.own || own_ != after_.own) {
+    if (own_.empty() || own_ != before_.own || own_ != after_.own ||
+        before_.places.back().second != after_.places.back().second) {
       for (const Traps* const more : {&state.route, &after_.own})
         watches_.insert(more->begin(), more->end());
     }

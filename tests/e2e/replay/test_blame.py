@@ -143,6 +143,12 @@ def test_a_step_that_is_too_slow_to_watch_is_given_up(shop, monkeypatch):
     assert "watching step 5 took too long" in done.stderr
 
 
+def test_a_variants_new_alternative_is_seen(shop):
+    source = world("std::variant<int, float> mood = 1;", "if (n == 5) mood = 2.5f;  // mood\n",
+                   headers=["variant"])
+    check(shop, shop.play(shop.build(source, options=["-O0"]), 10), source, "mood", 5, "1", "2.5")
+
+
 def test_a_patch_is_looked_at(shop, file):
     text = "\n\n" + edited(GAME, "twice = 2", "twice = 3")
     flags = ["--build", shop.build(text)]

@@ -126,6 +126,11 @@ def test_a_patch_to_a_function_in_which_a_thread_waits_plays_from_step_0(siege):
     assert "(thread 3 simulation)" in paths(siege.patch("33'333'334ns", "34ms"))
 
 
+def test_blame_names_a_threads_write_to_the_heap(siege):
+    write, = siege.cluster.json("blame", siege.mark, "main::castle.scores[0].second")["writes"]
+    assert "scores[" in SOURCE.splitlines()[write["at"]["line"] - 1]
+
+
 def test_gdb_shows_each_thread(siege):
     commands = ["fibres", "fibre 1", "frame function receive", "up", "print castle.gate",
                 "break play_frame", "continue", "backtrace", "quit"]
