@@ -40,9 +40,10 @@ struct Placement::Candidate {
   const Recorder* recorder;
   bool full;
   bool beside_room;  // It would be lost together with the uplink's own copy.
+  bool has_slow_disk;
   double cost;
 
-  auto order() const { return std::tuple(full, beside_room, cost, recorder->id); }
+  auto order() const { return std::tuple(full, beside_room, has_slow_disk, cost, recorder->id); }
 };
 
 protocol::Place::Reply Placement::place(const protocol::Place& request) {
@@ -185,7 +186,7 @@ std::vector<Placement::Candidate> Placement::rank(const std::vector<const Record
   for (const Recorder* recorder : recorders) {
     if (protocol::avoids(request, recorder->info)) continue;
     candidates.push_back({recorder, recorder->share_used() >= kNearlyFull,
-                          recorder->info.machine() == request.machine(),
+                          recorder->info.machine() == request.machine(), recorder->usage.has_disk(),
                           cost_of(*recorder, map, as_spare)});
   }
   std::ranges::sort(candidates, {}, &Candidate::order);

@@ -41,8 +41,8 @@ void rank(std::vector<RecorderOffer>& offers, const Place& room, os::Random& ran
   }
   std::ranges::stable_sort(offers, {}, [&](const RecorderOffer& offer) {
     // One beside the room would be lost together with the uplink's own copy.
-    return std::tuple(offer.is_full(), offer.recorder->machine() == room.machine(), offer.busy,
-                      costs.at(offer.recorder));
+    return std::tuple(offer.is_full(), offer.recorder->machine() == room.machine(),
+                      offer.has_slow_disk, offer.busy, costs.at(offer.recorder));
   });
 }
 

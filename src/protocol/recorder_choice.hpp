@@ -14,6 +14,7 @@ struct RecorderOffer {
   unsigned streams = 0;
   bool has_map = false;
   bool busy = false;
+  bool has_slow_disk = false;
 
   void add_stream(bool of_the_map) {
     ++streams;

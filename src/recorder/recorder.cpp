@@ -285,10 +285,13 @@ class Recorder::Service {
 
   static Answer<protocol::Ping> answer_itself() { co_return protocol::Ping::Reply(); }
 
-  Answer<protocol::Ping> ping(Caller, protocol::Ping) {
+  Answer<protocol::Ping> ping(Caller, protocol::Ping request) {
     protocol::Ping::Reply reply;
     reply.set_uptime_ms(uptime_ms());
     reply.set_disk_stalled(store_->volume.health().is_stalled());
+    *reply.mutable_disk() = store_->volume.health().syncs().speed();
+    const auto is_here = [this](const ObjectId& id) { return store_->objects.has(id); };
+    reply.set_objects_here(std::ranges::count_if(to_ids<ObjectId>(request.objects()), is_here));
     co_return reply;
   }
 
@@ -312,6 +315,7 @@ class Recorder::Service {
     if (!missing.empty()) reply.set_pause_ms(awaited_.pause() / 1ms);
     const StoredSession* stored = store_->history.find(session);
     reply.set_lacks_build(stored == nullptr || !stored->has_build());
+    *reply.mutable_disk() = store_->volume.health().syncs().speed();
     reply.set_tight(store_->reclaimer.is_tight());
     reply.set_lacks_base(reply.tight() &&
                          (stored == nullptr || stored->shelf(format::Piece::BASE).empty()));

@@ -31,6 +31,7 @@ constexpr os::Duration kRefreshInterval = 60s;
 constexpr os::Duration kFirstRetry = 300ms;
 constexpr os::Duration kLongestRetry = kRefreshInterval / 3;
 constexpr os::Duration kTroubleMemory = 30s;
+constexpr os::Duration kSlowDiskMemory = 10min;
 // Well within the time after which an idle connection is closed.
 constexpr os::Duration kWarmInterval = 20s;
 // How long this machine remembers zones that no server has vouched for. Servers that are too old to
@@ -224,7 +225,13 @@ void RecorderPool::prefer(const RecorderInfo& recorder) {
 
 void RecorderPool::note_trouble(const os::Address& address) {
   std::erase_if(troubled_until_, [&](const auto& old) { return old.second <= session_.now(); });
-  troubled_until_[address] = session_.now() + kTroubleMemory;
+  os::Time& until = troubled_until_[address];
+  until = std::max(until, session_.now() + kTroubleMemory);
+}
+
+void RecorderPool::note_slow_disk(const os::Address& address) {
+  note_trouble(address);
+  troubled_until_[address] = session_.now() + kSlowDiskMemory;
 }
 
 bool RecorderPool::in_trouble(const os::Address& address) const {

@@ -34,6 +34,8 @@ class RecorderPool {
   // The recorder has the session's recent objects, so it comes first from now on.
   void prefer(const RecorderInfo& recorder);
   void note_trouble(const os::Address& address);
+  // The same, for much longer: it will go on answering.
+  void note_slow_disk(const os::Address& address);
   // Those that were preferred at some time, the latest first: where old objects may be.
   std::vector<os::Address> used() const;
 

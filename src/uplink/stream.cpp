@@ -122,6 +122,7 @@ void Stream::note_stored(const protocol::Store::Reply& reply,
   // Something is missing only if it was shed on the way, and the rest is then sent again.
   if (reply.missing().empty()) taken_.insert(entries.begin(), entries.end());
   tight_ = reply.tight();
+  disk_ = reply.disk();
   offer_bases_if_due(reply.lacks_base());
 }
 
@@ -160,6 +161,11 @@ os::Time Stream::due(int tolerance) const {
   if (sent_at_ == os::kNever) return os::kNever;
   return sent_at_ +
          tolerance * (kAllowedLag + kAllowedLagPerByte * static_cast<int64_t>(sent_bytes_));
+}
+
+void Stream::leave_until(os::Time time) {
+  left_until_ = time;
+  changed_.notify();
 }
 
 void Stream::suspect() {

@@ -28,19 +28,24 @@ class Stream {
   // or evicts the session.
   bool has_taken(const Entry& entry) const { return taken_.contains(entry.number); }
   // It had everything a moment ago, and is in no trouble.
-  bool current() const { return caught_up_ && !troubled_; }
+  bool current() const { return caught_up_ && !troubled(); }
   // It has everything now, and knows it if the session is over.
   bool drained() const;
-  // It failed or was slow, and has not caught up since.
-  bool troubled() const { return troubled_; }
+  // It failed or was slow, and has not caught up since. Or it is being left.
+  bool troubled() const { return troubled_ || session_.now() < left_until_; }
   bool was_answered() const { return boot_ != 0; }
   bool failing() const { return failing_; }
   // Its recorder has no room for all its rooms' checkpoints.
   bool tight() const { return tight_; }
+  // As its recorder last said.
+  const protocol::DiskSpeed& disk() const { return disk_; }
+  void note_disk(const protocol::DiskSpeed& disk) { disk_ = disk; }
   // When the delivery in progress should be done. `tolerance` multiplies the time allowed.
   os::Time due(int tolerance) const;
 
   void suspect();
+  // It counts as troubled until then, however well it keeps up.
+  void leave_until(os::Time time);
   // Takes note of a Store of `entries` that someone else made to this recorder.
   void note_stored(const protocol::Store::Reply& reply, const std::vector<uint64_t>& entries);
 
@@ -72,6 +77,8 @@ class Stream {
   bool has_been_full_ = false;
   bool failing_ = false;
   bool tight_ = false;
+  protocol::DiskSpeed disk_;
+  os::Time left_until_ = os::Time::min();
   os::Time offer_bases_at_ = os::kNever;  // Again, to a recorder that has none.
   // Soon at first, since most failures are one broken connection. A recorder that is back is found
   // within about a second.

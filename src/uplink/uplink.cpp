@@ -8,6 +8,7 @@
 #include "format/stored_readings.hpp"
 #include "protocol/fetcher.hpp"
 #include "uplink/client_pieces.hpp"
+#include "uplink/disk_watch.hpp"
 #include "uplink/marker.hpp"
 #include "uplink/presence.hpp"
 #include "uplink/rescue_keeper.hpp"
@@ -243,6 +244,7 @@ class Uplink::Parts {
   protocol::ObjectSender object_sender_{session_.host, std::bind_front(&Parts::read_objects, this),
                                         session_.key()};
   Streams streams_{session_, history_, pool_, object_sender_};
+  DiskWatch disk_watch_{session_, history_, pool_, streams_};
   ClientPieces clients_{session_, history_, reporter_, streams_, object_sender_};
   Waypoints waypoints_{session_, history_, checkpoints_, streams_, object_sender_};
   Retention retention_{session_, history_, reporter_, streams_, clients_};

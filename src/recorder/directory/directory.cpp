@@ -230,6 +230,7 @@ protocol::GetLoad::Reply Directory::load() {
   load.set_share_used(share_bytes > 0 ? store_.holds.held_bytes() / share_bytes : 1);
   if (const auto origin = owner_.admitted_to()) load.set_admitted_to(*origin);
   load.set_closed(owner_.draining() || !store_.reclaimer.trouble().empty());
+  load.set_slow_disk(store_.volume.health().syncs().is_slow());
   load.set_full(load.closed() && !owner_.draining() && store_.volume.health().failure().empty());
   return load;
 }

@@ -157,6 +157,7 @@ os::Task<PlaceNear::Reply> Placer::place_here(PlaceNear request) {
     if (!other.load || other.load->closed()) continue;
     protocol::RecorderOffer& offer = offers.emplace_back(protocol::RecorderOffer{
         .recorder = &other.load->recorder(), .share_used = other.load->share_used()});
+    offer.has_slow_disk = other.load->slow_disk();
     offer.has_map = std::ranges::count(other.load->recent_maps(), map) > 0;
     std::erase_if(other.sent,
                   [&](const auto& sent) { return sent.second.second < now - kArrivalTime; });
