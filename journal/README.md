@@ -160,6 +160,8 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Heavy rooms' presses on 100 machines](presses-on-100-machines.md)
 - [Why recording came to cost more](what-recording-came-to-cost.md)
 - [The fleet, with placed and split re-runs](fleet-with-placed-reruns.md)
+- [Why acknowledgements became slower](slow-acknowledgements.md)
+- [Leaving a slow disk](slow-disks.md)
 - [The audit](audit.md)
 - [Auditing contested changes](audit-of-changes.md)
 - [The code against the manuals](reading-the-manuals.md)

@@ -115,7 +115,7 @@ os::Task<> SplitPoints::hold(SpooledMark mark, format::Piece start, std::vector<
   std::vector<format::Piece> points;
   for (size_t at = 1; at < pins.size(); ++at) points.push_back(pins[at].entry().piece);
   if (auto hold = draft_follow_up(format::Hold::SHORTCUT, session_, mark, points)) {
-    protocol::give_fresh_id(*hold, session_.host.random);
+    std::ignore = protocol::give_fresh_id(*hold, session_.host.random);
     hold->set_purpose(format::Hold::SPLITS);
     *hold->add_hints() = start;
     *hold->mutable_mark() = mark.mark();
