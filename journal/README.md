@@ -170,4 +170,5 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [What fixing the bugs of e554561 cost](cost-of-the-fixes.md)
 - [The checks after the last fixes](last-checks.md)
 - [How blame finds a write](blame.md)
+- [How debug goes backwards](going-backwards.md)
 - [Every bug, with its cause and its test](bugs/README.md)
