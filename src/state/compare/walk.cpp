@@ -181,7 +181,6 @@ void Walk::add(Weight weight, const Texts& texts, std::string_view reason) {
 // An array that was inferred from one pointer into its block is no array if the block turns out to
 // hold other things too.
 bool Walk::may_be_mistyped(PartGraph::Id id) const {
-  while (graph.part(id).form == Part::Form::kSlice) id = graph.route(id).from;
   const Part& part = graph.part(id);
   if (part.form != Part::Form::kValues || part.standing != Standing::kInferred || part.count == 1)
     return false;
@@ -204,13 +203,23 @@ bool Walk::may_be_a_fibres(const Found& found) const {
 }
 
 std::vector<Finding> Walk::take_findings() {
+  // The pointers of such an array give what they lead to a wrong type as well.
+  std::unordered_map<PartGraph::Id, bool> mistyped;
+  const auto is_reached_by_a_wrong_type = [&](PartGraph::Id id) {
+    for (; id != PartGraph::kNone; id = graph.route(id).from) {
+      const auto [known, is_new] = mistyped.try_emplace(id);
+      if (is_new) known->second = may_be_mistyped(id);
+      if (known->second) return true;
+    }
+    return false;
+  };
   std::vector<Finding> findings;
   for (Found& found : found_) {
     Finding& finding = found.finding;
     if (finding.weight < Weight::kUnsettled && may_be_a_fibres(found)) {
       finding.weight = Weight::kUnsettled;
       finding.reason = kOfAFibre;
-    } else if (finding.weight < Weight::kUnsettled && may_be_mistyped(found.id)) {
+    } else if (finding.weight < Weight::kUnsettled && is_reached_by_a_wrong_type(found.id)) {
       finding.weight = Weight::kUnsettled;
       finding.reason = "its block holds values of several types";
     }

@@ -110,6 +110,17 @@ def test_an_array_of_bytes_is_widened(shop, count):
     assert (report["first_difference"]["step"], report["first_step"]) == (80, 50), report
 
 
+def test_a_header_of_an_arena_gives_no_type_to_what_the_arena_points_to(shop):
+    game = world("Zone* zone = (Zone*)calloc(64, sizeof(Zone)); int score = 0;", """
+        void** words = (void**)zone;
+        if (n == 1) zone->rover = (Block*)&words[1], words[8] = new void*(&score);
+        score += n == 80;""", """
+        struct Block { int size, tag; };
+        struct Zone { Block* rover; };""", ["cstdlib"])
+    report = shop.try_patch(game, "int score", "long added = 0; int score", "n == 80", "n == 81")
+    assert (report["method"], report["first_difference"]["step"]) == ("from_step_0", 80), report
+
+
 def test_a_patch_that_saves_in_another_order_is_not_said_to_differ(shop):
     game = engine("", "if (n == 35) drops = {1, 2}; if (n > 35) drops[0] += drops[1];")
     report = shop.try_patch(
