@@ -134,7 +134,11 @@ void add_absent_steps(SweptRoom& room, const protocol::SessionSummary& summary) 
     room.uncovered.push_back(
         {format::to_range(steps), "only recorders that cannot be heard have them"});
   }
-  if (!stored.empty()) all.add({Step(room.session.first_step()), stored.last()});
+  const Step first(room.session.first_step());
+  if (!stored.empty()) all.add({first, stored.last()});
+  // A mark can keep a session's start when its end is evicted.
+  if (summary.streaming().empty() && summary.report().steps() > 0)
+    all.add({first, first + summary.report().steps()});
   room.not_kept = all.without(stored);
 }
 

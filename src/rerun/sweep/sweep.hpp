@@ -27,7 +27,7 @@ struct SweptRoom {
   format::SessionInfo session;
   google::protobuf::RepeatedPtrField<Incident> incidents;  // In order.
   uint64_t exercised = 0;
-  // Each step of the session, up to the last that is stored, is in one of these three.
+  // Each step of the session, up to the last that is known, is in one of these three.
   StepSet covered;
   std::vector<Uncovered> uncovered;
   StepSet not_kept;

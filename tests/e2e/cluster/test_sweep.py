@@ -205,6 +205,17 @@ def test_steps_after_a_divergence_are_not_judged(shop, make_cluster):
     assert [steps for _, *steps in ranges(found["incidents"])] == session["covered"]
 
 
+def test_an_end_that_is_not_kept_is_named(shop, make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
+    assert cluster.spawn("synthetic-room-hooks", "--steps=100", "--unpaced",
+                         "--lose-log-at=100").wait() == 0
+    wait_until(lambda: [each for each in cluster.json("sessions")["sessions"] if each["kept"]
+                        and not each["live"] and each["report"]["steps"] == 100], "it has ended")
+    wait_for_steps(cluster, 1, 99)
+    [session] = cluster.json("sweep", *shop.check("expect(true)"))["sessions"]
+    assert (session["covered"], session["not_kept"]) == ([[0, 99]], [[100, 100]])
+
+
 def test_steps_on_silent_recorders_are_named(shop, make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
     assert cluster.room("--steps=100", "--unpaced").wait() == 0
