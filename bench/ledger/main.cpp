@@ -40,6 +40,8 @@ class Load {
   }
 
   os::Task<> edit(uint64_t marks, uint64_t clients, os::Duration time) {
+    const protocol::ReadLedger::Reply newest = co_await client_.read(protocol::ReadLedger(), 1min);
+    seen_ = newest.clock().entry();
     os::Scope editors(host_.loop);
     for (uint64_t i = 0; i < clients; ++i)
       editors.spawn(edit_until(marks, host_.loop.now() + time));
@@ -95,9 +97,11 @@ class Load {
     while (host_.loop.now() < end) {
       ledger::Change change;
       change.set_request(host_.random.bytes(16));
+      change.set_seen(seen_);
       ledger::Edit& edit = *change.mutable_edit();
       edit.set_mark(mark_id(host_.random.below(marks)));
       edit.set_blind_since_ms(0);
+      edit.set_timed_at(seen_);
       edit.add_values()->set_key("owner");
       edit.mutable_values(0)->set_value(to_hex(host_.random.bytes(4)));
       co_await make(std::move(change));
@@ -108,12 +112,14 @@ class Load {
     const os::Time asked = host_.loop.now();
     const auto changed = co_await client_.change(change.SerializeAsString(), 1min);
     times_ms_.push_back((host_.loop.now() - asked) / 1.0ms);
+    seen_ = std::max(seen_, changed.entry);
     const auto answer = format::parse<ledger::Answer>(changed.answer, "the answer");
     if (answer.refusal() != ledger::Answer::NONE) fail(Cause::kRefused, "{}", answer.why());
   }
 
   os::Host& host_;
   ledger::Client client_;
+  uint64_t seen_ = 0;
   std::vector<double> times_ms_;
 };
 
