@@ -31,9 +31,10 @@ constexpr os::Duration kRetryInterval = 200ms;
 // A query may itself be what kills its workers, or they may all be overloaded (rule 18).
 constexpr unsigned kMostFailures = 3;
 // Others may have chosen the same worker since the probe. It then sends the query back, if it would
-// take this much longer than the next best, but not for ever.
+// take this much longer than the next best, but not for ever. Those others have probably filled the
+// next best too, so all are probed again.
 constexpr double kWorthMoving = 1.2;
-constexpr unsigned kMostMoves = 4;
+constexpr unsigned kMostMoves = 8;
 // A larger query is not worth sending twice, and must not hold up pings.
 constexpr size_t kSmallQueryBytes = 512 * limits::kKiB;
 
@@ -146,7 +147,15 @@ class Scheduler::Inquiry {
     }
   }
 
+  os::Task<> probe(std::vector<WorkerLoad> workers) {
+    probed_at_ = host_.loop.now();
+    std::vector<WorkerLoad> loads = co_await scheduler_.probe(workers, query_.urgency(), digest_);
+    probed_ = std::move(loads);
+  }
+
   os::Task<> probe_until_some_respond() {
+    os::Task<> probing_again = probe(std::exchange(outdated_, {}));
+    co_await probing_again;
     std::vector<WorkerLoad> workers = choice_.workers();
     std::erase_if(workers, [&](const WorkerLoad& worker) {
       return declined_.contains(worker.address()) || working_.contains(worker.address());
@@ -158,9 +167,7 @@ class Scheduler::Inquiry {
       const auto first = next;
       std::ranges::advance(next, kProbes, next < avoided ? avoided : workers.end());
       const std::vector<WorkerLoad> some(first, next);
-      probed_at_ = host_.loop.now();
-      std::vector<WorkerLoad> loads = co_await scheduler_.probe(some, query_.urgency(), digest_);
-      probed_ = std::move(loads);
+      co_await probe(some);
     }
     if (!probed_.empty()) last_response_ = host_.loop.now();
   }
@@ -252,9 +259,7 @@ class Scheduler::Inquiry {
         return;
       }
       ++moves_;
-      reply.mutable_too_busy()->set_address(address);
-      probed_ = std::move(attempt.probed);
-      *std::ranges::find(probed_, address, &WorkerLoad::address) = reply.too_busy();
+      outdated_ = std::move(attempt.probed);
     } catch (const Error& error) {
       if (std::string_view(error.what()).ends_with(kQueryDropped) || is_refused_) return;
       const bool lacks_build = error.cause() == Cause::kNotFound && query_.body().empty() &&
@@ -276,6 +281,7 @@ class Scheduler::Inquiry {
   os::Time last_response_;
   std::vector<WorkerLoad> probed_;  // Those to choose from next.
   os::Time probed_at_;
+  std::vector<WorkerLoad> outdated_;         // One of them has sent the query back.
   std::map<os::Address, os::Time> working_;  // They have the query, and were last heard then.
   std::set<os::Address> declined_;
   bool has_tried_all_ = false;

@@ -221,6 +221,20 @@ TEST_F(WorkerQuery, DoesNotHalveAnothersSpeedToGainALittle) {
   EXPECT_EQ(finish(21s)->reply.body(), "crowded");
 }
 
+TEST_F(WorkerQuery, JoinsNoQueueOfWorkersThatOthersHaveFilledSinceTheProbe) {
+  const auto probed = [&](const std::string& name, float spare_cores) -> WorkerLoad& {
+    ScriptedWorker& worker = start(name);
+    worker.answer_probes(spare_cores);
+    choice.probed.emplace_back(worker.load).set_address(name + ":1");
+    return worker.load;
+  };
+  for (int filled = 0; filled < 11; ++filled) add_job(probed(std::to_string(filled), 1), 1min);
+  probed("crowded", 0.45F);
+  begin();
+  EXPECT_EQ(finish(21s)->reply.body(), "crowded");
+  EXPECT_EQ(queries, 2);
+}
+
 TEST_F(WorkerQuery, AFrozenWorkerDoesNotHoldUpTheChoice) {
   for (const char* name : {"a", "b"}) start(name).answer_probes(1);
   running.at("a").pause();
