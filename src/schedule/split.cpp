@@ -10,7 +10,7 @@ constexpr int kSenders = 3;
 // What the second and later pieces may cost to open, in all. The recorders' load is not known here,
 // and eight worlds for each press in a busy room overwhelmed them (journal/scheduler.md).
 constexpr int kPartForOpening = 8;
-constexpr os::Duration kCheapOpening = std::chrono::milliseconds(200);
+constexpr os::Duration kCheapOpening = std::chrono::milliseconds(300);
 // Each deadline that is tried is a twentieth less than the last, down to a 500th of the first.
 constexpr int kDeadlines = 120;
 

@@ -101,8 +101,8 @@ void Recording::await_split_points(StepRange steps) {
   const auto is_of_use = [&](Step point) { return point < steps.last; };
   if (std::ranges::none_of(late_split_points(), is_of_use)) return;
   has_awaited_splits_ = true;
-  // A re-run would have spent much of that waiting for the shortcut.
-  const os::Duration patience = std::min(time_to_play(window().count()) / 4, kLongestSplitWait);
+  // Four parts save three quarters of the play, so points that come within half of it still gain.
+  const os::Duration patience = std::min(time_to_play(window().count()) / 2, kLongestSplitWait);
   if (std::optional<format::Hold> hold = look_for_splits(patience)) add_hold(*std::move(hold));
 }
 
