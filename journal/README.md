@@ -114,6 +114,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [A second reading of the verdicts](second-reading-of-verdicts.md)
 - [What a cached world may answer](cached-worlds.md)
 - [Set-up that runs at first use](late-set-up.md)
+- [Two wrong verdicts from misread memory](misread-memory.md)
 - [Playing each step once](sharing-plays.md)
 - [A graft is the patch, linked again](graft-by-linking-again.md)
 - [The re-run's hot path](re-run-pipeline.md)
@@ -136,6 +137,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Running all of a patch](whole-patch.md)
 - [Swapping Lua's functions](swapping-lua-functions.md)
 - [Moving a mark to a later build](rebase.md)
+- [Bisecting by a mark](bisect.md)
 - [Typed values in checks](typed-values-in-checks.md)
 - [Excluding luck from a proof](excluding-luck.md)
 - [Judging verdicts against a ground truth](judging-verdicts.md)

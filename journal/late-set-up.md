@@ -51,7 +51,14 @@ Each came from choosing which writes to try. Now none is chosen: **the patch pla
 A static's memory is every block that its words lead to, and the root's do not. Addresses are replaced by the order of the visit, since an earlier difference moves blocks.
 Padding counts in that, and at first sent a harmless patch to step 0 for the dead bytes of an empty `optional`. So other bytes are excused if the whole world has the recorded values.
 
-The price is that of `--from 0`, for a harmless patch to a game that keeps writing a global. It has not been timed. A patch that changes the window pays nothing more.
+The price is that of `--from 0`, for a harmless patch to a game that keeps writing a global. A patch that changes the window pays nothing more.
+Nor do the reference room, Ashfall and Brawl, whose harmless patches took no longer at 15 minutes than at one.
+These are processor seconds for the last 900 of a small game's 9,000 steps, one run each, on a busy machine.
+
+| Its counter is | No patch | Harmless | Differs late |
+|---|--:|--:|--:|
+| A member of the world | 0.63 | 0.60 | 0.66 |
+| A global | 0.62 | **5.67** | 0.76 |
 
 ### What no test can decide
 
