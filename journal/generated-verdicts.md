@@ -23,3 +23,5 @@ Seeds 1000 to 1500 then gave these 10,008, at 7408c4a6:
 | Wrong | 0 | 0 |
 
 It has no standard containers, scripts, fibres, files or `OWN_MEMORY`, and each game is one source file.
+
+After [the fix for caches](late-set-up.md#caches), seeds 20000 to 20099 and 21000 to 21049 gave 2,994 more: 2,904 right, 23 with the true step within their range, 67 inconclusive, and none wrong.
