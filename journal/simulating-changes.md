@@ -66,6 +66,9 @@ or revoked certificates. An edit with no version is judged only from its last ar
 
 Rules 24 to 31 have 17 mutants. Each was caught by a violation of its own rule, 15 of them within six seeds and the other two at seed 21.
 
+There were 23 by 7fe8b3a0, and 20 were tried again. Eighteen were caught within 49 seeds, and `rule-27-release` at seed 137.
+`rule-30-stranger` survived 200 seeds, of the 2,000 that the script allows. `rule-30-vote` and the two of rule 31 have no new result.
+
 ## On real servers
 
 [The audit's changes run](../tests/audit/README.md#the-changes-run) upgrades six recorders and two gateways from ff0cc037 under load, and then breaks them.

@@ -37,5 +37,14 @@ A rebuild now counts a read only if it has the survivor's newest entry. The seed
 **Still open:** other requests take such an answer too. We tried refusing every answer from an outranked ledger. In seed 13, with no survivor, recorders that had heard of the old ledger
 then never joined the new one, and a gateway stopped answering. That fix needs a surer way to forget a ledger that is gone.
 
+## Later runs
+
+| Code | Seeds | Failed |
+|---|--:|---|
+| With the fixes to servers in the first three rows | 1,640 | 100643, above. The search gave up in 101361, and the second search finds its order |
+| e5262dd7 | 667 | In 200573 a gateway waits for a destroyed disk, and no other check fails. It looks like 20320, but we did not find which press it waits for |
+
+A seed takes about 5 s of a core, and 10,000 were not run.
+
 **Test.** `LateChanges.AnEditThatWaitedForAQuorumIsNotPutBeforeAnOlderOne` and the one after it, `Judge.TakesWideningsWhenItIsFull`, `Widening.WhoseHoldersAreUnheardMakesItsMarkShortAtOnce`,
 `Linearizability.FindsWhichOfManyOverlappingWritesCameLast` and `Membership.ARebuildIsNotPutOffByALedgerThatEmptiedKeepersHaveJustFounded`. `test_open_bugs.py` has what is open.
