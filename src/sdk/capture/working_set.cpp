@@ -153,8 +153,10 @@ bool WorkingSet::is_worth_starting(const PageHashes& hashes, Duration added_by_m
     open += std::popcount(later | earlier);
     faults += std::popcount(later & ~earlier);
   }
-  return open <= kMostOpenPages && faults <= kFaultsAlwaysAllowed &&
-         by_marks >= kDearMarks + kCostOfOpenedPage * faults;
+  // The estimate is too rough to keep any other room waiting, whose long steps would escape.
+  const bool is_sweep = std::cmp_greater(3 * faults, open);
+  if (is_sweep && by_marks < kDearMarks + kCostOfOpenedPage * faults) return false;
+  return open <= kMostOpenPages && faults <= kFaultsAlwaysAllowed;
 }
 
 void WorkingSet::start(const PageHashes& hashes) {
