@@ -31,6 +31,22 @@ Writing every 100 ms would save about 0.1% by arithmetic. We left it, since a ki
 A room left its marks for life once they had added 0.25 ms to two steps in a row. A sweep then took 120 page faults in each step. We first saw that by accident, with a profiler attached.
 A profiler did not cause it again, and neither did a crowded core or steps 1.6 times as long. Steps four times as long did, at ff0cc037 too. Whether the fleet's sweeps met it is not known.
 
+At first the new price held for every room. Four Brawls on a core then played about 730 of their first 4,800 steps with marks, to judge by their page faults, for 90 without it, and left 6 unhashed, for 2, at a load of 180. So it now holds only for sweeps.
+
+## The Tick gate and fork
+
+One run of `capture-bench --fork` at a9ac178c, before that narrowing, on cores that others shared at a load of about 135. Times are µs, and the control's are in brackets.
+
+| | Part 1: least; beside a twin | Part 2: price | Part 3: slow steps | Part 4: p99.9 | Unhashed | CPU %; fork's |
+|---|--:|--:|--:|--:|--:|--:|
+| Reference | 124 (111) | 60 | 0 (0) | 393 (179) | 0 | 0.5; 4.5 |
+| 1,500 scattered pages | 438 (349) | 750 | 0 (0) | 499 (554) | 0 | 1.7; 4.7 |
+| Brawl | 1,724 (2,503); 2,176 | 532 | 111 (115) | 3,988 (3,956) | 1 | 2.8; 6.1 |
+| Four Brawls | 3,415 (2,522); 2,008 | 2,064 | 698 (352) | 4,169 (2,251) | 10 | 4.3; 4.3 |
+| 400 MB, now and then rewritten | 3,590 (810) | 4,847 | 90 (0) | 5,003 (1,255) | 93 | 11.8; 45.1 |
+
+Beside twins, Brawl took 4.2% and fork 5.8. A world of 0.3 MB is cheaper with fork: 0.1% for 0.5. The eight other rooms that were run were 2.1 to 68 times cheaper than fork.
+
 ## Not explained
 
 Scattered rooms cost 2.9 to 5.5% here, by their presses, and 3.7 to 5.3 at ff0cc037 beside them. So most of their rise on the fleet did not show on one computer, and late steps could not be judged at this load.
