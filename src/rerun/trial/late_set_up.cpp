@@ -226,7 +226,7 @@ class LateSetUp {
       if (!other->empty() && has_values_of(recorded_, patched)) other->clear();
     });
     if (!other) {
-      add(written, "the patch does not get through the earlier steps that wrote {}",
+      add(written, "the steps that wrote {} cannot be fetched, or the patch stops in them",
           graft::other_set_up().advice);
     } else if (!other->empty()) {
       add(*other, "the patch fills {} in another way, which was done before the window",
