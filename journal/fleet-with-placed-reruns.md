@@ -32,3 +32,7 @@ The logs of re-runs over 1.5 s showed two faults of our own.
 - **Callers herd in the burst.** The slowest pieces waited 1 to 4 s in the queues of the seven workers without rooms, while other pieces began at once beside rooms. Every caller had probed those seven while they were idle.
   A full one sent the job back, but the caller then chose the next by its old probe. After four such moves the fifth worker had to keep the job.
 - **Most slow ordinary presses were not split.** Their commands had waited 170 ms for the room's points, and given up.
+
+## 500 machines
+
+No more than 500 machines were to be had, so the second question is asked of those, with `--scale 0.5`. The full fleet is unmeasured.
