@@ -33,3 +33,7 @@ A later piece now gives up where it would have to catch up, a world that is dear
 
 So heavy rooms are hardly split at all, and miss their target. Recording costs more than it did, and acknowledgements are slower. We have not traced either. The tick thread slept for up to 1.6 ms, where it never had.
 These runs do not answer the second question, since each had many changes.
+
+## After the mending
+
+Do [the changes to recording](what-recording-came-to-cost.md) and [to placement](fleet-with-placed-reruns.md) bring the costs back? One computer did not show most of the rise, so it cannot say.
