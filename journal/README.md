@@ -162,6 +162,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Heavy rooms' presses on 100 machines](presses-on-100-machines.md)
 - [Why recording came to cost more](what-recording-came-to-cost.md)
 - [The fleet, with placed and split re-runs](fleet-with-placed-reruns.md)
+- [Figures of earlier commits](earlier-figures.md)
 - [Why acknowledgements became slower](slow-acknowledgements.md)
 - [Leaving a slow disk](slow-disks.md)
 - [The audit](audit.md)

@@ -33,6 +33,49 @@ The logs of re-runs over 1.5 s showed two faults of our own.
   A full one sent the job back, but the caller then chose the next by its old probe. After four such moves the fifth worker had to keep the job.
 - **Most slow ordinary presses were not split.** Their commands had waited 170 ms for the room's points, and given up.
 
+## Two changes
+
+A caller now probes all its workers anew after one sends a job back. And a command waits twice as long for split points, and may open a fourth cheap piece.
+They were timed together, in one more run on 100 other machines, as 2e1c34e8 with these and one fix to long windows. Those machines had fewer late steps, so some of the gain may be theirs.
+The first change can hardly act outside the burst, which is all that tells them apart.
+
+| s | Before | After |
+|---|--:|--:|
+| All presses: median; p99 | 1.07; 4.7 | 0.93; 3.9 |
+| The burst: median; worst | 2.7; 5.3 | 2.2; 4.2 |
+| The longest that a slow re-run's piece waited to start | 4.1 | 1.1 |
+| Ordinary presses: median; p99 | 0.95; 2.7 | 0.86; **3.2** |
+| Re-runs in one piece, of 377 | 90 | 41 |
+
+The slowest ordinary presses were then asked on one crowded machine, where finding the mark and probing took up to 4 s. We did not try fewer probes, or starting an overdue piece a second time.
+
+`worker_burst.py`, on a computer at a load of 80 to 170 and before these changes, gave one of four workers 44% of 120 re-runs. The last took 51 and 60 s in two runs, where an even share takes 11 and 15.
+A worker counts its own use as spare, so with no idle time the busiest may look freest. That is untested.
+
 ## 500 machines
 
 No more than 500 machines were to be had, so the second question is asked of those, with `--scale 0.5`. The full fleet is unmeasured.
+100 machines had left cheaper questions, such as those just above. We ran it all the same, so that the release has a figure at scale.
+
+[The manual](../docs/performance.md#the-fleet) has the run. Nothing was lost or wrong, and the median was better than 0.1.0's, but **the p99 was worse: 7.3 s, against 5.3 on 1,000 machines.** The two did not share machines, and the earlier run's stolen time is unknown.
+
+- Hosts took 15% or more from 46 machines at the median. Those had 22% of their steps late, and the 266 that lost under 3% had 0.6%.
+- The gateways' machines were 77 to 100% busy at the median, of which their hosts took 29 to 46. One lost touch with recorders 536 times, and another 41.
+  Without the stolen time that is still more than 0.1.0's 39% for twice the fleet. We suspect the workers, which are now on every machine and call each gateway once a second. We took no profile.
+  At 1,000 machines we expect one-core gateways to be full. Having workers call less often in a large fleet is the next thing to try.
+- Three presses had no answer in 10 s. Two came at step 0 of a room that had just restarted on a full core, which took 7.6 s to pack its first base. The third came 6 s after the start.
+
+## Against 389ed7a, on one computer
+
+`reference.toml` with `duration_s = 100`, in turn on a 32-core AMD EPYC virtual machine that ran nothing else. Each commit used its own driver. This was before the two changes.
+
+| | 389ed7a | 62cb0d57 |
+|---|--:|--:|
+| F8-to-rerun of 176 ordinary presses, p99, ms | 1,060; 1,070; 5,470 | 880; 869; 827 |
+| Its median | 880; 859; 872 | 412; 409; 399 |
+| The worst in the first 10 s | 8,470; never; never | 2,310; 1,830; 2,160 |
+| Acknowledgement, p99 | 46; 43; 4,310 | 20; 130; 26 |
+| Patched re-run, p99 | 1,010; 939; 1,150 | 1,040; 1,040; 1,080 |
+| Recording CPU of a room, % | 0.69; 0.62; 0.61 | 1.13; 1.30; 1.10 |
+| Recording memory of a room, MB | 84; 83; 87 | 49; 49; 50 |
+| Failed gates | Tick in the first | None |

@@ -1,0 +1,97 @@
+# Figures of earlier commits
+
+These stood in [the manual](../docs/performance.md), which explains the words, until later runs replaced them. The targets are those of their day.
+
+## The fleet
+
+`tickrec-load run bench/workloads/fleet.toml --operations-per-ms 562000`, [on each](../docs/internals/load-driver.md) one-core machine: four reference rooms a machine,
+full disks, 50 older marks a machine, a burst, crashes, lost machines and a partition. Each column is one run with default settings.
+
+Every re-run was exact, every saved mark was listed, and no step was unhashed. **Both runs failed the Recovers gate on a search, so their speeds meet no target.**
+Its p99 went from 0.15 to 3.2 s on 1,000 machines, and from 136 to 177 ms on 100. On 1,000 the count of slow steps that was then the Tick gate failed too.
+
+| | Target | 1,000 machines, f5045b1 | 100 machines, 74f0455 |
+|---|--:|--:|--:|
+| Presses; re-runs | | 3,425; 4,195 | 346; 511 |
+| F8-to-rerun, p99 of all presses, s | 3 | **5.3** | **4.3** |
+| Its median | | 1.33 | 1.31 |
+| Ordinary presses, p99 | 1.5 | **2.2** | **1.9** |
+| At a fault; in the burst; in the first 10 s | 4 | **5.0; 5.7; never** | **4.8; 5.1; 4.6** |
+| Acknowledgement, p99, ms | 100 | **145** | **191** |
+| At a fault; in the first 10 s | 1,000; 2,000 | **2,490; never** | 791; **2,980** |
+| The burst, all answered, s | 2 | **2.8** | 1.2 |
+| Presses saved in full, % | 99.9 | 99.94 | 100 |
+| Three copies again, s | 60 | 46 | 23 |
+| Unmarked moment restored, p99, s | | 8.1 | 5.2 |
+| Added to a step, p99.9, µs | 500 | 420 | 358 |
+| Steps with over 2 ms added; the worst, ms | | 158 of 35.8 million; 26 | 25 of 3.6 million; 12 |
+| Late steps, the start included, % | | 0.96 | 0.45 |
+| Recording CPU of a room, % | 2 | 1.3 | 1.4 |
+| Recording memory of a room, MB | 60 | **84** | **60.1** |
+| Bytes written, % of a world every 10 s | 5 | 3.2 | 3.4 |
+| Idle share of a gateway's core, median, % | 67 | **61** | 81 |
+
+Part 3 of [the Tick gate](../docs/internals/tick-gate.md) needs a run with unrecorded twins, which overloads these cores. In an earlier run on 100 machines it held narrowly:
+574 slow steps against the control's 483, p = 0.003, where 0.001 fails.
+
+## Heavy rooms
+
+`playtest.toml` has rooms with scattered writes, and rooms that sweep through 100 MB. **No step was unhashed, and every press in a running room was saved in full.**
+
+| | Target | Scattered, 100 machines | Sweep, 100 machines | Scattered, one computer | Sweep, one computer |
+|---|--:|--:|--:|--:|--:|
+| G, s | | 1.47 | 1.03 | 1.29 | 0.96 |
+| F8-to-rerun of ordinary presses: p99; median, s | 2.4 to 2.6 | **6.6**; 2.9 | **7.3**; 3.8 | 2.25; 1.9 | 2.1; 1.8 |
+| Added to a step, p99.9, ms | 1.5 | 1.27 | **1.65** | | |
+| Recording CPU of a room, % | 4 | **6.3** | **7.0** | **5.8** | **6.3** |
+| Late steps, % | | 12 | 4 | | |
+
+On 100 one-core machines it is one run of 2442d4c with `--scale 0.1`, and every gate held. On one computer it is the worst of three of c51c684 with `--scale 0.03`.
+**Two of those failed Recovers:** an acknowledgement's p99 went from 13 to 18 ms, and a search's from 17 to 23.
+
+`capture-bench --fork` at 7733f80 plays each room on one core, without recorders. This is the worst of three runs, with the six side by side on one computer.
+Brawl is the example on real physics and Lua. No step was unhashed.
+
+| Room | Dearest step by its nature, µs (1,500); its control's | p99.9, µs | CPU, % | Fork and a whole-world hash: dearest step; CPU |
+|---|--:|--:|--:|--:|
+| Reference | 132; 149 | 310 | 0.6 | 5,199; 14.2 |
+| 1,500 scattered pages a step | 967; 902 | **1,557** | 3.7 | 9,999; 13.8 |
+| Four of those on a core | 1,096; 945 | 1,289 | 3.5 | |
+| Brawl | **6,812**; 5,072 | **9,518** | **7.6** | 10,074; 16.7 |
+| Brawl with four times the heap | **6,030**; 6,396 | **17,158** | **5.8** | 39,150; 31.6 |
+| Four Brawls on a core | **5,237**; 7,577 | **8,101** | **5.5** | |
+
+Brawl fails the Tick gate. Its own steps vary so much that its unrecorded control does too. Against a twin on the same core, its dearest step has **2,000 to 2,400** µs added.
+
+## The reference run
+
+`tickrec-load run bench/workloads/reference.toml` on one computer: 128 rooms, 12 full recorders and 2 marks a second for 240 s, over TLS. These are three
+runs of 2fe50b2, taken in turn with the last release. Every gate held in those of 2fe50b2, without part 3 of Tick.
+[Runs on a starved host](fleet.md#against-d517fa4) have missed these targets.
+
+| | Target | The three runs | a95e6c1 |
+|---|--:|--:|--:|
+| F8-to-rerun, p99 of ordinary presses, s | 0.9 | 0.84, 0.89, 0.83 | 0.84 to 0.85 |
+| In the first 10 s | 2 | 1.3, 1.5, 1.5 | 2.7 to 5.7 |
+| Acknowledgement, p99, ms | 100 | 24, 23, 22 | 18 to 19 |
+| Unmarked moment restored, p99, s | 2.5 | 2.0, 2.2, 2.2 | 2.1 to 2.2 |
+| Added to a step, p99.9, µs | 500 | 203, 168, 175 | 163 to 187 |
+| Steps with over 2 ms added, of 919,000 | | 0, 1, 0 | 0 to 6 |
+| Late steps | | 1, 0, 2 | 71 to 467 |
+| Recording CPU of a room, % | 2 | 0.9, 0.8, 0.9 | 0.8 |
+| Recording memory of a room, MB | 60 | 50 in each | 97 to 98 |
+| Bytes written, % of a world every 10 s | 5 | 4.2 in each | 4.1 to 4.2 |
+
+Three [later runs of 100 s](timing-the-graft-and-the-ledger.md), of 192a823b, also kept every gate. These have today's targets, some of which are stricter.
+
+| | Target | The three runs | ff0cc037 |
+|---|--:|--:|--:|
+| F8-to-rerun, p99 of ordinary presses, s | 0.5 | **1.09, 1.06, 1.09** | 1.04 to 1.15 |
+| In the first 10 s | 1.5 | **2.8, 1.8, 1.8** | 1.7 to 4.9 |
+| Acknowledgement, p99, ms | 100 | 94, 44, **120** | 22 to 162 |
+| Its median | | 11 in each | 13 to 14 |
+| Patched re-run, warm, p99, s | 1 | **1.64, 1.71, 1.70** | 8.9 to 9.1 |
+| Added to a step, p99.9, µs | 500 | 251, 220, 225 | 179 to 234 |
+| Recording CPU of a room, % | 0.8 | **1.14, 1.16, 1.22** | 0.83 to 0.95 |
+| Recording memory of a room, MB | 60 | 50 in each | 48 to 49 |
+| An edit on a quiet cluster, by `bench/ledger/edit.py`, p99, ms | 50 | 18, 17, 19 | |
