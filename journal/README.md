@@ -172,6 +172,8 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Suspicions that did not repeat](suspicions-not-reproduced.md)
 - [What fixing the bugs of e554561 cost](cost-of-the-fixes.md)
 - [The checks after the last fixes](last-checks.md)
+- [The check of 0.2.0](last-audit.md)
+- [Fault tests that changed since ff0cc037](changed-fault-tests.md)
 - [How blame finds a write](blame.md)
 - [How debug goes backwards](going-backwards.md)
 - [Every bug, with its cause and its test](bugs/README.md)

@@ -1,0 +1,73 @@
+# Fault tests that changed from ff0cc037 to 2833856c
+
+A model that wrote none of the changes read them, after [an earlier reading](second-reading-of-the-ledger.md) of the ledger's part. It is the checker of every row,
+except the last table's. It read each hunk that takes a line out of these, and judged by reading alone. It did not run the mutants or the models.
+
+- The unit tests of the gateway, recorder, uplink, protocol, scheduler, `os` and the SDK, and those of the load driver and of write marks.
+- The simulation, the audit and `tests/model/check`.
+- `tests/e2e/cluster`, `record`, `web` and `support`, and the tests of paging, serving, segments and released games.
+
+**Not read:** the other tests in `tests/e2e/replay`, `patch`, `checks` and `install`, the unit tests of verdicts and formats, which cause no faults, the models, and the text of the mutants.
+[Another reading](second-reading-of-verdicts.md) is about verdicts. A successor marked * is in a new file, and was matched by its name only.
+
+## As strict, or stricter
+
+| Tests | Change |
+|---|---|
+| `OldDisks`, all eleven | Three tests, each with two old and with two empty disks. They want a refusal with no quorum, and the right answer with one |
+| `InterruptedRelease`, four, and two of `LateEdit` | `LateChanges`* |
+| `Changes`: a reopened mark, `was`, a split, two recorders on a machine, a widening | They want the true answer where they wanted "unconfirmed" |
+| `LostCopies`: five on copies of edits and releases | One that wipes every disk in turn while another recorder crashes. It has no lost call, but the simulation does |
+| `OldReleasesTest`: repair, a drain, two backups. `RecordersReplaceLostTombstones…`. `AReleasedMarksTombstoneIsRepaired…` | `WinOverABackupOnceEveryHolderThatKnewIsGone`, `AReleaseOutlivesEveryKeeperThatStoredIt`, and `Keepers`* |
+| `Membership`, `Drill` and `Operations`: moved and copied recorders | `Fencing`*. A move now needs `tickrec move` |
+| `Edits`, two, on a recorder's room for them | `Bin.ALedgerThatIsFullOfRows…`* |
+| `AReleaseLearnsOfARevocation…`, `ARevocationThatMostMachinesMiss…`, `test_revoke_fails_while…` | The release is held back past the revocation. A revocation with no quorum must fail |
+| Look-ups after a restart, in the simulation and `test_directory.py` | A held mark must open, where it could be refused |
+| `WhenLiveSessionsFillTheDisk…` | `TightDisk`, three tests |
+| A slow release by filter, a room's token, a worker that missed a revocation, unhashed windows, unsent sessions | More cases or assertions |
+| `test_evicted_steps…`, `test_silent_history.py`, `SpaceThatFailedSyncsHoldUp…`, `test_a_chunk_that_the_game_never_touches…`, the tests of reads past the limit | A setting or a larger input brings the old premise about. The assertions stand |
+| `worker_query_test.cpp`, `mark_maker_test.cpp` | Moved |
+| The audit's gdb sessions | They give `--attach`, for the old way of working |
+| The simulation's rules on tombstones, and seven mutants of rules 12, 15 and 17 | Linearizability, checks of the keepers' votes, and 23 mutants of rules 24 to 31 |
+| The simulation's excuse for a full share | It takes both wordings of that one refusal |
+| The search for an order | It prunes, and tries a second way. Neither can accept an order that the old one would not |
+| `test_sweep.py`: lost workers, and a divergence | Changed before they landed. Every sweep must be exact, and the step is named |
+
+## Eased, because the promise changed
+
+None of these is as strict. Each asks for all that the manual now says.
+
+| Tests | They now allow | By |
+|---|---|---|
+| Some thirty of the gateway's, and of `test_directory.py`, `test_releases.py`, `test_lists.py` and `test_web_truth.py` | More machines, or fewer that fail at once. Two of six that fail together stop edits, where it took three | Rule 26 |
+| `ADrainIsUndoneWhenOnlyThatLeavesThreeMachines` is gone, and giving up most machines takes a rebuild | An operator's command | Rule 26 |
+| `AReleaseIsNotUndoneByNewGateways…`, `AGatewayThatIsCutOff…`, `AreNotMadeUpForByFollowUps…`, `AnOldDiskSaysNothing…`, two of the index on vouching, and three checks of the audit | A released mark opens or is listed, if the answer says that it is not confirmed | Rule 31 |
+| `LateEdit.IsNotStored` is gone | An edit that was given up may still count | Rule 27 |
+| Two of `Drill` on a restored recorder are gone | It waits for `tickrec move`, where it took its place by itself | Rule 30 |
+| `test_imported_marks.py`, and a comparison in the page | `identical` for the window, with the untried steps named | Rule 21 |
+| The audit's reasons for a refusal | `shares_uneven`, at the same fill as `share_full` | A new name |
+| The simulation's press, after a move only | A refusal in 4 s | A new case |
+
+Four expected failures became tests of a weaker promise, and were not fixed as they stood: a released mark on cut-off holders, an old owner in a split,
+an undo of a drain with most machines dead, and a drill's gateway, which must now only not destroy a mark. A fifth, of a mark that lost every disk, now leaves six keepers.
+Two are gone: screenshots on a lost machine, and rival edits on recorders of e554561.
+
+## Eased, with no change of promise
+
+| Test | Change | Judgement |
+|---|---|---|
+| `ChecksThatStepsInterrupt…`, `EachCheckpointShowsOneStep…` | The game stops for a checkpoint now and then, so they no longer show that one ends while it runs | Fair with the two new tests of rooms with no idle time, which do |
+| `DropsTheOldestWhenMemoryIsShort` | 4,500 bytes for 3,000 | The records have another form. Its assertions stand |
+| `ADiskThatHangs…` | Three disks of ten hang, for four of six | The quorum's price again |
+| `AMarkThatAWorkerWasTooOldFor…` | It no longer shows that an old worker is spared a second offer | The code for workers of e554561 is gone |
+| A seed's fingerprint | Only the size of three more replies | Weaker, as a check that a seed repeats |
+
+## Changed by the reader
+
+Another model read the first two, and found them as strict.
+
+| Test | Change |
+|---|---|
+| The audit's changes run | It contests only its own presses. It had once taken another script's mark too, and the judge crashed |
+| The audit's engines run | It also reads `docs/upgrading.md` for what has gone, and takes `equivalent` for what ff0cc037 called `identical` |
+| `calls_fuzz` | Six more calls |

@@ -1,0 +1,80 @@
+# The check of 0.2.0
+
+A model that wrote none of the product made these runs, with seed 1 and ff0cc037 as the last release. [The audit's README](../tests/audit/README.md#the-promises) lists the promises and their checks.
+The computer's 32 cores had a load of 80 to 250 throughout, so promises about time were only reported. [The changed fault tests](changed-fault-tests.md) have their own page.
+
+## The audit
+
+The repeat was on 2833856c, after the last fixes. In its 43,092 re-runs **no mark was lost, no re-run was inexact and no patch was given a wrong step. But only one of its six runs passed.**
+
+| Run | First, on 27d87bcc | The repeat | Its re-runs |
+|---|---|---|--:|
+| `servers`, which is new | Passed, once its own mistake was mended | Passed. Workers played 1,117, of which 35 started again and 11 were split. 134 verdicts on servers were right | 2,267 |
+| `changes` | The judge crashed on a mark that the audit had taken for its own. Without that mark, the record passes | **Failed** on one `inconclusive`. 11,972 requests were linearizable | 6,210 |
+| `engines` | **Failed:** three keys of `times_ms` had gone unannounced, and the audit did not know of two announced changes | **Failed** on one `inconclusive`. The page met no released mark | 4,665 |
+| `outage` | **Failed:** at a load of 240, 12 released marks re-ran, saying that the ledger had not answered | Does not count: no mark that was saved with no gateway was probed | 13,174 |
+| `upkeep` | Does not count: it met no patch and no old export | Does not count: it met no refused range and no old export | 8,616 |
+| `long` | On 4d3e7483. Does not count: under 10,000 re-runs, and no edit or re-run across a gap | Does not count: under 10,000 re-runs, and none across a gap | 8,160 |
+
+A run that does not count broke no check but those on time. The engineers re-run new marks first, and on this computer they seldom got further. Those runs are still owed on an idle one.
+
+**The two `inconclusive` verdicts.** In `engines`, 1 of 245 comparisons spanned the power cut of every recorder. Its reason blamed the patch for not getting through earlier steps, which probably could not be fetched.
+In `changes`, a `batch` of an old room's mark, after a gap in its log, met a half upgraded cluster as a recorder restarted. The record lacks its reason, and six later tries passed.
+
+**Three checks ask for more than the manual now promises,** and will fail when time is judged. They were left as they are.
+
+- With two of six recorders down, an edit can be refused. `a_fitting_token_is_let_in` met that in four runs.
+- A `tickrec` of ff0cc037 refuses a new room's checkpoint, with advice to upgrade. That check, `marks_open_whenever_a_copy_is_in_reach` and `questions_about_a_held_mark_are_answered` met it in `upkeep`.
+
+Brawl still passes the 2 ms: 510 of 2,700 steps were that much slower than unrecorded, and 38 faster. None of 200,870 steps of light rooms did.
+`sweep`, `bisect`, tracing a cause, backups and the Windows client came too late for the audit.
+
+**The audit's own mistake.** The new run first worked out a server's step from its clock, which is a step behind once it calls `tickrec_end_step`. It now counts frames.
+
+## The cases
+
+These scripts were written for earlier bugs, and are kept outside the tree. On 27d87bcc, 209 of the 231 for the bugs of e554561 passed as they stood.
+So did all 9 on default settings, the 10 from engines, and 10 of 11 from reports. Two were not run: one needs GCC 13, and one a build of a95e6c1.
+
+Three found faults. All three pass on 2833856c.
+
+| Case | Fault | Fixed in |
+|---|---|---|
+| `own-memory-saved-fields` | A fixed wrong answer was back. An engine whose patch saves two fields in another order was grafted, and differed 199 steps early | 47e03107 |
+| `frozen-uplink-no-build` | A killed room's rescued log was offered for ever to small disks, and evicted a live room's only base: 4 runs of 4 | 4d3e7483 |
+| `serve-ends-before-marked-step` | A starved uplink shortened a window whose base was stored: 1 run of 2 | 12949ee8 |
+
+| Cases that have lost their premise | Why | A copy passes |
+|---|---|---|
+| `lua-garbage-differs`, `enum-range-marker`, `split-dwarf-differs`, `wide-string-capacity`, `known-19` | They do not know `equivalent` | If it accepts that |
+| `known-14`, `known-15` | A verdict is now on the window | With `--from 0` |
+| `dead-disk-counts-as-copy`, `drain-waits-for-full-zone`, `moved-releases-are-unseen` | New servers wait, and a release goes to the bin | With `admit`, and the last with `--now` |
+| `moved-recorder-stalls-f8` | A moved recorder is fenced, so of three, presses wait | With `move` |
+| `lost-machines-block-releases` | No quorum | With `rebuild` |
+| `killed-player-fails-batch` | It waits for two players | If one will do |
+| `serve-trusts-released-import` | A raw system call is now noticed | If that is allowed |
+| `sample-lost-with-worker` | Its game no longer diverges | Not tried |
+
+Three still fail on stated limits: a bug made far rarer is proved, a game that sorts by address differs, and a released mark re-runs unconfirmed with no quorum.
+
+## The rest
+
+| Check | On | Result |
+|---|---|---|
+| The upgrade under load in three orders, and the fixtures | 27d87bcc, and 2833856c | All 36 tests passed, and then 38 |
+| 27 fuzzers, two of them new, for four minutes each | 27d87bcc | Nothing. Those of grafts, write marks, calls and values got through only 190 to 434 inputs. Cached worlds, the first world's rescue file, frame tables, revocation notices, `--renamed`, workers' and keepers' own calls, and later parsers have none |
+| ASan and UBSan | 27d87bcc | No report from 46 of 47 test programs, two seeds and 99 tests of processes. The gateway's tests had not ended after 45 minutes |
+| TSan | 27d87bcc | **Three races,** all in one test: the mirror reads a lent world's table of blocks while the room fills it. No test failed, and we have not shown that they are harmless. The other four programs are clean |
+| `./run demo` and `./run package`, in a minimal Debian 12 | 6bf5b141 | Passed. `./run test` was not run there |
+| The package alone, in another, as a plain user | 2833856c | A server was recorded, marked, re-run on a worker, proved fixed and swept. Its mark came back from a backup into a new cluster |
+
+## Can the worst known issues be fixed?
+
+| Issue | This reader's view of the argument |
+|---|---|
+| [Silent damage, and two lost machines](one-repair-planner.md) | Agreed. Those are three faults, for three copies |
+| Writes to the world from outside the game | Agreed. However well the write is seen, no log has what the game then read |
+| [Games that break the rules](bugs/known-2-state-outside.md) | Agreed, short of recording the whole process, or of answering F8 only after a re-run |
+| [A press in the next session](bugs/press-lands-in-the-next-session.md) | Agreed for today's call. To require the session would end it, and break existing games |
+| [Emptied keepers found a new ledger](bugs/more-failing-seeds-of-changes.md) | **Not agreed** that it cannot be fixed, and the journal does not claim so. One way was tried. Founding only on an operator's word is untried. It takes more lost disks than are promised |
+| [A static cache](late-set-up.md) | It could be fixed, and has been |
