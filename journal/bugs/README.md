@@ -533,6 +533,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [`batch --workers` failed while the gateways were down](batch-workers-needs-gateway.md)
 - [A burst of rooms with no gateway put up to twice the average on one recorder](burst-makes-hot-spot.md)
 - [Three tests of capture had been loosened](capture-tests-were-loosened.md)
+- [The mirror read a lent world's table of blocks while the room filled it](lent-world-races.md)
 - [A check ran out of memory for messages that it did not read](check-pays-for-unread-messages.md)
 - [A silent or late recorder's screenshots were taken not to exist](clients-silent-recorder.md)
 - [A mark made by command said that nothing was dropped](command-mark-hides-drops.md)

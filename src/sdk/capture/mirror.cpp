@@ -74,8 +74,7 @@ bool Mirror::take_transfer() {
   for (; transfer_.lacks_lines && !checkpoints_.empty(); ++dropped_) drop_oldest();
   std::vector<uint64_t> block_hashes(kept_.size());
   for (size_t block = 0; block < kept_.size(); ++block) {
-    take_block(block);
-    if (has_borrowed_world_) kept_[block] = first_pages(pages - block * kBlockPages);
+    has_borrowed_world_ ? take_lent_block(block) : take_block(block);
     block_hashes[block] = transfer_.blocks[block].hash;
   }
   if (!is_whole) return false;
@@ -103,9 +102,16 @@ void Mirror::take_same_step() {
   }
 }
 
+// All its pages can be borrowed, whichever of them the room keeps just now.
+void Mirror::take_lent_block(size_t block) {
+  kept_[block] = first_pages(changed_at_.size() - block * kBlockPages);
+  for_each_page(block, kept_[block], [&](size_t page) { changed_at_[page] = transfer_.step; });
+}
+
 void Mirror::take_block(size_t block) {
   PageTransfer::Block& shared = transfer_.blocks[block];
-  const PageSet arrived = shared.kept & ~std::exchange(kept_[block], shared.kept);
+  const PageSet kept = shared.kept;
+  const PageSet arrived = kept & ~std::exchange(kept_[block], kept);
   if ((arrived | shared.changed) == 0) return;
   // In this order, since the next mirror looks for lines only where pages have changed.
   const PageTransfer::Run run = std::exchange(shared.lines, {});
@@ -147,13 +153,13 @@ void Mirror::let_go_of_stored_pages() {
   free_slots(space_, std::move(slots));
 }
 
-void Mirror::borrow(size_t block) const {
+bool Mirror::borrow(size_t block) const {
   size_t wanted = transfer_.wanted_block;
   if (wanted != PageTransfer::kNoMoreBlocks)
     transfer_.wanted_block.compare_exchange_strong(wanted, block);
   transfer_.block_wanted.ring();
-  transfer_.block_lent.wait_until(
-      [&] { return std::atomic_ref(transfer_.blocks[block].kept) != 0 || !transfer_.is_lending; },
+  return transfer_.block_lent.wait_until(
+      [&] { return transfer_.blocks[block].kept != 0 || !transfer_.is_lending; },
       kPatienceForWorld);
 }
 
@@ -162,22 +168,32 @@ void Mirror::give_back_world() {
   transfer_.block_wanted.ring();
 }
 
-// This races with the room on purpose. tools/tsan-suppressions.txt names it.
+// This races with the room on purpose, and tools/tsan-suppressions.txt names it. Any slot's number
+// is within the space, and the caller uses nothing of the result if the block's version has moved.
+PageTransfer::Run Mirror::copy_live_block(size_t block, PageSet pages, std::span<char> out) const {
+  const PageTransfer::Run run = transfer_.blocks[block].lines;
+  for_each_page(block, pages, [&](size_t page) {
+    char* const to = &out[page % kBlockPages * kPageBytes];
+    const uint32_t slot = std::atomic_ref(transfer_.slots[page]);
+    slot == PageTransfer::kNoSlot
+        ? std::memset(to, 0, kPageBytes)
+        : std::memcpy(to, PageTransfer::slot_in(space_, slot), kPageBytes);
+  });
+  std::atomic_thread_fence(std::memory_order_acquire);
+  return run;
+}
+
 bool Mirror::read_newest(size_t block, PageSet pages, std::span<char> out) const {
   const PageTransfer::Block& shared = transfer_.blocks[block];
-  if (transfer_.is_lending) borrow(block);
   for (Duration waited{}; waited < kPatienceForBlock; waited += kRetry) {
-    if (const uint32_t version = shared.version; version % 2 == 0) {
-      const PageTransfer::Run run = shared.lines;
-      if ((pages & ~shared.kept) != 0) return false;
-      for_each_page(block, pages, [&](size_t page) {
-        char* const to = &out[page % kBlockPages * kPageBytes];
-        const uint32_t slot = std::atomic_ref(transfer_.slots[page]);
-        slot == PageTransfer::kNoSlot
-            ? std::memset(to, 0, kPageBytes)
-            : std::memcpy(to, PageTransfer::slot_in(space_, slot), kPageBytes);
-      });
-      std::atomic_thread_fence(std::memory_order_acquire);
+    // Each time, since a room that is still serving an earlier wish may drop the block.
+    const bool is_lent = transfer_.is_lending;
+    if (is_lent && !borrow(block)) return false;
+    const uint32_t version = shared.version;
+    const bool is_kept = (pages & ~shared.kept) == 0;
+    if (!is_kept && !is_lent) return false;
+    if (is_kept && version % 2 == 0) {
+      const PageTransfer::Run run = copy_live_block(block, pages, out);
       if (shared.version == version) {
         for_each_run(run, [&](BytesView lines) { apply_changed_lines(lines, pages, out); });
         return true;

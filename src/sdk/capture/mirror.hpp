@@ -80,9 +80,13 @@ class Mirror {
   void for_each_run(PageTransfer::Run run, const auto& visit) const;
   // As of the newest checkpoint. Returns false if the room has stopped while changing the block.
   bool read_newest(size_t block, PageSet pages, std::span<char> out) const;
-  void borrow(size_t block) const;
+  // Returns the block's newest lines. They and `out` may be torn.
+  PageTransfer::Run copy_live_block(size_t block, PageSet pages, std::span<char> out) const;
+  // Waits until the room keeps the block, or has stopped lending. False if it does neither.
+  bool borrow(size_t block) const;
   bool take_transfer();
   void take_same_step();
+  void take_lent_block(size_t block);
   void take_block(size_t block);
   void drop_oldest();
   void let_go_of_stored_pages();

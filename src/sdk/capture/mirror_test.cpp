@@ -126,6 +126,26 @@ TEST_F(MirrorTest, ALentWorldIsReadByEachMirrorUntilOneGivesItBack) {
   expect_exact_checkpoints(*mirror, base);
 }
 
+TEST_F(MirrorTest, ALentBlockThatIsDroppedWhileItIsReadIsBorrowedAgain) {
+  step([&] { writer_.scatter(5000); });
+  filler_.fill_unasked(0);
+  Mirror mirror(*transfer_, space_.bytes(), {.steps = 20, .undo_bytes = limits::kWorldBytes});
+  ASSERT_EQ(mirror.catch_up(), Step(1));
+  // The room is halfway through dropping it, since an earlier mirror had read on.
+  PageTransfer::Block& first = transfer_->blocks[0];
+  first.kept = first_pages(kBlockPages);
+  ++first.version;
+  const std::jthread room([&](const std::stop_token& stop) {
+    while (transfer_->block_wanted.count() < 2 && !stop.stop_requested())
+      std::this_thread::sleep_for(1ms);
+    first.kept = 0;
+    ++first.version;
+    filler_.finish_lending();
+  });
+  expect_exact_checkpoints(mirror);
+  mirror.give_back_world();
+}
+
 TEST_F(MirrorTest, ALentWorldThatNobodyReadsIsCopied) {
   step([&] { writer_.scatter(5000); });
   filler_.fill_unasked(0);

@@ -27,6 +27,8 @@ class PageCopy {
   StateHash hash();
   // Hashes a block that is not kept, in a world that is standing still.
   void hash_in_place(size_t block);
+  // Straight after the update() that brings in such a block, whose hash is therefore known.
+  void keep_hash(size_t block) { blocks_[block].unhashed = 0; }
   // Takes the block out of the copy. Its memory is used for the next pages that arrive.
   void drop(size_t block);
 

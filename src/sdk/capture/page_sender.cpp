@@ -57,7 +57,7 @@ void PageSender::copy_whole_block(size_t block) {
   QuarterSets all{};
   all.fill(first_pages(world_.size() / kPageBytes - block * kBlockPages));
   copy_.update(block, all);
-  copy_.hash_changes(block);
+  transfer_.is_lending ? copy_.keep_hash(block) : copy_.hash_changes(block);
 }
 
 void PageSender::finish_lending() {
@@ -174,7 +174,7 @@ bool PageSender::hand_over() {
   transfer_.world_pages = world_.size() / kPageBytes;
   size_t pages_kept = 0;
   for (const PageTransfer::Block& block : std::span(transfer_.blocks).first(suspect_.size()))
-    pages_kept += std::popcount(block.kept);
+    pages_kept += std::popcount(block.kept.load());
   transfer_.has_every_page = pages_kept == transfer_.world_pages || transfer_.is_lending;
   is_filling_ = false;
   steps_waited_ = 0;

@@ -32,8 +32,8 @@ struct alignas(kPageBytes) PageTransfer {
   struct Block {
     // Odd while the room changes the block. A reader that saw it change starts again.
     std::atomic<uint32_t> version;
-    PageSet kept;   // The pages of the copy. The mirror takes some out, in kFull.
-    uint64_t hash;  // Of all the block's pages, in kFull.
+    std::atomic<PageSet> kept;  // The pages of the copy. The mirror takes some out, in kFull.
+    uint64_t hash;              // Of all the block's pages, in kFull.
 
     // Since the mirror last cleared them.
     PageSet changed;
@@ -47,7 +47,8 @@ struct alignas(kPageBytes) PageTransfer {
   Bell asked;
 
   // A room with a large world lends it for the first checkpoint, and takes no step meanwhile. It
-  // keeps only a few blocks from the wanted one on, and counts as having every page.
+  // keeps only a few blocks from the wanted one on, and counts as having every page. Until it has
+  // done, the blocks stay the room's even in kFull, but it leaves their hashes alone.
   static constexpr size_t kNoMoreBlocks = SIZE_MAX;
   std::atomic<bool> is_lending;
   std::atomic<size_t> wanted_block;
@@ -59,8 +60,8 @@ struct alignas(kPageBytes) PageTransfer {
   StateHash hash;
   size_t world_pages;
   Duration time_to_fill;
-  bool has_every_page;
-  bool lacks_lines;  // They did not all fit, so no earlier checkpoint can be read.
+  std::atomic<bool> has_every_page;  // The room also sets it as it stops lending.
+  bool lacks_lines;                  // They did not all fit, so no earlier checkpoint can be read.
   std::array<Block, limits::kWorldBytes / kBlockBytes> blocks;
   std::array<uint32_t, kMostPages> slots;  // Of the kept pages.
 };
