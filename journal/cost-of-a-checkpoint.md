@@ -69,7 +69,7 @@ We expected 15 ms of a base from spooling, and got none. Sending had been using 
 
 It was 150 lines of processor instructions that repeat OpenSSL, in the code that names every stored byte, and it made three callers gather objects in fours.
 tickrec stands on libraries, and a twentieth of a checkpoint is no reason to stop. Nearly all of the base's gain went with it: **what is kept saves a base memory, but no time that shows.**
-A shortcut's uplink keeps about a tenth, by the rows above. [Performance](../docs/performance.md#other-commands) has figures without it, from a quieter computer, so they cannot be compared with these.
+A shortcut's uplink keeps about a tenth, by the rows above. [Another page](earlier-figures.md#other-commands) has figures without it, from a quieter computer, so they cannot be compared with these.
 
 ## Tried in probes, and not built
 

@@ -95,3 +95,53 @@ Three [later runs of 100 s](timing-the-graft-and-the-ledger.md), of 192a823b, al
 | Recording CPU of a room, % | 0.8 | **1.14, 1.16, 1.22** | 0.83 to 0.95 |
 | Recording memory of a room, MB | 60 | 50 in each | 48 to 49 |
 | An edit on a quiet cluster, by `bench/ledger/edit.py`, p99, ms | 50 | 18, 17, 19 | |
+
+## Without gateways, and overloaded
+
+One run each on one-core machines. Every mark was listed, every re-run was exact, and the Recovers gate held.
+
+| Workload | Machines | Result |
+|---|--:|---|
+| `control-plane.toml`, 4f52a55 | 100 | F8-to-rerun at p99 was 1.7 s with all gateways paused, and 1.7 s after the faults |
+| The same, 8433709 | 300 | 1.6 s and 1.6 s |
+| `mark-storm.toml`, 11ec31b: 50,000 marks in a minute, and every gateway restarted | 100 | All saved, and none copied needlessly. Acknowledgements took 25 ms at p99 before, and 29 after |
+| The same marks on three times the machines and rooms, 0f78d93 | 300 | The same. 26 ms before and after |
+
+| On one shared computer | |
+|---|---|
+| A gateway with a twentieth of a core hears 1,000 recorders again, after a pause of 70 s | 8 s |
+| A gateway under 1,000 recorders, 4,000 rooms and 25 marks a second, all fakes | 8 to 10% of a core |
+| After ten million releases, refusals and sessions: searches, heaps and a gateway's restart | At most 1.09 times a young cluster's |
+| The same: a recorder's restart; resident memory | **1.19 times; up to 1.64 times** |
+| A recorder's index, of its budget (target 0.2%) | **1.3%** |
+
+## Other commands
+
+`find` over ten minutes of the reference room takes 3.8 to 4.2 s on 16 cores, which is about a tenth of G (3f789f5).
+These are from `bench/reruns/run` at e1b9bb7 on one computer, taken in turn with a95e6c1, whose figures are in brackets:
+
+| Seconds, the worst of three | Reference | Brawl | Scattered writes | A 400 MB world | 8 hours | Ashfall |
+|---|--:|--:|--:|--:|--:|--:|
+| `rerun`, empty cache, one core | 0.73 (0.75) | 1.46 | 0.94 (1.71) | 1.12 (1.14) | 0.04 (0.04) | 0.41 (0.35) |
+| `inspect` | 0.76 (0.75) | 1.43 | 0.93 (0.96) | 1.17 (1.26) | 0.06 (0.04) | 0.38 (0.37) |
+| `history` | 0.77 (0.76) | 1.65 | 1.37 (2.24) | 1.14 (1.25) | 0.06 (0.05) | 0.35 (0.34) |
+| `export`; `import` | 0.10; 0.04 | 0.08; 0.04 | 0.13; 0.05 | 0.53; 0.20 | 0.07; 0.04 | 0.08; 0.04 |
+
+On a shared computer, `bench/web/run` shows any step of a 400 MB world in 2.1 s, and of an 8-hour session in 0.7.
+
+| With 50,000 marks, by `bench/large/run` and `bench/recorder/run.py` on a shared computer | Seconds |
+|---|--:|
+| `marks`, a search, `show`, `edit` or `status` | 0.16 or less |
+| `marks --limit 0`; `release --all`; `drain` | 3.3; 10; 22 to 106 |
+| A recorder restarts, and has listed them | 5.2 |
+| Repair, with two of five recorders destroyed (a95e6c1) | 38 |
+
+| `bench/recorder/checkpoint_cost.py` on a shared computer: ms of processor time, the worst of three | Uplink | Three recorders | Re-run |
+|---|--:|--:|--:|
+| A reference room's first base | 160 | 134 | 49 |
+| A scattered room's shortcut | 151 | 136 | 144 |
+
+[No one stage](cost-of-a-checkpoint.md) is much of that.
+
+One recorder core takes 5,400 rooms' whole streams (a95e6c1).
+By `bench/rooms/run`, one core holds 14 reference rooms unrecorded, and 10 with their uplinks and three recorders. With 11, up to 0.29% of steps are late, where 0.2% is allowed.
