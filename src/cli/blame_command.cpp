@@ -46,47 +46,18 @@ struct Blame {
     arguments.optional("--limit", limit, "With --all: the latest steps to list (default: 100)");
   }
 
-  rerun::Blame search(rerun::Recording& recording) const {
-    StepRange steps = recording.finished_steps(target.choice);
-    if (target.choice.step && !target.build.empty())
-      steps.first = target.patch_start(recording, steps);
-    rerun::ShownBuild build = target.shown(recording, steps);
-    const auto search_in = [&](StepRange range) {
-      return rerun::despite_interruptions([&] {
-        return rerun::blame(build, range, path, all ? limit.value_or(kUsualSteps) : 1,
-                            progress_line());
-      });
-    };
-    rerun::Blame found = search_in(steps);
-    if (!found.writes.empty() || target.choice.from || build.is_patched()) return found;
-    const Step earliest = recording.with_lead_up(steps).first;
-    // Each look goes back twice as far, so the cost follows the write's age.
-    for (uint64_t reach = 30ULL * recording.session().steps_per_second() + 1;
-         found.writes.empty() && earliest < found.searched.first; reach *= 2) {
-      const Step last = found.searched.first;
-      found = search_in({all ? earliest : last - std::min<uint64_t>(reach, last - earliest), last});
-    }
-    found.searched.last = steps.last;
-    found.unverified = recording.unhashed(found.searched);
-    return found;
-  }
-
   Exit run(Context& context) const {
     if (limit && (*limit == 0 || !all))
       fail(Cause::kInvalid, "--limit needs --all, and must be at least 1");
     const auto recording = target.open(context);
-    rerun::Blame found = search(*recording);
+    rerun::BlameQuestion question{path, target.choice};
+    if (all) question.listed_steps = limit.value_or(kUsualSteps);
+    const rerun::Blame found =
+        rerun::blame(*recording, target.trial(*recording, target.build, ""), question);
     Context::progress("");
-    if (found.writes.empty() && recording->has_missed_steps())
-      warn_of_silence(std::max(recording->silent_recorders(), 1U));
-    if (found.writes.empty() && !found.value)
-      fail(Cause::kNotFound, "in {} there is no {}", found.searched, printable(path));
-    if (!all && !found.writes.empty())
-      found.writes.erase(found.writes.begin(), found.writes.end() - 1);
+    warn_of_silence(found.silent_recorders);
     if (context.json()) {
-      Json json = to_json(found);
-      json["path"] = path;
-      Context::print(json);
+      Context::print(to_json(found));
       return Exit::kOk;
     }
     if (found.writes.empty())

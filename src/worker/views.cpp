@@ -7,6 +7,7 @@
 #include "base/text.hpp"
 #include "game/loader/definition.hpp"
 #include "protocol/gateway.pb.h"
+#include "rerun/causes/blame.hpp"
 #include "rerun/trial/batch.hpp"
 #include "worker/frames.hpp"
 
@@ -39,6 +40,21 @@ std::string report_view(const Query& query, rerun::Recording& recording, rerun::
   trial.prove = number(query, "quick").value_or(0) == 0;
   trial.jobs = kJobsForAProof;
   return to_line(rerun::full_report(recording, trial));
+}
+
+std::string blame_view(const Query& query, rerun::Recording& recording, rerun::Trial trial) {
+  rerun::BlameQuestion question{text(query, "path"),
+                                {.step = number(query, "step"), .to = number(query, "to")}};
+  if (trial.first_step_is_chosen) question.steps.from = number(query, "from");
+  return to_line(to_json(rerun::blame(recording, std::move(trial), question)));
+}
+
+using PlayedView = std::string (*)(const Query&, rerun::Recording&, rerun::Trial);
+
+// One that is played anew each time, or null.
+PlayedView played_view(const std::string& name) {
+  if (name == "report") return report_view;
+  return name == "blame" ? blame_view : nullptr;
 }
 
 struct Occasion {
@@ -96,7 +112,8 @@ TimelineView timeline_view(const std::string& name) {
   if (name == "inspect") return inspect_view;
   if (name == "history") return history_view;
   if (name == "frames") return frames_view;
-  fail(Cause::kInvalid, "there is no view '{}'; there are report, inspect, history and frames",
+  fail(Cause::kInvalid,
+       "there is no view '{}'; there are report, inspect, history, blame and frames",
        printable(name));
 }
 
@@ -117,7 +134,8 @@ std::string Views::choose_build(const Query& query, rerun::Trial& trial) {
 }
 
 std::string Views::answer(const Query& query, const Bench& bench) {
-  const TimelineView view = query.view() == "report" ? nullptr : timeline_view(query.view());
+  const PlayedView play = played_view(query.view());
+  const TimelineView view = play != nullptr ? nullptr : timeline_view(query.view());
   const rerun::StepChoice choice{.from = number(query, "from"), .to = number(query, "to")};
   protocol::DescribeMark describe;
   describe.set_mark(query.mark());
@@ -141,8 +159,7 @@ std::string Views::answer(const Query& query, const Bench& bench) {
   const std::string build = choose_build(query, trial);
 
   Json common{{"build", build.empty() ? Json() : Json(build)}};
-  if (view == nullptr)
-    return with_members(report_view(query, recording(), std::move(trial)), common);
+  if (play != nullptr) return with_members(play(query, recording(), std::move(trial)), common);
 
   Recent<Played>& recent = trial.steps.count() == 1 ? single_steps_ : timelines_;
   const auto played =

@@ -104,6 +104,33 @@ export interface History {
   more: boolean;
 }
 
+export interface SourceFrame {
+  function: string;
+  file: string | null;
+  line: number | null;
+}
+
+export interface Write {
+  step: number;
+  old: string;
+  new: string;
+  /** The innermost frame of the game's own source. */
+  at: SourceFrame | null;
+  /** It was to a pointer, a container or a table that leads to the value. */
+  on_path: boolean;
+  /** Empty if the write was not seen. */
+  stack: SourceFrame[];
+}
+
+export interface Blame {
+  first_step: number;
+  last_step: number;
+  value: string | null;
+  unverified_steps: [first: number, last: number][];
+  silent_recorders: number;
+  writes: Write[];
+}
+
 export type Look = [kind: number, rgba: number, a: number, b: number, text: string];
 
 export interface Frames {

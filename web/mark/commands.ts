@@ -9,17 +9,30 @@ function quoted(word: string): string {
   return `'${word.replace(/\p{C}/gu, "").replace(/^-+/, "").replaceAll("'", `'\\''`)}'`;
 }
 
-export function rerunCommand({ mark, build, afresh, chosen }: Scene): string {
-  const patch = `${build ? " --build PATCHED.so" : ""}${afresh ? " --afresh" : ""}`;
+function patchFlags({ build, afresh }: Scene): string {
+  return `${build ? " --build PATCHED.so" : ""}${afresh ? " --afresh" : ""}`;
+}
+
+export function rerunCommand(scene: Scene): string {
+  const { mark, chosen } = scene;
   const steps = chosen ? ` --from ${chosen.first} --to ${chosen.last}` : "";
-  return `tickrec rerun ${shortId(mark.value.id)}${patch}${steps}`;
+  return `tickrec rerun ${shortId(mark.value.id)}${patchFlags(scene)}${steps}`;
+}
+
+export function blameCommand(scene: Scene, step: number, isPatched: boolean): string {
+  const from = scene.chosen ? ` --from ${scene.chosen.first}` : "";
+  const flags = `--step ${step}${isPatched ? patchFlags(scene) + from : ""}`;
+  return `tickrec blame ${shortId(scene.mark.value.id)} ${quoted(scene.path.value)} ${flags}`;
+}
+
+export function commandLine(command: string): HTMLElement {
+  return button("command", () => copy(command), h("code", "", command), h("span", "dim", "Copy"));
 }
 
 function commandsOf(scene: Scene): string[] {
   const id = shortId(scene.mark.value.id);
   const step = scene.playhead.step.value;
-  // A step in which the game stopped has no world.
-  const shown = Math.min(step, scene.films[0].rerun.end.value?.step ?? step);
+  const shown = scene.films[0].rerun.lastWorldBy(step);
   return [
     rerunCommand(scene),
     `tickrec inspect ${id} --step ${shown} ${scene.path.value && quoted(scene.path.value)}`.trim(),
@@ -31,10 +44,8 @@ function commandsOf(scene: Scene): string[] {
 export function commandsPanel(scene: Scene): HTMLElement {
   const commands = h("div", "");
   const about = h("p", "hint");
-  const line = (command: string) =>
-    button("command", () => copy(command), h("code", "", command), h("span", "dim", "Copy"));
   for (const part of [scene.playhead.step, scene.path, scene.films[0].rerun.end]) {
-    part.watch(() => fill(commands, ...commandsOf(scene).map(line)));
+    part.watch(() => fill(commands, ...commandsOf(scene).map(commandLine)));
   }
   scene.mark.watch(({ window, bytes, holders, released }) => {
     if (released) return fill(about, "It has been released, and holds nothing.");

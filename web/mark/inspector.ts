@@ -4,13 +4,13 @@ import { oneAtATime, Watched } from "../common/async";
 import { badge } from "../common/badges";
 import { button, cells, fill, h, messageOf, panel, problem, table } from "../common/dom";
 import type { Inspection, Value } from "../common/types";
+import { BlameSection } from "./blame";
 import { historyOf } from "./history";
-import type { Scene } from "./scene";
+import { type Scene, SIDES } from "./scene";
 import { differ, isScalar, isWithin, join, partsOf, preview, stepsOf, withLeftOut } from "./values";
 
 const MOST_ROWS = 200;
 const RETRY_MS = 2000;
-const SIDES = ["Original", "Patched"];
 
 /** An Error if this side's world has nothing at the path. */
 type Answer = Inspection | Error;
@@ -24,6 +24,7 @@ export class Inspector {
   readonly pathBox = h("input", { placeholder: "Go to a path, as in list[3].field   /" });
   /** The original's latest, for the step's actions. */
   readonly inspection = new Watched<Inspection | undefined>(undefined);
+  readonly blame: BlameSection;
   private readonly verdict = h("span", "");
   private readonly crumbs = h("nav", "crumbs");
   private readonly values = h("div", "values", h("div", "loading"));
@@ -45,7 +46,8 @@ export class Inspector {
       const chosen = (event.target as HTMLElement).closest("tr")?.dataset["path"];
       if (chosen) path.set(chosen);
     };
-    const body = h("div", "scroll", this.values, this.histories);
+    this.blame = new BlameSection(scene);
+    const body = h("div", "scroll", this.values, this.blame.element, this.histories);
     const heading = [h("h2", "", "State"), h("span", "spacer"), this.verdict];
     this.element = panel("inspector", heading, this.pathBox, this.crumbs, body);
 
@@ -79,6 +81,7 @@ export class Inspector {
     fill(this.crumbs, ...labels.map(crumb));
     this.historyPath = undefined;
     fill(this.histories);
+    this.blame.withdraw();
     fill(this.values, h("div", "loading"));
   }
 
@@ -135,6 +138,7 @@ export class Inspector {
     const reported = step === this.scene.firstDifference ? this.scene.firstDiffering : [];
     const value = values.find((each) => each !== undefined);
     if (value === undefined) return fill(this.values, h("p", "hint", messageOf(answers[0])));
+    if (isScalar(value)) this.blame.offer();
     if (isScalar(value) && this.historyPath !== path) void this.showHistory(path);
 
     const sides = values.map(

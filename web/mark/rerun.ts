@@ -1,7 +1,7 @@
 import { get, getExact } from "../common/api";
 import { Watched } from "../common/async";
 import type { Params } from "../common/router";
-import type { Frames, History, Inspection, Steps } from "../common/types";
+import type { Blame, Frames, History, Inspection, Steps } from "../common/types";
 
 const INSPECTED_VALUES = 3000;
 
@@ -50,6 +50,11 @@ export class Rerun {
     this.end.set(undefined);
   }
 
+  /** A step in which the game stopped has no world, and nor has a later one. */
+  lastWorldBy(step: number): number {
+    return Math.min(step, this.end.value?.step ?? step);
+  }
+
   frames(step: number, count: number): Promise<Frames> {
     return this.askAt<Frames>(get, "frames", step, { count });
   }
@@ -61,6 +66,13 @@ export class Rerun {
   async history(path: string): Promise<History> {
     await this.play();
     return this.ask<History>(getExact, "history", { path });
+  }
+
+  /** It looks back past these steps, but not past where a patch takes over. */
+  blame(step: number, path: string, signal: AbortSignal): Promise<Blame> {
+    const { mark, steps, build, afresh, whole } = this.options;
+    const from = build && !whole ? steps.first : undefined;
+    return get<Blame>(`marks/${mark}/rerun/blame`, { path, step, from, build, afresh }, signal);
   }
 
   /**

@@ -4,6 +4,9 @@ import type { Mark, Steps, Timeline } from "../common/types";
 import type { Film } from "./film";
 import type { Playhead } from "./playhead";
 
+/** What a comparison calls each of its films. */
+export const SIDES = ["Original", "Patched"];
+
 /** What lies around a mark. It grows for a while after F8, as uploads arrive. */
 export interface Surroundings extends Timeline {
   /** False while the mark's holders cannot be asked, so that any list may lack entries. */

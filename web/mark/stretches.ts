@@ -38,7 +38,7 @@ export function addressOf(scene: Scene, step = scene.playhead.step.value): strin
   });
 }
 
-const canShow = ({ held, compared }: Scene, step: number) =>
+export const canShow = ({ held, compared }: Scene, step: number) =>
   contains(held.value, step) && contains(compared ?? held.value, step);
 
 /** It opens next to the steps that it leaves. */

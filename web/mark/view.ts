@@ -101,6 +101,7 @@ function lookKeys(
     },
     { keys: ["/"], does: "Inspect a path", run: () => inspector.pathBox.select() },
     { keys: ["Backspace"], does: "Inspect what contains it", run: () => inspector.goUp() },
+    { keys: ["b"], does: "Find what wrote the value", run: () => inspector.blame.ask() },
   ];
 }
 

@@ -179,7 +179,8 @@ os::Task<Answered> while_wanted(os::Loop& loop, const Request& request, os::Task
 }
 
 Answer refuse_view(Request request) {
-  fail(Cause::kInvalid, "there is no view '{}'; there are report, inspect, history and frames",
+  fail(Cause::kInvalid,
+       "there is no view '{}'; there are report, inspect, history, blame and frames",
        printable(request.wildcards[1]));
   co_return {};
 }
@@ -205,9 +206,10 @@ Answer ask_worker(Backend backend, std::shared_ptr<Reruns> reruns, std::string v
     fail(Cause::kUnavailable, "no worker is up; start one with 'tickrec worker'");
   const std::string build =
       query.body().empty() ? request.text("build") : format::object_id(query.body()).hex();
-  // A report is played anew each time. The other views come from what was played before.
+  // These two are played anew each time. The other views come from what was played before.
   auto player = std::make_shared<os::Address>();
-  if (view != "report") player = reruns->players.find_or_keep(mark + build, player);
+  if (view != "report" && view != "blame")
+    player = reruns->players.find_or_keep(mark + build, player);
   const schedule::WorkerChoice choice = choice_for(backend, mark, *player);
   const std::shared_ptr<const Bytes> sent_earlier = reruns->builds.find(build);
   const auto ask = [&] {
@@ -254,6 +256,7 @@ void add_recording_routes(http::Site& site, const Backend& backend) {
   add_view("report", {"check", "quick"});
   add_view("inspect", {"step", "path", "limit"});
   add_view("history", {"path"});
+  add_view("blame", {"step", "path"});
   add_view("frames", {"step", "count", "every"});
   for (const char* method : {"GET", "POST"})
     site.add({method, "/api/v1/marks/*/rerun/*", kReaders, refuse_view});

@@ -3,6 +3,7 @@
 #include <deque>
 #include <nlohmann/json.hpp>
 
+#include "base/text.hpp"
 #include "rerun/causes/path_state.hpp"
 
 namespace tickrec::rerun {
@@ -15,11 +16,10 @@ Json json_of(const SourceFrame& frame) {
           {"lua", frame.is_lua}};
 }
 
-}  // namespace
-
-Blame blame(ShownBuild& build, StepRange steps, const std::string& path, uint64_t most_steps,
-            const Progress& progress) {
-  Blame found{steps};
+// Finds the steps after which the value differs, and the writes in the last `most_steps` of them.
+Blame search_in(ShownBuild& build, StepRange steps, const std::string& path, uint64_t most_steps,
+                const Progress& progress) {
+  Blame found{path, steps};
   const std::vector<types::PathPart> parts = types::parse_path(path);
   std::deque<Step> changes;
   Follower follower(path);
@@ -48,7 +48,48 @@ Blame blame(ShownBuild& build, StepRange steps, const std::string& path, uint64_
   const auto replay = build.replay({changes.front() - 1, changes.back()}, {});
   for (const Step step : changes) {
     while (replay->step() < step - 1) replay->advance();
-    std::ranges::move(writes_in_next_step(*replay, path), std::back_inserter(found.writes));
+    std::ranges::move(writes_in_next_step(*replay, path, progress),
+                      std::back_inserter(found.writes));
+  }
+  return found;
+}
+
+}  // namespace
+
+Blame blame(Recording& recording, Trial trial, const BlameQuestion& question) {
+  StepRange steps = recording.finished_steps(question.steps);
+  trial.steps = steps;
+  if (trial.patched) trial.steps.first = patch_start(recording, question.steps, steps);
+  if (question.steps.step) steps = trial.steps;
+  const Progress progress = trial.progress;
+  ShownBuild build(recording, std::move(trial));
+  const auto search = [&](StepRange range) {
+    return despite_interruptions([&] {
+      return search_in(build, range, question.path, question.listed_steps.value_or(1), progress);
+    });
+  };
+  Blame found = search(steps);
+  if (found.writes.empty() && !question.steps.from && !build.is_patched()) {
+    const Step earliest = recording.with_lead_up(steps).first;
+    // Each look goes back twice as far, so the cost follows the write's age.
+    for (uint64_t reach = 30ULL * recording.session().steps_per_second() + 1;
+         found.writes.empty() && earliest < found.searched.first; reach *= 2) {
+      const Step last = found.searched.first;
+      found = search({question.listed_steps ? earliest : std::max(earliest, last - reach), last});
+    }
+    found.searched.last = steps.last;
+    found.unverified = recording.unhashed(found.searched);
+  }
+  if (found.writes.empty()) {
+    if (recording.has_missed_steps())
+      found.silent_recorders = std::max(recording.silent_recorders(), 1U);
+    if (!found.value) {
+      fail(Cause::kNotFound, "in {} there is no {}{}", found.searched, printable(question.path),
+           found.silent_recorders > 0 ? "; a recorder that cannot be heard may have earlier steps"
+                                      : "");
+    }
+  } else if (!question.listed_steps) {
+    found.writes.erase(found.writes.begin(), found.writes.end() - 1);
   }
   return found;
 }
@@ -65,11 +106,13 @@ Json to_json(const Blame& blame) {
                       {"on_path", write.is_on_path},
                       {"stack", std::move(stack)}});
   }
-  return {{"first_step", blame.searched.first.number()},
+  return {{"path", blame.path},
+          {"first_step", blame.searched.first.number()},
           {"last_step", blame.searched.last.number()},
           {"value", blame.value ? Json(*blame.value) : Json()},
           {"changed_steps", blame.changed_steps},
           {"unverified_steps", to_json(blame.unverified)},
+          {"silent_recorders", blame.silent_recorders},
           {"writes", std::move(writes)}};
 }
 

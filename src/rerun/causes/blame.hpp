@@ -6,19 +6,28 @@
 
 namespace tickrec::rerun {
 
+struct BlameQuestion {
+  std::string path;
+  // Without `from`, the recorded build is searched before these steps too, until a write is found.
+  StepChoice steps;
+  // Asks for each write in so many of the last steps that changed it, and not only for the last.
+  std::optional<uint64_t> listed_steps;
+};
+
 struct Blame {
+  std::string path;
   StepRange searched;
   std::optional<std::string> value;  // At the last of those, unless it is absent.
   uint64_t changed_steps = 0;
   std::vector<ValueWrite> writes;  // Oldest first.
   StepSet unverified;
+  unsigned silent_recorders = 0;  // If no write was found, and they may have earlier steps.
 };
 
-// Finds the steps after which the value differs, and lists the writes that changed it in the last
-// `most_steps` of them. Throws as a Replay does, and kInvalid if the path is wrong or names a
-// struct or a list.
-Blame blame(ShownBuild& build, StepRange steps, const std::string& path, uint64_t most_steps,
-            const Progress& progress);
+// Plays the trial's patch, or else the recorded build. The trial's steps are not used.
+// Throws as a Replay does, kInvalid if the path is wrong or names a struct or a list, and kNotFound
+// if no step has it.
+Blame blame(Recording& recording, Trial trial, const BlameQuestion& question);
 
 Json to_json(const Blame& blame);
 

@@ -2,6 +2,12 @@
 
 namespace tickrec::rerun {
 
+Step patch_start(Recording& recording, const StepChoice& choice, StepRange steps) {
+  if (choice.from) return steps.first;
+  return std::min(steps.first, recording.mark() != nullptr ? recording.window().first
+                                                           : recording.with_lead_up(steps).first);
+}
+
 ShownBuild::ShownBuild(Recording& recording, Trial trial)
     : recording_(recording), trial_(std::move(trial)) {
   if (!trial_.patched) return;

@@ -4,6 +4,10 @@
 
 namespace tickrec::rerun {
 
+// Where a patch takes over so that `steps` can be looked at: at the chosen `from`, or else where a
+// re-run would start it, unless they begin earlier.
+Step patch_start(Recording& recording, const StepChoice& choice, StepRange steps);
+
 // The build whose world someone looks at: a trial's patch, or else the recorded one.
 class ShownBuild {
  public:

@@ -38,15 +38,38 @@ uint64_t storing_instruction(const Tracee& process, const Trap& watch) {
   return registers.rip - 1;
 }
 
-// Pauses the process when the time is up, unless the result has been destroyed by then.
-std::jthread pause_after(os::Duration time, pid_t pid) {
-  return std::jthread([=](const std::stop_token& stop) {
+// A traced step may run for long with no trap. So this calls `check` on a thread of its own, now
+// and then, and pauses the process once that throws.
+class Alarm {
+ public:
+  Alarm(pid_t pid, std::function<void()> check)
+      : thread_([this, pid, check = std::move(check)](const std::stop_token& stop) {
+          try {
+            while (sleep_unless(stop)) check();
+          } catch (...) {
+            thrown_ = std::current_exception();
+            has_gone_off_ = true;
+            Tracee::pause(pid);
+          }
+        }) {}
+
+  void throw_if_gone_off() const {
+    if (has_gone_off_) std::rethrow_exception(thrown_);
+  }
+
+ private:
+  static bool sleep_unless(const std::stop_token& stop) {
+    constexpr std::chrono::milliseconds kBetweenChecks{200};
     std::mutex mutex;
     std::unique_lock lock(mutex);
-    std::condition_variable_any().wait_for(lock, stop, time, [] { return false; });
-    if (!stop.stop_requested()) Tracee::pause(pid);
-  });
-}
+    std::condition_variable_any().wait_for(lock, stop, kBetweenChecks, [] { return false; });
+    return !stop.stop_requested();
+  }
+
+  std::exception_ptr thrown_;
+  std::atomic<bool> has_gone_off_ = false;
+  std::jthread thread_;
+};
 
 // Follows a path in a game that is stopped within a step. It starts from the deepest part that is
 // in the same place before and after the step, so that little has to be watched.
@@ -147,7 +170,7 @@ class TracedStep {
 
   const PathState& before() const { return before_; }
 
-  std::vector<Store> stores(TailCalls& tail_calls) const {
+  std::vector<Store> stores(TailCalls& tail_calls, const Progress& progress) const {
     const Step step = replay_.step();
     PlayerOptions player = replay_.player().options().silent();
     player.debuggable = true;
@@ -157,7 +180,11 @@ class TracedStep {
     TracedReplay traced(std::move(replay), replay_.program());
     const os::Duration timeout = kStepTimeouts * player.step_timeout;
     const auto deadline = std::chrono::steady_clock::now() + timeout;
-    const std::jthread alarm = pause_after(timeout, traced.pid());
+    const Alarm alarm(traced.pid(), [&] {
+      if (std::chrono::steady_clock::now() >= deadline)
+        fail(Cause::kRefused, "watching step {} took too long; raise --step-timeout", step);
+      progress(step, replay_.steps());
+    });
     PathWatcher watcher(replay_.program(), traced.process(), path_, before_, after_);
     CallStackReader stacks(traced.pid(), tail_calls);
     std::vector<Store> stores;
@@ -166,8 +193,7 @@ class TracedStep {
       traps.insert(watcher.watches().begin(), watcher.watches().end());
       TracedReplay::Outcome outcome = traced.run(traps);
       if (outcome.has_ended) break;
-      if (std::chrono::steady_clock::now() >= deadline)
-        fail(Cause::kRefused, "watching step {} took too long; raise --step-timeout", step);
+      alarm.throw_if_gone_off();
       if (outcome.hit.empty()) continue;
       tail_calls.notice(traced.process());
       std::erase_if(outcome.hit, [](const Trap& trap) { return !trap.is_watch(); });
@@ -255,18 +281,19 @@ const SourceFrame* ValueWrite::culprit() const {
   return from_culprit(stack).empty() ? nullptr : from_culprit(stack).data();
 }
 
-std::vector<ValueWrite> writes_in_next_step(Replay& replay, const std::string& path) {
+std::vector<ValueWrite> writes_in_next_step(Replay& replay, const std::string& path,
+                                            const Progress& progress) {
   const std::vector<types::PathPart> parts = types::parse_path(path);
   const TracedStep step(replay, parts);
   TailCalls tail_calls(replay.program().file());
-  std::vector<Store> stores = step.stores(tail_calls);
+  std::vector<Store> stores = step.stores(tail_calls, progress);
   for (const Store& store : stores) {
     for (const SourceFrame& frame : store.stack) {
       if (frame.return_address != 0) tail_calls.follow_call(frame.return_address);
       if (frame.is_games_own()) break;
     }
   }
-  if (!tail_calls.traps().empty()) stores = step.stores(tail_calls);
+  if (!tail_calls.traps().empty()) stores = step.stores(tail_calls, progress);
 
   std::vector<ValueWrite> writes;
   std::string old = step.before().text;

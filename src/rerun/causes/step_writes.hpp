@@ -2,6 +2,7 @@
 
 #include "rerun/causes/call_stack.hpp"
 #include "rerun/replay/replay.hpp"
+#include "rerun/trial/trial.hpp"
 
 namespace tickrec::rerun {
 
@@ -18,7 +19,9 @@ struct ValueWrite {
 
 // Advances a watched replay by a step, and plays that step again under a tracer. Returns the writes
 // in it after which `path` has another value, oldest first. Throws as a Replay does, kSystem if the
-// game cannot be traced, and kRefused if that takes too long.
-std::vector<ValueWrite> writes_in_next_step(Replay& replay, const std::string& path);
+// game cannot be traced, and kRefused if that takes too long. Meanwhile another thread calls
+// `progress`, which may throw to end it.
+std::vector<ValueWrite> writes_in_next_step(Replay& replay, const std::string& path,
+                                            const Progress& progress);
 
 }  // namespace tickrec::rerun
