@@ -170,6 +170,17 @@ Value Value::first_target() const {
   return part(run && !type_->points_to_array ? *run->type : *element, target);
 }
 
+std::optional<Value> Value::member_pointed_to() const {
+  const Type* const element = type_->element;
+  if (element == nullptr || element->kind != Kind::kStruct || element->is_polymorphic)
+    return std::nullopt;
+  const Value whole = first_target();
+  const auto is_element = [&](const Field& base) { return is_same_type(*base.type, *element); };
+  if (is_same_type(*whole.type_, *element) || std::ranges::any_of(whole.type_->bases, is_element))
+    return std::nullopt;
+  return part(*element, whole.address_);
+}
+
 std::optional<Value> Value::array_started() const {
   TypedWorld& world = shared_->world;
   const uint64_t target = pointer_at(world, *type_, address_);
@@ -353,7 +364,11 @@ std::optional<Value> Value::look_up(const std::function<bool(const Value& key)>&
 }
 
 std::optional<Value> Value::field(std::string_view name) const {
-  if (form() == Form::kPointer) return first_target().field(name);
+  if (form() == Form::kPointer) {
+    const std::optional<Value> member = member_pointed_to();
+    if (auto declared = member ? member->field(name) : std::nullopt) return declared;
+    return first_target().field(name);
+  }
   if (form() == Form::kTable) {
     const lua::Reader reader(shared_->world);
     return inherited_entry(

@@ -53,6 +53,9 @@ class Value {
   Value target() const;
   // For kPointer: the one value that is there, which may be the first of an array.
   Value first_target() const;
+  // For kPointer: what it is declared to point to, if first_target() is a larger struct that only
+  // starts with such a member. That member's fields hide the larger one's.
+  std::optional<Value> member_pointed_to() const;
   // For kPointer: whether its target has no path but by way of this pointer, or none shorter.
   bool leads_first() const;
 
