@@ -1,10 +1,12 @@
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 #include "base/limits.hpp"
 #include "base/text.hpp"
 #include "cli/mark_choice.hpp"
 #include "cli/table.hpp"
 #include "gateway/api/json.hpp"
+#include "gateway/api/mark_groups.hpp"
 
 namespace tickrec::cli {
 namespace {
@@ -20,17 +22,34 @@ std::string condition_of(const MarkSummary& mark) {
   return proof == "saved" ? "not yet verified" : proof;
 }
 
+std::string lines_of(const api::MarkGroup& group) {
+  constexpr size_t kCallersShown = 3, kMarksShown = 5;
+  std::string text = fmt::format("{}: {}\n", count_of(group.marks.size()), printable(group.title));
+  for (const auto& caller : group.stack | std::views::drop(1) | std::views::take(kCallersShown))
+    text += fmt::format("  from {}\n", printable(to_text(caller)));
+  text += ' ';
+  for (const MarkSummary* summary : group.marks | std::views::take(kMarksShown))
+    text += ' ' + short_id(summary->mark().id());
+  if (group.marks.size() > kMarksShown)
+    text += fmt::format(" and {} older", group.marks.size() - kMarksShown);
+  return text + '\n';
+}
+
 struct Marks {
   std::vector<std::string> words;
   MarkChoice choice;
   uint64_t limit = 50;
   bool usage = false;
+  bool group = false;
 
   void declare(Arguments& arguments) {
     arguments.optional("WORDS", words, "The same as --text");
     choice.declare(arguments);
     arguments.optional("--limit", limit, "How many to list, newest first; 0 for all (default: 50)");
     arguments.flag("--usage", usage, "Add them up by owner or tester instead of listing them");
+    arguments.flag(
+        "--group", group,
+        "List bugs: crashes by their stack, and other marks by the check that they fail");
   }
 
   Exit run(Context& context) const {
@@ -39,11 +58,13 @@ struct Marks {
     std::string& text = *request.mutable_filter()->mutable_text();
     for (const std::string& word : words) text += text.empty() ? word : " " + word;
     check_text("the search", text, limits::kNoteBytes);
+    if (group && usage) fail(Cause::kInvalid, "give either --group or --usage");
     request.set_usage(usage);
     const SearchMarks::Reply found =
-        usage ? context.ask(request) : search_marks(context, request.filter(), limit);
+        usage ? context.ask(request) : search_marks(context, request.filter(), group ? 0 : limit);
     if (context.json()) {
-      fmt::print("{}\n", api::as_line(found));
+      group ? Context::print(api::groups_json(found, most_groups()))
+            : fmt::print("{}\n", api::as_line(found));
       return Exit::kOk;
     }
     // It may be mistyped, and "no marks" would then let someone switch the wrong machine off.
@@ -53,6 +74,8 @@ struct Marks {
     }
     if (found.total() == 0) {
       fmt::print("No marks{}.\n", choice.empty() && words.empty() ? "" : " match");
+    } else if (group) {
+      print_groups(found);
     } else if (usage) {
       print_usage(found);
     } else {
@@ -85,6 +108,18 @@ struct Marks {
     if (!found.next().empty()) {
       fmt::print("The newest {} of {}. --limit 0 lists all.\n", found.marks_size(), found.total());
     }
+  }
+
+  size_t most_groups() const {
+    return limit == 0 ? INT64_MAX : std::min<uint64_t>(limit, INT64_MAX);
+  }
+
+  void print_groups(const SearchMarks::Reply& found) const {
+    const std::vector<api::MarkGroup> groups = api::group_marks(found);
+    for (const api::MarkGroup& one : groups | std::views::take(most_groups()))
+      fmt::print("{}", lines_of(one));
+    if (groups.size() > most_groups())
+      fmt::print("The largest {} of {} groups. --limit 0 lists all.\n", limit, groups.size());
   }
 
   static void print_usage(const SearchMarks::Reply& found) {

@@ -1,6 +1,9 @@
 #include "cli/mark_choice.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <iostream>
 #include <ranges>
 
 #include "gateway/api/mark_filter.hpp"
@@ -11,6 +14,15 @@ void MarkChoice::declare(Arguments& arguments, std::string_view except) {
   for (const api::FilterKey& key : api::filter_keys()) {
     if (key.name == except) continue;
     arguments.optional(protocol::setting_flag(key.name), given_[key.name], key.help);
+  }
+}
+
+void MarkChoice::declare_as_conditions(Arguments& arguments,
+                                       const std::set<std::string_view>& set_keys) {
+  for (const api::FilterKey& key : api::filter_keys()) {
+    const std::string name =
+        fmt::format("{}{}", set_keys.contains(key.name) ? "if_" : "", key.name);
+    arguments.optional(protocol::setting_flag(name), given_[key.name], key.help);
   }
 }
 
@@ -31,6 +43,25 @@ protocol::SearchMarks::Reply search_marks(Context& context, const protocol::Mark
   protocol::SearchMarks request;
   *request.mutable_filter() = filter;
   return read_pages(context, request, limit, [](auto& reply) { return reply.mutable_marks(); });
+}
+
+void require_confirmed(const protocol::AsOf& as_of) {
+  if (as_of.confirmed()) return;
+  fail(Cause::kUnavailable,
+       "nothing was changed: the ledger cannot confirm which marks match; see 'tickrec status'");
+}
+
+void confirm(const std::string& forecast, std::string_view done) {
+  if (::isatty(STDIN_FILENO) != 1) fail(Cause::kRefused, "{} Add --yes to do it.", forecast);
+  fmt::print(stderr, "{} Go on? [y/N] ", forecast);
+  std::string answer;
+  std::getline(std::cin, answer);
+  if (answer != "y" && answer != "Y" && answer != "yes")
+    fail(Cause::kRefused, "nothing was {}", done);
+}
+
+std::string count_of(size_t marks) {
+  return fmt::format("{} mark{}", marks, marks == 1 ? "" : "s");
 }
 
 bool names_session(Context& context, const std::string& id) {

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "cli/command.hpp"
@@ -14,6 +15,8 @@ class MarkChoice {
  public:
   // `except` names a flag that the command needs for something else, such as "build".
   void declare(Arguments& arguments, std::string_view except = "");
+  // For a command that sets some of these itself. Those flags are then like --if-status.
+  void declare_as_conditions(Arguments& arguments, const std::set<std::string_view>& set_keys);
   bool empty() const;
   protocol::MarkFilter filter() const;
 
@@ -49,6 +52,14 @@ typename Request::Reply read_pages(Context& context, Request request, uint64_t l
 // The newest `limit` marks that match, or all if that is 0.
 protocol::SearchMarks::Reply search_marks(Context& context, const protocol::MarkFilter& filter,
                                           uint64_t limit = 0);
+
+// For a list from which marks are chosen for a change. Throws kUnavailable.
+void require_confirmed(const protocol::AsOf& as_of);
+// Shows the forecast of a change to many marks, and asks whether to go on. Throws kRefused, also if
+// there is no terminal. `done` completes "nothing was ...".
+void confirm(const std::string& forecast, std::string_view done);
+// "1 mark", "2 marks".
+std::string count_of(size_t marks);
 
 // Whether an id that someone typed is a session's rather than a mark's. Throws kInvalid if it is
 // both.

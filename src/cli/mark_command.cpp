@@ -1,6 +1,5 @@
 #include <nlohmann/json.hpp>
 
-#include "base/limits.hpp"
 #include "base/text.hpp"
 #include "cli/mark_choice.hpp"
 #include "cli/table.hpp"
@@ -32,7 +31,7 @@ struct Mark {
     protocol::MarkMaker marker(context.host(), context.gateways(), context.settings().copies);
     const bool is_new = step || names_session(context, id);
     if (!is_new && (note || !tags.empty())) {
-      fail(Cause::kInvalid, "a mark's note and tags never change; see 'tickrec edit'");
+      fail(Cause::kInvalid, "a mark's note never changes. For its tags, see 'tickrec edit'");
     }
     const std::optional<Step> marked_step = step ? std::optional(Step(*step)) : std::nullopt;
     Context::progress("Saving...");
@@ -61,41 +60,8 @@ struct Mark {
   }
 };
 
-struct Edit {
-  std::string mark;
-  std::map<std::string, std::optional<std::string>> facts;
-
-  void declare(Arguments& arguments) {
-    arguments.required("MARK", mark, "A mark's id, or its first few digits");
-    arguments.optional("--owner", facts["owner"], "Who is looking into it; '' clears it");
-    arguments.optional("--status", facts["status"], "Such as open, fixed or duplicate");
-    arguments.optional("--ticket", facts["ticket"], "A link to its ticket");
-  }
-
-  Exit run(Context& context) const {
-    protocol::EditMark request;
-    request.set_mark(mark);
-    for (const auto& [key, value] : facts) {
-      if (!value) continue;
-      check_text("the " + key, *value, limits::kNoteBytes);
-      (*request.mutable_facts())[key] = *value;
-    }
-    if (request.facts().empty()) fail(Cause::kInvalid, "give --owner, --status or --ticket");
-    look_up_typed_ids(context, {mark});
-    const protocol::MarkSummary edited = context.change(request).summary();
-    if (context.json()) {
-      Context::print(api::to_json(edited));
-    } else {
-      fmt::print("Saved the edit to mark {}.\n", to_hex(edited.mark().id()));
-    }
-    return Exit::kOk;
-  }
-};
-
 const Registered<Mark> kMark(Topic::kMarks, "mark", "Mark a moment of a session, or widen a mark",
                              "tickrec mark 7be0c1 --step 5400 --note 'the bridge fell twice'");
-const Registered<Edit> kEdit(Topic::kMarks, "edit", "Set a mark's owner, status or ticket",
-                             "tickrec edit 3fa9c2 --owner ana --status fixed");
 
 }  // namespace
 }  // namespace tickrec::cli

@@ -1,6 +1,3 @@
-#include <unistd.h>
-
-#include <iostream>
 #include <nlohmann/json.hpp>
 #include <span>
 
@@ -20,24 +17,11 @@ using Names = std::span<const std::string>;
 
 constexpr size_t kMarksInRequest = 2000;
 
-std::string count_of(int marks) { return fmt::format("{} mark{}", marks, marks == 1 ? "" : "s"); }
-
 std::string forecast(const ReleaseMarks::Reply& weighed, bool purges) {
   return fmt::format(
       "Releasing {} would free {}{}, counting all copies.{}", count_of(weighed.marks_size()),
       weighed.silent_recorders() > 0 ? "at least " : "", format_size(weighed.freed_bytes()),
       purges ? " It purges them, which cannot be undone." : "");
-}
-
-void confirm(const ReleaseMarks::Reply& weighed, bool purges) {
-  if (::isatty(STDIN_FILENO) != 1) {
-    fail(Cause::kRefused, "{} Add --yes to do it.", forecast(weighed, purges));
-  }
-  fmt::print(stderr, "{} Go on? [y/N] ", forecast(weighed, purges));
-  std::string answer;
-  std::getline(std::cin, answer);
-  if (answer != "y" && answer != "Y" && answer != "yes")
-    fail(Cause::kRefused, "nothing was released");
 }
 
 // `what` completes "marks were ...".
@@ -119,11 +103,7 @@ struct Release {
                            (filter.older_than_ms() > 0 || filter.newer_than_ms() > 0));
     SearchMarks::Reply found = search_marks(context, filter);
     warn_of_silence(found.silent_recorders());
-    if (!found.as_of().confirmed() && !dry_run) {
-      fail(
-          Cause::kUnavailable,
-          "nothing was changed: the ledger cannot confirm which marks match; see 'tickrec status'");
-    }
+    if (!dry_run) require_confirmed(found.as_of());
     warn_unless_confirmed(found.as_of());
     if (found.age_in_doubt() > 0) {
       fmt::print(stderr,
@@ -141,7 +121,7 @@ struct Release {
                      : fmt::print("{}\n", forecast(*weighed, now));
       return Exit::kOk;
     }
-    if (weighed && !yes && !marks.empty()) confirm(*weighed, now);
+    if (weighed && !yes && !marks.empty()) confirm(forecast(*weighed, now), "released");
     const ReleaseMatching::Reply done =
         is_bulk() ? release_matching(context, marks, found.as_of().version())
                   : release_named(context);

@@ -8,6 +8,7 @@
 #include "cli/table.hpp"
 #include "cli/target.hpp"
 #include "gateway/api/json.hpp"
+#include "protocol/edit_keys.hpp"
 #include "rerun/client_views/wording.hpp"
 
 namespace tickrec::cli {
@@ -22,6 +23,11 @@ void add_room(Table& fields, const format::SessionInfo& session) {
   fields.add_field("map", session.map());
   fields.add_field("build", short_id(session.build()));
   fields.add_field("revision", session.revision());
+}
+
+void add_lines(Table& fields, std::string label, const std::string& text) {
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines, line);) fields.add({std::exchange(label, ""), line});
 }
 
 void print_holds(const DescribeMark::Reply& reply) {
@@ -52,7 +58,7 @@ void print_mark(const DescribeMark::Reply& reply, int64_t now_unix_ms) {
     fields.add_field("tester", mark.tester());
     fields.add_field("made", fmt::format("{} ({})", ago(mark.made_unix_ms(), now_unix_ms),
                                          api::name_of(mark.origin())));
-    fields.add_field("tags", fmt::format("{}", fmt::join(mark.tags(), ", ")));
+    fields.add_field("tags", fmt::format("{}", fmt::join(api::tags_of(summary), ", ")));
     fields.add_field("session", to_hex(mark.session()));
     fields.add_field("step", std::to_string(mark.step()));
     add_room(fields, summary.session());
@@ -65,13 +71,15 @@ void print_mark(const DescribeMark::Reply& reply, int64_t now_unix_ms) {
     fields.add_field("shortened", summary.shortened());
   }
   for (const auto& [key, value] : std::map(summary.facts().begin(), summary.facts().end())) {
-    fields.add_field(key, value);
+    if (key != protocol::kTagEditsKey && key != protocol::kStackKey && key != protocol::kCheckKey)
+      fields.add_field(key, value);
   }
+  add_lines(fields, "check", protocol::value_of(summary.facts(), protocol::kCheckKey));
   if (mark.signal() != 0) fields.add_field("signal", ::strsignal(mark.signal()));
-  std::istringstream backtrace(mark.backtrace());
-  for (std::string line, label = "backtrace"; std::getline(backtrace, line); label.clear()) {
-    fields.add_field(label, line);
+  for (std::string label = "stack"; const protocol::StackFrame& frame : api::stack_of(summary)) {
+    if (!frame.file.empty()) fields.add({std::exchange(label, ""), to_text(frame)});
   }
+  add_lines(fields, "backtrace", mark.backtrace());
   fields.print("  ");
   print_holds(reply);
   if (!summary.has_release()) fmt::print("\nTo re-run it: tickrec rerun {}\n", short_id(mark.id()));

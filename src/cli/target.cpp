@@ -26,22 +26,42 @@ void warn_of_obstacle(const rerun::Recording& recording) {
   }
 }
 
+void declare_name(Target& target, Arguments& arguments) {
+  arguments.required("TARGET", target.name, "A mark's id, a session's id, or a .tickrec file");
+}
+
+void declare_playing(Target& target, Arguments& arguments) {
+  arguments.optional("--mark", target.mark_in_file, "Which of a file's marks (default: its last)");
+  arguments.optional("--step-timeout", target.step_timeout,
+                     "When a step counts as hung (default: 10s)");
+  arguments.flag("--game-output", target.game_output,
+                 "Show what the game prints, on standard error");
+}
+
+void declare_step(Target& target, Arguments& arguments) {
+  arguments.optional("--step", target.choice.step, "One step, in place of the mark's");
+}
+
 }  // namespace
 
 void Target::declare_without_steps(Arguments& arguments) {
-  arguments.required("TARGET", name, "A mark's id, a session's id, or a .tickrec file");
-  arguments.optional("--mark", mark_in_file, "Which of a file's marks (default: its last)");
-  arguments.optional("--step-timeout", step_timeout, "When a step counts as hung (default: 10s)");
-  arguments.flag("--game-output", game_output, "Show what the game prints, on standard error");
+  declare_name(*this, arguments);
+  declare_playing(*this, arguments);
 }
 
 void Target::declare_with_step(Arguments& arguments) {
   declare_without_steps(arguments);
-  arguments.optional("--step", choice.step, "One step, in place of the mark's");
+  declare_step(*this, arguments);
 }
 
 void Target::declare_with_steps(Arguments& arguments) {
-  declare_with_step(arguments);
+  declare_name(*this, arguments);
+  declare_all_but_name(arguments);
+}
+
+void Target::declare_all_but_name(Arguments& arguments) {
+  declare_playing(*this, arguments);
+  declare_step(*this, arguments);
   arguments.optional("--from", choice.from, "The first step: any that is still kept");
   arguments.optional("--to", choice.to, "The last step");
 }

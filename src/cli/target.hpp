@@ -23,6 +23,8 @@ struct Target {
   void declare_without_steps(Arguments& arguments);
   void declare_with_step(Arguments& arguments);
   void declare_with_steps(Arguments& arguments);
+  // As the last, for a command that sets `name` itself.
+  void declare_all_but_name(Arguments& arguments);
 
   std::unique_ptr<rerun::Recording> open(Context& context) const;
   rerun::PlayerOptions player() const;

@@ -2,9 +2,11 @@
 
 #include "base/limits.hpp"
 #include "base/log.hpp"
+#include "protocol/edit_keys.hpp"
 #include "protocol/mark_maker.hpp"
 #include "protocol/newer_format.hpp"
 #include "protocol/proof_steps.hpp"
+#include "rerun/causes/source_lines.hpp"
 
 namespace tickrec::worker {
 namespace {
@@ -25,6 +27,15 @@ constexpr uint64_t kSampleSeconds = 20;
 
 Report rerun_quietly(rerun::Recording& recording, StepRange steps, const Bench& bench) {
   return rerun::run_trial(recording, {.steps = steps, .progress = bench.progress});
+}
+
+// Empty if there is none. The mark is verified all the same, and keeps its functions' names.
+std::string stack_edit_of(rerun::Recording& recording) try {
+  return protocol::stack_edit_for(rerun::stack_with_lines(recording));
+} catch (const Error& error) {
+  log::warning("stack left without lines", "mark", MarkId(recording.mark()->id()), "why",
+               error.what());
+  return "";
 }
 
 // On one line, and cut between words to the limit of a fact or a note.
@@ -135,6 +146,7 @@ os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
   bool has_detail = false;  // Of an earlier proof, which was void.
   bool is_repeat = false;
   bool is_widened = false;
+  std::string stack;
   const uint64_t nonce = host_.random();
   const auto job = [&](const Bench& bench) {
     const auto recording = ClusterRecording::of_mark(bench.cluster, mark.hex());
@@ -145,6 +157,7 @@ os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
     is_widened =
         std::ranges::count(recording->holds(), format::Hold::WIDENED, &format::Hold::purpose) > 0;
     has_detail = std::ranges::count(edits, "proof_detail", &format::Fact::key) > 0;
+    stack = stack_edit_of(*recording);
     report = rerun_quietly(*recording, recording->window(), bench);
     if (report.verdict() == Verdict::kInconclusive)
       fail(Cause::kRefused, "it re-runs, but the live room has no hash of {}", report.steps);
@@ -166,6 +179,7 @@ os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
   if (verified && has_detail) facts["proof_detail"] = "";
   if (verified && is_widened)
     facts[protocol::kProofStepsKey] = protocol::proof_steps_text(report.steps);
+  if (!stack.empty()) facts[protocol::kStackKey] = stack;
   co_await gateways_.call(edit);
   if (!has_diverged) ++(verified ? counts_.verified : ran ? counts_.diverged : counts_.failed);
   log::info("mark re-run", "mark", mark, "proof", proof);

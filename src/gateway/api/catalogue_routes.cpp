@@ -63,10 +63,17 @@ Answer get_marks(Backend backend, Request request) {
   auto search = paged<SearchMarks>(request);
   *search.mutable_filter() = parse_filter(request.query);
   search.set_usage(request.flag("usage"));
+  std::optional<size_t> most_groups;
+  if (request.flag("group")) {
+    if (search.usage()) fail(Cause::kInvalid, "give either 'group' or 'usage'");
+    most_groups = search.limit();
+    search.set_limit(UINT32_MAX);  // The longest page is grouped.
+  }
   Bytes found = co_await backend.gateway.ask_serialised(request.caller, search);
   // A long page takes several times longer to write as JSON than to find.
-  auto write = [found = std::move(found)] {
-    return as_line(format::parse<SearchMarks::Reply>(found, "a list of marks"));
+  auto write = [found = std::move(found), most_groups] {
+    const auto list = format::parse<SearchMarks::Reply>(found, "a list of marks");
+    return most_groups ? to_line(groups_json(list, *most_groups)) : as_line(list);
   };
   std::string line = co_await os::offload(backend.host.loop, std::move(write));
   co_return http::Response{200, "application/json", std::move(line)};
@@ -192,7 +199,7 @@ void add_catalogue_routes(http::Site& site, const Backend& backend) {
                        const std::vector<std::string>& parameters = {}) {
     site.add({method, "/api/v1/" + path, roles, std::bind_front(answer, backend), parameters});
   };
-  std::vector<std::string> mark_search{"limit", "after", "usage"};
+  std::vector<std::string> mark_search{"limit", "after", "usage", "group"};
   for (const FilterKey& key : filter_keys()) mark_search.emplace_back(key.name);
 
   add("GET", "me", kAnyone, get_caller);

@@ -3,6 +3,9 @@
 #include <nlohmann/json.hpp>
 
 #include "base/step_set.hpp"
+#include "gateway/api/mark_groups.hpp"
+#include "protocol/edit_keys.hpp"
+#include "protocol/mark_tags.hpp"
 
 namespace tickrec::api {
 namespace {
@@ -121,6 +124,14 @@ std::string proof_of(const MarkSummary& mark) {
   return proof->second.substr(0, proof->second.find(':'));
 }
 
+std::vector<std::string> tags_of(const MarkSummary& mark) {
+  return protocol::tags_of(mark.mark(), protocol::value_of(mark.facts(), protocol::kTagEditsKey));
+}
+
+protocol::Stack stack_of(const MarkSummary& mark) {
+  return protocol::stack_of(mark.mark(), protocol::value_of(mark.facts(), protocol::kStackKey));
+}
+
 std::vector<format::Steps> gaps_of(const SessionSummary& session) {
   StepSet known;
   for (const format::Steps& steps : session.kept()) known.add(format::to_range(steps));
@@ -135,6 +146,12 @@ std::vector<format::Steps> gaps_of(const SessionSummary& session) {
 
 Json to_json(const format::Steps& steps) {
   return {{"first", steps.first()}, {"last", steps.last()}};
+}
+
+Json to_json(const protocol::Stack& stack) {
+  return array_of(stack, [](const protocol::StackFrame& frame) {
+    return Json{{"function", frame.function}, {"file", frame.file}, {"line", frame.line}};
+  });
 }
 
 Json to_json(const MarkSummary& summary) {
@@ -153,7 +170,7 @@ Json to_json(const MarkSummary& summary) {
             {"note", mark.note()},
             {"tester", mark.tester()},
             {"client", mark.client()},
-            {"tags", strings(mark.tags())},
+            {"tags", tags_of(summary)},
             {"made_unix_ms", mark.made_unix_ms()},
             {"facts", sorted(summary.facts())},
             {"version", summary.version()},
@@ -161,7 +178,8 @@ Json to_json(const MarkSummary& summary) {
             {"holders", array_of(summary.holders(), recorder_json)}};
   json.update(room_json(summary.session()));
   if (mark.signal() != 0) json["signal"] = mark.signal();
-  if (!mark.backtrace().empty()) json["backtrace"] = mark.backtrace();
+  if (!mark.backtrace().empty())
+    json.update({{"backtrace", mark.backtrace()}, {"stack", to_json(stack_of(summary))}});
   if (summary.has_release()) {
     const int64_t until = summary.restorable_until_unix_ms();
     json["released"] = {{"by", summary.release().by()},
@@ -189,6 +207,26 @@ std::string as_line(const SearchMarks::Reply& reply) {
     line += to_line(to_json(mark));
   }
   return std::move(line) + "]}";
+}
+
+Json groups_json(const SearchMarks::Reply& reply, size_t most_groups) {
+  const auto group_json = [](const MarkGroup& group) {
+    const auto id_of = [](const MarkSummary* summary) { return to_hex(summary->mark().id()); };
+    return Json{{"kind", group.kind},
+                {"title", group.title},
+                {"stack", to_json(group.stack)},
+                {"marks", array_of(group.marks, id_of)}};
+  };
+  std::vector<MarkGroup> groups = group_marks(reply);
+  const size_t total_groups = groups.size();
+  groups.resize(std::min(total_groups, most_groups));
+  return {{"total", reply.total()},
+          {"grouped", reply.marks_size()},
+          {"total_groups", total_groups},
+          {"silent_recorders", reply.silent_recorders()},
+          {"ledger", as_of_json(reply.as_of())},
+          {"unknown_recorders", array_of(reply.unknown_recorders(), std::identity())},
+          {"groups", array_of(groups, group_json)}};
 }
 
 Json to_json(const DescribeMark::Reply& reply) {

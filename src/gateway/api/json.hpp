@@ -3,6 +3,7 @@
 #include <string_view>
 
 #include "base/json.hpp"
+#include "protocol/crash_stack.hpp"
 #include "protocol/gateway.pb.h"
 #include "protocol/mark_maker.hpp"
 
@@ -10,6 +11,7 @@
 namespace tickrec::api {
 
 Json to_json(const format::Steps& steps);
+Json to_json(const protocol::Stack& stack);
 Json to_json(const protocol::MarkSummary& mark);
 Json to_json(const protocol::DescribeMark::Reply& reply);
 Json to_json(const protocol::SessionSummary& session);
@@ -23,6 +25,8 @@ Json to_json(const protocol::RevokeToken::Reply& reply, const std::string& token
 Json to_json(const protocol::Marked& marked);
 // As text, since a tree of 50,000 marks takes seconds to build and to free.
 std::string as_line(const protocol::SearchMarks::Reply& reply);
+// The same list with its largest groups, in place of its marks.
+Json groups_json(const protocol::SearchMarks::Reply& reply, size_t most_groups);
 
 std::string_view name_of(protocol::MarkSummary::State state);
 std::string_view name_of(format::MarkInfo::Origin origin);
@@ -31,6 +35,9 @@ std::string_view name_of(format::Piece::Kind kind);
 
 // "saved" until a worker has re-run the mark, then "verified", "diverged" or "failed".
 std::string proof_of(const protocol::MarkSummary& mark);
+// Both as its edits leave them.
+std::vector<std::string> tags_of(const protocol::MarkSummary& mark);
+protocol::Stack stack_of(const protocol::MarkSummary& mark);
 // The steps between those that are kept, other than the ones that are only out of reach.
 std::vector<format::Steps> gaps_of(const protocol::SessionSummary& session);
 

@@ -52,7 +52,7 @@ void set_proof(Filter& filter, Text text) {
 
 // clang-format off
 const std::array<FilterKey, 15> kKeys{{
-    {"text", "Words that all occur in the note, tester, tags, room, map or edits, or an id",
+    {"text", "Words that all occur in the note, tester, tags, room, map, stack or edits, or an id",
      [](Filter& f, Text t) { f.set_text(t); }},
     {"tester", "Who made it", [](Filter& f, Text t) { f.set_tester(t); }},
     {"tag", "One of its tags", [](Filter& f, Text t) { f.set_tag(t); }},

@@ -9,6 +9,9 @@
 #include "gateway/index/mark_window.hpp"
 #include "gateway/index/timing.hpp"
 #include "ledger/rows.hpp"
+#include "protocol/crash_stack.hpp"
+#include "protocol/edit_keys.hpp"
+#include "protocol/mark_tags.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -37,12 +40,23 @@ std::string words_of(const Mark& mark) {
   add(mark.info.tester());
   add(mark.session.room());
   add(mark.session.map());
-  for (const std::string& tag : mark.info.tags()) add(tag);
+  for (const std::string& tag : protocol::tags_of(mark.info, mark.fact(protocol::kTagEditsKey)))
+    add(tag);
+  if (!mark.info.backtrace().empty()) {
+    const ledger::EditRow* const lines = mark.winning_edit(protocol::kStackKey);
+    const protocol::Stack stack = protocol::stack_of(mark.info, lines ? lines->value() : "");
+    for (const protocol::StackFrame& frame : stack) {
+      add(frame.function);
+      if (!frame.file.empty()) add(fmt::format("{}:{}", frame.file, frame.line));
+    }
+    if (stack.empty()) add(mark.info.backtrace());  // It is the reason that the game gave.
+  }
   std::set<std::string_view> keys;
   for (const KnownEdit& edit : mark.edits | std::views::reverse) {
     // What workers say has a filter of its own.
     const std::string& key = edit.row.key();
-    if (!ledger::is_proof_key(key) && keys.insert(key).second) add(edit.row.value());
+    if (!ledger::is_proof_key(key) && protocol::is_searched_key(key) && keys.insert(key).second)
+      add(edit.row.value());
   }
   return fold_case(std::move(words));
 }
@@ -150,6 +164,7 @@ void Marks::put(Recorder& recorder, const protocol::HoldEntry& entry) {
   if (std::exchange(mark.is_abridged, false)) {
     mark.info.set_backtrace(info.backtrace());
     mark.info.set_obstacle(info.obstacle());
+    if (!info.backtrace().empty()) mark.words = words_of(mark);
   }
   auto hold = std::ranges::find(mark.holds, id, &KnownHold::id);
   if (hold == mark.holds.end()) {

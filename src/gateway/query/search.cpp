@@ -7,6 +7,8 @@
 #include "base/limits.hpp"
 #include "base/prefix.hpp"
 #include "gateway/query/summaries.hpp"
+#include "protocol/edit_keys.hpp"
+#include "protocol/mark_tags.hpp"
 
 namespace tickrec::gateway {
 namespace {
@@ -93,6 +95,7 @@ class MarkMatcher {
     limits::check_bytes("the search", filter.text().size(), limits::kNoteBytes);
     limits::check_bytes("the other filters", filter.ByteSizeLong() - filter.text().size(),
                         limits::kNoteBytes);
+    folded_tag_ = fold_case(filter.tag());
     std::istringstream text(fold_case(filter.text()));
     for (std::string word; text >> word;) words_.push_back(word);
   }
@@ -143,7 +146,13 @@ class MarkMatcher {
   bool has_names(const Mark& mark) const {
     return (filter_.tester().empty() || filter_.tester() == mark.info.tester()) &&
            (filter_.room().empty() || filter_.room() == mark.session.room()) &&
-           (filter_.tag().empty() || std::ranges::count(mark.info.tags(), filter_.tag()) > 0);
+           (filter_.tag().empty() || has_tag(mark));
+  }
+  // Its words rule most marks out, with no look at their edits.
+  bool has_tag(const Mark& mark) const {
+    if (mark.words.find(folded_tag_) == std::string::npos) return false;
+    const protocol::Tags tags = protocol::tags_of(mark.info, mark.fact(protocol::kTagEditsKey));
+    return std::ranges::count(tags, filter_.tag()) > 0;
   }
   bool has_age(const Mark& mark) const {
     if (filter_.older_than_ms() == 0 && filter_.newer_than_ms() == 0) return true;
@@ -192,6 +201,7 @@ class MarkMatcher {
   Prefix<MarkId> mark_;
   Prefix<SessionId> session_;
   Prefix<BuildId> build_;
+  std::string folded_tag_;
   std::vector<std::string> words_;
 };
 

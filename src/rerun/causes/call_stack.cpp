@@ -1,6 +1,5 @@
 #include "rerun/causes/call_stack.hpp"
 
-#include <dwarf.h>
 #include <elfutils/libdwfl.h>
 #include <sys/uio.h>
 
@@ -11,6 +10,7 @@
 #include "base/error.hpp"
 #include "game/runtime/layout.hpp"
 #include "rerun/causes/lua_stack.hpp"
+#include "rerun/causes/source_lines.hpp"
 #include "rerun/process/child.hpp"
 #include "state/types/program.hpp"
 
@@ -49,61 +49,6 @@ int add_call(Dwfl_Frame* frame, void* list) {
 
 bool is_in_game(uint64_t instruction) {
   return instruction >= ingame::kLibraryAddress && instruction < ingame::kRuntimeAddress;
-}
-
-bool is_library_source(const std::string& file) {
-  constexpr std::string_view kOfLua =
-      " lapi.c lauxlib.c lbaselib.c ldo.c lfunc.c lgc.c lmem.c ltable.c ltablib.c ltm.c lvm.c ";
-  const auto has = [&](const char* part) { return file.find(part) != std::string::npos; };
-  return has("src/game/runtime/") || has("include/tickrec/") || has("/include/c++/") ||
-         file.starts_with("/usr/include/") || file.starts_with("/usr/lib/") ||
-         kOfLua.find(' ' + file.substr(file.rfind('/') + 1) + ' ') != std::string_view::npos;
-}
-
-std::string or_empty(const char* text) { return text != nullptr ? text : ""; }
-
-SourceFrame call_site(Dwarf_Die* unit, Dwarf_Die* inlined) {
-  const auto number = [&](unsigned name) {
-    Dwarf_Attribute attribute;
-    Dwarf_Word value = 0;
-    dwarf_formudata(dwarf_attr(inlined, name, &attribute), &value);
-    return value;
-  };
-  Dwarf_Files* files = nullptr;
-  if (dwarf_getsrcfiles(unit, &files, nullptr) != 0) return {};
-  return {.file = or_empty(dwarf_filesrc(files, number(DW_AT_call_file), nullptr, nullptr)),
-          .line = static_cast<int>(number(DW_AT_call_line))};
-}
-
-// Innermost first. dwarf_getscopes() misses a lambda, whose entry is within another function's.
-bool find_scopes(Dwarf_Die* parent, uint64_t address, size_t depth,
-                 std::vector<Dwarf_Die>& scopes) {
-  Dwarf_Die child;
-  for (bool more = depth < kMostCalls && dwarf_child(parent, &child) == 0; more;
-       more = dwarf_siblingof(&child, &child) == 0) {
-    const bool is_within = find_scopes(&child, address, depth + 1, scopes);
-    const bool covers = dwarf_haspc(&child, address) == 1;
-    if (covers) scopes.push_back(child);
-    if (is_within || covers) return true;
-  }
-  return false;
-}
-
-// The last has no function yet: its symbol has the fuller name.
-std::vector<SourceFrame> frames_in(Dwarf_Die* unit, uint64_t address) {
-  std::vector<SourceFrame> frames(1);
-  if (Dwarf_Line* const row = dwarf_getsrc_die(unit, address)) {
-    frames[0].file = or_empty(dwarf_linesrc(row, nullptr, nullptr));
-    dwarf_lineno(row, &frames[0].line);
-  }
-  std::vector<Dwarf_Die> scopes;
-  find_scopes(unit, address, 0, scopes);
-  for (Dwarf_Die& scope : scopes) {
-    if (dwarf_tag(&scope) != DW_TAG_inlined_subroutine) continue;
-    frames.back().function = or_empty(dwarf_diename(&scope));
-    frames.push_back(call_site(unit, &scope));
-  }
-  return frames;
 }
 
 }  // namespace

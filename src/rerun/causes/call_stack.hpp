@@ -21,6 +21,7 @@ struct SourceFrame {
   bool is_lua = false;
   bool is_library = false;      // The system's or tickrec's, or Lua's interpreter.
   uint64_t return_address = 0;  // Of the call that it is making. Zero for the innermost, and Lua's.
+  int function_line = 0;        // Where its function starts. Zero if that is not known.
 
   bool is_games_own() const { return is_lua || (line != 0 && !is_library); }
 };

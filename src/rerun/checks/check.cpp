@@ -3,6 +3,7 @@
 #include "base/files.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
+#include "rerun/checks/lua_renames.hpp"
 #include "rerun/checks/lua_source.hpp"
 #include "rerun/checks/lua_values.hpp"
 #include "rerun/checks/lua_variables.hpp"
@@ -115,6 +116,7 @@ void Check::run(lua_CFunction function, const void* argument, std::string_view o
 int Check::load(lua_State* lua) {
   const auto& source = *static_cast<const CheckSource*>(lua_touserdata(lua, 1));
   open_harmless_libraries(lua);
+  open_renames(lua);
   open_world_library(lua);
   lua_register(lua, "expect", guarded<expect>);
   lua_register(lua, "note", guarded<note>);

@@ -3,6 +3,7 @@
 #include "base/error.hpp"
 #include "base/text.hpp"
 #include "rerun/checks/lua_plumbing.hpp"
+#include "rerun/checks/lua_renames.hpp"
 #include "rerun/checks/lua_unsigned.hpp"
 #include "state/types/number.hpp"
 
@@ -18,12 +19,12 @@ std::string title_of(const types::Type& type) {
 }
 
 // "Chase", "Goal::Chase" or "ai::Goal::Chase".
-int64_t number_named(std::string_view name, const types::Type& type) {
+int64_t number_named(lua_State* lua, std::string_view name, const types::Type& type) {
   const size_t last = name.rfind("::");
   const bool has_its_scope =
       last != name.npos && ("::" + type.name).ends_with("::" + std::string(name.substr(0, last)));
-  if (const int64_t* number = type.enumerator_value(has_its_scope ? name.substr(last + 2) : name))
-    return *number;
+  const std::string_view bare = has_its_scope ? name.substr(last + 2) : name;
+  if (const int64_t* number = type.enumerator_value(name_in_build(lua, type, bare))) return *number;
   std::string names;
   for (size_t i = 0; i < std::min(type.enumerators.size(), kMostNamesListed); ++i)
     names += (i > 0 ? ", " : "") + type.enumerators[i].first;
@@ -143,7 +144,7 @@ int64_t number_in_enum(lua_State* lua, int index, const types::Type& type) {
          "{} is compared with another enum, {}; compare their .name or their .value",
          title_of(type), title_of(*value->type));
   }
-  if (lua_type(lua, index) == LUA_TSTRING) return number_named(text_at(lua, index), type);
+  if (lua_type(lua, index) == LUA_TSTRING) return number_named(lua, text_at(lua, index), type);
   if (const auto large = large_unsigned(lua, index)) return static_cast<int64_t>(*large);
   int is_whole = 0;
   const lua_Integer number = lua_tointegerx(lua, index, &is_whole);
@@ -168,7 +169,8 @@ void replace_enum_by_name(lua_State* lua, int index) {
   if (value == nullptr) return;
   const std::string* const name = value->type->enumerator_name(value->number);
   if (name == nullptr) return replace_by_own_number(lua, index);
-  lua_pushstring(lua, name->c_str());
+  const std::string_view known_as = name_in_check(lua, *value->type, *name);
+  lua_pushlstring(lua, known_as.data(), known_as.size());
   lua_replace(lua, index);
 }
 

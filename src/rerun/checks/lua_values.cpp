@@ -13,6 +13,7 @@
 #include "rerun/checks/lua_maps.hpp"
 #include "rerun/checks/lua_own_tables.hpp"
 #include "rerun/checks/lua_plumbing.hpp"
+#include "rerun/checks/lua_renames.hpp"
 #include "rerun/checks/lua_source.hpp"
 #include "rerun/checks/lua_step.hpp"
 #include "rerun/checks/lua_unsigned.hpp"
@@ -241,6 +242,17 @@ void refuse_enum_that_a_script_keeps_by_number(lua_State* lua, const Value& tabl
   }
 }
 
+std::optional<Value> field_of(lua_State* lua, const Part& part, std::string_view name) {
+  const auto field_in = [&](const Value& object) {
+    return object.field(name_in_build(lua, object, name));
+  };
+  if (part.pointer && part.pointer->type().element != &part.object.type()) {
+    const std::optional<Value> member = part.pointer->member_pointed_to();
+    if (auto declared = member ? field_in(*member) : std::nullopt) return declared;
+  }
+  return field_in(part.object);
+}
+
 int index_part(lua_State* lua) {
   const Value& object = first_argument(lua).object;
   if (object.type().is_table()) return index_map(lua);
@@ -269,7 +281,7 @@ int index_part(lua_State* lua) {
   const Part& part = first_argument(lua);
   size_t length = 0;
   const char* const name = luaL_checklstring(lua, 2, &length);
-  const std::optional<Value> field = part.object.field({name, length});
+  const std::optional<Value> field = field_of(lua, part, {name, length});
   // A misspelt field must not read as nil. This throws, and lists the fields that there are.
   if (!field) part.object.check_path(name);
   if (!field && form == Value::Form::kTable) refuse_enum_that_a_script_keeps_by_number(lua, object);

@@ -78,8 +78,7 @@ size_t retune(std::span<char> converted, const Snapshot& recorded, const Occasio
 
 bool has_name(const types::Program& program, const std::string& type, const std::string& name) {
   return std::ranges::any_of(program.types().records(), [&](const auto& record) {
-    types::Type copy = *record.second;
-    return types::Rename{type, name, name}.apply_to(copy);
+    return types::Rename{type}.is_about(*record.second, name);
   });
 }
 
@@ -87,12 +86,14 @@ Snapshot with_new_names(Snapshot recorded, const std::vector<std::string>& renam
                         const types::Program& later) {
   if (renames.empty()) return recorded;
   const auto program = std::make_shared<types::Program>(recorded.library);
-  for (const std::string& text : renames) {
-    const types::Rename rename = types::Rename::parse(text);
+  for (const types::Rename& rename : renames | std::views::transform(types::Rename::parse)) {
     if (!program->rename(rename))
       fail(Cause::kInvalid, "the recorded build has no {}",
            printable(rename.type + "::" + rename.from));
-    if (!rename.to.empty() && !has_name(later, rename.type, rename.to))
+  }
+  for (const types::Rename& rename : renames | std::views::transform(types::Rename::parse)) {
+    const bool is_last_name = !rename.to.empty() && has_name(*program, rename.type, rename.to);
+    if (is_last_name && !has_name(later, rename.type, rename.to))
       fail(Cause::kInvalid, "the new build has no {}", printable(rename.type + "::" + rename.to));
   }
   recorded.program = program;

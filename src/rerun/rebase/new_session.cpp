@@ -5,6 +5,7 @@
 #include "format/archive.hpp"
 #include "format/checkpoint.hpp"
 #include "format/stored_readings.hpp"
+#include "protocol/mark_tags.hpp"
 #include "rerun/replay/restorer.hpp"
 
 namespace tickrec::rerun {
@@ -12,8 +13,7 @@ namespace {
 
 using format::Packed;
 using format::Piece;
-
-constexpr const char* kTag = "rebased";
+using protocol::kRebasedTag;
 
 Packed pack_checkpoint(const Snapshot& snapshot) {
   const std::span world(snapshot.world->view().data(), snapshot.world->view().size());
@@ -100,9 +100,10 @@ format::MarkInfo mark_for(const Recording& recording, StepRange steps, const New
   mark.set_session(identity.session.bytes());
   mark.set_step(std::clamp(Step(mark.step()), steps.first, steps.last).number());
   mark.clear_salt();
-  mark.set_note(cut_to_fit(identity.origin + (mark.note().empty() ? "" : " ") + mark.note()));
-  if (std::ranges::count(mark.tags(), kTag) == 0 && std::cmp_less(mark.tags_size(), limits::kTags))
-    mark.add_tags(kTag);
+  mark.set_note(cut_to_fit(identity.note));
+  if (std::ranges::count(mark.tags(), kRebasedTag) == 0 &&
+      std::cmp_less(mark.tags_size(), limits::kTags))
+    mark.add_tags(kRebasedTag);
   return mark;
 }
 
@@ -143,9 +144,12 @@ void record_new_session(Recording& recording, const Snapshot& start, Step last,
   *hold.mutable_mark() = mark_for(recording, steps, identity);
   *hold.mutable_session() = session;
   archive.add(hold);
-  for (format::Fact fact : recording.facts()) {
+  for (const auto& [key, value] : identity.edits) {
+    format::Fact fact;
     fact.set_mark(identity.mark.bytes());
-    if (!fact.key().empty() && !fact.key().starts_with("proof")) archive.add(fact);
+    fact.set_key(key);
+    fact.set_value(value);
+    if (!key.empty() && !value.empty()) archive.add(fact);
   }
   archive.finish();
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/edit_keys.hpp"
 #include "rerun/replay/replay.hpp"
 
 namespace tickrec::rerun {
@@ -9,7 +10,8 @@ struct NewMark {
   SessionId session;
   MarkId mark;
   Bytes hold;
-  std::string origin;  // Sentences that its note starts with.
+  std::string note;
+  protocol::EditValues edits;
 };
 
 // Plays the recording's inputs from `start` to `last`, and writes that to `file` as the export of a

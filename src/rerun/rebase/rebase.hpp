@@ -12,6 +12,7 @@ struct Rebased {
     kSamePlay,     // Every step has the live room's messages and values.
     kSameFailure,  // It passes the check, and then fails it in the original's step.
     kSameStop,     // It crashes or hangs in the original's step.
+    kFixed,  // It plays through that step with no failure, and any check applies from there on.
   };
 
   std::optional<Evidence> evidence;  // Nothing if the mark was not moved.
@@ -21,15 +22,26 @@ struct Rebased {
   std::vector<std::string> notes;  // Clauses, such as "Enemy::armour is new".
   bool is_converted = false;       // Otherwise the build has made its own world, from step 0.
   MarkId mark;
+  std::optional<CheckSource> check;  // What the new mark is to be tested by.
+  std::string why_no_check;          // A clause, if it cannot keep that among its edits.
+};
+
+struct RebaseOptions {
+  std::vector<std::string> renames;  // Each is like "Enemy::hp=health", and must apply.
+  std::vector<types::Rename>
+      listed_renames;                       // From a file. Those that do not apply are passed over.
+  std::optional<CheckSource> check_beside;  // It takes the place of the one that the mark keeps.
+  bool may_be_fixed = false;  // The build may lack the bug, whatever the mark's status.
 };
 
 // Such as "same_play". They are part of the JSON output, so they never change.
 std::string_view name_of(Rebased::Evidence evidence);
 
 // The recording must have a mark. The trial has the steps, the new build and perhaps a check, which
-// knows fields by their new names. Each of `renames` is like "Enemy::hp=health". If there is
-// evidence, `file` gets the export of the new mark, which has been re-run. Throws as run_trial().
-Rebased rebase(Recording& recording, const Trial& trial, const std::vector<std::string>& renames,
-               os::Random& random, int file);
+// knows fields by their new names. Otherwise the mark's own is used, which knows the recorded ones.
+// If there is evidence, `file` gets the export of the new mark, which has been re-run. Throws as
+// run_trial().
+Rebased rebase(Recording& recording, Trial trial, const RebaseOptions& options, os::Random& random,
+               int file);
 
 }  // namespace tickrec::rerun

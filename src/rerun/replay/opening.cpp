@@ -292,6 +292,15 @@ Opening open_steps(Recording& recording, StepRange steps, format::DebugInfo debu
   }
 }
 
+Bytes fetch_library(Recording& recording, StepRange steps) {
+  const format::Piece build = recording.plan(steps).build.value();
+  Objects objects;
+  recording.fetch_all(
+      {{ObjectId(build.objects(0)), build.bytes() / build.objects_size()}},
+      [&](format::Object manifest) { objects.emplace(manifest.id(), manifest); }, "the build");
+  return unpack_library(recording, build, format::DebugInfo::kWith, objects);
+}
+
 os::Duration time_to_open(Recording& recording, StepRange steps) {
   return Opener(recording, steps, Restoring::kOnDemand).expected_time();
 }

@@ -31,7 +31,10 @@ Opening open_steps(Recording& recording, StepRange steps, format::DebugInfo debu
                    const std::shared_ptr<WorldFile>& world,
                    Restoring restoring = Restoring::kWhole);
 
-// About how much processor time that takes on demand, near the recorders and with no cache.
+// The build alone, with its debug information. Throws as open_steps() does.
+Bytes fetch_library(Recording& recording, StepRange steps);
+
+// About how much processor time open_steps() takes on demand, near the recorders, with no cache.
 os::Duration time_to_open(Recording& recording, StepRange steps);
 
 }  // namespace tickrec::rerun

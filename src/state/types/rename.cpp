@@ -11,6 +11,14 @@ std::string without_outer_spaces(std::string_view text) {
   return std::string(text.substr(0, text.find_last_not_of(' ') + 1));
 }
 
+bool is_meant(const std::string& typed, const std::string& name) {
+  return name == typed || name.ends_with("::" + typed);
+}
+
+const std::string& declarer_of(const Field& field, const Type& owner) {
+  return field.declarer.empty() ? owner.name : field.declarer;
+}
+
 }  // namespace
 
 Rename Rename::parse(std::string_view text) {
@@ -27,10 +35,14 @@ Rename Rename::parse(std::string_view text) {
   return rename;
 }
 
+bool Rename::is_about(const Type& candidate, std::string_view name) const {
+  for (const Field& field : candidate.fields) {
+    if (field.name == name && is_meant(type, declarer_of(field, candidate))) return true;
+  }
+  return candidate.enumerator_value(name) != nullptr && is_meant(type, candidate.name);
+}
+
 bool Rename::apply_to(Type& candidate) const {
-  const auto is_meant = [&](const std::string& name) {
-    return name == type || name.ends_with("::" + type);
-  };
   bool is_found = false;
   const auto replace = [&](std::string& name) {
     if (name != from) return;
@@ -38,10 +50,10 @@ bool Rename::apply_to(Type& candidate) const {
     is_found = true;
   };
   for (Field& field : candidate.fields) {
-    if (is_meant(field.declarer.empty() ? candidate.name : field.declarer)) replace(field.name);
+    if (is_meant(type, declarer_of(field, candidate))) replace(field.name);
   }
   for (auto& [name, value] : candidate.enumerators) {
-    if (is_meant(candidate.name)) replace(name);
+    if (is_meant(type, candidate.name)) replace(name);
   }
   return is_found;
 }

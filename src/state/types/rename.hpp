@@ -13,6 +13,9 @@ struct Rename {
 
   // From "Enemy::hp=health". Throws kInvalid.
   static Rename parse(std::string_view text);
+  std::string text() const { return type + "::" + from + "=" + to; }
+  // Whether `candidate` has a field or an enumerator of that name from the type that this is about.
+  bool is_about(const Type& candidate, std::string_view name) const;
   // Returns whether that type had it, as its own or from a base.
   bool apply_to(Type& candidate) const;
 };

@@ -122,3 +122,13 @@ def test_reading_does_not_use_up_a_checks_memory(find):
 def test_a_kept_key_is_not_missed_in_silence(find):
     body = "local t = {[w.plain] = 1} expect(not (last and t[last])) last = next(t)"
     assert "is from step" in find(body, COULD_NOT_RUN)["error"]
+
+
+def test_a_pointer_to_a_structs_first_member_has_that_members_fields(tmp_path):
+    shop = Workshop(tmp_path)
+    source = world("Hero hero; long id = 2, more[5] = {1, 2, 3, 4, 5}; Hero* caster = &hero;", "",
+                   "struct Hero { long id = 1, mana = 10, runes[3] = {}; };")
+    file = shop.play(shop.build(source), 20)
+    assert [shop.json("inspect", file, f"caster.{name}")["value"] for name in ("id", "mana")] == [
+        1, 10]
+    shop.tickrec("find", file, *shop.check("expect(w.caster.id == 1 and w.caster.mana == 10)"))

@@ -1,0 +1,121 @@
+"""Marks keep their checks, and so are a regression suite that outlives the recorded structs."""
+import pytest
+
+from commits import BUGS, SOURCES, bugs_after, export_bugs, import_bugs, nightly, renames_after
+from harness import CANNOT_BE_TESTED, CHECK_FAILED, COULD_NOT_RUN, INCONCLUSIVE, REFUSED
+from workshop import Workshop, edited
+
+NIGHTS = (3, 12, 15, 16, 18, 22, 30)  # bench/suite/run has one after every commit.
+
+
+@pytest.fixture(scope="module")
+def shop(tmp_path_factory):
+    return Workshop(tmp_path_factory.mktemp("shop"))
+
+
+@pytest.fixture(scope="module")
+def build(shop):
+    """build(N) is the library after N commits."""
+    built = {}
+    return lambda n: built.get(n) or built.setdefault(n, shop.build(SOURCES[n]))
+
+
+@pytest.fixture(scope="module")
+def exports(shop, build):
+    return export_bugs(shop, build(0))
+
+
+@pytest.fixture
+def cluster(make_cluster):
+    return make_cluster(recorders=3, gateways=1)
+
+
+def outcomes(results):
+    return {case["check"]: case["outcome"] for case in results["cases"]}
+
+
+def test_a_kept_check_is_used_wherever_its_mark_goes(make_cluster, shop, build, exports, tmp_path):
+    cluster = make_cluster(recorders=3, gateways=1, workers=1)
+    marks = import_bugs(cluster, exports)
+    one_fix = {"debt.lua": "passed", "stun.lua": "failed"}
+
+    def batch(where, *targets):
+        return outcomes(where.json("batch", *targets, "--build", build(1), "--quick", code=None))
+    for flags in [], ["--workers"]:
+        assert batch(cluster, "--status=fixed", *flags) == {**one_fix, None: "failed"}
+    assert cluster.json("marks", "stun.lua")["total"] == 1
+    assert cluster.json("marks", "expect")["total"] == 0
+    assert "world.enemy.stun > 0" in cluster.tickrec("show", marks["stun"]).stdout
+
+    file = tmp_path / "kept.tickrec"
+    cluster.tickrec("export", marks["stun"], "-o", file)
+    assert batch(shop, file) == {"stun.lua": "failed"}
+    cluster.tickrec("backup", tmp_path / "backup")
+    other = make_cluster(recorders=3, gateways=1)
+    other.tickrec("recover", tmp_path / "backup")
+    imported = other.json("import", file)["mark"]
+    other.gateways[0].kill()
+    assert batch(other, marks["debt"], imported) == one_fix
+
+
+def test_a_mark_keeps_only_a_check_that_it_fails(cluster, shop, exports):
+    marks = {bug: cluster.json("import", exports / f"{bug}.tickrec")["mark"] for bug in BUGS}
+    debt = exports / "debt.lua"
+    longest = shop.write("longest.lua", debt.read_text().ljust(4096))
+    for check, code, words in [
+            (exports / "stun.lua", REFUSED, "stun.lua never applies"),
+            (shop.check("expect(true)")[1], REFUSED, "does not fail"),
+            (shop.check("expect(w.manna)")[1], COULD_NOT_RUN, "manna"),
+            (shop.write("long.lua", debt.read_text().ljust(4097)), COULD_NOT_RUN, "limit is 4096")]:
+        assert words in cluster.json("edit", marks["debt"], "--check", check, code=code)["error"]
+
+    everything = ["--if-status=none", "--yes"]
+    assert cluster.json("edit", *everything, "--check", longest)["edited"] == [marks["debt"]]
+    assert cluster.json("edit", *everything, "--check", debt)["edited"] == []
+    assert cluster.json("edit", marks["debt"], "--check", debt)["facts"]["check_name"] == debt.name
+    assert cluster.json("edit", marks["debt"], "--check", "")["facts"]["check"] == ""
+
+
+def test_a_nightly_batch_sees_a_fix_reverted_among_30_commits(cluster, shop, build, exports):
+    import_bugs(cluster, exports)
+    assert len(SOURCES) == 31
+    rebased_on = []
+    for commits in NIGHTS:
+        rebases, cases = nightly(cluster, build(commits), commits)
+        assert {bug: case["outcome"] for bug, case in cases.items()} == {
+            bug: "failed" if bug in bugs_after(commits) else "passed" for bug in BUGS}, commits
+        rebased_on += [commits] * rebases
+    assert rebased_on == [12, 15, 18, 22, 30]
+
+    suite = ["--status=fixed", "--build"]
+    assert cluster.json("rebase", *suite, build(30))["up_to_date"] == 3
+    assert cluster.json("show", cases["debt"]["name"])["note"].count("Rebased from") == 1
+    unfixed = edited(SOURCES[30], " && hero.focus >= 4", "", " && chest", "",
+                     "25, enemy.goal = Goal::Idle", "25")
+    assert cluster.json("batch", *suite, shop.build(unfixed), code=None)["failed"] == 3
+
+
+def test_a_folder_is_rebased_into_another(shop, build, exports, tmp_path):
+    def rebase(commits, renames, *flags, code=0):
+        return shop.json("rebase", exports, "--build", build(commits), *flags,
+                         "--renames", shop.write("renames.txt", renames), code=code)
+    every, new = renames_after(30), ["-o", tmp_path / "new"]
+    shop.tickrec("batch", exports, "--build", build(18), code=CANNOT_BE_TESTED)
+    assert "name a folder" in rebase(18, every, code=COULD_NOT_RUN)["error"]
+    assert "renames.txt:2: 'Hero'" in rebase(18, "\nHero", *new, code=COULD_NOT_RUN)["error"]
+    slip = rebase(18, "Hero::mana=enrgy", *new, code=COULD_NOT_RUN)
+    assert "new build has no Hero::enrgy" in slip["cases"][0]["reason"]
+    assert rebase(30, every, *new, code=INCONCLUSIVE)["not_rebased"] == 3
+
+    done = rebase(18, every, "--fixed", *new)
+    assert [case["evidence"] for case in done["cases"]] == ["fixed", "same_failure", "fixed"]
+    assert outcomes(shop.json("batch", new[1], "--build", build(18), code=CHECK_FAILED)) == {
+        None: "passed", "debt.lua": "failed", "stun.lua": "passed"}
+    assert "has a recording already" in rebase(18, every, "--fixed", *new, code=REFUSED)["error"]
+
+
+def test_a_build_in_which_the_check_never_applies_is_not_taken_for_fixed(shop, exports, tmp_path):
+    gutted = shop.build(edited(SOURCES[5], "stun = 20", "stun = 0"))
+    report = shop.json("rebase", exports / "stun.tickrec", "--build", gutted, "--fixed",
+                       "-o", tmp_path / "new.tickrec", code=INCONCLUSIVE)
+    assert "never applies from step 54820" in report["reason"]

@@ -1,0 +1,96 @@
+"""`marks --group` tells bugs apart, and `edit` deals with many marks at once."""
+from concurrent.futures import ThreadPoolExecutor
+
+from api_client import Client
+from duel import DAMAGE_CHECK, record_in
+from harness import COULD_NOT_RUN, REFUSED, wait_until
+from workshop import INPUT, Workshop, serve, world
+
+GAME = world("int* volatile none = nullptr;", """
+    for (const auto& action : actions) {
+      if (action.client == 3) tickrec_fail(n == 50 ? "elf 17 has no home" : "elf 4 has no home");
+      strike(none, action.client);
+    }""", """
+    [[gnu::always_inline]] inline void wound(int* health) { *(volatile int*)health = 1; }
+    [[gnu::noipa]] void strike(int* target, int weapon) {
+      if (weapon == 1) *(volatile char*)target = 2;
+      if (weapon == 2) *(volatile short*)target = 3;
+      wound(target);
+    }""")
+
+
+def line_of(text):
+    return GAME[:GAME.index(text)].count("\n") + 1
+
+
+def ids(found):
+    return {mark["id"] for mark in found["marks"]}
+
+
+def test_crashes_are_grouped_by_their_lines_across_builds(make_cluster, tmp_path):
+    cluster = make_cluster(recorders=3, gateways=1)
+    first, moved = Workshop(tmp_path).build_all(GAME, "\n" * 100 + GAME)
+    env = {**cluster.env, "TICKREC_CONFIG": str(cluster.folder / "room.toml")}
+    crashes = [(first, 1), (first, 1), (first, 2), (first, 4), (first, 3), (first, 3), (moved, 1)]
+    for number, (build, client) in enumerate(crashes, 1):
+        serve(build, "", 100, [(10 * number, INPUT, client, "x")], 50, env, code=None)
+        wait_until(lambda: sum("stack" in one for one in cluster.json("marks")["marks"]) == number,
+                   "the crash is listed")
+
+    def groups():
+        steps = {mark["id"]: mark["step"] for mark in cluster.json("marks")["marks"]}
+        return sorted((sorted(steps[mark] for mark in group["marks"]), group["title"])
+                      for group in cluster.json("marks", "--group")["groups"])
+    assert [steps for steps, _ in groups()] == [[10, 20], [30], [40], [50, 60], [70]]
+    assert cluster.json("marks", "strike")["total"] == 5
+
+    cluster.add("worker").start()
+    wait_until(lambda: cluster.json("marks", "--proof=saved")["total"] == 0, "all are verified")
+    assert groups() == [([10, 20, 70], f"SIGSEGV in strike at game.cpp:{line_of('= 2;') + 100}"),
+                        ([30], f"SIGSEGV in strike at game.cpp:{line_of('= 3;')}"),
+                        ([40], f"SIGSEGV in wound at game.cpp:{line_of('= 1;')}"),
+                        ([50, 60], "the game failed in step 60: elf 4 has no home")]
+    assert (Client(cluster).json("GET", "marks?group=true&limit=2")["groups"]
+            == cluster.json("marks", "--group")["groups"][:2])
+    text = cluster.tickrec("marks", "--group", "wound").stdout
+    assert f"from strike at game.cpp:{line_of('wound(target)')}\n" in text
+    for words, count in (f"game.cpp:{line_of('= 2;') + 100}", 1), ("no home", 2), ("0x", 0):
+        assert cluster.json("marks", words)["total"] == count
+
+
+def test_marks_are_edited_by_filter_and_grouped_by_check_or_original(make_cluster, tmp_path):
+    cluster = make_cluster(recorders=3, gateways=1)
+    a, b, c, d, e = (record_in(cluster).mark for _ in range(5))
+    wait_until(lambda: cluster.json("marks")["total"] == 5, "all are listed")
+    (tmp_path / "damage.lua").write_text(DAMAGE_CHECK)
+    cluster.tickrec("edit", a, b, "--check", tmp_path / "damage.lua", "--status=open")
+    assert cluster.json("edit", d, "--duplicate-of", c[:12])["facts"] == {
+        "duplicate_of": c, "status": "duplicate"}
+    assert "own duplicate" in cluster.json("edit", c, "--duplicate-of", d, code=REFUSED)["error"]
+
+    def groups():
+        found = cluster.json("marks", "--group")
+        return {group["kind"]: set(group["marks"]) for group in found["groups"]}
+    assert groups() == {"check": {a, b}, "duplicates": {c, d}, "other": {e}}
+    cluster.tickrec("edit", c, "--duplicate-of", a)
+    assert groups() == {"check": {a, b, c, d}, "other": {e}}
+
+    change = ["--if-status=open", "--owner=ana", "--add-tag=Shields", "--remove-tag=duel"]
+    assert "edit 2 marks. Add --yes" in cluster.json("edit", *change, code=REFUSED)["error"]
+    assert set(cluster.json("edit", *change, "--dry-run")["would_edit"]) == {a, b}
+    assert cluster.json("marks", "--owner=ana")["total"] == 0
+    assert set(cluster.json("edit", *change, "--yes")["edited"]) == {a, b}
+    assert ids(cluster.json("marks", "shields", "--tag=Shields", "--owner=ana")) == {a, b}
+    assert ids(cluster.json("marks", "--tag=duel")) == {c, d, e}
+    edits = cluster.json("show", a)["edits"]
+    cluster.tickrec("edit", *change, "--yes")
+    assert cluster.json("show", a)["edits"] == edits
+    assert "--add-tag" in cluster.json("edit", a, "--tag=x", code=COULD_NOT_RUN)["error"]
+
+    tags = [f"t{number}" for number in range(6)]
+    before = cluster.json("show", e)["tags"]
+    with ThreadPoolExecutor(len(tags)) as pool:
+        list(pool.map(lambda tag: cluster.tickrec("edit", e, "--add-tag", tag), tags))
+    assert sorted(cluster.json("show", e)["tags"]) == sorted(before + tags)
+    too_many = [f"--add-tag=u{number}" for number in range(27)]
+    assert "up to 32 tags" in cluster.json("edit", e, *too_many, code=COULD_NOT_RUN)["error"]
