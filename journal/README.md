@@ -86,6 +86,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [A second reading of the ledger](second-reading-of-the-ledger.md)
 - [Admitting new servers](admission.md)
 - [What must outlive the ledger's rows](what-outlives-the-ledger.md)
+- [Keeping emptied keepers from founding a ledger](emptied-keepers.md)
 - [How a recorder stores things](recorder-store.md)
 - [The size of a recorder's index](recorder-index.md)
 - [Tombstones on disk alone](old-tombstones.md)

@@ -34,8 +34,7 @@ Seed 100643 failed in a later run. Eight of nine keepers lost their disks and fo
 The new ledger answered from the old keepers' addresses, so nothing was rebuilt. The survivor's ledger then outranked it, and had no quorum.
 A rebuild now counts a read only if it has the survivor's newest entry. The seed then passes.
 
-**Still open:** other requests take such an answer too. We tried refusing every answer from an outranked ledger. In seed 13, with no survivor, recorders that had heard of the old ledger
-then never joined the new one, and a gateway stopped answering. That fix needs a surer way to forget a ledger that is gone.
+Other requests took such an answer too. [Emptied keepers](../emptied-keepers.md) has that fix.
 
 ## Later runs
 
@@ -47,4 +46,4 @@ then never joined the new one, and a gateway stopped answering. That fix needs a
 A seed takes about 5 s of a core, and 10,000 were not run.
 
 **Test.** `LateChanges.AnEditThatWaitedForAQuorumIsNotPutBeforeAnOlderOne` and the one after it, `Judge.TakesWideningsWhenItIsFull`, `Widening.WhoseHoldersAreUnheardMakesItsMarkShortAtOnce`,
-`Linearizability.FindsWhichOfManyOverlappingWritesCameLast` and `Membership.ARebuildIsNotPutOffByALedgerThatEmptiedKeepersHaveJustFounded`. `test_open_bugs.py` has what is open.
+`Linearizability.FindsWhichOfManyOverlappingWritesCameLast` and `Membership.ARebuildIsNotPutOffByALedgerThatEmptiedKeepersHaveJustFounded`.

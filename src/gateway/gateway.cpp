@@ -78,6 +78,8 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
                                   [this](const Caller& caller, const ledger::AdmitServer&) {
                                     return admitter_.admit_self(caller);
                                   });
+  server_.on<ledger::NameWitnesses>(
+      kServers, [this](const Caller&, const ledger::NameWitnesses&) { return feed_.witnesses(); });
   server_.on<Place>(kAnyone, std::bind_front(&Gateway::place, this));
   server_.on<SearchMarks>(kAnyone, std::bind_front(&Gateway::ask_serialised, this));
   serve_people<LocateMark, LocateSteps, DescribeMark, SearchSessions, DescribeSession, ReleaseMarks,

@@ -550,8 +550,7 @@ TEST_F(Membership, ARebuildIsNotPutOffByALedgerThatEmptiedKeepersHaveJustFounded
   EXPECT_EQ(result.source.address(), survivor + ":1");
 }
 
-// An open bug: journal/bugs/more-failing-seeds-of-changes.md.
-TEST_F(Membership, DISABLED_ALedgerThatIsOutrankedConfirmsNothingToWhoeverKnowsThat) {
+TEST_F(Membership, ALedgerThatIsOutrankedConfirmsNothingToWhoeverKnowsThat) {
   universe.run_for(kSettle);
   sim::Process server(universe, "elsewhere");
   ledger::Client client(server.host(), [] { return std::vector<os::Address>{"a:1"}; });

@@ -14,11 +14,13 @@ using namespace std::chrono_literals;
 // Then another keeper is asked too, which knows if there is a new leader.
 constexpr os::Duration kPatience = 150ms;
 constexpr os::Duration kFirstPause = 10ms;
+// Time to find that all the seats of a ledger have been emptied, and to forget it.
+constexpr os::Duration kTimeToForget = 10s;
 constexpr size_t kSeedsAtOnce = 3;
 constexpr const char* kNoLedger =
-    "no recorder that answers knows of a ledger; one starts as soon as enough recorders are up, "
-    "and "
-    "upgraded";
+    "no recorder that answers knows of a ledger; one starts as soon as enough recorders are up and "
+    "upgraded, with all that the setting 'recorders' names; if one of those is gone for good, see "
+    "'tickrec rebuild --help'";
 
 }  // namespace
 
@@ -56,6 +58,8 @@ os::Task<Submit::Reply> Client::submit(Submit request, os::Duration timeout) {
     request.set_pass_on(keeper != leader_ && !asking.contains(passing_on) &&
                         (asking.contains(leader_) || !last_failure.empty()));
     if (request.pass_on()) passing_on = keeper;
+    *request.mutable_known() = keepers_;
+    if (rival_heard_ > host_.loop.now() - kTimeToForget) request.mutable_known()->clear_seats();
     calls.add(keeper,
               protocol::call(host_, keeper, request,
                              std::min<os::Duration>(deadline - host_.loop.now(), time_for_call)));
@@ -76,7 +80,11 @@ os::Task<Submit::Reply> Client::submit(Submit request, os::Duration timeout) {
           reply.known().keepers().lineage() == keepers_.lineage())
         keepers_.Clear();
       learn(reply.known());
-      if (reply.has_read()) {
+      if (outranks(keepers_, reply.known().keepers())) {
+        if (reply.known().keepers().established())
+          rival_heard_ = std::min(rival_heard_, host_.loop.now());
+      } else if (reply.has_read()) {
+        if (reply.read().confirmed()) rival_heard_ = os::kNever;
         relay_ = leader_.empty() || finished->key == leader_ ? "" : finished->key;
         co_return std::move(reply);
       }
@@ -141,7 +149,10 @@ void Client::note_emptied_seat(const Whereabouts& known) {
 
 void Client::learn(const Keepers& keepers) {
   if (keepers.seats().empty() || !is_newer(keepers, keepers_)) return;
-  if (keepers.lineage() != keepers_.lineage()) leader_.clear();
+  if (keepers.lineage() != keepers_.lineage()) {
+    leader_.clear();
+    rival_heard_ = os::kNever;
+  }
   keepers_ = keepers;
   emptied_seats_.clear();
   for (const auto& [id, recorder] : std::exchange(moved_keepers_, {})) learn(recorder);

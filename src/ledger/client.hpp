@@ -70,6 +70,7 @@ class Client {
   Seeds seeds_;
   Keepers keepers_;
   std::set<int> emptied_seats_;
+  os::Time rival_heard_ = os::kNever;  // When a seat first answered for a ledger of lower rank.
   os::Address leader_;
   os::Address relay_;
   os::Address fenced_copy_;

@@ -92,6 +92,8 @@ os::Task<> Follower::keep_pulling() {
                        os::Lane::kBulk));
     if (reply) client_.learn(reply->known());
     if (!reply || !reply->usable()) continue;
+    // Its snapshot would take the place of rows that may be nowhere else.
+    if (!is_fenced && outranks(client_.keepers(), reply->known().keepers())) continue;
     failed = false;
     backoff.reset();
     take(*reply);

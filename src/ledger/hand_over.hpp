@@ -10,7 +10,9 @@ namespace tickrec::ledger {
 // Rows of a superseded lineage, on their way to the one that goes on. They wait in memory.
 class HandOver {
  public:
-  explicit HandOver(const Lineage& superseded) : origin_(superseded.origin()) {}
+  explicit HandOver(const Lineage& superseded);
+  // From one of its keepers.
+  explicit HandOver(const Keepers& superseded);
 
   void add(BytesView key, BytesView value);
   bool empty() const { return changes_.empty(); }
@@ -18,7 +20,7 @@ class HandOver {
   static os::Task<> send(HandOver rows, os::Loop& loop, Client& client);
 
  private:
-  uint64_t origin_;
+  Change heading_;              // With no rows.
   std::vector<Bytes> changes_;  // Serialised, which takes far less memory.
 };
 

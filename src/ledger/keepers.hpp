@@ -32,6 +32,9 @@ std::strong_ordering operator<=>(const Ballot& one, const Ballot& other);
 // often, or else the one in use, or else the one that has run for longer. A lineage's rank only
 // grows, so all come to agree.
 bool is_newer(const Keepers& one, const Keepers& other);
+inline bool outranks(const Keepers& one, const Keepers& other) {
+  return one.lineage() != other.lineage() && is_newer(one, other);
+}
 
 // The place of `recorder`'s own seat, or else of the one that it stands in for by having its
 // address. -1 if it has neither.

@@ -10,6 +10,15 @@ namespace {
 // Recorders that start together may found several ledgers. One that is met later may be a drill's.
 constexpr uint64_t kSetUpMs = std::chrono::milliseconds(std::chrono::hours(1)).count();
 
+// Keepers at this cluster's own addresses are its machines, on replaced disks.
+bool may_be_a_drill(const Judging& judging, const Absorb& absorb) {
+  const auto is_admitted = [&](const std::string& address) {
+    return judging.rows.has(admission_key(address));
+  };
+  return judging.context.time_ms >= kSetUpMs &&
+         (absorb.keepers().empty() || !std::ranges::all_of(absorb.keepers(), is_admitted));
+}
+
 void take_member(Judging& judging, const Bytes& key, MemberRow member) {
   const auto has_its_address = [&](const auto& other) {
     return other.second.recorder().address() == member.recorder().address();
@@ -74,7 +83,7 @@ std::optional<Row> row_under(BytesView prefix, size_t id_bytes, const protocol::
 void apply(Judging& judging, const Absorb& absorb) {
   constexpr size_t kWithdrawalIdBytes = MarkId::kSize + HoldId::kSize;
   const bool is_own_past = absorb.origin() != 0 && absorb.origin() == judging.context.origin;
-  const bool takes_releases = !is_own_past && judging.context.time_ms < kSetUpMs;
+  const bool takes_releases = !is_own_past && !may_be_a_drill(judging, absorb);
   for (const protocol::LedgerRow& row : absorb.rows()) {
     const Bytes& key = row.key();
     if (auto mark = row_under<MarkRow>(kMarkRows, MarkId::kSize, row)) {

@@ -159,7 +159,7 @@ os::Task<RebuildResult> rebuild_ledger(os::Host& host, KeyHolder holder,
   };
   const auto [source, best] = *std::ranges::max_element(replies, {}, worth);
   const bool is_alive = co_await has_quorum(host, source, best.head().clock().entry());
-  if (is_alive) co_return RebuildResult();
+  if (is_alive && !outranks(keepers, best.known().keepers())) co_return RebuildResult();
   for (const auto& [address, reply] : replies) {
     if (!reply.has_fenced()) continue;
     if (best.has_fenced() || std::ranges::count(result.silent_keepers, reply.was_at()) > 0) {

@@ -198,7 +198,11 @@ class Recorder::Service {
     store_->reclaimer.set_start_share(options_.start_share);
     co_await store_->open();
     Member::Others others{[this] { return directory_->others(); },
-                          [this] { return directory_->staying(); }};
+                          [this] { return directory_->staying(); },
+                          [this] {
+                            const std::vector<os::Address>& reported_to = reporters_->gateways();
+                            return reported_to.empty() ? options_.gateways : reported_to;
+                          }};
     member_.emplace(data_host_, options_, gatekeeper_, identity_, info_, *store_,
                     std::move(others));
     co_await member_->open();

@@ -20,6 +20,7 @@ constexpr auto kRefreshTime = 2s;  // A read waits this long for a quorum.
 constexpr os::Duration kHopelessTime = 200ms;
 constexpr auto kPurgesTime = 500ms;
 constexpr int kTriesToConfirm = 4;
+constexpr int kMostWitnesses = 32;
 
 std::vector<Bytes> followed_rows() {
   using namespace ledger;
@@ -96,6 +97,23 @@ std::vector<os::Address> LedgerFeed::seeds() const {
     if (reports && recorder.follows_ledger) heard.push_back(recorder.info.address());
   }
   return heard;
+}
+
+ledger::NameWitnesses::Reply LedgerFeed::witnesses() const {
+  ledger::NameWitnesses::Reply reply;
+  const bool is_established = keepers().established();
+  if (is_established) {
+    for (const protocol::RecorderInfo& seat : keepers().seats())
+      reply.add_recorders(seat.address());
+  }
+  for (const auto& [id, recorder] : index_.fleet().all()) {
+    const uint64_t origin = recorder.usage.admitted_to();
+    if (origin != 0 && !recorder.fenced && !recorder.is_given_up() &&
+        (is_established || origin != keepers().lineage().origin()))
+      reply.add_recorders(recorder.info.address());
+    if (reply.recorders_size() == kMostWitnesses) break;
+  }
+  return reply;
 }
 
 bool LedgerFeed::is_in_touch() const {

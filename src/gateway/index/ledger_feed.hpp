@@ -52,6 +52,8 @@ class LedgerFeed {
 
   ledger::Client& client() { return client_; }
   const ledger::Keepers& keepers() const { return client_.keepers(); }
+  // The keepers, and some recorders that have said that they belong to a ledger, up or not.
+  ledger::NameWitnesses::Reply witnesses() const;
   // Those of marks from `first` to `last`, in order, and up to `limit`. Throws kUnavailable.
   os::Task<std::vector<format::Tombstone>> read_purges(MarkId first, MarkId last, size_t limit);
 

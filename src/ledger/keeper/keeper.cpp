@@ -61,6 +61,12 @@ const Head& Keeper::newest_head() const {
 }
 
 os::Task<Submit::Reply> Keeper::answer(protocol::Caller caller, Submit request) {
+  client_.learn(request.known());
+  if (outranks(request.known(), client_.keepers())) {
+    Submit::Reply refusal;
+    *refusal.mutable_known() = whereabouts();
+    co_return refusal;
+  }
   if (const os::Address leader = voter_.leader();
       request.pass_on() && !leader.empty() && leader != self_.address()) {
     request.clear_pass_on();
@@ -166,7 +172,7 @@ void Keeper::rescue_superseded_rows() {
       rescued_ == own.lineage())
     return;
   rescued_ = own.lineage();
-  HandOver rows(own.lineage());
+  HandOver rows(own);
   for (const auto& [key, cell] : storage_.rows().cells()) rows.add(key, cell.value);
   handing_over_.spawn(HandOver::send(std::move(rows), host_.loop, client_));
 }

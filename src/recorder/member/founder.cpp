@@ -10,6 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using ledger::FindLedger;
+using ledger::NameWitnesses;
 
 constexpr os::Duration kFirstPause = 20ms;
 constexpr os::Duration kLongestPause = 500ms;
@@ -59,15 +60,17 @@ os::Task<> Founder::consider_founding() {
     if (founder && !founder->known().leader().empty()) wanted_since_ = host_.loop.now();
     if (host_.loop.now() < wanted_since_ + kPatience) co_return;
   }
-  if (!is_its_turn(others_()) || host_.loop.now() < next_poll_) co_return;
-  const Poll poll = co_await ask_all();
+  if (!is_its_turn(others_.recorders()) || host_.loop.now() < next_poll_) co_return;
+  const Witnesses witnesses = co_await find_witnesses();
+  const Poll poll = co_await ask_all(witnesses.recorders);
   // An upgrade of a large fleet takes hours, and all would be asking all meanwhile.
-  if (poll.must_wait) next_poll_ = host_.loop.now() + turn_among(others_());
+  if (poll.must_wait) next_poll_ = host_.loop.now() + turn_among(others_.recorders());
   const os::Duration waited = host_.loop.now() - wanted_since_;
   if (poll.must_wait || ledger::is_newer(client_.keepers(), known) || known.established() ||
       std::cmp_less(poll.machines.size(), ledger::fewest_keepers(copies_)) ||
       !is_its_turn({poll.addresses.begin(), poll.addresses.end()}) ||
       (poll.silent > 0 && (waited < kPatience || poll.silent >= poll.addresses.size())) ||
+      (!witnesses.are_all_named && waited < kPatience) ||
       (poll.addresses.size() == 1 && waited < kTimeAlone))
     co_return;
   co_await keeper_.found();
@@ -75,11 +78,38 @@ os::Task<> Founder::consider_founding() {
   co_await tell_all();
 }
 
-os::Task<Founder::Poll> Founder::ask_all() {
+os::Task<Founder::Witnesses> Founder::find_witnesses() {
+  Witnesses witnesses;
+  // A folder from before there were ledgers has replaced nobody, and an upgrade may have dead
+  // seeds.
+  if (!standing_.stored().has_old_records()) {
+    for (os::Address& seed : others_.seeds()) witnesses.recorders.insert(std::move(seed));
+  }
+  os::Group<os::Address, NameWitnesses::Reply> calls(host_.loop);
+  for (const os::Address& gateway : others_.gateways())
+    calls.add(gateway, protocol::call(host_, gateway, NameWitnesses(), ledger::kAnswerTime));
+  while (auto finished = co_await calls.next()) {
+    os::Outcome<NameWitnesses::Reply>& reply = finished->outcome;
+    if (reply) {
+      witnesses.recorders.insert(reply->recorders().begin(), reply->recorders().end());
+    } else if (reply.error().cause() != Cause::kInvalid) {  // An older program knows of no ledger.
+      witnesses.are_all_named = false;
+    }
+  }
+  witnesses.recorders.erase(self_.address());
+  // A founder that fell silent before it had recruited has taken nobody's changes.
+  for (const protocol::RecorderInfo& seat : client_.keepers().seats())
+    witnesses.recorders.erase(seat.address());
+  co_return witnesses;
+}
+
+os::Task<Founder::Poll> Founder::ask_all(std::set<os::Address> witnesses) {
   FindLedger question;
   *question.mutable_known() = keeper_.whereabouts();
   os::Group<os::Address, FindLedger::Reply> calls(host_.loop);
-  for (const os::Address& other : others_())
+  std::set<os::Address> asked = witnesses;
+  for (os::Address& other : others_.recorders()) asked.insert(std::move(other));
+  for (const os::Address& other : asked)
     calls.add(other, protocol::call(host_, other, question, ledger::kAnswerTime));
   Poll poll;
   poll.machines.insert(self_.machine());
@@ -88,7 +118,12 @@ os::Task<Founder::Poll> Founder::ask_all() {
     os::Outcome<FindLedger::Reply>& reply = finished->outcome;
     if (!reply) {
       ++poll.silent;
-      if (reply.error().cause() == Cause::kInvalid) poll.must_wait = true;
+      const bool is_witness = witnesses.contains(finished->key);
+      if (is_witness || reply.error().cause() == Cause::kInvalid) poll.must_wait = true;
+      if (is_witness && host_.loop.now() > wanted_since_ + kPatience &&
+          warned_of_.insert(finished->key).second)
+        log::warning("no ledger is founded while this recorder is silent", "address",
+                     finished->key);
       continue;
     }
     client_.learn(reply->known());

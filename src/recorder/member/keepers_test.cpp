@@ -238,6 +238,33 @@ TEST_F(Keepers, AFounderThatDiesAtOnceIsSucceeded) {
   EXPECT_TRUE(has_keepers(3));
 }
 
+TEST_F(Keepers, EmptiedOnesFoundNoLedgerWhileASeedIsSilent) {
+  start(5);
+  ASSERT_TRUE(write_row());
+  universe.run_for(1s);
+  for (Machine& machine : machines()) machine.crash();
+  for (int i = 1; i < 5; ++i) {
+    machines()[i].storage = {};
+    machines()[i].start();
+  }
+  ledger::Client newcomer(client.host(), [this] { return seeds; });
+  EXPECT_FALSE(client.run(os::attempt(newcomer.read({}, 30s))));
+  machines()[0].start();
+  universe.run_for(5s);
+  EXPECT_TRUE(rebuild(machines()[1]).was_needed);
+  expect_all_rows();
+}
+
+TEST_F(Keepers, ANewClusterDoesWithoutASeedOnAnOperatorsWord) {
+  for (int i = 0; i < 4; ++i) add_stopped();
+  for (int i = 1; i < 4; ++i) machines()[i].start();
+  universe.run_for(30s);
+  EXPECT_FALSE(is_confirmed());
+  EXPECT_TRUE(rebuild(machines()[1]).was_needed);
+  EXPECT_TRUE(has_keepers(3));
+  EXPECT_TRUE(write_row());
+}
+
 TEST_F(Keepers, TimeIgnoresCalendarsAndStandsStillWhileAllAreOff) {
   start(3);
   const auto clock = [&] { return client.run(ledger.read({}, 1min)).clock(); };

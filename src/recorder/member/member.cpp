@@ -95,7 +95,8 @@ os::Task<> Member::open_keeper() {
     co_await os::sleep(host_.loop, kSearchPeriod);
   }
   founder_.emplace(host_, self_, options_.copies, standing_, client_, keeper_,
-                   [this] { return with_seeds(others_.all()); });
+                   Founder::Others{[this] { return with_seeds(others_.all()); },
+                                   [this] { return store_.neighbours.seeds(); }, others_.gateways});
   if (!standing_.is_fenced()) keeper_.start();
   keeper_opened_.notify();
 }

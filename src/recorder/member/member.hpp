@@ -16,10 +16,11 @@ namespace tickrec::recorder {
 class Member {
  public:
   using Addresses = std::function<std::vector<os::Address>()>;
-  // What it needs to know of the rest of the recorder. Neither is called before start().
+  // What it needs to know of the rest of the recorder. None is called before start().
   struct Others {
     Addresses near;  // A few, to which it has connections.
     Addresses all;   // That it knows of, and that are not being drained.
+    Addresses gateways;
   };
 
   // `store` must be open. All of these must outlive it. It may give `self` another id at any time.

@@ -8,7 +8,6 @@ from harness import BIN, run
 @pytest.mark.parametrize("program, test", [
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
-    ("gateway_test", "Membership.DISABLED_ALedgerThatIsOutrankedConfirmsNothingToWhoeverKnowsThat"),
 ])
 def test_in_cpp(program, test):
     run(BIN / program, "--gtest_also_run_disabled_tests", f"--gtest_filter={test}", env=None)

@@ -1,0 +1,96 @@
+// Recorders that have lost their disks must not take themselves for a new cluster.
+#include "gateway/small_cluster.hpp"
+#include "ledger/recovery.hpp"
+
+namespace tickrec::gateway::testing {
+namespace {
+
+// No recorder has seeds, so only the gateways can name the survivor.
+struct Founding : SmallCluster {
+  Founding() {
+    save_mark({"d", "e", "f"});
+    universe.run_for(2min);
+    survivor = ask(protocol::GetStatus())->keepers(0).substr(0, 1);
+    std::erase(emptied, survivor);
+  }
+  void destroy_disks() {
+    for (const std::string& name : emptied) {
+      running.erase(name);
+      universe.storage(name) = {};
+    }
+    universe.run_for(kSettle);
+  }
+  void start_emptied() {
+    for (const std::string& name : emptied) start_recorder(name);
+    universe.run_for(20s);
+  }
+  // Nothing that they can reach tells them from a new cluster.
+  void found_another() {
+    running.erase(survivor);
+    universe.wires.isolate("west");
+    destroy_disks();
+    start_gateway("east");
+    start_emptied();
+    ASSERT_TRUE(confirms());
+  }
+  bool confirms() { return static_cast<bool>(ask(protocol::ReadLedger(), emptied.front())); }
+  std::string save_new_mark() {
+    return save_mark({emptied[0].c_str(), emptied[1].c_str(), emptied[2].c_str()});
+  }
+  void rebuild() {
+    const auto sign = [](BytesView order) { return os::sign(order, sim::authority().private_key); };
+    const ledger::RebuildResult result = user.run(
+        ledger::rebuild_ledger(user.host(), {"operator/desk", sign}, {emptied.front() + ":1"}));
+    EXPECT_TRUE(result.was_needed);
+    universe.run_for(30s);
+    EXPECT_TRUE(ask(protocol::GetVersion())->as_of().confirmed());
+  }
+
+  std::string survivor;
+  std::vector<std::string> emptied{"a", "b", "c", "d", "e", "f"};
+};
+
+TEST_F(Founding, WaitsForASilentKeeperThatAGatewayNamesThoughPressesDoNot) {
+  running.erase(survivor);
+  destroy_disks();
+  start_emptied();
+  EXPECT_FALSE(confirms());
+  save_new_mark();
+  rebuild();
+}
+
+TEST_F(Founding, NeedsNoOperatorOnceEveryRecorderHasAnsweredWithAnEmptyDisk) {
+  emptied.push_back(survivor);
+  destroy_disks();
+  start_emptied();
+  EXPECT_TRUE(release(save_new_mark()));
+}
+
+TEST_F(Founding, IsEndedByAGatewayThatWasCutOffAndKnowsOfASilentKeeper) {
+  found_another();
+  universe.wires.heal();
+  universe.run_for(20s);
+  EXPECT_FALSE(confirms());
+  save_new_mark();
+  rebuild();
+}
+
+TEST_F(Founding, ThatNobodyCouldPreventKeepsItsReleasesThroughARebuild) {
+  universe.run_for(1h);  // In its first hour, a ledger takes over anybody's.
+  found_another();
+  const std::string mark = save_new_mark();
+  universe.run_for(kSettle);
+  protocol::ReleaseMarks request;
+  request.add_marks(mark);
+  ASSERT_TRUE(ask(request, "east"));
+  universe.wires.heal();
+  start_recorder(survivor);
+  universe.run_for(20s);
+  EXPECT_FALSE(confirms());
+  rebuild();
+  EXPECT_EQ(ask(about<protocol::DescribeMark>(mark))->summary().state(),
+            protocol::MarkSummary::RELEASED);
+}
+
+}  // namespace
+}  // namespace tickrec::gateway::testing
