@@ -193,7 +193,7 @@ struct Release {
 
 const Registered<Release> kRelease(Topic::kMarks, "release",
                                    "Let marks go, so that their space can be used again",
-                                   "tickrec release --status fixed --older-than 30d --dry-run");
+                                   "tickrec release --status ignored --older-than 30d --dry-run");
 
 }  // namespace
 }  // namespace tickrec::cli

@@ -42,18 +42,25 @@ std::vector<Chain> chains_from(const types::Program& recorded, const std::vector
 // The list may be newer than the build.
 void cut_at(const types::Program& later, Chain& chain) {
   const Rename first = *chain.front(), last = *chain.back();
-  const auto is_made = [&](const Rename& rename) {
-    return rename.to.empty()
-               ? std::ranges::none_of(chain,
-                                      [&](const Rename* earlier) {
-                                        return has_name(later, rename.type, earlier->from);
-                                      })
-               : has_name(later, rename.type, rename.to);
+  const auto keeps_old_name = [&](const Rename* rename) {
+    return has_name(later, rename->type, rename->from);
   };
-  while (!chain.empty() && !is_made(*chain.back())) chain.pop_back();
-  if (!chain.empty() || has_name(later, first.type, first.from)) return;
+  const auto is_made = [&](const Rename* rename) {
+    return rename->to.empty() ? std::ranges::none_of(chain, keeps_old_name)
+                              : has_name(later, rename->type, rename->to);
+  };
+  while (!chain.empty() && !is_made(chain.back())) chain.pop_back();
+  if (!chain.empty() || keeps_old_name(&first)) return;
   fail(Cause::kInvalid, "the new build has no {0}; if that is gone, add the line '{0}='",
        printable(last.type + "::" + last.to));
+}
+
+std::vector<Rename> in_listed_order(const std::vector<Chain>& chains) {
+  std::set<const Rename*> lines;
+  for (const Chain& chain : chains) lines.insert(chain.begin(), chain.end());
+  std::vector<Rename> renames;
+  for (const Rename* line : lines) renames.push_back(*line);
+  return renames;
 }
 
 }  // namespace
@@ -78,13 +85,14 @@ std::vector<Rename> read_rename_file(const std::filesystem::path& path) {
 std::vector<std::string> renames_between(const std::vector<Rename>& listed,
                                          const types::Program& recorded,
                                          const types::Program& later) {
-  std::set<const Rename*> made;  // So in the list's order.
-  for (Chain& chain : chains_from(recorded, listed)) {
-    cut_at(later, chain);
-    made.insert(chain.begin(), chain.end());
-  }
+  // A build from before "hp=health" has an `hp`, but not the one that "shield=hp" has made since.
+  // So the lines are chosen again, without those that it is seen to lack.
+  std::vector<Chain> chains = chains_from(recorded, listed);
+  for (Chain& chain : chains) cut_at(later, chain);
+  const std::vector<Rename> possible = in_listed_order(chains);
   std::vector<std::string> texts;
-  for (const Rename* rename : made) texts.push_back(rename->text());
+  for (const Rename& rename : in_listed_order(chains_from(recorded, possible)))
+    texts.push_back(rename.text());
   return texts;
 }
 

@@ -3,7 +3,7 @@ import pytest
 
 from commits import BUGS, SOURCES, bugs_after, export_bugs, import_bugs, nightly, renames_after
 from harness import CANNOT_BE_TESTED, CHECK_FAILED, COULD_NOT_RUN, INCONCLUSIVE, REFUSED
-from workshop import Workshop, edited
+from workshop import Workshop, edited, world
 
 NIGHTS = (3, 12, 15, 16, 18, 22, 30)  # bench/suite/run has one after every commit.
 
@@ -119,3 +119,17 @@ def test_a_build_in_which_the_check_never_applies_is_not_taken_for_fixed(shop, e
     report = shop.json("rebase", exports / "stun.tickrec", "--build", gutted, "--fixed",
                        "-o", tmp_path / "new.tickrec", code=INCONCLUSIVE)
     assert "never applies from step 54820" in report["reason"]
+
+
+def test_a_name_that_is_used_again_is_followed_only_as_far_as_the_build_has_come(shop, tmp_path):
+    names = [("hp", "shield"), ("health", "shield"), ("health", "hp")]
+    builds = shop.build_all(*(world(f"int {a} = 0, {b} = 0;", f"{a} += 1, {b} += 2;")
+                              for a, b in names))
+    file = shop.play(builds[0], 100, lead=50)
+    file.with_suffix(".lua").write_text("function check(w) expect(w.shield == 2 * w.hp) end")
+    renames = shop.write("reused.txt", "World::hp=health\nWorld::shield=hp\n")
+    for number, later in enumerate(builds):
+        new = tmp_path / f"{number}.tickrec"
+        report = shop.json("rebase", file, "--build", later, "--renames", renames, "-o", new)
+        assert (report["evidence"], report["carried_over"]) == ("same_play", [])
+        assert outcomes(shop.json("batch", new, "--build", later)) == {f"{file.stem}.lua": "passed"}
