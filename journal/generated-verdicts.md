@@ -25,3 +25,6 @@ Seeds 1000 to 1500 then gave these 10,008, at 7408c4a6:
 It has no standard containers, scripts, fibres, files or `OWN_MEMORY`, and each game is one source file.
 
 After [the fix for caches](late-set-up.md#caches), seeds 20000 to 20099 and 21000 to 21049 gave 2,994 more: 2,904 right, 23 with the true step within their range, 67 inconclusive, and none wrong.
+
+At 1f0c7c31, seeds 300000 to 300355 gave 7,120 more, with both compilers: 6,951 right, 42 with the true step within their range, 127 inconclusive, and none wrong.
+A graft answered 4,853 of them. That makes 10,114 since the fix for caches.
