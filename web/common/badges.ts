@@ -1,5 +1,6 @@
-import { type Child, h, userText } from "./dom";
+import { type Child, h, link, userText } from "./dom";
 import { duration } from "./format";
+import { address } from "./router";
 import type { LedgerPlace, Mark } from "./types";
 
 export type Tone = "good" | "warn" | "bad" | "plain";
@@ -41,7 +42,7 @@ export function stalenessOf(ledger: LedgerPlace | undefined): Child {
 }
 
 export function tagsOf(mark: Mark): HTMLElement[] {
-  return mark.tags.map((tag) => h("span", "tag", userText(tag)));
+  return mark.tags.map((tag) => link(address("/", { tag }), "tag", userText(tag)));
 }
 
 export function noteOf(mark: Mark): HTMLElement {

@@ -1,4 +1,4 @@
-import type { Steps } from "./types";
+import type { SourceFrame, Steps } from "./types";
 
 const DATE_TIME = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
 const TIME = new Intl.DateTimeFormat(undefined, { timeStyle: "medium" });
@@ -36,6 +36,10 @@ export const shortId = (id: string) => id.slice(0, 10);
 
 export function stepsText({ first, last }: Steps): string {
   return first === last ? `step ${first}` : `steps ${first} to ${last}`;
+}
+
+export function frameText({ file, line, function: name }: SourceFrame): string {
+  return file ? `${file}:${line || "?"}, in ${name}` : name || "?";
 }
 
 export function clamp(value: number, low: number, high: number): number {

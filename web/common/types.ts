@@ -61,6 +61,22 @@ export interface MarkList {
   silent_recorders: number;
 }
 
+export interface MarkGroup {
+  kind: "crash" | "hang" | "check" | "duplicates" | "other";
+  title: string;
+  stack: SourceFrame[];
+  /** Their ids, newest first. */
+  marks: string[];
+}
+
+export interface MarkGroups {
+  groups: MarkGroup[];
+  total_groups: number;
+  total: number;
+  /** How many of those marks were looked at. */
+  grouped: number;
+}
+
 export interface Screenshot {
   step: number;
   client: number;

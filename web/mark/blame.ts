@@ -1,16 +1,12 @@
 // "What wrote this?": what `tickrec blame` says of the inspected value.
 import { persist } from "../common/api";
 import { button, type Child, fill, h, messageOf, problem, userText } from "../common/dom";
-import { count, stepsText } from "../common/format";
-import type { Blame, SourceFrame, Write } from "../common/types";
+import { count, frameText, stepsText } from "../common/format";
+import type { Blame, Write } from "../common/types";
 import { blameCommand, commandLine } from "./commands";
 import type { Rerun } from "./rerun";
 import { type Scene, SIDES } from "./scene";
 import { canShow, goTo, whyNotShown } from "./stretches";
-
-function frameText({ file, line, function: name }: SourceFrame): string {
-  return file ? `${file}:${line ?? "?"}, in ${name}` : name || "?";
-}
 
 function culpritText({ at, stack }: Write): string {
   if (at) return frameText(at);

@@ -38,6 +38,7 @@ function choices(me: Me): HTMLSelectElement[] {
       ["unreachable,lost", "unreachable or lost"],
       ["released", "released"],
     ]),
+    choice("group", "By room", [["true", "By bug"]]),
   ];
 }
 

@@ -1,15 +1,14 @@
-// One page of marks, grouped by room and time, with one of them selected.
+// One page of marks, in sections, with one of them selected.
 import { get, getImage, persist } from "../common/api";
 import { sleep, Watched } from "../common/async";
 import { badgesOf, noteOf, tagsOf } from "../common/badges";
 import { fill, h, link, userText } from "../common/dom";
 import { FactsEditor } from "../common/facts";
-import { clamp, count, dateTime, shortId, time } from "../common/format";
+import { clamp, dateTime, shortId, time } from "../common/format";
 import { address } from "../common/router";
 import type { Mark, MarkList } from "../common/types";
+import type { Section } from "./sections";
 
-/** Marks of one room that are further apart than this are about different playtests. */
-const GROUP_GAP_MS = 10 * 60_000;
 /** A mark's screenshots are added within this time after F8. */
 const UPLOAD_MS = 20_000;
 const THUMBNAIL_ATTEMPTS = 5;
@@ -23,38 +22,7 @@ export interface Row {
   isListed: boolean;
 }
 
-type Group = [newest: Mark, ...older: Mark[]];
-
-function groupsOf(newestFirst: Mark[]): Group[] {
-  const groups: Group[] = [];
-  const latest = new Map<string, Group>();
-  for (const mark of newestFirst) {
-    const group = latest.get(mark.room);
-    const previous = group?.at(-1);
-    if (group && previous && previous.made_unix_ms - mark.made_unix_ms <= GROUP_GAP_MS) {
-      group.push(mark);
-    } else {
-      const fresh: Group = [mark];
-      groups.push(fresh);
-      latest.set(mark.room, fresh);
-    }
-  }
-  return groups;
-}
-
-function headingOf(group: Group): HTMLElement {
-  const [{ room, map, made_unix_ms }] = group;
-  return h(
-    "header",
-    "",
-    link(address("/", { room }), "room", userText(room || "unnamed room")),
-    h("span", "", userText(map)),
-    made_unix_ms > 0 && h("span", "", dateTime(made_unix_ms)),
-    h("span", "", count(group.length, "mark")),
-  );
-}
-
-function rowOf(first: Mark): Row {
+function rowOf(first: Mark, { spansRooms }: Section): Row {
   const mark = new Watched(first);
   const href = address(`/marks/${first.id}`);
   const thumbnail = h("a", { href, className: "thumbnail", tabIndex: -1 });
@@ -65,8 +33,9 @@ function rowOf(first: Mark): Row {
     "div",
     "byline",
     first.tester && h("span", "tester", userText(first.tester)),
+    spansRooms && h("span", "", userText(first.room)),
     // A gateway that started after a release knows only the mark's id.
-    first.session && h("span", "", time(first.made_unix_ms)),
+    first.session && h("span", "", (spansRooms ? dateTime : time)(first.made_unix_ms)),
     first.session && h("span", "", `step ${first.step}`),
     h("code", "", shortId(first.id)),
     ...tagsOf(first),
@@ -97,14 +66,14 @@ export class MarkRows {
   private index = -1;
 
   constructor(
-    marks: Mark[],
+    sections: Section[],
     private readonly signal: AbortSignal,
   ) {
-    for (const group of groupsOf(marks)) {
-      const rows = group.map(rowOf);
+    for (const section of sections) {
+      const rows = section.marks.map((mark) => rowOf(mark, section));
       this.rows.push(...rows);
       this.element.append(
-        h("section", "group", headingOf(group), ...rows.map((row) => row.element)),
+        h("section", "group", ...section.head, ...rows.map((row) => row.element)),
       );
     }
     for (const [index, { element }] of this.rows.entries()) {

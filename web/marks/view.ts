@@ -1,5 +1,5 @@
 // The list of marks. The gateway searches, and the page holds one page of the answer at a time.
-import { request } from "../common/api";
+import { get, request } from "../common/api";
 import { poll } from "../common/async";
 import { badge, stalenessOf } from "../common/badges";
 import { button, fill, h, link, problem, setTitle } from "../common/dom";
@@ -7,14 +7,20 @@ import { factKeys, statusChoices } from "../common/facts";
 import { clamp, count, time } from "../common/format";
 import { bindKeys } from "../common/keys";
 import { address, navigate, type Params, type Visit } from "../common/router";
-import type { MarkList, Me } from "../common/types";
+import type { MarkGroups, MarkList, Me } from "../common/types";
 import { FilterBar } from "./filters";
 import { MarkRows } from "./list";
+import { byBug, byRoom, type Section } from "./sections";
 
 const PAGE_MARKS = 200;
 /** A search reads every mark that the gateway has, so a slow one is repeated less often. */
 const PAUSE_PER_SEARCH_TIME = 200;
 const PAUSE_LIMITS_MS = [3000, 30_000] as const;
+
+interface Page {
+  list: MarkList;
+  sections: Section[];
+}
 
 /** So that coming back from a mark carries on where triage left off. */
 let lastSelected = "";
@@ -59,8 +65,8 @@ class Results {
     const { signal } = (this.showing = new AbortController());
     history.replaceState(null, "", address("/", params));
     try {
-      const list = await this.search(signal);
-      this.draw(list, signal, isSameSearch ? this.rows : undefined);
+      const page = await this.load(signal);
+      this.draw(page, signal, isSameSearch ? this.rows : undefined);
     } catch (error) {
       if (signal.aborted) return;
       this.rows = undefined;
@@ -73,7 +79,7 @@ class Results {
   async refresh(): Promise<void> {
     const { signal } = this.showing;
     const { rows } = this;
-    if (!rows || rows.isEmpty) return this.draw(await this.search(signal), signal);
+    if (!rows || rows.isEmpty) return this.draw(await this.load(signal), signal);
     const listing = this.search(signal);
     const fresh = await rows.update(listing);
     if (rows !== this.rows) return;
@@ -82,8 +88,17 @@ class Results {
     fill(this.news, fresh > 0 && button("primary", () => void this.show(), label));
   }
 
+  private async load(signal: AbortSignal): Promise<Page> {
+    const { params } = this;
+    const list = await this.search(signal);
+    if (!params["group"] || list.marks.length === 0) return { list, sections: byRoom(list.marks) };
+    const whole = { ...params, after: undefined, limit: PAGE_MARKS };
+    return { list, sections: byBug(list.marks, await get<MarkGroups>("marks", whole, signal)) };
+  }
+
   private async search(signal: AbortSignal): Promise<MarkList> {
-    const response = await request("marks", { ...this.params, limit: PAGE_MARKS }, { signal });
+    const params = { ...this.params, group: undefined, limit: PAGE_MARKS };
+    const response = await request("marks", params, { signal });
     const list = (await response.json()) as MarkList;
     const searchMs = Number(
       /answer;dur=([\d.]+)/.exec(response.headers.get("Server-Timing") ?? "")?.[1] ?? 0,
@@ -104,7 +119,7 @@ class Results {
   }
 
   /** The selection of `before` carries over, or none does: a key must never edit another mark. */
-  private draw(list: MarkList, signal: AbortSignal, before?: MarkRows): void {
+  private draw({ list, sections }: Page, signal: AbortSignal, before?: MarkRows): void {
     const { marks, total, next } = list;
     const page = (after: string, label: string) =>
       link(address("/", { ...this.params, after }), "button", label);
@@ -113,7 +128,7 @@ class Results {
       next && page(next, "Older →"),
     ];
     this.showCounts(list);
-    this.rows = new MarkRows(marks, signal);
+    this.rows = new MarkRows(sections, signal);
     fill(this.news);
     fill(
       this.summary,

@@ -1,13 +1,15 @@
-"""The page says what wrote a value, as `tickrec blame` does."""
+"""The page says what wrote a value, as `blame` does, and groups marks by bug."""
 import pytest
 from selenium.webdriver import Keys
 
 import test_web
 from api_client import Client
-from harness import wait_until
+from browser import sign_in
+from cluster.test_sweep import wait_for_steps, wait_for_workers
+from harness import CHECK_FAILED, wait_until
 from test_web import GAMES, shows_step
 from test_web_truth import open_mark
-from workshop import Workshop, edited, mark_in, world
+from workshop import Workshop, edited, mark_in, serve, world
 
 browser, cluster = test_web.browser, test_web.cluster
 
@@ -86,3 +88,35 @@ def test_a_lost_worker_is_waited_for(make_cluster, browser, builds):
     browser.expect(".blame .problem", "Trying again")
     cluster.workers[0].start()
     browser.expect(".blame .change", "Step 80: 90 → 80")
+
+
+def test_the_list_groups_crashes_and_a_sweeps_marks(make_cluster, browser, builds, tmp_path):
+    cluster, shop = make_cluster(recorders=3, gateways=1, workers=1), Workshop(tmp_path)
+    for _ in range(2):
+        mark_in(cluster, builds[0], 100)
+    wait_for_steps(cluster, 2, 100)
+    wait_for_workers(cluster)
+    swept = cluster.json("sweep", *shop.check("expect(w.hp > 80, '<i>weak</i>')"), "--mark",
+                         code=CHECK_FAILED)
+    incidents = {f"/marks/{incident['mark']}" for incident in swept["incidents"]}
+    crashing = shop.build(edited(GAME, "hp -= 10", "__builtin_trap()"))
+    env = {**cluster.env, "TICKREC_CONFIG": str(cluster.folder / "room.toml")}
+    serve(crashing, "", 100, (), 50, env, code=None)
+    wait_until(lambda: cluster.json("marks")["total"] == 5, "all are listed")
+    wait_until(lambda: cluster.json("marks", f"game.cpp:{LINE}")["total"], "the crash has lines")
+
+    browser.driver.get(sign_in(browser, cluster))
+    browser.click("select[name=group] option[value=true]")
+    browser.expect(".group .bug", f"game.cpp:{LINE}")
+    groups = cluster.json("marks", "--group")["groups"]
+    assert [group["kind"] for group in groups] == ["check", "crash", "other"]
+    assert browser.texts(".group .bug") == [group["title"] for group in groups]
+    for number, group in enumerate(groups, 1):
+        assert browser.attributes(f".group:nth-child({number}) a.note", "href") == [
+            f"/marks/{mark}" for mark in group["marks"]]
+    browser.expect(".callers li", "step")
+    browser.driver.save_screenshot("/tmp/page-2.png")
+    browser.click(".tag[href*='tag=check-']")
+    browser.expect(".list-summary strong", "2 marks")
+    assert set(browser.attributes("a.note", "href")) == incidents
+    browser.expect("a.note", "<i>weak</i>")
