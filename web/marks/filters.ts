@@ -48,7 +48,7 @@ export class FilterBar {
   readonly search = h("input", {
     name: "text",
     type: "search",
-    placeholder: "Search notes, names, tags, tickets and ids   /",
+    placeholder: "Search notes, stacks, ids…   /",
     ariaLabel: "Search",
   });
 

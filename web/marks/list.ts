@@ -33,7 +33,7 @@ function rowOf(first: Mark, { spansRooms }: Section): Row {
     "div",
     "byline",
     first.tester && h("span", "tester", userText(first.tester)),
-    spansRooms && h("span", "", userText(first.room)),
+    spansRooms && first.room && h("span", "", userText(first.room)),
     // A gateway that started after a release knows only the mark's id.
     first.session && h("span", "", (spansRooms ? dateTime : time)(first.made_unix_ms)),
     first.session && h("span", "", `step ${first.step}`),

@@ -150,7 +150,7 @@ class Results {
     } else if (this.rows.selectMark(lastSelected)) {
       requestAnimationFrame(() => this.rows?.move(0));
     } else {
-      this.rows.selectMark(marks[0]?.id ?? "");
+      this.rows.selectMark(sections.flatMap((section) => section.marks)[0]?.id ?? "");
     }
   }
 }

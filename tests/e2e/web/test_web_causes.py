@@ -106,7 +106,7 @@ def test_the_list_groups_crashes_and_a_sweeps_marks(make_cluster, browser, build
     wait_until(lambda: cluster.json("marks", f"game.cpp:{LINE}")["total"], "the crash has lines")
 
     browser.driver.get(sign_in(browser, cluster))
-    browser.click("select[name=group] option[value=true]")
+    browser.find("select[name=group]").send_keys(Keys.DOWN)
     browser.expect(".group .bug", f"game.cpp:{LINE}")
     groups = cluster.json("marks", "--group")["groups"]
     assert [group["kind"] for group in groups] == ["check", "crash", "other"]
@@ -115,7 +115,6 @@ def test_the_list_groups_crashes_and_a_sweeps_marks(make_cluster, browser, build
         assert browser.attributes(f".group:nth-child({number}) a.note", "href") == [
             f"/marks/{mark}" for mark in group["marks"]]
     browser.expect(".callers li", "step")
-    browser.driver.save_screenshot("/tmp/page-2.png")
     browser.click(".tag[href*='tag=check-']")
     browser.expect(".list-summary strong", "2 marks")
     assert set(browser.attributes("a.note", "href")) == incidents
