@@ -14,8 +14,8 @@ bool is_the_commits_fault(const Error& error) {
 
 class Search {
  public:
-  Search(const WindowPlays& plays, const BisectOptions& options)
-      : plays_(plays), options_(options) {}
+  Search(WindowPlays plays, const BisectOptions& options)
+      : plays_(std::move(plays)), options_(options) {}
 
   Bisection run() && {
     if (try_ends() && narrow()) examine_last_bad();
@@ -101,7 +101,7 @@ class Search {
       }
       if (!result_.reason.empty()) return result_.caveats.clear();
     }
-    for (const std::string& clause : culprit.play.other_set_up) {
+    for (const std::string& clause : plays_.other_set_up(culprit.play)) {
       result_.caveats.push_back(
           fmt::format("In its converted world, {}. If that matters, add --from 0.", clause));
     }
@@ -155,6 +155,11 @@ class Search {
       const Report& report = built.play.report;
       if (!result_.symptom) result_.symptom = symptom_of(report);
       tried.finding = look_for(*result_.symptom, report);
+      const bool needs_no_difference =
+          result_.symptom == Symptom::kFailsCheck || result_.symptom == Symptom::kStops;
+      if (needs_no_difference && tried.finding.outcome != kSkipped &&
+          report.steps == plays_.steps())
+        plays_.stop_comparing(report.original);
       if (report.method)
         tried.method = built.play.converted ? "converted" : name_of(*report.method);
     }
@@ -168,7 +173,7 @@ class Search {
     return tried.finding.outcome;
   }
 
-  const WindowPlays& plays_;
+  WindowPlays plays_;
   const BisectOptions& options_;
   WorkTree tree_;
   Built bad_;  // The earliest so far.

@@ -12,6 +12,18 @@ Report unless_diverged(Report report) {
   return report;
 }
 
+// Null if the original stops on its way there, which run_trial() then explains.
+std::shared_ptr<const RecordedStart> find_recorded_start(Recording& recording, const Trial& trial) {
+  try {
+    Step checkpoint;
+    Snapshot snapshot = despite_interruptions(
+        [&] { return recorded_at(recording, trial.steps, trial, &checkpoint); });
+    return std::make_shared<RecordedStart>(RecordedStart{std::move(snapshot), checkpoint});
+  } catch (const Stopped&) {
+    return nullptr;
+  }
+}
+
 }  // namespace
 
 WindowPlays::WindowPlays(Recording& recording, Trial trial, std::vector<std::string> renames)
@@ -21,7 +33,8 @@ WindowPlays::WindowPlays(Recording& recording, Trial trial, std::vector<std::str
   if (trial_.check) const Check check(*trial_.check);
 }
 
-WindowPlay WindowPlays::play(const Bytes& library) const {
+WindowPlay WindowPlays::play(const Bytes& library) {
+  if (!trial_.recorded_start) trial_.recorded_start = find_recorded_start(recording_, trial_);
   Trial trial = trial_of(library);
   trial.may_play_from_step_0 = false;
   if (renames_in(library).empty()) {
@@ -44,6 +57,17 @@ std::optional<Report> WindowPlays::play_on(const Snapshot& converted, const Byte
     Report report = play_from(*start, occasion);
     if (report.subject().stop && report.subject().stop->trap != 0) return std::nullopt;
     return report;
+  });
+}
+
+std::vector<std::string> WindowPlays::other_set_up(const WindowPlay& play) const {
+  if (!play.converted) return {};
+  const Trial trial = trial_of(play.converted->library);
+  return despite_interruptions([&] {
+    const Occasion occasion(recording_, trial);
+    const Snapshot recorded =
+        with_new_names(occasion.recorded, renames_in(*trial.patched), *occasion.patched);
+    return rerun::other_set_up(recorded, occasion, play.notes);
   });
 }
 
@@ -75,9 +99,7 @@ std::optional<WindowPlay> WindowPlays::play_converted(const Trial& trial) const 
                  .seed = recording_.session().seed()};
   if (recorded.step != Step(0)) {  // There it opens a room of its own.
     try {
-      std::vector<std::string> notes;
-      played.converted = start = convert_world(recorded, renames, occasion, notes);
-      played.other_set_up = other_set_up(recorded, occasion, notes);
+      played.converted = start = convert_world(recorded, renames, occasion, played.notes);
     } catch (const Stopped&) {
       return std::nullopt;
     } catch (const Unrecorded&) {
@@ -100,9 +122,24 @@ Report WindowPlays::play_from(PatchedStart start, const Occasion& occasion) cons
     }
     start.patched.program = program;
   }
-  Report report = play_pair(recording_, occasion.trial, start, occasion.patch_player);
+  std::optional<Report> alone = play_alone(start, occasion);
+  Report report = alone ? *std::move(alone)
+                        : play_pair(recording_, occasion.trial, start, occasion.patch_player);
   report.method = start.method;
   return unless_diverged(std::move(report));
+}
+
+// Nothing if the first difference could change what the play counts for.
+std::optional<Report> WindowPlays::play_alone(const PatchedStart& start,
+                                              const Occasion& occasion) const {
+  if (!original_) return std::nullopt;
+  Report report = play_patch_alone(recording_, occasion.trial, start, occasion.patch_player);
+  report.original = *original_;
+  const std::optional<CheckResult>&ours = original_->check, &theirs = report.subject().check;
+  const bool may_have_unearned_passes = ours && ours->first_failure && theirs->failures == 0 &&
+                                        theirs->last_exercised < *ours->first_failure;
+  if (report.doubt || may_have_unearned_passes) return std::nullopt;
+  return report;
 }
 
 }  // namespace tickrec::rerun

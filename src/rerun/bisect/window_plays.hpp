@@ -9,8 +9,7 @@ struct WindowPlay {
   // The world that it began in, if that had to be converted. The report is then no verdict (rule
   // 23).
   std::optional<Snapshot> converted;
-  // Clauses on what that world has from the recorded set-up, and this build would make otherwise.
-  std::vector<std::string> other_set_up;
+  std::vector<std::string> notes;  // Of that conversion.
 };
 
 // Plays one window with builds of any layout. The check knows fields by their recorded names.
@@ -22,9 +21,15 @@ class WindowPlays {
   WindowPlays(Recording& recording, Trial trial, std::vector<std::string> renames);
 
   // By a graft, or else on a converted world, or else from step 0.
-  WindowPlay play(const Bytes& library) const;
+  WindowPlay play(const Bytes& library);
   // By a graft onto the world that was converted for another build. Nothing if that is not safe.
   std::optional<Report> play_on(const Snapshot& converted, const Bytes& library) const;
+  // From now on only a build's check and its stop matter, so a converted world may be played alone,
+  // and its report then has no difference. `original` is from an earlier report of these steps.
+  void stop_comparing(Side original) { original_ = std::move(original); }
+  // Clauses on what a play's converted world has from the recorded set-up, and its build would make
+  // otherwise.
+  std::vector<std::string> other_set_up(const WindowPlay& play) const;
 
   StepRange steps() const { return trial_.steps; }
 
@@ -33,10 +38,12 @@ class WindowPlays {
   std::vector<std::string> renames_in(const Bytes& library) const;
   std::optional<WindowPlay> play_converted(const Trial& trial) const;
   Report play_from(PatchedStart start, const Occasion& occasion) const;
+  std::optional<Report> play_alone(const PatchedStart& start, const Occasion& occasion) const;
 
   Recording& recording_;
-  const Trial trial_;
+  Trial trial_;
   const std::vector<std::string> renames_;
+  std::optional<Side> original_;
 };
 
 }  // namespace tickrec::rerun

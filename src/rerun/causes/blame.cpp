@@ -1,13 +1,14 @@
 #include "rerun/causes/blame.hpp"
 
-#include <deque>
 #include <nlohmann/json.hpp>
 
 #include "base/text.hpp"
-#include "rerun/causes/path_state.hpp"
+#include "rerun/causes/change_search.hpp"
 
 namespace tickrec::rerun {
 namespace {
+
+constexpr uint64_t kSecondsInFirstLook = 30;
 
 Json json_of(const SourceFrame& frame) {
   return {{"function", frame.function},
@@ -19,34 +20,14 @@ Json json_of(const SourceFrame& frame) {
 // Finds the steps after which the value differs, and the writes in the last `most_steps` of them.
 Blame search_in(ShownBuild& build, StepRange steps, const std::string& path, uint64_t most_steps,
                 const Progress& progress) {
-  Blame found{path, steps};
-  const std::vector<types::PathPart> parts = types::parse_path(path);
-  std::deque<Step> changes;
-  Follower follower(path);
-  PathState last;
-  auto search = build.replay(steps, {.uses_spare_cores = true});
-  if (search->program().definition().owns_its_memory)
-    fail(Cause::kRefused,
-         "this game owns its memory, so a path leads only to what it saved; use `tickrec debug`");
-  for (;; search->advance()) {
-    if (const types::WorldView world = search->world();
-        follower.has_changed(world, search->record())) {
-      PathState now = follow_path(world, types::Value::root(world), parts, Targets::kByAddress);
-      // What a pointer or a table leads to may have changed alone.
-      if (search->step() > steps.first && now.identity != last.identity) {
-        changes.push_back(search->step());
-        if (++found.changed_steps > most_steps) changes.pop_front();
-      }
-      last = std::move(now);
-    }
-    progress(search->step(), steps);
-    if (search->at_end()) break;
-  }
-  if (follower.value()) found.value = follower.value()->text();
-  found.unverified = follower.unverified();
-  if (changes.empty()) return found;
-  const auto replay = build.replay({changes.front() - 1, changes.back()}, {});
-  for (const Step step : changes) {
+  ChangedSteps changed = find_changed_steps(build, steps, path, most_steps, progress);
+  Blame found{path, steps, changed.value, changed.count, {}, changed.unverified};
+  if (changed.latest.empty()) return found;
+  const StepRange again{changed.latest.front() - 1, changed.latest.back()};
+  const auto replay = changed.shortly_before
+                          ? build.replay_from(*std::move(changed.shortly_before), again)
+                          : build.replay(again, {});
+  for (const Step step : changed.latest) {
     while (replay->step() < step - 1) replay->advance();
     std::ranges::move(writes_in_next_step(*replay, path, progress),
                       std::back_inserter(found.writes));
@@ -61,6 +42,10 @@ Blame blame(Recording& recording, Trial trial, const BlameQuestion& question) {
   trial.steps = steps;
   if (trial.patched) trial.steps.first = patch_start(recording, question.steps, steps);
   if (question.steps.step) steps = trial.steps;
+  const uint64_t first_reach = kSecondsInFirstLook * recording.session().steps_per_second() + 1;
+  // A lone step shows no change, and a look that keeps to the window starts near a checkpoint.
+  if (steps.count() == 1 && !question.steps.from && !question.listed_steps && recording.mark())
+    steps.first = std::clamp(recording.window().first, steps.last - first_reach, steps.last);
   const Progress progress = trial.progress;
   ShownBuild build(recording, std::move(trial));
   const auto search = [&](StepRange range) {
@@ -72,8 +57,8 @@ Blame blame(Recording& recording, Trial trial, const BlameQuestion& question) {
   if (found.writes.empty() && !question.steps.from && !build.is_patched()) {
     const Step earliest = recording.with_lead_up(steps).first;
     // Each look goes back twice as far, so the cost follows the write's age.
-    for (uint64_t reach = 30ULL * recording.session().steps_per_second() + 1;
-         found.writes.empty() && earliest < found.searched.first; reach *= 2) {
+    for (uint64_t reach = first_reach; found.writes.empty() && earliest < found.searched.first;
+         reach *= 2) {
       const Step last = found.searched.first;
       found = search({question.listed_steps ? earliest : std::max(earliest, last - reach), last});
     }

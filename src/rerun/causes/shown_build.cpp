@@ -21,4 +21,13 @@ std::unique_ptr<Replay> ShownBuild::replay(StepRange steps, const ReplayOptions&
   return replay_to_show(recording_, trial_, patch_ ? &*patch_ : nullptr, options);
 }
 
+std::unique_ptr<Replay> ShownBuild::replay_from(Snapshot snapshot, StepRange steps) {
+  trial_.steps = steps;
+  const ReplayOptions options{
+      .player = patch_ ? patch_->patch_player : trial_.player, .watch = true, .verify = !patch_};
+  auto replay = std::make_unique<Replay>(recording_.session(), std::move(snapshot), steps, options);
+  catch_up(*replay, trial_);
+  return replay;
+}
+
 }  // namespace tickrec::rerun

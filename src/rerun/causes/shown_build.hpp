@@ -18,6 +18,8 @@ class ShownBuild {
   bool is_patched() const { return patch_.has_value(); }
   // A watched replay at `steps.first`. A patch's steps must be among the trial's.
   std::unique_ptr<Replay> replay(StepRange steps, const ReplayOptions& options);
+  // The same, from a snapshot that such a replay gave.
+  std::unique_ptr<Replay> replay_from(Snapshot snapshot, StepRange steps);
 
  private:
   Recording& recording_;

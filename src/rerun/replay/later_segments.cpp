@@ -94,8 +94,12 @@ LaterSegments::LaterSegments(Recording& recording, Replay& replay, const ReplayO
       last_(replay.steps().last),
       library_(replay.library()),
       first_answers_(replay.first_answers()),
+      program_(options.later_parts_watcher ? replay.shared_program() : nullptr),
       known_(replay.share_checkpoint()),
-      options_{.player = options.player, .watch = options.watch, .drawn = options.drawn},
+      options_{.player = options.player,
+               .watch = options.watch,
+               .drawn = options.drawn,
+               .later_parts_watcher = options.later_parts_watcher},
       most_at_once_(segments_at_once(known_.file->view().size())),
       log_cursor_(replay.log_cursor()),
       checkpoints_(std::move(checkpoints)),
@@ -160,7 +164,8 @@ std::optional<Segment::Start> LaterSegments::fetch_next_checkpoint() {
         format::decode_manifest(objects_.at(ObjectId(checkpoint.objects(0))).content());
     if (manifest.step == step && manifest.hash() == *logged &&
         fetch(Restorer::wanted_for(manifest, known_)))
-      return Segment::Start{std::move(manifest), objects_, {}, library_, known_, first_answers_};
+      return Segment::Start{std::move(manifest), objects_, {}, library_, known_,
+                            first_answers_,      program_};
   }
   return std::nullopt;
 }

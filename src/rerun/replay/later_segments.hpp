@@ -40,6 +40,7 @@ class LaterSegments {
   const Step last_;
   const Bytes library_;
   const std::shared_ptr<const Bytes> first_answers_;
+  const std::shared_ptr<const types::Program> program_;
   const KnownWorld known_;  // The replay's own checkpoint.
   std::set<ObjectId> in_known_;
   const ReplayOptions options_;

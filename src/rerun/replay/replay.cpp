@@ -153,6 +153,8 @@ Snapshot Replay::snapshot() {
           .own_answers = own_answers_};
 }
 
+bool Replay::is_in_later_part() const { return later_ && step_ > later_->start(); }
+
 std::vector<Step> Replay::split_steps() const {
   return later_ ? later_->starts() : std::vector<Step>();
 }
@@ -260,6 +262,7 @@ void Replay::verify() {
 
 types::WorldView Replay::world() const {
   TICKREC_ASSERT(options_.watch && !answer_.withholds_world());
+  TICKREC_ASSERT(!options_.later_parts_watcher || !is_in_later_part());
   return types::WorldView::following(program(), player_->world().followed_view())
       .with(side_memory_);
 }

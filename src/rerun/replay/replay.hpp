@@ -9,6 +9,7 @@
 namespace tickrec::rerun {
 
 class LaterSegments;
+class Replay;
 
 struct ReplayOptions {
   PlayerOptions player;
@@ -25,6 +26,10 @@ struct ReplayOptions {
   bool runs_ahead = true;           // If not, each step after the first waits for its advance().
   bool verify = true;               // Stops at a step that is not as the log has it.
   bool uses_spare_cores = false;    // For the later steps of a long replay.
+  // With that and `watch`, each later part shows its steps to its own copy of this, on its own
+  // thread, from the last of the part before. It is quicker, but world() then ends with the first
+  // part.
+  std::function<void(Replay& part)> later_parts_watcher;
   format::DebugInfo debug_info = format::DebugInfo::kWithout;  // A watched world always has it.
   // On demand only if nothing is watched. Any call may then throw Pager::Failed, and a game that
   // gives an absent chunk to the system, or handles SIGSEGV itself, may diverge.
@@ -86,6 +91,7 @@ class Replay {
 
   bool is_paged() const { return opening_.pager != nullptr; }
   bool is_segmented() const { return later_ != nullptr; }
+  bool is_in_later_part() const;
   std::vector<Step> split_steps() const;  // At which another process has taken over.
   Step checkpoint_step() const { return opening_.step; }
   Step step() const { return step_; }
@@ -98,6 +104,7 @@ class Replay {
   bool was_played() const { return was_played_; }
   types::WorldView world() const;
   const types::Program& program() const;
+  std::shared_ptr<const types::Program> shared_program() const { return program(), program_; }
   Sight sight();
 
   // Reads every byte of the game's own memory. Only at the end.

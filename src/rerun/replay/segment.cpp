@@ -32,6 +32,7 @@ Snapshot restore(Segment::Start start, bool is_watched) {
                     .world = shares_file ? known.file : file,
                     .library = std::move(start.library),
                     .log_cursor = LogCursor(std::move(start.records)),
+                    .program = start.program,
                     .first_answers = start.first_answers};
   for (const size_t index : shares_file ? chunks : std::vector<size_t>()) {
     const uint64_t offset = index * format::kChunkBytes;
@@ -46,6 +47,7 @@ Segment::Segment(format::SessionInfo session, Start start, const ReplayOptions& 
                  uint64_t most_bytes)
     : last_(start.records.back().step),
       most_bytes_(most_bytes),
+      has_watcher_(options.later_parts_watcher),
       thread_([this, session = std::move(session), start = std::move(start), options]() mutable {
         try {
           play(session, std::move(start), options);
@@ -69,11 +71,17 @@ void Segment::play(const format::SessionInfo& session, Start start, const Replay
   const auto forget_player = [](Segment* segment) { segment->set_player(nullptr); };
   const std::unique_ptr<Segment, decltype(forget_player)> at_exit(this);
   set_player(&replay.player());
+  const auto watcher = options.later_parts_watcher;
+  if (watcher) watcher(replay);
   while (!replay.at_end()) {
     replay.advance();
     PlayedStep step{replay.answer()};
-    for (const std::span<char> edit : replay.player().world().edits())
-      step.lines.append(edit.data(), edit.size());
+    if (watcher) {
+      watcher(replay);
+    } else {
+      for (const std::span<char> edit : replay.player().world().edits())
+        step.lines.append(edit.data(), edit.size());
+    }
     if (!keep(std::move(step))) return;
   }
 }
@@ -103,6 +111,7 @@ Answer Segment::take_step(WatchedWorld& world) {
   lock.unlock();
   changed_.notify_all();
 
+  if (has_watcher_) return std::move(step.answer);
   ByteReader lines(step.lines);
   world.take(step.answer,
              [&](std::span<char> run) { std::ranges::copy(lines.raw(run.size()), run.begin()); });

@@ -19,6 +19,7 @@ class Segment {
     Bytes library;
     KnownWorld known;
     std::shared_ptr<const Bytes> first_answers;
+    std::shared_ptr<const types::Program> program;  // If it has a watcher.
   };
 
   // It waits whenever it keeps over `most_bytes`.
@@ -27,7 +28,8 @@ class Segment {
   ~Segment();
 
   Step last() const { return last_; }
-  // Makes its next step in `world`, which is at the one before. Throws as Replay::advance() does.
+  // Makes its next step in `world`, which is at the one before, unless it has a watcher of its own.
+  // Throws as Replay::advance() does.
   Answer take_step(WatchedWorld& world);
 
  private:
@@ -44,6 +46,7 @@ class Segment {
 
   const Step last_;
   const uint64_t most_bytes_;
+  const bool has_watcher_;
   std::mutex mutex_;  // For the rest.
   std::condition_variable changed_;
   std::deque<PlayedStep> played_;

@@ -17,6 +17,10 @@ Snapshot restore_beside(const types::Program& patched, Recording& recording, con
                         Step& checkpoint_step) {
   // If the types are damaged, whoever needs them finds that out again.
   [[maybe_unused]] const auto reading = std::async(std::launch::async, [&] { patched.types(); });
+  if (const auto& kept = trial.recorded_start; kept && kept->snapshot.step == trial.steps.first) {
+    checkpoint_step = kept->checkpoint_step;
+    return kept->snapshot;
+  }
   return recorded_at(recording, trial.steps, trial, &checkpoint_step);
 }
 

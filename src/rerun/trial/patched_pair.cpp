@@ -45,7 +45,7 @@ class PatchedPair {
 
   Report run(const PlayerOptions& patch_player) {
     const Step first = start_.patched.step;
-    if (!log_stands_in()) start_original(first);
+    if (!log_stands_in() && !has_original_started_) start_original(first);
     if (log_stands_in() && !trial_.ignored_paths.empty()) {  // A wrong path is always an error.
       report_.not_compared =
           types::Comparison(start_.original.view(), start_.patched.view(), start_.comparing)
@@ -66,6 +66,11 @@ class PatchedPair {
         std::async(std::launch::async | std::launch::deferred, [this] { patched_.replay.reset(); });
     original_.replay.reset();
     return std::move(report_);
+  }
+
+  Report run_alone(const PlayerOptions& patch_player) {
+    has_original_started_ = true;  // As if it had ended already.
+    return run(patch_player);
   }
 
   bool has_shared_steps() const { return agreed_.world != start_.original.world; }
@@ -322,6 +327,11 @@ Report play_pair(Recording& recording, const Trial& trial, const PatchedStart& s
   if (report.verdict() != Verdict::kDiverged || !pair.has_shared_steps()) return report;
   // It may have state outside its world, which only those steps would have made.
   return PatchedPair(recording, trial, start, on_step, false).run(patch_player.silent());
+}
+
+Report play_patch_alone(Recording& recording, const Trial& trial, const PatchedStart& start,
+                        const PlayerOptions& patch_player) {
+  return PatchedPair(recording, trial, start, {}, false).run_alone(patch_player);
 }
 
 }  // namespace tickrec::rerun

@@ -24,6 +24,12 @@ struct Elsewhere {
   std::function<std::vector<Bytes>(const std::vector<Share>&)> play;
 };
 
+// The recorded build at a trial's first step.
+struct RecordedStart {
+  Snapshot snapshot;
+  Step checkpoint_step;
+};
+
 // What to find out about some steps.
 struct Trial {
   StepRange steps;
@@ -46,6 +52,8 @@ struct Trial {
   std::function<void(const Report&)> on_window;      // Told of a proof's first play, at once.
   // Without a patch, told of each step that the check has seen. The steps may start over.
   std::function<void(const StepRecord&, Check&)> on_checked;
+  // Kept by a caller that tries many patches on the same steps, with the same check. Or null.
+  std::shared_ptr<const RecordedStart> recorded_start;
   Elsewhere elsewhere;
   std::filesystem::path cache;  // A folder for the worlds that patches make from step 0, or empty.
   std::optional<StageTimes> stage_times;  // If the report is to count time from before the trial.

@@ -174,6 +174,14 @@ def test_a_check_that_never_applies_makes_no_commit_good(tmp_path: Path) -> None
     assert column(project.bisect(*check, code=INCONCLUSIVE), "outcome")["c0"] == "skipped"
 
 
+def test_passes_before_a_converted_commit_departs_make_it_no_good(tmp_path: Path) -> None:
+    project = Project(tmp_path, BUG + FIELD).record()
+    check = project.shop.check("if step.number < 160 or w.damage == 0 then "
+                               "expect(w.damage > 0) end")
+    report = project.bisect(*check, code=INCONCLUSIVE)
+    assert [column(report, key)["c0"] for key in ("method", "outcome")] == ["converted", "skipped"]
+
+
 def test_it_looks_inside_a_merged_branch(tmp_path: Path) -> None:
     project = Project(tmp_path, (), ())
     project.git("checkout", "-b", "side", "c0")

@@ -133,6 +133,21 @@ def test_all_none_and_wrong_paths(shop, file):
     assert "nope" in shop.tickrec("blame", file, "nope", code=2).stderr
 
 
+def test_no_change_is_lost_or_doubled_where_parts_meet(shop):
+    source = world("int each = 0, late = 0; volatile int work = 0;", """
+        each = n;  // each
+        for (work = 0; n > 3700 && work < 1'000'000;) work = work + 1;
+        if (n == 3990) late = 1;  // late
+        """)
+    file = shop.play(shop.build(source), 4000, lead=4000)
+    joint = min([*shop.json("rerun", file)["split_steps"], 3600])  # One core splits nothing.
+    found = shop.json("blame", file, "each", "--to", joint + 200)
+    assert (found["changed_steps"], found["value"]) == (joint + 200, str(joint + 200))
+    check(shop, file, source, "late", 3990, "0", "1")
+    for step in joint, joint + 1:
+        check(shop, file, source, "each", step, str(step - 1), str(step), flags=["--step", step])
+
+
 def test_a_step_that_is_too_slow_to_watch_is_given_up(shop, monkeypatch):
     """Each of its five million writes to the guarded page stops the game several times."""
     source = world("alignas(8) volatile int busy = 0; int quiet = 0;",
