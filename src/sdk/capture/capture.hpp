@@ -42,6 +42,10 @@ class Capture {
   void begin_step(Duration spent = {});
   // Before end_step(), if the step has made the world larger.
   void grow(size_t pages);
+  // Before end_step(), if the step is unlike those to come, so that no WorkingSet starts from it.
+  void put_off_working_set() {
+    if (working_set_) working_set_->put_off();
+  }
   // `added_by_marks` is what they have added to the step.
   std::optional<StateHash> end_step(Duration added_by_marks = {});
 

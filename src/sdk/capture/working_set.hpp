@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <utility>
 #include <vector>
 
@@ -29,6 +30,8 @@ class WorkingSet {
   void begin_step();
   // Returns what page faults cost during the step.
   Duration end_step();
+  // The next collect() does not start it. One that is on stays so.
+  void put_off() { steps_to_wait_ = std::max(steps_to_wait_, 2U); }
   // If the step had no marks, this makes stale each page that it may have written. Either way, it
   // prepares for the next. Call it before PageHashes::next_step().
   void collect(PageHashes& hashes, Duration added_by_marks, Deadline deadline);

@@ -213,5 +213,16 @@ TEST_F(WorkingSetTest, ScatteredWritesKeepTheirMarksAndCauseNoFaults) {
   EXPECT_EQ(room.capture.escapes(), 0U);
 }
 
+TEST_F(WorkingSetTest, DoesNotStartFromStepsThatPutItOff) {
+  LongSteps room(1);
+  for (int step = 0; step < 50; ++step) {
+    room.check([&] {
+      room.write_as_usual();
+      room.capture.put_off_working_set();
+    });
+    ASSERT_TRUE(room.capture.needs_marks());
+  }
+}
+
 }  // namespace
 }  // namespace tickrec::capture

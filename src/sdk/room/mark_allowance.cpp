@@ -38,6 +38,8 @@ constexpr double kLooksInDenseCode = 3;
 constexpr Duration kBetweenLooksInDenseCode = 100us;
 // In ordinary code it grows slowly, and one look says little.
 constexpr Rule kOrdinaryRule{MarkAllowance::kMost, 10, 500us};
+// For such a step that need not be sure. It leaves time to log a level's files, with cold caches.
+constexpr Rule kEarlyRule{1ms, 3, 500us};
 // That of a loop of stores. Ordinary code can pass for dense in three looks.
 constexpr double kFloodShare = 0.58;
 // For jobs that only other threads have run. Marks slow a typical game by no more.
@@ -134,8 +136,14 @@ void MarkAllowance::skip_step() {
 }
 
 Duration MarkAllowance::end_step() {
-  if (has_escaped_.exchange(false)) stop_timer();
-  if (!stepping_.exchange(false)) return added_;
+  const bool has_marks = stepping_.exchange(false);  // First, so that no look comes after it.
+  if (has_escaped_.exchange(false)) {
+    stop_timer();
+    early_escape_.note_escape(step_time_, capture::thread_cpu_time() - looked_at_);
+  } else {
+    early_escape_.note_no_escape();
+  }
+  if (!has_marks) return added_;
   stop_timer();
   if (share_.looks() == 0) return added_;
   const Duration since_look = std::min(capture::thread_cpu_time() - looked_at_, next_look_);
@@ -191,9 +199,9 @@ void MarkAllowance::look(ucontext_t& interrupted) {
     return part_of(step_time_, share) + part_of(kCostOfLook, share_.looks());
   };
   const auto rule_for = [&](double share) {
-    return share < kDenseShare || is_filling
-               ? kOrdinaryRule
-               : Rule{dense_allowance_, kLooksInDenseCode, kBetweenLooksInDenseCode};
+    if (share >= kDenseShare && !is_filling)
+      return Rule{dense_allowance_, kLooksInDenseCode, kBetweenLooksInDenseCode};
+    return early_escape_.applies() ? kEarlyRule : kOrdinaryRule;
   };
   added_ = added_at(share_.likely());
   const Rule rule = rule_for(share_.likely());

@@ -6,6 +6,7 @@
 #include "game/loader/debugger.hpp"
 #include "sdk/capture/alarm_signal.hpp"
 #include "sdk/capture/threads.hpp"
+#include "sdk/room/early_escape.hpp"
 #include "sdk/room/mark_share.hpp"
 
 namespace tickrec::room {
@@ -34,6 +35,8 @@ class MarkAllowance {
   capture::Duration end_step();
 
   uint64_t escapes() const { return escapes_; }
+  // Between steps.
+  EarlyEscape& early_escape() { return early_escape_; }
 
  private:
   bool give_way_to_any_debugger(ucontext_t* interrupted);
@@ -52,6 +55,7 @@ class MarkAllowance {
   std::atomic<bool> stepping_ = false;
   std::atomic<bool> has_escaped_ = false;  // In this step.
   std::atomic<bool> has_given_way_ = false;
+  EarlyEscape early_escape_;
   MarkShare share_;
   int64_t faults_before_ = 0;           // The thread's page faults, as the step began.
   int64_t faults_ = 0;                  // And at the last look.

@@ -106,6 +106,8 @@ void StepRecording::after_step(MessageDigest messages) {
   writer_.finish(messages);
   shared_.stepping_since = capture::Clock::time_point();
   if (crash_report_) crash_report_->between_steps();
+  if (mark_allowance_ && mark_allowance_->early_escape().is_loading())
+    capture_.put_off_working_set();
   std::optional<StateHash> hash = capture_.end_step(by_marks);
   if (mark_allowance_ && !capture_.follows_marks()) do_without_marks();
   if (mark_allowance_) card_fitter_->fit(shared_.capture_feed.pages() * capture::kPageBytes);
@@ -120,6 +122,7 @@ void StepRecording::after_step(MessageDigest messages) {
 }
 
 bool StepRecording::await_hash(capture::Duration patience) {
+  if (mark_allowance_) mark_allowance_->early_escape().allow();
   return settled_ || scanned_.wait_until(
                          [&] { return shared_.capture_feed.hash_of(step_).has_value(); }, patience);
 }
