@@ -72,6 +72,18 @@ void take_marks(uint64_t world_address, size_t pages, auto&& visit) {
   bytes_processed += pages * cards_in_page;
 }
 
+// Far quicker where most pages have marks, since it clears whole lines of the table.
+void clear_marks(uint64_t world_address, size_t pages) {
+  const unsigned bits = card_bits;
+  const uint64_t bytes_of_line = kLineBytes << bits;
+  const uint64_t end = world_address + pages * kPageBytes;
+  for (uint64_t at = world_address & -bytes_of_line; at < end; at += bytes_of_line) {
+    uint8_t* const line = &byte_at(card_address(at, bits));
+    if (marks_in_line(line) != 0) std::memset(line, 0, kLineBytes);
+  }
+  bytes_processed += pages * (kPageBytes >> bits);
+}
+
 Quarters quarters_of(unsigned cards) {
   Quarters quarters = 0;
   for (size_t quarter = 0; quarter < kPageQuarters; ++quarter, cards >>= 4) {
@@ -98,7 +110,7 @@ WriteMarks::WriteMarks(std::span<const char> world)
 
 void WriteMarks::forget() {
   wrap_overrun();
-  take_marks(address_, pages_.size(), [](uint32_t /*page*/, unsigned /*marked*/) {});
+  clear_marks(address_, pages_.size());
   byte_at(kUnseenAddress) = 0;
 }
 
@@ -118,10 +130,14 @@ std::optional<std::span<const WrittenPage>> WriteMarks::take() {
     pages_[count - 1].quarters |= quarters;
   };
   add(0, 1);  // A mark before the world may stand for its start.
-  take_marks(address_, pages_.size(), [&](uint32_t page, unsigned marked) {
-    add(page, quarters_of(marked | marked << 1));
-    if (marked >> (kCardsInPage - 1) != 0 && page + 1 < pages_.size()) add(page + 1, 1);
-  });
+  if (byte_at(kUnseenAddress) != 0) {
+    clear_marks(address_, pages_.size());
+  } else {
+    take_marks(address_, pages_.size(), [&](uint32_t page, unsigned marked) {
+      add(page, quarters_of(marked | marked << 1));
+      if (marked >> (kCardsInPage - 1) != 0 && page + 1 < pages_.size()) add(page + 1, 1);
+    });
+  }
   if ((std::exchange(byte_at(kUnseenAddress), 0) | byte_at(kUnseenForGoodAddress)) != 0) {
     unseen_debt_ += kCostOfUnseenStep;
     return std::nullopt;

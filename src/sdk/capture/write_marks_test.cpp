@@ -30,6 +30,13 @@ TEST_F(WriteMarksTest, CoverAllOfTheLargestWorld) {
   EXPECT_THAT(take(), testing::ElementsAre(0));
 }
 
+TEST_F(WriteMarksTest, OfAStepThatWroteUnseenAreClearedToo) {
+  for (const size_t page : {size_t{7}, kMostPages / 2, kMostPages - 1}) mark(address_of(page), 1);
+  mark_unseen();
+  EXPECT_FALSE(marks_.take().has_value());
+  EXPECT_THAT(take(), testing::ElementsAre(0));
+}
+
 // As a string instruction leaves them when it writes across the middle of the world.
 TEST_F(WriteMarksTest, ThatRunOnPastTheTableStandForItsFirstCards) {
   constexpr size_t kMiddle = kMostPages / 2;
