@@ -13,21 +13,24 @@ namespace tickrec::room {
 // risk a needless one without losing a hash. Even there, needless ones are kept rare.
 class EarlyEscape {
  public:
-  // About 2 s, in which one more scan of 160 MB is under 0.5% of a core.
-  static constexpr uint32_t kStepsOfRest = 64;
+  // In the long run, about one in 2 s is needless. A load has a few shorter steps close together.
+  static constexpr uint32_t kStepsPerNeedless = 64;
+  static constexpr uint32_t kNeedlessForgiven = 16;
   // More long steps in a row than this are the room's usual ones.
   static constexpr uint32_t kMostStepsOfLoad = 128;
 
   // The server waits for its hashes.
   void allow() { is_allowed_ = true; }
   // Whether the next step may escape early.
-  bool applies() const { return is_allowed_ && steps_to_rest_ == 0; }
+  bool applies() const {
+    return is_allowed_ && debt_steps_ <= kNeedlessForgiven * kStepsPerNeedless;
+  }
   // Whether the last step looks like part of a load, which says nothing of the steps after it.
   bool is_loading() const { return long_steps_ > 0 && long_steps_ <= kMostStepsOfLoad; }
 
   // Call one of these two after each step.
   void note_no_escape() {
-    steps_to_rest_ -= std::min(steps_to_rest_, 1U);
+    debt_steps_ -= std::min(debt_steps_, 1U);
     long_steps_ = 0;
   }
   // They are the step's time before its escape and after it. One that ran as long again would have
@@ -35,12 +38,12 @@ class EarlyEscape {
   void note_escape(std::chrono::nanoseconds before, std::chrono::nanoseconds after) {
     if (!applies()) return note_no_escape();
     long_steps_ = after >= before ? long_steps_ + 1 : 0;
-    if (after < before) steps_to_rest_ = kStepsOfRest;
+    if (after < before) debt_steps_ += kStepsPerNeedless;
   }
 
  private:
   bool is_allowed_ = false;
-  uint32_t steps_to_rest_ = 0;
+  uint32_t debt_steps_ = 0;
   uint64_t long_steps_ = 0;  // In a row.
 };
 

@@ -19,13 +19,13 @@ TEST(EarlyEscape, IsOnlyForAServerThatWaitsForItsHashes) {
 TEST(EarlyEscape, NeedlessOnesAreRare) {
   EarlyEscape early;
   early.allow();
-  int escapes = 0;
-  for (uint32_t step = 0; step < 10 * EarlyEscape::kStepsOfRest; ++step) {
+  uint32_t escapes = 0;
+  for (uint32_t step = 0; step < 10 * EarlyEscape::kStepsPerNeedless; ++step) {
     escapes += early.applies() ? 1 : 0;
     early.applies() ? early.note_escape(5ms, 1ms) : early.note_no_escape();
     EXPECT_FALSE(early.is_loading());
   }
-  EXPECT_EQ(escapes, 10);
+  EXPECT_EQ(escapes, EarlyEscape::kNeedlessForgiven + 10);
 }
 
 TEST(EarlyEscape, LongStepsAreALoadUntilThereAreTooManyInARow) {
