@@ -62,7 +62,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
   });
   server_.on<Enlist>(kServers, [this](const Caller&, Enlist request) {
     // Until then, marks that have been proved seem not to be.
-    if (!feed_.is_loaded() || index_.yet_to_be_upgraded() != nullptr) request.set_wanted(0);
+    if (!feed_.is_loaded()) request.set_wanted(0);
     Enlist::Reply reply = workers_.enlist(request);
     reply.set_agreed_unix_ms(feed_.agreed_unix_ms());
     peers_.name_gateways(reply);

@@ -15,6 +15,10 @@ constexpr auto kPeoplesHeadStart = 10s;
 constexpr auto kSamplingPeriod = 5s;
 constexpr uint64_t kSampleSteps = 600;  // A session is worth sampling once it has this many.
 constexpr auto kBuildMemory = 24h;      // A build that no room has run for this long is new again.
+// In a larger fleet, workers are asked to enlist less often. One that hears nothing for 10 s takes
+// itself for cut off.
+constexpr size_t kEnlistsEachSecond = 100;
+constexpr auto kSlowestEnlisting = 5s;
 
 // The worker with the lowest gets the mark, so one that comes or goes moves only its own share.
 uint64_t weight(uint64_t mark_hash, uint64_t worker_hash) {
@@ -39,16 +43,24 @@ protocol::Enlist::Reply Workers::enlist(const protocol::Enlist& request) {
   take_back_offers();
 
   protocol::Enlist::Reply reply;
+  const std::chrono::seconds slowed_by((workers_.size() - 1) / kEnlistsEachSecond);
+  worker.slowed_by = std::min(slowed_by, kSlowestEnlisting - kHeartbeat);
+  reply.set_heartbeat_ms(static_cast<uint32_t>((kHeartbeat + worker.slowed_by) / 1ms));
   reply.mutable_revoked_tokens()->Add(index_.revoked_tokens().begin(),
                                       index_.revoked_tokens().end());
   reply.mutable_revoked_certificates()->Add(index_.revoked_certificates().begin(),
                                             index_.revoked_certificates().end());
-  offer_marks(worker, request.wanted(), reply);
   for (const Bytes& build : request.sampled()) {
     if (const auto found = sampled_builds_.find(build); found != sampled_builds_.end())
       found->second.next_offer = os::kNever;
   }
-  if (request.wanted() > 0 && clock_.now() >= next_sampling_) offer_samples(reply);
+  const bool is_time_to_sample = clock_.now() >= next_sampling_;
+  if (request.wanted() == 0 || (worker.unproved.empty() && !is_time_to_sample)) return reply;
+  // Until then, marks that have been proved seem not to be. It is asked last, since it may look at
+  // every recorder.
+  if (index_.yet_to_be_upgraded() != nullptr) return reply;
+  offer_marks(worker, request.wanted(), reply);
+  if (is_time_to_sample) offer_samples(reply);
   return reply;
 }
 
@@ -180,6 +192,8 @@ void Workers::review(const Mark& mark) {
   }
 }
 
-bool Workers::is_up(const Worker& worker) const { return clock_.now() - worker.heard < kSilence; }
+bool Workers::is_up(const Worker& worker) const {
+  return clock_.now() - worker.heard < kSilence + worker.slowed_by;
+}
 
 }  // namespace tickrec::gateway

@@ -41,7 +41,8 @@ class Workers {
     uint64_t hash = 0;  // Of its address.
     protocol::WorkerLoad load;
     os::Time heard;
-    Queue unproved;  // Those that are its to prove, and are not on offer.
+    os::Duration slowed_by{};  // How much longer than kHeartbeat it was asked to wait.
+    Queue unproved;            // Those that are its to prove, and are not on offer.
   };
   struct Unproved {
     int64_t made_unix_ms = 0;

@@ -57,6 +57,19 @@ TEST_F(WorkersTest, ASilentWorkersMarksGoToTheOthers) {
   EXPECT_EQ(enlist(10, kMarks), kMarks);
 }
 
+TEST_F(WorkersTest, ManyWorkersEnlistLessOftenAndAreStillMissed) {
+  protocol::Enlist request;
+  request.set_address("w0:1");
+  enlist(100, 0);
+  EXPECT_EQ(protocol::heartbeat_of(workers.enlist(request)), kHeartbeat);
+  enlist(700, 0);
+  EXPECT_EQ(protocol::heartbeat_of(workers.enlist(request)), 5s);
+  pass(5s + kHeartbeat);
+  EXPECT_TRUE(workers.is_up("w0:1"));
+  pass(kHeartbeat);
+  EXPECT_FALSE(workers.is_up("w0:1"));
+}
+
 TEST_F(WorkersTest, AMarkThatIsNotProvedIsOfferedAgain) {
   EXPECT_EQ(enlist(1, kMarks), kMarks);
   pass(119s);

@@ -3,6 +3,7 @@
 #include "base/limits.hpp"
 #include "base/log.hpp"
 #include "base/priority.hpp"
+#include "protocol/heartbeat.hpp"
 #include "rerun/trial/batch.hpp"
 #include "schedule/scheduler.hpp"
 
@@ -12,12 +13,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr const char* kDefaultAddress = "127.0.0.1:7420";
-// A new mark waits at most this long for an idle worker.
-constexpr os::Duration kEnlistInterval = 1s;
 // Two of these without an answer, and the worker reports itself unhealthy.
 constexpr os::Duration kEnlistTimeout = 5s;
 // For a worker that has just started or woken to hear of revocations.
-constexpr os::Duration kLongestCatchUp = 3 * kEnlistInterval;
+constexpr os::Duration kLongestCatchUp = 3 * protocol::kHeartbeat;
 
 }  // namespace
 
@@ -189,7 +188,9 @@ os::Task<> Worker::stay_enlisted(os::Address gateway) {
       note_answer(gateway, false);
       log::debug("gateway not reached", "gateway", gateway, "error", reply.error().what());
     }
-    co_await prover_.hungry().wait_for(kEnlistInterval);
+    // A new mark waits at most this long for an idle worker.
+    const os::Duration pause = reply ? protocol::heartbeat_of(*reply) : protocol::kHeartbeat;
+    co_await prover_.hungry().wait_for(pause);
   }
 }
 
