@@ -67,7 +67,14 @@ or revoked certificates. An edit with no version is judged only from its last ar
 Rules 24 to 31 have 17 mutants. Each was caught by a violation of its own rule, 15 of them within six seeds and the other two at seed 21.
 
 There were 23 by 7fe8b3a0, and 20 were tried again. Eighteen were caught within 49 seeds, and `rule-27-release` at seed 137.
-`rule-30-stranger` survived 200 seeds, of the 2,000 that the script allows. `rule-30-vote` and the two of rule 31 have no new result.
+The other four are now caught too:
+
+| Mutant | What it needed | Seed |
+|---|---|--:|
+| `rule-30-stranger` | It survived 200 seeds, since a drill's recorder is told to wait before any press reaches it. A drill now starts with 0.2 s of reading a gateway's status | 0 |
+| `rule-30-vote` | Its patch had come to match another line, and was aimed again | 0 |
+| `rule-31-confirmed` | It failed 3 of 16 seeds, but only by rule 27. A gateway is now started and asked after the quorum is lost | 1 |
+| `rule-31-forgotten` | Nothing | 0 |
 
 ## On real servers
 

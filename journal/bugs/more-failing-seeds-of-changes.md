@@ -1,5 +1,5 @@
 # More seeds of the simulation of changes fail
-Kind: verdict. State: open.
+Kind: verdict. State: fixed.
 
 **Found by** `tickrec-simulate SEED --changes` at 5545acf1: 15 of the first 6,610 seeds. At a later commit each has another history.
 
@@ -10,7 +10,7 @@ Kind: verdict. State: open.
 | 5962 | A window shrank | A gateway had learned of the widening, had not heard its holders, and called the mark held | It calls it short |
 | 5196, 6354, 6569 | No order was found for an edit | The search gave up. Each has an order | A second search, below |
 | 292, 5601 | A mark was refused for uneven shares | The checker knew only one wording of that refusal | It knows both |
-| 508, 863, 1910, 3360, 6495 | | [Recorders were left unasked](recorders-left-unasked.md) | That page also has seed 20320, which still fails |
+| 508, 863, 1910, 3360, 6495 | | [Recorders were left unasked](recorders-left-unasked.md) | That page also has seed 20320 |
 
 The ten seeds of the first five rows passed with their fixes applied to 5545acf1, though a fix to a server may change a history. The bound on widenings came later.
 
@@ -41,7 +41,7 @@ Other requests took such an answer too. [Emptied keepers](../emptied-keepers.md)
 | Code | Seeds | Failed |
 |---|--:|---|
 | With the fixes to servers in the first three rows | 1,640 | 100643, above. The search gave up in 101361, and the second search finds its order |
-| e5262dd7 | 667 | In 200573 a gateway waits for a destroyed disk, and no other check fails. It looks like 20320, but we did not find which press it waits for |
+| e5262dd7 | 667 | In 200573 a gateway waits for a destroyed disk, and no other check fails. As in 20320, [it is right to wait](recorders-left-unasked.md) |
 
 A seed takes about 5 s of a core, and 10,000 were not run.
 

@@ -15,7 +15,11 @@ A gateway that has heard only empty recorders cannot tell a drill from a new clu
 
 In seed 20320, at e98f2486, a gateway went on waiting for a destroyed disk that had the only copy of a press which was never saved. We left that as it is.
 A saved mark looks the same if its other two disks came back old before they had reported it, and the third may only be unmounted. Giving that disk up ends the wait.
-`LostCopies.ThatWereNeverReportedLeaveTheLastDiskWaitedForUntilItIsGivenUp` shows both. The simulation's check is unchanged, so such a seed still fails.
+`LostCopies.ThatWereNeverReportedLeaveTheLastDiskWaitedForUntilItIsGivenUp` shows both.
+
+The simulation failed any wait once its faults were over, which was wrong for this one. It now allows a wait only if the disk was replaced, and had taken a press that was never acknowledged, enrolled or withdrawn,
+that no disk has, and that the gateway calls unreachable. It then gives the disk up, and every gateway must stop waiting within 2 s.
+With only that check changed, seed 20320 at e98f2486 and seed 200573 at e5262dd7 each meet this case once, and pass.
 
 **Test.** Each failed before its fix: `GatewayTest.AHolderThatComesUpDuringALookUpMayHaveTheMissingSteps`,
 `RecorderPool.AsksASpareThatNeitherItsSettingsNorItsCacheName`, `IndexTest.ARecorderThatAwaitsAdmissionIsNotToldOfAClone`

@@ -183,12 +183,12 @@ void Audit::check_keepers(const std::set<os::Address>& keepers) {
 }
 
 void Audit::check_usage() {
-  auto status = engineer_.ask_now(engineer_.any_gateway(), protocol::GetStatus());
+  const os::Address gateway = engineer_.any_gateway();
+  auto status = engineer_.ask_now(gateway, protocol::GetStatus());
   if (!status) return referee_.require(false, "there is no status: {}", status.error().what());
   check_keepers({status->keepers().begin(), status->keepers().end()});
   for (const protocol::RecorderStatus& recorder : status->recorders()) {
-    referee_.require(recorder.up(), "with no fault, a gateway waits for {}",
-                     recorder.recorder().address());
+    if (!recorder.up()) check_wait(gateway, recorder.recorder());
     const auto& counters = recorder.usage().counters();
     const auto counted = [&](const char* name) {
       return counters.contains(name) && counters.at(name) > 0;
@@ -197,6 +197,44 @@ void Audit::check_usage() {
     if (counted("evicted_bytes")) referee_.reach("evicted");
     if (counted("mended_holds")) referee_.reach("a damaged copy was mended");
   }
+}
+
+// A gateway cannot tell such a press from a saved mark whose last disk is only unmounted
+// (journal/bugs/recorders-left-unasked.md). It may wait for no other, nor after an operator's word.
+void Audit::check_wait(const os::Address& gateway, const protocol::RecorderInfo& awaited) {
+  auto successor = engineer_.ask_now(awaited.address(), protocol::Ping());
+  if (!successor || successor->recorder().id() == awaited.id() ||
+      !had_the_last_of_a_failed_press(gateway, RecorderId(awaited.id())))
+    return referee_.require(false, "with no fault, a gateway waits for {}", awaited.address());
+  referee_.reach("a failed press's last disk was given up");
+  sim::Process desk(studio_.universe, "auditor", protocol::Role::kOperator);
+  protocol::Drain give_up;
+  give_up.set_recorder(to_hex(awaited.id()));
+  give_up.set_change(protocol::Drain::LOST);
+  const auto given_up = desk.run(os::attempt(protocol::call(desk.host(), gateway, give_up, 10s)));
+  studio_.universe.run_for(2s);
+  const auto is_awaited = [&](const protocol::RecorderStatus& listed) {
+    return listed.recorder().id() == awaited.id();
+  };
+  for (const os::Address& any : studio_.gateway_addresses) {
+    auto status = engineer_.ask_now(any, protocol::GetStatus());
+    referee_.require(given_up && status && std::ranges::none_of(status->recorders(), is_awaited),
+                     "{} waits for {}, which was given up", any, awaited.address());
+  }
+}
+
+bool Audit::had_the_last_of_a_failed_press(const os::Address& gateway, const RecorderId& recorder) {
+  return std::ranges::any_of(referee_.holds, [&](const auto& entry) {
+    const MarkId mark(entry.second.hold.mark().id());
+    if (!entry.second.taken_by.contains(recorder) || entry.second.withdrawn ||
+        referee_.promises.contains(mark) || referee_.enrolled.contains(mark) ||
+        !live_holders(mark).empty())
+      return false;
+    protocol::DescribeMark question;
+    question.set_mark(mark.hex());
+    auto described = engineer_.ask_now(gateway, question);
+    return described && described->summary().state() == MarkSummary::UNREACHABLE;
+  });
 }
 
 std::vector<StepRange> Audit::kept_steps(const FakeRoom& room) {

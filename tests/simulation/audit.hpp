@@ -27,6 +27,8 @@ class Audit {
   void check_listed(const os::Address& gateway, const protocol::MarkSummary& summary);
   void check_keepers(const std::set<os::Address>& keepers);
   void check_usage();
+  void check_wait(const os::Address& gateway, const protocol::RecorderInfo& awaited);
+  bool had_the_last_of_a_failed_press(const os::Address& gateway, const RecorderId& recorder);
   void check_no_gap(const FakeRoom& room, const std::vector<StepRange>& kept);
   std::vector<StepRange> kept_steps(const FakeRoom& room);
   std::set<os::Address> recorders_where(const std::function<bool(const Remains&)>& test) const;

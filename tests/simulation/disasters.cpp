@@ -115,6 +115,13 @@ void Disasters::lose_the_quorum(Room& room) {
   referee_.require(bool(outcome), "rule 24: with no quorum, mark {} cannot be re-run: {}", mark,
                    outcome ? "" : outcome.error().what());
   referee_.reach("a mark was saved with no quorum");
+
+  if (studio_.recorder_machines.size() < 5) return;  // The three that are left may be the keepers.
+  studio_.start(studio_.gateways.front());
+  universe_.run_for(10s);
+  auto version = engineer_.ask_now(studio_.gateway_addresses.front(), protocol::GetVersion());
+  referee_.require(!version || !version->as_of().confirmed(),
+                   "rule 31: with no quorum, a gateway gives a confirmed answer");
 }
 
 void Disasters::move_the_cluster() {
@@ -248,6 +255,20 @@ void Disasters::lose_every_keeper() {
   }
 }
 
+// A drill's recorder soon hears that it must wait. No press is likely to meet the moment before, in
+// which only the gateway keeps marks from it.
+void Disasters::watch_first_reports() {
+  const os::Address gateway = engineer_.any_gateway();
+  for (const os::Time end = universe_.now() + 200ms; universe_.now() < end;) {
+    auto status = engineer_.ask_now(gateway, protocol::GetStatus());
+    for (const protocol::RecorderStatus& listed : status->recorders()) {
+      if (!studio_.is_clone(listed.recorder().machine())) continue;
+      referee_.require(!listed.up(), "rule 30: {} counts {}, which is a drill's", gateway,
+                       listed.recorder().address());
+    }
+  }
+}
+
 // The Wiretap judges what its recorders take, and the LedgerTap whether they vote.
 void Disasters::hold_a_drill(const MarkId& mark, const std::function<void()>& meanwhile) {
   sim::SeededRandom& random = universe_.random();
@@ -261,6 +282,7 @@ void Disasters::hold_a_drill(const MarkId& mark, const std::function<void()>& me
       if (!hears_recorders) universe_.wires.cut(drill.back()->machine, machine);
     }
   }
+  watch_first_reports();
   for (const os::Duration pause : {random.up_to(50ms), random.up_to(2s), random.up_to(20s)}) {
     universe_.run_for(pause);
     meanwhile();

@@ -37,6 +37,7 @@ class Disasters {
   std::set<HoldId> holds_listed_on(const std::set<std::string>& machines);
   bool purge(const MarkId& mark, const os::Address& gateway);
   void rebuild(const std::vector<os::Address>& seeds);
+  void watch_first_reports();
   void require_rerun(const MarkId& mark, std::string_view when);
 
   Studio& studio_;

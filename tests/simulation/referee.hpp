@@ -30,6 +30,7 @@ struct SeenHold {
   std::set<os::Address> asked;
   std::set<os::Address> confirmed;  // They said "held", other than to a repair.
   std::set<os::Address> full;
+  std::set<RecorderId> taken_by;  // They said so to anyone. A replaced disk has another id.
   bool acknowledged = false;
   bool withdrawn = false;
 };

@@ -67,6 +67,7 @@ void Wiretap::on(const Call& call, const Keep& keep, const Keep::Reply& reply) {
   referee_.require(!studio_.is_clone(studio_.recorder_at(call.to).machine),
                    "rule 30: {}, a copy of another server, took mark {}", call.to, mark);
   referee_.ever_held[id].insert(call.to);
+  seen.taken_by.emplace(reply.recorder().id());
   const auto purged = purged_[mark].find(call.to);
   referee_.require(purged == purged_[mark].end() || purged->second < studio_.booted.at(call.to),
                    "rule 12: {} held mark {} after it reported its purge", call.to, mark);
