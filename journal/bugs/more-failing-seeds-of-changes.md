@@ -36,6 +36,11 @@ A rebuild now counts a read only if it has the survivor's newest entry. The seed
 
 Other requests took such an answer too. [Emptied keepers](../emptied-keepers.md) has that fix.
 
+## A repeat that gave another reason
+
+In seed 303673 a release by filter left a mark as `unconfirmed`, and its repeat called the mark `changed`. The ledger remembered only that the mark was left, and the gateway worked the reason out anew.
+The reason is now part of the ledger's answer. The seed has the same history through that point, and passes. `LostCopies.ThatComeBackDoNotChangeWhyARepeatedReleaseLeftTheirMark` failed before.
+
 ## Later runs
 
 | Code | Seeds | Failed |

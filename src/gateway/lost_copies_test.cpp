@@ -265,6 +265,20 @@ TEST_F(LostCopies, OfWhichOneIsOnlySilentAreNotReleasedByAFilterAndComeBackWhole
   EXPECT_EQ(ask(about<protocol::DescribeMark>(mark))->summary().mark().backtrace(), "in step()");
 }
 
+TEST_F(LostCopies, ThatComeBackDoNotChangeWhyARepeatedReleaseLeftTheirMark) {
+  protocol::ReleaseMatching request;
+  request.add_marks(save_mark({"a", "b", "c"}));
+  request.mutable_filter()->add_states(MarkSummary::SHORT);
+  request.set_nonce(1);
+  universe.run_for(1s);
+  stop({"c"});
+  universe.run_for(2 * kSilence);
+  ASSERT_THAT(ask(request)->unconfirmed(), SizeIs(1));
+  start_recorder("c");
+  universe.run_for(kSettle);
+  EXPECT_THAT(ask(request)->unconfirmed(), SizeIs(1));
+}
+
 TEST_F(LostCopies, OfWhichOneIsOnADiskThatWasNotMountedAreNotReleasedByAFilter) {
   const std::string mark = save_mark({"a", "b", "c"});
   universe.run_for(1s);

@@ -99,6 +99,7 @@ void check(const Edit& edit) {
 void check(const Release& release) {
   check_ids<MarkId>(release.marks());
   check_count(release.ruled_out_size());
+  check_count(release.unconfirmed_size());
 }
 
 void check(const Restore& restore) { check_ids<MarkId>(restore.marks()); }

@@ -310,6 +310,7 @@ void apply(Judging& judging, const Release& release) {
   TypedTable& rows = judging.rows;
   const Context& context = judging.context;
   const std::set<uint32_t> ruled_out(release.ruled_out().begin(), release.ruled_out().end());
+  *judging.answer.mutable_unconfirmed() = release.unconfirmed();
   for (int place = 0; place < release.marks_size(); ++place) {
     const MarkId id(release.marks(place));
     if (rows.has(purge_key(id))) continue;

@@ -170,8 +170,9 @@ os::Task<os::Outcome<typename Request::Reply>> Triager::send(Request request, Se
         protocol::call(host, self.studio_.any_gateway(host.random), request, kTimeout));
     if (gist_of(again)) self.referee_.reach("a repeat was answered");
     self.referee_.require(gist_of(again).value_or(first) == first,
-                          "rule 27: a repeat of {} by {} got another answer", request.GetTypeName(),
-                          self.name_);
+                          "rule 27: a repeat of {} by {} got another answer: {}, after {}",
+                          request.GetTypeName(), self.name_, to_hex(gist_of(again).value_or("")),
+                          to_hex(first));
   };
   tasks_.spawn(repeat(*this, request, *gist_of(outcome)));
   co_return outcome;

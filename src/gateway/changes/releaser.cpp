@@ -89,12 +89,16 @@ os::Task<Releaser::Left> Releaser::carry_out(Order order) {
     for (size_t place = 0; place < marks.size(); ++place) {
       if (order.ruled_out.contains(marks[place]->id))
         change.mutable_release()->add_ruled_out(place);
+      if (order.unconfirmed.contains(marks[place]->id))
+        change.mutable_release()->add_unconfirmed(place);
     }
     const ledger::Answer answer = co_await proposer_.propose(std::move(change));
     for (const uint32_t place : answer.changed())
       left.changed.insert(order.marks.at(first + place)->id);
     for (const uint32_t place : answer.purged())
       left.purged.insert(order.marks.at(first + place)->id);
+    for (const uint32_t place : answer.unconfirmed())
+      left.unconfirmed.insert(order.marks.at(first + place)->id);
     news.set_entry(std::max(news.entry(), answer.version()));
   }
   // So that the next F8 finds the room that a release has made.
@@ -126,14 +130,13 @@ os::Task<ReleaseMatching::Reply> Releaser::release(Receipt receipt, ReleaseMatch
   if (!feed.is_loaded())
     fail(Cause::kUnavailable, "nothing was changed: this gateway is reading the ledger anew");
   const auto matches = matcher_for(index_, filter, {host_.loop.now(), feed.clock()});
-  std::set<MarkId> unconfirmed;
   for (const MarkRef& mark : order.marks) {
     const bool was_restored = mark->standing && mark->standing->restored_version > order.seen;
     const bool is_chosen = !was_restored && matches(*mark);
     // The ledger does not say who had it, so a disk that this gateway never met may.
     const bool is_sure = has_all_copies && (!mark->is_abridged || mark->is_binned());
     if (!is_chosen || !is_sure) order.ruled_out.insert(mark->id);
-    if (is_chosen && !is_sure) unconfirmed.insert(mark->id);
+    if (is_chosen && !is_sure) order.unconfirmed.insert(mark->id);
   }
   order.seen = feed.version();
   order.change.mutable_release()->set_purge(request.purge());
@@ -145,7 +148,7 @@ os::Task<ReleaseMatching::Reply> Releaser::release(Receipt receipt, ReleaseMatch
     if (!left.changed.contains(mark->id)) {
       reply.add_released(mark->id.bytes());
     } else {
-      *(unconfirmed.contains(mark->id) ? reply.add_unconfirmed() : reply.add_changed()) =
+      *(left.unconfirmed.contains(mark->id) ? reply.add_unconfirmed() : reply.add_changed()) =
           mark->id.bytes();
     }
   }

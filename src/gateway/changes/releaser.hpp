@@ -30,11 +30,13 @@ class Releaser {
     uint64_t seen = 0;
     std::vector<MarkRef> marks;
     std::set<MarkId> ruled_out;
+    std::set<MarkId> unconfirmed;  // Those that it would take if no recorder were silent.
   };
   // The marks that the ledger left as they were.
   struct Left {
     std::set<MarkId> changed;
     std::set<MarkId> purged;
+    std::set<MarkId> unconfirmed;  // Of the first order, if this is a repeat.
   };
 
   os::Task<std::vector<MarkRef>> find(const Names& names);
