@@ -79,3 +79,17 @@ No more than 500 machines were to be had, so the second question is asked of tho
 | Recording CPU of a room, % | 0.69; 0.62; 0.61 | 1.13; 1.30; 1.10 |
 | Recording memory of a room, MB | 84; 83; 87 | 49; 49; 50 |
 | Failed gates | Tick in the first | None |
+
+## What filled the gateways
+
+`bench/gateway/upkeep.py` runs 500 real recorders and workers on one computer. A gateway's profile showed two causes.
+
+| Cause | Change | Its own gain, at rest |
+|---|---|---|
+| Until the ledger's first change, each worker's call looked at every recorder, to see whether one was yet to be upgraded | It looks only when it has something to offer | That was 32% of the profile, and is now about 2% |
+| Every worker called every gateway once a second | Gateways ask for one call in up to 5 s, by the number of workers | A gateway's packets fell from 1,981 a second to 810 and 799 |
+
+Its processor time at rest went from 109 ms a second to 77 and 60. With five marks a second it went only from 84 to 76 and 75. The computer was busier in the later runs: a recorder took 1.3 to 1.8 times as long.
+The price is that a large fleet's dead worker stays listed for up to 7 s, where it was 3, and a new mark waits up to 5 s to be verified.
+
+On one-core machines a packet costs far more, and the earlier run's presses may have been slow for other reasons. So the second question is asked again, of 1,000 machines if there are so many: are the gateways now idle enough, and is the p99 back?
