@@ -25,12 +25,15 @@ struct Founding : SmallCluster {
     universe.run_for(20s);
   }
   // Nothing that they can reach tells them from a new cluster.
-  void found_another() {
+  void start_emptied_with_no_witness() {
     running.erase(survivor);
     universe.wires.isolate("west");
     destroy_disks();
     start_gateway("east");
     start_emptied();
+  }
+  void found_another() {
+    start_emptied_with_no_witness();
     ASSERT_TRUE(confirms());
   }
   bool confirms() { return static_cast<bool>(ask(protocol::ReadLedger(), emptied.front())); }
@@ -64,6 +67,12 @@ TEST_F(Founding, NeedsNoOperatorOnceEveryRecorderHasAnsweredWithAnEmptyDisk) {
   destroy_disks();
   start_emptied();
   EXPECT_TRUE(release(save_new_mark()));
+}
+
+// An open bug: journal/emptied-keepers.md.
+TEST_F(Founding, DISABLED_WaitsForASilentKeeperThatNobodyNames) {
+  start_emptied_with_no_witness();
+  EXPECT_FALSE(confirms());
 }
 
 TEST_F(Founding, IsEndedByAGatewayThatWasCutOffAndKnowsOfASilentKeeper) {
