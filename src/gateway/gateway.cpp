@@ -219,7 +219,8 @@ os::Task<DescribeMark::Reply> Gateway::find_and_describe(std::string id, AsOf& a
   const MarkRef mark = co_await locator_.find_mark(std::move(id));
   DescribeMark::Reply reply = describe(*mark);
   // A change that names it must not be refused for an edit that is shown here.
-  if (feed_.is_loaded()) as_of.set_version(feed_.version());
+  // Halfway through a snapshot, no version fits what is shown.
+  feed_.is_loaded() ? as_of.set_version(feed_.version()) : as_of.set_confirmed(false);
   const AsOf dating = co_await enroller_.confirm_widenings(as_of);
   as_of = dating;
   co_return reply;
