@@ -177,5 +177,6 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [The check of 0.2.0](last-audit.md)
 - [Fault tests that changed since ff0cc037](changed-fault-tests.md)
 - [How blame finds a write](blame.md)
+- [Timing blame and bisect](timing-blame-and-bisect.md)
 - [How debug goes backwards](going-backwards.md)
 - [Every bug, with its cause and its test](bugs/README.md)

@@ -27,4 +27,4 @@ One run, at a load of about 100 on 32 cores: ten commits of a small game, with a
 | 0.58 to 0.65 s | 1.26 s | 1.94 to 2.18 s |
 
 The target is three re-runs, which a converted commit just misses. It plays the original beside it, and may play a new room to learn the first values of fields.
-The original's play is the same for each commit, and could be kept.
+Ashfall and Brawl missed it by far more: see [the later timings and changes](timing-blame-and-bisect.md).

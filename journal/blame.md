@@ -43,10 +43,17 @@ Medians, on a 32-core machine at a load average of 60 to 150, so they are rough.
 | Brawl, 900 steps, a file, load 130 | 3 | 1.7 s | 5.0 s | 4.2 s | Missed by 0.6 s |
 | The same, load 145 | 3 | 2.1 s | 5.4 s | | Missed by 0.2 s |
 
-`history` of Brawl's value alone takes 3.6 s. The rest includes playing again from the checkpoint to the step.
+`history` of Brawl's value alone takes 3.6 s. The rest includes playing again from the checkpoint to the step. Both have [since been mended](timing-blame-and-bisect.md).
 
 A model that had read only the manual planted ten bugs, seven in C++ at `-O2` and three in Lua. Nine got the right line at once.
 The tenth was refused, since its path gave a map's key in place of a position, and was right with the position.
+
+## On the web page
+
+"What wrote this?" is a view that a worker plays anew, with the command's own function. The page's kept timeline knows the step already, but it cannot look back past its steps,
+and a second way to find a step could disagree with the first. The page asks only on a click, since an answer costs a re-run.
+
+Three callers asked the route about 21 values for a minute, while one of two workers was killed every 6 s. All 323 answers equalled the command's, and so did all 947 after the search was split into parts.
 
 ## What remains
 
