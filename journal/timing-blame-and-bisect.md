@@ -37,6 +37,7 @@ Keeping the original's worlds for later commits was not built, since playing alo
 
 Seconds, in order. "Part" lacks only the single play to the window's start. Its last two runs were meant to have that, but the build had failed, and they were ended before Brawl had a result.
 The last of them, and the first two rounds of the next run, shared the cores with several builds.
+Under a profiler, Brawl's `blame` once took 14.6 s beside a re-run of 5.7 s (before), and Ashfall's bisect 13.4 s and 40.7 s (part).
 
 | Game | Code and load | `rerun` | On one core | `blame` | `blame --step` |
 |---|---|---|---|---|---|
