@@ -1,7 +1,7 @@
 # Marks as a regression suite, and grouping them
 
-**The problem.** A fixed bug's mark was a test only as an export with a Lua file beside it, and only until a struct changed. `rebase` could not help,
-since it wanted a build that still had the bug. And fifty marks of one crash were fifty rows.
+**The problem.** A fixed bug's mark was a test only as an export with a Lua file beside it, and only until a struct changed. `rebase` took one mark at a time.
+And fifty marks of one crash were fifty rows.
 
 ## A kept check
 
@@ -17,10 +17,8 @@ The price is the ledger's limit of 4 KiB. Keepers of two versions would have jud
 | Option | Result |
 |---|---|
 | `batch` converts the world, as `bisect` does | A verdict on a guessed world, which rule 23 forbids |
-| Rebase only onto builds with the bug | Someone must revert every fix at every change of layout |
-| **Rebase onto the fixed build, if it gets past the bug's step and exercises the check from there on** | Chosen. A reverted fix is then grafted onto that recording, and fails there |
-
-This is weaker than the other kinds of evidence: nothing shows that the new recording would still meet the bug. A failure is real, but a pass is no proof.
+| **Rebase only onto builds with the bug** | Chosen. Someone must revert or switch off the fixes at every change of layout, but each new recording is shown to meet its bug |
+| Rebase onto the fixed build, if it gets past the bug's step and exercises the check from there on | Built, and in 78f3a6f2. It also judged all 30 commits rightly, with no work for anyone. But nothing shows that the new recording would still meet the bug, so a suite could pass a reverted fix. Rule 23 forbids it, and it was taken out |
 
 The old mark is not edited. The new one names the first of its line, and a filter takes the latest. So each rebase stores one more window, until someone releases the older ones.
 

@@ -60,12 +60,7 @@ class Lane {
                                                 const rerun::Recording& recording, Case& one) {
     std::optional<rerun::CheckSource> check =
         trial_.check ? trial_.check : check_beside(entry.name);
-    if (!check && trial_.patched) {
-      const protocol::EditValues edits = reader_.edits_of(entry, recording);
-      check = rerun::kept_check(edits);
-      one.was_a_crash = !check && !protocol::value_of(edits, protocol::kBugStepKey).empty() &&
-                        !recording.mark()->backtrace().empty();
-    }
+    if (!check && trial_.patched) check = rerun::kept_check(reader_.edits_of(entry, recording));
     if (check) one.check_name = check->name;
     return check;
   }

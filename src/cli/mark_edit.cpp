@@ -66,8 +66,7 @@ std::optional<std::string> MarkEdit::why_not_for(const rerun::Cluster& cluster,
     throw rerun::Stopped(*played.stop);
   const rerun::CheckResult& result = played.check.value();
   if (result.exercised == 0) return fmt::format("{} never applies in its window", check->name);
-  const bool is_of_a_fixed_build = !value_of(mark.facts(), protocol::kBugStepKey).empty();
-  if (result.first_failure || is_of_a_fixed_build) return std::nullopt;
+  if (result.first_failure) return std::nullopt;
   return fmt::format("{} does not fail in its window", check->name);
 }
 

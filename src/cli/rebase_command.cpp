@@ -148,16 +148,13 @@ struct Rebase {
   std::string check;
   std::vector<std::string> renames;
   std::string rename_file;
-  bool fixed = false;
   std::string output;
   std::optional<uint64_t> jobs;
 
   void declare(Arguments& arguments) {
-    arguments.required("--build", build, "The library to move the marks to");
+    arguments.required("--build", build, "The library to move the marks to, which has their bugs");
     arguments.optional("--check", check,
                        "A Lua file that describes the bug (default: each one's own check)");
-    arguments.flag("--fixed", fixed,
-                   "The build need not have the bug, as for a mark whose status is fixed");
     arguments.optional("--renamed", renames, "A field or an enumerator, as in Enemy::hp=health");
     arguments.optional("--renames", rename_file,
                        "A file of those, oldest first. Each mark takes the ones that it needs");
@@ -172,7 +169,7 @@ struct Rebase {
   }
 
   Exit run(Context& context) const {
-    rerun::RebaseOptions options{.renames = renames, .may_be_fixed = fixed};
+    rerun::RebaseOptions options{.renames = renames};
     for (const std::string& text : renames) types::Rename::parse(text);
     if (!rename_file.empty()) options.listed_renames = rerun::read_rename_file(rename_file);
     const bool is_one = suite.names.size() == 1 && !suite.all && suite.search.empty() &&
@@ -209,11 +206,7 @@ struct Rebase {
                           Step(result.at("last_step").get<uint64_t>())};
     const std::string name = name_in(result);
     fmt::print("Rebased {} as {}. {}", steps, name, details);
-    if (result.at("evidence") == name_of(rerun::Rebased::Evidence::kFixed)) {
-      fmt::print("Test later builds on it: tickrec batch {} --build LATER.so\n", name);
-    } else {
-      fmt::print("Try your fix on it: tickrec rerun {} --build PATCHED.so\n", name);
-    }
+    fmt::print("Try your fix on it: tickrec rerun {} --build PATCHED.so\n", name);
   }
 
   // Empty for a mark that stays in the cluster.
@@ -279,7 +272,7 @@ struct Rebase {
 
 const Registered<Rebase> kRebase(
     Topic::kReruns, "rebase", "Move marks to a later build, so that they can test changes to that",
-    "tickrec rebase --status fixed --build build/ashfall.so --renames renames.txt");
+    "tickrec rebase --status fixed --build unfixed.so --renames renames.txt");
 
 }  // namespace
 }  // namespace tickrec::cli

@@ -15,8 +15,6 @@ constexpr const char* kTagEditsKey = "tag_edits";        // See mark_tags.hpp.
 // Of a mark that `rebase` made: the id of the first in that line of marks, and its place in that.
 constexpr const char* kRebasedFromKey = "rebased_from";
 constexpr const char* kRebasesKey = "rebases";
-// Of one that was rebased onto a fixed build: the step in which the first of its line failed.
-constexpr const char* kBugStepKey = "bug_step";
 // See crash_stack.hpp. Like the rest of a proof, each cluster's workers make it for themselves.
 constexpr const char* kStackKey = "proof_stack";
 
@@ -36,7 +34,7 @@ std::string value_of(const Values& values, const std::string& key) {
 // Code and ids would match a search by chance, and a search can release marks.
 inline bool is_searched_key(std::string_view key) {
   for (const char* unsearched :
-       {kCheckKey, kDuplicateOfKey, kTagEditsKey, kRebasedFromKey, kRebasesKey, kBugStepKey}) {
+       {kCheckKey, kDuplicateOfKey, kTagEditsKey, kRebasedFromKey, kRebasesKey}) {
     if (key == unsearched) return false;
   }
   return true;

@@ -15,18 +15,10 @@ namespace {
 
 using Evidence = Rebased::Evidence;
 
-// What is known of a mark's bug, beside what its recording shows.
-struct BugHistory {
-  bool may_be_fixed = false;  // In the new build.
-  // If the recorded build has the fix already, the step in which the bug once showed.
-  std::optional<Step> step;
-};
-
 // A world in which the new build plays as it should.
 struct Accepted {
   Snapshot world;
   bool fails_check = false;
-  std::optional<Step> fixed_step;  // As BugHistory::step, for the new mark.
 };
 
 Snapshot play_from_step_0(const Occasion& occasion) {
@@ -97,36 +89,10 @@ std::optional<Evidence> judge(const Report& report, Step first, std::string& exp
   return std::nullopt;
 }
 
-// The rest of rule 23, for a bug that only one of the two builds has. `explanation` is replaced
-// only if this can say more.
-std::optional<Evidence> judge_across_fix(const Report& report, Step first, Step bug,
-                                         std::string& explanation) {
-  const Side& theirs = report.patched.value();
-  if (report.cut_short || (report.doubt && report.doubt->kind == Doubt::Kind::kUnrecorded))
-    return std::nullopt;
-  if (theirs.first_failure()) {
-    if (report.original.first_failure() || theirs.first_failure() != bug || bug == first ||
-        (theirs.check && theirs.stop))
-      return std::nullopt;
-    explanation = fmt::format(
-        "the bug is back: the build {}.",
-        theirs.stop ? theirs.stop->how : fmt::format("first fails the check in step {}", bug));
-    return theirs.stop ? Evidence::kSameStop : Evidence::kSameFailure;
-  }
-  if (theirs.check && (theirs.check->exercised == 0 || theirs.check->last_exercised < bug)) {
-    explanation =
-        fmt::format("the check never applies from step {} on, where the bug showed.", bug);
-    return std::nullopt;
-  }
-  explanation = fmt::format("the build {} step {}, where the bug showed.",
-                            theirs.check ? "passes the check, also from" : "gets past", bug);
-  return Evidence::kFixed;
-}
-
 // Nothing unless the build plays as it should on that world. Either way `result` says why.
 std::optional<Accepted> try_world(const std::function<Snapshot()>& make, std::string_view way,
                                   const Snapshot& recorded, const Occasion& occasion,
-                                  const BugHistory& history, Rebased& result) {
+                                  Rebased& result) {
   std::optional<Snapshot> world;
   std::optional<Accepted> accepted;
   std::string clause;
@@ -145,14 +111,8 @@ std::optional<Accepted> try_world(const std::function<Snapshot()>& make, std::st
     const Report report =
         play_pair(occasion.recording, occasion.trial, start, occasion.patch_player, {});
     result.evidence = judge(report, recorded.step, clause);
-    const Side &ours = report.original, &theirs = *report.patched;
-    const std::optional<Step> bug = ours.first_failure() ? ours.first_failure() : history.step;
-    if (!result.evidence && history.may_be_fixed && bug)
-      result.evidence = judge_across_fix(report, recorded.step, *bug, clause);
-    if (result.evidence) {
-      accepted = {*std::move(world), first_failure_of(theirs).has_value(),
-                  theirs.first_failure() ? std::nullopt : bug};
-    }
+    if (result.evidence)
+      accepted = {*std::move(world), first_failure_of(*report.patched).has_value()};
   }
   if (result.evidence) result.explanation.clear();
   result.explanation += fmt::format("{}{}, {}", result.explanation.empty() ? "" : " ", way, clause);
@@ -160,14 +120,13 @@ std::optional<Accepted> try_world(const std::function<Snapshot()>& make, std::st
 }
 
 std::optional<Accepted> find_world(const Occasion& occasion,
-                                   const std::vector<std::string>& renames,
-                                   const BugHistory& history, Rebased& result) {
+                                   const std::vector<std::string>& renames, Rebased& result) {
   const Trial& trial = occasion.trial;
   const Snapshot recorded = with_new_names(occasion.recorded, renames, *occasion.patched);
   std::optional<Accepted> found;
   if (recorded.step != Step(0)) {
     found = try_world([&] { return convert_world(recorded, renames, occasion, result.notes); },
-                      "With the world converted", recorded, occasion, history, result);
+                      "With the world converted", recorded, occasion, result);
     result.is_converted = found.has_value();
     if (found)
       std::ranges::move(other_set_up(recorded, occasion, result.notes),
@@ -177,40 +136,24 @@ std::optional<Accepted> find_world(const Occasion& occasion,
     if (trial.announce && !result.explanation.empty())
       trial.announce(result.explanation + " The build will now play from step 0.");
     found = try_world([&] { return play_from_step_0(occasion); }, "Played from step 0", recorded,
-                      occasion, history, result);
+                      occasion, result);
     if (found) result.notes.clear();
   }
   return found;
 }
 
-BugHistory history_in(const protocol::EditValues& edits, StepRange steps, bool may_be_fixed) {
-  const std::string text = protocol::value_of(edits, protocol::kBugStepKey);
-  if (text.empty()) return {may_be_fixed || protocol::value_of(edits, "status") == "fixed"};
-  const Step step(parse_whole_number(text, "the step of the mark's bug"));
-  if (step < steps.first || step > steps.last)
-    fail(Cause::kInvalid, "the mark's bug showed in step {}, which is not among {}", step, steps);
-  return {true, step};
-}
-
-std::string advice_for(const Trial& trial, const BugHistory& history) {
+std::string advice_for(const Trial& trial) {
   if (!trial.check)
     return "If the build is meant to play otherwise, give a --check that the bug fails.";
-  if (history.may_be_fixed) {
-    return "If the build fails the check, the bug may be back. Otherwise name renamed fields with "
-           "--renamed, or start nearer to the bug with --from.";
-  }
   return "Use a build that still has the bug and is nearer to the recorded one, name renamed "
-         "fields "
-         "with --renamed, or start nearer to the bug with --from. If it has the fix, add --fixed.";
+         "fields with --renamed, or start nearer to the bug with --from.";
 }
 
 protocol::EditValues edits_for_new_mark(protocol::EditValues edits, const MarkId& old_mark,
-                                        const Accepted& accepted, Rebased& result) {
+                                        Rebased& result) {
   const Lineage lineage = lineage_of(old_mark.hex(), edits);
   edits[protocol::kRebasedFromKey] = lineage.first_mark;
   edits[protocol::kRebasesKey] = std::to_string(lineage.rebases + 1);
-  edits[protocol::kBugStepKey] =
-      accepted.fixed_step ? std::to_string(accepted.fixed_step->number()) : "";
   edits.erase(protocol::kCheckKey);
   edits.erase(protocol::kCheckNameKey);
   try {
@@ -243,7 +186,7 @@ void require_exact_rerun(int file, const Trial& trial) {
 }  // namespace
 
 std::string_view name_of(Evidence evidence) {
-  constexpr std::string_view kNames[] = {"same_play", "same_failure", "same_stop", "fixed"};
+  constexpr std::string_view kNames[] = {"same_play", "same_failure", "same_stop"};
   return kNames[static_cast<size_t>(evidence)];
 }
 
@@ -253,7 +196,6 @@ Rebased rebase(Recording& recording, Trial trial, const RebaseOptions& options, 
   if (trial.steps.first >= trial.steps.last)
     fail(Cause::kInvalid, "a rebase needs steps to play; give --from an earlier step");
   const protocol::EditValues edits = latest_values(recording.facts());
-  const BugHistory history = history_in(edits, trial.steps, options.may_be_fixed);
   Rebased result{.check = options.check_beside ? options.check_beside : kept_check(edits)};
   const bool uses_own_check = !trial.check;
   if (uses_own_check) trial.check = result.check;  // The occasion must know that there is one.
@@ -264,19 +206,18 @@ Rebased rebase(Recording& recording, Trial trial, const RebaseOptions& options, 
   if (result.check) result.check->lua = with_renames(result.check->lua, renames);
   if (uses_own_check) trial.check = result.check;
 
-  const std::optional<Accepted> accepted = find_world(occasion, renames, history, result);
+  const std::optional<Accepted> accepted = find_world(occasion, renames, result);
   if (!accepted) {
-    result.advice = advice_for(trial, history);
+    result.advice = advice_for(trial);
     return result;
   }
 
   TICKREC_ASSERT(result.evidence.has_value());  // Rule 23.
-  if (accepted->fails_check || accepted->fixed_step) result.check = trial.check;
+  if (accepted->fails_check) result.check = trial.check;
   result.mark = random.id<MarkId>();
-  const NewMark identity{
-      random.id<SessionId>(), result.mark, random.id<HoldId>().bytes(),
-      note_for_new_mark(*recording.mark(), result.explanation),
-      edits_for_new_mark(edits, MarkId(recording.mark()->id()), *accepted, result)};
+  const NewMark identity{random.id<SessionId>(), result.mark, random.id<HoldId>().bytes(),
+                         note_for_new_mark(*recording.mark(), result.explanation),
+                         edits_for_new_mark(edits, MarkId(recording.mark()->id()), result)};
   record_new_session(recording, accepted->world, trial.steps.last, occasion.patch_player, identity,
                      file);
   require_exact_rerun(file, trial);

@@ -12,7 +12,6 @@ struct Rebased {
     kSamePlay,     // Every step has the live room's messages and values.
     kSameFailure,  // It passes the check, and then fails it in the original's step.
     kSameStop,     // It crashes or hangs in the original's step.
-    kFixed,  // It plays through that step with no failure, and any check applies from there on.
   };
 
   std::optional<Evidence> evidence;  // Nothing if the mark was not moved.
@@ -31,7 +30,6 @@ struct RebaseOptions {
   std::vector<types::Rename>
       listed_renames;                       // From a file. Those that do not apply are passed over.
   std::optional<CheckSource> check_beside;  // It takes the place of the one that the mark keeps.
-  bool may_be_fixed = false;  // The build may lack the bug, whatever the mark's status.
 };
 
 // Such as "same_play". They are part of the JSON output, so they never change.

@@ -55,7 +55,7 @@ void Case::judge(Json new_report) {
   const Json& subject = report.at(report.at("patched").is_null() ? "original" : "patched");
   const Json& check = subject.at("check");
   const std::string text = report.at("text");
-  const bool is_of_a_crash = was_a_crash || !report.at("original").at("stop").is_null();
+  const bool is_of_a_crash = !report.at("original").at("stop").is_null();
   has_check = !check.is_null();
   verdict = (is_a_proof ? proof : report).at("verdict");
   summary =

@@ -34,8 +34,7 @@ struct Case {
       "error";  // The proof's if the original fails, and otherwise the comparison's.
   bool has_check = false;
   std::string check_name;
-  bool was_a_crash = false;  // Its mark is one, rebased onto a build that has the fix.
-  std::string summary;       // One line, safe for a terminal.
+  std::string summary;  // One line, safe for a terminal.
   double seconds = 0;
   Json report;  // A full_report(); null after an error.
 

@@ -1,7 +1,8 @@
 """Marks keep their checks, and so are a regression suite that outlives the recorded structs."""
 import pytest
 
-from commits import BUGS, SOURCES, bugs_after, export_bugs, import_bugs, nightly, renames_after
+from commits import (BUGS, SOURCES, bugs_after, export_bugs, import_bugs, nightly, renames_after,
+                     without_fixes)
 from harness import CANNOT_BE_TESTED, CHECK_FAILED, COULD_NOT_RUN, INCONCLUSIVE, REFUSED
 from workshop import Workshop, edited, world
 
@@ -81,44 +82,46 @@ def test_a_nightly_batch_sees_a_fix_reverted_among_30_commits(cluster, shop, bui
     assert len(SOURCES) == 31
     rebased_on = []
     for commits in NIGHTS:
-        rebases, cases = nightly(cluster, build(commits), commits)
+        rebases, cases = nightly(cluster, shop, build(commits), commits)
         assert {bug: case["outcome"] for bug, case in cases.items()} == {
             bug: "failed" if bug in bugs_after(commits) else "passed" for bug in BUGS}, commits
         rebased_on += [commits] * rebases
     assert rebased_on == [12, 15, 18, 22, 30]
 
     suite = ["--status=fixed", "--build"]
-    assert cluster.json("rebase", *suite, build(30))["up_to_date"] == 3
+    unfixed = shop.build(without_fixes(SOURCES[30]))
+    cluster.tickrec("rebase", *suite, unfixed)
+    assert cluster.json("rebase", *suite, unfixed)["up_to_date"] == 3
     assert cluster.json("show", cases["debt"]["name"])["note"].count("Rebased from") == 1
-    unfixed = edited(SOURCES[30], " && hero.focus >= 4", "", " && chest", "",
-                     "25, enemy.goal = Goal::Idle", "25")
-    assert cluster.json("batch", *suite, shop.build(unfixed), code=None)["failed"] == 3
+    assert cluster.json("batch", *suite, unfixed, code=None)["failed"] == 3
 
 
 def test_a_folder_is_rebased_into_another(shop, build, exports, tmp_path):
-    def rebase(commits, renames, *flags, code=0):
-        return shop.json("rebase", exports, "--build", build(commits), *flags,
+    def rebase(library, renames, *flags, code=0):
+        return shop.json("rebase", exports, "--build", library, *flags,
                          "--renames", shop.write("renames.txt", renames), code=code)
     every, new = renames_after(30), ["-o", tmp_path / "new"]
+    unfixed = shop.build(without_fixes(SOURCES[18]))
     shop.tickrec("batch", exports, "--build", build(18), code=CANNOT_BE_TESTED)
-    assert "name a folder" in rebase(18, every, code=COULD_NOT_RUN)["error"]
-    assert "renames.txt:2: 'Hero'" in rebase(18, "\nHero", *new, code=COULD_NOT_RUN)["error"]
-    slip = rebase(18, "Hero::mana=enrgy", *new, code=COULD_NOT_RUN)
+    assert "name a folder" in rebase(unfixed, every, code=COULD_NOT_RUN)["error"]
+    malformed = rebase(unfixed, "\nHero", *new, code=COULD_NOT_RUN)
+    assert "renames.txt:2: 'Hero'" in malformed["error"]
+    slip = rebase(unfixed, "Hero::mana=enrgy", *new, code=COULD_NOT_RUN)
     assert "new build has no Hero::enrgy" in slip["cases"][0]["reason"]
-    assert rebase(30, every, *new, code=INCONCLUSIVE)["not_rebased"] == 3
+    assert rebase(build(30), every, *new, code=INCONCLUSIVE)["not_rebased"] == 3
 
-    done = rebase(18, every, "--fixed", *new)
-    assert [case["evidence"] for case in done["cases"]] == ["fixed", "same_failure", "fixed"]
+    done = rebase(unfixed, every, *new)
+    assert [case["evidence"] for case in done["cases"]] == ["same_stop", *["same_failure"] * 2]
     assert outcomes(shop.json("batch", new[1], "--build", build(18), code=CHECK_FAILED)) == {
         None: "passed", "debt.lua": "failed", "stun.lua": "passed"}
-    assert "has a recording already" in rebase(18, every, "--fixed", *new, code=REFUSED)["error"]
+    assert "has a recording already" in rebase(unfixed, every, *new, code=REFUSED)["error"]
 
 
-def test_a_build_in_which_the_check_never_applies_is_not_taken_for_fixed(shop, exports, tmp_path):
+def test_a_mark_is_not_moved_to_a_build_in_which_its_check_never_applies(shop, exports, tmp_path):
     gutted = shop.build(edited(SOURCES[5], "stun = 20", "stun = 0"))
-    report = shop.json("rebase", exports / "stun.tickrec", "--build", gutted, "--fixed",
+    report = shop.json("rebase", exports / "stun.tickrec", "--build", gutted,
                        "-o", tmp_path / "new.tickrec", code=INCONCLUSIVE)
-    assert "never applies from step 54820" in report["reason"]
+    assert "the original first fails the check in step 54820" in report["reason"]
 
 
 def test_a_name_that_is_used_again_is_followed_only_as_far_as_the_build_has_come(shop, tmp_path):

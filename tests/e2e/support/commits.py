@@ -1,6 +1,7 @@
 """A small game with three bugs, the 30 commits that follow its marks, and its nightly job."""
 import itertools
 import json
+import re
 
 from workshop import INPUT, JOIN, edited, world
 
@@ -69,6 +70,10 @@ SOURCES = list(itertools.accumulate(COMMITS, lambda source, commit: edited(sourc
                                     initial=GAME))
 
 
+def without_fixes(source):
+    return re.sub(r" && hero\.\w+ >= 4| && chest|, enemy\.goal = Goal::Idle", "", source)
+
+
 def bugs_after(commits):
     has = {"debt": commits < 1 or 16 <= commits < 19, "stun": commits < 2, "chest": commits < 3}
     return {bug for bug in BUGS if has[bug]}
@@ -99,7 +104,7 @@ def import_bugs(cluster, folder):
     return marks
 
 
-def nightly(cluster, build, commits):
+def nightly(cluster, shop, build, commits):
     """Whether it had to rebase, and each bug's case."""
     suite = ["--status=fixed", "--build", build, "--json"]
     renames = cluster.folder / "renames.txt"
@@ -109,7 +114,8 @@ def nightly(cluster, build, commits):
         return json.loads(cluster.tickrec("batch", *suite, code=None).stdout)
     results = batch()
     if rebases := results["inconclusive"] + results["errors"] > 0:
-        cluster.tickrec("rebase", *suite, "--renames", renames)
+        unfixed = shop.build(without_fixes(SOURCES[commits]))
+        cluster.tickrec("rebase", "--status=fixed", "--build", unfixed, "--renames", renames)
         results = batch()
     return rebases, {cluster.json("show", case["name"])["facts"]["ticket"]: case
                      for case in results["cases"]}
