@@ -39,10 +39,10 @@ These were argued, and not built.
 ## What is left
 
 Emptied recorders still found a ledger if all their seeds are among them, no survivor answers, and each gateway that they reach has restarted and heard no survivor since.
-They then have the disks and settings of a new cluster, and get a new cluster's answers. So any rule that stops them also stops today's set-up.
-That takes three or more lost disks, where two are promised.
+They then have the disks and settings of a new cluster, and get a new cluster's answers. So only a new set-up step, or a gateway's own disk, could stop them.
+Leaving that open is a choice: it takes three or more lost disks, where two are promised. A model that wrote none of this agreed with the argument, but not that no fix is possible, so it stays a known issue.
 
 Until they hear of the old ledger, they answer as the new cluster that they seem to be: it has none of the old marks or revocations.
 Its marks, edits and releases then go to the old ledger, unless all its keepers crash first. If no survivor has a copy of that ledger, the rebuild starts from the new one's, and empties its bin as any rebuild does.
 
-**Test.** `Founding.*`, `Keepers.EmptiedOnesFoundNoLedgerWhileASeedIsSilent` and the one after it, and `Membership.ALedgerThatIsOutrankedConfirmsNothingToWhoeverKnowsThat`.
+**Test.** `Founding.*`, `Keepers.EmptiedOnesFoundNoLedgerWhileASeedIsSilent` and the one after it, and `Membership.ALedgerThatIsOutrankedConfirmsNothingToWhoeverKnowsThat`. `test_open_bugs.py` has what is left.

@@ -346,7 +346,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [A set of pointers to values that look alike was a false difference](pointer-keys-that-look-alike.md)
 - [A pointer to another global passed as the same, if the patch added or dropped one](pointer-to-another-global.md)
 - [Five seeds of the simulation of changes failed](failing-seeds-of-changes.md)
-- [More seeds of the simulation of changes fail](more-failing-seeds-of-changes.md)
+- [More seeds of the simulation of changes fail](more-failing-seeds-of-changes.md): **open**
 - [A recorder was left unasked, or waited for in vain](recorders-left-unasked.md)
 - [An ended room's backlog kept live rooms from having a base](backlog-starves-live-rooms.md)
 - [A confirmed list had a mark that had just been purged](confirmed-list-has-purged-mark.md)

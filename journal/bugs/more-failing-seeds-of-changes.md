@@ -1,5 +1,5 @@
 # More seeds of the simulation of changes fail
-Kind: verdict. State: fixed.
+Kind: verdict. State: open.
 
 **Found by** `tickrec-simulate SEED --changes` at 5545acf1: 15 of the first 6,610 seeds. At a later commit each has another history.
 
@@ -41,12 +41,23 @@ Other requests took such an answer too. [Emptied keepers](../emptied-keepers.md)
 In seed 303673 a release by filter left a mark as `unconfirmed`, and its repeat called the mark `changed`. The ledger remembered only that the mark was left, and the gateway worked the reason out anew.
 The reason is now part of the ledger's answer. The seed has the same history through that point, and passes. `LostCopies.ThatComeBackDoNotChangeWhyARepeatedReleaseLeftTheirMark` failed before.
 
+## An answer from half a snapshot
+
+In seed 306228 an edit was refused for the value that its maker had just been shown. The gateway had begun a snapshot while it looked for the mark, and showed a new edit beside the version from before.
+Such an answer is no longer confirmed. The seed has the same history up to that answer, and passes. It has no test of its own.
+
 ## Later runs
 
 | Code | Seeds | Failed |
 |---|--:|---|
 | With the fixes to servers in the first three rows | 1,640 | 100643, above. The search gave up in 101361, and the second search finds its order |
 | e5262dd7 | 667 | In 200573 a gateway waits for a destroyed disk, and no other check fails. As in 20320, [it is right to wait](recorders-left-unasked.md) |
+| With the fix for emptied keepers, from seed 300000 | 2,212 | None |
+| With one more check, from 303000 | 1,057 | 303673, above |
+| With its fix, from 306000 | 1,599 | 306228, above, and 306374 |
+
+**Seed 306374 was not mended.** A gateway waits for a deleted clone. That was a copy of a folder with no marks, which started as a new recorder 13 s before the set-up ended, since the only gateway had been down.
+[A drill that starts during the set-up is part of it](../admission.md#what-no-design-ends), but the simulation's check does not allow for that.
 
 A seed takes about 5 s of a core, and 10,000 were not run.
 

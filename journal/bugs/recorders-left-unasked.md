@@ -20,6 +20,7 @@ A saved mark looks the same if its other two disks came back old before they had
 The simulation failed any wait once its faults were over, which was wrong for this one. It now allows a wait only if the disk was replaced, and had taken a press that was never acknowledged, enrolled or withdrawn,
 that no disk has, and that the gateway calls unreachable. It then gives the disk up, and every gateway must stop waiting within 2 s.
 With only that check changed, seed 20320 at e98f2486 and seed 200573 at e5262dd7 each meet this case once, and pass.
+A model that did not write the check read it. It allows one more state than before, and was judged as strict about what the manual promises.
 
 **Test.** Each failed before its fix: `GatewayTest.AHolderThatComesUpDuringALookUpMayHaveTheMissingSteps`,
 `RecorderPool.AsksASpareThatNeitherItsSettingsNorItsCacheName`, `IndexTest.ARecorderThatAwaitsAdmissionIsNotToldOfAClone`
