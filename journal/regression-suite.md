@@ -25,7 +25,7 @@ The old mark is not edited. The new one names the first of its line, and a filte
 A check has the recorded names. To replace them in its text fails when two structs have a `mana` and only one is renamed.
 So the check gets a line `renamed("Hero::mana=energy")`, which is applied by type as it reads. Being part of the source, it reaches workers and files with no other change.
 
-`bench/suite/run` has three marks and 30 commits, of which the 16th loses a fix and the 19th restores it. All 30 batches failed exactly the bugs that their commit had, and 18 needed a rebase first.
+`bench/suite/run` has three marks and 30 commits, of which the 16th loses a fix and the 19th restores it. All 30 batches failed exactly the bugs that their commit had, and 19 needed a rebase first.
 Its game is small, and its inputs reach the bugs whatever is tuned. How long a real game's marks stay useful was not measured.
 
 That history found an older bug. Once a commit put `hero` first in the world, a `Hero*` was read as the whole world, in paths and checks alike. The declared type's fields now come first.
