@@ -79,11 +79,12 @@ def main() -> None:
             server.start()
         cluster.wait_ready()
         time.sleep(options.seconds)
-        seats = rig.wait_until(lambda: cluster.json("status")["ledger"]["keepers"], "there is a ledger")
+        seats = rig.wait_until(lambda: cluster.json("status")["ledger"]["keepers"],
+                               "there is a ledger")
         keepers = [server for server in cluster.recorders if server.listen in seats]
         kinds = {"gateway": cluster.gateways, "keeper": keepers,
                  "seed": [server for server in seeds if server not in keepers],
-                 "recorder": [server for server in cluster.recorders[SEEDS:] if server not in keepers],
+                 "recorder": [one for one in cluster.recorders[SEEDS:] if one not in keepers],
                  "worker": workers}
         count_traffic(kinds)
 
