@@ -1,5 +1,7 @@
 # Where a rule lives, and who runs it
 
+**This is not in the product.** It was built in f14e699d, where its four tests pass, and taken out again. It adds rows to the ledger, came after the last audit, and can miss a room without saying so, as told below.
+
 A rule is a sweep that never ends. It must outlive any server, and need no new program.
 
 | Option | Outcome |

@@ -25,11 +25,10 @@ class MarkChoice {
 };
 
 // Reads a list page by page into one reply, up to `limit` entries, or all if that is 0.
-// `entries(reply)` gives a pointer to its list. It stops early if `is_enough(reply)`.
+// `entries(reply)` gives a pointer to its list.
 template <typename Request, typename Entries>
-typename Request::Reply read_pages(
-    Context& context, Request request, uint64_t limit, Entries entries,
-    const std::function<bool(const typename Request::Reply&)>& is_enough = {}) {
+typename Request::Reply read_pages(Context& context, Request request, uint64_t limit,
+                                   Entries entries) {
   typename Request::Reply all;
   do {
     const uint64_t left = limit == 0 ? UINT32_MAX : limit - entries(all)->size();
@@ -46,7 +45,6 @@ typename Request::Reply read_pages(
       page.mutable_as_of()->set_version(version);
     }
     all = std::move(page);
-    if (is_enough && is_enough(all)) break;
   } while (!all.next().empty() && (limit == 0 || std::cmp_less(entries(all)->size(), limit)));
   return all;
 }

@@ -17,13 +17,8 @@ struct SessionChoice {
   bool live = false;
 
   void declare(Arguments& arguments);
-  // Only the flags that do not choose by time.
-  void declare_names(Arguments& arguments);
-  // Those flags' values, by their names.
-  std::map<std::string, std::string*> names();
   // Newest first.
-  protocol::SearchSessions::Reply search(Context& context,
-                                         int64_t earliest_unix_ms = INT64_MIN) const;
+  protocol::SearchSessions::Reply search(Context& context) const;
 };
 
 }  // namespace tickrec::cli

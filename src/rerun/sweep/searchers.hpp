@@ -23,9 +23,8 @@ class Searchers {
   struct Options {
     Trial trial;                 // With the check and the player.
     size_t most_on_workers = 0;  // Pieces at once.
-    size_t most_here = 1;        // With 0, what no worker can search is left unsearched.
+    size_t most_here = 1;
     std::function<void(const Work&)> progress;  // From one thread at a time.
-    schedule::Urgency urgency = protocol::Query::BATCH;
   };
 
   // `real` and `settings` must outlive it.
@@ -42,7 +41,6 @@ class Searchers {
     SweepPiece piece;
     unsigned failures = 0;
     std::optional<SearchedPiece> answer;
-    Error error{Cause::kUnavailable, "no worker is up"};  // The last.
   };
 
   TrialRequest request_of(const SweepPiece& piece) const;

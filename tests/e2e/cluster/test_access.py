@@ -39,8 +39,7 @@ ALLOWED = {
         "ReleaseMatching": {"engineer", "operator"}, "RestoreMarks": {"engineer", "operator"},
         "GetVersion": READERS, "NoteSaved": READERS, "Find": READERS,
         "RevokeToken": {"operator"}, "Inventory": {"server"}, "Roster": {"server"},
-        "Enlist": {"server"}, "ListForgotten": {"server"}, "ledger.NameWitnesses": {"server"},
-        "ListRules": READERS, "ChangeRule": {"engineer", "operator"}},
+        "Enlist": {"server"}, "ListForgotten": {"server"}, "ledger.NameWitnesses": {"server"}},
     "worker": {"Query": READERS, "Probe": READERS, "StillWaiting": READERS},
 }
 
