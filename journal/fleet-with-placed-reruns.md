@@ -57,7 +57,30 @@ A worker counts its own use as spare, so with no idle time the busiest may look 
 No more than 500 machines were to be had, so the second question is asked of those, with `--scale 0.5`. The full fleet is unmeasured.
 100 machines had left cheaper questions, such as those just above. We ran it all the same, so that the release has a figure at scale.
 
-[The manual](../docs/performance.md#the-fleet) has the run. Nothing was lost or wrong, and the median was better than 0.1.0's, but **the p99 was worse: 7.3 s, against 5.3 on 1,000 machines.** The two did not share machines, and the earlier run's stolen time is unknown.
+| | Target | 500 machines, 6fefdd42 | 100 machines, just before | 1,000 machines, f5045b1 of 0.1.0 |
+|---|--:|--:|--:|--:|
+| Presses; re-runs | | 1,707; 4,044 | 346; 1,840 | 3,425; 4,195 |
+| F8-to-rerun, p99 of all presses, s | 2.5 | **7.3** | **3.9** | **5.3** |
+| Its median | | 1.04 | 0.93 | 1.33 |
+| Ordinary presses, p99 | 1.5 | **3.9** | **3.2** | **2.2** |
+| At a fault; in the burst; in the first 10 s | 3 | **6.6; 15.5; never** | **3.4; 4.2; 5.2** | **5.0; 5.7; never** |
+| A re-run's processor time; its time in one piece: medians, s | | 0.90; 1.21 | 0.96; 1.28 | |
+| Acknowledgement, p99, ms | 100 | **1,250** | **657** | **145** |
+| At a fault; in the first 10 s | 1,000; 2,000 | **1,350; never** | **2,040; 2,520** | **2,490; never** |
+| The burst, all answered, s | 2 | **never** | 1.3 | **2.8** |
+| Presses saved in full and in time, % | 99.9 | **99.82** | 100 | 99.94 |
+| Three copies again, s | 60 | 21 | 21 | 46 |
+| Patched re-run: median; p99, s | | 1.8; 5.3 | 1.6; 5.3 | |
+| Added to a step, p99.9, µs | 500 | **772** | **503** | 420 |
+| Steps with over 2 ms added; the worst, ms | | 824 of 17.9 million; 51 | 27 of 3.6 million; 25 | 158 of 35.8 million; 26 |
+| Late steps, the start included, with no control, % | 0.2 | **3.8** | **1.4** | **0.96** |
+| Recording CPU of a room, % | 2 | 1.7 | 1.7 | 1.3 |
+| Recording memory of a room, MB | 60 | **80** | **75** | **84** |
+| Bytes written, % of a world every 10 s | 5 | 3.5 | 3.5 | 3.2 |
+| Idle share of a gateway's core, median, % | 67 | **12** | 73 | **61** |
+| Part of a second that the host took: median; p99, % | | 3; 46 | 1; 17 | Not measured |
+
+All three failed Tick. On 500 machines one disk was only half full at the start. Nothing was lost or wrong, and the median was better than 0.1.0's, but **the p99 was worse: 7.3 s, against 5.3 on 1,000 machines.** The two did not share machines, and the earlier run's stolen time is unknown.
 
 - Hosts took 15% or more from 46 machines at the median. Those had 22% of their steps late, and the 266 that lost under 3% had 0.6%.
 - The gateways' machines were 77 to 100% busy at the median, of which their hosts took 29 to 46. One lost touch with recorders 536 times, and another 41.
@@ -93,3 +116,8 @@ Its processor time at rest went from 109 ms a second to 77 and 60. With five mar
 The price is that a large fleet's dead worker stays listed for up to 7 s, where it was 3, and a new mark waits up to 5 s to be verified.
 
 On one-core machines a packet costs far more, and the earlier run's presses may have been slow for other reasons. So the second question is asked again, of 1,000 machines if there are so many: are the gateways now idle enough, and is the p99 back?
+
+Again there were only 500. [The manual](../docs/performance.md#the-fleet) has that run, of 5cfa828a. Every gate held, the gateways were 60% idle where they had been 12%, and the p99 fell from 7.3 s to 4.75.
+One gateway's log had 37 silent recorders, which are as many as the workload's faults. But the hosts also took less, 1% at the median for 3, so we cannot say how much of the gain is ours.
+
+We also guessed that the older marks were still being verified during the run, since each opens new connections. A change that paces them was written. But the one worker whose log we read had finished 90 s before the start, so it was dropped.
