@@ -145,3 +145,17 @@ On a shared computer, `bench/web/run` shows any step of a 400 MB world in 2.1 s,
 
 One recorder core takes 5,400 rooms' whole streams (a95e6c1).
 By `bench/rooms/run`, one core holds 14 reference rooms unrecorded, and 10 with their uplinks and three recorders. With 11, up to 0.29% of steps are late, where 0.2% is allowed.
+
+## Peers
+
+The target is to be twice as good as the best peer. These figures are of 0.1.0 or before. Bytes and logs were measured on a shared computer.
+
+| Job | tickrec | Best peer | Twice as good? |
+|---|--:|--:|---|
+| Capture, CPU: reference; scattered writes | 0.6%; 3.7% | 14.2%; 13.8%, fork | Yes |
+| Capture, CPU: Brawl | 7.6% | 16.7%, fork | **Not always:** 1.6 to 2.1 times in other runs |
+| Bytes, against a checkpoint every 10 s | 87 kB/s | 329, `zstd --patch-from` | Yes |
+| Bytes, against one every 30 s, as often as tickrec's | 87 kB/s | 153, `zstd --patch-from` | **No** |
+| Reaching a marked moment | 0.07 s | 0.99, keyframes every 30 s | Yes |
+| Reaching an unmarked moment | 1.06 s | 0.99, keyframes | **No** |
+| Rooms' logs taken by one core | 4,798 to 7,771 | 1,753 to 2,351, NATS JetStream, which does not sync each write | Yes |
