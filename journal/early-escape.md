@@ -24,7 +24,7 @@ In every room, an escaped step's marks are now cleared without being listed. At 
 
 ## The runs
 
-Each is `bench/servers/run openarena` on a shared 32-core machine. What marks add is the room's own estimate, from its looks. [The manual](../docs/performance.md#dedicated-servers) has one later run.
+Each is `bench/servers/run openarena` on a shared 32-core machine. What marks add is the room's own estimate, from its looks. [The manual](../docs/performance.md#dedicated-servers) has the last.
 
 | Code | Load | Steps | Over 2 ms | The worst, ms | The change of map, ms |
 |---|--:|--:|--:|--:|--:|
@@ -33,6 +33,9 @@ Each is `bench/servers/run openarena` on a shared 32-core machine. What marks ad
 | The same for ordinary code only, and marks are cleared unlisted | 40 to 90 | 18,294 | **14** | 3.0 | Not traced |
 | As kept | 50 to 70 | 1,165 | 1 | 2.1 | 1.6 |
 | As kept | 20 to 30 | 18,257 | 0 | 1.7 | 1.6 |
+| As kept, at 77116abe | 13 to 21 | 18,271 | 1 | 2.3 | Not traced |
+
+Minetest had 78 such steps of 18,675 before, on a far busier machine, and 15 of 18,637 at 77116abe. In runs of two minutes it had 31 before, and 15 and 22 with the third row's rule.
 
 ## What failed
 
@@ -41,5 +44,5 @@ Each is `bench/servers/run openarena` on a shared 32-core machine. What marks ad
 
 ## Still open
 
-- Three looks can all find dense code, and the estimate then jumps past 2 ms before the step can escape. That was the 2.1 above.
+- Three looks can all find dense code, and the estimate then jumps past 2 ms before the step can escape. That fits the 2.1 above. We do not know which step took the 2.3.
 - Minetest loads for over 128 steps. A working set that began in its load added up to 3.8 ms to a step, with the marks. That was not traced again on the code as kept.
