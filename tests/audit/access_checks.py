@@ -37,7 +37,9 @@ def a_fitting_token_is_let_in(evidence: Evidence) -> Cases:
     for visit in filter(is_allowed, evidence["visit"]):
         has_its_mark = visit["act"] in ("read", "monitor") or evidence.was_held_throughout(visit)
         if has_its_mark and not evidence.own_gateway_was_away(visit):
-            yield visit, unless(was_let_in(visit), "it was kept out")
+            is_excused = (visit["act"] == "edit" and evidence.was_refused_for_no_quorum(visit)
+                          or visit["act"] == "rerun" and evidence.was_too_old_to_open(visit))
+            yield visit, unless(was_let_in(visit) or is_excused, "it was kept out")
 
 
 @check

@@ -95,7 +95,8 @@ def marks_have_three_copies(evidence: Evidence) -> Cases:
 def marks_open_whenever_a_copy_is_in_reach(evidence: Evidence) -> Cases:
     for event in filter(evidence.was_held_throughout, evidence["rerun"] + evidence["export"]):
         if not evidence.in_outage(event["machine"], event["began"], event["t"]):
-            yield event, unless(event["code"] in (OK, DIFFERS), "it could not be opened")
+            is_right = event["code"] in (OK, DIFFERS) or evidence.was_too_old_to_open(event)
+            yield event, unless(is_right, "it could not be opened")
 
 
 def unrepaired(evidence: Evidence, listing: Event, lost_s: float) -> list[str]:

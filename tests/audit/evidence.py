@@ -110,6 +110,21 @@ class Evidence:
         return event["began"] < self.plan.all_upgraded_s() or any(
             map(is_a_cause, self.faults_between(event["began"], event["t"])))
 
+    def was_refused_for_no_quorum(self, event: Event) -> bool:
+        """Of six machines, operations.md lets one fail. The refusal must give that reason."""
+        return "the ledger needs" in event.get("error", "") and any(
+            self.plan.recorders_struck(fault) > 1
+            for fault in self.faults_between(event["began"], event["t"]))
+
+    def was_too_old_to_open(self, event: Event) -> bool:
+        """As upgrading.md says, the released programs cannot re-run a new room's mark. They must
+        say what to do. The API's re-runs are played by a gateway's worker."""
+        on_workers = "status" in event or event.get("on_workers")
+        players = self.plan.gateways if on_workers else [event["machine"]]
+        room = self.rooms.get(self.saved[event["mark"]]["session"], {})
+        return (event.get("error", "").endswith("; upgrade it") and room.get("todays", False)
+                and event["began"] < max(map(self.plan.upgraded_s, players)) + EARLY_S)
+
     def own_gateway_was_away(self, event: Event) -> bool:
         """For a request that only the gateway of its own machine could answer."""
         machine, span = event["machine"], (event["began"], event["t"])

@@ -124,6 +124,8 @@ LIES = [
     ("a_list_is_whole_or_says_who_is_silent", "list", {"marks": ""}),
 ]
 
+TOO_OLD = {"mark": "kept", "machine": 7, "began": 21, "t": 22, "code": 2,
+           "got": {"verdict": "error"}, "error": "this tickrec reads 1; upgrade it"}
 HONEST_UPKEEP = {
     **HONEST,
     "boot": {"plan": {"size_name": "upkeep", "machines": 12, "seed": 1}, "hosts": HOSTS},
@@ -140,8 +142,17 @@ HONEST_UPKEEP = {
                 "mark": {"step": 7, "signal": 11, "backtrace": "game.so"}},
     "ending": {"kind": "fate", "session": "s", "fate": "last_step", "step": 60},
     "old export": {**RERUN, "why": "old export", "mark": None, "exported": "kept"},
+    "old rerun": {**TOO_OLD, "kind": "rerun", "why": "found"},
+    "old question": {**TOO_OLD, "kind": "question", "command": "inspect"},
+    "old visit": {**TOO_OLD, "kind": "visit", "who": "engineer", "act": "rerun"},
 }
 UPKEEP_LIES = [
+    *((name, target, lie)
+      for name, old in (("marks_open_whenever_a_copy_is_in_reach", "old rerun"),
+                        ("questions_about_a_held_mark_are_answered", "old question"),
+                        ("a_fitting_token_is_let_in", "old visit"))
+      for target, lie in ((old, {"machine": 8}), (old, {"error": "damaged"}),
+                          ("room", {"todays": False}))),
     ("widening_only_adds", "widened", {"first_step": 31}),
     ("widening_only_adds", "widened", {"first_step": 29}),
     ("what_the_release_stored_opens_after_the_upgrade", "sweep", {"code": 2, "error": "damaged"}),
@@ -224,6 +235,8 @@ LIMIT = {"kind": "limit", "name": "tag", "limit": 256, "todays": False}
 HONEST_ACCESS = {
     **HONEST,
     "engineer": {**VISIT, "who": "engineer", "status": 200},
+    "no quorum": {**VISIT, "who": "engineer", "act": "edit", "mark": "kept", "began": 155, "t": 156,
+                  "status": 503, "error": "the ledger needs 5 of its 6 keepers"},
     "stranger": {**VISIT, "who": "stranger", "code": 2},
     "expired room": {**VISIT, "who": "expired", "act": "record", "saved": False},
     "after": {**VISIT, "who": "revoked", "status": 401},
@@ -242,6 +255,8 @@ ACCESS_LIES = [
     ("only_a_fitting_token_is_let_in", "engineer", {"who": "room"}),
     ("only_a_fitting_token_is_let_in", "expired room", {"saved": True}),
     ("a_fitting_token_is_let_in", "engineer", {"status": 401}),
+    *(("a_fitting_token_is_let_in", "no quorum", lie)
+      for lie in ({"began": 21, "t": 22}, {"error": "timed out"}, {"act": "read"})),
     ("a_revoked_token_stays_out", "after", {"status": 200}),
     ("a_revoked_token_stays_out", "after", {"status": 503, "error": "it may take effect"}),
     *(("a_gateway_that_hears_too_few_changes_nothing", "change_in_outage", lie)

@@ -22,6 +22,22 @@ def stale_s(listing: Event) -> float:
     return float("inf") if stale_ms is None else stale_ms / 1000
 
 
+def doubts_in(answer: object) -> list[str]:
+    """Why each report in this answer is inconclusive. A batch or a proof has them inside."""
+    if isinstance(answer, dict):
+        own = [f"{answer.get('doubt')}: {answer.get('reason') or answer.get('summary')}"]
+        return own * (answer.get("verdict") == "inconclusive") + doubts_in(list(answer.values()))
+    parts = answer if isinstance(answer, list) else []
+    return [doubt for part in parts for doubt in doubts_in(part)]
+
+
+def noting_doubts(text: str, outcome: Event) -> tuple[Event, Event]:
+    """Gives the answer that this JSON is, and the outcome with its reasons, if it has any."""
+    answer = json.loads(text or "{}")
+    doubts = doubts_in(answer) if "inconclusive" in text else []
+    return answer, {**outcome, "doubts": doubts} if doubts else outcome
+
+
 class Machine:
     def __init__(self, plan: Plan, hosts: list[str], index: int, start_unix_s: float,
                  credentials: Path, programs: Path, released: Path, data: Path,
@@ -104,7 +120,7 @@ class Machine:
             outcome["error"] = errors.strip()[-400:]
         if "The ledger did not answer" in errors:
             outcome["unconfirmed"] = True
-        return json.loads(output or "{}"), outcome
+        return noting_doubts(output, outcome)
 
     def mint(self, role: str, *flags: str, folder: Path | None = None) -> Event:
         """Gives a new token and its id."""

@@ -60,8 +60,8 @@ def hidden_state_is_shown_at_its_step(evidence: Evidence) -> Cases:
 def questions_about_a_held_mark_are_answered(evidence: Evidence) -> Cases:
     for question in filter(evidence.was_held_throughout, evidence["question"]):
         if not evidence.in_outage(question["machine"], question["began"], question["t"]):
-            yield question, unless(is_answered(question) or missed_its_worker(question),
-                                   "it was not")
+            yield question, unless(is_answered(question) or missed_its_worker(question)
+                                   or evidence.was_too_old_to_open(question), "it was not")
 
 
 def misreport(fate: str, said_step: int | None, applied: list[int] | None, last_step: int) -> str:

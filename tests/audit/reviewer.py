@@ -39,6 +39,9 @@ class Reviewer:
         got = {key: answer[key] for key in ("verdict", "step", "value") if key in answer}
         if answer.get("cases"):
             got["verdict"] = answer["cases"][0]["outcome"]
+            outcome["on_workers"] = "--workers" in arguments
+            if got["verdict"] == "error":
+                outcome["error"] = f"{outcome.get('error', '')} {answer['cases'][0]['summary']}"
         if "changes" in answer:
             got["changes"] = [[change["step"], change["value"]] for change in answer["changes"]]
         self.machine.note("question", command=command, mark=mark["id"], got=got, **context,

@@ -6,7 +6,7 @@ import ssl
 from pathlib import Path
 from typing import Any
 
-from machine import Machine
+from machine import Machine, noting_doubts
 from plan import WEB_PORT
 from record import Event
 
@@ -46,7 +46,8 @@ class Web:
         except (OSError, http.client.HTTPException) as error:
             self.close()
             return {}, {**outcome, "status": NO_ANSWER, "error": repr(error)}
-        answer = json.loads(text) if "json" in response.getheader("Content-Type", "") else {}
+        is_json = "json" in response.getheader("Content-Type", "")
+        answer, outcome = noting_doubts(text.decode() if is_json else "", outcome)
         if response.status != 200:
             outcome.update(cause=answer.get("error", {}).get("cause"),
                            error=answer.get("error", {}).get("message", "")[:400])
