@@ -1,7 +1,7 @@
-# Fault tests that changed from ff0cc037 to 2833856c
+# Fault tests that changed since ff0cc037
 
-A model that wrote none of the changes read them, after [an earlier reading](second-reading-of-the-ledger.md) of the ledger's part. It is the checker of every row,
-except the last table's. It read each hunk that takes a line out of these, and judged by reading alone. It did not run the mutants or the models.
+A model that wrote none of the changes up to 2833856c read them, after [an earlier reading](second-reading-of-the-ledger.md) of the ledger's part. It is the checker of every row,
+except the last two tables'. It read each hunk that takes a line out of these, and judged by reading alone. It did not run the mutants or the models.
 
 - The unit tests of the gateway, recorder, uplink, protocol, scheduler, `os` and the SDK, and those of the load driver and of write marks.
 - The simulation, the audit and `tests/model/check`.
@@ -71,3 +71,11 @@ Another model read the first two, and found them as strict.
 | The audit's changes run | It contests only its own presses. It had once taken another script's mark too, and the judge crashed |
 | The audit's engines run | It also reads `docs/upgrading.md` for what has gone, and takes `equivalent` for what ff0cc037 called `identical` |
 | `calls_fuzz` | Six more calls |
+
+## Changed after 2833856c
+
+| Commit | Test | Change | As strict? | Checked by |
+|---|---|---|---|---|
+| ea17f381 | The simulation's check that no gateway waits for a recorder at the end | It allows a wait for a replaced disk that had the last copy of a press which was never saved. It then gives that disk up, and every gateway must stop waiting | Yes, but for that case, in which [the wait is right](bugs/recorders-left-unasked.md) | The auditing model |
+| 4810ad54 | The audit's `a_fitting_token_is_let_in` | An edit may be refused while two recorders fail, if the refusal names the quorum | No. Rule 26 changed the promise | Another model |
+| 4810ad54 | That check, `marks_open_whenever_a_copy_is_in_reach` and `questions_about_a_held_mark_are_answered` | A program that is not yet upgraded may refuse a new room's mark, if it says to upgrade | No. `docs/upgrading.md` states that limit | Another model |

@@ -21,9 +21,32 @@ The `inconclusive` is a known issue: the game writes a global, and the session's
 
 The two verdicts were on a true fix, in windows where it changes nothing. Both were played from step 0 and said so, and named an earlier step in which the fix acts.
 So `differs` and `proved` were true of the steps that they named, where the audit wanted `identical` and `not_reproduced` for the window.
-The cause is probably [the rule for statics](late-set-up.md#caches), but the record lacks the obstacle. It is a known issue, and the checks stand.
 
-In earlier runs on a8a6b5c4, a 42 MB room's presses once waited 14 to 25 s with the shares 90% full, and were then saved.
+A repeat of `servers` on ca046e0e, at a load of 80 to 110, met one such verdict in 109, and that press once more. Both were traced, and are known issues with expected failures. The checks stand.
+
+| What | Cause | Was an answer untrue? |
+|---|---|---|
+| The verdict | [The rule for statics](late-set-up.md#caches). The fix leaves the global `account.balance` otherwise before the window, so the graft is refused as `static_set_up` | No. It named step 60, with 104 for 100, and the client had first been sent too much, 104, in step 60. But the known issue's remedy was: `--from` does not help, and the audit had given it. The obstacle's advice speaks of a change to set-up, which this patch lacks |
+| The press, at 1.02 s | Its window had a gap. The uplink asks every recorder that it has used for the missing steps, and gives a frozen one a second (`src/uplink/recall.cpp`) | No. It was saved, and shortened at the gap |
+
+On d404ee94, servers were killed or frozen during 48 sweeps, 85 blames, 8 bisects, 21 batches and 31 backups. No answer was wrong. Two backups exited 3, as unconfirmed.
+`recover` exited 3 four times under the same faults, and then brought back all 48 marks. All 11 cases from reports and 9 on defaults passed, one with g++ 14 and glibc 2.39's headers.
+
+## The runs on a8a6b5c4
+
+These had ten cores, and time was judged. No mark was lost, and no re-run was inexact. `servers` was not run.
+
+| Run | Result |
+|---|---|
+| `long` | **Failed** on slow steps, and does not count |
+| `changes` | Passed |
+| `outage` | **Failed** five checks on time, with a press of 25 s, and does not count |
+| `upkeep` | **Failed** on two slow steps, on ff0cc037's refusals of new marks, and on one `batch` whose error was not kept |
+| `engines` | **Failed** on a slow step, and a press of 1.02 s beside a frozen recorder |
+
+The earlier `inconclusive` of `changes` did not come back, so it is still unexplained. The workload of small disks held every gate, though no press met a full share.
+
+A 42 MB room's presses once waited 14 to 25 s with the shares 90% full, and were then saved.
 And `recover` into a new cluster restored nothing while one of six recorders was down. It gave the true reason.
 
 ## Earlier runs

@@ -146,6 +146,18 @@ TEST_F(Fencing, ASetUpEndsWithNoMarkOnceNoServerHasBeenAddedForAnHour) {
   EXPECT_FALSE(takes_marks("drill"));
 }
 
+// An open bug: see docs/known-issues.md.
+TEST_F(Fencing, DISABLED_TheFirstMarkEndsASetUpThoughNoGatewayRuns) {
+  stop({"east", "west"});
+  begin_use();
+  start_with("drill", "east", "a");
+  universe.run_for(kSettle);
+  stop({"drill"});
+  for (const char* name : {"east", "west"}) start_gateway(name);
+  universe.run_for(kGrace);
+  EXPECT_EQ(status().recorders_size(), 6);
+}
+
 TEST_F(Fencing, ARecorderThatCannotHearThatItMustWaitIsOfferedToNoRoom) {
   begin_use();
   for (const char* live : {"a", "b", "c", "d", "e", "f"}) universe.wires.cut("drill", live);

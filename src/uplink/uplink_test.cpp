@@ -165,6 +165,19 @@ TEST_F(Streaming, APressThatMeetsTwoSilentRecordersIsAnsweredWithinASecond) {
   expect_saved(mark);
 }
 
+// An open bug: see docs/known-issues.md.
+TEST_F(Streaming, DISABLED_APressAcrossAGapDoesNotWaitASecondForAFrozenRecorder) {
+  start_all();
+  play(10s);
+  room.lose_next_record();
+  play(5s);
+  recorders.at(current_holders().at(0)).pause();
+  const MarkId mark = press();
+  play(900ms);
+  EXPECT_TRUE(answers.contains(mark));
+  EXPECT_EQ(answer_to(mark).reason, "gap");
+}
+
 TEST_F(Streaming, NeverAcknowledgesOnTwoRecorders) {
   start_all(3);
   play(5s);

@@ -16,6 +16,8 @@ LIMIT = 100
 BUILDS = ("RECORDED", "HARMLESS", "FIXED", "WIDER", "WIDER-FIXED")  # By their definitions.
 CHECK = f"function check(world) expect(world.account.balance <= {LIMIT}, 'too much') end"
 FATES = ("plain", "kill_uplink", "kill_server")
+NOTED_KEYS = ("verdict", "method", "first_step", "last_step", "value", "evidence", "doubt",
+              "reason", "obstacles")
 
 
 class Bank:
@@ -101,8 +103,7 @@ class Banker:
     def ask(self, question: str, mark: Event, command: str, *flags: object,
             **context: object) -> Event:
         report, outcome = self.machine.tickrec(command, mark["mark"], *flags)
-        got = {key: report[key] for key in ("verdict", "method", "first_step", "last_step", "value",
-                                            "evidence", "doubt", "reason") if key in report}
+        got = {key: report[key] for key in NOTED_KEYS if key in report}
         if difference := report.get("first_difference"):
             got["difference"] = [difference["step"], *(
                 field[side] for field in difference["fields"] for side in ("original", "patched")

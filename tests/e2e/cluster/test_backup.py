@@ -207,6 +207,18 @@ def test_runs_that_are_killed_carry_on_beside_a_live_room(make_small, folder):
     assert all(reruns(new, mark) for mark in marks)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md describes it")
+def test_a_recorder_that_is_down_stops_no_recovery(make_cluster, make_small, folder):
+    old, new = make_small(), make_cluster(recorders=6, gateways=1)
+    record(old, 100)
+    back_up(old, folder)
+    wait_for_ledger(new)
+    new.recorders[-1].kill()
+    wait_until(lambda: not all(each["up"] for each in new.json("status", code=None)["recorders"]),
+               "the gateway misses it")
+    assert counts(recover(new, folder)) == {"restored": 1}
+
+
 def test_a_full_share_is_named(make_small, folder):
     old, new = make_small(), make_small(budget="30MB", mark_share=0.03)
     record(old, 100)
