@@ -257,10 +257,12 @@ bool FrameLiveness::may_have_set(const Frame& frame, uint64_t address, uint64_t 
              .may_be_set;
 }
 
-bool FrameLiveness::lies_in_made_object(const Frame& frame, uint64_t address) {
+std::optional<uint64_t> FrameLiveness::made_object_below(const Frame& frame, uint64_t address) {
   const auto word = static_cast<int64_t>(address - frame.end);
-  return address >= frame.begin && setting_of(frame, {word, kWordBytes}).object &&
-         !lies_in_unmade_object(frame, word);
+  if (address < frame.begin) return std::nullopt;
+  const std::optional<int64_t> object = setting_of(frame, {word, kWordBytes}).object;
+  if (!object || lies_in_unmade_object(frame, word)) return std::nullopt;
+  return frame.end + *object;
 }
 
 // As the result of a later call does. That call writes it, through a pointer, before it is read.

@@ -23,9 +23,9 @@ class FrameLiveness {
   // Whether, on some way from its start to where it waits, the function writes one of those bytes
   // or takes the address of one.
   bool may_have_set(const Frame& frame, uint64_t address, uint64_t size);
-  // Whether the word lies in an object that the function has surely begun to use, which a later
-  // call may then read through a pointer.
-  bool lies_in_made_object(const Frame& frame, uint64_t address);
+  // The nearest object at or below the word, if the function has surely begun to use it. A later
+  // call may then read it through a pointer. The code does not show where it ends.
+  std::optional<uint64_t> made_object_below(const Frame& frame, uint64_t address);
 
  private:
   // Bytes of a register, which is a word of its own far below any frame, or else of the frame. They

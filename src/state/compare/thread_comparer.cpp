@@ -14,6 +14,7 @@ using ingame::ThreadRecord;
 using State = ThreadRecord::State;
 
 constexpr uint64_t kWordBytes = 8;
+constexpr std::string_view kSchedulersWait = "tickrec::ingame::wait(";
 
 uint64_t bits_of(const void* pointer) { return reinterpret_cast<uint64_t>(pointer); }
 
@@ -224,7 +225,7 @@ void ThreadComparer::compare_frame(const Frames& frames, Both<size_t> index, boo
         for_both([&](Side side) { return walk_.worlds[side].read(at[side]) & mask; });
     if (is_interrupted && !is_same_place(values)) note_other_progress();
     compare_word(at[kOriginal], without_variables(at[kOriginal], values));
-    if (mask == 0) compare_temporary(ours, at);
+    if (mask == 0) compare_temporary(*frames[kOriginal], index[kOriginal], at);
   }
 }
 
@@ -238,14 +239,27 @@ Both<uint64_t> ThreadComparer::without_variables(uint64_t address, Both<uint64_t
 
 // Only a later call can show whether it is used. So a difference counts if the steps end before the
 // thread has once gone on from there.
-void ThreadComparer::compare_temporary(const Frame& frame, Both<uint64_t> at) {
+void ThreadComparer::compare_temporary(const std::vector<Frame>& frames, size_t index,
+                                       Both<uint64_t> at) {
   auto values = for_both([&](Side side) { return walk_.worlds[side].read(at[side]); });
   if (values[kOriginal] == values[kPatched]) return;
   values = without_variables(at[kOriginal], values);
-  if (is_same_place(values) || !liveness_->lies_in_made_object(frame, at[kOriginal])) return;
+  if (is_same_place(values) || !may_lie_in_temporary(frames, index, at[kOriginal])) return;
   const auto first =
-      unequal_temporaries_.try_emplace({frame.next, at[kOriginal]}, wait_digest_).first;
+      unequal_temporaries_.try_emplace({frames[index].next, at[kOriginal]}, wait_digest_).first;
   if (is_last_step_ && first->second == wait_digest_) compare_word(at[kOriginal], values);
+}
+
+// An object may reach as far as the next, unless its end is known. A variable's is. So is that of
+// the argument of the scheduler's wait(), all of which the caller writes itself.
+bool ThreadComparer::may_lie_in_temporary(const std::vector<Frame>& frames, size_t index,
+                                          uint64_t address) {
+  const std::optional<uint64_t> object = liveness_->made_object_below(frames[index], address);
+  if (!object) return false;
+  const bool has_known_end =
+      local_at(kOriginal, *object) != nullptr ||
+      (index > 0 && function_of(kOriginal, frames[index - 1]).starts_with(kSchedulersWait));
+  return !has_known_end || liveness_->may_have_set(frames[index], address, kWordBytes);
 }
 
 void ThreadComparer::compare_word(uint64_t address, Both<uint64_t> values) {

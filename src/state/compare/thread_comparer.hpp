@@ -33,7 +33,8 @@ class ThreadComparer {
   void compare_frame(const Frames& frames, Both<size_t> index, bool is_interrupted);
   void compare_local(const Both<Local>& locals);
   Both<uint64_t> without_variables(uint64_t address, Both<uint64_t> values) const;
-  void compare_temporary(const Frame& frame, Both<uint64_t> at);
+  void compare_temporary(const std::vector<Frame>& frames, size_t index, Both<uint64_t> at);
+  bool may_lie_in_temporary(const std::vector<Frame>& frames, size_t index, uint64_t address);
   void compare_word(uint64_t address, Both<uint64_t> values);
   void compare_pointers_to_stacks(Both<uint64_t> values);
   bool is_same_place(Both<uint64_t> words);

@@ -147,6 +147,32 @@ def test_the_room_for_a_later_calls_result_is_no_state(servers):
     assert servers.json("rerun", done.file, "--build", patched)["verdict"] == "equivalent"
 
 
+SLEEPER = """
+#include <tickrec/server.h>
+#include <unistd.h>
+#include <cstdio>
+#include <thread>
+[[gnu::noipa]] void work() { for (volatile long mess[900]; volatile long& one : mess) one = 1; }
+[[gnu::noipa]] void rest() {
+  std::this_thread::sleep_for(std::chrono::hours(1));
+  char complaint[2000];
+  snprintf(complaint, sizeof complaint, "%d overslept", getpid()), puts(complaint);
+}
+int main() {
+  tickrec_end_step();
+  std::thread([] { work(), rest(); }).detach();
+  tickrec_end_step(), tickrec_end_step();
+}
+"""
+
+
+def test_nor_is_what_lies_past_an_object_of_a_thread_that_never_wakes(servers):
+    done = servers.record(servers.build_text("recorded/sleeper.cpp", SLEEPER, "-O2"))
+    patched = servers.build_text("patched/sleeper.cpp", SLEEPER.replace("one = 1", "one = 2"),
+                                 "-O2")
+    assert servers.json("rerun", done.file, "--build", patched)["verdict"] == "equivalent"
+
+
 SMITH = r"""
 #include <stdio.h>
 #include <unistd.h>
