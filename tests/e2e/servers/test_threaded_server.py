@@ -2,7 +2,6 @@
 import contextlib
 import itertools
 import socket
-import time
 
 import pytest
 
@@ -12,6 +11,9 @@ from servers import PROGRAMS, ServerDesk
 SOURCE = (PROGRAMS / "siege.cpp").read_text()
 FIX = ("gate.times_broken + 1, true}", "gate.times_broken + 1, false}")
 LATER = "gate.times_broken + 1, gate.times_broken > 2}"
+# Each waits for its answer, so it takes a step or more. Other plays shift the blows within the
+# session, and the lull of pings lets that move the bug to many different steps.
+PACKETS = [b"ping"] * 30 + [b"hit"] * 14
 CHECK = """
 function check(world, step)
   for _, blow in each(world["main::castle"].blows) do
@@ -34,12 +36,11 @@ class Siege:
             client.settimeout(60)
             client.connect(("127.0.0.1", port))
             replies = []
-            for number, text in enumerate([b"hit"] * 14 + [f"mark {compiler}".encode()], 1):
-                time.sleep(0.1)
+            for number, text in enumerate([*PACKETS, f"mark {compiler}".encode()], 1):
                 client.send(bytes([number]) + text)
                 replies.append(client.recv(1000).decode())
             client.send(b"\xffquit")
-        assert replies[:-1] == ["damage 10"] * 10 + ["damage 0"] * 4
+        assert replies[:-1] == ["pong"] * 30 + ["damage 10"] * 10 + ["damage 0"] * 4
         assert room.process.wait(60) == 0
         [self.mark] = wait_until(lambda: [mark["id"] for mark in cluster.json("marks")["marks"]
                                           if mark["note"] == compiler], "the mark is listed")

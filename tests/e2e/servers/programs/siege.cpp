@@ -1,5 +1,5 @@
 // A small server with the threads of a large one. It prints its UDP port. A packet is a byte that
-// counts the client's packets, and then "hit", "mark NOTE" or "quit".
+// counts the client's packets, and then "hit", "ping", "mark NOTE" or "quit".
 //
 // Its bug: once a blow has broken the gate, the new gate takes no damage.
 #include <arpa/inet.h>
@@ -79,6 +79,7 @@ void receive(int socket) {
     if (std::exchange(last_numbers[player], packet[0]) == packet[0]) continue;
     const std::string_view text = &packet[1];
     if (text == "quit") return;
+    if (text == "ping") sendto(socket, "pong", 4, 0, reinterpret_cast<sockaddr*>(&sender), size);
     if (text == "hit") tickrec_put_input(player, text.data(), text.size());
     if (text.starts_with("mark ")) tickrec_mark(player, "ann", &text[5]);
   }
