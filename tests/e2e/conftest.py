@@ -1,17 +1,24 @@
 """Fixtures for black-box tests on real processes. harness.py has what they return."""
 import contextlib
+import os
 import shutil
 import signal
+import uuid
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, wait_until
 from lan import Lan
 from obedient import Server
+from processes import kill_each, processes_with
 from servers import ServerDesk
 
 # Under nohup, every program would inherit that it is ignored.
 signal.signal(signal.SIGHUP, signal.SIG_DFL)
+
+# All that this process starts inherit it, and no other, not even another worker of the same run.
+OWNER = "E2E_TEST_OWNER"
+os.environ[OWNER] = uuid.uuid4().hex
 
 
 def delete_folders_unless_failed(request, tmp_path_factory):
@@ -33,6 +40,16 @@ def tidy_test(request, tmp_path_factory):
 @pytest.fixture(autouse=True, scope="module")
 def tidy_module(request, tmp_path_factory):
     yield from delete_folders_unless_failed(request, tmp_path_factory)
+
+
+@pytest.fixture(autouse=True, scope="module")
+def end_orphans(tidy_module):
+    """An uplink outlives its room on purpose, and keeps calling a cluster that is gone."""
+    def none_was_left():
+        kill_each(left := processes_with(OWNER, os.environ[OWNER]))
+        return not left
+    yield
+    wait_until(none_was_left, "every process of this file's tests has ended")
 
 
 @pytest.fixture

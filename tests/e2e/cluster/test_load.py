@@ -5,11 +5,11 @@ import os
 import signal
 import subprocess
 import time
-from pathlib import Path
 
 import pytest
 
 from harness import BIN, BUILD, PATIENCE_S, SOURCE, clean_environment, run, wait_until
+from processes import processes_with
 
 HELD, FAILED, COULD_NOT_RUN = range(3)
 TINY = """
@@ -63,12 +63,7 @@ class Driver:
 
     def processes(self):
         """Every process that has this test's home folder."""
-        found = []
-        for environment in [Path("/proc", name, "environ") for name in os.listdir("/proc")]:
-            with contextlib.suppress(OSError):
-                if f"HOME={self.folder}\0".encode() in environment.read_bytes():
-                    found.append((environment.parent / "cmdline").read_text())
-        return found
+        return list(processes_with("HOME", self.folder).values())
 
     def leftovers(self):
         return self.processes() + list(self.scratch.glob("*"))

@@ -3,12 +3,14 @@ import contextlib
 import itertools
 import json
 import os
-import random
 import shutil
 import signal
 import subprocess
 import time
 from pathlib import Path
+
+from ports import claim_loopback_ip
+from processes import children_of, kill_each, processes_with
 
 SOURCE = Path(__file__).resolve().parents[3]
 BUILD = Path(os.environ.get("TICKREC_TEST_BUILD", SOURCE / "build")).resolve()
@@ -17,6 +19,8 @@ PATIENCE_S = 120  # Only ends a hung test: no test asserts a speed.
 
 OK, DIFFERS, COULD_NOT_RUN, REFUSED, CHECK_FAILED, INCONCLUSIVE = range(6)
 CANNOT_BE_TESTED = 125
+MOST_KEEPERS = 9
+LOG_VARIABLE = "E2E_PROGRAM_LOG"  # It tells a Program's processes from all others.
 
 
 def wait_until(condition, what, patience_s=PATIENCE_S):
@@ -52,8 +56,9 @@ class Program:
         self.process = self.after_start = None
 
     def start(self):
+        env = {**(self.env or os.environ), LOG_VARIABLE: str(self.log)}
         with open(self.output, "ab") as output, open(self.log, "ab") as log:
-            self.process = subprocess.Popen(self.arguments, env=self.env, stdin=subprocess.DEVNULL,
+            self.process = subprocess.Popen(self.arguments, env=env, stdin=subprocess.DEVNULL,
                                             stdout=output, stderr=log, start_new_session=True)
         if self.after_start:
             self.after_start(self)
@@ -71,23 +76,28 @@ class Program:
 
     def children(self):
         """The pids of its children, such as a room's uplink."""
-        pids = []
-        for path in Path(f"/proc/{self.process.pid}/task").glob("*/children"):
-            with contextlib.suppress(OSError):  # That thread has just ended.
-                pids += map(int, path.read_text().split())
-        return pids
+        return children_of(self.process.pid)
 
     def kill(self):
         """SIGKILL for it and all that it started, as when its machine is lost."""
         if self.process is None:
             return
-        children = self.children() if self.process.poll() is None else []
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(self.process.pid, signal.SIGKILL)
-        for pid in children:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(pid, signal.SIGKILL)
+        if self.process.poll() is None:
+            kill_each([-self.process.pid, *self.children()])
+        else:
+            kill_each(self.orphans_in_group())
         self.wait()
+
+    def orphans_in_group(self):
+        """Once it has ended, its group's id may pass to a program of another test."""
+        try:
+            os.killpg(self.process.pid, 0)
+        except OSError:
+            return
+        for pid in processes_with(LOG_VARIABLE, self.log):
+            with contextlib.suppress(ProcessLookupError):
+                if os.getpgid(pid) == self.process.pid:
+                    yield pid
 
     def events(self, kind=None):
         """The JSON lines that it has printed so far."""
@@ -105,6 +115,15 @@ class Program:
         return wait_until(enough, f"{self.name} prints {count} {kind}")
 
 
+def has_all_keepers(status):
+    """Also true where there is no ledger: on too few machines, or in the release before it."""
+    machines = len({recorder["machine"] for recorder in status["recorders"]})
+    if machines < status["copies"] or "ledger" not in status:
+        return True
+    wanted = min(MOST_KEEPERS, machines - 1 + machines % 2)
+    return status["ledger"]["confirmed"] and len(status["ledger"]["keepers"]) >= wanted
+
+
 class Cluster:
     """Servers are named recorder-1, gateway-1 and so on, and each is a machine of that name.
 
@@ -114,7 +133,7 @@ class Cluster:
     def __init__(self, folder, recorders=5, gateways=2, workers=0, ip=None, **settings):
         self.folder, self.programs = folder, []
         self.settings = {"budget": "1GB", **settings}
-        self.ip = ip or "127.{}.{}.{}".format(*random.SystemRandom().choices(range(2, 250), k=3))
+        self.ip, self.claim = (ip, None) if ip else claim_loopback_ip()
         self.config = folder / "operator.toml"
         self.unsent = folder / ".local/state/tickrec-unsent"
         self.env = clean_environment(folder, TICKREC_CONFIG=str(self.config))
@@ -158,19 +177,36 @@ class Cluster:
         return self
 
     def start(self):
+        """Returns once the ledger has all its keepers, and every gateway knows every server."""
         for server in self.init().servers.values():
-            server.start()
+            if server not in self.workers:
+                server.start()
         self.wait_ready()
+        # A recorder that misses a worker's first word does not name it for up to 6 s.
+        for worker in self.workers:
+            worker.start()
+        self.wait_for_status(lambda status: has_all_keepers(status)
+                             and len(status["workers"]) >= len(self.workers), "has a whole cluster")
         return self
+
+    def wait_for_status(self, condition, what):
+        """Until each gateway's answer to `status` has met the condition."""
+        def is_met(gateway):
+            status = self.json("status", "--gateways", gateway.listen, code=None)
+            return "recorders" in status and condition(status)
+        for gateway in self.gateways:
+            wait_until(lambda: is_met(gateway), f"{gateway.name} {what}")
 
     def wait_ready(self):
         """Until every gateway has heard from every recorder."""
-        def all_up(gateway):
-            done = self.tickrec("status", "--json", "--gateways", gateway.listen, code=None)
-            recorders = json.loads(done.stdout).get("recorders", [])
-            return sum(bool(recorder["up"]) for recorder in recorders) >= len(self.recorders)
-        for gateway in self.gateways:
-            wait_until(lambda: all_up(gateway), f"{gateway.name} knows every recorder")
+        def all_up(status):
+            return sum(bool(each["up"]) for each in status["recorders"]) >= len(self.recorders)
+        self.wait_for_status(all_up, "knows every recorder")
+
+    def wait_for_ledger(self):
+        """Until every recorder is heard, and the ledger answers and has all its keepers."""
+        self.wait_ready()
+        self.wait_for_status(has_all_keepers, "hears a ledger that has all its keepers")
 
     def tickrec(self, *arguments, code=OK, **options):
         """Runs a command as the operator."""
@@ -196,3 +232,5 @@ class Cluster:
         for program in reversed(self.programs):
             program.kill()
         shutil.rmtree(self.unsent, ignore_errors=True)  # Or an uplink would try it for good.
+        if self.claim:
+            self.claim.close()

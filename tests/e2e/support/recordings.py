@@ -7,7 +7,10 @@ ROOM_NUMBERS = itertools.count()
 
 
 class Recorded:
-    """A room that has ended, with a press at each of `marks`."""
+    """A room that has ended, with a press at each of `marks`.
+
+    Every running gateway lists it, and has heard from each holder of its marks.
+    """
 
     def __init__(self, cluster, *marks, steps=1500, note="enemies stopped", more=()):
         self.name = f"room-{next(ROOM_NUMBERS)}."
@@ -16,12 +19,16 @@ class Recorded:
                             "--lead-steps", 90, "--note", note, *presses, *more)
         assert room.wait() == 0
 
-        def finished():
-            sessions = cluster.json("sessions", self.name)["sessions"]
+        def finished(*asked):
+            sessions = cluster.json("sessions", self.name, *asked)["sessions"]
             whole = sessions and sessions[0]["kept"] and sessions[0]["kept"][-1]["last"] == steps
-            listed = cluster.json("marks", "--room", self.name)["marks"]
-            return whole and len(listed) == len(marks) and (sessions[0], listed)
-        session, listed = wait_until(finished, "the room is listed to its last step")
+            listed = cluster.json("marks", "--room", self.name, *asked)["marks"]
+            held = all(len(mark["holders"]) >= cluster.settings.get("copies", 3) for mark in listed)
+            return whole and held and len(listed) == len(marks) and (sessions[0], listed)
+        for gateway in cluster.gateways:
+            if gateway.process.poll() is None:
+                session, listed = wait_until(lambda: finished("--gateways", gateway.listen),
+                                             f"{gateway.name} lists the room to its last step")
         self.session = session["id"]
         self.marks = [mark["id"] for mark in sorted(listed, key=lambda mark: mark["step"])]
 
