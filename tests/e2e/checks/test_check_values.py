@@ -1,13 +1,9 @@
 """A check reads each value as the game does."""
-import os
-import re
-import subprocess
-import time
-from pathlib import Path
+import sys
 
 import pytest
 
-from harness import BIN, CHECK_FAILED, COULD_NOT_RUN
+from harness import BIN, CHECK_FAILED, COULD_NOT_RUN, run
 from workshop import LUA_HOST, Workshop, world
 
 GAME = world("std::vector<Unit> units{{0x9e3779b97f4a7c15, 3, 100}, {42, 3, 100}};"
@@ -93,6 +89,19 @@ def test_a_text_ends_at_its_zero_and_a_pointer_is_what_it_points_to(shop, hero, 
     assert found["step"] == 70
 
 
+# Linux counts a parent's peak memory as its child's too, so pytest cannot be the parent.
+WEIGH = r"""
+import os, pathlib, re, subprocess, sys, time
+child = subprocess.Popen(sys.argv[1:], stdout=subprocess.DEVNULL)
+while not (ended := os.wait4(child.pid, os.WNOHANG))[0]:
+    status = pathlib.Path(f"/proc/{child.pid}/status").read_text()
+    if any(int(kib) > 512 << 10 for kib in re.findall(r"VmRSS:\s*(\d+)", status)):
+        child.kill()
+    time.sleep(0.05)
+print(ended[1], ended[2].ru_maxrss)
+"""
+
+
 def test_indexing_a_large_map_keeps_to_a_checks_memory(shop):
     game = world("std::map<int, int> healths;",
                  "for (int i = 0; n == 1 && i < 100000; ++i) healths[i] = 100;", headers=["map"])
@@ -100,13 +109,8 @@ def test_indexing_a_large_map_keeps_to_a_checks_memory(shop):
         if step.number == 0 then return collectgarbage("stop") end
         for i = 0, 9 do expect(w.healths:at(i).second == 100) end""")
     arguments = [BIN / "tickrec", "rerun", shop.play(shop.build(game), 600, lead=600), *check]
-    rerun = subprocess.Popen(arguments, env=shop.env, stdout=subprocess.DEVNULL)
-    while not (ended := os.wait4(rerun.pid, os.WNOHANG))[0]:
-        status = Path(f"/proc/{rerun.pid}/status").read_text()
-        if any(int(kib) > 512 << 10 for kib in re.findall(r"VmRSS:\s*(\d+)", status)):
-            rerun.kill()
-        time.sleep(0.05)
-    assert ended[1] == 0 and ended[2].ru_maxrss < 256 << 10
+    status, peak_kib = run(sys.executable, "-c", WEIGH, *arguments, env=shop.env).stdout.split()
+    assert int(status) == 0 and int(peak_kib) < 256 << 10
 
 
 @pytest.fixture(scope="module")
