@@ -48,7 +48,9 @@ librules.so: rules.o libengine.so
         int main(int, char** arguments) {
           auto* play = (unsigned long (*)())dlsym(dlopen(arguments[1], RTLD_NOW), "play");
           for (int frame = 0; frame < 5; ++frame) {
-            std::this_thread::sleep_for(std::chrono::milliseconds(200));
+            // Each takes a step or more, even in a room that stalls and then skips time.
+            for (int nap = 0; nap < 6; ++nap)
+              std::this_thread::sleep_for(std::chrono::milliseconds(34));
             std::cout << mix(2) << ' ' << play() << '\\n';
           }
         }""",

@@ -7,15 +7,28 @@ import socket
 import pytest
 
 from harness import CHECK_FAILED, COULD_NOT_RUN, DIFFERS, INCONCLUSIVE, Program, wait_until
+from ports import free_ports
 from servers import ServerDesk, session_in
 
 CHECK = 'function check(world) expect(world.health <= 100, "health is %d", world.health) end'
+
+
+def own_ports():
+    """The kernel gives these to no other test, so no stray packet comes to one, and it is still
+    free when a re-run wants it again."""
+    while True:
+        first = free_ports()
+        yield from range(first, first + 100)
+
+
+PORTS = own_ports()
 
 
 class Player(contextlib.closing):
     def __init__(self, port):
         super().__init__(socket.socket(type=socket.SOCK_DGRAM))
         self.socket, self.server, self.key = self.thing, ("127.0.0.1", port), 0
+        self.socket.bind(("127.0.0.1", next(PORTS)))
         self.socket.settimeout(120)
 
     def __enter__(self):
@@ -56,7 +69,7 @@ class Bug:
     def __init__(self, desk, *options):
         self.desk, self.options = desk, options
         self.program = desk.build("healer.c", *options)
-        server = desk.start_recording(self.program)
+        server = desk.start_recording(self.program, next(PORTS))
         self.port = port_of(server)
         self.player = Player(self.port)
         self.healths = self.player.play(INPUTS)
@@ -91,7 +104,7 @@ def test_f8_is_answered_and_a_rerun_sends_nothing(bug):
 
 
 def test_the_same_program_runs_by_itself(bug, tmp_path):
-    server = Program(tmp_path, "healer", [bug.program], bug.desk.env).start()
+    server = Program(tmp_path, "healer", [bug.program, next(PORTS)], bug.desk.env).start()
     try:
         with Player(port_of(server)) as player:
             assert player.play(INPUTS) == bug.healths

@@ -1,6 +1,7 @@
 """A threaded server goes from F8, on a cluster, to verdicts on patches and a proved fix."""
 import contextlib
 import itertools
+import re
 import socket
 
 import pytest
@@ -42,8 +43,9 @@ class Siege:
             client.send(b"\xffquit")
         assert replies[:-1] == ["pong"] * 30 + ["damage 10"] * 10 + ["damage 0"] * 4
         assert room.process.wait(60) == 0
-        [self.mark] = wait_until(lambda: [mark["id"] for mark in cluster.json("marks")["marks"]
-                                          if mark["note"] == compiler], "the mark is listed")
+        [self.mark] = re.findall(r"^Saved as (\w+)", replies[-1])
+        wait_until(lambda: any((mark["id"], mark["note"]) == (self.mark, compiler)
+                               for mark in cluster.json("marks")["marks"]), "the mark is listed")
         self.check = desk.folder / "damage.lua"
         self.check.write_text(CHECK)
 

@@ -108,13 +108,15 @@ struct Order { long size[3]; };
 [[gnu::noipa]] void fill(unsigned, const Order& one) { total = one.size[0]; }
 int ends[2];
 [[gnu::noipa]] void post() { write(ends[1], "halt", 4); }
+// One long sleep could end in a single step, if the room stalled and then skipped time.
+[[gnu::noipa]] void nap(int steps) { while (steps-- > 0) usleep(34'000); }
 int main() {
   pipe(ends);
-  std::thread([] { usleep(200'000), post(); }).detach();
-  std::thread([] { usleep(200'000), sem_wait(choose()); }).detach();
-  std::thread([] { usleep(200'000), total = bonus() + sleep(100); }).detach();
-  std::thread([] { usleep(200'000), fill(sleep(100), order()); }).detach();
-  usleep(500'000);
+  std::thread([] { nap(6), post(); }).detach();
+  std::thread([] { nap(6), sem_wait(choose()); }).detach();
+  std::thread([] { nap(6), total = bonus() + sleep(100); }).detach();
+  std::thread([] { nap(6), fill(sleep(100), order()); }).detach();
+  nap(15);
 }
 """
 
