@@ -101,5 +101,26 @@ TEST_F(Founding, ThatNobodyCouldPreventKeepsItsReleasesThroughARebuild) {
             protocol::MarkSummary::RELEASED);
 }
 
+// The set-up ends 2 s after the first mark, so after one of these delays that meets the founding.
+struct FoundingAsTheSetUpEnds : SmallCluster, ::testing::WithParamInterface<int> {};
+
+TEST_P(FoundingAsTheSetUpEnds, LeavesTheGatewayAdmitted) {
+  running.erase("west");
+  save_mark({"d", "e", "f"});
+  universe.run_for(GetParam() * 1ms);
+  for (const char* name : {"a", "b", "c", "d", "e", "f"}) {
+    running.erase(name);
+    universe.storage(name) = {};
+    start_recorder(name);
+  }
+  universe.run_for(20s);
+  protocol::ReleaseMarks request;
+  request.add_marks(save_mark({"d", "e", "f"}));
+  const auto released = ask(request, "east");
+  EXPECT_TRUE(released) << released.error().what();
+}
+
+INSTANTIATE_TEST_SUITE_P(DelaysMs, FoundingAsTheSetUpEnds, ::testing::Range(0, 3000, 250));
+
 }  // namespace
 }  // namespace tickrec::gateway::testing

@@ -55,11 +55,15 @@ ledger::Admit Admitter::set_up_so_far() const {
       if (!recorder.fenced) servers.push_back(recorder.info.address());
     }
   }
-  std::erase_if(servers, [this](const os::Address& at) { return at.empty() || is_admitted(at); });
+  std::erase(servers, "");
+  // The last change names the admitted too, since it may reach a ledger that has just been founded.
+  const auto is_new = [this](const os::Address& at) { return !is_admitted(at); };
+  const auto new_count = std::ranges::stable_partition(servers, is_new).begin() - servers.begin();
+  if (!is_over) servers.resize(new_count);
   ledger::Admit admit;
   for (const os::Address& address : servers | std::views::take(ledger::kMostInChange))
     admit.add_addresses(address);
-  admit.set_ends_set_up(is_over && std::ssize(servers) <= ledger::kMostInChange);
+  admit.set_ends_set_up(is_over && new_count <= ledger::kMostInChange);
   return admit;
 }
 
