@@ -1,10 +1,10 @@
 """Servers that are started beside a cluster in use wait for an operator."""
-from harness import COULD_NOT_RUN, REFUSED, wait_until
+from harness import COULD_NOT_RUN, REFUSED
 from recordings import Recorded
 
 
-def waiting(cluster):
-    return set(cluster.json("status")["ledger"]["awaiting_admission"])
+def waiting(status):
+    return set(status["ledger"]["awaiting_admission"])
 
 
 def holders(cluster, mark):
@@ -13,12 +13,12 @@ def holders(cluster, mark):
 
 def test_a_drill_takes_and_releases_nothing_until_it_is_admitted(cluster):
     [first] = Recorded(cluster, 100, steps=200).marks
-    wait_until(lambda: any("the set-up is over" in g.log.read_text() for g in cluster.gateways),
-               "the cluster is in use")
+    cluster.wait_until_in_use()
     recorders = [cluster.add("recorder", admitted=False).start() for _ in range(3)]
     gateway = cluster.add("gateway", admitted=False).start()
     drill = {server.listen for server in [*recorders, gateway]}
-    wait_until(lambda: waiting(cluster) == drill, "all four wait")
+    cluster.gateways.append(gateway)
+    cluster.wait_for_status(lambda status: waiting(status) == drill, "says that all four wait")
     assert "tickrec admit --all" in cluster.tickrec("status", code=None).stdout
 
     [second] = Recorded(cluster, 100, steps=200).marks
@@ -31,7 +31,7 @@ def test_a_drill_takes_and_releases_nothing_until_it_is_admitted(cluster):
     cluster.tickrec(*purge)
     old, cluster.recorders = cluster.recorders, cluster.recorders + recorders
     cluster.wait_ready()
-    assert not waiting(cluster)
+    assert not waiting(cluster.json("status"))
     for recorder in old:
         recorder.kill()
     [third] = Recorded(cluster, 100, steps=200).marks

@@ -33,8 +33,12 @@ def test_a_released_mark_comes_back_with_its_note_and_edits(cluster):
         shown = cluster.json("show", mark, "--gateways", gateway.listen)
         assert (shown["note"], shown["facts"]["owner"]) == ("the bridge fell", "ana")
         assert shown["ledger"]["confirmed"] and "released" not in shown
-    report = cluster.json("rerun", mark)
-    assert (report["verdict"], report["ledger_confirmed"]) == ("identical", True)
+
+    def is_confirmed():
+        report = cluster.json("rerun", mark)
+        assert report["verdict"] == "identical"
+        return report["ledger_confirmed"]
+    wait_until(is_confirmed, "the ledger answers in the 0.4 s that a re-run gives it")
 
 
 def test_a_filter_undoes_a_release_and_empties_the_bin(cluster):

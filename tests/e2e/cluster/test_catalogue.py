@@ -44,8 +44,11 @@ def test_a_step_deep_in_a_wide_mark_starts_from_a_checkpoint_of_its_session(clus
     assert cluster.json("mark", room.marks[0], "--after", "1h")["last_step"] == 20_000
 
     def start_of(target):
-        return cluster.json("rerun", target, "--step", 20_000)["checkpoint_step"]
-    assert start_of(room.marks[0]) == start_of(room.session) > 10_000
+        step = cluster.json("rerun", target, "--step", 20_000)["checkpoint_step"]
+        assert step > 10_000
+        return step
+    # Only one recorder has the nearest waypoint, and a look-up gives it 15 ms more than the first.
+    wait_until(lambda: start_of(room.marks[0]) == start_of(room.session), "both have heard it")
 
 
 def test_widening_keeps_the_old_window_and_the_marked_step(cluster):

@@ -14,7 +14,7 @@ def test_a_list_of_screenshots_says_that_a_recorder_is_silent(make_cluster):
     start_bots(cluster, room, "--players", 1, "--screenshot-clients", 1).wait_for("screenshot")
     listing = ["clients", room.session, "--list"]
     wait_until(lambda: cluster.json(*listing, code=None).get("screenshots"), "one is stored")
-    assert cluster.json(*listing)["silent_recorders"] == 0
+    wait_until(lambda: cluster.json(*listing)["silent_recorders"] == 0, "all answer in time")
 
     cluster.recorders[0].kill()
     assert "cannot be heard" in cluster.tickrec(*listing).stderr
@@ -39,7 +39,8 @@ def test_an_export_and_its_import_have_the_screenshots_that_no_hold_has_yet(make
     os.kill(uplink, signal.SIGSTOP)
     try:
         shown, file = shots(mark), tmp_path / "bug.tickrec"
-        cluster.tickrec("export", mark, "-o", file)
+        wait_until(lambda: cluster.json("export", mark, "-o", file)["silent_recorders"] == 0,
+                   "all answer in time")
     finally:
         os.kill(uplink, signal.SIGCONT)
     assert shown and shots(file) >= shown

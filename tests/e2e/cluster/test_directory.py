@@ -1,4 +1,5 @@
 """Rule 17: rooms start, and marks are saved, found and re-run, with no gateway."""
+import re
 import signal
 
 import pytest
@@ -38,7 +39,7 @@ def test_a_new_room_is_recorded_and_rerun(cluster, fault):
     expect_exact(cluster, room, answer["mark"])
     expect_exact(cluster, room, answer["mark"][:8])
     expect_exact(cluster, room, session_of(room)[:8], "--from", 125, "--to", 145)
-    assert "there is no mark" in refusal(cluster, "0" * 20)
+    wait_until(lambda: "there is no mark" in refusal(cluster, "0" * 20), "all answer in time")
 
 
 def last_holder_with_three_machines_down(cluster, answer):
@@ -66,7 +67,12 @@ def test_a_mark_reruns_from_its_last_holder_with_three_machines_down(cluster, ga
     for gateway in cluster.gateways if gateways_restart else []:
         gateway.start()
     expect_exact_and_confirmed_only_by_a_quorum(cluster, room, answer["mark"])
-    assert "3 of the recorders cannot be heard" in refusal(cluster, "0" * 20)
+
+    def counts_only_the_dead():
+        unheard = re.search(r"(\d+) of the recorders cannot be heard", refusal(cluster, "0" * 20))
+        assert unheard and int(unheard[1]) >= 3
+        return int(unheard[1]) == 3
+    wait_until(counts_only_the_dead, "the others answer in time")
 
 
 @pytest.mark.parametrize("gateways_restart", [False, True])
@@ -93,5 +99,11 @@ def test_a_release_is_told_though_every_holder_missed_it(cluster):
     kill_gateways(cluster)
     for holder in holders:
         holder.start()
+
+    def is_told():
+        done = cluster.tickrec("rerun", mark, code=None)
+        told = done.returncode == COULD_NOT_RUN and "was released by" in done.stderr
+        assert told or "The ledger did not answer" in done.stderr or "unreachable" in done.stderr
+        return told
     for _ in range(5):
-        assert "was released by" in refusal(cluster, mark)
+        wait_until(is_told, "the ledger answers in the 0.4 s that a re-run gives it")

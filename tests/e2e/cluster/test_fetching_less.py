@@ -86,11 +86,15 @@ def test_a_window_is_played_in_parts_that_follow_it_into_a_file_and_back(make_cl
     room, mark = press(cluster, "--world-mb", 20, "--step-cpu-ms", 5, "--dirty-pattern", pattern)
     file = tmp_path / "mark.tickrec"
     splits = wait_until(lambda: rerun(cluster, room, mark)["split_steps"], "it has split points")
+    # One holder has them, and a look-up waits as little as 15 ms for all but the first.
     for step in splits:
-        part = rerun(cluster, room, mark, "--from", step, "--to", step + 20)
-        assert part["checkpoint_step"] == step
-    cluster.tickrec("export", mark, "-o", file)
-    assert rerun(cluster, room, file)["split_steps"] == splits
+        part = mark, "--from", step, "--to", step + 20
+        wait_until(lambda: rerun(cluster, room, *part)["checkpoint_step"] == step, "it is used")
+
+    def exported_splits():
+        cluster.tickrec("export", mark, "-o", file)
+        return rerun(cluster, room, file)["split_steps"]
+    assert wait_until(exported_splits, "an export has them") == splits
     imported = cluster.json("import", file)["mark"]
     wait_until(lambda: rerun(cluster, room, imported)["split_steps"] == splits, "so has its import")
 

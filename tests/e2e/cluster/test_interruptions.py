@@ -12,6 +12,7 @@ import pytest
 
 from api_client import Client
 from harness import BIN, COULD_NOT_RUN, DIFFERS, OK, PATIENCE_S, Program, run, wait_until
+from processes import children_of
 from workshop import Workshop, edited, mark_in, world
 
 # It cannot leave step 50 until its output has been read, which is more than a pipe holds.
@@ -33,14 +34,16 @@ def talker(shop):
     return game, shop.play(game, 100)
 
 
+def state_of(pid, file):
+    """Empty if the process has gone."""
+    try:
+        return Path(f"/proc/{pid}/{file}").read_text()
+    except OSError:
+        return ""
+
+
 def writing_players(parent):
-    def is_writing(pid):
-        try:
-            return Path(f"/proc/{pid}/syscall").read_text().startswith("1 0x2 ")
-        except OSError:
-            return False
-    lists = Path(f"/proc/{parent.pid}/task").glob("*/children")
-    return [int(pid) for path in lists for pid in path.read_text().split() if is_writing(pid)]
+    return [pid for pid in children_of(parent.pid) if state_of(pid, "syscall").startswith("1 0x2 ")]
 
 
 def rerun_and_disturb(shop, numbers, *arguments, command="rerun"):
@@ -162,8 +165,7 @@ def test_a_worker_neither_stores_nor_remembers_a_kill(shop, make_cluster):
 
     def kill_the_sleeping_player():
         def sleeping():
-            return [pid for pid in worker.children()
-                    if "nanosleep" in Path(f"/proc/{pid}/wchan").read_text()]
+            return [pid for pid in worker.children() if "nanosleep" in state_of(pid, "wchan")]
         os.kill(wait_until(sleeping, "a player is in step 50")[0], signal.SIGKILL)
 
     worker = cluster.add("worker").start()

@@ -152,6 +152,7 @@ def test_a_folder_at_another_address_counts_only_once_it_is_said_to_have_moved(m
 def test_a_backup_with_its_own_credentials_opens_and_is_made_a_cluster(make_cluster, tmp_path):
     live = make_cluster(recorders=3, gateways=1)
     mark = owned_mark(live)
+    live.wait_until_in_use()
     drill = Cluster(tmp_path / "drill", recorders=3, gateways=1)
     try:
         for original, copy in zip(live.recorders, drill.recorders):
@@ -166,6 +167,7 @@ def test_a_backup_with_its_own_credentials_opens_and_is_made_a_cluster(make_clus
 
         drill.tickrec("move", *[recorder.listen for recorder in drill.recorders])
         wait_for_keepers(drill, 3)
+        drill.tickrec("admit", drill.gateways[0].listen)
         drill.tickrec("release", mark)
         live.tickrec("rerun", mark)
     finally:

@@ -40,7 +40,7 @@ def test_a_mark_that_lost_every_disk_is_listed_as_lost_by_a_new_gateway(make_clu
     [mark] = Recorded(cluster, 100, steps=200).marks
     holders = list(cluster.recorders)
     cluster.recorders += [cluster.add("recorder").start() for _ in range(6)]
-    wait_until(lambda: len(cluster.json("status")["ledger"]["keepers"]) == 9, "all are keepers")
+    cluster.wait_for_ledger()
     wait_until(lambda: all(has_enrolled(keeper, mark) for keeper in cluster.recorders), "it is in")
     restart_all(cluster, lambda server: server in holders and shutil.rmtree(server.data))
     lost = wait_until(lambda: cluster.json("marks", "--state", "lost")["marks"], "it is listed")

@@ -5,6 +5,7 @@ import pty
 import signal
 import socket
 import subprocess
+import threading
 import time
 
 from forwarding import Forwarder
@@ -40,12 +41,14 @@ def test_a_mark_that_is_reopened_while_the_release_asks_is_kept(make_cluster):
 def test_a_slow_release_by_filter_that_reaches_two_gateways_has_one_outcome(make_cluster):
     cluster = make_cluster(recorders=3, gateways=1)
     [mark] = Recorded(cluster, 100, steps=200).marks
-    requests = []
+    requests, has_both, is_undone = [], threading.Event(), threading.Event()
 
     def hold_up(data):
         if b"ReleaseMatching" in data:
-            requests.append(data)
-            time.sleep(1 if len(requests) == 1 else 4)
+            requests.append(me := threading.get_ident())
+            if requests[0] != me:
+                has_both.set()
+            (has_both if requests[0] == me else is_undone).wait(PATIENCE_S)
 
     gateway = endpoint(cluster.gateways[0].listen)
     ports = [Forwarder(socket.create_server(("127.0.0.1", 0)),
@@ -53,7 +56,8 @@ def test_a_slow_release_by_filter_that_reaches_two_gateways_has_one_outcome(make
     addresses = ",".join("%s:%d" % port.listener.getsockname() for port in ports)
     done = cluster.json("release", "--all", "--yes", "--gateways", addresses)
     cluster.tickrec("release", "--undo", mark)
-    time.sleep(4)  # The second arrives.
+    is_undone.set()
+    time.sleep(4)  # The second arrives. Its sender has gone, so no answer shows that.
     for port in ports:
         port.close()
     assert (done["released"], len(requests)) == ([mark], 2)
@@ -65,7 +69,7 @@ def test_marks_are_released_again_once_the_keys_owner_gives_most_machines_up(mak
     [mark] = Recorded(cluster, 100, steps=200).marks
     dead = list(cluster.recorders)
     cluster.recorders += [cluster.add("recorder").start() for _ in range(3)]
-    cluster.wait_ready()
+    cluster.wait_for_ledger()
     for recorder in dead:
         recorder.kill()
     wait_for_silence(cluster, 3)
@@ -91,7 +95,7 @@ def test_two_survivors_show_their_marks_once_the_keys_owner_gives_the_rest_up(ma
     cluster = make_cluster(recorders=3, gateways=1)
     [mark] = Recorded(cluster, 100, steps=200).marks
     cluster.recorders += [cluster.add("recorder").start() for _ in range(2)]
-    cluster.wait_ready()
+    cluster.wait_for_ledger()
     survivors, dead = cluster.recorders[:2], cluster.recorders[2:]
     for recorder in dead:
         recorder.kill()
@@ -119,7 +123,7 @@ def test_holders_that_missed_a_release_say_that_there_may_be_one(make_cluster):
     holders = list(cluster.recorders)
     others = [cluster.add("recorder").start() for _ in range(6)]
     cluster.recorders += others
-    wait_until(lambda: len(cluster.json("status")["ledger"]["keepers"]) == 9, "all are keepers")
+    cluster.wait_for_ledger()
     for holder in holders:
         holder.signal(signal.SIGSTOP)
     wait_for_silence(cluster, 3)

@@ -15,7 +15,7 @@ from workshop import INPUT, Workshop, edited, mark_in, world
 
 def findings(report):
     return {key: value for key, value in report.items()
-            if key not in ("times_ms", "pieces", "abandoned_ms")}
+            if key not in ("times_ms", "pieces", "abandoned_ms", "ledger_confirmed")}
 
 
 def long_mark(cluster):

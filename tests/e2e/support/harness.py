@@ -208,6 +208,11 @@ class Cluster:
         self.wait_ready()
         self.wait_for_status(has_all_keepers, "hears a ledger that has all its keepers")
 
+    def wait_until_in_use(self):
+        """New servers need admission from then on, which is about 2 s after the first mark."""
+        wait_until(lambda: any("the set-up is over" in g.log.read_text() for g in self.gateways),
+                   "the cluster is in use")
+
     def tickrec(self, *arguments, code=OK, **options):
         """Runs a command as the operator."""
         return run(BIN / "tickrec", *arguments, env=self.env, code=code, **options)
