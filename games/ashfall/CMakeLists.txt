@@ -37,6 +37,8 @@ target_link_libraries(ashfall_player PUBLIC dep::fmt dep::png)
 tickrec_program(ashfall-bots LINKS ashfall_player tickrec_client dep::openssl
   SOURCES bots/bot.cpp bots/connection.cpp bots/crew.cpp bots/main.cpp wire/udp.cpp)
 
+tickrec_program(ashfall-match SOURCES bots/match_main.cpp wire/udp.cpp
+  LINKS ashfall_player tickrec_room)
 tickrec_program(ashfall_test SOURCES bots/play_test.cpp
   LINKS ashfall_player tickrec_room GTest::gmock GTest::gtest_main)
 target_compile_definitions(ashfall_test PRIVATE ASHFALL_BUILDS="${CMAKE_CURRENT_BINARY_DIR}")

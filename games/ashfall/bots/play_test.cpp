@@ -1,13 +1,8 @@
-// Bots against the real game library, with no network and no clock, so every run is the same.
 #include <gmock/gmock.h>
 #include <png.h>
-#include <tickrec/game.h>
 
-#include <tickrec/room.hpp>
-
-#include "bots/driver.hpp"
+#include "bots/match.hpp"
 #include "bots/screen.hpp"
-#include "bots/tester.hpp"
 
 namespace ashfall {
 namespace {
@@ -15,66 +10,21 @@ namespace {
 using testing::ElementsAre;
 using testing::Key;
 
-class Match {
- public:
-  Match(const std::string& build, const std::string& config, uint32_t players)
-      : room_({.game = ASHFALL_BUILDS "/" + build + ".so",
-               .seed = 1,
-               .config = config,
-               .recording = TICKREC_OFF}) {
-    while (last_client_ < players) join();
-  }
-
-  void play(int seconds) {
-    for (int left = seconds * kStepsPerSecond; left > 0; --left)
-      for (const auto& message : room_.step()) answer(message);
-  }
-
-  void replace_oldest_player() {
-    room_.add(TICKREC_ACTION_LEAVE, players_.begin()->first, 0, {});
-    players_.erase(players_.begin());
-    join();
-  }
-
-  const View& view() const { return players_.begin()->second.view; }
-  // The step at which each complaint was first made.
-  const std::map<std::string_view, uint32_t>& complaints() const { return complaints_; }
-
- private:
-  struct Player {
-    Driver driver;
-    Tester tester;
-    View view;
-  };
-
-  void join() {
-    players_[++last_client_];
-    room_.add(TICKREC_ACTION_JOIN, last_client_, 0, {});
-  }
-
-  void answer(const tickrec::Room::Message& message) {
-    Player& player = players_.at(message.client);
-    player.view = read_view(message.data).value();
-    const Input input = player.driver.play(player.view);
-    room_.add(TICKREC_ACTION_INPUT, message.client, 0, input.bytes());
-    if (const auto complaint = player.tester.watch(player.view))
-      complaints_.try_emplace(complaint->tag, player.view.step);
-  }
-
-  tickrec::Room room_;
-  std::map<uint32_t, Player> players_;
-  uint32_t last_client_ = 0;
-  std::map<std::string_view, uint32_t> complaints_;
-};
+tickrec::Room::Options unrecorded(const std::string& build, const std::string& config) {
+  return {.game = ASHFALL_BUILDS "/" + build + ".so",
+          .seed = 1,
+          .config = config,
+          .recording = TICKREC_OFF};
+}
 
 auto complaints_in_a_storm(const std::string& build) {
-  Match match(build, "first_storm_s=20", 32);
+  Match match(unrecorded(build, "first_storm_s=20"), 32);
   match.play(40);
   return match.complaints();
 }
 
 auto complaints_as_players_come_and_go(const std::string& build) {
-  Match match(build, "first_storm_s=9999", 16);
+  Match match(unrecorded(build, "first_storm_s=9999"), 16);
   for (int turn = 0; turn < 110; ++turn) {
     match.play(2);
     match.replace_oldest_player();
@@ -83,7 +33,7 @@ auto complaints_as_players_come_and_go(const std::string& build) {
 }
 
 TEST(Ashfall, BotsFightAndFollowTheRoadToTheBeacons) {
-  Match match("ashfall", "map=5 first_storm_s=9999", 32);
+  Match match(unrecorded("ashfall", "map=5 first_storm_s=9999"), 32);
   match.play(90);
   EXPECT_GE(match.view().next_beacon, 2);
   EXPECT_GT(match.view().score, 25 * match.view().next_beacon);  // Beacons alone give 25 each.
@@ -93,7 +43,7 @@ TEST(Ashfall, BotsFightAndFollowTheRoadToTheBeacons) {
 TEST(Ashfall, ABotNoticesTheShieldBugOnceTheStormHasCome) {
   const auto complaints = complaints_in_a_storm("ashfall");
   ASSERT_THAT(complaints, ElementsAre(Key(kNoDamage.tag)));
-  EXPECT_GT(complaints.begin()->second, 20 * kStepsPerSecond);
+  EXPECT_GT(complaints.begin()->second.step, 20 * kStepsPerSecond);
 }
 
 TEST(Ashfall, OnlyTheRightShieldFixEndsTheComplaints) {
@@ -104,12 +54,12 @@ TEST(Ashfall, OnlyTheRightShieldFixEndsTheComplaints) {
 TEST(Ashfall, ABotNoticesTheLimpetBugMinutesAfterItsCause) {
   const auto complaints = complaints_as_players_come_and_go("ashfall");
   ASSERT_THAT(complaints, ElementsAre(Key(kNoWarning.tag)));
-  EXPECT_GT(complaints.begin()->second, 150 * kStepsPerSecond);
+  EXPECT_GT(complaints.begin()->second.step, 150 * kStepsPerSecond);
   EXPECT_THAT(complaints_as_players_come_and_go("ashfall_limpet_fix"), testing::IsEmpty());
 }
 
 TEST(Ashfall, AScreenshotIsAPngWithThePlayersCarWhereTheViewHasIt) {
-  Match match("ashfall", "first_storm_s=3", 48);
+  Match match(unrecorded("ashfall", "first_storm_s=3"), 48);
   match.play(6);
   const std::string file = render_png(match.view(), 0);
   png_image image{.version = PNG_IMAGE_VERSION};

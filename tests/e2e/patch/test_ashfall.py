@@ -8,24 +8,16 @@ STORM_STEP = 20 * 30
 LEAD_S = 15
 
 
-def play_until_a_complaint(cluster):
-    room = start_room(cluster, "--fast", "--first-storm-s", STORM_STEP // 30, "--messages-per-s", 5)
-    bots = start_bots(cluster, room, "--players", 64, "--lead-s", LEAD_S, "--complain", "combat")
-    answer = bots.wait_for("answered")[0]
-    bots.stop()
-    assert room.stop() == 0
-    return {**answer, "session": room.session, "hashes": hashes_of(room)}
-
-
 @pytest.fixture(scope="module")
 def report(shared_cluster):
-    """The answer to a bot's F8, with the session and the live hash of each step. A bot can be
-    mistaken, and complain before there is a bug, so matches go on until a mark holds the storm."""
-    for _ in range(8):
-        answer = play_until_a_complaint(shared_cluster)
-        if STORM_STEP + 60 < answer["step"] < STORM_STEP + LEAD_S * 30:
-            return answer
-    pytest.fail("no bot complained soon after the storm")
+    """The answer to a bot's F8, with the session and the live hash of each step. The match is the
+    same in every run."""
+    match = shared_cluster.spawn("ashfall-match", BUILDS / "ashfall.so",
+                                 f"first_storm_s={STORM_STEP // 30}", LEAD_S)
+    assert match.wait() == 0, match.log.read_text()
+    [answer] = match.events("answered")
+    assert STORM_STEP < answer["step"] < STORM_STEP + LEAD_S * 30
+    return {**answer, "hashes": hashes_of(match)}
 
 
 def hashes_of(room):
