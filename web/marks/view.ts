@@ -64,6 +64,7 @@ class Results {
     this.showing.abort();
     const { signal } = (this.showing = new AbortController());
     history.replaceState(null, "", address("/", params));
+    this.body.ariaBusy = "true";
     try {
       const page = await this.load(signal);
       this.draw(page, signal, isSameSearch ? this.rows : undefined);
@@ -73,10 +74,12 @@ class Results {
       fill(this.summary);
       fill(this.body, problem(error));
     }
+    if (!signal.aborted) this.body.ariaBusy = "false";
   }
 
   /** Rows never move under the user's hands: new marks wait behind a button. */
   async refresh(): Promise<void> {
+    if (this.body.ariaBusy === "true") return;
     const { signal } = this.showing;
     const { rows } = this;
     if (!rows || rows.isEmpty) return this.draw(await this.load(signal), signal);

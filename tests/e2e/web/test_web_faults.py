@@ -21,6 +21,7 @@ TEMPORARY = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"
 @pytest.mark.parametrize("scheme", ["http", "https"])
 def test_the_page_works_behind_nginx_with_the_shipped_settings(cluster, browser, tmp_path, scheme):
     mark = record_in(cluster).mark
+    wait_until(lambda: cluster.json("marks", mark)["marks"], "it is listed")
     shipped = (SOURCE / "packaging/nginx.conf").read_text()
     address = cluster.ip, 20999
     (tmp_path / "nginx.conf").write_text(f"""
@@ -133,6 +134,29 @@ def test_a_slow_link_does_not_make_the_list_look_for_news_less_often(cluster, br
     browser.expect(".age", "as of")
     browser.driver.execute_script("searchMs = 1")
     wait_until(lambda: browser.texts(".age") == [""], "it is kept fresh again")
+
+
+def test_a_slow_search_is_not_repeated_and_so_is_drawn_once(cluster, browser):
+    """A second answer would replace the rows, and undo what was selected or typed in them."""
+    open_list_of_one(cluster, browser)
+    browser.driver.execute_script("""
+        const [real, later] = [fetch, setTimeout];
+        const answered = new Promise((answer) => (window.answer = answer));
+        window.searches = window.rounds = 0;
+        window.fetch = async (address, init) => {
+          if (address.includes("text=e") && ++searches) await answered;
+          return real(address, init);
+        };
+        window.setTimeout = (run, ms) => {
+          if (searches > 0 && ms >= 3000 && ms !== 4000) rounds++;  // A thumbnail waits 4 s.
+          return later(run, ms);
+        };""")
+    browser.press("/", "e", Keys.ENTER)
+    wait_until(lambda: browser.driver.execute_script("return rounds > 1 || searches > 1"),
+               "it is time to look for news")
+    assert browser.all("[aria-busy=true]")
+    assert browser.driver.execute_script("answer(); return searches") == 1
+    browser.find("[aria-busy=false] .mark-row.selected")
 
 
 def mark_of_killed(cluster, server):
