@@ -16,6 +16,7 @@ from recordings import Recorded, wait_until_kept
 from workshop import Workshop, edited, world
 
 GAMES = BUILD / "tests/games"
+AFTERMATH_STEPS = 300
 MARKUP = "<img src=x onerror=document.title='ran'> \"a\" 'b' &amp; </script>"
 HOSTILE = f"{MARKUP} \x1b[31m\x1b]0;x\x07 \u202eright مرحبا 敵が無敵"
 DEFUSED = f"{MARKUP} \\x1b[31m\\x1b]0;x\\x07 \\u202eright مرحبا 敵が無敵"
@@ -33,7 +34,8 @@ def browser(tmp_path):
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
-    cluster = Cluster(tmp_path_factory.mktemp("web") / "cluster", workers=1)
+    """With one gateway, the page has heard of whatever a command has done or seen."""
+    cluster = Cluster(tmp_path_factory.mktemp("web") / "cluster", gateways=1, workers=1)
     try:
         yield cluster.start()
     finally:
@@ -66,9 +68,11 @@ def step_on_screen(browser):
 
 def drive_and_press_f8(browser, note):
     """Returns the marked step, and the picture that the player saw."""
-    joined = step_on_screen(browser)
+    step_on_screen(browser)
     browser.actions().key_down("w").key_down(" ").perform()
-    wait_until(lambda: step_on_screen(browser) > joined + 60, "two seconds are played")
+    for _ in range(30):  # Steps that piled up in a stall were played before the keys arrived.
+        seen = step_on_screen(browser)
+        wait_until(lambda: step_on_screen(browser) > seen + 1, "the game goes on")
     browser.press(Keys.F8)
     browser.actions().key_up("w").key_up(" ").perform()
     step = int(re.search(r"\d+", browser.texts("#question")[0])[0])
@@ -94,6 +98,7 @@ def test_a_player_presses_f8_and_finds_that_step_with_its_screenshot(demo, brows
     shows_step(browser, int(browser.attributes(".track", "aria-valuemin")[0]))
     assert not browser.all(f".screenshot img[alt$=' {step}']")
 
+    browser.find(f".track[aria-valuemax='{step + AFTERMATH_STEPS}']")  # The pin moves until then.
     to_pin = browser.middle_x(".lane .pin:not(.other)") - browser.middle_x(".ruler")
     drag = browser.actions().click_and_hold(browser.find(".ruler"))
     drag.move_by_offset(round(to_pin), 0).release().perform()
@@ -294,13 +299,14 @@ def test_a_patch_with_a_new_global_is_compared_afresh(cluster, browser, tmp_path
 
 
 def test_marks_are_triaged_by_keyboard_and_their_text_stays_text(cluster, browser):
-    Recorded(cluster, 100, steps=200)  # Its going from the list shows that the search is done.
+    Recorded(cluster, 100, steps=200)  # For the search to leave out.
     room = Recorded(cluster, 100, 200, 300, steps=400, note=HOSTILE)
     page = sign_in(browser, cluster)
     browser.driver.get(page)
     browser.find(".mark-row")
     browser.press("/", room.name, Keys.ENTER)
-    wait_until(lambda: browser.texts(".note") == [DEFUSED] * 3, "the search is done")
+    wait_until(lambda: not browser.all("[aria-busy=true]"), "the search is done")
+    assert browser.texts(".note") == [DEFUSED] * 3
     assert browser.texts(".group .room") == [room.name]
 
     mark = browser.attributes(".note", "href")[1].split("/")[-1]
@@ -325,18 +331,17 @@ def test_marks_are_triaged_by_keyboard_and_their_text_stays_text(cluster, browse
 
 def test_a_filtered_list_shows_anothers_edit_and_does_not_overwrite_it(cluster, browser):
     room = Recorded(cluster, 100, 200, steps=300)
-    gateway = ["--gateways", cluster.gateways[0].listen]
     browser.driver.get(f"{sign_in(browser, cluster)}/?room={room.name}&owner=none")
     mark = browser.attributes(".selected .note", "href")[0].split("/")[-1]
-    cluster.tickrec("edit", mark, "--owner", "ravi", *gateway)
+    cluster.tickrec("edit", mark, "--owner", "ravi")
     wait_until(lambda: browser.value(".selected .owner") == "ravi", "the row has the new owner")
 
     browser.press("s", "fixed")
-    cluster.tickrec("edit", mark, "--status", "duplicate", *gateway)
+    cluster.tickrec("edit", mark, "--status", "duplicate")
     browser.press(Keys.ENTER)
     browser.expect(".toast", "has set the status to 'duplicate'")
     wait_until(lambda: browser.value(".selected .status") == "duplicate", "the row has that status")
-    assert cluster.json("show", mark, *gateway)["facts"]["status"] == "duplicate"
+    assert cluster.json("show", mark)["facts"]["status"] == "duplicate"
     browser.press("3")
     wait_until(lambda: cluster.json("show", mark)["facts"]["status"] == "fixed", "it is overruled")
 
@@ -353,8 +358,7 @@ def test_showing_new_marks_keeps_the_selection(cluster, browser):
     assert browser.attributes(".selected .note", "href") == selected
 
     browser.press("2")
-    wait_until(lambda: cluster.json("marks", "--room", room.name, "--status", "fixing",
-                                    "--gateways", cluster.gateways[0].listen)["marks"],
+    wait_until(lambda: cluster.json("marks", "--room", room.name, "--status", "fixing")["marks"],
                "it is saved")
     browser.press("r")
     browser.expect(".list-summary", "2 marks")
@@ -385,9 +389,9 @@ def test_a_mark_that_is_opened_at_once_gains_its_aftermath(cluster, browser):
     browser.driver.get(f"{page}/marks/{mark_in(cluster, 'fresh')}")
     shows_step(browser, 30)
     room.signal(signal.SIGCONT)
-    browser.find(".track[aria-valuemax='330']")
+    browser.find(f".track[aria-valuemax='{30 + AFTERMATH_STEPS}']")
     browser.press(Keys.END)
-    shows_step(browser, 330)
+    shows_step(browser, 30 + AFTERMATH_STEPS)
     room.stop()
 
 
@@ -427,7 +431,7 @@ def test_a_gap_and_a_crash_are_shown(cluster, browser):
                   "--checkpoint-steps", 30, "--lose-log-at", 340, "--mark", 400)
     browser.driver.get(f"{page}/marks/{mark_in(cluster, 'torn')}")
     browser.expect(".banner", "less than was asked for")
-    assert "340" in browser.attributes(".lane .gap", "title")[0]
+    wait_until(lambda: "340" in browser.attributes(".lane .gap", "title")[0], "the gap is shown")
     shows_step(browser, 400)
 
     cluster.room("--room", "doomed", "--steps", 200, "--unpaced", "--crash-at", 100, "--players", 1)
@@ -444,7 +448,7 @@ def test_a_link_outlives_its_patched_build_and_its_mark(cluster, browser):
     link = f"{sign_in(browser, cluster)}/marks/{room.marks[0]}"
     browser.driver.get(f"{link}?build=abcd")
     shows_step(browser, 100)
-    cluster.tickrec("release", room.marks[0], "--gateways", cluster.gateways[0].listen)
+    cluster.tickrec("release", room.marks[0])
     browser.driver.get(link)
     browser.expect(".notice", "It can be restored until")
     cluster.tickrec("release", room.marks[0], "--now", "--yes")
