@@ -1,42 +1,31 @@
 """`tickrec up` and `down` on a folder that has been drained, edited, or is somebody else's."""
+import itertools
 import json
 import re
 import shutil
 import signal
-import socket
 import subprocess
 import tomllib
 
 import pytest
 
 from harness import BIN, COULD_NOT_RUN, OK, REFUSED, clean_environment, run, wait_until
+from ports import free_ports
 
 PORTS = 2 * (3 + 4 + 1)
-
-
-def free_ports():
-    """The first of a run. They are below those that the system hands out, and start anywhere."""
-    with socket.create_server(("127.0.0.1", 0)) as any_port:
-        start = 10_000 + any_port.getsockname()[1] % 500 * PORTS
-    for first in range(start, 20_000, PORTS):
-        try:
-            for port in range(first, first + PORTS):
-                socket.create_server(("127.0.0.1", port)).close()
-            return first
-        except OSError:
-            continue
-    raise AssertionError("there are no free ports")
 
 
 class Desk:
     def __init__(self, home):
         self.env, self.folder = clean_environment(home), home / ".local/state/tickrec"
+        first = free_ports()
+        self.ports = itertools.cycle([first, first + PORTS])  # Each start has others than the last.
 
     def tickrec(self, *arguments, code=OK):
         return run(BIN / "tickrec", *arguments, env=self.env, code=code)
 
     def up_words(self):
-        return ["up", "--detach", "--size", "4", "--port", str(free_ports())]
+        return ["up", "--detach", "--size", "4", "--port", str(next(self.ports))]
 
     def up(self, *flags, code=OK):
         return self.tickrec(*self.up_words(), *flags, code=code)

@@ -24,8 +24,10 @@ def tickrec(tmp_path):
 
 
 def is_running(pid):
-    stat = Path(f"/proc/{pid}/stat")
-    return stat.exists() and ") Z " not in stat.read_text()
+    try:
+        return ") Z " not in Path(f"/proc/{pid}/stat").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
 
 
 def test_a_detached_cluster_needs_no_settings_and_keeps_its_marks(tickrec, tmp_path):
@@ -43,7 +45,7 @@ def test_a_detached_cluster_needs_no_settings_and_keeps_its_marks(tickrec, tmp_p
     wait_until(lambda: not any(is_running(m["pid"]) for m in members), "every member ends")
     assert "no gateway" in tickrec("marks", code=COULD_NOT_RUN).stderr
 
-    tickrec("up", "--detach", "--port", free_ports())
+    tickrec("up", "--detach", "--port", free_ports() + 50)
     assert "Identical" in tickrec("rerun", mark).stdout
 
 

@@ -8,6 +8,7 @@ from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
 from harness import wait_until
+from ports import free_ports
 
 FLAGS = ["--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-sync",
          "--disable-background-networking", "--disable-component-update",
@@ -36,8 +37,9 @@ class Browser:
         as_root = ["--no-sandbox"] if os.geteuid() == 0 else []  # It will not start otherwise.
         for flag in [*FLAGS, *as_root, f"--user-data-dir={profile}"]:
             options.add_argument(flag)
-        self.driver = webdriver.Chrome(service=Service(shutil.which("chromedriver")),
-                                       options=options)
+        # The port that Selenium would pick may go to another program before the driver listens.
+        service = Service(shutil.which("chromedriver"), port=free_ports() + 99)
+        self.driver = webdriver.Chrome(service=service, options=options)
 
     def all(self, selector):
         return self.driver.find_elements(By.CSS_SELECTOR, selector)

@@ -1,4 +1,5 @@
 """Addresses and ports that no other test uses, even in another run."""
+import functools
 import random
 import socket
 
@@ -25,9 +26,10 @@ def claim_loopback_ip():
     raise AssertionError("no address is free")
 
 
+@functools.cache
 def free_ports():
-    """The first of 100 ports of 127.0.0.1 that nothing uses, for `tickrec up`. They lie below those
-    that the kernel hands out."""
+    """The first of this process's 100 ports of 127.0.0.1, which its tests use in turn. They lie
+    below those that the kernel hands out."""
     for first in range(24000, 32000, 100):
         if not (claim := try_to_claim(f"ports-{first}")):
             continue
