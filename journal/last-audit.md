@@ -27,7 +27,7 @@ A repeat of `servers` on ca046e0e, at a load of 80 to 110, met one such verdict 
 | What | Cause | Was an answer untrue? |
 |---|---|---|
 | The verdict | [The rule for statics](late-set-up.md#caches). The fix leaves the global `account.balance` otherwise before the window, so the graft is refused as `static_set_up` | No. It named step 60, with 104 for 100, and the client had first been sent too much, 104, in step 60. But the known issue's remedy was: `--from` does not help, and the audit had given it. The obstacle's advice speaks of a change to set-up, which this patch lacks |
-| The press, at 1.02 s | Its window had a gap. The uplink asks every recorder that it has used for the missing steps, and gives a frozen one a second (`src/uplink/recall.cpp`) | No. It was saved, and shortened at the gap |
+| The press, at 1.02 s | Its window had a gap. The uplink asks every recorder that it has used for the missing steps, and gives a frozen one a second (`src/uplink/recall.cpp`) | No. It was saved, and shortened at the gap. Such a press now waits a third as long, since no recorder can lengthen its window |
 
 On d404ee94, servers were killed or frozen during 48 sweeps, 85 blames, 8 bisects, 21 batches and 31 backups. No answer was wrong. Two backups exited 3, as unconfirmed.
 `recover` exited 3 four times under the same faults, and then brought back all 48 marks. All 11 cases from reports and 9 on defaults passed, one with g++ 14 and glibc 2.39's headers.

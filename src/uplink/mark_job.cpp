@@ -33,6 +33,12 @@ bool is_of_failure(const format::MarkInfo& mark) {
   return mark.origin() == format::MarkInfo::CRASH || mark.origin() == format::MarkInfo::HANG;
 }
 
+bool is_logged_back_to_a_gap(const format::WindowPlan& plan, const format::LogAccount& account) {
+  return !plan.gaps.empty() && std::ranges::any_of(account.gaps(), [&](const format::Steps& gap) {
+    return Step(gap.last()) == plan.gaps.back().last;
+  });
+}
+
 }  // namespace
 
 MarkJob::MarkJob(MarkContext& context, SpooledMark record)
@@ -172,7 +178,9 @@ os::Task<> MarkJob::recall_distant_past() {
     }
     return plan().whole();
   };
-  co_await recall(context_, record_, take);
+  // What lies before a gap is worth keeping, but cannot make the window longer.
+  const bool is_final = is_logged_back_to_a_gap(plan(), context_.reporter.log_account());
+  co_await recall(context_, record_, take, is_final ? kRecallWait / 3 : kRecallWait);
 }
 
 os::Task<> MarkJob::find_shortcut(os::Duration wait) {

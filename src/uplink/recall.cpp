@@ -4,9 +4,8 @@
 
 namespace tickrec::uplink {
 
-os::Task<> recall(MarkContext& context, const SpooledMark& mark, TakeRecalled take) {
-  // A tester is waiting, so a window is shortened rather than wait longer for its oldest part.
-  constexpr os::Duration kWait = std::chrono::seconds(1);
+os::Task<> recall(MarkContext& context, const SpooledMark& mark, TakeRecalled take,
+                  os::Duration wait) {
   const LiveSession& session = context.session;
   protocol::ListPieces request;
   request.set_session(session.info.id());
@@ -15,7 +14,7 @@ os::Task<> recall(MarkContext& context, const SpooledMark& mark, TakeRecalled ta
   *request.mutable_steps() = format::to_steps(with_aftermath(session, mark));
   os::Group<os::Address, protocol::ListPieces::Reply> calls(session.loop());
   for (const os::Address& to : context.pool.used())
-    calls.add(to, protocol::call(session.host, to, request, kWait));
+    calls.add(to, protocol::call(session.host, to, request, wait));
   while (auto listed = co_await calls.next()) {
     if (listed->outcome && take(*listed->outcome)) break;
   }

@@ -5,9 +5,13 @@
 
 namespace tickrec::uplink {
 
+// A tester is waiting, so a window is shortened rather than wait longer for its oldest part.
+constexpr os::Duration kRecallWait = std::chrono::seconds(1);
+
 // Is given what one recorder has, and says whether that is enough.
 using TakeRecalled = std::function<bool(const protocol::ListPieces::Reply&)>;
 // Asks the session's recorders for pieces of the mark's steps that the history has forgotten.
-os::Task<> recall(MarkContext& context, const SpooledMark& mark, TakeRecalled take);
+os::Task<> recall(MarkContext& context, const SpooledMark& mark, TakeRecalled take,
+                  os::Duration wait = kRecallWait);
 
 }  // namespace tickrec::uplink

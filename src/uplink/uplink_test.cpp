@@ -166,7 +166,7 @@ TEST_F(Streaming, APressThatMeetsTwoSilentRecordersIsAnsweredWithinASecond) {
 }
 
 // An open bug: see docs/known-issues.md.
-TEST_F(Streaming, DISABLED_APressAcrossAGapDoesNotWaitASecondForAFrozenRecorder) {
+TEST_F(Streaming, APressAcrossAGapDoesNotWaitASecondForAFrozenRecorder) {
   start_all();
   play(10s);
   room.lose_next_record();

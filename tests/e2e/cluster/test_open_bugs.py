@@ -7,7 +7,6 @@ from harness import BIN, run
 @pytest.mark.xfail(strict=True, reason="docs/known-issues.md describes it")
 @pytest.mark.parametrize("program, test", [
     ("gateway_test", "Fencing.DISABLED_TheFirstMarkEndsASetUpThoughNoGatewayRuns"),
-    ("uplink_test", "Streaming.DISABLED_APressAcrossAGapDoesNotWaitASecondForAFrozenRecorder"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
     ("gateway_test", "Founding.DISABLED_WaitsForASilentKeeperThatNobodyNames"),
