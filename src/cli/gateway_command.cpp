@@ -83,6 +83,7 @@ struct Gateway {
     const gateway::GatewayOptions options{.listen = listen,
                                           .advertise = settings.advertised(listen),
                                           .peers = settings.gateways,
+                                          .data = settings.data,
                                           .copies = settings.copies};
     gateway::Gateway gateway(host, options, gatekeeper);
 

@@ -24,7 +24,7 @@ struct Founding : SmallCluster {
     for (const std::string& name : emptied) start_recorder(name);
     universe.run_for(20s);
   }
-  // Nothing that they can reach tells them from a new cluster.
+  // Only east's disk can tell them from a new cluster.
   void start_emptied_with_no_witness() {
     running.erase(survivor);
     universe.wires.isolate("west");
@@ -32,7 +32,13 @@ struct Founding : SmallCluster {
     start_gateway("east");
     start_emptied();
   }
+  void cut_power_of(const std::string& gateway) {
+    running.erase(gateway);
+    universe.storage(gateway) = universe.storage(gateway).durable_copy();
+  }
   void found_another() {
+    running.erase("east");
+    universe.storage("east") = {};
     start_emptied_with_no_witness();
     ASSERT_TRUE(confirms());
   }
@@ -69,10 +75,111 @@ TEST_F(Founding, NeedsNoOperatorOnceEveryRecorderHasAnsweredWithAnEmptyDisk) {
   EXPECT_TRUE(release(save_new_mark()));
 }
 
-// An open bug: journal/emptied-keepers.md.
-TEST_F(Founding, DISABLED_WaitsForASilentKeeperThatNobodyNames) {
+TEST_F(Founding, WaitsForASilentKeeperThatOnlyAGatewaysDiskNames) {
   start_emptied_with_no_witness();
   EXPECT_FALSE(confirms());
+}
+
+TEST_F(Founding, StillWaitsAfterGatewaysHaveLostPowerTwiceThoughPressesDoNot) {
+  for (const char* gateway : {"east", "west"}) cut_power_of(gateway);
+  start_emptied_with_no_witness();
+  cut_power_of("east");
+  start_emptied_with_no_witness();
+  EXPECT_FALSE(confirms());
+  auto status = ask(protocol::GetStatus(), "east");
+  EXPECT_FALSE(status->as_of().confirmed());
+  EXPECT_EQ(std::ranges::count_if(status->recorders(), &protocol::RecorderStatus::up), 5);
+  const std::string mark = save_new_mark();
+  universe.wires.heal();
+  start_gateway("west");
+  rebuild();
+  EXPECT_TRUE(release(mark));
+}
+
+TEST_F(Founding, IsNotStoppedByANoteThatHasOutlivedEveryDisk) {
+  emptied.push_back(survivor);
+  destroy_disks();
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  start_emptied();
+  EXPECT_TRUE(release(save_new_mark()));
+}
+
+TEST_F(Founding, IsNotEndedByANoteThatHasOutlivedEveryDisk) {
+  for (const char* gateway : {"east", "west"}) cut_power_of(gateway);
+  emptied.push_back(survivor);
+  destroy_disks();
+  start_emptied();
+  for (const char* gateway : {"east", "west"}) start_gateway(gateway);
+  universe.run_for(20s);
+  EXPECT_TRUE(release(save_new_mark()));
+}
+
+TEST_F(Founding, IsEndedByAGatewayThatStartsLateAndHasNotedASilentKeeper) {
+  cut_power_of("west");
+  found_another();
+  universe.wires.heal();
+  start_gateway("west");
+  EXPECT_FALSE(ask(protocol::GetVersion())->as_of().confirmed());
+  universe.run_for(20s);
+  EXPECT_FALSE(confirms());
+  save_new_mark();
+  rebuild();
+}
+
+TEST_F(Founding, IsEndedByANoteOfASilentMemberThoughEverySeatIsEmptied) {
+  survivor = "abcdef";
+  emptied.clear();
+  auto status = ask(protocol::GetStatus());
+  for (const std::string& keeper : status->keepers()) {
+    emptied.push_back(keeper.substr(0, 1));
+    std::erase(survivor, keeper.front());
+  }
+  cut_power_of("west");
+  found_another();
+  universe.wires.heal();
+  start_gateway("west");
+  universe.run_for(20s);
+  EXPECT_FALSE(confirms());
+  rebuild();
+}
+
+TEST_F(Founding, AtNewAddressesIsEndedByANoteUntilAnOperatorAdmitsAndRebuilds) {
+  running.clear();
+  emptied = {"drill1", "drill2", "drill3"};
+  found_another();
+  universe.wires.heal();
+  start_gateway("west");
+  universe.run_for(20s);
+  EXPECT_FALSE(confirms());
+  EXPECT_EQ(ask(protocol::GetStatus())->awaiting_admission_size(), 3);
+  for (const std::string& name : emptied) ASSERT_TRUE(ask(ledger::AdmitServer(), name));
+  rebuild();
+  EXPECT_TRUE(release(save_new_mark()));
+}
+
+TEST_F(Founding, ByEmptiedMembersThatHadNoSeatsIsEndedByANote) {
+  for (const char* name : {"g", "h", "i", "j", "k", "l"}) start_recorder(name);
+  universe.run_for(1min);
+  emptied = {"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"};
+  auto status = ask(protocol::GetStatus());
+  for (const std::string& keeper : status->keepers()) std::erase(emptied, keeper.substr(0, 1));
+  running.clear();
+  found_another();
+  universe.wires.heal();
+  start_gateway("west");
+  universe.run_for(20s);
+  EXPECT_FALSE(confirms());
+  save_new_mark();
+  rebuild();
+}
+
+TEST_F(Founding, OfADrillKnowsNothingOfTheNoteInACopyOfAGatewaysFolder) {
+  universe.storage("drill") = universe.storage("east").copy();
+  sim::Process& copy = restart("drill");
+  const GatewayOptions options{.listen = "drill:1", .data = "/data"};
+  const Gateway& gateway = copy.start<Gateway>(copy.host(), options, copy.gatekeeper());
+  universe.run_for(20s);
+  EXPECT_TRUE(gateway.status().keepers().empty());
 }
 
 TEST_F(Founding, IsEndedByAGatewayThatWasCutOffAndKnowsOfASilentKeeper) {

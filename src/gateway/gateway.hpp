@@ -25,8 +25,11 @@ struct GatewayOptions {
   os::Address listen;
   os::Address advertise;           // How others reach it. Empty: `listen`.
   std::vector<os::Address> peers;  // Some of the other gateways. This one may be among them.
+  os::Path data;                   // For its note of the ledger. Empty: it keeps none.
   unsigned copies = 3;
   os::Duration tombstone_recency = protocol::kTombstoneRecency;  // As the recorders'. For tests.
+
+  const os::Address& advertised() const { return advertise.empty() ? listen : advertise; }
 };
 
 // Hears every recorder, follows the ledger, answers questions, proposes changes and orders repairs.
@@ -101,7 +104,7 @@ class Gateway {
   os::Host& host_;
   protocol::Gatekeeper& gatekeeper_;
   Index index_;
-  LedgerFeed feed_{host_, index_};
+  LedgerFeed feed_;
   Readiness readiness_;
   Peers peers_;
   Placement placement_;

@@ -28,7 +28,7 @@ class SmallCluster : public ::testing::Test {
   // Everything is told of one gateway only, and finds the other by itself.
   void start_gateway(const std::string& name) {
     sim::Process& process = restart(name);
-    const GatewayOptions options{.listen = name + ":1", .peers = {"east:1"}};
+    const GatewayOptions options{.listen = name + ":1", .peers = {"east:1"}, .data = "/data"};
     process.start<Gateway>(process.host(), options, process.gatekeeper());
     admit_if_new(name);
   }

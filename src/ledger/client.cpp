@@ -59,7 +59,7 @@ os::Task<Submit::Reply> Client::submit(Submit request, os::Duration timeout) {
                         (asking.contains(leader_) || !last_failure.empty()));
     if (request.pass_on()) passing_on = keeper;
     *request.mutable_known() = keepers_;
-    if (rival_heard_ > host_.loop.now() - kTimeToForget) request.mutable_known()->clear_seats();
+    if (!has_lasting_rival()) request.mutable_known()->clear_seats();
     calls.add(keeper,
               protocol::call(host_, keeper, request,
                              std::min<os::Duration>(deadline - host_.loop.now(), time_for_call)));
@@ -80,10 +80,7 @@ os::Task<Submit::Reply> Client::submit(Submit request, os::Duration timeout) {
           reply.known().keepers().lineage() == keepers_.lineage())
         keepers_.Clear();
       learn(reply.known());
-      if (outranks(keepers_, reply.known().keepers())) {
-        if (reply.known().keepers().established())
-          rival_heard_ = std::min(rival_heard_, host_.loop.now());
-      } else if (reply.has_read()) {
+      if (reply.has_read() && !outranks(keepers_, reply.known().keepers())) {
         if (reply.read().confirmed()) rival_heard_ = os::kNever;
         relay_ = leader_.empty() || finished->key == leader_ ? "" : finished->key;
         co_return std::move(reply);
@@ -130,10 +127,14 @@ void Client::learn(const Whereabouts& known) {
   note_emptied_seat(known);
   learn(known.keepers());
   learn(known.recorder());
+  if (known.keepers().established() && outranks(keepers_, known.keepers()))
+    rival_heard_ = std::min(rival_heard_, host_.loop.now());
   if (!known.leader().empty() && known.keepers().lineage() == keepers_.lineage() &&
       known.keepers().since() >= keepers_.since())
     leader_ = known.leader();
 }
+
+bool Client::has_lasting_rival() const { return rival_heard_ <= host_.loop.now() - kTimeToForget; }
 
 // A lineage is forgotten once all its seats have new recorders, which have never heard of it.
 void Client::note_emptied_seat(const Whereabouts& known) {
@@ -144,7 +145,8 @@ void Client::note_emptied_seat(const Whereabouts& known) {
       known.keepers().lineage() == keepers_.lineage())
     return;
   emptied_seats_.insert(seat);
-  if (std::cmp_equal(emptied_seats_.size(), keepers_.seats_size())) keepers_.Clear();
+  if (std::cmp_equal(emptied_seats_.size(), keepers_.seats_size()) && may_forget())
+    keepers_.Clear();
 }
 
 void Client::learn(const Keepers& keepers) {
@@ -180,7 +182,8 @@ os::Task<> Client::search() {
 os::Task<> Client::compare_with(std::vector<os::Address> recorders, bool always) {
   FindLedger question;
   // Word of a ledger that is gone would keep empty recorders from founding one.
-  if (always || !leader_.empty()) *question.mutable_known()->mutable_keepers() = keepers_;
+  if (always || !leader_.empty() || has_lasting_rival())
+    *question.mutable_known()->mutable_keepers() = keepers_;
   os::Group<os::Address, FindLedger::Reply> calls(host_.loop);
   for (const os::Address& recorder : recorders)
     calls.add(recorder, protocol::call(host_, recorder, question, kAnswerTime));

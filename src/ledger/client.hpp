@@ -36,6 +36,9 @@ class Client {
   os::Task<protocol::ReadLedger::Reply> read(protocol::ReadLedger request,
                                              os::Duration timeout = kTimeout);
 
+  // Asked before it forgets a ledger whose seats have all been emptied, for one of lower rank.
+  std::function<bool()> may_forget = [] { return true; };
+
   // The newest that it has heard of, at their latest addresses. No seats, if it has heard of no
   // ledger.
   const Keepers& keepers() const { return keepers_; }
@@ -58,11 +61,14 @@ class Client {
   void learn(const protocol::RecorderInfo& recorder);
   // Asks a few seeds where the ledger is. It does not throw.
   os::Task<> search();
-  // The same for these recorders. They are told what it knows if it hears a leader, or `always`.
+  // The same for these recorders. They are told what it knows if it hears a leader, or has long
+  // heard only a ledger of lower rank, or `always`.
   os::Task<> compare_with(std::vector<os::Address> recorders, bool always = false);
 
  private:
   os::Task<Submit::Reply> submit(Submit request, os::Duration timeout);
+  // A ledger of lower rank has been heard of for so long that it should be told of this one.
+  bool has_lasting_rival() const;
   void note_emptied_seat(const Whereabouts& known);
   os::Address next_to_ask(const std::set<os::Address>& asking, uint64_t& turn) const;
 
@@ -70,7 +76,7 @@ class Client {
   Seeds seeds_;
   Keepers keepers_;
   std::set<int> emptied_seats_;
-  os::Time rival_heard_ = os::kNever;  // When a seat first answered for a ledger of lower rank.
+  os::Time rival_heard_ = os::kNever;  // When a ledger of lower rank was first heard of.
   os::Address leader_;
   os::Address relay_;
   os::Address fenced_copy_;

@@ -107,9 +107,9 @@ void Admitter::omit_strangers(protocol::Inventory::Reply& reply) const {
 
 uint64_t Admitter::admitted_to(const protocol::Inventory& inventory) const {
   const LedgerFeed& feed = proposer_.feed();
-  const bool is_news = ledger::is_stranger(feed.keepers(), inventory.usage()) && feed.is_loaded() &&
+  const bool is_news = ledger::is_stranger(feed.keepers(), inventory.usage()) &&
                        is_admitted(inventory.recorder().address());
-  return is_news ? feed.loaded_origin() : 0;
+  return is_news ? feed.admitting_origin() : 0;
 }
 
 os::Task<> Admitter::require_admitted() {

@@ -20,7 +20,8 @@ constexpr auto kRefreshTime = 2s;  // A read waits this long for a quorum.
 constexpr os::Duration kHopelessTime = 200ms;
 constexpr auto kPurgesTime = 500ms;
 constexpr int kTriesToConfirm = 4;
-constexpr int kMostWitnesses = 32;
+constexpr size_t kMostWitnesses = 32;
+constexpr auto kNotePeriod = 1s;
 
 std::vector<Bytes> followed_rows() {
   using namespace ledger;
@@ -30,15 +31,54 @@ std::vector<Bytes> followed_rows() {
 
 }  // namespace
 
-LedgerFeed::LedgerFeed(os::Host& host, Index& index)
+LedgerFeed::LedgerFeed(os::Host& host, Index& index, NoteFile note_file)
     : host_(host),
       index_(index),
       client_(host, [this] { return seeds(); }),
       follower_(host, client_, followed_rows(), as_owner()),
+      note_file_(std::move(note_file)),
+      started_(host.loop.now()),
       round_wanted_(host.loop),
       round_done_(host.loop),
       tasks_(host.loop) {
+  client_.may_forget = [this] { return hears_every_witness(); };
+  recall(note_file_.read());
+  tasks_.spawn(keep_noting());
   tasks_.spawn(keep_settling_doubts());
+}
+
+// The gateway then treats emptied recorders as one does that has only been cut off.
+void LedgerFeed::recall(LedgerNote note) {
+  // Any recorder's word of the same ledger counts for more, since backups may have been restored.
+  note.mutable_keepers()->set_since(note.keepers().lineage().rebuilt_after());
+  client_.learn(note.keepers());
+  recalled_witnesses_.insert(note.witnesses().begin(), note.witnesses().end());
+  loaded_lineage_ = note.admitted_by();
+  for (const os::Address& address : note.admitted())
+    index_.hear_row(ledger::admission_key(address), "");
+}
+
+LedgerNote LedgerFeed::make_note() const {
+  LedgerNote note;
+  if (keepers().established()) *note.mutable_keepers() = keepers();
+  *note.mutable_witnesses() = witnesses().recorders();
+  if (loaded_lineage_.origin() == 0) return note;
+  *note.mutable_admitted_by() = loaded_lineage_;
+  for (const auto& [address, snapshot] : index_.admitted()) note.add_admitted(address);
+  return note;
+}
+
+os::Task<> LedgerFeed::keep_noting() {
+  for (Bytes noted = make_note().SerializeAsString();;) {
+    const LedgerNote note = make_note();
+    bool has_written = false;
+    if (note.SerializeAsString() != noted) has_written = co_await note_file_.write(note);
+    if (has_written) {
+      noted = note.SerializeAsString();
+    } else {
+      co_await client_.moved().wait_for(kNotePeriod);
+    }
+  }
 }
 
 ledger::Follower::Owner LedgerFeed::as_owner() {
@@ -57,6 +97,7 @@ ledger::Follower::Owner LedgerFeed::as_owner() {
   const auto on_loaded = [this] {
     hand_over_lost_rows();
     index_.end_snapshot();
+    recalled_witnesses_.clear();
     versions_.add(host_.loop.now(), version());
   };
   return {on_row, on_restart, on_loaded};
@@ -100,20 +141,36 @@ std::vector<os::Address> LedgerFeed::seeds() const {
 }
 
 ledger::NameWitnesses::Reply LedgerFeed::witnesses() const {
-  ledger::NameWitnesses::Reply reply;
+  std::set<os::Address> named = recalled_witnesses_;
   const bool is_established = keepers().established();
   if (is_established) {
-    for (const protocol::RecorderInfo& seat : keepers().seats())
-      reply.add_recorders(seat.address());
+    for (const protocol::RecorderInfo& seat : keepers().seats()) named.insert(seat.address());
   }
   for (const auto& [id, recorder] : index_.fleet().all()) {
-    const uint64_t origin = recorder.usage.admitted_to();
+    if (named.size() >= kMostWitnesses) break;
+    const uint64_t origin =
+        index_.member(id).joined() ? loaded_lineage_.origin() : recorder.usage.admitted_to();
     if (origin != 0 && !recorder.fenced && !recorder.is_given_up() &&
         (is_established || origin != keepers().lineage().origin()))
-      reply.add_recorders(recorder.info.address());
-    if (reply.recorders_size() == kMostWitnesses) break;
+      named.insert(recorder.info.address());
   }
+  ledger::NameWitnesses::Reply reply;
+  reply.mutable_recorders()->Assign(named.begin(), named.end());
   return reply;
+}
+
+bool LedgerFeed::hears_every_witness() const {
+  const std::vector<os::Address> heard = seeds();
+  return std::ranges::all_of(witnesses().recorders(), [&](const os::Address& witness) {
+    return std::ranges::count(heard, witness) > 0;
+  });
+}
+
+// An admission in the note may have lapsed, so the keepers get their time to answer first.
+uint64_t LedgerFeed::admitting_origin() const {
+  const bool has_only_note =
+      index_.marks().snapshot() == 0 && host_.loop.now() >= started_ + kSilence;
+  return is_loaded() || has_only_note ? loaded_lineage_.origin() : 0;
 }
 
 bool LedgerFeed::is_in_touch() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "gateway/index/index.hpp"
+#include "gateway/index/note_file.hpp"
 #include "gateway/index/recent_versions.hpp"
 #include "ledger/follower.hpp"
 #include "ledger/hand_over.hpp"
@@ -11,7 +12,8 @@ namespace tickrec::gateway {
 // in the ledger's order and nothing else from here, so it could as well keep them on a disk.
 class LedgerFeed {
  public:
-  LedgerFeed(os::Host& host, Index& index);
+  // It starts from what `note_file` says, and keeps that up to date.
+  LedgerFeed(os::Host& host, Index& index, NoteFile note_file);
 
   // Returns once the index has every change that was acknowledged before the call. Throws
   // kUnavailable, with the reason.
@@ -34,8 +36,8 @@ class LedgerFeed {
   os::Task<> reach(uint64_t entry);
 
   bool is_loaded() const { return follower_.is_loaded(); }
-  // Of the ledger that the index last loaded, or 0.
-  uint64_t loaded_origin() const { return loaded_lineage_.origin(); }
+  // Of the ledger that has admitted the index's addresses. 0 if they cannot be vouched for now.
+  uint64_t admitting_origin() const;
   // Whether a quorum has answered in the last few seconds.
   bool is_in_touch() const;
   // Why the last confirm() failed.
@@ -52,7 +54,7 @@ class LedgerFeed {
 
   ledger::Client& client() { return client_; }
   const ledger::Keepers& keepers() const { return client_.keepers(); }
-  // The keepers, and some recorders that have said that they belong to a ledger, up or not.
+  // The keepers, and some recorders that are known to belong to a ledger, up or not.
   ledger::NameWitnesses::Reply witnesses() const;
   // Those of marks from `first` to `last`, in order, and up to `limit`. Throws kUnavailable.
   os::Task<std::vector<format::Tombstone>> read_purges(MarkId first, MarkId last, size_t limit);
@@ -60,6 +62,10 @@ class LedgerFeed {
  private:
   std::vector<os::Address> seeds() const;
   ledger::Follower::Owner as_owner();
+  bool hears_every_witness() const;
+  void recall(LedgerNote note);
+  LedgerNote make_note() const;
+  os::Task<> keep_noting();
   void hand_over_lost_rows();
   os::Task<> hand_over_edits(ledger::HandOver edits);
   bool is_hopeless() const;
@@ -74,7 +80,10 @@ class LedgerFeed {
   RecentVersions versions_;
   ledger::Client client_;
   ledger::Follower follower_;
-  ledger::Lineage loaded_lineage_;
+  ledger::Lineage loaded_lineage_;  // The last that was, even before a restart.
+  NoteFile note_file_;
+  const os::Time started_;
+  std::set<os::Address> recalled_witnesses_;  // Until a ledger has been loaded.
   size_t edits_under_way_ = 0;  // Hand-overs of them.
   std::string trouble_;
   uint64_t settled_snapshot_ = 0;

@@ -9,7 +9,6 @@ from harness import BIN, run
     ("gateway_test", "Fencing.DISABLED_TheFirstMarkEndsASetUpThoughNoGatewayRuns"),
     ("recorder_test", "Scrub.DISABLED_ReadsALargeDiskWithinAMinute"),
     ("capture_test", "Capture.DISABLED_AShortLivedWriteThatHasNoMarkIsHashedOrNoticed"),
-    ("gateway_test", "Founding.DISABLED_WaitsForASilentKeeperThatNobodyNames"),
 ])
 def test_in_cpp(program, test):
     run(BIN / program, "--gtest_also_run_disabled_tests", f"--gtest_filter={test}", env=None)

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "gateway/index/ledger_note.pb.h"
+#include "os/host.hpp"
+
+namespace tickrec::gateway {
+
+// The file by which a gateway still knows of the ledger after a restart. A gateway must work
+// without it, so nothing here throws: trouble is logged.
+class NoteFile {
+ public:
+  // With no folder, nothing is kept. A note counts only under the `authority` and at the `address`
+  // with which it was written, so a copy of it leads no drill to the live ledger (rule 30).
+  NoteFile(os::Host& host, os::Path folder, std::string_view authority, const os::Address& address);
+
+  // An empty one, if there is none that counts.
+  LedgerNote read() const;
+  // One at a time. False if it failed. A power loss leaves this note or the one before.
+  os::Task<bool> write(LedgerNote note);
+
+ private:
+  Bytes header_of(BytesView payload) const;
+  os::Task<> replace(Bytes content);
+
+  os::Host& host_;
+  os::Path folder_;
+  uint64_t seed_;
+  bool is_failing_ = false;
+};
+
+}  // namespace tickrec::gateway
