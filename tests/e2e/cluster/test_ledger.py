@@ -102,6 +102,36 @@ def test_a_lost_quorum_is_rebuilt_with_every_mark(make_cluster, tmp_path):
     assert owner(cluster, kept) == owner(cluster, released) == "ana"
 
 
+def test_emptied_recorders_wait_for_a_survivor_that_only_a_gateways_disk_names(tmp_path):
+    cluster = Cluster(tmp_path / "cluster", recorders=3, gateways=1)
+    try:
+        cluster.start()
+        [gateway], survivor = cluster.gateways, cluster.add("recorder").start()
+        owned_mark(cluster)
+        note = gateway.data / "ledger-note"
+        wait_until(lambda: note.exists() and note.read_bytes().count(survivor.listen.encode()) > 1,
+                   "the gateway has noted it as admitted, and as a member")
+        for server in (gateway, survivor, *cluster.recorders):
+            server.kill()
+        gateway.start()
+        wait_until(lambda: keepers(cluster), "the gateway serves")
+        for recorder in cluster.recorders:
+            shutil.rmtree(recorder.data)
+            recorder.start()
+        waits = f'no ledger is founded while this recorder is silent" address={survivor.listen}'
+        wait_until(lambda: all(waits in r.log.read_text() for r in cluster.recorders), "they wait")
+        cluster.wait_ready()
+        [mark] = Recorded(cluster, 100, steps=200).marks
+        cluster.tickrec("edit", mark, "--owner", "bo", code=COULD_NOT_RUN)
+
+        assert cluster.json("rebuild")["rebuilt"]
+        wait_until(lambda: cluster.json("status", code=None).get("ledger", {}).get("confirmed"),
+                   "the ledger takes changes")
+        cluster.tickrec("edit", mark, "--owner", "bo")
+    finally:
+        cluster.close()
+
+
 def test_a_mistyped_id_is_known_to_change_nothing_while_a_recorder_is_silent(make_cluster):
     cluster = make_cluster(recorders=5, gateways=2)
     mark = owned_mark(cluster)
