@@ -7,7 +7,7 @@ namespace {
 
 // No recorder has seeds, so only the gateways can name the survivor.
 struct Founding : SmallCluster {
-  Founding() {
+  Founding() : SmallCluster("/data") {
     save_mark({"d", "e", "f"});
     universe.run_for(2min);
     survivor = ask(protocol::GetStatus())->keepers(0).substr(0, 1);
@@ -176,7 +176,7 @@ TEST_F(Founding, ByEmptiedMembersThatHadNoSeatsIsEndedByANote) {
 TEST_F(Founding, OfADrillKnowsNothingOfTheNoteInACopyOfAGatewaysFolder) {
   universe.storage("drill") = universe.storage("east").copy();
   sim::Process& copy = restart("drill");
-  const GatewayOptions options{.listen = "drill:1", .data = "/data"};
+  const GatewayOptions options{.listen = "drill:1", .data = gateway_data};
   const Gateway& gateway = copy.start<Gateway>(copy.host(), options, copy.gatekeeper());
   universe.run_for(20s);
   EXPECT_TRUE(gateway.status().keepers().empty());

@@ -18,7 +18,8 @@ class SmallCluster : public ::testing::Test {
   static constexpr uint64_t kBudgetBytes = 20'000'000;
   enum class Purging : uint8_t { kLater, kNow };
 
-  SmallCluster() {
+  // With no folder, a gateway forgets all when it restarts.
+  explicit SmallCluster(os::Path gateway_folder = {}) : gateway_data(std::move(gateway_folder)) {
     log::set_level(log::Level::kOff);
     for (const char* name : {"east", "west"}) start_gateway(name);
     for (const char* name : {"a", "b", "c", "d", "e", "f"}) start_recorder(name);
@@ -28,7 +29,7 @@ class SmallCluster : public ::testing::Test {
   // Everything is told of one gateway only, and finds the other by itself.
   void start_gateway(const std::string& name) {
     sim::Process& process = restart(name);
-    const GatewayOptions options{.listen = name + ":1", .peers = {"east:1"}, .data = "/data"};
+    const GatewayOptions options{.listen = name + ":1", .peers = {"east:1"}, .data = gateway_data};
     process.start<Gateway>(process.host(), options, process.gatekeeper());
     admit_if_new(name);
   }
@@ -162,6 +163,7 @@ class SmallCluster : public ::testing::Test {
     return machines;
   }
 
+  const os::Path gateway_data;
   sim::Universe universe;
   std::map<std::string, sim::Process> running;
   sim::Process user{universe, "desk", protocol::Role::kOperator};

@@ -341,6 +341,7 @@ Verdict run_changes(uint64_t seed) {
     if (random.chance(0.5)) drawn.ledger.keeper_patience = 2s;
     if (random.chance(0.5)) drawn.ledger.recent_bytes = drawn.ledger.page_bytes = 2'000;
     if (seed % 2 == 1) drawn.small_fleet = 0;
+    if (seed % 3 < 2) drawn.gateway_data = "/gateway";
     return drawn;
   };
   return Scenario(seed, shape, {.rounds = 2, .between_events = 300ms, .changes = true}).run();

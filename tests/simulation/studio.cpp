@@ -44,7 +44,7 @@ Node Studio::gateway_node(const std::string& machine) {
             booted[address] = universe.now();
             const gateway::GatewayOptions options{.listen = address,
                                                   .peers = gateway_addresses,
-                                                  .data = "/gateway",
+                                                  .data = shape.gateway_data,
                                                   .tombstone_recency = shape.tombstone_recency};
             process.start<gateway::Gateway>(process.host(), options, process.gatekeeper());
           }};

@@ -20,6 +20,7 @@ struct Shape {
   double mark_share = 0.5;
   os::Duration tombstone_recency = protocol::kTombstoneRecency;
   ledger::Options ledger;
+  os::Path gateway_data;  // Empty: a gateway forgets all when it restarts.
   size_t small_fleet = recorder::RecorderOptions().small_fleet;  // 0 gives any fleet registrars.
 };
 
