@@ -46,6 +46,16 @@ The reason is now part of the ledger's answer. The seed has the same history thr
 In seed 306228 an edit was refused for the value that its maker had just been shown. The gateway had begun a snapshot while it looked for the mark, and showed a new edit beside the version from before.
 Such an answer is no longer confirmed. The seed has the same history up to that answer, and passes. It has no test of its own.
 
+## A blank copy that joined the set-up
+
+In seed 306374 a gateway waits for a deleted clone. That was a copy of a folder which had no mark and had heard of no ledger. It started as a new recorder 13 s before the set-up ended, since the only gateway had been down.
+An empty folder would have joined then too, since [a drill that starts during the set-up is part of it](../admission.md#what-no-design-ends). And a gateway must wait for a silent member. So the check was wrong.
+
+It now allows that wait only if an autopsy of the folder found it blank, and a chosen entry admitted its address by the set-up's end. It then gives the recorder up, and every gateway must forget it.
+The seed has the same history, and passes. No clone may take a mark or vote, as before, though such a one could rightly do so.
+
+What stays open is that only a gateway ends the set-up at the first mark. Recorders could, but that would shut out a gateway that starts late, and would still take seconds and a quorum. It was not tried, and `test_open_bugs.py` has it.
+
 ## Later runs
 
 | Code | Seeds | Failed |
@@ -54,12 +64,9 @@ Such an answer is no longer confirmed. The seed has the same history up to that 
 | e5262dd7 | 667 | In 200573 a gateway waits for a destroyed disk, and no other check fails. As in 20320, [it is right to wait](recorders-left-unasked.md) |
 | With the fix for emptied keepers, from seed 300000 | 2,212 | None |
 | With one more check, from 303000 | 1,057 | 303673, above |
-| With its fix, from 306000 | 1,599 | 306228, above, and 306374 |
-
-**Seed 306374 was not mended.** A gateway waits for a deleted clone. That was a copy of a folder with no marks, which started as a new recorder 13 s before the set-up ended, since the only gateway had been down.
-[A drill that starts during the set-up is part of it](../admission.md#what-no-design-ends), but the simulation's check does not allow for that.
+| With its fix, from 306000 | 1,599 | 306228 and 306374, above |
 
 A seed takes about 5 s of a core, and 10,000 were not run.
 
 **Test.** `LateChanges.AnEditThatWaitedForAQuorumIsNotPutBeforeAnOlderOne` and the one after it, `Judge.TakesWideningsWhenItIsFull`, `Widening.WhoseHoldersAreUnheardMakesItsMarkShortAtOnce`,
-`Linearizability.FindsWhichOfManyOverlappingWritesCameLast` and `Membership.ARebuildIsNotPutOffByALedgerThatEmptiedKeepersHaveJustFounded`.
+`Fencing.ACopyOfABlankFolderIsANewRecorderAndJoinsOnlyDuringTheSetUp`, `Linearizability.FindsWhichOfManyOverlappingWritesCameLast` and `Membership.ARebuildIsNotPutOffByALedgerThatEmptiedKeepersHaveJustFounded`.

@@ -158,6 +158,32 @@ TEST_F(Fencing, DISABLED_TheFirstMarkEndsASetUpThoughNoGatewayRuns) {
   EXPECT_EQ(status().recorders_size(), 6);
 }
 
+TEST_F(Fencing, ACopyOfABlankFolderIsANewRecorderAndJoinsOnlyDuringTheSetUp) {
+  universe.wires.isolate("drill");
+  start_recorder("drill");
+  universe.run_for(kSettle);
+  const auto try_copy = [this](const char* name) {
+    universe.storage(name) = universe.storage("drill").copy();
+    start_recorder(name);
+    universe.run_for(kSettle);
+    const bool joined = has_joined(name);
+    stop({name});
+    return joined;
+  };
+  EXPECT_TRUE(try_copy("drill-early"));
+  begin_use();
+  EXPECT_FALSE(try_copy("drill-late"));
+  universe.run_for(30s);
+  EXPECT_EQ(status().recorders_size(), 7);
+
+  protocol::Drain give_up;
+  give_up.set_recorder("drill-early:1");
+  give_up.set_change(protocol::Drain::LOST);
+  ASSERT_TRUE(ask(give_up));
+  universe.run_for(kSettle);
+  EXPECT_EQ(status().recorders_size(), 6);
+}
+
 TEST_F(Fencing, ARecorderThatCannotHearThatItMustWaitIsOfferedToNoRoom) {
   begin_use();
   for (const char* live : {"a", "b", "c", "d", "e", "f"}) universe.wires.cut("drill", live);

@@ -200,13 +200,19 @@ void Audit::check_usage() {
 }
 
 // A gateway cannot tell such a press from a saved mark whose last disk is only unmounted
-// (journal/bugs/recorders-left-unasked.md). It may wait for no other, nor after an operator's word.
+// (journal/bugs/recorders-left-unasked.md). Nor can a set-up tell a copy of a blank folder from a
+// new recorder (journal/admission.md). It may wait for no other, nor after an operator's word.
 void Audit::check_wait(const os::Address& gateway, const protocol::RecorderInfo& awaited) {
   auto successor = engineer_.ask_now(awaited.address(), protocol::Ping());
-  if (!successor || successor->recorder().id() == awaited.id() ||
-      !had_the_last_of_a_failed_press(gateway, RecorderId(awaited.id())))
+  if (!successor && referee_.blank_clones.contains(awaited.address()) &&
+      referee_.admitted_in_set_up.contains(awaited.address())) {
+    referee_.reach("a blank copy that had joined the set-up was given up");
+  } else if (successor && successor->recorder().id() != awaited.id() &&
+             had_the_last_of_a_failed_press(gateway, RecorderId(awaited.id()))) {
+    referee_.reach("a failed press's last disk was given up");
+  } else {
     return referee_.require(false, "with no fault, a gateway waits for {}", awaited.address());
-  referee_.reach("a failed press's last disk was given up");
+  }
   sim::Process desk(studio_.universe, "auditor", protocol::Role::kOperator);
   protocol::Drain give_up;
   give_up.set_recorder(to_hex(awaited.id()));

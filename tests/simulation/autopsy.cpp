@@ -28,6 +28,9 @@ class Examiner {
 
   Remains examine(const os::Address& recorder) {
     read_tombstones(recorder);
+    const ledger::FindLedger question;
+    const auto found = process_.run(protocol::call(process_.host(), recorder, question, 10s));
+    remains_.knows_a_ledger = found.known().keepers().has_lineage();
     for (const MarkId& mark : std::set(marks_)) {
       protocol::ListHolds request;
       request.set_mark(mark.bytes());

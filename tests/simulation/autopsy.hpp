@@ -14,6 +14,7 @@ struct Remains {
   std::map<HoldId, MarkId> holds;  // Those whose every object can be read.
   std::set<MarkId> released;
   std::set<HoldId> withdrawn;
+  bool knows_a_ledger = false;
 };
 
 // Finds out by starting the production recorder on `disk`, in a universe of its own. Only holds

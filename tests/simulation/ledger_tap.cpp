@@ -76,7 +76,10 @@ void LedgerTap::check_chosen(const ledger::Head& head) {
   check_quorum(proposal->second);
   for (const protocol::LedgerRow& row : proposal->second.entry.rows()) {
     if (row.key().starts_with(ledger::kPurgeRows)) purged_.insert(ledger::mark_in(row.key()));
+    if (row.key().starts_with(ledger::kAdmissionRows) && !referee_.set_up_is_over)
+      referee_.admitted_in_set_up.insert(row.key().substr(ledger::kAdmissionRows.size()));
   }
+  if (head.keepers().in_use()) referee_.set_up_is_over = true;
   if (head.keepers().since() == head.clock().entry()) referee_.reach("the keepers changed");
 }
 

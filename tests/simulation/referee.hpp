@@ -87,6 +87,10 @@ class Referee {
   std::map<HoldId, SeenHold> holds;
   std::map<HoldId, std::set<os::Address>> ever_held;
   std::set<MarkId> enrolled;
+  // Started during the set-up, from folders that had no mark and knew of no ledger.
+  std::set<os::Address> blank_clones;
+  std::set<os::Address> admitted_in_set_up;
+  bool set_up_is_over = false;  // By an entry that was chosen.
   bool ledger_was_full = false;
   os::Time repair_refused = os::Time::min();  // When a recorder last had no room for one.
   uint64_t refusals = 0;                      // Of presses.

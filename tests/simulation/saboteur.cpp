@@ -2,6 +2,7 @@
 
 #include "base/log.hpp"
 #include "os/address.hpp"
+#include "simulation/autopsy.hpp"
 
 namespace tickrec::simulation {
 
@@ -349,6 +350,12 @@ void Saboteur::clone() {
       if (identity == backup.names.end() || identity->second->durable.size == 0) return;
       Node& clone = studio_.start_clone(machine + ":7410", backup);
       log::info("CLONED", "machine", machine, "as", clone.machine);
+      if (!referee_.set_up_is_over) {
+        const Remains original = autopsy(backup.copy(), studio_.recorder_at(machine + ":7410"),
+                                         [](auto&) { return true; });
+        if (original.holds.empty() && !original.knows_a_ledger)
+          referee_.blank_clones.insert(clone.machine + ":7410");
+      }
       later([&clone] { clone.process.reset(); });
     });
   }

@@ -84,7 +84,7 @@ class LedgerFeed {
   NoteFile note_file_;
   const os::Time started_;
   std::set<os::Address> recalled_witnesses_;  // Until a ledger has been loaded.
-  size_t edits_under_way_ = 0;  // Hand-overs of them.
+  size_t edits_under_way_ = 0;                // Hand-overs of them.
   std::string trouble_;
   uint64_t settled_snapshot_ = 0;
   uint64_t unexpected_ends_ = 0;  // Those that only a doubt has brought to light.
