@@ -123,10 +123,16 @@ os::Task<> Leader::stand() {
     if (!is_chosen) co_return;
   }
 
-  // New keepers have promised nothing.
-  Recruiter recruiter(host_, options_, copies_, self_, replica_, canvasser_, work_);
+  // With one keeper dead, any other's stall can fail a round. That must not save the dead one's
+  // seat.
+  if (std::exchange(led_keepers_since_, keepers_since) != keepers_since ||
+      last_led_ + options_.keeper_patience < host_.loop.now())
+    led_since_ = host_.loop.now();
+  Recruiter recruiter(host_, options_, copies_, self_, replica_, canvasser_, led_since_, work_);
   next_tick_ = host_.loop.now();
+  // New keepers have promised nothing.
   while (replica_.head().keepers().since() == keepers_since) {
+    last_led_ = host_.loop.now();
     const uint64_t before = replica_.entry();
     const os::Time next_beat = host_.loop.now() + kHeartbeat;
     const Batch batch = take_batch();

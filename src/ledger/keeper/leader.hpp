@@ -59,6 +59,10 @@ class Leader {
   Bytes led_from_;             // The hash of the head at which `ballot_` may propose.
   Bytes last_made_;            // The hash of the last entry that it made and saw chosen.
   uint64_t steady_since_ = 0;  // The first of the entries that it has made in a row.
+  // It has led the keepers of this entry between these two times, with only short breaks.
+  uint64_t led_keepers_since_ = 0;
+  os::Time led_since_ = os::Time::min();
+  os::Time last_led_ = os::Time::min();
   os::Time next_tick_;
   os::Time next_attempt_ = os::Time::min();
   std::string why_no_quorum_;

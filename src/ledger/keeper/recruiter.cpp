@@ -21,7 +21,7 @@ constexpr size_t kOthersToTry = 16;
 
 Recruiter::Recruiter(os::Host& host, const Options& options, unsigned copies,
                      const RecorderInfo& self, Replica& replica, const Canvasser& canvasser,
-                     os::Signal& ready)
+                     os::Time watched_since, os::Signal& ready)
     : host_(host),
       options_(options),
       copies_(copies),
@@ -29,7 +29,7 @@ Recruiter::Recruiter(os::Host& host, const Options& options, unsigned copies,
       replica_(replica),
       canvasser_(canvasser),
       ready_(ready),
-      started_(host.loop.now()),
+      watched_since_(watched_since),
       woken_(host.loop),
       tasks_(host.loop) {
   tasks_.spawn(keep_reviewing());
@@ -80,7 +80,7 @@ std::vector<Candidate> Recruiter::list_candidates() const {
     if (!member.ParseFromString(value) || !member.joined() || !is_at_work(member)) continue;
     const RecorderInfo& recorder = member.recorder();
     if (is_seated(recorder)) {
-      const os::Time heard = std::max(started_, canvasser_.last_agreed(recorder.id()));
+      const os::Time heard = std::max(watched_since_, canvasser_.last_agreed(recorder.id()));
       const bool is_silent = heard + options_.keeper_patience < host_.loop.now();
       candidates.push_back({recorder, is_silent || canvasser_.is_too_small(recorder)
                                           ? Standing::kSeatedButUnfit

@@ -11,9 +11,10 @@ class Recruiter {
   using Seats = std::vector<protocol::RecorderInfo>;
 
   // All of these must outlive it. `ready` is notified when there are better seats.
+  // A keeper's silence counts from `watched_since`.
   Recruiter(os::Host& host, const Options& options, unsigned copies,
             const protocol::RecorderInfo& self, Replica& replica, const Canvasser& canvasser,
-            os::Signal& ready);
+            os::Time watched_since, os::Signal& ready);
 
   // They differ from the keepers', and a quorum of them has just been heard to have the ledger.
   const std::optional<Seats>& better_seats() const { return better_seats_; }
@@ -39,7 +40,7 @@ class Recruiter {
   Replica& replica_;
   const Canvasser& canvasser_;
   os::Signal& ready_;
-  const os::Time started_;
+  const os::Time watched_since_;
   std::map<Bytes, os::Time> unfit_until_;  // Those that could not take a copy.
   std::optional<Seats> better_seats_;
   bool is_review_due_ = false;

@@ -80,6 +80,25 @@ TEST_F(Keepers, AllCanBeReplacedOneByOneWithNoOperator) {
   expect_all_rows();
 }
 
+TEST_F(Keepers, ADeadOneIsReplacedThoughTheOthersKeepStalling) {
+  start(6);
+  ASSERT_TRUE(has_keepers(5));
+  Machine& dead = leader();
+  dead.crash();
+  for (size_t stall = 0; stall < 20; ++stall) {
+    Machine& stalled = machines()[universe.random().below(machines().size())];
+    if (&stalled == &dead) continue;
+    stalled.process().pause();
+    universe.run_for(1200ms);
+    stalled.process().resume();
+    universe.run_for(1s);
+  }
+  ASSERT_TRUE(write_row());
+  EXPECT_EQ(std::ranges::count(ledger.keepers().seats(), dead.address(),
+                               &protocol::RecorderInfo::address),
+            0);
+}
+
 TEST_F(Keepers, OneThatIsDrainedGivesUpItsSeatAndThenItsRows) {
   start(4);
   for (int i = 0; i < 100; ++i) ASSERT_TRUE(write_row(3000));
