@@ -52,6 +52,9 @@ These were argued, and not built.
 - **The first version of that stopped F8.** The gateway had replaced its rows with the new ledger's, so it could no longer tell an emptied recorder that its address was admitted. A new test found it.
 - **The note alone left two gaps,** which a gateway that was cut off had too. It told a rival ledger of the old one only at the old keepers' addresses, which may all be silent. Now it tells any recorder that it asks.
   And it forgot the old ledger once the seats were emptied, though another member was silent. Now it must hear every recorder that it names, as a founder must.
+- **A model that tried it on real processes found two more.** The new ledger went on confirming for other gateways during those 10 s. And once it had run for longer than the old one, it outranked that, and the noting gateway went over to it.
+  Now the gateway **disputes** it: its keepers confirm nothing for 2 s, which the gateway renews. One of higher rank is disputed only if it has keepers at noted addresses, none of the noted keepers, and no rebuild. So a drill's gateway cannot stop the live ledger.
+  That dispute ends when every noted recorder is heard, at a rebuild, or when the gateway stops. Raising the noted ledger's rank would have been simpler, but wrong if the other is the true one, on disks that were only unmounted.
 
 ## What is left
 
@@ -60,13 +63,13 @@ Emptied recorders still found a ledger if all their seeds are among them, no sur
 No design without a new set-up step can stop that. Take a cluster that is really new, with the same settings, in which the silent machines were never started.
 Every server that answers has the same disk and settings in both, and gets the same messages. So it does the same in both, and the new cluster must found a ledger.
 It must do so with no gateway up, since recorders keep the ledger without one. Rooms, workers and commands keep nothing of the ledger.
-A folder at another address is no witness either, by rule 30: it may be a drill's copy, which must not be able to stop a cluster.
+A folder at another address is no witness either, by rule 30: it may be a drill's copy, which must not be able to stop a cluster. A model that wrote none of this agreed with the argument.
 
 Until they hear of the old ledger, they answer as the new cluster that they seem to be: it has none of the old marks or revocations.
-A gateway that knows of the old one takes no answer from theirs, and ends it after 10 s. It needs that time to find out whether every disk was emptied, in which case theirs is the right one.
-Theirs also goes on if it [outranks](../docs/internals/ledger.md#how-it-starts) the old one by then, and takes over the survivors' rows.
+A gateway that knows of the old one takes no answer from theirs, and disputes it as soon as it hears of it. From then on they confirm nothing.
 
-Otherwise its marks, edits and releases go to the old ledger, unless all its keepers crash first. If no survivor has a copy of that ledger, the rebuild starts from the new one's, and empties its bin as any rebuild does.
+If the old one ranks higher, the gateway ends theirs after 10 s, unless it has found every disk emptied.
+Its marks, edits and releases then go to the old ledger, unless all its keepers crash first. If no survivor has a copy of that ledger, the rebuild starts from the new one's, and empties its bin as any rebuild does.
 
-**Test.** `Founding.*`, `NoteFiles.*`, `Keepers.EmptiedOnesFoundNoLedgerWhileASeedIsSilent` and the one after it, `Membership.ALedgerThatIsOutrankedConfirmsNothingToWhoeverKnowsThat`,
+**Test.** `Founding*`, `NoteFiles.*`, `Keepers.EmptiedOnesFoundNoLedgerWhileASeedIsSilent` and the one after it, `Membership.ALedgerThatIsOutrankedConfirmsNothingToWhoeverKnowsThat`,
 and `test_emptied_recorders_wait_for_a_survivor_that_only_a_gateways_disk_names`.

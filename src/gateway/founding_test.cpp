@@ -43,6 +43,16 @@ struct Founding : SmallCluster {
     ASSERT_TRUE(confirms());
   }
   bool confirms() { return static_cast<bool>(ask(protocol::ReadLedger(), emptied.front())); }
+  // West has just started, and the others need a moment to hear from it.
+  void expect_nothing_confirmed_from_now() {
+    universe.run_for(500ms);
+    for (const os::Time end = universe.now() + 30s; universe.now() < end;) {
+      EXPECT_FALSE(confirms());
+      for (const char* gateway : {"east", "west"})
+        EXPECT_FALSE(ask(protocol::GetVersion(), gateway)->as_of().confirmed());
+      if (HasFailure()) return;
+    }
+  }
   std::string save_new_mark() {
     return save_mark({emptied[0].c_str(), emptied[1].c_str(), emptied[2].c_str()});
   }
@@ -119,11 +129,45 @@ TEST_F(Founding, IsEndedByAGatewayThatStartsLateAndHasNotedASilentKeeper) {
   found_another();
   universe.wires.heal();
   start_gateway("west");
-  EXPECT_FALSE(ask(protocol::GetVersion())->as_of().confirmed());
-  universe.run_for(20s);
-  EXPECT_FALSE(confirms());
+  expect_nothing_confirmed_from_now();
   save_new_mark();
   rebuild();
+}
+
+struct FoundingLongAgo : Founding {
+  FoundingLongAgo() {
+    cut_power_of("west");
+    found_another();
+    mark = save_new_mark();
+    universe.run_for(5min);  // It now outranks the ledger that west has noted.
+    universe.wires.heal();
+    start_gateway("west");
+  }
+  std::string mark;
+};
+
+TEST_F(FoundingLongAgo, IsDisputedByANoteUntilARebuild) {
+  expect_nothing_confirmed_from_now();
+  start_gateway("west");
+  expect_nothing_confirmed_from_now();
+  save_new_mark();
+  rebuild();
+  EXPECT_TRUE(ask(ledger::AdmitServer())->was_waiting());  // It missed this ledger's set-up.
+  EXPECT_TRUE(release(mark));
+}
+
+TEST_F(FoundingLongAgo, IsDisputedByANoteUntilTheSurvivorIsBack) {
+  expect_nothing_confirmed_from_now();
+  start_recorder(survivor);
+  universe.run_for(20s);
+  for (const char* gateway : {"east", "west"})
+    EXPECT_TRUE(ask(protocol::GetVersion(), gateway)->as_of().confirmed());
+}
+
+TEST_F(FoundingLongAgo, IsDisputedByANoteUntilItsGatewayStops) {
+  expect_nothing_confirmed_from_now();
+  running.erase("west");
+  EXPECT_TRUE(confirms());
 }
 
 TEST_F(Founding, IsEndedByANoteOfASilentMemberThoughEverySeatIsEmptied) {

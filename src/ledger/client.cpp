@@ -80,7 +80,7 @@ os::Task<Submit::Reply> Client::submit(Submit request, os::Duration timeout) {
           reply.known().keepers().lineage() == keepers_.lineage())
         keepers_.Clear();
       learn(reply.known());
-      if (reply.has_read() && !outranks(keepers_, reply.known().keepers())) {
+      if (reply.has_read() && !disputes(reply.known().keepers())) {
         if (reply.read().confirmed()) rival_heard_ = os::kNever;
         relay_ = leader_.empty() || finished->key == leader_ ? "" : finished->key;
         co_return std::move(reply);
@@ -127,11 +127,18 @@ void Client::learn(const Whereabouts& known) {
   note_emptied_seat(known);
   learn(known.keepers());
   learn(known.recorder());
-  if (known.keepers().established() && outranks(keepers_, known.keepers()))
+  if (known.keepers().established() && disputes(known.keepers())) {
+    rival_ = known.keepers();
     rival_heard_ = std::min(rival_heard_, host_.loop.now());
+  }
   if (!known.leader().empty() && known.keepers().lineage() == keepers_.lineage() &&
       known.keepers().since() >= keepers_.since())
     leader_ = known.leader();
+}
+
+bool Client::disputes(const Keepers& others) const {
+  return outranks(keepers_, others) ||
+         (others.lineage() != keepers_.lineage() && !may_adopt(others));
 }
 
 bool Client::has_lasting_rival() const { return rival_heard_ <= host_.loop.now() - kTimeToForget; }
@@ -150,7 +157,7 @@ void Client::note_emptied_seat(const Whereabouts& known) {
 }
 
 void Client::learn(const Keepers& keepers) {
-  if (keepers.seats().empty() || !is_newer(keepers, keepers_)) return;
+  if (keepers.seats().empty() || !is_newer(keepers, keepers_) || disputes(keepers)) return;
   if (keepers.lineage() != keepers_.lineage()) {
     leader_.clear();
     rival_heard_ = os::kNever;
@@ -184,6 +191,12 @@ os::Task<> Client::compare_with(std::vector<os::Address> recorders, bool always)
   // Word of a ledger that is gone would keep empty recorders from founding one.
   if (always || !leader_.empty() || has_lasting_rival())
     *question.mutable_known()->mutable_keepers() = keepers_;
+  if (const Keepers rival = std::exchange(rival_, {}); rival.established() && disputes(rival)) {
+    *question.mutable_disputed() = rival.lineage();
+    for (const protocol::RecorderInfo& seat : rival.seats()) {
+      if (std::ranges::count(recorders, seat.address()) == 0) recorders.push_back(seat.address());
+    }
+  }
   os::Group<os::Address, FindLedger::Reply> calls(host_.loop);
   for (const os::Address& recorder : recorders)
     calls.add(recorder, protocol::call(host_, recorder, question, kAnswerTime));

@@ -38,6 +38,11 @@ class Client {
 
   // Asked before it forgets a ledger whose seats have all been emptied, for one of lower rank.
   std::function<bool()> may_forget = [] { return true; };
+  // Asked before it goes over to another ledger, of higher rank.
+  std::function<bool(const Keepers&)> may_adopt = [](const Keepers&) { return true; };
+
+  // Those are of another ledger, which it will not go over to. Their answers count for nothing.
+  bool disputes(const Keepers& others) const;
 
   // The newest that it has heard of, at their latest addresses. No seats, if it has heard of no
   // ledger.
@@ -59,15 +64,15 @@ class Client {
   void learn(const Keepers& keepers);
   // Of a recorder that is not fenced.
   void learn(const protocol::RecorderInfo& recorder);
-  // Asks a few seeds where the ledger is. It does not throw.
+  // Asks a few seeds where the ledger is, and tells a rival that it is disputed. It does not throw.
   os::Task<> search();
   // The same for these recorders. They are told what it knows if it hears a leader, or has long
-  // heard only a ledger of lower rank, or `always`.
+  // heard only a rival, or `always`.
   os::Task<> compare_with(std::vector<os::Address> recorders, bool always = false);
 
  private:
   os::Task<Submit::Reply> submit(Submit request, os::Duration timeout);
-  // A ledger of lower rank has been heard of for so long that it should be told of this one.
+  // A rival has been heard of for so long that it should be told of this ledger.
   bool has_lasting_rival() const;
   void note_emptied_seat(const Whereabouts& known);
   os::Address next_to_ask(const std::set<os::Address>& asking, uint64_t& turn) const;
@@ -76,7 +81,8 @@ class Client {
   Seeds seeds_;
   Keepers keepers_;
   std::set<int> emptied_seats_;
-  os::Time rival_heard_ = os::kNever;  // When a ledger of lower rank was first heard of.
+  Keepers rival_;  // A disputed ledger, if one has been heard of since the last search.
+  os::Time rival_heard_ = os::kNever;  // When one was first heard of.
   os::Address leader_;
   os::Address relay_;
   os::Address fenced_copy_;

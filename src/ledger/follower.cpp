@@ -93,7 +93,7 @@ os::Task<> Follower::keep_pulling() {
     if (reply) client_.learn(reply->known());
     if (!reply || !reply->usable()) continue;
     // Its snapshot would take the place of rows that may be nowhere else.
-    if (!is_fenced && outranks(client_.keepers(), reply->known().keepers())) continue;
+    if (!is_fenced && client_.disputes(reply->known().keepers())) continue;
     failed = false;
     backoff.reset();
     take(*reply);

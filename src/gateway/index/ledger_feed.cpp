@@ -42,6 +42,9 @@ LedgerFeed::LedgerFeed(os::Host& host, Index& index, NoteFile note_file)
       round_done_(host.loop),
       tasks_(host.loop) {
   client_.may_forget = [this] { return hears_every_witness(); };
+  client_.may_adopt = [this](const ledger::Keepers& others) {
+    return !may_have_replaced_noted(others) || hears_every_witness();
+  };
   recall(note_file_.read());
   tasks_.spawn(keep_noting());
   tasks_.spawn(keep_settling_doubts());
@@ -164,6 +167,20 @@ bool LedgerFeed::hears_every_witness() const {
   return std::ranges::all_of(witnesses().recorders(), [&](const os::Address& witness) {
     return std::ranges::count(heard, witness) > 0;
   });
+}
+
+// Whether they seem to be emptied members of the noted ledger, with none of its rows. A gateway
+// that has those rows hands them over instead, and a rebuild is an operator's word to do without.
+bool LedgerFeed::may_have_replaced_noted(const ledger::Keepers& others) const {
+  const auto is_at_member = [this](const protocol::RecorderInfo& seat) {
+    return index_.admitted().contains(seat.address());
+  };
+  const auto was_keeper = [this](const protocol::RecorderInfo& seat) {
+    return std::ranges::count(keepers().seats(), seat.id(), &protocol::RecorderInfo::id) > 0;
+  };
+  return !recalled_witnesses_.empty() && keepers().established() &&
+         others.lineage().rebuilds() == 0 && std::ranges::any_of(others.seats(), is_at_member) &&
+         std::ranges::none_of(others.seats(), was_keeper);
 }
 
 // An admission in the note may have lapsed, so the keepers get their time to answer first.

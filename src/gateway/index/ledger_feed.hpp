@@ -63,6 +63,7 @@ class LedgerFeed {
   std::vector<os::Address> seeds() const;
   ledger::Follower::Owner as_owner();
   bool hears_every_witness() const;
+  bool may_have_replaced_noted(const ledger::Keepers& others) const;
   void recall(LedgerNote note);
   LedgerNote make_note() const;
   os::Task<> keep_noting();

@@ -12,6 +12,8 @@ using namespace std::chrono_literals;
 
 constexpr os::Duration kChorePeriod = 1s;
 constexpr os::Duration kWatchLife = 30s;
+// A server that disputes a ledger says so again within this time.
+constexpr os::Duration kDisputeLife = 2s;
 // A rebuild leaves out this many entries, so that the versions of lost ones are never used again.
 constexpr uint64_t kLostEntries = 100'000'000;
 
@@ -62,8 +64,12 @@ const Head& Keeper::newest_head() const {
 
 os::Task<Submit::Reply> Keeper::answer(protocol::Caller caller, Submit request) {
   client_.learn(request.known());
-  if (outranks(request.known(), client_.keepers())) {
+  if (outranks(request.known(), client_.keepers()) ||
+      (host_.loop.now() < disputed_until_ && disputed_ == client_.keepers().lineage())) {
     Submit::Reply refusal;
+    refusal.set_why_not(
+        "recorders have lost an earlier ledger, which a silent one may still have; start every "
+        "recorder, or see 'tickrec rebuild --help'");
     *refusal.mutable_known() = whereabouts();
     co_return refusal;
   }
@@ -94,6 +100,12 @@ os::Task<Watch::Reply> Keeper::answer(Watch request) {
   Watch::Reply reply = co_await watches_.answer(std::move(request));
   *reply.mutable_known() = whereabouts();
   co_return reply;
+}
+
+void Keeper::hear_dispute(const Lineage& disputed) {
+  if (disputed != client_.keepers().lineage()) return;
+  disputed_ = disputed;
+  disputed_until_ = host_.loop.now() + kDisputeLife;
 }
 
 os::Task<> Keeper::found() {

@@ -23,6 +23,9 @@ class Keeper {
   os::Task<Pull::Reply> answer(Pull request);
   os::Task<Watch::Reply> answer(Watch request);
 
+  // As in FindLedger.
+  void hear_dispute(const Lineage& disputed);
+
   // Both make this the only keeper of a new lineage, which then recruits others. A rebuild keeps
   // the rows that are here, and throws kRefused if `replaced` has been superseded by another's.
   os::Task<> found();
@@ -52,6 +55,8 @@ class Keeper {
   Watches watches_;
   Lineage rescued_;                       // The last whose rows were handed over.
   std::optional<Lineage> last_replaced_;  // By a rebuild here.
+  Lineage disputed_;
+  os::Time disputed_until_ = os::Time::min();
   os::Scope handing_over_;
   os::Scope tasks_;
 };

@@ -304,6 +304,7 @@ void Member::require_unfenced() const {
 os::Task<ledger::FindLedger::Reply> Member::answer(Caller caller, ledger::FindLedger request) {
   const bool is_server = caller.role == protocol::Role::kServer;
   if (is_server && !standing_.is_fenced()) client_.learn(request.known());
+  if (is_server && request.has_disputed()) keeper_.hear_dispute(request.disputed());
   ledger::FindLedger::Reply reply;
   *reply.mutable_known() = keeper_.whereabouts();
   if (standing_.is_fenced()) {
