@@ -28,6 +28,7 @@ class Bot {
 
   Connection& connection() { return connection_; }
   bool seated() const { return view_.has_value(); }
+  uint64_t frames() const { return frames_; }
   bool room_closed() const { return room_closed_; }
   bool wants_to_leave() const;
   bool awaits_answer() const { return !presses_.empty(); }

@@ -35,6 +35,7 @@ void Crew::run() {
       while (const auto complaint = bot.update()) complain(bot, *complaint);
       if (bot.wants_to_leave()) replace(place);
     }
+    press_if_due();
     see_leavers_off();
     wait();
   }
@@ -98,6 +99,17 @@ void Crew::complain(Bot& bot, const Complaint& complaint) {
   const bool wanted = options_.complain == "all" || options_.complain == complaint.tag;
   if (!wanted || Clock::now() < quiet_until_[complaint.tag]) return;
   quiet_until_[complaint.tag] = Clock::now() + kQuietAfterComplaint;
+  press(bot, complaint);
+}
+
+void Crew::press_if_due() {
+  uint64_t& frame = options_.press_at_frame;
+  if (frame == 0 || bots_.empty() || bots_.back()->frames() < frame) return;
+  frame = 0;
+  press(*bots_.back(), kCommanded);
+}
+
+void Crew::press(Bot& bot, const Complaint& complaint) {
   bot.press(kFirstComplaintNumber + complaints_++, complaint, options_.lead_s);
   bot.take_screenshot(true);
 }

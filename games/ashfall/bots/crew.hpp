@@ -17,6 +17,7 @@ struct CrewOptions {
   std::string complain = "all";  // The tag of the complaints that are worth an F8, or "none".
   double lead_s = 0;             // How much a complaint asks to keep; 0 for the default.
   bool until_marked = false;     // Stop once a complaint has been answered.
+  uint64_t press_at_frame = 0;   // If not 0, the last bot presses F8 once it has shown so many.
   bool commands = false;  // Obey "press NUMBER BOT LEAD_S" on standard input, and stop at its end.
 };
 
@@ -39,6 +40,8 @@ class Crew {
   void read_commands();
   void obey(const std::string& command);
   void complain(Bot& bot, const Complaint& complaint);
+  void press_if_due();
+  void press(Bot& bot, const Complaint& complaint);
   void replace(size_t place);
   void see_leavers_off();
 

@@ -25,6 +25,8 @@ int main(int argc, char** argv) try {
       ->check(CLI::IsMember({"all", "none", kNoDamage.tag.data(), kNoWarning.tag.data()}));
   app.add_option("--lead-s", crew.lead_s, "How much a complaint keeps; 0 for the default");
   app.add_flag("--until-marked", crew.until_marked, "Leave once a complaint has been answered");
+  app.add_option("--press-at-frame", crew.press_at_frame,
+                 "The last bot presses F8 once it has shown so many frames; 0 for never");
   app.add_flag("--commands", crew.commands,
                "Obey lines of \"press NUMBER BOT LEAD_S\" on standard input, and leave at its end");
   app.add_option("--screenshot-clients", crew.screenshot_clients, "Bots that take one a second");

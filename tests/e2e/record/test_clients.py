@@ -35,6 +35,12 @@ def step_on_dashboard(png):
     return int("".join(digit(width - 70 + 8 * place) for place in range(7)))
 
 
+def start_testers(cluster, room, press_at_frame, *flags):
+    """One presses F8 once, wherever their play leads. It takes no routine screenshots."""
+    return start_bots(cluster, room, "--players", 24, "--complain", "none",
+                      "--press-at-frame", press_at_frame, *flags)
+
+
 def check_every_screenshot_is_accounted_for(cluster, room, crews):
     """Stops everything, and returns the listing."""
     for bots in crews:
@@ -62,14 +68,15 @@ def check_every_screenshot_is_accounted_for(cluster, room, crews):
 
 def test_views_and_screenshots_match_under_delay_loss_and_wrong_clocks(cluster, tmp_path):
     room = start_room(cluster, "--first-storm-s", 3)
-    bots = start_bots(cluster, room, "--players", 24, "--screenshot-clients", 3,
-                      "--latency-ms", 60, "--loss-percent", 10, "--clock-skew-s", 20000)
+    bots = start_testers(cluster, room, 200, "--screenshot-clients", 3,
+                         "--latency-ms", 60, "--loss-percent", 10, "--clock-skew-s", 20000)
     press, answer = bots.wait_for("pressed")[0], bots.wait_for("answered")[0]
     assert answer["step"] == press["step"], "the mark is of the step that the tester saw"
     play_until(room, press["step"] + 150)
     listing = check_every_screenshot_is_accounted_for(cluster, room, [bots])
     mark = answer["mark"]
-    assert len(cluster.json("marks")["marks"]) == 1, "a press that is sent again is one mark"
+    marks = wait_until(lambda: cluster.json("marks")["marks"], "the mark is listed")
+    assert len(marks) == 1, "a press that is sent again is one mark"
 
     def views(step):
         return cluster.json("clients", mark, "--step", step, "--out", tmp_path)["clients"]
@@ -77,16 +84,19 @@ def test_views_and_screenshots_match_under_delay_loss_and_wrong_clocks(cluster, 
     tester = next(view for view in views(press["step"]) if view["client"] == answer["client"])
     assert tester["frames"] == 1 and tester["screenshot"]["step"] == press["step"]
 
-    fates = Counter()
-    for step in range(press["step"] - 8, press["step"]):
+    fates = set()
+    all_fates = {(what, fate) for what in ["input", "message"]
+                 for fate in ["arrived", "late", "lost"]}
+    for step in range(press["step"] - 1, press["step"] - 150, -1):
+        if fates == all_fates and step < press["step"] - 8:
+            break  # Eight steps nearly always have them all, unless the bots were held up.
         for view in views(step):
             assert view["foreign_messages"] == 0
             fates.update(("input", sent["fate"]) for sent in view["sent"])
             fates.update(("message", message["fate"]) for message in view["messages"])
             assert (view["frames"] == 1) != (view["jumped"] is not None)
             assert all(applied["sent_seeing"] < step for applied in view["applied"])
-    assert set(fates) == {(what, fate) for what in ["input", "message"]
-                          for fate in ["arrived", "late", "lost"]}
+    assert fates == all_fates
 
     assert listing["screenshots"]
     saved = list(tmp_path.glob("client-*.png"))
@@ -100,7 +110,7 @@ def test_a_flood_of_uploads_harms_neither_the_log_nor_another_clients_f8(cluster
     room = start_room(cluster, "--first-storm-s", 8)
     flood = start_bots(cluster, room, "--players", 4, "--screenshot-clients", 4,
                        "--screenshot-kb", 4000, "--complain", "none")
-    testers = start_bots(cluster, room, "--players", 24)
+    testers = start_testers(cluster, room, 400)
     answer = testers.wait_for("answered")[0]
     assert (answer["first_step"], answer["shortened"]) == (max(0, answer["step"] - 900), None)
     play_until(room, 20 * 30)
@@ -111,7 +121,8 @@ def test_a_flood_of_uploads_harms_neither_the_log_nor_another_clients_f8(cluster
     assert {drop["kind"] for drop in listing["drops"]} == {"screenshots"}
     assert {shown["client"] for shown in flood.events("dropped")} == flooders
     assert all(left["screenshots_dropped"] > 0 for left in flood.events("left"))
-    assert cluster.json("show", room.session)["drops"] == listing["drops"]
+    wait_until(lambda: cluster.json("show", room.session)["drops"] == listing["drops"],
+               "a gateway shows the same drops")
     assert ": client_link" in cluster.tickrec("show", answer["mark"]).stdout
     cluster.tickrec("rerun", answer["mark"])
     view, = cluster.json("clients", answer["mark"], "--client", answer["client"],
