@@ -75,6 +75,8 @@ void declare_script(CLI::App& app, ServerOptions& options) {
   app.add_option("--note", options.note, "The note of every mark");
   app.add_option("--lose-log-at", options.lose_log_steps)->delimiter(',');
   app.add_option("--lose-hash-at", options.lose_hash_steps)->delimiter(',');
+  app.add_flag("--await-hashes", options.await_hashes, "Start no step until the last is hashed");
+  app.add_option("--patience-s", options.patience_s, "How long its end waits for answers");
   app.add_option("--crash-at", options.game.crash_step, "The game crashes in this step");
   app.add_option("--hang-at", options.game.hang_step, "The game never finishes this step");
 }

@@ -16,7 +16,6 @@ using games::Json;
 using games::print;
 
 constexpr auto kMostBehind = 100ms;
-constexpr auto kAnswerPatience = 10s;
 constexpr size_t kMessageBytes = 128;
 
 // Before the SDK starts its threads, which inherit the mask.
@@ -80,6 +79,7 @@ void Server::run() {
     if (options_.marks.contains(room_.step_number())) press_now();
     if (room_.step_number() == options_.steps) break;
     due = std::max(due + step_time_, Clock::now() - kMostBehind);
+    if (options_.await_hashes) room_.await_hash(1min);
     if (is_ageing()) {
       room_.await_hash(1s);
       due = Clock::now();
@@ -246,12 +246,13 @@ void Server::print_steps() {
 
 void Server::finish() {
   ending_ = true;
-  const Clock::time_point deadline = Clock::now() + kAnswerPatience;
+  const std::chrono::seconds patience(options_.patience_s);
+  const Clock::time_point deadline = Clock::now() + patience;
   room_.finish(0ms);
   print_steps();
   print({{"event", "ending"}, {"step", room_.step_number()}});
   while (!unanswered_.empty() && Clock::now() < deadline) serve_until(deadline);
-  const bool saved = room_.finish(kAnswerPatience);
+  const bool saved = room_.finish(patience);
   print({{"event", "ended"}, {"step", room_.step_number()}, {"all_saved", saved}});
 }
 

@@ -34,6 +34,8 @@ struct ServerOptions {
   std::string note;
   std::set<uint64_t> lose_log_steps;
   std::set<uint64_t> lose_hash_steps;
+  bool await_hashes = false;
+  uint32_t patience_s = 10;  // For answers as the room ends, and then for the rest to be saved.
 };
 
 // Discards the next step's log record. Throws unless this program is synthetic-room-hooks.

@@ -44,7 +44,7 @@ int main(int argc, char** argv) try {
   if (answer->outcome == TICKREC_REFUSED) throw std::runtime_error(answer->text);
   fmt::print(stderr, "{}\n", answer->text);
   fmt::print("{}\n", answer->mark);
-  return room.finish() ? 0 : 1;
+  return room.finish(std::chrono::minutes(2)) ? 0 : 1;
 } catch (const std::exception& error) {
   fmt::print(stderr, "acting-server: {}\n", error.what());
   return 2;

@@ -57,7 +57,7 @@ int main(int argc, char** argv) try {
   const std::string_view quirk = argv[2];
   if (quirk == "nondeterministic") play(room, kStepsToNextBase);
   for (; quirk == "restless"; play(room, 10)) poll(nullptr, 0, 50);
-  return room.finish() ? 0 : 1;
+  return room.finish(std::chrono::minutes(2)) ? 0 : 1;
 } catch (const std::exception& error) {
   fmt::print(stderr, "duel-server: {}\n", error.what());
   return 2;

@@ -39,7 +39,7 @@ def debug(room, folder, *commands):
 @pytest.mark.parametrize("attempt", range(3))
 def test_breakpoints_are_hit_and_the_room_reruns_exactly(shared_cluster, tmp_path, pace, attempt):
     room = shared_cluster.room("--game", BRAWL, "--players", 64, "--seed", attempt,
-                               "--lead-steps", 10, *pace)
+                               "--lead-steps", 10, "--await-hashes", *pace)
     wait_for_step(room, 20)
     assert has_marks(room)
 

@@ -1,22 +1,27 @@
 """A world of over 256 MiB has larger cards, and is lent to its uplink for the first base."""
+import contextlib
 import os
 import signal
 from pathlib import Path
 
 import pytest
 
-from harness import wait_until
+from harness import PATIENCE_S, wait_until
 from recordings import expect_exact
+
+
+def has_keeper(room):
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):  # A thread has just ended.
+        names = Path(f"/proc/{room.process.pid}/task").glob("*/comm")
+        return any("keeper" in name.read_text() for name in names)
 
 
 @pytest.mark.parametrize("fault", [None, signal.SIGKILL, signal.SIGSTOP])
 def test_it_reruns_from_step_0_whatever_becomes_of_its_first_uplink(cluster, fault):
     room = cluster.room("--world-mb=280", "--dirty-pattern=scattered", "--unpaced", "--steps=60",
-                        "--mark=60")
+                        "--mark=60", f"--patience-s={PATIENCE_S}")
     if fault:
-        tasks = Path(f"/proc/{room.process.pid}/task")
-        wait_until(lambda: any("keeper" in name.read_text() for name in tasks.glob("*/comm")),
-                   "the uplink has said hello")
+        wait_until(lambda: has_keeper(room), "the uplink has said hello")
         uplink, = room.children()
         os.kill(uplink, fault)
     if fault == signal.SIGSTOP:
