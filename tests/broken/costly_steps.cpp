@@ -27,7 +27,8 @@ class PunchedFile {
     if (state_ != State::kFilled) return;
     state_ = State::kAsked;
     state_.notify_one();
-    while (first_byte() != 0) continue;
+    // A thread that was held up may find the file filled again.
+    while (first_byte() != 0 && state_ == State::kAsked) continue;
   }
 
  private:

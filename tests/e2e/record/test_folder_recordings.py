@@ -7,6 +7,7 @@ import pytest
 
 from duel import Desk
 from harness import BIN, Program, clean_environment, wait_until
+from recordings import wait_for_step
 
 
 @pytest.mark.parametrize("tail", [bytes(10), bytes(100_000), b"\xff" * 5000, b"\x02\0\0\0" * 999],
@@ -22,9 +23,14 @@ def test_a_saved_mark_outlives_what_a_power_cut_leaves_after_it(tmp_path, tail):
 
 
 def start_room(tmp_path, folder):
-    arguments = [BIN / "synthetic-room", "--folder", folder, "--players", 1, "--mark", 10,
-                 "--mark", 60]
+    arguments = [BIN / "synthetic-room", "--folder", folder, "--players", 1, "--mark", 10]
     return Program(tmp_path, "room", arguments, clean_environment(tmp_path)).start()
+
+
+def answer_to_later_press(room):
+    wait_for_step(room, 60)
+    room.signal(signal.SIGUSR2)
+    return max(room.wait_for("answer", 2), key=lambda answer: answer["step"])
 
 
 def test_a_folder_whose_name_is_not_utf8_outlives_its_uplink(tmp_path):
@@ -32,8 +38,7 @@ def test_a_folder_whose_name_is_not_utf8_outlives_its_uplink(tmp_path):
     try:
         room.wait_for("answer")
         os.kill(room.children()[0], signal.SIGKILL)
-        wait_until(lambda: len(room.events("answer")) == 2, "the next press is answered", 60)
-        assert room.events("answer")[1]["holders"]
+        assert answer_to_later_press(room)["holders"]
     finally:
         room.kill()
 
@@ -48,12 +53,13 @@ def stop_uplink(room):
 def test_an_uplink_goes_on_from_a_file_whose_first_entry_was_cut(tmp_path):
     room = start_room(tmp_path, tmp_path / "folder")
     try:
+        room.wait_for("started")  # It would not, if its first uplink died before saying hello.
         file, = wait_until(lambda: [path for path in Path(tmp_path, "folder").glob("*.tickrec")
                                     if path.stat().st_size > 1000], "the file has begun")
         uplink = stop_uplink(room)
         os.truncate(file, 100)
         os.kill(uplink, signal.SIGKILL)
-        mark = room.wait_for("answer", 2)[1]["mark"]
+        mark = answer_to_later_press(room)["mark"]
         assert Desk(tmp_path).json("rerun", file, "--mark", mark)["verdict"] == "identical"
     finally:
         room.kill()

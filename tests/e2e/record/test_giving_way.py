@@ -1,4 +1,5 @@
 """On a shared core, what records a room gives way to its steps."""
+import contextlib
 import os
 from pathlib import Path
 
@@ -9,8 +10,11 @@ from recordings import wait_for_step
 
 def niceness(pid):
     """Of the process's most favoured thread."""
-    threads = Path(f"/proc/{pid}/task").iterdir()
-    return min(os.getpriority(os.PRIO_PROCESS, int(thread.name)) for thread in threads)
+    found = []
+    for thread in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(ProcessLookupError):  # That thread has just ended.
+            found.append(os.getpriority(os.PRIO_PROCESS, int(thread.name)))
+    return min(found)
 
 
 def test_uplinks_and_recorders_are_nicer_than_a_room(shared_cluster):

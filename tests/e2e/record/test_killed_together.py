@@ -86,7 +86,8 @@ def test_its_last_steps_presses_and_aftermath_are_saved(shared_cluster, start, s
     assert "killed" in kill["note"]
     assert cluster.json("rerun", waiting["id"])["verdict"] == "identical"
     wait_until(lambda: not list(cluster.unsent.glob(f"*{server.session}*")), "the files are gone")
-    assert "aftermath" in cluster.tickrec("show", answered["id"]).stdout
+    wait_until(lambda: "aftermath" in cluster.tickrec("show", answered["id"]).stdout,
+               "a gateway has heard of the aftermath")
     assert cluster.json("rerun", answered["id"], "--to", 124)["verdict"] == "identical"
 
 

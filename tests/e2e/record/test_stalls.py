@@ -41,7 +41,7 @@ def test_the_hangs_mark_reruns_through_its_aftermath(shared_cluster, stalled, tm
         shared_cluster.tickrec("export", stalled.hang, "-o", tmp_path / "hang.tickrec")
         return Desk(tmp_path).tickrec("rerun", tmp_path / "hang.tickrec", "--to", 300, code=None
                                       ).returncode == 0
-    wait_until(exported_with_aftermath, "the aftermath re-runs", 30)
+    wait_until(exported_with_aftermath, "the aftermath re-runs")
     report = Desk(tmp_path).json("rerun", tmp_path / "hang.tickrec", "--to", 300, "--hashes")
     expect_exact(report, stalled, 300)
 

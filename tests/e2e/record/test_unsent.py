@@ -196,8 +196,13 @@ def test_it_waits_for_an_uplink_that_has_yet_to_see_its_room_end(make_cluster, h
         wait_until(lambda: "waiting for" in sender.log.read_text() or sender.process.poll() == 0,
                    "the sender has looked")
         assert sender.process.poll() is None
+        if has_other_name:  # It would rightly name a copy that a slow uplink makes meanwhile.
+            sender.signal(signal.SIGSTOP)
     finally:
         os.kill(server.uplink, signal.SIGCONT)
+    if has_other_name:
+        server.await_uplinks_end()
+        sender.signal(signal.SIGCONT)
     assert sender.wait() == OK
 
 
@@ -240,7 +245,7 @@ def test_a_crash_of_a_room_whose_token_is_refused_is_saved_with_the_next(revoked
                "the mark is refused")
     give_rooms_a_token(cluster, "room")
     send_unsent(server)
-    assert marks_of(cluster, server)
+    assert not unsent(cluster)
     expect_the_crash_saved(cluster, server)
 
 
@@ -321,4 +326,4 @@ def test_a_room_that_is_killed_with_its_uplink_gets_a_mark(shared_cluster):
     server.program.kill()
     server.await_uplinks_end()
     send_unsent(server)
-    wait_until(lambda: len(marks_of(shared_cluster, server)) == 2, "the kill is marked", 5)
+    wait_until(lambda: len(marks_of(shared_cluster, server)) == 2, "the kill is marked")

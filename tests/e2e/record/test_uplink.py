@@ -44,6 +44,7 @@ def failure_mark(cluster, origin):
 
 def test_a_mark_reruns_after_its_room_and_two_holders_are_killed(cluster):
     room = play(cluster, "--mark", 90)
+    wait_for_step(room, 90)  # The room may print that hash after the answer.
     answer = room.wait_for("answer")[0]
     for program in [room, *holders_of(cluster, answer)[:2]]:
         program.kill()

@@ -1,12 +1,13 @@
 """Instructions that ask the processor or the kernel directly, as rdtsc does."""
 import os
+import select
 import subprocess
 from pathlib import Path
 
 import pytest
 
 from duel import Desk
-from harness import BIN, BUILD, CHECK_FAILED, SOURCE, run, wait_until
+from harness import BIN, BUILD, CHECK_FAILED, PATIENCE_S, SOURCE, run, wait_until
 from workshop import Workshop, engine, serve, world
 
 
@@ -158,10 +159,11 @@ def end_a_stuck_room(tmp_path, before, end):
         try:
             wait_until((folder / "stuck").exists, "the step is stuck")
             child, = Path(f"/proc/{server.pid}/task/{server.pid}/children").read_text().split()
-            uplink = Path(f"/proc/{child}/stat")
+            uplink = os.pidfd_open(int(child))
         finally:
             end(server)
-    wait_until(lambda: not uplink.exists() or ") Z" in uplink.read_text(), "the file is whole")
+    assert select.select([uplink], [], [], PATIENCE_S)[0], "the file is whole once it has ended"
+    os.close(uplink)
     file, = folder.glob("*.tickrec")
     report = shop.json("rerun", file, "--step-timeout", "1s", code=None)
     assert (report["original"]["stop"] or {}).get("kind") == "hung", report
