@@ -79,3 +79,9 @@ Another model read the first two, and found them as strict.
 | ea17f381 | The simulation's check that no gateway waits for a recorder at the end | It allows a wait for a replaced disk that had the last copy of a press which was never saved. It then gives that disk up, and every gateway must stop waiting | Yes, but for that case, in which [the wait is right](bugs/recorders-left-unasked.md) | The auditing model |
 | 4810ad54 | The audit's `a_fitting_token_is_let_in` | An edit may be refused while two recorders fail, if the refusal names the quorum | No. Rule 26 changed the promise | Another model |
 | 4810ad54 | That check, `marks_open_whenever_a_copy_is_in_reach` and `questions_about_a_held_mark_are_answered` | A program that is not yet upgraded may refuse a new room's mark, if it says to upgrade | No. `docs/upgrading.md` states that limit | Another model |
+| 2b2d98f5, acf749ed, efba8315 | `Founding`, and the simulation of changes | An expected failure now passes. Tests that need a second ledger wipe the gateway's folder too. Gateways keep a note in two seeds of three | Yes. A late gateway must now stop every confirmation | The auditing model |
+| dbed4ce6 | The simulation's check of waits, again | It allows a wait for a deleted copy of a blank folder that joined the set-up. Giving that up must end the wait | No. The manual now says that it is a gateway that ends the set-up. That stays a known issue | The auditing model |
+| 3ca23688 | Every test of a cluster | Faults begin once the ledger has all its keepers, and gateways have heard of every copy | Yes. The moments before were met only by chance, and the audit and the simulation still meet them | The auditing model |
+| d1445e17 | `test_releases.py`, `test_admission.py`, `test_lists.py`, `test_interruptions.py`, and the drill in `test_ledger.py` | Events in place of sleeps. The drill copies a cluster in use, and admits its gateway as the manual says | Yes | The auditing model |
+| d1445e17 | `test_directory.py`, `test_bin.py`, `test_client_evidence.py`, `test_scheduler.py` | A server may miss a look-up's deadline. The first three ask until none does. The last no longer compares `ledger_confirmed` | On what is answered, yes. On how soon, no | The auditing model |
+| e5ab5a9c, ff89435a, 8c88d943 | Tests of unsent sessions, killed uplinks, stalls, large worlds and clients | Waits for conditions, and scripted presses | Yes, but limits of 5 to 60 s, which the manual does not promise, are now 120 s | The auditing model |
