@@ -49,7 +49,7 @@ Such an answer is no longer confirmed. The seed has the same history up to that 
 ## A blank copy that joined the set-up
 
 In seed 306374 a gateway waits for a deleted clone. That was a copy of a folder which had no mark and had heard of no ledger. It started as a new recorder 13 s before the set-up ended, since the only gateway had been down.
-An empty folder would have joined then too, since [a drill that starts during the set-up is part of it](../admission.md#what-no-design-ends). And a gateway must wait for a silent member. So the check was wrong.
+An empty folder would have joined then too, since [a drill that starts during the set-up is part of it](../admission.md#what-no-design-ends). And a gateway must wait for a silent member. So the check asked for more than the design gives. It was eased, and the manual now says that a gateway ends the set-up.
 
 It now allows that wait only if an autopsy of the folder found it blank, and a chosen entry admitted its address by the set-up's end. It then gives the recorder up, and every gateway must forget it.
 The seed has the same history, and passes. No clone may take a mark or vote, as before, though such a one could rightly do so.
