@@ -28,6 +28,29 @@ TEST(EarlyEscape, NeedlessOnesAreRare) {
   EXPECT_EQ(escapes, EarlyEscape::kNeedlessForgiven + 10);
 }
 
+TEST(EarlyEscape, AStepThatReadsFilesMayWhenOrdinaryOnesHaveUsedUpTheirs) {
+  EarlyEscape early;
+  early.allow();
+  while (early.applies()) early.note_escape(5ms, 1ms);
+  early.note_read();
+  EXPECT_TRUE(early.applies());
+  early.note_escape(5ms, 200ms);
+  EXPECT_TRUE(early.is_loading());
+  EXPECT_FALSE(early.applies());
+}
+
+TEST(EarlyEscape, NeedlessOnesAreRareEvenIfEveryStepReads) {
+  EarlyEscape early;
+  early.allow();
+  uint32_t escapes = 0;
+  for (uint32_t step = 0; step < 10 * EarlyEscape::kStepsPerNeedless; ++step) {
+    early.note_read();
+    escapes += early.applies() ? 1 : 0;
+    early.applies() ? early.note_escape(5ms, 1ms) : early.note_no_escape();
+  }
+  EXPECT_EQ(escapes, EarlyEscape::kNeedlessForgivenAfterRead + 10);
+}
+
 TEST(EarlyEscape, LongStepsAreALoadUntilThereAreTooManyInARow) {
   EarlyEscape early;
   early.allow();

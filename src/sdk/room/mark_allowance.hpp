@@ -35,7 +35,7 @@ class MarkAllowance {
   capture::Duration end_step();
 
   uint64_t escapes() const { return escapes_; }
-  // Between steps.
+  // Between steps, except for note_read().
   EarlyEscape& early_escape() { return early_escape_; }
 
  private:

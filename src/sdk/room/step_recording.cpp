@@ -96,7 +96,9 @@ void StepRecording::log_readings(BytesView readings) {
   const bool is_timed = readings.size() >= kReadingWorthTiming;
   const capture::Duration began = is_timed ? capture::thread_cpu_time() : 0s;
   if (!writer_.add_readings(readings)) ++shared_.counters.unlogged_steps;
-  if (is_timed) added_ += capture::thread_cpu_time() - began;
+  if (!is_timed) return;
+  added_ += capture::thread_cpu_time() - began;
+  if (mark_allowance_) mark_allowance_->early_escape().note_read();
 }
 
 void StepRecording::after_step(MessageDigest messages) {
