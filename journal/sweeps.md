@@ -28,7 +28,17 @@ The 32-core machine had a load of 120 to 180, and workers give way, so they got 
 | Quiet | 146 of 146 | 367 s | 528 s |
 | A worker killed every 3 s, with 404 retries | 146 of 146 | 579 s | 547 s, leaving out the killed plays |
 
+`bench/sweep/run --rooms 4 --steps 36000 --presses 5`, once, on four workers and four cores of that machine, at a load of about 35:
+
+| | |
+|---|---|
+| A quiet sweep of 144,004 steps | 5 of 5 incidents in 2.8 s, with 92% of the cores in plays |
+| F8 to the end of its re-run, 10 presses | Median 0.77 s, slowest 1.44 s |
+| The same during a sweep, 5 presses | Median 0.92 s, slowest 0.96 s |
+
+An earlier sweep of half that size, on the same shared cores, got only 40% of them. So few presses give no p99.
+
 ## Not measured
 
-How much of an idle machine a sweep uses, and what it costs people's re-runs: that last part of the benchmark has never run to its end.
+Whether a sweep of an hour of 100 rooms uses 80% of the idle cores, and keeps re-runs within 1.25 times their usual p99. At that size the benchmark has never run to its end.
 The lengths of pieces (60 to 300 s) and of the lead-in are reasoned, not tuned.
