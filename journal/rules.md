@@ -1,7 +1,5 @@
 # Where a rule lives, and who runs it
 
-**This is not in the product.** It was built in f14e699d, where its four tests pass, and taken out again. It adds rows to the ledger, came after the last audit, and can miss a room without saying so, as told below.
-
 A rule is a sweep that never ends. It must outlive any server, and need no new program.
 
 | Option | Outcome |
@@ -22,16 +20,34 @@ So a gateway that takes over in between makes the same mark, and so does a secon
 The row keeps the incidents that lie within a second of unswept steps, so one that spans rounds is one. It also keeps the digest of the check's variables,
 which joins rounds as [it joins pieces](sweeps.md). If they do not join, the check plays again from where it began. That is exact, but its cost grows with the square of the session's length.
 
+## What is new
+
+At first, in f14e699d, a session was new if it was live or dated after the rule. So a room whose calendar was behind, and which ended between two rounds, was missed without a word.
+So was a session that its machine sent late. Rules were taken out for that.
+
+| Option | Outcome |
+|---|---|
+| A margin on the date | Not built. Any margin can be too small |
+| The recorders' dates of arrival | Not built. Their calendars can be wrong too, and a repair gives an old session a new date |
+| The order in which a gateway heard of sessions | Not built. A restart loses it, and that is just when rounds are missed |
+| Remember each session that the rule has met, with its length | Chosen. Any other step is new |
+
+It errs only by checking too much: an old session whose recorders were all silent at `rule add` passes for new.
+
 ## Bounds
 
-The row follows 2,000 sessions, and all that are live. Past that it forgets the oldest, and counts their waiting steps as not covered.
-Steps that workers fail to play in 21 rounds running are given up in the same way. Rounds with no worker do not count.
+A session with nothing to do takes about 11 bytes of the row, which each round writes whole. A cluster may keep millions, so a rule lists only the 20,000 with the latest dates.
+Past those, dates matter again. `rule list` then says how many sessions are left out, and up to which date. That date never goes back, or forgotten sessions would pass for new.
+Rows in blocks would lift this bound, and were not built.
+
+The row follows 2,000 sessions in full, and all that are live. Past that it closes finished ones first, and then names waiting steps as not covered.
+Steps that workers fail to play in 21 rounds running, or refuse in four, are named in the same way. Rounds with no worker do not count.
 
 ## Known weaknesses
 
-- "From now on" is by calendars. A room whose calendar is behind is missed if it seems to begin before the rule, and ends between two rounds.
+- A session that is evicted whole between two rounds leaves no trace.
 - A `sweep --mark` and a rule that mark one incident at the same moment make two marks.
 - One noisy room can use up a rule's cap.
 - A gateway runs one round at a time, so a slow rule delays the others.
 
-Rules have run only on clusters of a few processes. No test reaches the two bounds above.
+Rules have run only on clusters of a few processes.

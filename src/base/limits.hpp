@@ -25,6 +25,10 @@ constexpr uint64_t kBuildBytes = 2048 * kMiB;
 constexpr uint64_t kObjectBytes = 8 * kMiB;
 constexpr uint64_t kMessageBytes = 64 * kMiB;  // One request or reply between tickrec's processes.
 constexpr uint64_t kGateways = 64;
+constexpr uint64_t kRules = 16;
+constexpr uint64_t kRuleBytes = 64 * kKiB;  // Its check and its filters.
+constexpr uint64_t kRuleMarks = 1000;
+constexpr uint64_t kRuleSessions = 100'000;
 
 // Throws kInvalid if `size` is past `limit`. `what` is a subject, such as "the note".
 inline void check_bytes(std::string_view what, uint64_t size, uint64_t limit) {

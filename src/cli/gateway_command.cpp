@@ -6,6 +6,7 @@
 #include "base/log.hpp"
 #include "base/process.hpp"
 #include "cli/command.hpp"
+#include "cli/rule_runner.hpp"
 #include "gateway/api/routes.hpp"
 #include "os/address.hpp"
 #include "os/signing.hpp"
@@ -94,6 +95,7 @@ struct Gateway {
     api::add_catalogue_routes(site, backend);
     api::add_recording_routes(site, backend);
     api::add_page_routes(site, page_folder());
+    const RuleRunner rule_runner(settings, itself.addresses());
 
     log::info("gateway started", "address", gateway.address(), "http", site.address());
     context.run(context.real().stop_requested());

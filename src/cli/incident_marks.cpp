@@ -7,9 +7,10 @@
 #include "protocol/mark_maker.hpp"
 
 namespace tickrec::cli {
-namespace {
 
-using Moment = std::pair<Bytes, uint64_t>;  // A session and a step.
+std::string tag_of(const rerun::CheckSource& check) {
+  return "check-" + short_id(format::object_id(check.lua).view());
+}
 
 std::map<Moment, Bytes> marks_tagged(Context& context, const std::string& tag) {
   protocol::MarkFilter filter;
@@ -21,11 +22,18 @@ std::map<Moment, Bytes> marks_tagged(Context& context, const std::string& tag) {
   return marks;
 }
 
-}  // namespace
+format::MarkInfo incident_mark(const std::string& maker, const rerun::CheckSource& check,
+                               std::string_view message) {
+  format::MarkInfo mark;
+  mark.add_tags(maker);
+  mark.add_tags(tag_of(check));
+  mark.set_note(fmt::format("{}: {}", printable(check.name), message));
+  return mark;
+}
 
 IncidentMarks mark_incidents(Context& context, const std::vector<rerun::SweptRoom>& rooms,
                              const rerun::CheckSource& check, uint64_t most) {
-  IncidentMarks marks{.tag = "check-" + short_id(format::object_id(check.lua).view())};
+  IncidentMarks marks{.tag = tag_of(check)};
   std::multimap<int, std::pair<Moment, const rerun::Incident*>> in_turn;
   for (const rerun::SweptRoom& room : rooms) {
     for (int turn = 0; const rerun::Incident& incident : room.incidents)
@@ -38,10 +46,6 @@ IncidentMarks mark_incidents(Context& context, const std::vector<rerun::SweptRoo
     marks.troubles.push_back(fmt::format("Nothing was marked: {}", error.what()));
     return marks;
   }
-  format::MarkInfo info;
-  info.set_tester(protocol::read_token(context.settings().credentials.token).name);
-  info.add_tags("sweep");
-  info.add_tags(marks.tag);
   protocol::MarkMaker maker(context.host(), context.gateways(), context.settings().copies);
   for (const auto& [turn, entry] : in_turn) {
     const auto& [moment, incident] = entry;
@@ -54,7 +58,8 @@ IncidentMarks mark_incidents(Context& context, const std::vector<rerun::SweptRoo
       continue;
     }
     Context::progress(fmt::format("Marking: {} of {}", marks.ids.size() + 1, in_turn.size()));
-    info.set_note(fmt::format("{}: {}", printable(check.name), incident->message()));
+    format::MarkInfo info = incident_mark("sweep", check, incident->message());
+    info.set_tester(protocol::read_token(context.settings().credentials.token).name);
     auto marked =
         context.run(os::attempt(maker.mark(to_hex(moment.first), Step(moment.second), info, {})));
     if (marked) {

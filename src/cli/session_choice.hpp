@@ -17,8 +17,17 @@ struct SessionChoice {
   bool live = false;
 
   void declare(Arguments& arguments);
+  // Only the flags that do not choose by time.
+  void declare_names(Arguments& arguments);
+  // Those flags' values, by their names.
+  std::map<std::string, std::string*> names();
   // Newest first.
   protocol::SearchSessions::Reply search(Context& context) const;
+
+  // The two halves of that. A gateway chooses by `text`, `session` and `live`, and gives up to
+  // `limit` sessions, or all if that is 0. wants() chooses by the other names.
+  protocol::SearchSessions::Reply read_newest(Context& context, uint64_t limit) const;
+  bool wants(const format::SessionInfo& info) const;
 };
 
 }  // namespace tickrec::cli

@@ -32,7 +32,7 @@ struct Findings {
     for (const SweptRoom& room : rooms) total += std::invoke(count, room);
     return total;
   }
-  uint64_t steps(StepSet SweptRoom::* which) const {
+  uint64_t steps(StepSet SweptRoom::*which) const {
     return sum([&](const SweptRoom& room) { return rerun::step_count(room.*which); });
   }
   uint64_t incidents() const {
@@ -66,7 +66,7 @@ Json json_of(const Findings& findings, const Work& work) {
                {"message", incident.message()},
                {"mark", mark == findings.marks.ids.end() ? Json() : Json(to_hex(mark->second))}});
     }
-    for (const auto& [steps, why] : room.uncovered) {
+    for (const auto& [steps, why, cause] : room.uncovered) {
       uncovered.emplace_back(json_of(room))
           .update({{"first_step", steps.first.number()},
                    {"last_step", steps.last.number()},
@@ -121,7 +121,7 @@ void print_findings(const Findings& findings) {
              counted(findings.steps(&SweptRoom::covered), "step"),
              findings.sum(&SweptRoom::exercised) == 0 ? ", and was never exercised" : "");
   for (const SweptRoom& room : findings.rooms) {
-    for (const auto& [steps, why] : room.uncovered) {
+    for (const auto& [steps, why, cause] : room.uncovered) {
       fmt::print("Not covered: {} of session {} ({}): {}\n", steps, short_id(room.session.id()),
                  printable(room.session.room()), printable(why));
     }

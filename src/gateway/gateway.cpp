@@ -1,6 +1,7 @@
 #include "gateway/gateway.hpp"
 
 #include "gateway/changes/revoker.hpp"
+#include "gateway/changes/rules.hpp"
 #include "gateway/index/timing.hpp"
 #include "gateway/query/purged_marks.hpp"
 #include "gateway/query/search.hpp"
@@ -84,7 +85,7 @@ Gateway::Gateway(os::Host& host, const GatewayOptions& options, Gatekeeper& gate
   server_.on<SearchMarks>(kAnyone, std::bind_front(&Gateway::ask_serialised, this));
   serve_people<LocateMark, LocateSteps, DescribeMark, SearchSessions, DescribeSession, ReleaseMarks,
                ReleaseMatching, RestoreMarks, GetVersion, NoteSaved, Find, EditMark, GetStatus,
-               Drain, RevokeToken>();
+               Drain, RevokeToken, ListRules, ChangeRule>();
 }
 
 Inventory::Reply Gateway::hear(const Inventory& inventory) {
@@ -319,6 +320,19 @@ os::Task<RevokeToken::Reply> Gateway::ask(Caller caller, RevokeToken request) {
   for (const os::Address& peer : co_await peers_.unaware_of_revocation(token_id))
     reply.add_unconfirmed_gateways(peer);
   co_return reply;
+}
+
+os::Task<ListRules::Reply> Gateway::ask(Caller caller, ListRules /*request*/) {
+  co_await admit(caller, kReaders, "read rules");
+  co_return co_await list_rules(feed_.client());
+}
+
+os::Task<ChangeRule::Reply> Gateway::ask(Caller caller, ChangeRule request) {
+  const Roles roles = request.has_turn() ? kServers : kPeople;
+  const std::string_view action = request.has_turn() ? "run rules" : "change rules";
+  co_await admit(caller, roles, action);
+  co_await admitter_.require_admitted();
+  co_return co_await change_rule(proposer_, caller, std::move(request));
 }
 
 GetStatus::Reply Gateway::status() const {

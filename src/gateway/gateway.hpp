@@ -18,6 +18,7 @@
 #include "protocol/directory.pb.h"
 #include "protocol/rate_limit.hpp"
 #include "protocol/rpc.hpp"
+#include "protocol/rules.pb.h"
 
 namespace tickrec::gateway {
 
@@ -72,6 +73,8 @@ class Gateway {
   os::Task<protocol::Drain::Reply> ask(protocol::Caller caller, protocol::Drain request);
   os::Task<protocol::RevokeToken::Reply> ask(protocol::Caller caller,
                                              protocol::RevokeToken request);
+  os::Task<protocol::ListRules::Reply> ask(protocol::Caller caller, protocol::ListRules request);
+  os::Task<protocol::ChangeRule::Reply> ask(protocol::Caller caller, protocol::ChangeRule request);
 
   // Those checks alone. Throws kDenied or kUnavailable.
   os::Task<> admit(const protocol::Caller& caller, protocol::Roles roles, std::string_view action,

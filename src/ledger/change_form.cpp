@@ -105,6 +105,16 @@ void check(const Release& release) {
 void check(const Restore& restore) { check_ids<MarkId>(restore.marks()); }
 void check(const PurgeEarly& early) { check_ids<MarkId>(early.marks()); }
 
+void check(const protocol::ChangeRule& change) {
+  check_name("a rule's id", change.id());
+  limits::check_bytes("the rule", change.add().ByteSizeLong(), limits::kRuleBytes);
+  limits::check_bytes("the rule's progress", change.progress().ByteSizeLong(), 4 * limits::kMiB);
+  if (change.add().most_marks() > limits::kRuleMarks)
+    fail(Cause::kInvalid, "a rule makes up to {} marks", limits::kRuleMarks);
+  if (change.add().most_sessions() > limits::kRuleSessions)
+    fail(Cause::kInvalid, "a rule looks at up to {} sessions", limits::kRuleSessions);
+}
+
 // A row that is malformed is passed over.
 void check(const Absorb& /*absorb*/) {}
 

@@ -29,6 +29,7 @@ void visit(const Change& change, Visitor visitor) {
     case Change::kAbsorb:     return visitor(change.absorb());
     case Change::kAdmit:      return visitor(change.admit());
     case Change::kRecognise:  return visitor(change.recognise());
+    case Change::kRule:       return visitor(change.rule());
     case Change::KIND_NOT_SET: return;
       // clang-format on
   }

@@ -36,4 +36,12 @@ Stamp Judging::stamp() const {
   return stamp;
 }
 
+bool require_room(Judging& judging) {
+  if (!judging.context.is_full) return true;
+  judging.refuse(Answer::FULL,
+                 "nothing was changed: the ledger is full; purge some marks with 'tickrec release "
+                 "--now', or raise the recorders' budgets");
+  return false;
+}
+
 }  // namespace tickrec::ledger

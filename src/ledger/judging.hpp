@@ -65,6 +65,9 @@ struct Judging {
   }
 };
 
+// False, with a refusal, if the ledger is full.
+bool require_room(Judging& judging);
+
 // admission_changes.cpp
 void apply(Judging& judging, const Admit& admit);
 // Whether a server at this address needs no operator's word.
@@ -101,6 +104,8 @@ void tend_bin(TypedTable& rows, const Context& context);
 Bytes next_rank(const Context& context, const MarkId& id, size_t edits);
 void add_edit(Judging& judging, const MarkId& id, const Bytes& key, const EditRow& edit);
 
+// rule_changes.cpp
+void apply(Judging& judging, const protocol::ChangeRule& change);
 // old_records.cpp
 void apply(Judging& judging, const Import& import);
 // other_lineage.cpp

@@ -129,14 +129,6 @@ void withdraw(TypedTable& rows, const Context& context, const format::Tombstone&
   }
 }
 
-bool require_room(Judging& judging) {
-  if (!judging.context.is_full) return true;
-  judging.refuse(Answer::FULL,
-                 "nothing was changed: the ledger is full; purge some marks with 'tickrec release "
-                 "--now', or raise the recorders' budgets");
-  return false;
-}
-
 // A full ledger takes these too, or a mark that lost its widening would pass for whole (rule 25).
 bool is_of_widenings(const Enrol& enrol) {
   const auto is_widened = [](const MarkRow& mark) {

@@ -97,6 +97,8 @@ void apply(Judging& judging, const Absorb& absorb) {
       if (takes_releases) presume_released(judging, mark_in(key), bin->released().by());
     } else if (auto purge = row_under<PurgeRow>(kPurgeRows, MarkId::kSize, row)) {
       if (takes_releases) presume_released(judging, mark_in(key), purge->by());
+    } else if (auto rule = row_under<RuleRow>(kRuleRows, 1, row)) {
+      if (takes_releases) judging.rows.put(key, *rule);
     } else if (key.starts_with(kAdmissionRows)) {
       // One that was founded apart may be a drill's.
       const std::string address = key.substr(kAdmissionRows.size());

@@ -19,6 +19,8 @@ constexpr BytesView kBinRows = "b/";            // A mark's id: BinRow.
 constexpr BytesView kPurgeRows = "p/";          // A mark's id: PurgeRow.
 constexpr BytesView kWithdrawalRows = "w/";     // A mark's id, and a hold's: PurgeRow.
 constexpr BytesView kFilterRows = "f/";         // A block's number: FilterRow.
+constexpr BytesView kRuleRows = "r/";           // A rule's id: RuleRow.
+constexpr BytesView kTurnRows = "t/";           // A rule's id: TurnRow.
 constexpr BytesView kTotalsKey = "n/";          // TotalsRow.
 constexpr BytesView kJudgeRows = "j/";          // The judge's own answers and timetables.
 
@@ -31,6 +33,8 @@ inline Bytes mark_key(const MarkId& id) { return row_key(kMarkRows, id.view()); 
 inline Bytes edits_prefix(const MarkId& id) { return row_key(kEditRows, id.view()); }
 inline Bytes bin_key(const MarkId& id) { return row_key(kBinRows, id.view()); }
 inline Bytes purge_key(const MarkId& id) { return row_key(kPurgeRows, id.view()); }
+inline Bytes rule_key(BytesView id) { return row_key(kRuleRows, id); }
+inline Bytes turn_key(BytesView id) { return row_key(kTurnRows, id); }
 
 // Of a key under kMarkRows, kEditRows, kBinRows, kPurgeRows or kWithdrawalRows.
 inline MarkId mark_in(BytesView key) { return MarkId(key.substr(kMarkRows.size(), MarkId::kSize)); }

@@ -87,11 +87,13 @@ std::vector<os::Address> addresses_of(const LocateSteps::Reply& located) {
 // Makes holds out of pieces that are on some recorders already.
 class Holder {
  public:
-  Holder(os::Host& host, Gateways& gateways, unsigned copies, const LocateSteps::Reply& located)
+  Holder(os::Host& host, Gateways& gateways, unsigned copies, uint32_t up_to_percent,
+         const LocateSteps::Reply& located)
       : fetcher_(host, addresses_of(located)),
         object_sender_(host, std::bind_front(&Fetcher::fetch_what_is_left, &fetcher_)) {
     order_.candidates.assign(located.holders().begin(), located.holders().end());
     order_.copies = copies;
+    order_.up_to_percent = up_to_percent;
     order_.more = placed_by(gateways, located.session());
   }
 
@@ -152,7 +154,7 @@ os::Task<Marked> MarkMaker::mark(std::string session, std::optional<Step> step,
   if (!step && stored.empty()) {
     fail(Cause::kRefused, "no step of session {} can be restored now", session);
   }
-  mark.set_id(host_.random.id<MarkId>().bytes());
+  if (mark.id().empty()) mark.set_id(host_.random.id<MarkId>().bytes());
   mark.set_session(summary.session().id());
   mark.set_step((step ? *step : stored.ranges().back().last).number());
   mark.set_origin(format::MarkInfo::COMMAND);
@@ -203,7 +205,7 @@ os::Task<Marked> MarkMaker::hold(Hold::Purpose purpose, format::MarkInfo mark, S
         fmt::format("step {} cannot be re-run: {}", run->obstacle_step(), run->obstacle());
   }
 
-  Holder holder(host_, gateways_, copies_, located);
+  Holder holder(host_, gateways_, copies_, up_to_percent_, located);
   for (int tries = 1;; ++tries) {
     format::WindowPlan plan = format::plan_window(pieces, in_reach, located.log());
     if (!plan.whole() && located.silent_holders() > 0) {
@@ -232,6 +234,8 @@ os::Task<Marked> MarkMaker::hold(Hold::Purpose purpose, format::MarkInfo mark, S
       drop_gone(pieces, result.gone);
       continue;
     }
+    if (result.only_past_limit)
+      fail(Cause::kRefused, "marks would fill over {}% of their share", up_to_percent_);
     result.require_held();
     co_await note_saved(gateways_, hold, result.holders);
     Hold clients = clients_hold(hold, pieces);

@@ -30,11 +30,12 @@ os::Task<> note_saved(Gateways& gateways, const format::Hold& window,
 
 class MarkMaker {
  public:
-  MarkMaker(os::Host& host, Gateways& gateways, unsigned copies)
-      : host_(host), gateways_(gateways), copies_(copies) {}
+  // `up_to_percent` is as in Keep.
+  MarkMaker(os::Host& host, Gateways& gateways, unsigned copies, uint32_t up_to_percent = 0)
+      : host_(host), gateways_(gateways), copies_(copies), up_to_percent_(up_to_percent) {}
 
-  // `mark` gives the note, tester and tags. Without a step, the newest that is kept is marked.
-  // Both throw kRefused if the step cannot be re-run or there is no room.
+  // `mark` gives the note, tester and tags, and may give the id. Without a step, the newest that is
+  // kept is marked. Both throw kRefused if the step cannot be re-run or there is no room.
   os::Task<Marked> mark(std::string session, std::optional<Step> step, format::MarkInfo mark,
                         Window window);
   // Adds a hold to a mark, of `window` together with the steps that it already guarantees.
@@ -48,6 +49,7 @@ class MarkMaker {
   os::Host& host_;
   Gateways& gateways_;
   unsigned copies_;
+  uint32_t up_to_percent_;
 };
 
 }  // namespace tickrec::protocol

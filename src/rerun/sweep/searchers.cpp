@@ -21,10 +21,6 @@ constexpr os::Duration kLookAgainAfter = 200ms;
 constexpr unsigned kMostFailures = 3;
 constexpr size_t kWorkersToChooseFrom = 16;
 
-bool may_work_elsewhere(Cause cause) {
-  return cause == Cause::kUnavailable || cause == Cause::kSystem || cause == Cause::kDiskFull;
-}
-
 }  // namespace
 
 Searchers::Searchers(os::RealHost& real, const protocol::Settings& settings, Options options)
@@ -35,7 +31,7 @@ Searchers::Searchers(os::RealHost& real, const protocol::Settings& settings, Opt
 os::Task<> Searchers::look_for_workers(os::Duration patience) {
   for (const os::Time deadline = real_.loop().now() + patience;;) {
     auto listed = co_await schedule::find_workers(real_.host(), settings_, schedule::kMostListed);
-    auto probed = co_await scheduler_.probe(std::move(listed), protocol::Query::BATCH, Bytes());
+    auto probed = co_await scheduler_.probe(std::move(listed), options_.urgency, Bytes());
     std::erase_if(probed, [](const auto& worker) { return !worker.searches(); });
     workers_ = std::move(probed);
     last_look_ = real_.loop().now();
@@ -60,6 +56,7 @@ std::vector<SearchedPiece> Searchers::search(const std::vector<SweepPiece>& piec
   real_.run(search_on_workers(jobs));
   std::vector<Job*> left;
   for (Job& job : jobs) {
+    if (!job.answer && options_.most_here == 0) job.answer = unsearched_piece(job.error);
     if (!job.answer) left.push_back(&job);
   }
   if (!left.empty()) search_here(left);
@@ -98,6 +95,7 @@ os::Task<> Searchers::search_on_workers(std::vector<Job>& jobs) {
       const Error error = finished->outcome.error();
       if (error.cause() == Cause::kDenied) throw Error(error);
       trouble_ = error.what();
+      finished->key->error = error;
       ++work_.retries;
       if (may_work_elsewhere(error.cause()) && ++finished->key->failures < kMostFailures)
         waiting.push_back(finished->key);
@@ -113,7 +111,7 @@ os::Task<SearchedPiece> Searchers::ask_a_worker(SweepPiece piece) {
   protocol::Query query;
   query.set_play(request_of(piece).SerializeAsString());
   query.set_token(settings_.credentials.token);
-  query.set_urgency(protocol::Query::BATCH);
+  query.set_urgency(options_.urgency);
   query.set_work_ms(std::min<uint64_t>(piece.steps.count() * kUsualStepUs / 1000, UINT32_MAX));
   const auto some_workers = [this] {
     return schedule::most_promising(workers_, kWorkersToChooseFrom, real_.host().random);

@@ -23,8 +23,9 @@ class Searchers {
   struct Options {
     Trial trial;                 // With the check and the player.
     size_t most_on_workers = 0;  // Pieces at once.
-    size_t most_here = 1;
+    size_t most_here = 1;        // With 0, what no worker can search is left unsearched.
     std::function<void(const Work&)> progress;  // From one thread at a time.
+    schedule::Urgency urgency = protocol::Query::BATCH;
   };
 
   // `real` and `settings` must outlive it.
@@ -41,6 +42,7 @@ class Searchers {
     SweepPiece piece;
     unsigned failures = 0;
     std::optional<SearchedPiece> answer;
+    Error error{Cause::kUnavailable, "no worker is up"};  // The last.
   };
 
   TrialRequest request_of(const SweepPiece& piece) const;

@@ -16,6 +16,7 @@ constexpr uint64_t kLeadInSeconds = 5;
 struct Stretch {
   SweptRoom* room = nullptr;
   StepRange steps;
+  CheckState check;  // Before them.
   std::vector<SweepPiece> pieces;
   std::vector<SearchedPiece> answers;
 };
@@ -29,7 +30,7 @@ void cut(Stretch& stretch, uint64_t seconds) {
   const uint64_t length = (all.count() - 1) / count + 1;
   for (Step first = all.first; first <= all.last; first = first + length) {
     stretch.pieces.push_back({&stretch.room->session,
-                              std::max(all.first, first - kLeadInSeconds * rate),
+                              std::max(stretch.check.began, first - kLeadInSeconds * rate),
                               {first, std::min(all.last, first + (length - 1))}});
   }
 }
@@ -41,9 +42,14 @@ struct Misfit {
   size_t start = 0;
   size_t place = 0;
 };
-std::optional<Misfit> find_misfit(const std::vector<SearchedPiece>& answers) {
-  for (size_t start = 0, place = 1; place < answers.size(); ++place) {
-    const SearchedPiece &before = answers[place - 1], &piece = answers[place];
+std::optional<Misfit> find_misfit(const Stretch& stretch) {
+  const std::vector<SearchedPiece>& answers = stretch.answers;
+  const bool goes_on = stretch.check.began < stretch.steps.first;
+  SearchedPiece earlier;
+  earlier.set_variables_after(stretch.check.variables);
+  for (size_t start = 0, place = goes_on ? 0 : 1; place < answers.size(); ++place) {
+    const SearchedPiece &before = place == 0 ? earlier : answers[place - 1],
+                        &piece = answers[place];
     if (before.has_cause()) {
       start = place;
       continue;
@@ -96,10 +102,11 @@ void search_misfits_again(std::vector<Stretch>& stretches, const SearchPieces& s
   std::vector<std::pair<Stretch*, Misfit>> misfits;
   std::vector<SweepPiece> wholes;
   for (Stretch& stretch : stretches) {
-    const std::optional<Misfit> misfit = find_misfit(stretch.answers);
+    const std::optional<Misfit> misfit = find_misfit(stretch);
     if (!misfit) continue;
     misfits.emplace_back(&stretch, *misfit);
     wholes.emplace_back(stretch.pieces[misfit->start]).steps.last = stretch.steps.last;
+    if (misfit->start == 0) wholes.back().lead_in = stretch.check.began;
   }
   if (wholes.empty()) return;
   std::vector<SearchedPiece> answers = search(wholes);
@@ -122,42 +129,68 @@ void add_piece(SweptRoom& room, StepRange steps, const SearchedPiece& answer) {
   if (!room.uncovered.empty() && room.uncovered.back().steps.last + 1 == end) {
     room.uncovered.back().steps.last = steps.last;
   } else {
-    room.uncovered.push_back({{end, steps.last}, answer.trouble()});
+    room.uncovered.push_back(
+        {{end, steps.last}, answer.trouble(), static_cast<Cause>(answer.cause())});
   }
 }
 
+CheckState check_after(const Stretch& stretch) {
+  CheckState check{stretch.check.began, stretch.steps.last + 1,
+                   stretch.answers.back().variables_after()};
+  for (size_t next = 1; next <= stretch.pieces.size(); ++next) {
+    if (stretch.answers[next - 1].has_cause())
+      check.began = next < stretch.pieces.size() ? stretch.pieces[next].lead_in : check.next;
+  }
+  return check;
+}
+
 void add_absent_steps(SweptRoom& room, const protocol::SessionSummary& summary) {
-  StepSet stored, all;
-  for (const format::Steps& steps : summary.kept()) stored.add(format::to_range(steps));
   for (const format::Steps& steps : summary.unreachable()) {
-    stored.add(format::to_range(steps));
     room.uncovered.push_back(
         {format::to_range(steps), "only recorders that cannot be heard have them"});
   }
-  const Step first(room.session.first_step());
-  if (!stored.empty()) all.add({first, stored.last()});
-  // A mark can keep a session's start when its end is evicted.
-  if (summary.streaming().empty() && summary.report().steps() > 0)
-    all.add({first, first + summary.report().steps()});
-  room.not_kept = all.without(stored);
+  room.not_kept = steps_not_kept(summary);
 }
 
 }  // namespace
 
+bool may_work_elsewhere(Cause cause) {
+  return cause == Cause::kUnavailable || cause == Cause::kSystem || cause == Cause::kDiskFull;
+}
+
+StepSet steps_not_kept(const protocol::SessionSummary& summary) {
+  StepSet stored, all;
+  for (const format::Steps& steps : summary.kept()) stored.add(format::to_range(steps));
+  for (const format::Steps& steps : summary.unreachable()) stored.add(format::to_range(steps));
+  const Step first(summary.session().first_step());
+  if (!stored.empty()) all.add({first, stored.last()});
+  // A mark can keep a session's start when its end is evicted.
+  if (summary.streaming().empty() && summary.report().steps() > 0)
+    all.add({first, first + summary.report().steps()});
+  return all.without(stored);
+}
+
 std::vector<SweptRoom> sweep(const std::vector<protocol::SessionSummary>& sessions, size_t slots,
-                             const SearchPieces& search) {
+                             const SearchPieces& search,
+                             const std::map<Bytes, CheckState>& earlier) {
   std::vector<SweptRoom> rooms(sessions.size());
   std::vector<Stretch> stretches;
   for (size_t place = 0; place < rooms.size(); ++place) {
     rooms[place].session = sessions[place].session();
-    for (const format::Steps& steps : sessions[place].kept())
-      stretches.push_back({&rooms[place], format::to_range(steps)});
+    const auto left = earlier.find(rooms[place].session.id());
+    for (const format::Steps& kept : sessions[place].kept()) {
+      const StepRange steps = format::to_range(kept);
+      const bool goes_on = left != earlier.end() && left->second.next == steps.first;
+      stretches.push_back(
+          {&rooms[place], steps, goes_on ? left->second : CheckState{steps.first, steps.first}});
+    }
   }
   search_in_pieces(stretches, slots, search);
   search_misfits_again(stretches, search);
   for (const Stretch& stretch : stretches) {
     for (size_t place = 0; place < stretch.pieces.size(); ++place)
       add_piece(*stretch.room, stretch.pieces[place].steps, stretch.answers[place]);
+    stretch.room->check = check_after(stretch);
   }
   for (size_t place = 0; place < rooms.size(); ++place)
     add_absent_steps(rooms[place], sessions[place]);

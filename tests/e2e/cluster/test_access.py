@@ -39,7 +39,8 @@ ALLOWED = {
         "ReleaseMatching": {"engineer", "operator"}, "RestoreMarks": {"engineer", "operator"},
         "GetVersion": READERS, "NoteSaved": READERS, "Find": READERS,
         "RevokeToken": {"operator"}, "Inventory": {"server"}, "Roster": {"server"},
-        "Enlist": {"server"}, "ListForgotten": {"server"}, "ledger.NameWitnesses": {"server"}},
+        "Enlist": {"server"}, "ListForgotten": {"server"}, "ledger.NameWitnesses": {"server"},
+        "ListRules": READERS, "ChangeRule": {"engineer", "operator"}},
     "worker": {"Query": READERS, "Probe": READERS, "StillWaiting": READERS},
 }
 

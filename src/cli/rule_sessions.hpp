@@ -1,0 +1,13 @@
+#pragma once
+
+#include "cli/command.hpp"
+#include "rerun/sweep/rule_tally.hpp"
+
+namespace tickrec::cli {
+
+// Asks for the sessions that a rule must look at: those that match, among the cluster's newest
+// `most_sessions`, the live ones, and those that `progress` has not finished.
+rerun::RuleTally::Listing list_sessions_for(Context& context, const protocol::Rule& rule,
+                                            const protocol::RuleProgress& progress);
+
+}  // namespace tickrec::cli
