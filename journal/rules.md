@@ -14,8 +14,9 @@ The pieces have an urgency of their own, below verification, so a standing rule 
 ## Once, and within the cap
 
 The turn only saves work. Progress names the version that it replaces, so of two gateways one is refused.
-An incident is stored before it is marked, and counts towards the cap from then on. Its mark's id is a hash of the check, the session and the step.
-So a gateway that takes over in between makes the same mark, and so does a second rule with that check.
+An incident is stored before it is marked, and counts towards the cap from then on. Its mark's id is a hash of the rule's id, the session and the step.
+So a gateway that takes over in between makes the same mark.
+At first the hash had the check in place of the rule's id. Two rules with one check then made one mark at once, with different tags, and both counted it.
 
 The row keeps the incidents that lie within a second of unswept steps, so one that spans rounds is one. It also keeps the digest of the check's variables,
 which joins rounds as [it joins pieces](sweeps.md). If they do not join, the check plays again from where it began. That is exact, but its cost grows with the square of the session's length.
@@ -46,8 +47,14 @@ Steps that workers fail to play in 21 rounds running, or refuse in four, are nam
 ## Known weaknesses
 
 - A session that is evicted whole between two rounds leaves no trace.
-- A `sweep --mark` and a rule that mark one incident at the same moment make two marks.
+- Two rules, or a `sweep --mark` and a rule, that mark one incident at the same moment make two marks.
 - One noisy room can use up a rule's cap.
 - A gateway runs one round at a time, so a slow rule delays the others.
+
+## Under faults
+
+A model that wrote none of this ran three rules for 70 s, six times, on six recorders, two gateways and two workers. It killed, paused and wiped each kind of server,
+lost the quorum and rebuilt it, made a gap, filled the disks, and released or purged 44 of the rules' marks.
+In every run each step was covered or named as not kept, each mark was at a planted step and re-ran, the cap held, and all 60 presses were saved. It found the double count above.
 
 Rules have run only on clusters of a few processes.

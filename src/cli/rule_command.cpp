@@ -184,7 +184,7 @@ struct Rule {
     protocol::ChangeRule change;
     *change.mutable_add() = read_rule();
     change.set_id(context.host().random.bytes(kIdBytes));
-    RuleTally(change.add(), *change.mutable_progress())
+    RuleTally(change.id(), change.add(), *change.mutable_progress())
         .pass_over(list_sessions_for(context, change.add(), {}));
     const int live = change.progress().sessions_size();
     send(context, change);

@@ -43,7 +43,7 @@ class Round {
         entry_(std::move(entry)),
         check_{entry_.rule().check_name(), entry_.rule().check()},
         progress_(entry_.progress()),
-        tally_(entry_.rule(), progress_),
+        tally_(entry_.id(), entry_.rule(), progress_),
         turn_(context.host().random()) {}
 
   void run() {
@@ -136,8 +136,8 @@ class Round {
     for (int left = progress_.to_mark_size(); left > 0; --left) {
       const protocol::RuleProgress::Finding incident = progress_.to_mark(0);
       const Moment moment{incident.session(), incident.steps().first()};
-      if (const auto found = earlier.find(moment); found != earlier.end()) {
-        tally_.end_marking(found->second, own.contains(moment));
+      if (const bool is_own = own.contains(moment); is_own || earlier.contains(moment)) {
+        tally_.end_marking((is_own ? own : earlier).at(moment), is_own);
         continue;
       }
       format::MarkInfo info = incident_mark("rule", check_, incident.text());

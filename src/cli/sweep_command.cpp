@@ -32,7 +32,7 @@ struct Findings {
     for (const SweptRoom& room : rooms) total += std::invoke(count, room);
     return total;
   }
-  uint64_t steps(StepSet SweptRoom::*which) const {
+  uint64_t steps(StepSet SweptRoom::* which) const {
     return sum([&](const SweptRoom& room) { return rerun::step_count(room.*which); });
   }
   uint64_t incidents() const {

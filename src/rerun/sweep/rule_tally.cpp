@@ -243,9 +243,8 @@ void RuleTally::note_incident(Finding incident) {
   progress_.set_incidents(progress_.incidents() + 1);
   list(incident, *progress_.mutable_newest_incidents());
   if (progress_.marks() + progress_.to_mark_size() >= rule_.most_marks()) return;
-  // Whoever marks it, and however often, it is then one mark.
-  const Bytes name =
-      fmt::format("{}{} {}", incident.session(), incident.steps().first(), rule_.check());
+  // Whichever gateway marks it, and however often, it is then one mark.
+  const Bytes name = fmt::format("{}{} {}", incident.session(), incident.steps().first(), id_);
   incident.set_mark(format::object_id(name).bytes().substr(0, MarkId::kSize));
   *progress_.add_to_mark() = std::move(incident);
 }

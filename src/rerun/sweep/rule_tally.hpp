@@ -32,8 +32,9 @@ class RuleTally {
     bool leaves_more = false;
   };
 
-  // Both must outlive it.
-  RuleTally(const protocol::Rule& rule, Progress& progress) : rule_(rule), progress_(progress) {}
+  // `rule` and `progress` must outlive it.
+  RuleTally(Bytes id, const protocol::Rule& rule, Progress& progress)
+      : id_(std::move(id)), rule_(rule), progress_(progress) {}
 
   // For a new rule. These steps are the only ones that it leaves out without a word.
   void pass_over(Listing listing);
@@ -60,6 +61,7 @@ class RuleTally {
   void note_uncovered(Progress::Finding steps);
   void note_incident(Progress::Finding incident);
 
+  const Bytes id_;
   const protocol::Rule& rule_;
   Progress& progress_;
   std::map<Bytes, protocol::SessionSummary> listed_;

@@ -40,7 +40,7 @@ struct RuleTallyTest : ::testing::Test {
 
   protocol::Rule rule;
   RuleTally::Progress progress;
-  RuleTally tally{rule, progress};
+  RuleTally tally{"rule", rule, progress};
   RuleTally::Listing cluster;
 };
 
@@ -117,6 +117,22 @@ TEST_F(RuleTallyTest, TriesStepsAgainBeforeItGivesThemUp) {
     EXPECT_EQ(steps().uncovered(), 10U);
     EXPECT_EQ(progress.newest_uncovered_size(), 1);
   }
+}
+
+TEST_F(RuleTallyTest, GivesAnIncidentOneMarkIdOnEveryGatewayAndAnotherInAnotherRule) {
+  rule.set_most_marks(1);
+  keep(1, 10);
+  SweptRoom room{.session = cluster.sessions.at(id_of(1)).session()};
+  room.incidents.Add();
+  const auto mark_by = [&](const Bytes& id) {
+    RuleTally::Progress own_progress;
+    RuleTally own(id, rule, own_progress);
+    own.look_at(cluster);
+    own.add({room});
+    return own_progress.to_mark().at(0).mark();
+  };
+  EXPECT_EQ(mark_by("one"), mark_by("one"));
+  EXPECT_NE(mark_by("one"), mark_by("other"));
 }
 
 }  // namespace

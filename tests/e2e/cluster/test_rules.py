@@ -13,8 +13,8 @@ def shop(tmp_path_factory):
     return Workshop(tmp_path_factory.mktemp("shop"))
 
 
-def add(cluster, check, *options, every="500ms"):
-    return cluster.json("rule", "add", check[1], f"--every={every}", *options)["id"]
+def add(cluster, check, *options):
+    return cluster.json("rule", "add", check[1], "--every=500ms", *options)["id"]
 
 
 def wait_for_rule(cluster, rule, condition=bool):
@@ -65,6 +65,8 @@ def test_it_sweeps_new_steps_and_says_what_it_covered(shop, make_cluster):
 
     found = {rule: wait_for_rule(cluster, rule, has_settled(10_000))
              for rule in (whole, capped, counting, misspelt)}
+    made = sum(each["marks_made"] for each in found.values())
+    wait_until(lambda: cluster.json("marks", "--tag=rule")["total"] >= made, "all are listed")
     assert [marked_steps(cluster, rule) for rule in found] == \
         [[5, 8990, 9500], [5, 8990], [9700], []]
     assert [(each["steps"]["covered"], each["incidents"], each["marks_made"])
@@ -109,18 +111,17 @@ def test_a_room_that_no_round_finds_live_is_covered_or_named_whatever_its_date(s
     assert cluster.tickrec("rule", "list").stdout.count("2 past --most-sessions") == 1
 
 
-def test_two_rules_with_one_check_make_one_mark(shop, make_cluster):
-    cluster = make_cluster(recorders=3, gateways=1, workers=1)
+def test_it_passes_over_an_incident_that_its_check_has_marked(shop, make_cluster):
+    cluster = make_cluster(recorders=3, gateways=1)
     check = shop.check("expect(step.number ~= 50)")
-    first, second = add(cluster, check), add(cluster, check, every="1h")
-    room = cluster.room("--world-mb=1", "--step-cpu-ms=0", "--steps-per-s=30")
+    rule = add(cluster, check)
+    wait_for_end(cluster, play_100_steps(cluster), 100)
+    cluster.tickrec("sweep", *check, "--here", "--mark", code=CHECK_FAILED)
     [mark] = wait_until(lambda: cluster.json("marks")["marks"], "the mark is listed")
-    room.stop()
-    for rule in first, second:
-        found = wait_for_rule(cluster, rule, has_settled(51))
-        assert [incident["mark"] for incident in found["newest_incidents"]] == [mark["id"]]
-        assert found["marks_made"] == len(marked_steps(cluster, rule))
-    assert cluster.json("marks")["total"] == 1
+    cluster.add("worker").start()
+    found = wait_for_rule(cluster, rule, has_settled(101))
+    assert [incident["mark"] for incident in found["newest_incidents"]] == [mark["id"]]
+    assert (found["marks_made"], cluster.json("marks")["total"]) == (0, 1)
 
 
 def test_it_outlives_each_server_and_marks_nothing_twice(shop, make_cluster):
