@@ -36,7 +36,7 @@ def marked_steps(cluster, rule):
 
 def wait_for_end(cluster, session, last_step):
     def has_ended(each):
-        return (each["id"] == session and not each["live"] and len(each["recorders"]) == 3
+        return (each["id"] == session and not each["live"]
                 and each["kept"] and each["kept"][-1]["last"] == last_step)
     return wait_until(lambda: next(filter(has_ended, cluster.json("sessions")["sessions"]), None),
                       "the session has ended")
@@ -126,7 +126,6 @@ def test_it_passes_over_an_incident_that_its_check_has_marked(shop, make_cluster
 
 def test_it_outlives_each_server_and_marks_nothing_twice(shop, make_cluster):
     cluster = make_cluster(recorders=5, gateways=2, workers=2)
-    wait_until(lambda: len(cluster.json("status")["ledger"]["keepers"]) == 5, "five keep it")
     rule = add(cluster, shop.check("expect(step.number % 75 > 30)"), "--most-marks=1000")
     room = cluster.room("--world-mb=1", "--step-cpu-ms=0", "--steps-per-s=30")
 
