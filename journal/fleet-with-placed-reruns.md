@@ -121,3 +121,8 @@ Again there were only 500. [The manual](../docs/performance.md#the-fleet) has th
 One gateway's log had 37 silent recorders, which are as many as the workload's faults. But the hosts also took less, 1% at the median for 3, so we cannot say how much of the gain is ours.
 
 We also guessed that the older marks were still being verified during the run, since each opens new connections. A change that paces them was written. But the one worker whose log we read had finished 90 s before the start, so it was dropped.
+
+## The full fleet
+
+The second question is still open for 1,000 machines. And gateways now keep a note of the ledger, and dispute one that is founded anew. Does a fleet whose servers all start at once still get one ledger, and keep it through its faults?
+If there are not 1,000 machines, 100 can answer that.
