@@ -77,6 +77,20 @@ The times are single runs on a busy machine.
 The kind is not closed, and no number of plays could close it. The 18 variants that are still proved cure the bug 10 or 30 times, or until step 40,000. New state is also
 not asked about if the patch cannot be handed over at all. A script's new variables are not searched for counters, since a check's paths do not lead into closures. And a long play ends where the game wants a file or random bytes that the room did not read.
 
+## Inputs at a steady rate
+
+A shift turns a player's inputs round within the window. If they come at a steady rate, that changes almost nothing. A test client struck every four steps, and
+its eleventh blow met the bug. The original failed all 96 plays, but at 5 different steps, so a true fix was `inconclusive`. One more quiet step would have made it 6.
+
+| Option | Result |
+|---|---|
+| Go on to 240 plays | Not built: no shift of that recording gives a sixth step |
+| Ask for fewer steps | Not built: a rare accident that slight nudges keep would then do |
+| **Add plays with pauses, in which nobody acts** | Chosen. Blows in every fourth step then fail at 12 steps, after 12 more plays |
+
+Pauses could also carry one rare accident to other steps. So they are played only if the original fails most plays, and only while they bring new steps.
+The first version also gave them to a patch with new state, and proved one that cures the bug only once. There the 6 steps must show that the bug recurs, so such a patch gets none.
+
 ## Wrong guesses
 
 - I gave every proof rooms of other seeds. A check of one entity means nothing there, and the audit's true fix was inconclusive.

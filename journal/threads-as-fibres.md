@@ -60,6 +60,8 @@ What went wrong on the way:
 - The room for a later call's result is read by the function and written by the callee, so it seemed live. That made a harmless stretch of Minetest `inconclusive`.
   Switch tables were the first guess, and were not the cause.
 - A temporary that only a later call reads, as in `fill(wait(), order())`, seemed dead. To count every such object would blame the unused ends of short strings. So it counts only if the thread never goes on.
+  Such an object was taken to reach as far as the next, so padding counted too. A harmless patch was `inconclusive` for 11 of 42 choices of the last step.
+  A variable now ends where its type does, and so does the scheduler's own argument. After that it was `equivalent` in 240 of 240. Padding past any other temporary still counts.
 
 ## Proofs and files
 

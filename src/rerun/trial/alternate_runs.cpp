@@ -51,16 +51,18 @@ std::vector<PlayTask> last_round() {
 // Chooses the plays, and counts what comes of them.
 class Rounds {
  public:
-  Rounds(Plays& plays, Search search, bool has_new_rooms, bool tries_step_0)
+  Rounds(Plays& plays, Search search, bool has_new_rooms, bool tries_step_0, bool has_new_state)
       : plays_(plays),
         search_(search),
         has_new_rooms_(has_new_rooms),
         tries_step_0_(tries_step_0),
+        has_new_state_(has_new_state),
         pool_(plays) {}
 
   // `from_step_0` is left as it is if the patch fails before that.
   OtherPlays play(Recording& recording, Ending& from_step_0) && {
     while (!found_.failure && is_worth_going_on()) play_round();
+    if (may_have_steady_inputs()) play_rounds_with_pauses();
     if (!found_.failure) play_last_round(recording);
     if (!found_.failure && tries_step_0_) from_step_0 = pool_.take({kFromStep0}).ending;
     return std::move(found_);
@@ -76,9 +78,28 @@ class Rounds {
             found_.escaped_steps * 2 * kMostPlays >= kEscapesNeeded * found_.count);
   }
 
+  // Inputs that come at a steady rate are the same however far they are shifted. A bug that they
+  // set off then comes in most plays, but always in the same few steps. New state needs a bug that
+  // comes again and again, which pauses would not show.
+  bool may_have_steady_inputs() const {
+    return search_ == Search::kForEscapesToo && !has_new_state_ &&
+           found_.escapes >= kEscapesNeeded && 2 * found_.escapes > found_.count;
+  }
+
+  // For as long as they bring the bug in new steps. One that no input affects stays in its own.
+  void play_rounds_with_pauses() {
+    pauses_ = true;
+    while (!found_.failure && !found_.bug_recurs() && found_.begun < kMostPlays) {
+      const size_t steps_before = found_.escaped_steps;
+      play_round();
+      if (found_.escaped_steps == steps_before) return;
+    }
+  }
+
   // The patch's play of that number, and the original's if that is wanted too. For a later round
   // than the next it is a guess.
   std::vector<PlayTask> tasks_of(uint32_t number) const {
+    if (pauses_) return {{kPaused, number}, {kPaused, number, true}};
     // The bug is common in the window, and no new room has shown it.
     const bool window_will_do =
         found_.begun == 0 ? number >= kPlaysInRound
@@ -111,7 +132,7 @@ class Rounds {
     add(found_.begun, sure);
     if (tries_step_0_) tasks.push_back({kFromStep0});
     std::ranges::copy(last_round(), std::back_inserter(tasks));
-    if (search_ == Search::kForEscapesToo)
+    if (search_ == Search::kForEscapesToo && !pauses_)
       add(sure, found_.begun + kEscapesSought - std::min(found_.escapes, kEscapesSought) +
                     2 * kPlaysInRound);
     if (pool_.lanes() >= kLanesForLongPlaysFirst)
@@ -190,10 +211,11 @@ class Rounds {
 
   Plays& plays_;
   const Search search_;
-  const bool has_new_rooms_, tries_step_0_;
+  const bool has_new_rooms_, tries_step_0_, has_new_state_;
   OtherPlays found_;
   std::set<Step> escaped_steps_;
   size_t escapes_in_new_rooms_ = 0;
+  bool pauses_ = false;
   PlayPool pool_;
 };
 
@@ -246,7 +268,8 @@ OtherPlays play_in_other_ways(Recording& recording, const Trial& trial, const Pa
                             report.started_afresh.empty() &&
                             is_early(recording, report.steps.last) && plays.add_session(recording);
   Ending ending;
-  OtherPlays found = Rounds(plays, search, has_new_rooms, tries_step_0).play(recording, ending);
+  OtherPlays found = Rounds(plays, search, has_new_rooms, tries_step_0, !new_state.empty())
+                         .play(recording, ending);
   if (!found.failure && found.bug_recurs() && !new_state.empty() && failure > terms.start) {
     PlayResult result = plays.try_with_counters_run_out(new_state);
     if (result.ending.is_failure())

@@ -23,6 +23,8 @@ constexpr size_t kEventStretchSteps = 60;
 constexpr size_t kFewestActionsInAStay = 3;
 // A longer leap in a client's sequence numbers is no run of lost inputs, but another way to count.
 constexpr uint32_t kMostLostInputs = 64;
+// A play pauses in 1 to 12 steps of 48.
+constexpr uint64_t kPauseRates = 12;
 
 // An action that is yet to be given its sequence number.
 struct Move {
@@ -332,6 +334,15 @@ std::deque<StepRecord> delay(const std::deque<StepRecord>& recorded, uint64_t st
     if (index >= recorded.size()) return sequences.pack(moves);
     for (const Action& action : unpack_actions(recorded[index].actions)) sequences.note(action);
     return recorded[index].actions;
+  });
+}
+
+std::deque<StepRecord> with_pauses(const std::deque<StepRecord>& records, uint64_t number) {
+  std::mt19937_64 random(number);
+  size_t played = 0;
+  return with_actions(records, records.size() - 1, [&](size_t /*index*/) {
+    const bool pauses = random() % (4 * kPauseRates) <= number % kPauseRates;
+    return pauses ? Bytes() : records[++played].actions;
   });
 }
 

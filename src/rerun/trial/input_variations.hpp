@@ -21,6 +21,10 @@ std::deque<StepRecord> nudge(const std::deque<StepRecord>& recorded, uint64_t st
 std::deque<StepRecord> delay(const std::deque<StepRecord>& recorded, uint64_t steps,
                              uint64_t steps_late);
 
+// The same steps with short pauses among them, in which nobody acts. So the actions come later and
+// later, and the last are left out. Each `number` gives other pauses, in up to a step of four.
+std::deque<StepRecord> with_pauses(const std::deque<StepRecord>& records, uint64_t number);
+
 // The same records, with step numbers and a clock that are `steps` ahead.
 std::deque<StepRecord> leap(std::deque<StepRecord> records, uint64_t steps,
                             uint32_t steps_per_second);

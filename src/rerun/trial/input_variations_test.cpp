@@ -96,5 +96,20 @@ TEST(Nudges, DifferFromEachOtherAndNotFromRunToRun) {
   EXPECT_EQ(plays.size(), 48);
 }
 
+TEST(Pauses, OnlyPutStepsWithNoActionAmongTheOthers) {
+  const std::deque<StepRecord> recorded = recording();
+  for (uint64_t number = 0; number < 24; ++number) {
+    const std::deque<StepRecord> paused = with_pauses(recorded, number);
+    ASSERT_EQ(paused.back().step, recorded.back().step);
+    size_t played = 0;
+    for (const StepRecord& record : paused) {
+      if (record.actions.empty()) continue;
+      EXPECT_EQ(record.actions, recorded[played++].actions);
+    }
+    EXPECT_LT(played, recorded.size());
+    EXPECT_GT(played, recorded.size() / 2);
+  }
+}
+
 }  // namespace
 }  // namespace tickrec::rerun

@@ -111,6 +111,7 @@ PlayResult Plays::play(Contenders& lane, const PlayTask& task) {
   using enum PlayTask::Kind;
   switch (task.kind) {
     case kNudged:
+    case kPaused:
       return try_nudged(lane, task, window_);
     case kShort:
       return try_short(lane, task);
@@ -153,6 +154,7 @@ PlayResult Plays::try_nudged(Contenders& lane, const PlayTask& task, const Scrip
     play.where = "in a room with another seed";
     play.seed = session_.seed() + task.number;
   }
+  if (task.kind == PlayTask::Kind::kPaused) play.records = with_pauses(play.records, task.number);
   if (task.is_originals) return result_of(run(lane.original, play));
   return try_patch(lane, play, Excuse::kStopByThen);
 }

@@ -30,13 +30,16 @@ struct PlayTask {
     kFarAhead,
     kRepeatedTrigger,
     kFromStep0,  // The recorded session. What the patch does before the window may undo its fix.
+    kPaused,     // As kNudged, with steps in which nobody acts.
   };
 
   Kind kind;
   uint32_t number = 0;
-  bool is_originals = false;  // Only the first three may be.
+  bool is_originals = false;  // Only the first three kinds and the last may be.
 
-  bool is_long() const { return kind == Kind::kLong || kind >= Kind::kRepeatedTrigger; }
+  bool is_long() const {
+    return kind == Kind::kLong || kind == Kind::kRepeatedTrigger || kind == Kind::kFromStep0;
+  }
   auto operator<=>(const PlayTask&) const = default;
 };
 

@@ -102,7 +102,7 @@ Bytes play_share(Recording& recording, Trial trial, BytesView request) {
   for (int place = 0; place < asked.tasks_size(); ++place) {
     const PlayRequest::Task& one = asked.tasks(place);
     const PlayTask task{static_cast<PlayTask::Kind>(one.kind()), one.number(), one.is_originals()};
-    if (one.kind() > static_cast<uint32_t>(kFromStep0) ||
+    if (one.kind() > static_cast<uint32_t>(kPaused) ||
         (task.kind == kNewRoom && !plays.add_other_rooms(recording)) ||
         (task.kind == kFromStep0 && !plays.add_session(recording)))
       continue;

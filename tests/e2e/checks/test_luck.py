@@ -6,6 +6,7 @@ import pytest
 
 from duel import Desk
 from harness import BUILD, CANNOT_BE_TESTED, DIFFERS, INCONCLUSIVE
+from workshop import INPUT, Workshop, edited, world
 
 GAMES = BUILD / "tests" / "rerun"
 PURSE_CHECK = 'function check(world) expect(world.purse >= 0, "the purse has %d", world.purse) end'
@@ -108,3 +109,37 @@ def test_every_command_gives_a_lucky_patch_the_same_verdict(desk):
     assert (one["outcome"], one["report"]["proof"]) == ("inconclusive", proof["proof"])
     error, = ElementTree.parse(junit).iter("error")
     assert (error.get("type"), error.get("message")) == ("inconclusive", proof["reason"])
+
+
+GATE = world("int blows = 0, damage = 1; bool is_stuck = false;", """
+    for (const auto& action : actions) damage = is_stuck ? 0 : 1, ++blows;
+    if (CAUSE) is_stuck = true;""")
+
+
+def prove_on_steady_blows(folder, period, cause, is_stuck, *edits):
+    shop, game = Workshop(folder), edited(GATE, "CAUSE", cause)
+    original, patch = shop.build_all(game, edited(game, "= true", f"= {is_stuck}", *edits))
+    file = shop.play(original, 60, [(step, INPUT, 1, "hit") for step in range(1, 61, period)])
+    return shop.prove(file, patch, *shop.check("expect(w.damage > 0)"))
+
+
+@pytest.mark.parametrize("period", [1, 4])
+def test_a_fix_is_proved_on_inputs_that_no_shift_changes(tmp_path, period):
+    assert prove_on_steady_blows(tmp_path, period, "blows == 10", "false")["verdict"] == "proved"
+
+
+def test_a_patch_that_relies_on_their_rate_is_not(tmp_path):
+    proof = prove_on_steady_blows(tmp_path, 1, "blows == 10", "actions.size() == 0")
+    assert proof["verdict"] == "inconclusive" and "fails the check" in proof["reason"]
+
+
+def test_nor_is_one_with_new_state_since_that_bug_may_come_only_once(tmp_path):
+    proof = prove_on_steady_blows(tmp_path, 4, "blows == 10", "++cures > 1", "damage = 1;",
+                                  "damage = 1, cures = 0;", "blows == 10",
+                                  "blows == 10 && actions.size() > 0")
+    assert proof["verdict"] == "inconclusive" and "too few to exclude luck" in proof["reason"]
+
+
+def test_a_bug_that_always_comes_in_one_step_still_looks_like_luck(tmp_path):
+    proof = prove_on_steady_blows(tmp_path, 1, "n == 10", "false")
+    assert proof["verdict"] == "inconclusive" and "too few to exclude luck" in proof["reason"]
