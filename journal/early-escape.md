@@ -44,5 +44,5 @@ Minetest had 78 such steps of 18,675 before, on a far busier machine, and 15 of 
 
 ## Still open
 
-- Three looks can all find dense code, and the estimate then jumps past 2 ms before the step can escape. That fits the 2.1 above. We do not know which step took the 2.3.
+- Three looks can all find dense code, and the estimate then jumps past 2 ms before the step can escape. That fits the 2.1 above. The 2.3 was [probably the change of map](openarena-and-2-ms.md#the-change-of-map).
 - Minetest loads for over 128 steps. A working set that began in its load added up to 3.8 ms to a step, with the marks. That was not traced again on the code as kept.
