@@ -4,6 +4,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Lost data
 
+- [Two keepers that were left by a drain both went back](two-keepers-both-go-back.md): **open**
 - [A hang's mark was dropped on a full share](hang-mark-dropped-on-full-share.md)
 - [A mark held no screenshot if its room and uplink were killed in the 10 s after it](killed-pod-mark-keeps-no-screenshots.md)
 - [Nothing was repaired while every gateway was down, and rot could stay unseen for 35 hours](no-repair-without-a-gateway.md): **partly fixed**

@@ -220,6 +220,30 @@ TEST_F(Keepers, AnOperatorCanGiveUpOneOfThreeButNotTwo) {
   expect_all_rows();
 }
 
+// An open bug: journal/bugs/two-keepers-both-go-back.md.
+TEST_F(Keepers, DISABLED_TwoThatGoBackToWhenADrainLeftThemAloneConfirmNothing) {
+  start(4);
+  ASSERT_TRUE(write_row());
+  Machine& spare = non_keeper();
+  const std::array left{&keeper(1), &keeper(2)};
+  const Bytes drained = keeper(0).info().id();
+  universe.run_for(5s);
+  keeper(0).crash();
+  spare.crash();
+  ASSERT_TRUE(propose(drain_of(drained, ledger::MemberRow::LOST), {drained}));
+  universe.run_for(1s);
+  const std::array backups{left[0]->storage.copy(), left[1]->storage.copy()};
+  spare.start();
+  ASSERT_TRUE(has_keepers(3) && write_row());
+  for (Machine& machine : machines()) machine.crash();
+  for (const size_t i : {0, 1}) {
+    left[i]->storage = backups[i].copy();
+    left[i]->start();
+  }
+  universe.run_for(10s);
+  EXPECT_FALSE(is_confirmed());
+}
+
 TEST_F(Keepers, TwoLedgersThatWereFoundedApartBecomeOneWithTheRowsOfBoth) {
   start(3);
   ASSERT_TRUE(write_row());
