@@ -30,6 +30,16 @@ def refusal(cluster, mark):
     return cluster.tickrec("rerun", mark, code=COULD_NOT_RUN).stderr
 
 
+def expect_unknown_mark(cluster, dead):
+    """Each refusal counts the dead recorders as unheard, and any that were late."""
+    def counts_only_the_dead():
+        said = refusal(cluster, "0" * 20)
+        told = re.search(r"there is no mark|(\d+) of the recorders cannot be heard", said)
+        assert told and (unheard := int(told[1] or 0)) >= dead, said
+        return unheard == dead
+    wait_until(counts_only_the_dead, "the others answer in time")
+
+
 @pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP])
 def test_a_new_room_is_recorded_and_rerun(cluster, fault):
     for gateway in cluster.gateways:
@@ -39,7 +49,7 @@ def test_a_new_room_is_recorded_and_rerun(cluster, fault):
     expect_exact(cluster, room, answer["mark"])
     expect_exact(cluster, room, answer["mark"][:8])
     expect_exact(cluster, room, session_of(room)[:8], "--from", 125, "--to", 145)
-    wait_until(lambda: "there is no mark" in refusal(cluster, "0" * 20), "all answer in time")
+    expect_unknown_mark(cluster, dead=0)
 
 
 def last_holder_with_three_machines_down(cluster, answer):
@@ -67,12 +77,7 @@ def test_a_mark_reruns_from_its_last_holder_with_three_machines_down(cluster, ga
     for gateway in cluster.gateways if gateways_restart else []:
         gateway.start()
     expect_exact_and_confirmed_only_by_a_quorum(cluster, room, answer["mark"])
-
-    def counts_only_the_dead():
-        unheard = re.search(r"(\d+) of the recorders cannot be heard", refusal(cluster, "0" * 20))
-        assert unheard and int(unheard[1]) >= 3
-        return int(unheard[1]) == 3
-    wait_until(counts_only_the_dead, "the others answer in time")
+    expect_unknown_mark(cluster, dead=3)
 
 
 @pytest.mark.parametrize("gateways_restart", [False, True])
@@ -103,7 +108,8 @@ def test_a_release_is_told_though_every_holder_missed_it(cluster):
     def is_told():
         done = cluster.tickrec("rerun", mark, code=None)
         told = done.returncode == COULD_NOT_RUN and "was released by" in done.stderr
-        assert told or "The ledger did not answer" in done.stderr or "unreachable" in done.stderr
+        excuse = "The ledger did not answer" if done.returncode == 0 else "unreachable"
+        assert told or excuse in done.stderr
         return told
     for _ in range(5):
         wait_until(is_told, "the ledger answers in the 0.4 s that a re-run gives it")
