@@ -190,7 +190,7 @@ def test_a_gateway_that_cannot_reach_its_advertised_address_widens(make_cluster)
     gateway.kill()
     gateway.arguments.append(f"--advertise={cluster.ip}:20999")
     gateway.start()
-    cluster.wait_ready()
+    cluster.wait_for_ledger()
     assert Client(cluster).json("POST", f"marks/{mark}/widen", {"before": "5s"})["first_step"] == 50
 
 

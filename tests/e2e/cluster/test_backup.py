@@ -84,7 +84,8 @@ def destroy_disks(cluster, recorders):
 def test_marks_come_back_with_their_ids_and_edits(make_small, folder, into):
     old = make_small()
     pressed, (widened, cleared) = Recorded(old, 100, 200, steps=300).marks, record(old, 150, 250)
-    old.spawn("synthetic-room-hooks", "--steps=90", "--unpaced", "--crash-at=90").wait()
+    old.spawn("synthetic-room-hooks", "--steps=90", "--unpaced",
+              "--crash-at=90").wait_with_descendants()
     wait_until(lambda: len(listed(old)) == 5, "the crash is marked")
     old.tickrec("edit", pressed[0], "--owner=ana", "--status=open", "--ticket=http://t/1")
     old.tickrec("edit", cleared, "--owner=bo", "--status=open")

@@ -9,8 +9,9 @@ from recordings import Recorded
 
 
 def keepers(cluster):
-    done = cluster.json("status", code=None)
-    return set(done.get("ledger", {}).get("keepers", []))
+    """Nobody, while they have no quorum."""
+    ledger = cluster.json("status", code=None).get("ledger", {})
+    return set(ledger["keepers"] if ledger.get("confirmed") else [])
 
 
 def wait_for_keepers(cluster, count):

@@ -14,7 +14,7 @@ def restart_all(cluster, meanwhile):
         meanwhile(server)
     for server in cluster.servers.values():
         server.start()
-    cluster.wait_ready()
+    cluster.wait_for_ledger()
 
 
 def has_enrolled(keeper, mark):

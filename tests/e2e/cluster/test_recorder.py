@@ -170,7 +170,7 @@ def test_an_old_disk_neither_revives_a_release_nor_misses_a_mark(make_cluster, t
     assert server.stop() == 0
     shutil.copytree(server.data, tmp_path / "old")
     server.start()
-    cluster.wait_ready()
+    cluster.wait_for_ledger()
     cluster.tickrec("release", released)
     newer = Recorded(cluster, 100, steps=200).marks[0]
 

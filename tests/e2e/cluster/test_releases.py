@@ -127,6 +127,7 @@ def test_holders_that_missed_a_release_say_that_there_may_be_one(make_cluster):
     for holder in holders:
         holder.signal(signal.SIGSTOP)
     wait_for_silence(cluster, 3)
+    cluster.wait_for_status(lambda status: status["ledger"]["confirmed"], "hears a leader")
     cluster.tickrec("release", mark)
     for server in cluster.gateways + others:
         server.kill()

@@ -36,7 +36,7 @@ def record_and_evict(shop, cluster, absent=None):
             return cluster, mark, session
         if absent:
             absent.start()
-            cluster.wait_ready()
+            cluster.wait_for_ledger()
         cluster.tickrec("release", mark)
     pytest.fail("no session's start was evicted")
 

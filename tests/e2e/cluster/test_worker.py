@@ -79,7 +79,7 @@ def test_steps_that_were_played_need_no_holder_until_the_mark_is_released(make_c
     assert api.json("GET", view) == seen
     for recorder in cluster.recorders:
         recorder.signal(signal.SIGCONT)
-    cluster.wait_ready()
+    cluster.wait_for_ledger()
     cluster.tickrec("release", room.mark)
     api.json("GET", view, status=404)
 

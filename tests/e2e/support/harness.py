@@ -70,6 +70,12 @@ class Program:
     def wait(self):
         return self.process.wait(PATIENCE_S)
 
+    def wait_with_descendants(self):
+        """The uplink of a room that has crashed goes on saving its mark."""
+        code = self.wait()
+        wait_until(lambda: not processes_with(LOG_VARIABLE, self.log), f"all of {self.name} ends")
+        return code
+
     def stop(self):
         self.signal(signal.SIGTERM)
         return self.wait()
