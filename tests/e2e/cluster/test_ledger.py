@@ -8,16 +8,15 @@ from harness import BIN, COULD_NOT_RUN, REFUSED, Cluster, clean_environment, run
 from recordings import Recorded
 
 
-def keepers(cluster):
-    """Nobody, while they have no quorum."""
+def keepers(cluster, with_quorum=False):
     ledger = cluster.json("status", code=None).get("ledger", {})
-    return set(ledger["keepers"] if ledger.get("confirmed") else [])
+    return set(ledger.get("keepers", []) if ledger.get("confirmed") or not with_quorum else [])
 
 
 def wait_for_keepers(cluster, count):
     """The keepers, once there are so many and all of them run."""
     def running():
-        named = keepers(cluster)
+        named = keepers(cluster, with_quorum=True)
         found = [r for r in cluster.recorders if r.listen in named and r.process.poll() is None]
         return len(found) == len(named) == count and found
     return wait_until(running, f"the ledger has {count} keepers")
