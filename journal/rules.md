@@ -56,5 +56,6 @@ Steps that workers fail to play in 21 rounds running, or refuse in four, are nam
 A model that wrote none of this ran three rules for 70 s, six times, on six recorders, two gateways and two workers. It killed, paused and wiped each kind of server,
 lost the quorum and rebuilt it, made a gap, filled the disks, and released or purged 44 of the rules' marks.
 In every run each step was covered or named as not kept, each mark was at a planted step and re-ran, the cap held, and all 60 presses were saved. It found the double count above.
+After the fix it tried again, also with dropped packets and a session that was sent late, and found nothing.
 
 Rules have run only on clusters of a few processes.

@@ -38,7 +38,26 @@ The 32-core machine had a load of 120 to 180, and workers give way, so they got 
 
 An earlier sweep of half that size, on the same shared cores, got only 40% of them. So few presses give no p99.
 
-## Not measured
+## On an idle machine
 
-Whether a sweep of an hour of 100 rooms uses 80% of the idle cores, and keeps re-runs within 1.25 times their usual p99. At that size the benchmark has never run to its end.
+`bench/sweep/run` ran three times at 3deb9e5c, at full size, on a 32-core AMD EPYC virtual machine that ran nothing else. Each core had one worker.
+Each run swept seven times: quietly, with a worker killed every 3 s, and five times beside presses. All 21 sweeps found the 146 planted incidents and no other. **Both speed targets were missed.**
+
+| | Target | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|--:|
+| A quiet sweep, s | | 30.0 | 32.2 | 34.4 |
+| Cores in its plays; idle, % | 80 | **76**; 22 | **74**; 24 | **73**; 23 |
+| With workers killed, s; retries | | 30.6; 37 | 31.0; 28 | 37.5; 26 |
+| Cores in its plays, % | 80 | **76** | 80 | **73** |
+| Beside presses, s | | 28.3 to 33.8 | 30.6 to 35.5 | 32.8 to 39.0 |
+| Presses with a sweep, and as many without | | 100 | 108 | |
+| F8-to-rerun without a sweep: median; p99, s | | 0.72; 2.22 | 0.73; 2.22 | |
+| With one | | 0.90; 3.02 | 0.97; 3.06 | |
+| The ratio of the p99s | 1.25 | **1.36** | **1.38** | |
+
+We gave each run 420 s, and that ended all three. The first two had printed every figure, and the third had not yet printed its presses'. Each p99 is the second slowest press.
+
+Neither cause was traced. The usual p99 is about the time of a window in one piece, and a person gets seven eighths of a core that a sweep shares, which explains a ratio of 1.14.
+Cores may idle because a piece stays in one worker's queue while another worker runs out.
+
 The lengths of pieces (60 to 300 s) and of the lead-in are reasoned, not tuned.
