@@ -126,3 +126,9 @@ We also guessed that the older marks were still being verified during the run, s
 
 The second question is still open for 1,000 machines. And gateways now keep a note of the ledger, and dispute one that is founded anew. Does a fleet whose servers all start at once still get one ledger, and keep it through its faults?
 If there are not 1,000 machines, 100 can answer that.
+
+There were not, so a22c8135 ran once on 100. All 346 presses were saved, 1,841 re-runs were exact, 48 releases went through, and every gate held but Tick.
+**But its p99 was 6.9 s, its worst press took 19.7 s, and three steps went unhashed.** The median was 0.94 s, as before.
+
+Two machines, whose hosts took a fifth of their time, had 1,690 of the 1,759 steps with over 2 ms added, and the unhashed ones. The slowest re-run was asked on one of them, and spent 15 s finding its mark.
+The slowest acknowledgements, of up to 5.8 s, were in rooms that had just started.
