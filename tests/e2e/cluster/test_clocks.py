@@ -4,7 +4,7 @@ import tomllib
 
 import pytest
 
-from access import connect
+from access import connect, issue
 from harness import COULD_NOT_RUN, Cluster, wait_until
 from recordings import Recorded
 
@@ -84,8 +84,17 @@ def answer_of_last_recorder(cluster, mark, token):
                            code=None)
 
 
+def spread_the_time(cluster):
+    """Each entry has the keepers' median time, and `revoke` says whether all have heard its own."""
+    def all_have_heard():
+        done = cluster.tickrec("revoke", issue(cluster, "engineer")["id"])
+        return "on every recorder" in done.stdout
+    wait_until(all_have_heard, "every recorder has a new entry")
+
+
 def wait_until_it_has_heard(cluster):
     """A recorder sends its next report only after the answer to the last."""
+    spread_the_time(cluster)
     for _ in range(2):
         marks = Recorded(cluster, 100, steps=200).marks
         wait_until(lambda: len(cluster.json("show", marks[0])["holders"]) == 3, "all have reported")
@@ -130,6 +139,7 @@ def test_a_slow_recorder_that_restarts_alone_refuses_an_expired_token(cluster):
     slow = cluster.recorders[-1]
     set_calendar(slow, "-1d")
     token = tomllib.loads(expired_token(cluster.start())[1].read_text())["token"]
+    spread_the_time(cluster)
     for server in cluster.servers.values():
         server.kill()
     slow.start()
