@@ -180,6 +180,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [The checks after the last fixes](last-checks.md)
 - [The check of 0.2.0](last-audit.md)
 - [Fault tests that changed since ff0cc037](changed-fault-tests.md)
+- [Finding rare failures of the cluster tests](pausing-the-cluster-tests.md)
 - [How blame finds a write](blame.md)
 - [Timing blame and bisect](timing-blame-and-bisect.md)
 - [How debug goes backwards](going-backwards.md)
