@@ -41,6 +41,12 @@ def start_testers(cluster, room, press_at_frame, *flags):
                       "--press-at-frame", press_at_frame, *flags)
 
 
+def drops_in(report):
+    """All but the spare checkpoints that a room skips if a thread of it is held up for 2 s."""
+    return [drop for drop in report["drops"]
+            if (drop["kind"], drop["cause"]) != ("checkpoints", "room_busy")]
+
+
 def check_every_screenshot_is_accounted_for(cluster, room, crews):
     """Stops everything, and returns the listing."""
     for bots in crews:
@@ -117,11 +123,11 @@ def test_a_flood_of_uploads_harms_neither_the_log_nor_another_clients_f8(cluster
     listing = check_every_screenshot_is_accounted_for(cluster, room, [testers, flood])
 
     flooders = {shot["client"] for shot in flood.events("screenshot")}
-    assert {drop["client"] for drop in listing["drops"]} == flooders
-    assert {drop["kind"] for drop in listing["drops"]} == {"screenshots"}
+    assert {drop["client"] for drop in drops_in(listing)} == flooders
+    assert {drop["kind"] for drop in drops_in(listing)} == {"screenshots"}
     assert {shown["client"] for shown in flood.events("dropped")} == flooders
     assert all(left["screenshots_dropped"] > 0 for left in flood.events("left"))
-    wait_until(lambda: cluster.json("show", room.session)["drops"] == listing["drops"],
+    wait_until(lambda: drops_in(cluster.json("show", room.session)) == drops_in(listing),
                "a gateway shows the same drops")
     assert ": client_link" in cluster.tickrec("show", answer["mark"]).stdout
     cluster.tickrec("rerun", answer["mark"])
@@ -145,7 +151,7 @@ def test_uploads_outlive_a_crashed_uplink_and_a_crashed_recorder(cluster):
         victim.start()
     cluster.wait_ready()
     listing = check_every_screenshot_is_accounted_for(cluster, room, [bots])
-    assert {drop["cause"] for drop in listing["drops"]} <= {"disconnected"}
+    assert {drop["cause"] for drop in drops_in(listing)} <= {"disconnected"}
     assert all(left["frames_stored"] == left["frames_offered"] for left in bots.events("left"))
 
 
@@ -181,5 +187,5 @@ def test_what_a_client_drops_is_listed_though_it_never_reaches_the_uplink(cluste
     assert (bots.stop(), room.stop()) == (0, 0)
     wait_until(lambda: not cluster.json("show", room.session, code=None).get("live", True),
                "its last report is stored")
-    if not cluster.json("show", room.session)["drops"]:
+    if not drops_in(cluster.json("show", room.session)):
         raise LookupError("no drop is listed")

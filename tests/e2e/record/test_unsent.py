@@ -4,6 +4,7 @@ import re
 import shutil
 import signal
 import tempfile
+import uuid
 from pathlib import Path
 
 import pytest
@@ -293,8 +294,9 @@ def test_a_room_whose_sender_met_a_damaged_session_still_sends_the_next(make_clu
 def homeless(make_cluster, tmp_path):
     """Its rooms have a home in which nothing can be made, even by root."""
     cluster = make_cluster(recorders=3)
-    (tmp_path / "home").touch()
-    cluster.env["HOME"] = str(tmp_path / "home")
+    home = tmp_path / f"home-{uuid.uuid4()}"  # The machine's spare folders go by its path.
+    home.touch()
+    cluster.env["HOME"] = str(home)
     return cluster
 
 
