@@ -465,6 +465,7 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 - [Repair with no gateway filled the shares, and F8 was refused until one was back](gatewayless-repair-fills-shares.md)
 - [One `history` took a worker out, and SIGTERM did not stop it](history-wedges-worker.md)
 - [Releases failed for good after most machines were given up](lost-machines-block-releases.md)
+- [A ledger that was founded as the set-up ended did not admit its gateway](new-ledger-omits-its-gateway.md)
 - [A recorder's new address stalls F8 for a minute](moved-recorder-stalls-f8.md)
 - [A recorder that had really moved stopped as a backup when its old machine was started](moved-recorder-stops.md)
 - [A host whose first address is silent is never reached](name-with-dead-address.md)
