@@ -52,7 +52,8 @@ In seed 306374 a gateway waits for a deleted clone. That was a copy of a folder 
 An empty folder would have joined then too, since [a drill that starts during the set-up is part of it](../admission.md#what-no-design-ends). And a gateway must wait for a silent member. So the check asked for more than the design gives. It was eased, and the manual now says that a gateway ends the set-up.
 
 It now allows that wait only if an autopsy of the folder found it blank, and a chosen entry admitted its address by the set-up's end. It then gives the recorder up, and every gateway must forget it.
-The seed has the same history, and passes. No clone may take a mark or vote, as before, though such a one could rightly do so.
+The seed has the same history, and passes. No clone may take a mark or vote, as before, though such a one can.
+So seed 420432 fails: the ledger had no quorum to end the set-up for over 30 s, and a blank copy took marks. Once it was deleted, a refusal took 3 s.
 
 What stays open is that only a gateway ends the set-up at the first mark. Recorders could, but that would shut out a gateway that starts late, and would still take seconds and a quorum. It was not tried, and `test_open_bugs.py` has it.
 
@@ -65,8 +66,11 @@ What stays open is that only a gateway ends the set-up at the first mark. Record
 | With the fix for emptied keepers, from seed 300000 | 2,212 | None |
 | With one more check, from 303000 | 1,057 | 303673, above |
 | With its fix, from 306000 | 1,599 | 306228 and 306374, above |
+| With gateways' notes, from 400000 | 400 | None |
+| With disputes, from 410000 | 800 | None |
+| efba8315, from 420000 | 2,860 | 420240, in which [two keepers both went back](two-keepers-both-go-back.md), and 420432, above. Neither was mended |
 
-A seed takes about 5 s of a core, and 10,000 were not run.
+A seed takes about 5 s of a core, and 10,000 were not run. Since 400000, gateways keep a note in two seeds of three.
 
 **Test.** `LateChanges.AnEditThatWaitedForAQuorumIsNotPutBeforeAnOlderOne` and the one after it, `Judge.TakesWideningsWhenItIsFull`, `Widening.WhoseHoldersAreUnheardMakesItsMarkShortAtOnce`,
 `Fencing.ACopyOfABlankFolderIsANewRecorderAndJoinsOnlyDuringTheSetUp`, `Linearizability.FindsWhichOfManyOverlappingWritesCameLast` and `Membership.ARebuildIsNotPutOffByALedgerThatEmptiedKeepersHaveJustFounded`.
