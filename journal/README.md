@@ -44,7 +44,7 @@ Between the two, some robustness work had already landed, so `baseline` is sligh
 - [Scanning by quarters](scanning-by-quarters.md)
 - [A working set in place of marks, for long steps](working-set.md)
 - [A server's loading steps leave their marks early](early-escape.md)
-- [OpenArena does not always keep the 2 ms](openarena-and-2-ms.md)
+- [OpenArena keeps the 2 ms only on a quiet machine](openarena-and-2-ms.md)
 - [Attaching a debugger to a room that has write marks](attaching-a-debugger.md)
 - [Giving way to a step](giving-way.md)
 - [Tracking part of a world](tracking-a-part.md)
