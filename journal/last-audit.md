@@ -5,7 +5,35 @@ A model that wrote none of the product made these runs, with seed 1 and ff0cc037
 
 ## The last runs
 
-These were on the product as it is at 5cfa828a, after the last fixes, at a load of 30 to 60. Promises about time were judged.
+These were on 10a9686f, after the last fixes, one at a time on ten shared cores of 32. Promises about time were judged.
+In 37,027 re-runs **no saved mark was lost and no re-run was inexact. But only one of the five runs passed.** `long` is not among them.
+
+| Run | The computer's load | Result | Its re-runs |
+|---|--:|---|--:|
+| `changes` | 68 to 84 | Passed | 7,847 |
+| `outage` | 73 to 214 | **Failed** five checks, all on time | 13,685 |
+| `upkeep` | 56 to 161 | **Failed** on 1 of 26 crashes and hangs. Nor does it count: it met no re-run across a gap, and no old export | 8,410 |
+| `servers` | 54 to 73 | **Failed** on 1 of 156 verdicts, which was about more than the window | 2,549 |
+| `engines` | 43 to 88 | Broke no check, but does not count: the page met no released mark | 4,536 |
+
+- In `outage`, 21 of 2,025 cases were late while every gateway was down, and a press in the storm took 12 s. Commands took 1.3 to 1.7 times as long after the storm, one room called 13 of 24 recorders, and Brawl passed the 2 ms.
+  The load rose during that run, which may explain it. That was not shown.
+- In `upkeep`, a room hung while the shares were full. Its uplink logged that, and kept the mark on its machine's disk for later. The check excuses this only if a press was refused at that time, and the presses had ended 9 s before.
+  The shares stayed full, so the run did not see that mark saved.
+- The verdict of `servers` is the known issue that is traced below. It proved a true fix from step 0, and named the step and the value that the client had been sent.
+
+No check was changed. On 09a10995, all 11 cases from reports and `identical_unchecked.py` passed, and so did the 9 on defaults.
+
+Two late changes were tried apart from the audit, on local clusters.
+
+| Change | Faults | Found | After the fixes |
+|---|---|---|---|
+| [The gateway's note](emptied-keepers.md) | Four or all of five recorders wiped, with gateways that were restarted, late, frozen or wiped | A gateway with a note went over to a new ledger that had run for longer than the old. Another confirmed answers for 15 s after that gateway had started | Neither came back in eight runs on efba8315 |
+| [Rules](rules.md) | Kills, freezes, wipes, dropped packets, a rebuild, a gap, eviction, releases and an unsent session | Two rules with one check both counted a mark that had only one's tag | Three runs on 3deb9e5c covered every step, and each rule's count of marks was right |
+
+## The runs on 5cfa828a
+
+These had a load of 30 to 60. Promises about time were judged.
 In 56,626 re-runs **no mark was lost and no re-run was inexact. But only one of the six runs passed.**
 
 | Run | Result | Its re-runs |
@@ -22,12 +50,12 @@ The `inconclusive` is a known issue: the game writes a global, and the session's
 The two verdicts were on a true fix, in windows where it changes nothing. Both were played from step 0 and said so, and named an earlier step in which the fix acts.
 So `differs` and `proved` were true of the steps that they named, where the audit wanted `identical` and `not_reproduced` for the window.
 
-A repeat of `servers` on ca046e0e, at a load of 80 to 110, met one such verdict in 109, and that press once more. Both were traced, and are known issues with expected failures. The checks stand.
+A repeat of `servers` on ca046e0e, at a load of 80 to 110, met one such verdict in 109, and that press once more. Both were traced. The first is a known issue, and 1cc8342a mended the second. The checks stand.
 
 | What | Cause | Was an answer untrue? |
 |---|---|---|
-| The verdict | [The rule for statics](late-set-up.md#caches). The fix leaves the global `account.balance` otherwise before the window, so the graft is refused as `static_set_up` | No. It named step 60, with 104 for 100, and the client had first been sent too much, 104, in step 60. But the known issue's remedy was: `--from` does not help, and the audit had given it. The obstacle's advice speaks of a change to set-up, which this patch lacks |
-| The press, at 1.02 s | Its window had a gap. The uplink asks every recorder that it has used for the missing steps, and gives a frozen one a second (`src/uplink/recall.cpp`) | No. It was saved, and shortened at the gap. Such a press now waits a third as long, since no recorder can lengthen its window |
+| The verdict | [The rule for statics](late-set-up.md#caches). The fix leaves the global `account.balance` otherwise before the window, so the graft is refused as `static_set_up` | No. It named step 60, with 104 for 100, and the client had first been sent too much, 104, in step 60. But the known issue gave a false remedy: `--from` does not help, and the audit had given it. The obstacle's advice speaks of a change to set-up, which this patch lacks |
+| The press, at 1.02 s | Its window had a gap. The uplink asks every recorder that it has used for the missing steps, and gave a frozen one a second (`src/uplink/recall.cpp`) | No. It was saved, and shortened at the gap. Such a press now waits a third as long, since no recorder can lengthen its window |
 
 On d404ee94, servers were killed or frozen during 48 sweeps, 85 blames, 8 bisects, 21 batches and 31 backups. No answer was wrong. Two backups exited 3, as unconfirmed.
 `recover` exited 3 four times under the same faults, and then brought back all 48 marks. All 11 cases from reports and 9 on defaults passed, one with g++ 14 and glibc 2.39's headers.
@@ -122,5 +150,6 @@ Three still fail on stated limits: a bug made far rarer is proved, a game that s
 | Writes to the world from outside the game | Agreed. However well the write is seen, no log has what the game then read |
 | [Games that break the rules](bugs/known-2-state-outside.md) | Agreed, short of recording the whole process, or of answering F8 only after a re-run |
 | [A press in the next session](bugs/press-lands-in-the-next-session.md) | Agreed for today's call. To require the session would end it, and break existing games |
-| [Emptied keepers found a new ledger](bugs/more-failing-seeds-of-changes.md) | **Not agreed** that it cannot be fixed, and the journal does not claim so. One way was tried. Founding only on an operator's word is untried. It takes more lost disks than are promised. It [has since been narrowed](emptied-keepers.md) |
+| [Emptied keepers found a new ledger](emptied-keepers.md#what-is-left) | Agreed for what is left, in which no recorder or gateway in reach has kept anything. They then see just what a new cluster sees. Only a new step in every set-up could tell the two apart |
+| [Two keepers go back after a drain](bugs/two-keepers-both-go-back.md) | **Not agreed** that it cannot be fixed, and the journal does not claim so. A way to narrow it is untried. It takes a silent keeper and two bad disks |
 | [A static cache](late-set-up.md) | It could be fixed, and has been |
