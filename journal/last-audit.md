@@ -6,7 +6,7 @@ A model that wrote none of the product made these runs, with seed 1 and ff0cc037
 ## The last runs
 
 These were on 10a9686f, after the last fixes, one at a time on ten shared cores of 32. Promises about time were judged.
-In 37,027 re-runs **no saved mark was lost and no re-run was inexact. But only one of the five runs passed.** `long` is not among them.
+In 47,439 re-runs **no saved mark was lost and no re-run was inexact. But only one of the six runs passed.**
 
 | Run | The computer's load | Result | Its re-runs |
 |---|--:|---|--:|
@@ -15,6 +15,7 @@ In 37,027 re-runs **no saved mark was lost and no re-run was inexact. But only o
 | `upkeep` | 56 to 161 | **Failed** on 1 of 26 crashes and hangs. Nor does it count: it met no re-run across a gap, and no old export | 8,410 |
 | `servers` | 54 to 73 | **Failed** on 1 of 156 verdicts, which was about more than the window | 2,549 |
 | `engines` | 43 to 88 | Broke no check, but does not count: the page met no released mark | 4,536 |
+| `long` | 41 to 91 | **Failed** on 1 step of 83,979, with 2.6 ms added. Nor does it count: it met no re-run across a gap | 10,412 |
 
 - In `outage`, 21 of 2,025 cases were late while every gateway was down, and a press in the storm took 12 s. Commands took 1.3 to 1.7 times as long after the storm, one room called 13 of 24 recorders, and Brawl passed the 2 ms.
   The load rose during that run, which may explain it. That was not shown.
