@@ -76,9 +76,10 @@ class Load:
 def test_every_change_arrives_in_the_ledger_and_presses_and_reruns_go_on(tmp_path, request, order):
     cluster = Cluster(tmp_path / "cluster", recorders=6, gateways=2, workers=1)
     request.addfinalizer(cluster.close)
-    for server in cluster.servers.values():
+    for server in cluster.init().servers.values():
         server.arguments[0] = str(OLD_BIN / "tickrec")
-    cluster.start()
+        server.start()
+    cluster.wait_ready()  # It has no keepers to wait for.
     kept, edited, gone, *spare = Recorded(cluster, *range(100, 240, 10), steps=240).marks
     stolen = tmp_path / "stolen.toml"
     stolen.write_text(cluster.tickrec("token", "thief", "--dir", cluster.folder).stdout)
