@@ -2,12 +2,16 @@
 // at its last step, and prints the answer.
 #include <fmt/format.h>
 #include <poll.h>
+#include <unistd.h>
 
 #include <iostream>
 #include <map>
 #include <tickrec/room.hpp>
 
 namespace {
+
+// Not for the game: the room stands still until the file that the text names exists.
+constexpr uint16_t kPause = 65535;
 
 struct Action {
   uint16_t kind = 0;
@@ -29,8 +33,11 @@ int main(int argc, char** argv) try {
   if (argc == 6) options.world_file = argv[5];
   tickrec::Room room(options);
   for (step = 1; step <= std::stoull(argv[3]); ++step) {
-    for (auto [at, end] = actions.equal_range(step); at != end; ++at)
-      room.add(at->second.kind, at->second.client, step, at->second.text);
+    for (auto [at, end] = actions.equal_range(step); at != end; ++at) {
+      const auto& [kind, client, text] = at->second;
+      if (kind != kPause) room.add(kind, client, step, text);
+      while (kind == kPause && access(text.c_str(), F_OK) != 0) poll(nullptr, 0, 10);
+    }
     room.step();
   }
   room.mark({.client = 1,

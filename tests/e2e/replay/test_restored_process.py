@@ -111,7 +111,7 @@ def test_a_mark_with_no_start_has_what_a_static_asks_again(shop, question):
         drops = {{answer, rand(), int(arc4random())}};
         if (!actions.empty()) __builtin_trap();""", ASKERS)
     game, fix = shop.build_all(source, edited(source, "__builtin_trap()", ""), options=OWN_MEMORY)
-    file = shop.without_start(shop.play(game, 3000, [(2900, INPUT, 1, "hit")], crashes=True))
+    file = shop.play_without_start(game, 3000, [(2900, INPUT, 1, "hit")], crashes=True)
     (shop.folder / "rules").unlink()
     (shop.folder / "level").unlink()
     report = shop.json("rerun", file, "--to", 2899)
@@ -131,7 +131,7 @@ def test_so_has_a_short_one_what_set_up_read_and_what_a_flag_guards(shop):
         if (level == 0) level = sum_of(fopen("level", "r"), true);
         drops = {on_map, level};""", ASKERS + """
         int map() { static int sum = sum_of(fopen("map", "r"), true); return sum; }""")
-    file = shop.without_start(shop.play(shop.build(source, options=OWN_MEMORY), 3000, lead=2))
+    file = shop.play_without_start(shop.build(source, options=OWN_MEMORY), 3000, lead=2)
     report = shop.json("rerun", file)
     assert report["verdict"] == "identical" and report["checkpoint_step"] > 0
 

@@ -1,11 +1,13 @@
 """Builds small games from their text, with patches, and records them with any actions."""
 import itertools
+import json
 from concurrent.futures import ThreadPoolExecutor
 
 from duel import Desk
 from harness import BIN, OK, run, wait_until
 
-INPUT, JOIN, LEAVE, BACKEND, CUSTOM = 0, 1, 2, 5, 256
+INPUT, JOIN, LEAVE, BACKEND, CUSTOM, PAUSE = 0, 1, 2, 5, 256, 65535
+AFTER_SECOND_BASE = 2000
 
 LUA_HOST = """
 #include <lua5.4/lua.hpp>
@@ -100,12 +102,29 @@ class Workshop(Desk):
         with ThreadPoolExecutor(2) as pool:
             return list(pool.map(lambda script: self.build(LUA_HOST, script), scripts))
 
-    def play(self, game, steps, actions=(), lead=300, crashes=False):
+    def play(self, game, steps, actions=(), lead=300, crashes=False, folder=None):
         """Returns the recording's file. An action is (step, kind, client, text)."""
-        folder = self.new_folder()
+        folder = folder or self.new_folder()
         done = serve(game, folder, steps, actions, lead, self.env, None if crashes else OK)
         assert (done.returncode != 0) == crashes
         return self.marked_file_in(folder)
+
+    def play_without_start(self, game, steps, actions=(), **options):
+        """An export of a late mark. The room waits for a second base, which it could outrun."""
+        def has_second_base(file):
+            done = self.tickrec("rerun", file, "--from", step, "--to", step, "--json", code=None)
+            return json.loads(done.stdout).get("checkpoint_step")
+
+        folder, step = self.new_folder(), AFTER_SECOND_BASE
+        actions = [*actions, (step + 1, PAUSE, 0, folder / "go")]
+        with ThreadPoolExecutor() as pool:
+            file = pool.submit(self.play, game, steps, actions, folder=folder, **options)
+            try:
+                wait_until(lambda: any(map(has_second_base, folder.glob("*.tickrec"))),
+                           "the room has a second base")
+            finally:
+                (folder / "go").touch()
+        return self.without_start(file.result())
 
     def marked_file_in(self, folder):
         file, = wait_until(lambda: list(folder.glob("*.tickrec")), "the file is there")
