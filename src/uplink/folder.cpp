@@ -11,6 +11,9 @@ using protocol::Caller;
 using protocol::Keep;
 using protocol::Store;
 
+constexpr size_t kSampleBytes = 64;
+constexpr size_t kSamples = 4;
+
 class Here : public os::Listener {
  public:
   explicit Here(os::Address address) : address_(std::move(address)) {}
@@ -82,6 +85,24 @@ void Folder::open_by_name() {
 void Folder::forget_contents() {
   archive_.reset();
   holds_.clear();
+  samples_.clear();
+}
+
+void Folder::sample_end() {
+  const uint64_t size = std::min<uint64_t>(kSampleBytes, archive_->size());
+  samples_.emplace(archive_->size() - size, file_->read(archive_->size() - size, size));
+  if (samples_.size() > kSamples) samples_.erase(samples_.begin());
+}
+
+// Someone has emptied it, or put an earlier copy in its place. If that met a write, the file has
+// its size again, and a hole.
+bool Folder::has_lost_contents() const {
+  return file_->size() < archive_->size() ||
+         std::ranges::any_of(
+             samples_,
+             [this](const auto& sample) {
+               return file_->read(sample.first, sample.second.size()) != sample.second;
+             });
 }
 
 format::Archive Folder::read() const {
@@ -104,14 +125,14 @@ typename Request::Reply Folder::take_objects(
     const google::protobuf::RepeatedPtrField<format::Piece>& pieces) {
   require_sound_disk();
   if (file_->is_removed()) open_by_name();
-  // Someone has emptied it, or put an earlier copy in its place.
-  if (archive_ && file_->size() < archive_->size()) forget_contents();
+  if (archive_ && has_lost_contents()) forget_contents();
   if (!archive_) resume(session);
   // A write that failed may have left part of an entry behind. Cutting a file that needs none
   // would have ext4 record its size ahead of its data.
   if (file_->size() > archive_->size()) file_->truncate(archive_->size());
 
   for (const Bytes& content : request.objects()) archive_->add(format::Object(content));
+  sample_end();
   typename Request::Reply reply;
   for (const format::Piece& piece : pieces) {
     for (const Bytes& id : piece.objects()) {

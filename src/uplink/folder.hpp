@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 
@@ -31,6 +32,8 @@ class Folder : os::Network {
 
   void open_by_name();
   void forget_contents();
+  void sample_end();
+  bool has_lost_contents() const;
   format::Archive read() const;
   void resume(const format::SessionInfo& session);
   template <typename Request>
@@ -46,6 +49,7 @@ class Folder : os::Network {
   std::shared_ptr<os::File> file_;
   std::optional<format::ArchiveWriter> archive_;
   std::set<HoldId> holds_;
+  std::map<uint64_t, Bytes> samples_;  // Of the latest writes, by offset.
   bool sync_failed_ = false;
   os::Service* service_ = nullptr;
   protocol::Gatekeeper gatekeeper_;

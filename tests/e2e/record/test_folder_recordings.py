@@ -82,6 +82,23 @@ def test_an_uplink_keeps_the_marks_of_a_file_whose_start_is_damaged(serve, offse
     assert server.json("rerun", server.file, "--mark", saved)["verdict"] == "identical"
 
 
+def test_a_press_is_not_saved_to_a_hole_in_the_file(serve):
+    """A write leaves one if the file is shortened just before it."""
+    server = serve()
+    server.do("play", 10)
+    server.save()
+    kept = server.file.stat().st_size
+    server.do("play", 10)
+    server.save()
+    with open(server.file, "r+b") as file:
+        file.seek(kept)
+        file.write(bytes(server.file.stat().st_size - kept))
+    server.do("play", 10)
+    server.save()
+    server.finish()
+    server.expect_identical()
+
+
 @pytest.mark.parametrize("has_backup", [False, True])
 def test_a_press_is_not_saved_to_what_a_shortened_file_has_lost(serve, has_backup):
     server = serve()
