@@ -97,6 +97,29 @@ TEST_P(Scribbler, NoWriteIsMissedAndTheWorldIsAsWithoutMarks) {
   expect_as_without_marks("unknown_import");
 }
 
+TEST_P(Scribbler, AStringInstructionMarksEveryQuarterThatItWritesWithCardsOfAnySize) {
+  game::PrivateRoom room(library_, Marks::kIfPossible);
+  room.create(1, "");
+  capture::WriteMarks marks(bytes_of(room));
+  Step step;
+  for (unsigned bits = 8; bits <= 12; ++bits) {
+    if (bits > 8) game::LargerCards(bits).install();
+    for (int round = 0; round < 40; ++round) {
+      Bytes followed(bytes_of(room).data(), bytes_of(room).size());
+      room.game().step(++step, order(round % 2 == 0 ? "repeated" : "repeated_words"));
+      const auto written = marks.take();
+      for (const auto& [page, quarters] : written.value()) {
+        for (size_t quarter = 0; quarter < capture::kPageQuarters; ++quarter) {
+          const size_t at = page * capture::kPageBytes + quarter * capture::kQuarterBytes;
+          if ((quarters >> quarter & 1) != 0)
+            std::copy_n(&bytes_of(room)[at], capture::kQuarterBytes, &followed[at]);
+        }
+      }
+      ASSERT_TRUE(std::ranges::equal(followed, bytes_of(room))) << "with cards of 2^" << bits;
+    }
+  }
+}
+
 TEST_P(Scribbler, OnlyPagesNearAWriteAreMarked) {
   for (const char* way : kMarkedWays) {
     EXPECT_THAT(marks_of(way), testing::Pair(Optional(testing::Le(30)), true)) << way;

@@ -71,6 +71,9 @@ void rewrite_mark(std::span<uint8_t> before, const SetByte& set, unsigned from, 
     constexpr size_t kToCount = kRotationBytes + 3;
     rotate_further(kToCount);
     rotate_further(kRotationBytes + 8 + kToCount);
+    // That last `lea` adds to the count of whole cards. The bytes may begin and end within a card,
+    // and a mark reaches only kCardBytes past its own, so a larger last card needs a mark too.
+    before.back() = 2;
   }
 }
 
