@@ -11,6 +11,7 @@
 #include "base/limits.hpp"
 #include "base/text.hpp"
 #include "game/loader/outside_scopes.hpp"
+#include "game/loader/own_copy.hpp"
 
 namespace tickrec::game {
 namespace {
@@ -157,6 +158,9 @@ Library::Library(const std::filesystem::path& path, const elf::File& file, Marks
     fail(Cause::kSystem, "could not load the game at {:#x}: something else is mapped near there",
          kLibraryAddress);
   }
+  // A re-run's file has no name by which it could be written over.
+  if (std::error_code gone; std::filesystem::hard_link_count(path, gone) != 0)
+    detach_from_file(handle_.get());
   enter_ = reinterpret_cast<decltype(enter_)>(dlsym(handle_.get(), "tickrec_enter"));
   if (enter_ == nullptr) fail(Cause::kInvalid, "could not load the game: {}", dlerror());
 

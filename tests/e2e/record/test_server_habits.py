@@ -64,6 +64,19 @@ def test_a_room_does_not_open_if_its_build_was_changed_in_place(serve, tmp_path)
     assert "was overwritten" in (tmp_path / "server.log").read_text()
 
 
+@pytest.mark.parametrize("mode", ["wb", "r+b"], ids=["as_cp_does", "in_place"])
+def test_a_room_keeps_its_build_though_the_file_is_written_over(serve, tmp_path, mode):
+    game = shutil.copy(ERRAND, tmp_path / "game.so")
+    server = serve(game=game)
+    server.do("play", 20)
+    with open(game, mode) as file:
+        file.write(bytes(ERRAND.stat().st_size))
+    server.do("play", 20)
+    server.save()
+    server.finish()
+    server.expect_identical()
+
+
 def test_a_second_room_is_refused_while_the_server_keeps_the_first_game_loaded(serve):
     server = serve()
     server.do("dlopen")
