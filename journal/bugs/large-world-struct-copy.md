@@ -1,5 +1,5 @@
 # In a world of over 1 GiB, copying a struct gave a wrong live hash
-Kind: mark that does not re-run. State: fixed.
+Kind: re-run. State: fixed.
 
 **Found by** a model tester.
 

@@ -1,5 +1,5 @@
 # A build that was copied over a running room's spoiled its marks, or killed it
-Kind: mark that does not re-run. State: fixed.
+Kind: re-run. State: fixed.
 
 **Found by** a model tester.
 

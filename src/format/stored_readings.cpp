@@ -1,5 +1,6 @@
 #include "format/stored_readings.hpp"
 
+#include "base/cut_readings.hpp"
 #include "base/limits.hpp"
 #include "base/readings.hpp"
 #include "format/compression.hpp"
@@ -49,7 +50,7 @@ Bytes store_readings(BytesView readings, size_t kept_bytes, std::vector<Object>&
     const bool stays =
         reading.kind == ReadingKind::kClock || reading.kind == ReadingKind::kObstacle ||
         reading.kind == ReadingKind::kAllowedImports || reading.kind == ReadingKind::kStartFolder ||
-        reading.kind == ReadingKind::kNewFeature;
+        reading.kind == ReadingKind::kNewFeature || says_cut_short(reading);
     if (stays) {
       append_reading(kept, reading);
     } else {

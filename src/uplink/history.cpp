@@ -9,12 +9,14 @@ namespace tickrec::uplink {
 namespace {
 
 constexpr std::string_view kObjectPrefix = "object/";
+constexpr std::string_view kHangPrefix = "hung/";
 constexpr std::string_view kPiecePrefix = "piece/";
 constexpr std::string_view kForgottenKey = "uploads forgotten until";
 // Charged for each object at least, so that a bound on bytes also bounds the spool's slots.
 constexpr uint64_t kLeastObjectBytes = 4096;
 
 Bytes object_key(BytesView id) { return Bytes(kObjectPrefix).append(id); }
+Bytes hang_key(BytesView id) { return Bytes(kHangPrefix).append(id); }
 Bytes piece_key(uint64_t number) { return fmt::format("{}{:020}", kPiecePrefix, number); }
 
 }  // namespace
@@ -58,6 +60,16 @@ void History::unstage(const ObjectId& id) {
   const bool was_staged = !staged_.extract(id).empty();
   TICKREC_ASSERT(was_staged);
   erase_unless_needed(id);
+}
+
+void History::keep_for_hang(const format::Object& object) {
+  spool_.put(hang_key(object.id().view()), object.content());
+}
+
+bool History::keeps_any_for_hang() const { return !spool_.keys(kHangPrefix).empty(); }
+
+void History::forget_hangs() {
+  for (const Bytes& key : spool_.keys(kHangPrefix)) spool_.erase(key);
 }
 
 void History::put(const format::Object& object) {
@@ -187,7 +199,7 @@ Step History::start_for(Step step) {
 }
 
 std::optional<Bytes> History::read(const ObjectId& id) const {
-  return spool_.get(object_key(id.view()));
+  return spool_.get(needs(id) ? object_key(id.view()) : hang_key(id.view()));
 }
 
 std::function<Bytes()> History::reader(const ObjectId& id) const {

@@ -63,6 +63,10 @@ class History {
   void stage(const format::Object& object);
   void unstage(const ObjectId& id);
   size_t staged_objects() const { return staged_.size(); }
+  // What a step that hangs has read is in no entry. It is kept for its mark, across uplinks too.
+  void keep_for_hang(const format::Object& object);
+  bool keeps_any_for_hang() const;
+  void forget_hangs();
   void note_sent(Entry& entry);
   void note_stored(Entry& entry);
   // Of a remembered entry. It may still be named, in case its recorder comes back.

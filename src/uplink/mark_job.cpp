@@ -282,8 +282,11 @@ bool MarkJob::has_aftermath() const {
 std::vector<Piece> MarkJob::surviving_pieces() const {
   std::vector<Piece> pieces = context_.history.pieces({Piece::BUILD, Piece::BASE, Piece::LOG});
   pieces.insert(pieces.end(), recalled_.begin(), recalled_.end());
-  if (!record_.unfinished_run().empty())
+  if (record_.has_unfinished_piece()) {
+    pieces.push_back(record_.unfinished_piece());
+  } else if (!record_.unfinished_run().empty()) {
     pieces.push_back(format::pack_run(format::decode_run(record_.unfinished_run())).piece);
+  }
   if (is_answered() && record_.has_shortcut()) pieces.push_back(record_.shortcut());
   std::erase_if(pieces, [&](const Piece& piece) { return attempts_.is_gone(piece); });
   return pieces;

@@ -2,8 +2,8 @@
 
 #include "base/log.hpp"
 #include "base/mark_id.hpp"
-#include "base/readings.hpp"
 #include "format/log.hpp"
+#include "format/stored_readings.hpp"
 #include "uplink/backtrace.hpp"
 #include "uplink/failures.hpp"
 #include "uplink/utf8.hpp"
@@ -22,6 +22,24 @@ std::optional<StepRange> part_within(const std::vector<StepRange>& stretches, St
   });
   if (found == stretches.end()) return std::nullopt;
   return StepRange{std::max(window.first, found->first), window.last};
+}
+
+// With all that it has read, stored as the log would store that.
+void keep_hung_step(StepRecord step, History& history, SpooledMark& mark) {
+  std::vector<format::Object> objects;
+  step.readings = format::store_readings(step.readings, format::kReadingBytesInRun, objects);
+  for (const format::Object& object : objects) history.keep_for_hang(object);
+  format::Packed packed = format::pack_run(std::span(&step, 1));
+  mark.set_unfinished_run(Bytes(packed.objects.front().content()));
+  format::add_objects(packed, std::move(objects));
+  *mark.mutable_unfinished_piece() = std::move(packed.piece);
+}
+
+bool has_mark_of_hang(const Spool& spool) {
+  return std::ranges::any_of(spool.keys(Attempts::kSpoolPrefix), [&](const Bytes& key) {
+    return format::parse<SpooledMark>(spool.get(key).value(), "a spooled mark")
+        .has_unfinished_piece();
+  });
 }
 
 }  // namespace
@@ -166,11 +184,8 @@ void Marker::mark_failure(const shared_memory::RoomState& state) {
     const BuildId build(session_.info.build());
     mark.set_backtrace(valid_utf8(with_function_names(state.backtrace, context_.history, build)));
     std::optional<StepRecord> running = hung ? session_.room.unfinished_step() : std::nullopt;
-    // This run is one object. A re-run stops at the first file that it then lacks, and says so.
-    if (running && running->readings.size() > limits::kObjectBytes / 2)
-      running->readings = clock_after(running->readings, 0);
     if (running && running->step == state.step)
-      record.set_unfinished_run(format::encode_run(std::span(&*running, 1)));
+      keep_hung_step(std::move(*running), context_.history, record);
     start(std::move(record));
   }
   log::warning("room failed", "session", session_.id(), "how", note, "mark",
@@ -211,6 +226,8 @@ os::Task<> Marker::run(MarkId id) {
     ++completed_;
   }
   jobs_.erase(id);
+  if (context_.history.keeps_any_for_hang() && !has_mark_of_hang(session_.spool))
+    context_.history.forget_hangs();
 }
 
 }  // namespace tickrec::uplink

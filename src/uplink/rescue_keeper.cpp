@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// On top of a whole spool or a world, which come all at once.
+// On top of twice the spool, any part of which may come all at once.
 constexpr uint64_t kMostLagBytes = 64 * limits::kMiB;
 // Charged for each job, so that a bound on bytes also bounds their number.
 constexpr uint64_t kJobBytes = 256;
@@ -66,6 +66,7 @@ void RescueKeeper::poll() {
     next_try_ = std::min(next_try_, session_.now() + kRetryInterval);
     if (session_.now() >= next_try_) copy_afresh();
   }
+  if (is_far_behind()) copy_afresh();
   if (!has_base_ && history_.latest(format::Piece::BASE) != nullptr) {
     has_base_ = true;
     post({[this] { session_.host.disk.remove(files_->first_world()); }});
@@ -78,10 +79,7 @@ void RescueKeeper::poll() {
 void RescueKeeper::remove() {
   if (rescue_ == nullptr) return;
   shared_memory::Rescue& rescue = *rescue_;
-  {
-    const std::lock_guard lock(mutex_);
-    jobs_.clear();
-  }
+  drop_jobs();
   stop();
   rescue.is_wanted = false;
   files_->remove();
@@ -103,11 +101,29 @@ void RescueKeeper::stop() {
   rescue_ = nullptr;
 }
 
-// An earlier uplink's copy stands until this one is whole.
+// Whether most of the waiting changes have been undone since, so that a new copy is less work.
+bool RescueKeeper::is_far_behind() {
+  const std::lock_guard lock(mutex_);
+  if (waiting_bytes_ <= kMostLagBytes) return false;
+  uint64_t bytes = 0;
+  for (const Bytes& key : session_.spool.keys(""))
+    bytes += kJobBytes + session_.spool.size_of(key).value();
+  return waiting_bytes_ > 2 * bytes + kMostLagBytes;
+}
+
+void RescueKeeper::drop_jobs() {
+  const std::lock_guard lock(mutex_);
+  jobs_.clear();
+  waiting_bytes_ = 0;
+}
+
+// An earlier copy stands until this one is whole, and the room's log keeps the steps that it lacks.
 void RescueKeeper::copy_afresh() {
+  drop_jobs();
+  has_base_ = false;
+  confirmed_place_ = 0;
   has_given_up_ = false;
   next_try_ = os::kNever;
-  most_waiting_bytes_ = UINT64_MAX;
   os::Disk& disk = session_.host.disk;
   post({[this, &disk, slots = session_.options.spool_slots] {
     disk.remove(files_->draft_of_spool());
@@ -115,11 +131,7 @@ void RescueKeeper::copy_afresh() {
     require_room();
     copy_.emplace(file_, slots);
   }});
-  uint64_t bytes = 0;
-  for (const Bytes& key : session_.spool.keys("")) {
-    copy_change(key, session_.spool.get(key));
-    bytes += kJobBytes + session_.spool.size_of(key).value();
-  }
+  for (const Bytes& key : session_.spool.keys("")) copy_change(key, session_.spool.get(key));
   post({[this, &disk] {
     disk.rename(files_->draft_of_spool(), files_->spool());
     has_warned_ = false;
@@ -128,7 +140,6 @@ void RescueKeeper::copy_afresh() {
   }});
   if (history_.latest(format::Piece::BASE) == nullptr)
     post({std::bind_front(&RescueKeeper::copy_first_world, this, session_.info.world_bytes())});
-  most_waiting_bytes_ = bytes + session_.room.world_bytes() + kMostLagBytes;
 }
 
 void RescueKeeper::copy_change(BytesView key, std::optional<BytesView> value) {
@@ -144,9 +155,7 @@ void RescueKeeper::copy_change(BytesView key, std::optional<BytesView> value) {
 
 void RescueKeeper::post(Job job) {
   const std::lock_guard lock(mutex_);
-  // The job that went past the limit gives up, and none is taken until then.
-  if (has_given_up_ || (!jobs_.empty() && !jobs_.back().work)) return;
-  if (waiting_bytes_ > most_waiting_bytes_) job = {};
+  if (has_given_up_) return;
   waiting_bytes_ += job.bytes += kJobBytes;
   jobs_.push_back(std::move(job));
   posted_.notify_one();
@@ -160,7 +169,7 @@ void RescueKeeper::run(const std::stop_token& stop) {
     waiting_bytes_ -= job.bytes;
     lock.unlock();
     try {
-      job.work ? job.work() : give_up("the disk is too slow");
+      job.work();
     } catch (const Error& error) {
       give_up(error.what());
     }

@@ -13,8 +13,9 @@
 namespace tickrec::uplink {
 
 // Makes a session's RescueFiles, and repeats each change of the spool in them. That happens on a
-// thread of its own, so no press waits for this disk. If the disk is nearly full, fails or falls
-// far behind, the session does without them for a while.
+// thread of its own, so no press waits for this disk. If the disk is nearly full or fails, the
+// session does without them for a while. Nothing else removes them: a slow disk only makes them
+// lag.
 class RescueKeeper {
  public:
   // It does nothing if the options name no folder, or the room keeps no rescue log. It never throws
@@ -36,6 +37,8 @@ class RescueKeeper {
   };
 
   bool take_files(const os::Path& stem);
+  bool is_far_behind();
+  void drop_jobs();
   void copy_afresh();
   void copy_change(BytesView key, std::optional<BytesView> value);
   void post(Job job);
@@ -55,7 +58,6 @@ class RescueKeeper {
   Fd use_;
   bool has_base_ = false;
   uint64_t confirmed_place_ = 0;
-  uint64_t most_waiting_bytes_ = 0;
   os::Time next_try_ = os::kNever;
 
   std::mutex mutex_;  // For the next three.

@@ -159,8 +159,12 @@ os::Task<bool> Prover::prove(MarkId mark, bool has_diverged) {
     has_detail = std::ranges::count(edits, "proof_detail", &format::Fact::key) > 0;
     stack = stack_edit_of(*recording);
     report = rerun_quietly(*recording, recording->window(), bench);
+    if (report.verdict() == Verdict::kInconclusive && report.last_matched > report.checkpoint_step)
+      throw Error(Cause::kRefused, report.doubt->reason);
     if (report.verdict() == Verdict::kInconclusive)
       fail(Cause::kRefused, "it re-runs, but the live room has no hash of {}", report.steps);
+    // The step in which the room died was played too, to the end of its record.
+    if (report.outlived_live_room) report.steps.last = recording->window().last;
   };
   const os::Outcome<> ran = co_await os::attempt(jobs_.verify(job));
   if (!ran && !would_happen_again(ran.error())) throw Error(ran.error());

@@ -28,10 +28,20 @@ bool is_run_of(const format::Piece& piece, StepRange steps) {
   return piece.kind() == format::Piece::LOG && format::to_range(piece.steps()) == steps;
 }
 
-// Of two records of one step: the room may have come out of a hang only to crash further on.
-bool got_further(const StepRecord& one, const StepRecord& other) {
-  return std::pair(one.messages.has_value(), one.readings.size()) >
-         std::pair(other.messages.has_value(), other.readings.size());
+// Which of a step's records got furthest: the room may have come out of a hang only to crash later.
+// Readings are compared once `load` has put them in place of their objects' names.
+size_t furthest_of(const std::vector<StepRecord>& records, const auto& load) {
+  const auto finished = std::ranges::find_if(
+      records, [](const StepRecord& record) { return record.messages.has_value(); });
+  if (finished != records.end()) return finished - records.begin();
+  if (records.size() == 1) return 0;
+  std::vector<size_t> sizes;
+  for (const StepRecord& record : records) {
+    Bytes readings = record.readings;
+    load(readings);
+    sizes.push_back(readings.size());
+  }
+  return std::ranges::max_element(sizes) - sizes.begin();
 }
 
 }  // namespace
@@ -154,22 +164,21 @@ const Bytes& Recording::set_up_readings() {
 }
 
 format::Object Recording::fullest_twin_of(format::Object run) {
-  StepRecord fullest = format::decode_run(run.content()).back();
-  if (fullest.messages) return run;
-  const StepRange steps{fullest.step, fullest.step};
+  std::vector<StepRecord> records{format::decode_run(run.content()).back()};
+  if (records[0].messages) return run;
+  const StepRange steps{records[0].step, records[0].step};
   std::vector<protocol::Wanted> wanted;
   for (const format::Piece& piece : pieces_around(steps)) {
     if (is_run_of(piece, steps) && !names(piece, run.id()))
       wanted.push_back({ObjectId(piece.objects(0)), piece.bytes()});
   }
-  const auto take_if_fuller = [&](format::Object twin) {
-    StepRecord record = format::decode_run(twin.content()).back();
-    if (!got_further(record, fullest)) return;
-    fullest = std::move(record);
-    run = std::move(twin);
+  std::vector<format::Object> runs{std::move(run)};
+  const auto take = [&](format::Object twin) {
+    records.push_back(format::decode_run(twin.content()).back());
+    runs.push_back(std::move(twin));
   };
-  fetch(std::move(wanted), take_if_fuller, {});
-  return run;
+  fetch(std::move(wanted), take, {});
+  return runs[furthest_of(records, [this](Bytes& readings) { load_readings(readings); })];
 }
 
 // The log is asked, and not the mark's origin, which an import replaces. The mark's first window
@@ -189,14 +198,17 @@ const std::optional<StepRecord>& Recording::unfinished_step() {
   for (const format::Piece& twin : own.twins) {
     if (is_run_of(twin, {last, last})) wanted.push_back({ObjectId(twin.objects(0)), twin.bytes()});
   }
-  std::optional<StepRecord> fullest;
+  std::vector<StepRecord> records;
   const auto read = [&](const format::Object& run) {
     for (const StepRecord& record : format::decode_run(run.content())) {
-      if (record.step == last && (!fullest || got_further(record, *fullest))) fullest = record;
+      if (record.step == last) records.push_back(record);
     }
   };
   fetch_all(wanted, read, fmt::format("the log of step {}", last));
-  if (fullest && !fullest->messages) unfinished_ = std::move(fullest);
+  if (records.empty()) return unfinished_;
+  StepRecord& fullest =
+      records[furthest_of(records, [this](Bytes& readings) { load_readings(readings); })];
+  if (!fullest.messages) unfinished_ = std::move(fullest);
   return unfinished_;
 }
 

@@ -1,5 +1,6 @@
 #include "rerun/trial/trial.hpp"
 
+#include "base/cut_readings.hpp"
 #include "rerun/trial/divergence.hpp"
 #include "rerun/trial/patch_run.hpp"
 #include "rerun/trial/plain_run.hpp"
@@ -51,7 +52,15 @@ Report run_steps(Recording& recording, const Trial& trial, StageTimes& stage_tim
     Trial finished = trial;
     finished.steps.last = trial.steps.last - 1;
     Report report = run_steps(recording, finished, stage_times);
-    report.outlived_live_room = true;
+    const StepRecord* const last = recording.unfinished_step_after(finished.steps.last);
+    report.outlived_live_room = last == nullptr || !is_cut_short(last->readings);
+    if (!report.outlived_live_room && !report.doubt) {
+      report.doubt = {Doubt::Kind::kUnhashed,
+                      fmt::format("step {} cannot be played to its failure, since the room was "
+                                  "killed before it had saved all that the step read.",
+                                  trial.steps.last),
+                      fmt::format("Leave that step out with --to {}.", finished.steps.last)};
+    }
     return report;
   }
 }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <pthread.h>
 #include <sys/file.h>
+#include <sys/statvfs.h>
 
 #include <mutex>
 
@@ -15,6 +16,7 @@ using namespace std::chrono_literals;
 
 // A usual room fills this in seconds, so most of it is dropped before the kernel writes it out.
 constexpr uint64_t kFileBytes = 256 * limits::kKiB;
+constexpr uint64_t kUncheckedBytes = 4 * kFileBytes;
 // For the room's counts, and for what a step that hangs has read.
 constexpr capture::Duration kLongestRest = 1s;
 constexpr capture::Duration kLongestWatch = 50ms;
@@ -66,6 +68,8 @@ RescueWriter::~RescueWriter() {
 }
 
 void RescueWriter::run(const std::stop_token& stop) {
+  if (clockid_t clock = 0; pthread_getcpuclockid(pthread_self(), &clock) == 0)
+    rescue_.writers_clock = clock;
   // The end of each step wakes it. If the next is late, that one may be running out of memory.
   const capture::Duration until_late = capture::Duration(1500ms) / start_.steps_per_second;
   for (uint32_t news = 0;;) {
@@ -90,21 +94,47 @@ void RescueWriter::look() try {
 }
 
 void RescueWriter::write_news() {
+  const bool has_failed = shared_memory::RescueState{shared_.state_if_gone()}.tells_of_failure();
+  // How it failed goes first, since its step may have read a whole level.
+  if (has_failed && file_bytes_ > 0) {
+    add_presses_and_state();
+    write_out();
+  }
   do {
     const bool is_other_spent = rescue_.spooled_until >= other_file_until_;
     if (file_bytes_ == 0 || (file_bytes_ >= kFileBytes && is_other_spent)) begin_other_file();
     add_steps();
     add_presses_and_state();
-    for (BytesView left = unwritten_; !left.empty();) {
-      const ssize_t count =
-          pwrite(files_[0].get(), left.data(), left.size(), static_cast<off_t>(file_bytes_));
-      if (count <= 0) fail_errno("write the rescue log");
-      file_bytes_ += count;
-      left.remove_prefix(count);
-    }
-    unwritten_.clear();
+    write_out();
   } while (steps_.has_settled_next());
+  if (has_failed) {
+    add_steps();  // The last may have come after a full batch.
+    shared_memory::append_rescue_end(unwritten_, states_);
+    write_out();
+  }
   if (unwritten_.capacity() > kFileBytes) unwritten_.shrink_to_fit();
+}
+
+void RescueWriter::write_out() {
+  require_room();
+  for (BytesView left = unwritten_; !left.empty();) {
+    const ssize_t count =
+        pwrite(files_[0].get(), left.data(), left.size(), static_cast<off_t>(file_bytes_));
+    if (count <= 0) fail_errno("write the rescue log");
+    file_bytes_ += count;
+    left.remove_prefix(count);
+  }
+  unwritten_.clear();
+}
+
+// The disk is the machine's. A log that outgrows its usual size leaves as much free as it takes.
+void RescueWriter::require_room() const {
+  struct statvfs disk{};
+  if (file_bytes_ + unwritten_.size() <= kUncheckedBytes || fstatvfs(files_[0].get(), &disk) != 0)
+    return;
+  const uint64_t other_bytes = std::max<off_t>(0, lseek(files_[1].get(), 0, SEEK_END));
+  if (disk.f_bavail * disk.f_frsize < other_bytes + file_bytes_ + 2 * unwritten_.size())
+    fail(Cause::kDiskFull, "the disk is nearly full");
 }
 
 // A log that has stopped would later be taken for the room's end.

@@ -21,6 +21,8 @@ class RescueWriter {
   void run(const std::stop_token& stop);
   void look();
   void write_news();
+  void write_out();
+  void require_room() const;
   void clear();
   void begin_other_file();
   void add_steps();

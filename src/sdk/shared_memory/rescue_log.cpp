@@ -4,6 +4,7 @@
 
 #include <boost/pfr/tuple_size.hpp>
 
+#include "base/cut_readings.hpp"
 #include "sdk/shared_memory/press_table.hpp"
 
 namespace tickrec::shared_memory {
@@ -15,7 +16,7 @@ constexpr char kVersion = '1';
 static_assert(boost::pfr::tuple_size_v<SessionStart> == 12 &&
               boost::pfr::tuple_size_v<Press> == 10 && sizeof(RoomStats) == 64);
 
-enum class Kind : uint8_t { kStart = 1, kStep = 2, kPress = 3, kState = 4 };
+enum class Kind : uint8_t { kStart = 1, kStep = 2, kPress = 3, kState = 4, kEnd = 5 };
 enum StepFlag : uint8_t { kFinal = 1, kDropped = 2, kHasHash = 4, kHasMessages = 8 };
 
 struct Header {
@@ -35,6 +36,11 @@ void append_record(Bytes& file, Kind kind, Fill fill) {
 }
 
 }  // namespace
+
+bool RescueState::tells_of_failure() const {
+  return ending.phase == RoomState::Phase::kCrashed &&
+         (ending.signal != 0 || ending.death != RoomState().death);
+}
 
 void append_rescue_start(Bytes& file, const SessionStart& start) {
   file.append(kMagic).push_back(kVersion);
@@ -72,6 +78,10 @@ void append_rescue_state(Bytes& file, uint64_t number, const RescueState& state,
   });
 }
 
+void append_rescue_end(Bytes& file, uint64_t number) {
+  append_record(file, Kind::kEnd, [&](ByteWriter& out) { out.fixed(number); });
+}
+
 void RescueLog::read(BytesView file) {
   if (file.size() <= kMagic.size() || !file.starts_with(kMagic)) return;
   if (file[kMagic.size()] != kVersion)
@@ -101,6 +111,9 @@ void RescueLog::take_record(BytesView content) {
     }
     case Kind::kState:
       return take_state(in);
+    case Kind::kEnd:
+      ended_state_number_ = std::max(ended_state_number_, in.fixed<uint64_t>());
+      return;
   }
 }
 
@@ -157,6 +170,8 @@ std::vector<StepRecord> RescueLog::take_steps() {
     // The end of an earlier step is in the spool, if anywhere.
     if (version.is_dropped || (!version.is_final && step != ending().step)) continue;
     if (!version.is_final) version.record.messages.reset();
+    if (!version.is_final && state_.tells_of_failure() && ended_state_number_ != state_number_)
+      note_cut_short(version.record.readings);
     records.push_back(std::move(version.record));
   }
   return records;

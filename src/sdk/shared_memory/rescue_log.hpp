@@ -18,6 +18,8 @@ struct RescueState {
   RoomState ending;               // Without its step.
   std::vector<uint64_t> waiting;  // The PressTable::key() of each press that has no answer.
 
+  // Whether the room has said how it failed. One that is only killed says nothing.
+  bool tells_of_failure() const;
   bool operator==(const RescueState&) const = default;
 };
 
@@ -29,6 +31,8 @@ void append_rescue_press(Bytes& file, const Press& press);
 // The one with the highest `number` counts.
 void append_rescue_state(Bytes& file, uint64_t number, const RescueState& state,
                          const RoomStats& stats);
+// Says that the log has all that the room had read when it was in the state of this `number`.
+void append_rescue_end(Bytes& file, uint64_t number);
 
 // What the two files say together.
 class RescueLog {
@@ -42,7 +46,8 @@ class RescueLog {
   const SessionStart& start() const { return start_; }
   RoomState ending() const;
   RoomStats stats() const;
-  // As RoomFeed::read_steps() gives them after a room's end.
+  // As RoomFeed::read_steps() gives them after a room's end. The step in which it failed is noted
+  // as cut short, unless the log says that it has all of that.
   std::vector<StepRecord> take_steps();
   std::vector<Press> waiting_presses() const;
 
@@ -60,6 +65,7 @@ class RescueLog {
   bool has_start_ = false;
   SessionStart start_;
   uint64_t state_number_ = 0;
+  uint64_t ended_state_number_ = 0;
   RescueState state_;
   RoomStats stats_;
   Step newest_;

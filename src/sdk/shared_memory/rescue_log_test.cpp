@@ -2,8 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include "base/cut_readings.hpp"
 #include "base/mark_id.hpp"
 #include "sdk/shared_memory/press_table.hpp"
+#include "sdk/shared_memory/shared.hpp"
 
 namespace tickrec::shared_memory {
 namespace {
@@ -39,11 +41,40 @@ struct TwoFiles : testing::Test {
     append_rescue_press(newer, press_of("late"));
     append_rescue_state(newer, 2, {{.phase = RoomState::Phase::kCrashed, .signal = 11}, {late}},
                         {});
+    cut = newer;
+    append_rescue_end(newer, 2);
   }
 
+  Bytes cut;
   Bytes older;
   Bytes newer;
 };
+
+TEST_F(TwoFiles, SayThatACrashedStepIsCutShortUnlessTheyHaveItsEnd) {
+  for (const Bytes& file : {cut, newer}) {
+    RescueLog log;
+    log.read(file);
+    EXPECT_EQ(is_cut_short(log.take_steps().back().readings), file == cut);
+  }
+}
+
+TEST(Rescue, AnEndingRoomWaitsForAWriterThatIsStillWorking) {
+  const auto rescue = std::make_unique<Rescue>();
+  std::atomic<bool> is_written = false;
+  std::jthread writer([&] {
+    while (rescue->news.count() == 0) std::this_thread::yield();
+    const auto end = capture::Clock::now() + std::chrono::milliseconds(1500);
+    while (capture::Clock::now() < end) continue;
+    is_written = true;
+    rescue->note_written(rescue->news.count());
+  });
+  clockid_t clock = 0;
+  pthread_getcpuclockid(writer.native_handle(), &clock);
+  rescue->writers_clock = clock;
+  rescue->has_writer = true;
+  rescue->await_writer();
+  EXPECT_TRUE(is_written);
+}
 
 TEST_F(TwoFiles, GiveTheLatestOfEverythingInEitherOrder) {
   for (int order = 0; order < 2; ++order, std::swap(older, newer)) {
@@ -59,6 +90,7 @@ TEST_F(TwoFiles, GiveTheLatestOfEverythingInEitherOrder) {
 }
 
 TEST_F(TwoFiles, GiveAnEarlierMomentWhereverTheNewerIsCut) {
+  newer = cut;
   for (size_t size = 0; size < newer.size(); ++size) {
     RescueLog log;
     log.read(older);

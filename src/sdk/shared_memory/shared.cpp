@@ -1,9 +1,26 @@
 #include "sdk/shared_memory/shared.hpp"
 
 #include <poll.h>
+#include <pthread.h>
 #include <sys/socket.h>
 
 namespace tickrec::shared_memory {
+namespace {
+
+constexpr capture::Duration kLongestStandstill = std::chrono::seconds(1);
+// Other threads may go on stepping, so that the writer never catches up.
+constexpr capture::Duration kLongestWait = std::chrono::minutes(1);
+
+// The processor time of another thread. It stays the same if there is no such thread.
+std::pair<time_t, int64_t> work_done_by(clockid_t thread) {
+  clockid_t own = 0;
+  pthread_getcpuclockid(pthread_self(), &own);
+  timespec time{};
+  if (thread != 0 && thread != own) clock_gettime(thread, &time);
+  return {time.tv_sec, time.tv_nsec};
+}
+
+}  // namespace
 
 void Rescue::wake_writer() {
   if (has_writer) news.ring();
@@ -18,9 +35,15 @@ void Rescue::await_writer() {
   if (!has_writer) return;
   news.ring();
   const uint32_t wanted = news.count();
-  const capture::Clock::time_point deadline = capture::Clock::now() + std::chrono::seconds(1);
-  while (static_cast<int32_t>(wanted - news_written) > 0 && capture::Clock::now() < deadline)
+  const capture::Clock::time_point start = capture::Clock::now();
+  capture::Clock::time_point last_progress = start;
+  for (auto work = work_done_by(writers_clock); static_cast<int32_t>(wanted - news_written) > 0;) {
     nanosleep(&kPause, nullptr);
+    const capture::Clock::time_point now = capture::Clock::now();
+    if (const auto more = work_done_by(writers_clock); std::exchange(work, more) != more)
+      last_progress = now;
+    if (now >= std::min(last_progress + kLongestStandstill, start + kLongestWait)) return;
+  }
 }
 
 RoomState Shared::state_if_gone() const {

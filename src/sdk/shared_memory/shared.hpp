@@ -41,8 +41,8 @@ struct Rescue {
   void wake_writer();
   // For a step that begins. A writer that will soon look by itself is left asleep.
   void wake_resting_writer();
-  // As wake_writer(), but it waits up to a second for that. It is for a room that is ending, whose
-  // end may kill the uplink. A signal handler may call it.
+  // As wake_writer(), but it waits for that, unless the writer stands still for a second. It is for
+  // a room that is ending, whose end may kill the uplink. A signal handler may call it.
   void await_writer();
   // By the writer, once it has written all that came before this count of `news`.
   void note_written(uint32_t count) { news_written = count; }
@@ -57,6 +57,7 @@ struct Rescue {
   std::atomic<bool> will_look_soon;
   capture::Bell news;
   std::atomic<uint32_t> news_written;
+  std::atomic<clockid_t> writers_clock;  // Of its processor time, or 0. In what was padding.
 };
 
 // All that a room and its uplink share. It starts as a file of zeroes and is never constructed.

@@ -1,7 +1,9 @@
 """A room that dies together with its uplink, as in a container, loses nothing."""
 import contextlib
+import ctypes
 import os
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -29,6 +31,31 @@ def is_idle(pid):
             if "(tickrec-rescue) S" in stat.read():
                 return "sleep" not in wchan.read()
     return False
+
+
+def rescue_thread_of(pid):
+    return next(int(name.parent.name) for name in Path(f"/proc/{pid}/task").glob("*/comm")
+                if name_of(name) == "tickrec-rescue")
+
+
+def name_of(comm):
+    with contextlib.suppress(OSError):  # A thread has just ended.
+        return comm.read_text().strip()
+
+
+@contextlib.contextmanager
+def held_still(thread):
+    """As a disk that is busy would hold it."""
+    seize, interrupt, detach, any_thread = 0x4206, 0x4207, 17, 0x40000000
+    ptrace = ctypes.CDLL(None).ptrace
+    if ptrace(seize, thread, None, None) != 0:
+        pytest.skip("this user may not trace a thread")
+    assert ptrace(interrupt, thread, None, None) == 0
+    os.waitpid(thread, any_thread)
+    try:
+        yield
+    finally:
+        ptrace(detach, thread, None, None)
 
 
 def await_copies(server):
@@ -154,6 +181,27 @@ def test_so_is_a_backlog_that_is_larger_than_the_uplinks_buffer(make_cluster, st
     assert cluster.json("rerun", pressed["id"], "--from", 0)["verdict"] == "identical"
 
 
+def test_so_is_a_room_that_has_just_read_a_large_level(start):
+    server = start()
+    folder, level = server.file.parent, server.home / "level"
+    server.do("play", 100)
+    server.save()
+    await_copies(server)
+    level.write_bytes(os.urandom(100 << 20))
+    with held_still(rescue_thread_of(server.describe()["uplink"])):
+        server.step(f"read {level}")
+        server.save()
+    level.unlink()
+    await_copies(server)
+    server.step("last-step")
+    wait_until(lambda: is_in_rescue_log(folder, b"last-step"), "it is written")
+    kill_both(server)
+    send_unsent(server, "--folder", folder)
+    assert b"killed at step 102" in server.file.read_bytes()
+    server.expect_identical("--from", 0, "--to", 101)
+    server.file.unlink()
+
+
 def test_so_is_one_whose_first_base_was_not_yet_compressed(make_cluster):
     cluster = make_cluster(recorders=3)
     room = cluster.room("--world-mb", 40, "--mark", 2, "--note", "too young")
@@ -211,6 +259,25 @@ def test_no_step_waits_for_a_disk_that_hangs(shared_cluster, tmp_path):
             server.signal_uplink(signal.SIGSTOP)
             server.step("unheard")
         wait_until(lambda: is_in_rescue_log(disk, b"unheard"), "the log has caught up")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="it needs a disk of its own")
+def test_a_level_is_not_copied_to_a_disk_that_it_would_nearly_fill(shared_cluster, tmp_path):
+    disk, level = tmp_path / "disk", tmp_path / "level"
+    disk.mkdir()
+    with open(level, "wb") as file:
+        file.truncate(90 << 20)
+    with contextlib.ExitStack() as stack:
+        if run("mount", "-t", "tmpfs", "-o", "size=160M", "none", disk, env=None,
+               code=None).returncode:
+            pytest.skip("it needs a disk of its own")
+        stack.callback(run, "umount", "--lazy", disk, env=None)
+        server = Server(tmp_path, room_environment(shared_cluster, TICKREC_UNSENT=str(disk)))
+        stack.callback(server.close)
+        server.do("play", 10)
+        server.signal_uplink(signal.SIGSTOP)
+        server.step(f"read {level}")
+        wait_until(lambda: "nearly full" in (tmp_path / "server.log").read_text(), "it says so")
 
 
 def test_a_live_room_is_left_alone_and_leaves_no_file(shared_cluster, start):

@@ -1,4 +1,6 @@
 """A step stalls for long enough to get a hang's mark, and then goes on."""
+import contextlib
+import os
 import random
 from types import SimpleNamespace
 
@@ -6,6 +8,7 @@ import pytest
 
 from duel import Desk, build, read_output
 from harness import wait_until
+from obedient import Server, room_environment
 from recordings import wait_until_kept
 
 STALLED = 150
@@ -77,3 +80,48 @@ def test_a_step_may_crash_after_it_has_hung(make_cluster, tmp_path, size):
     cluster.tickrec("mark", crash, "--before", "1min")
     assert cluster.json("inspect", crash)["step"] == STALLED - 1
     assert f"crashed in step {STALLED}" in cluster.tickrec("rerun", crash).stdout
+
+
+@pytest.mark.parametrize("size", [200_000, 5 << 20])
+def test_each_mark_of_a_step_has_all_that_it_had_read(make_cluster, tmp_path, size):
+    """The step reads a level, stalls, reads another file and crashes."""
+    cluster = make_cluster(recorders=3, gateways=1)
+    level, more, gate = tmp_path / "level", tmp_path / "more", tmp_path / "gate"
+    level.write_bytes(random.Random(1).randbytes(size))
+    more.write_text("more")
+    os.mkfifo(gate)
+    with contextlib.closing(Server(tmp_path, room_environment(cluster))) as server:
+        server.do("play", 10)
+        for order in (f"read {level}", f"wait {gate}", f"read {more}"):
+            server.do("act", order)
+        server.begin_step("crash")
+        hang, = wait_until(lambda: marks_of(cluster, "hang"), "the hang is marked")
+        cluster.tickrec("export", hang, "-o", tmp_path / "hang.tickrec")
+        assert level.read_bytes()[size // 2:][:32] in (tmp_path / "hang.tickrec").read_bytes()
+        gate.write_text("")
+        gate.unlink()
+        crash, = wait_until(lambda: marks_of(cluster, "crash"), "the crash is marked")
+    assert "crashed in step 11" in cluster.tickrec("rerun", crash).stdout
+
+
+def test_a_killed_rooms_mark_is_verified_again_when_widened(make_cluster, tmp_path):
+    """Its last step would have gone on to read a file."""
+    def await_proof():
+        wait_until(lambda: cluster.json("show", mark)["proof"] == "verified", "it is verified")
+
+    cluster = make_cluster(recorders=3, gateways=1, workers=1)
+    gate = tmp_path / "gate"
+    os.mkfifo(gate)
+    with contextlib.closing(Server(tmp_path, room_environment(cluster))) as server:
+        server.do("play", 1200)
+        server.do("act", f"wait {gate}")
+        server.begin_step(f"read {tmp_path}/server.log")
+        with open(gate, "w"):
+            server.process.kill()
+            server.wait()
+    gate.unlink()
+    mark, = wait_until(lambda: marks_of(cluster, "crash"), "the kill is marked")
+    await_proof()
+    cluster.tickrec("mark", mark, "--before", "40s")
+    wait_until(lambda: "proof_steps" in str(cluster.json("show", mark)["edits"]), "it is re-run")
+    await_proof()
