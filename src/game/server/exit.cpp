@@ -49,6 +49,7 @@ int __wrap___cxa_atexit(void (*run)(void*), void* argument, void* module) {
 [[noreturn]] void __wrap_quick_exit(int code) { __wrap__exit(code); }
 
 [[noreturn]] void __wrap_exit(int code) {
+  destroy_thread_locals();
   run_exit_handlers(nullptr);
   std::fflush(nullptr);
   __wrap__exit(code);

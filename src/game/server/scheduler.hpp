@@ -43,4 +43,7 @@ void note_fruitless_poll();
 // No thread ever runs again. Call it in a thread.
 [[noreturn]] void stop_threads();
 
+// Runs the destructors of this thread's thread_local variables, as exit() does first.
+void destroy_thread_locals();
+
 }  // namespace tickrec::ingame

@@ -60,13 +60,18 @@ bool destroy_values_once(Thread& thread) {
 
 }  // namespace
 
-void destroy_own_values() {
+void destroy_thread_locals() {
   Thread& thread = this_thread();
   while (Destructor* const latest = thread.destructors) {
     thread.destructors = latest->earlier;
     latest->destroy(latest->object);
     release_in_world(latest);
   }
+}
+
+void destroy_own_values() {
+  destroy_thread_locals();
+  Thread& thread = this_thread();
   for (int round = 0; round < PTHREAD_DESTRUCTOR_ITERATIONS; ++round) {
     if (!destroy_values_once(thread)) break;
   }

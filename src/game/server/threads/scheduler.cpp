@@ -127,16 +127,16 @@ Thread* next_in_background() {
                   });
 }
 
-// Moves time on to the next deadline of this step, or else to the step's end.
+// Moves time on to the next deadline of this step, or else to the step's end. Where time stands
+// still, it only ends a wait whose deadline has passed: none outlasts the step that passed it.
 bool pass_time() {
-  if (progress.time_stands_still) return false;
+  const int64_t limit_ns = progress.time_stands_still ? schedule.now_ns : schedule.step_end_ns;
   Thread* const due = first_by(
-      [](const Thread& thread) {
-        return thread.state == State::kWaiting && thread.deadline_ns <= schedule.step_end_ns;
+      [=](const Thread& thread) {
+        return thread.state == State::kWaiting && thread.deadline_ns <= limit_ns;
       },
       [](const Thread& thread) { return std::pair(thread.deadline_ns, thread.turn); });
-  schedule.now_ns =
-      std::max(schedule.now_ns, due != nullptr ? due->deadline_ns : schedule.step_end_ns);
+  schedule.now_ns = std::max(schedule.now_ns, due != nullptr ? due->deadline_ns : limit_ns);
   if (due != nullptr) make_ready(*due, false);
   return due != nullptr;
 }
