@@ -4,6 +4,11 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Lost data
 
+- [`record` wrote over a module that had the program's name](link-replaces-module.md)
+- [A level load deleted the rescue files](level-load-drops-rescue.md)
+- [`exit` did not destroy its thread's `thread_local` objects](exit-skips-thread-locals.md)
+- [Other threads' sleeps never ended once the main loop was behind](end-step-starves-timers.md)
+- [A crash in a level load was saved as a kill](crash-in-load-with-uplink.md)
 - [Two keepers that were left by a drain both went back](two-keepers-both-go-back.md): **open**
 - [A hang's mark was dropped on a full share](hang-mark-dropped-on-full-share.md)
 - [A mark held no screenshot if its room and uplink were killed in the 10 s after it](killed-pod-mark-keeps-no-screenshots.md)
@@ -126,6 +131,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Marks that do not re-run
 
+- [Fourteen bugs of engines that own their memory, lost starts and take-overs](engines-and-take-overs.md): **open**
+- [A build that was copied over a running room's spoiled its marks, or killed it](overwritten-build-spoils-mark.md)
+- [In a world of over 1 GiB, copying a struct gave a wrong live hash](large-world-struct-copy.md)
 - [A game that breaks the rules on outside state is told "saved", and its mark never re-runs](known-2-state-outside.md): **partly fixed**
 - [A write that capture misses gives a wrong live hash, and goes unnoticed if it is soon overwritten](missed-write-goes-unnoticed.md): **open**
 - [A mark never re-ran if the world kept what rdtsc, cpuid or a raw syscall gave](known-1-unrecorded-instructions.md): **partly fixed**
@@ -183,6 +191,9 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Wrong answers
 
+- [A library's constructors ran after the program's](library-set-up-runs-late.md)
+- [A fix in a server's shared library was not linked](library-patch-not-linked.md)
+- [A copied server was linked from a later build's code](copied-server-gets-later-code.md)
 - [A patch to set-up at first use could be `identical`](lazy-set-up-unseen.md)
 - [A false "Differs" if a reordered base is reached before its subclass](base-reached-first.md)
 - [A patch that tests a new field of a dead value for one number can be proved](made-up-field-of-a-dead-value.md)
@@ -499,6 +510,10 @@ One file for each: who found it, how it showed, its cause, the fix, what that co
 
 ## Other promises
 
+- [A killed room's widened mark was never verified](widened-kill-mark-never-verified.md)
+- [A level load briefly filled the disk of the unsent folder](level-fills-unsent-disk.md)
+- [A hang after a large read re-ran as identical](hang-after-large-read.md)
+- [A crash after a stall re-ran as identical](crash-after-stall.md)
 - [A check's count by a byte is an error if the table has a one-letter field](check-byte-taken-for-a-letter.md)
 - [An engine's steady clock can go back in a room that is opened from a `world_file`](engine-clock-goes-back.md)
 - [A heavy step goes unhashed if the room has no idle time after it](heavy-steps-go-unhashed.md): **open**
