@@ -100,9 +100,10 @@ void lifetimes() {
     SHOW(large[0]);
     return sem_post(&may_end), nullptr;
   };
-  SHOW(pthread_create(&thread, &options, go_deep, nullptr));
+  const int deep_error = pthread_create(&thread, &options, go_deep, nullptr);
   pthread_attr_destroy(&options);
   sem_wait(&may_end);
+  SHOW(deep_error);  // Only now, since that thread prints too.
 
   int64_t sum = 0;
   for (int number = 0; number < 1000; ++number) in_thread([&] { sum += number; });
