@@ -10,10 +10,11 @@ namespace {
 
 // Any constant whose address is taken may be a table of distances from itself to the code. It is
 // read for as long as it looks like one. A case that cannot happen may lead to a section's end.
+template <typename Distance>
 void follow_jump_table(const elf::File& library, const Code& code, uint64_t table,
                        const auto& add_case) {
-  for (ByteReader in(library.from(table)); in.rest().size() >= sizeof(int32_t);) {
-    const uint64_t address = table + in.fixed<int32_t>();
+  for (ByteReader in(library.from(table)); in.rest().size() >= sizeof(Distance);) {
+    const uint64_t address = table + in.fixed<Distance>();
     if (const std::optional<size_t> index = code.find(address)) {
       add_case(*index);
     } else if ((code.is_whole() || !code.contains(address)) &&
@@ -79,11 +80,13 @@ Entries find_entries(const elf::File& library, const Code& code) {
           index && library.symbol_at(target) != library.symbol_at(instruction.address))
         entries.known_elsewhere.insert(*index);
     } else if (instruction.takes_address) {
-      follow_jump_table(library, code, target, [&](size_t index) {
+      const auto add_case = [&](size_t index) {
         entries.is_entry[index] = true;
         // Any other is from reading on past the table's end.
         if (is_cold_part(library, code[index].address)) entries.known_elsewhere.insert(index);
-      });
+      };
+      follow_jump_table<int32_t>(library, code, target, add_case);
+      follow_jump_table<int64_t>(library, code, target, add_case);  // Of -mcmodel=large.
     }
   }
   add_the_unreached(code, entries);

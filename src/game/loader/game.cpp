@@ -137,6 +137,7 @@ void Game::resume() {
     fail(Cause::kDamaged, "the restored bytes are not a world");
   }
   io().note_restored_world();
+  MarkedCode::note_restored_world();
   library_->call(Call::kResume);
 }
 

@@ -271,6 +271,14 @@ void MarkedCode::follow_suspension() { await_swap(); }
 
 std::span<char> MarkedCode::copy() { return {at(installed.copy_address), installed.copy_bytes}; }
 
+void MarkedCode::note_restored_world() {
+  Bytes sign = "\x67\xc6\x04\x25";  // addr32 movb $1, kUnseenForGoodAddress
+  ByteWriter(sign).fixed<uint32_t>(cards::kUnseenForGoodAddress);
+  sign += '\1';
+  if (!copy().empty() && memmem(copy().data(), copy().size(), sign.data(), sign.size()) != nullptr)
+    cards::mark_unseen_for_good();
+}
+
 bool MarkedCode::has_detours() { return state == State::kMarking; }
 
 bool MarkedCode::suspend() {

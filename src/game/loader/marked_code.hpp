@@ -28,6 +28,9 @@ class MarkedCode {
   static bool has_detours();
   // Where the marked copy lies.
   static std::span<char> copy();
+  // A function without marks says so as it is entered. But a restored world may have a fibre that
+  // waits inside one. So if the build has any that can wait, its marks are no longer trusted.
+  static void note_restored_world();
 
   // Moves an interrupted game to its original code, where its writes are unseen until resume().
   // False, with nothing changed, if it is in the middle of a mark. Busy job threads are sent

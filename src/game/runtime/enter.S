@@ -125,3 +125,32 @@ default_x87_control:
   .quad 0
 
   .section .note.GNU-stack, "", @progbits
+
+// void tickrec_enter_outside_job(input, input_bytes, result, result_bytes, function, stack_top)
+// calls the function with those four on that stack, and with nothing of the process's in registers.
+  function tickrec_enter_outside_job
+  .cfi_undefined %rip
+  .irp saved, rbp, rbx, r12, r13, r14, r15
+  push %\saved
+  .endr
+  pushq CANARY
+  movabs $GAME_CANARY, %rax
+  mov %rax, CANARY
+  mov %rsp, -8(%r9)
+  lea -16(%r9), %rsp
+  .irp argument, r8, rcx, rdx, rsi, rdi
+  push %\argument
+  .endr
+  clear_registers
+  .irp argument, rdi, rsi, rdx, rcx, r8
+  pop %\argument
+  .endr
+  call *%r8
+  mov 8(%rsp), %rsp
+  pop %rax
+  mov %rax, CANARY
+  .irp saved, r15, r14, r13, r12, rbx, rbp
+  pop %\saved
+  .endr
+  ret
+  end tickrec_enter_outside_job

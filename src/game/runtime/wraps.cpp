@@ -11,6 +11,7 @@
 #include <cstring>
 
 #include "game/runtime/job_heaps.hpp"
+#include "game/runtime/outside_memory.hpp"
 #include "game/runtime/process.hpp"
 
 extern "C" {
@@ -46,6 +47,11 @@ void* allocate_for_game(size_t size, size_t alignment) {
   return nullptr;
 }
 
+// Null unless this is an outside job, whose heap has room. Any more is libc's to give.
+void* allocate_if_outside_job(size_t size, size_t alignment = Heap::kAlignment) {
+  return is_in_outside_job() ? allocate_in_outside_job(size, alignment) : nullptr;
+}
+
 }  // namespace
 
 void* allocate_in_world(uint64_t size, uint64_t alignment) {
@@ -74,19 +80,30 @@ void release_in_world(void* payload) {
 extern "C" {
 
 void* __wrap_malloc(size_t size) {
+  if (void* const payload = allocate_if_outside_job(size)) return payload;
   return allocates_in_world() ? allocate_for_game(size, Heap::kAlignment) : __real_malloc(size);
 }
 
 void* __wrap_calloc(size_t count, size_t size) {
+  if (void* const payload = allocate_if_outside_job(product(count, size))) return payload;
   return allocates_in_world() ? __wrap_malloc(product(count, size)) : __real_calloc(count, size);
 }
 
 void __wrap_free(void* payload) {
+  if (is_outside_memory(payload)) return release_outside_memory(payload);
   is_in_world(payload) ? release_in_world(payload) : __real_free(payload);
 }
 
 void* __wrap_realloc(void* payload, size_t size) {
   if (payload == nullptr) return __wrap_malloc(size);
+  if (is_outside_memory(payload)) {
+    if (size <= Heap::usable_bytes(payload)) return payload;
+    void* const moved = __wrap_malloc(size);
+    if (moved == nullptr) return nullptr;
+    std::memcpy(moved, payload, Heap::usable_bytes(payload));
+    release_outside_memory(payload);
+    return moved;
+  }
   if (!is_in_world(payload)) return __real_realloc(payload, size);
   if (size == 0) {
     release_in_world(payload);
@@ -107,6 +124,7 @@ void* __wrap_reallocarray(void* payload, size_t count, size_t size) {
 
 void* __wrap_memalign(size_t alignment, size_t size) {
   if (!std::has_single_bit(alignment)) return nullptr;
+  if (void* const payload = allocate_if_outside_job(size, alignment)) return payload;
   return allocates_in_world() ? allocate_for_game(size, alignment)
                               : __real_memalign(alignment, size);
 }
@@ -122,7 +140,8 @@ int __wrap_posix_memalign(void** payload, size_t alignment, size_t size) {
 }
 
 size_t __wrap_malloc_usable_size(void* payload) {
-  return is_in_world(payload) ? Heap::usable_bytes(payload) : __real_malloc_usable_size(payload);
+  return is_in_world(payload) || is_outside_memory(payload) ? Heap::usable_bytes(payload)
+                                                            : __real_malloc_usable_size(payload);
 }
 
 char* __wrap_strndup(const char* text, size_t most) {

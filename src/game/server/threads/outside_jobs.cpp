@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "game/runtime/clocks.hpp"
+#include "game/runtime/outside_memory.hpp"
 #include "game/runtime/thread_slices.hpp"
 #include "game/server/threads/thread.hpp"
 #include "tickrec/background.h"
@@ -20,11 +21,16 @@ struct OutsideJob {
   tickrec_outside_job* function;
   uint64_t input_bytes;
   uint64_t result_bytes;
-  uint64_t unused;  // So that the input is aligned.
+  uint32_t vector_modes;  // Its owner's, for floating point,
+  uint16_t x87_modes;     // as these are.
+  uint16_t slot;          // Of its outside memory.
 
-  const char* input() const { return reinterpret_cast<const char*>(this + 1); }
   uint64_t bytes() const { return sizeof *this + input_bytes; }
 };
+
+extern "C" void tickrec_enter_outside_job(const void* input, size_t input_bytes, void* result,
+                                          size_t result_bytes, tickrec_outside_job* function,
+                                          void* stack_top);
 
 namespace {
 
@@ -33,6 +39,7 @@ struct Run {
   uint32_t owner;  // The number of the thread that waits, or 0.
   OutsideJob* job;
   void* result;
+  void* stack_top;
   pthread_t worker;
   bool has_worker;
   std::atomic<bool> is_done;
@@ -55,9 +62,31 @@ struct Outside {
   int games_errno = errno;
 };
 
+// On the job's stack. `place` gets room in its heap for `bytes`, or null.
+void allocate_for_job(const void* /*input*/, size_t bytes, void* place, size_t /*result_bytes*/) {
+  *static_cast<void**>(place) = allocate_in_outside_job(bytes, Heap::kAlignment);
+}
+
+// The job sees only addresses of its own memory, unless that is too small.
+void* move_to_job(const Run& run, void* bytes, size_t size) {
+  constexpr size_t kUsedStackBytes = 16 << 10;
+  void* moved = nullptr;
+  tickrec_enter_outside_job(nullptr, size, static_cast<void*>(&moved), 0, allocate_for_job,
+                            run.stack_top);
+  wipe(static_cast<char*>(run.stack_top) - kUsedStackBytes, kUsedStackBytes);
+  return moved != nullptr ? std::memcpy(moved, bytes, size) : bytes;
+}
+
 void* work(void* argument) {
   Run& run = *static_cast<Run*>(argument);
-  run.job->function(run.job->input(), run.job->input_bytes, run.result, run.job->result_bytes);
+  const OutsideJob& job = *run.job;
+  const void* const input = move_to_job(run, run.job + 1, job.input_bytes);
+  void* const result = move_to_job(run, run.result, job.result_bytes);
+  __builtin_ia32_ldmxcsr(job.vector_modes);
+  asm volatile("fldcw %0" : : "m"(job.x87_modes));
+  tickrec_enter_outside_job(input, job.input_bytes, result, job.result_bytes, job.function,
+                            run.stack_top);
+  std::memmove(run.result, result, job.result_bytes);
   run.is_done = true;
   return nullptr;
 }
@@ -68,6 +97,7 @@ void await(Run& run) {
 
 void forget(Run& run) {
   await(run);
+  if (std::exchange(run.stack_top, nullptr) != nullptr) unmap_outside_memory(run.job->slot);
   std::free(std::exchange(run.job, nullptr));
   std::free(std::exchange(run.result, nullptr));
   run.owner = 0;
@@ -103,7 +133,9 @@ Run& run_of(const Thread& owner) {
   run.is_done = false;
   if (run.job != nullptr && run.result != nullptr) {
     std::memcpy(run.job, &job, job.bytes());
-    run.has_worker = pthread_create(&run.worker, nullptr, work, &run) == 0;
+    run.stack_top = map_outside_memory(job.slot);
+    run.has_worker =
+        run.stack_top != nullptr && pthread_create(&run.worker, nullptr, work, &run) == 0;
   }
   if (!run.has_worker) fail_call("the machine has no memory for an outside job, or no thread");
   run.owner = owner.number;
@@ -140,6 +172,14 @@ void take_result(int) {
   forget(run);
 }
 
+uint16_t free_slot() {
+  std::array<bool, kMostThreads> is_taken{};
+  for (const Thread* thread = first_thread(); thread != nullptr; thread = thread->following()) {
+    if (thread->outside_job != nullptr) is_taken[thread->outside_job->slot] = true;
+  }
+  return std::ranges::find(is_taken, false) - is_taken.begin();
+}
+
 // Null until the first job, so that a server which has none links none of this.
 void (*deliver)() = nullptr;
 
@@ -172,7 +212,9 @@ void tickrec_run_outside(tickrec_outside_job* function, const void* input, size_
     fail_call("it gave %s a size that no world could hold", kCall);
   auto* const job = static_cast<OutsideJob*>(
       allocate_in_world(sizeof(OutsideJob) + input_size, Heap::kAlignment));
-  *job = {function, input_size, result_size, 0};
+  *job = {function, input_size, result_size, __builtin_ia32_stmxcsr() & MXCSR_MODES,
+          0,        free_slot()};
+  asm volatile("fnstcw %0" : "=m"(job->x87_modes));
   std::copy_n(static_cast<const char*>(input), input_size, reinterpret_cast<char*>(job + 1));
   this_thread().outside_job = job;
   deliver = wake_owners;

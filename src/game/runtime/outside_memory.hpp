@@ -1,0 +1,28 @@
+// The stack and heap of an outside job. They start as zeros, at an address that the world chooses.
+// So what the job leaves in its result's padding is the same in every process.
+#pragma once
+
+#include "game/runtime/lanes.hpp"
+#include "game/runtime/thread_table.hpp"
+
+namespace tickrec::ingame {
+
+constexpr uint64_t kOutsideMemoryAddress = 0x2c00'0000'0000;
+constexpr uint64_t kOutsideSlotBytes = uint64_t{1} << 32;
+
+inline bool is_outside_memory(const void* pointer) {
+  return reinterpret_cast<uint64_t>(pointer) - kOutsideMemoryAddress <
+         kMostThreads * kOutsideSlotBytes;
+}
+inline bool is_in_outside_job() { return is_outside_memory(__builtin_frame_address(0)); }
+
+// Returns the top of its stack, or null if the machine has no memory. `slot` < kMostThreads.
+void* map_outside_memory(uint32_t slot);
+void unmap_outside_memory(uint32_t slot);
+
+// From the calling job's heap. Returns zeros, or null if that is full.
+void* allocate_in_outside_job(uint64_t size, uint64_t alignment);
+// Any thread may call it.
+void release_outside_memory(void* payload);
+
+}  // namespace tickrec::ingame

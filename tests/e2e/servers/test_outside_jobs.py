@@ -1,0 +1,41 @@
+"""An outside job gives a re-run the bytes that it gave the room."""
+import pytest
+
+SERVER = """
+#include <tickrec/background.h>
+#include <unistd.h>
+#include <xmmintrin.h>
+#include <algorithm>
+#include <cstdio>
+#include <vector>
+struct Waypoint { int node; double cost; };
+void job(const void* input, size_t, void* result, size_t) {
+  const int goal = *static_cast<const int*>(input);
+  %s
+}
+Waypoint route[16];
+int main() {
+  _MM_SET_FLUSH_ZERO_MODE(_MM_FLUSH_ZERO_ON);
+  for (int goal = 1; goal < 9; ++goal, usleep(40000))
+    tickrec_run_outside(job, &goal, sizeof goal, route, sizeof route);
+  std::printf("%%g\\n", route[0].cost);
+}"""
+JOBS = {
+    "padding": """std::vector<Waypoint> path;
+        for (int node = 0; node < 16; ++node) path.emplace_back(node, goal * 0.5 + node);
+        std::copy(path.begin(), path.end(), static_cast<Waypoint*>(result));
+        path.resize(300000);""",
+    "float_mode": "static_cast<Waypoint*>(result)->cost = 1e-300 / (goal * 1e10);"}
+
+
+@pytest.mark.parametrize("job", JOBS)
+def test_its_result_has_nothing_of_the_process(servers, job):
+    servers.expect_as_plain(servers.build_text("server.cpp", SERVER % JOBS[job], "-O2"))
+
+
+@pytest.mark.xfail(strict=True, reason="a re-run does not wait for a job that crashed the room")
+def test_its_crash_reruns(servers):
+    job = """for (volatile int left = 300000000; left > 0;) left = left - 1;
+        *reinterpret_cast<volatile int*>(long{goal}) = 1;"""
+    done = servers.record(servers.build_text("server.cpp", SERVER % job), code=None)
+    assert "crashed" in servers.tickrec("rerun", done.file).stdout
