@@ -50,7 +50,12 @@ class Differ {
 
   ValueChanges run(std::vector<Pair> starts) {
     std::ranges::reverse(left_ = std::move(starts));
-    while (!left_.empty() || !tables_.empty()) {
+    while (!left_.empty() || !tables_.empty() || !detours_.empty()) {
+      if (left_.empty() && tables_.empty()) {
+        left_.push_back(std::move(detours_.front()));
+        detours_.pop_front();
+        is_on_detours_ = true;
+      }
       const bool is_tables_turn = left_.empty();
       Pair pair = std::move(is_tables_turn ? tables_.front() : left_.back());
       is_tables_turn ? tables_.pop_front() : left_.pop_back();
@@ -77,12 +82,12 @@ class Differ {
       return report(pair);
     const Value &before = *pair.before, &after = *pair.after;
     if (before.form() != Form::kList && &before.type() != &after.type()) return report(pair);
+    if (before.type().kind == Kind::kLuaState) add_hidden_parts(pair.path, before, after);
     if (before.form() == Form::kScalar) {
       if (differ(before, after)) report(pair);
     } else if (before.form() == Form::kPointer) {
       if (differ(before, after)) report(pair);
-      if (before.leads_first() && after.leads_first())
-        left_.push_back({pair.path, before.target(), after.target()});
+      add_targets(pair.path, before, after);
     } else if (before.type().kind == Kind::kUnion) {
       if (!have_same_bytes(before.address(), after.address(), before.type())) report(pair);
     } else if (seen_.emplace(before.address(), after.address(), &before.type()).second) {
@@ -96,6 +101,25 @@ class Differ {
       return types::pointer_at(before_, before.type(), before.address()) !=
              types::pointer_at(after_, after.type(), after.address());
     return before.digest() != after.digest();
+  }
+
+  // A pointer that is not the first way to its target is followed too, unless it has moved.
+  void add_targets(const std::string& path, const Value& before, const Value& after) {
+    if (!seen_.emplace(before.address(), after.address(), &before.type()).second) return;
+    if (before.leads_first() && after.leads_first()) {
+      left_.push_back({path, before.target(), after.target()});
+    } else if (!differ(before, after)) {
+      detours_.push_back({path, before.target(), after.target()});
+    }
+  }
+
+  void add_hidden_parts(const std::string& path, const Value& before, const Value& after) {
+    std::vector<Pair> pairs = paired(before.hidden_parts(), after.hidden_parts());
+    if (pairs.empty() || !seen_.emplace(before.address(), after.address(), nullptr).second) return;
+    for (Pair& pair : pairs) {
+      pair.path = path + "." + pair.path;
+      detours_.push_back(std::move(pair));
+    }
   }
 
   void add_fields(const std::string& path, const Value& before, const Value& after) {
@@ -134,6 +158,9 @@ class Differ {
   }
 
   void report(const Pair& pair) {
+    // A pointer may lead to a number that has been listed. A bit and a Lua value have no address.
+    if (pair.before && pair.after && pair.before->type().kind != Kind::kLuaState &&
+        !listed_.emplace(pair.before->address(), pair.after->address(), &pair.before->type()).second && is_on_detours_) return;
     const auto text = [](const std::optional<Value>& value) {
       return value ? value->text(kValuesInALine) : "(absent)";
     };
@@ -145,7 +172,9 @@ class Differ {
   const uint64_t most_listed_;
   std::vector<Pair> left_;
   std::deque<Pair> tables_;  // Lua's wait in line, so that each gets its shortest path.
-  std::set<std::tuple<uint64_t, uint64_t, const types::Type*>> seen_;
+  std::set<std::tuple<uint64_t, uint64_t, const types::Type*>> seen_, listed_;
+  std::deque<Pair> detours_;  // These come last, so that a value gets its usual path if it has one.
+  bool is_on_detours_ = false;
   ValueChanges found_;
 };
 

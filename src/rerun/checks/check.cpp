@@ -3,6 +3,7 @@
 #include "base/files.hpp"
 #include "base/limits.hpp"
 #include "base/text.hpp"
+#include "rerun/checks/lua_globals.hpp"
 #include "rerun/checks/lua_renames.hpp"
 #include "rerun/checks/lua_source.hpp"
 #include "rerun/checks/lua_values.hpp"
@@ -127,6 +128,7 @@ int Check::load(lua_State* lua) {
     if (luaL_loadbufferx(lua, text.data(), text.size(), name.c_str(), "t") != LUA_OK)
       return lua_error(lua);
   }
+  refuse_unknown_globals(lua, scripts::compile(written, source.name));
   call_watched(lua, 0, 0);
   if (lua_getglobal(lua, "check") != LUA_TFUNCTION) {
     fail(Cause::kInvalid, "{} must define function check(world, step)", source.name);

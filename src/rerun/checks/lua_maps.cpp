@@ -69,7 +69,13 @@ bool is_wanted(lua_State* lua, const Value& key) {
 std::optional<uint64_t> position_of_wanted(lua_State* lua, const Value& map) {
   const types::Type& type = map.type().key();
   const bool has_plain_keys = type.is_number() || type.is_string();
-  // Even so the first is compared, which refuses a key of another type.
+  // As the game converts it.
+  if (type.kind == types::Kind::kUint && type.size < sizeof(uint64_t) &&
+      lua_isinteger(lua, kWanted) != 0 && lua_tointeger(lua, kWanted) < 0) {
+    lua_pushinteger(lua, lua_tointeger(lua, kWanted) & ((lua_Integer{1} << 8 * type.size) - 1));
+    lua_replace(lua, kWanted);
+  }
+  // Even with plain keys the first is compared, which refuses a key of another type.
   for (uint64_t position = 0; position < map.size(); ++position) {
     if (is_wanted(lua, part_of_entry(map, position, "first"))) return position;
     if (!has_plain_keys) continue;

@@ -1,5 +1,7 @@
 #include "rerun/checks/lua_step.hpp"
 
+#include "base/error.hpp"
+#include "base/text.hpp"
 #include "game/loader/game.hpp"
 #include "rerun/checks/lua_plumbing.hpp"
 #include "rerun/checks/lua_unsigned.hpp"
@@ -9,6 +11,23 @@ namespace tickrec::rerun {
 namespace {
 
 constexpr std::string_view kActions = "actions", kMessages = "messages";
+// The names of metatables, which errors quote.
+constexpr const char* kStepType = "a step has number, actions and messages";
+constexpr const char* kActionType = "an action has client, kind, sequence and data";
+constexpr const char* kMessageType = "a message has client and data";
+
+// A misspelt field must not read as nil.
+template <const char* const& Type>
+int refuse_field(lua_State* lua) {
+  if (lua_type(lua, 2) != LUA_TSTRING) return 0;
+  fail(Cause::kInvalid, "there is no field '{}': {}", printable(text_at(lua, 2)), Type);
+}
+
+template <const char* const& Type>
+void define_record(lua_State* lua) {
+  constexpr luaL_Reg kMethods[] = {{"__index", guarded<refuse_field<Type>>}, {}};
+  define_type(lua, Type, kMethods);
+}
 
 void set_field(lua_State* lua, const char* name, uint64_t value) {
   push_unsigned(lua, value);
@@ -29,6 +48,7 @@ void set_list(lua_State* lua, const char* name, const std::vector<Item>& items) 
     }
     lua_pushlstring(lua, item.data.data(), item.data.size());
     lua_setfield(lua, -2, "data");
+    luaL_setmetatable(lua, std::is_same_v<Item, Action> ? kActionType : kMessageType);
     lua_rawseti(lua, -2, ++index);
   }
   lua_setfield(lua, -2, name);
@@ -53,11 +73,11 @@ void unpack_list(lua_State* lua, const char* name) {
   lua_pop(lua, 2);
 }
 
-// Makes it a plain table.
+// No list waits after this.
 void unpack_into_step(lua_State* lua) {
   unpack_list(lua, "actions");
   unpack_list(lua, "messages");
-  lua_pushnil(lua);
+  luaL_getmetatable(lua, kStepType);
   lua_setmetatable(lua, 1);
 }
 
@@ -67,7 +87,7 @@ bool names_a_list(lua_State* lua, int key) {
 }
 
 int index_step(lua_State* lua) {
-  if (!names_a_list(lua, 2)) return 0;
+  if (!names_a_list(lua, 2)) return refuse_field<kStepType>(lua);
   unpack_list(lua, lua_tostring(lua, 2));
   lua_rawget(lua, 1);
   return 1;
@@ -111,6 +131,9 @@ int rawget_of_any(lua_State* lua) {
 }  // namespace
 
 void open_steps(lua_State* lua) {
+  define_record<kStepType>(lua);
+  define_record<kActionType>(lua);
+  define_record<kMessageType>(lua);
   lua_register(lua, "next", guarded<next_of_any>);
   replace_function(lua, LUA_GNAME, "rawget", guarded<rawget_of_any>);
 }

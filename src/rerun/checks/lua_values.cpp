@@ -184,8 +184,8 @@ uint64_t length_of(const Value& list) {
   }
   if (const uint64_t spare = list.spare_elements(); spare > 0) {
     fail(Cause::kInvalid,
-         "this array has {} to {} elements: a plain pointer does not keep its length. Loop up to "
-         "the game's own count",
+         "this array has {} to {} elements: a plain pointer does not keep its length, nor does a "
+ "flexible array. Loop up to the game's own count",
          list.size() - spare, list.size());
   }
   return list.size();
@@ -427,6 +427,11 @@ bool equals_plain_value(lua_State* lua) {
     return equals_handle(lua);
   replace_enums_by_numbers(lua);
   refuse_two_sorts(lua);
+  if (are_one_in_32_bits(lua, 1, 2)) {
+    fail(Cause::kInvalid,
+         "{} and {} are equal in the game only as 32-bit numbers; write `& 0xffffffff` after the "
+         "negative one, or use rawequal", lua_tointeger(lua, 1), lua_tointeger(lua, 2));
+  }
   return lua_rawequal(lua, 1, 2) != 0 || equals_large_unsigned(lua, 1, 2) ||
          equals_large_unsigned(lua, 2, 1);
 }
@@ -569,7 +574,7 @@ int next_element(lua_State* lua) {
 }
 
 // The world's lists start at 0, as paths do, and Lua's own at 1.
-int each(lua_State* lua) {
+int each_element(lua_State* lua) {
   const bool is_table =
       lua_istable(lua, 1) || list_argument(lua).as_list().form() == Value::Form::kTable;
   lua_pushcfunction(lua, guarded<next_element>);
@@ -606,7 +611,7 @@ int next_pair(lua_State* lua) {
 // Of a game's Lua table, every key and its value, in the order of the keys.
 int pairs_of_part(lua_State* lua) {
   const Part& part = first_argument(lua);
-  if (part.object.form() != Value::Form::kTable) return each(lua);
+  if (part.object.form() != Value::Form::kTable) return each_element(lua);
   lua_newtable(lua);
   lua_Integer index = 0;
   for (const auto& [key, value] : part.object.entries()) {
@@ -618,6 +623,43 @@ int pairs_of_part(lua_State* lua) {
   lua_pushinteger(lua, 0);
   lua_pushcclosure(lua, next_pair, 2);
   return 1;
+}
+
+// Given a table and its last key: those from 1 on in order, and then all others.
+int next_entry(lua_State* lua) {
+  constexpr int kPairs = lua_upvalueindex(1), kLength = lua_upvalueindex(2), kNextOther = lua_upvalueindex(3);
+  lua_settop(lua, 2);
+  if (lua_isnil(lua, kNextOther)) {
+    if (next_element(lua) != 0) {
+      lua_copy(lua, -2, kLength);
+      return 2;
+    }
+    lua_settop(lua, 1);
+    lua_pushnil(lua);
+    lua_pushvalue(lua, kPairs);
+    lua_pushvalue(lua, 1);
+    lua_call(lua, 1, 1);
+    lua_replace(lua, kNextOther);
+  }
+  for (;; lua_settop(lua, 2)) {
+    for (const int index : {kNextOther, 1, 2}) lua_pushvalue(lua, index);
+    lua_call(lua, 2, 2);
+    const lua_Integer key = lua_isinteger(lua, -2) != 0 ? lua_tointeger(lua, -2) : 0;
+    if (key < 1 || key > lua_tointeger(lua, kLength)) return 2;
+    lua_copy(lua, -2, 2);
+  }
+}
+
+// Its upvalue is `pairs`.
+int each(lua_State* lua) {
+  if (!lua_istable(lua, 1) && list_argument(lua).as_list().form() != Value::Form::kTable) return each_element(lua);
+  lua_pushvalue(lua, lua_upvalueindex(1));
+  lua_pushinteger(lua, 0);
+  lua_pushnil(lua);
+  lua_pushcclosure(lua, guarded<next_entry>, 3);
+  lua_pushvalue(lua, 1);
+  lua_pushinteger(lua, 0);
+  return 3;
 }
 
 }  // namespace
@@ -645,9 +687,11 @@ void open_world_library(lua_State* lua) {
   open_own_tables(lua);
   open_steps(lua);
   lua_register(lua, kKeyFunction, guarded<as_key>);
-  lua_register(lua, "each", guarded<each>);
+  lua_getglobal(lua, "pairs");
+  lua_pushcclosure(lua, guarded<each>, 1);
+  lua_setglobal(lua, "each");
   // Lua's own would skip element 0 without a word.
-  lua_register(lua, "ipairs", guarded<each>);
+  lua_register(lua, "ipairs", guarded<each_element>);
   lua_register(lua, "rawequal", guarded<raw_equal>);
   replace_function(lua, LUA_GNAME, "next", guarded<with_plain_key<1>>);
   replace_function(lua, LUA_GNAME, "rawget", guarded<with_plain_key<2>>);
@@ -683,6 +727,12 @@ bool is_true(lua_State* lua, int condition) {
     fail(Cause::kInvalid,
          "this points to a bool that is false; write `== true` for that, or `~= nil` for the "
          "pointer");
+  }
+  const EnumValue* const named = enum_at(lua, condition);
+  if (named != nullptr ? named->number == 0 : lua_type(lua, condition) == LUA_TNUMBER && lua_tonumber(lua, condition) == 0) {
+    fail(Cause::kInvalid,
+       "this condition is 0, which C takes for false and Lua for true; write `~= 0`, or `~= nil` "
+       "to ask whether it is there");
   }
   return lua_toboolean(lua, condition) != 0;
 }

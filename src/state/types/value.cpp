@@ -78,6 +78,7 @@ struct Value::Shared {
   std::optional<AddressNamer> namer;
   std::map<const Type*, std::vector<uint64_t>> holder_sizes;
   std::map<std::pair<const Type*, uint64_t>, Type> arrays;  // That pointers start, by their length.
+  std::map<std::pair<const Type*, uint64_t>, Type> flexible;  // By declared type and length.
   // Of containers that take a walk, and a word for each element. Many values may be of one.
   std::map<std::pair<uint64_t, const Type*>, Elements> scattered;
 };
@@ -108,6 +109,7 @@ bool Value::look_inside() {
     if (type.element->kind == Kind::kLuaState && lua::Reader(world).is_state(target)) {
       type_ = &kLuaValue;
       lua_ = lua::Reader(world).globals(target);
+      lua_thread_ = target;
     } else if (form() == Form::kPointer && !type.points_to_array &&
                (type.kind == Kind::kOwner || type.kind == Kind::kShared)) {
       held = type.element->is_polymorphic ? world.object_at(target) : std::nullopt;
@@ -116,6 +118,7 @@ bool Value::look_inside() {
         held = whole;
       if (!held) held = {type.element, target};
       holder_ = type.kind;
+      is_target_ = true;
     }
   }
   if (!held) return false;
@@ -131,7 +134,7 @@ Value Value::root(const WorldView& world) {
   Value root(std::move(shared),
              type != nullptr && type->kind != Kind::kOpaque && address != 0 ? *type : kNoRoot,
              address);
-  root.is_root_ = true;
+  root.is_root_ = root.is_target_ = true;
   return root;
 }
 
@@ -139,6 +142,30 @@ Value Value::part(lua::Value value) const {
   Value made = part(kLuaValue, 0);
   made.lua_ = value;
   return made;
+}
+
+// A last `items[]` has the rest of its block. So has `items[1]`, in a block that is larger.
+Value Value::member(const Field& field) const {
+  const uint64_t first = address_ + field.offset, own_end = address_ + type_->size;
+  Value declared = part(*field.type, first);
+  declared.is_target_ |= is_target_ && &field == &type_->fields.back();
+  const bool is_flexible = &field == flexible_array_of(*type_);
+  if (!is_flexible && (!is_target_ || &field != last_array_of_one(*type_))) return declared;
+  uint64_t end = first;
+  if (const std::optional<Block> block = world().blocks().target_of(address_)) {
+    if (is_flexible || !block->is_for(own_end - block->payload) || !is_zeroes(world().bytes(own_end, block->end() - own_end)))
+      end = block->end();
+  } else if (const elf::Symbol* global = world().program().file().symbol_at(address_)) {
+    if (is_flexible) end = global->address + global->size;
+  }
+  const uint64_t stride = field.type->element->size;
+  if (stride == 0 || end < first + field.type->size + stride) return declared;
+  const uint64_t count = (end - first) / stride;
+  Type longer = *field.type;
+  longer.size = count * stride;
+  Value whole = part(shared_->flexible.try_emplace({field.type, count}, longer).first->second, first);
+  whole.spare_elements_ = count - field.type->length();
+  return whole;
 }
 
 Value::Form Value::form() const {
@@ -167,7 +194,9 @@ Value Value::first_target() const {
     return part(*object->type, object->address);
   const std::optional<Block> block = world.blocks().at(target);
   const std::optional<Run> run = block ? world.contents_of(*block, *element, target) : std::nullopt;
-  return part(run && !type_->points_to_array ? *run->type : *element, target);
+  Value first = part(run && !type_->points_to_array ? *run->type : *element, target);
+  first.is_target_ = !type_->points_to_array;
+  return first;
 }
 
 std::optional<Value> Value::member_pointed_to() const {
@@ -278,6 +307,8 @@ Scalar Value::scalar() const {
   }
   if (type_->kind == Kind::kText) return std::string(own.substr(0, own.find_last_not_of('\0') + 1));
   if (type_->kind == Kind::kOptional || type_->kind == Kind::kVariant) return {};
+  // A pointer to a method starts with its code, and one to a field is its offset.
+  if (type_->kind == Kind::kMemberPointer && world.read(address_) == (own.size() > sizeof(uint64_t) ? 0 : UINT64_MAX)) return {};
   if (!type_->is_pointer() && type_->kind != Kind::kFunction)
     return "bytes " + to_hex(own.substr(0, kMostOpaqueBytes));
 
@@ -375,9 +406,9 @@ std::optional<Value> Value::field(std::string_view name) const {
         [&](lua::Value key) { return key.sort == lua::Sort::kString && reader.text(key) == name; });
   }
   for (const Field& field : type_->fields) {
-    if (field.name == name) return part(*field.type, address_ + field.offset);
+    if (field.name == name) return member(field);
     if (!field.name.empty()) continue;
-    if (auto member = part(*field.type, address_ + field.offset).field(name)) return member;
+    if (auto inner = member(field).field(name)) return inner;
   }
   for (const auto& [its_name, value] : fields_of_virtual_bases()) {
     if (its_name == name) return value;
@@ -415,7 +446,7 @@ std::vector<Value::Named> Value::fields() const {
     return named;
   }
   for (const Field& field : type_->fields) {
-    const Value member = part(*field.type, address_ + field.offset);
+    const Value member = this->member(field);
     if (field.name.empty()) {
       std::ranges::move(member.fields(), std::back_inserter(named));
     } else if (is_shown(field)) {
@@ -424,6 +455,31 @@ std::vector<Value::Named> Value::fields() const {
   }
   std::ranges::move(fields_of_virtual_bases(), std::back_inserter(named));
   if (is_root_) std::ranges::move(globals(std::nullopt), std::back_inserter(named));
+  return named;
+}
+
+std::vector<Value::Named> Value::hidden_parts() const {
+  std::vector<Named> named;
+  if (!lua_ || !lua_->is_object()) return named;
+  const lua::Reader reader(shared_->world);
+  const auto add = [&](std::string_view name, lua::Value value) {
+    if (value.sort != lua::Sort::kNil) named.emplace_back(fmt::format("({})", name), part(value));
+  };
+  if (lua_thread_ != 0) add("registry", reader.registry(lua_thread_));
+  if (lua_->sort == lua::Sort::kTable || lua_->sort == lua::Sort::kUserdata)
+    add("metatable", reader.metatable(*lua_));
+  if (lua_->sort == lua::Sort::kThread) {
+    for (const lua::Frame& frame : reader.frames(*lua_)) {
+      add("function", frame.function);
+      for (const auto* held : {&frame.locals, &frame.varargs, &frame.temporaries}) {
+        for (const lua::Variable& local : *held) add("local " + local.name, local.value);
+      }
+    }
+  } else if (lua_->sort != lua::Sort::kTable) {
+    for (const lua::Variable& local : reader.upvalues(*lua_)) {
+      if (local.name != "_ENV") add("local " + local.name, local.value);
+    }
+  }
   return named;
 }
 

@@ -64,12 +64,16 @@ class Value {
   std::vector<Named> fields() const;
   // For kTable: its keys and values, in the order of the keys.
   std::vector<std::pair<Value, Value>> entries() const;
+  // What a Lua value holds that no path names: upvalues, a coroutine's locals, a metatable, and the
+  // registry.
+  std::vector<Named> hidden_parts() const;
   // For kList, whose indexes start at 0, and for kTable. A map's elements have `first` and
   // `second`.
   uint64_t size() const;
   std::optional<Value> element(uint64_t index) const;
   // Of an array that a plain pointer starts: how many of its last elements, which are zeros, may be
-  // only what its block was rounded up by.
+  // only what its block was rounded up by. Of a flexible array, which has as many as its block has
+  // room for: all but the declared ones.
   uint64_t spare_elements() const;
   // For kPointer: whether its size() of 1 is only a guess, since more elements may follow.
   bool may_lead_to_more() const;
@@ -106,6 +110,7 @@ class Value {
   Value(std::shared_ptr<Shared> shared, const Type& type, uint64_t address);
   Value part(const Type& type, uint64_t address) const { return {shared_, type, address}; }
   Value part(lua::Value value) const;
+  Value member(const Field& field) const;
   bool look_inside();
   std::optional<Value> array_started() const;
   std::optional<uint64_t> elements_in_reach() const;
@@ -120,8 +125,10 @@ class Value {
   const Type* type_;
   uint64_t address_;
   std::optional<lua::Value> lua_;
+  uint64_t lua_thread_ = 0;  // If it stands for that.
   std::optional<bool> bit_;  // Of a vector<bool>.
   bool is_root_ = false;
+  bool is_target_ = false;  // Of a pointer, so that the rest of its block may be its own.
   Kind holder_ = Kind::kOpaque;
   uint64_t spare_elements_ = 0;
   uint64_t alternatives_ = 0;  // A digest of those of the variants that it stands for.

@@ -70,3 +70,18 @@ def test_history_follows_every_element(shop, file):
     changes = shop.json("history", file, "units[].hp")["changes"]
     assert [(c["step"], c["path"], c["value"]) for c in changes[3:]] == [
         (60, "units[0].hp", 4), (60, "units[2].hp", 3)]
+
+
+def test_an_object_with_two_pointers_is_compared(shop):
+    game = world("struct Foe { int hp; }; std::vector<Foe*> foes{new Foe{9}, new Foe{9}};"
+                 "Foe* aim = foes[0];", "if (n == 60) --aim->hp; if (n == 61) aim = foes[1];",
+                 headers=["vector"])
+    file = shop.play(shop.build(game), 100, lead=60)
+    assert diff(shop, file, 59, 60, "foes") == ["foes[0].hp: 9 -> 8"]
+    assert "foes[0].hp: 9 -> 8" in diff(shop, file, 59, 61)
+
+
+def test_a_scripts_locals_are_compared(shop):
+    script = "local score = 0 function on_step(n) if n == 60 then score = 55 end end"
+    file = shop.play(shop.build_scripts(script)[0], 100, lead=60)
+    assert diff(shop, file, 59, 60) == ["lua.on_step.(local score): 0 -> 55"]

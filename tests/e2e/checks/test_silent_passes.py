@@ -1,0 +1,75 @@
+"""A check does not pass on what it has misread, or could not read."""
+import pytest
+
+from harness import CHECK_FAILED, COULD_NOT_RUN
+from workshop import Workshop, world
+
+GAME = world("""
+    enum { qfalse, qtrue } solid = qtrue;
+    unsigned alive = 4, carrier = 3;
+    std::map<unsigned, int> kills{{3, 0}};
+    Bag* bag = (Bag*)new int[6]{5, 1, 1, 1, 1, 1};
+    Chest* chest = (Chest*)new int[6]{5, 1, 1, 1, 1, 1};
+    void (Door::*use)() = &Door::open;
+    void (*think)() = idle;""", """
+    tickrec::send_message(1, "fine");
+    if (n != 70) return;
+    solid = qfalse, alive = 0, carrier = -1, ++kills[carrier], use = nullptr, think = die;
+    bag->items[bag->count - 1] = chest->items[chest->count - 1] = 0;""", """
+    struct Bag { int count; int items[]; };
+    struct Chest { int count; int items[1]; };
+    struct Door { void open() {} };
+    void idle() {} void die() { __builtin_trap(); }""", ["map"])
+SCRIPT = """players = {{gold = 5}, {gold = 5}, {gold = 5}, bot = {gold = 5}}
+    function on_step(n)
+      if n == 30 then players[2] = nil end
+      if n == 70 then players[3].gold, players.bot.gold = -1, 9 end
+    end"""
+
+
+@pytest.fixture(scope="module")
+def shop(tmp_path_factory):
+    return Workshop(tmp_path_factory.mktemp("shop"))
+
+
+@pytest.fixture(scope="module")
+def find(shop):
+    file = shop.play(shop.build(GAME), 100)
+    return lambda body, code: shop.json("find", file, *shop.check(body), code=code)
+
+
+@pytest.mark.parametrize("body", [
+    "for i = 0, w.bag.count - 1 do expect(w.bag.items[i] ~= 0) end",
+    "for i = 0, w.chest.count - 1 do expect(w.chest.items[i] ~= 0) end",
+    "expect(not w.kills:has(-1))", "expect(w.use ~= nil)"])
+def test_it_fails_where_the_game_breaks_the_rule(find, body):
+    assert find(body, CHECK_FAILED)["step"] == 70
+
+
+@pytest.mark.parametrize("body, advice", [
+    ("expect(w.solid)", "~= 0"), ("expect(w.alive & 4)", "~= 0"),
+    ("expect(w.carrier ~= -1)", "0xffffffff"), ("expect(#w.chest.items == 1)", "own count"),
+    ("for _, item in each(w.bag.items) do expect(item > 0) end", "own count"),
+    ("expect(alive ~= 0)", "world.alive"), ("expect(w.solid ~= qfalse)", "in quotes"),
+    ("expect(step.numbr ~= 70)", "a step has"), ("next(step) expect(step.n ~= 70)", "a step has"),
+    ("for _, m in each(step.messages) do expect(m.text ~= 'x') end", "a message has")])
+def test_what_may_mean_two_things_or_nothing_is_an_error(find, body, advice):
+    assert advice in find(body, COULD_NOT_RUN)["error"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+@pytest.mark.parametrize("body", [
+    "if w.alive then expect(true) else expect(false) end", "expect(w.think ~= 'die')"])
+def test_a_zero_in_an_if_and_a_callbacks_name_do_not_pass(find, body):
+    found = find(body, None)
+    assert found.get("step") == 70 or "error" in found
+
+
+def test_each_meets_every_entry_of_a_table_once(shop):
+    file = shop.play(shop.build_scripts(SCRIPT)[0], 100)
+    for body in ("for _, one in each(w.lua.players) do expect(one.gold >= 0) end",
+                 "for _, one in each(w.lua.players) do expect(one.gold < 9) end"):
+        assert shop.json("find", file, *shop.check(body), code=CHECK_FAILED)["step"] == 70
+    shop.tickrec("find", file, *shop.check("""local keys = ""
+        for key in each({[2] = 1, [1] = 1, [4] = 1}) do keys = keys .. key end
+        expect(keys == "124")"""))
